@@ -3,9 +3,11 @@ package alerts_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,6 +43,9 @@ type incident struct {
 	pages    []string            // those that are called for
 	outage   bool                // pods that should be there are missing, so a page that says so is true
 	scraped  bool                // Prometheus scrapes the pods, and is not pushed to
+	// collected says that a collector scrapes them for Vouch too, so that nothing is pushed.
+	collected bool
+	befalls   func(*systems) // what happens to the two systems themselves, from the incident's start
 }
 
 var failingPages = []string{"Errors", "Ratio", "Slow"}
@@ -99,6 +104,8 @@ var incidents = []incident{
 		}},
 	{name: "all are 30 s late, and one gets busy", old: lateAndBusy(30 * time.Second), pages: []string{"Peak", "Busy p9"}},
 	{name: "all are 3 minutes late, and one gets busy", old: lateAndBusy(3 * time.Minute), pages: []string{"Peak", "Busy p9"}},
+	{name: "the collector restarts, and is later killed", old: func(int, *pod) {}, scraped: true, collected: true, befalls: (*systems).restartScrapers},
+	{name: "a restore loses 90 s", old: func(int, *pod) {}, befalls: (*systems).restore, outage: true},
 }
 
 func (in incident) pods() (all []pod) {
@@ -124,7 +131,8 @@ func (in incident) judge(p *pager, start time.Time) outcome {
 	o := outcome{heard: map[string]page{}, start: start}
 	for _, each := range p.all() {
 		name := strings.TrimSpace(each.Labels["alertname"] + " " + each.Labels["instance"])
-		namesMissing := each.Labels["alertname"] == "Down" || strings.Contains(each.Annotations["summary"], "Missing: p0")
+		// What befalls a system is no pod's downtime.
+		namesMissing := each.Labels["alertname"] == "Down" && in.befalls == nil || strings.Contains(each.Annotations["summary"], "Missing: p0")
 		switch _, repeated := o.heard[name]; {
 		case each.heard.Before(start), each.Labels["severity"] == "ticket":
 		case !slices.Contains(in.pages, name) && each.Status == "resolved": // Its firing has been counted.
@@ -156,16 +164,73 @@ func (o outcome) String() string {
 	return strings.Join(o.wrong, ", ") + " | " + strings.Join(o.missed, ", ") + " | " + strings.Join(delays, ", ")
 }
 
+// systems are the two that are compared.
+type systems struct {
+	t     *testing.T
+	vouch *harness.Cluster
+	flags []string // of `vouch up`
+
+	prometheus, collector restartable
+}
+
+type restartable struct {
+	*harness.Program
+	argv []string
+}
+
+func (r *restartable) start(t *testing.T) { r.Program = harness.Start(t, r.argv...) }
+
+// restartScrapers does to the collector and to Prometheus what an upgrade would, and then a crash.
+func (s *systems) restartScrapers() {
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		for _, scraper := range []*restartable{&s.collector, &s.prometheus} {
+			scraper.Stop(signal)
+			scraper.start(s.t)
+		}
+		pause.For(s.t.Context(), 100*time.Second)
+	}
+}
+
+// restore backs both systems up, lets them run on, and then replaces them by their backups.
+func (s *systems) restore() {
+	ours, theirs := filepath.Join(s.t.TempDir(), "backup"), s.t.TempDir()
+	_, err := s.vouch.Vouch("backup", ours)
+	harness.Must(s.t, err)
+	data := &s.prometheus.argv[slices.Index(s.prometheus.argv, "--storage.tsdb.path")+1]
+	s.prometheus.Signal(syscall.SIGSTOP)
+	err = os.CopyFS(theirs, os.DirFS(*data))
+	s.prometheus.Signal(syscall.SIGCONT)
+	harness.Must(s.t, err)
+
+	pause.For(s.t.Context(), 90*time.Second)
+	s.prometheus.Stop(syscall.SIGKILL)
+	*data = theirs
+	s.prometheus.start(s.t)
+	s.vouch.Crash()
+	s.vouch.Renew(append(s.flags, "--restore", ours)...)
+}
+
 func (in incident) run(t *testing.T) (vouch, prometheus outcome) {
 	ours, theirs := startPager(t), startPager(t)
-	c := harness.Up(t, "--nodes", "1", "--alertmanager", "http://"+ours.address)
+	s := &systems{t: t, flags: []string{"--nodes", "1", "--alertmanager", "http://" + ours.address}}
+	c := harness.Up(t, s.flags...)
 	start, pods := time.Now().Add(incidentWarmUp), in.pods()
+	if in.collected { // Scrapes bring no history, so the rules' windows must fill first.
+		start = start.Add(time.Minute)
+	}
 	address, rules := testkit.Address(testkit.Ports(t)), harness.File(t, "shop.yml", "groups: []")
 	config, urls := fmt.Sprintf("rule_files: [%q]\n", rules), []string{c.Push[0], "http://" + address}
 	if in.scraped {
-		config, urls = config+scrapeConfig(t, pods, start), urls[:1]
+		scrapes := scrapeConfig(t, pods, start, in.collected)
+		config, urls = config+scrapes, urls[:1]
+		if in.collected {
+			s.collector.argv = []string{harness.Vouch(), "collector", "--servers", c.Query[0], "--dir", t.TempDir(), "--config", harness.File(t, "collector.yml", scrapes)}
+			s.collector.start(t)
+			urls = nil
+		}
 	}
-	harness.Start(t, prometheusArgv(t, address, theirs, config)...)
+	s.vouch, s.prometheus.argv = c, prometheusArgv(t, address, theirs, config)
+	s.prometheus.start(t)
 	awaitReady(t, "http://"+address)
 
 	var pushers sync.WaitGroup
@@ -180,7 +245,16 @@ func (in incident) run(t *testing.T) (vouch, prometheus outcome) {
 	harness.Must(t, os.WriteFile(rules, []byte(incidentRules), 0o644))
 	_, err := harness.Do(t.Context(), "POST", "http://"+address+"/-/reload", nil)
 	harness.Must(t, err)
+	if in.befalls != nil && pause.For(t.Context(), time.Until(start)) {
+		in.befalls(s)
+	}
 	pause.For(t.Context(), time.Until(start.Add(incidentLasts)))
+	if in.befalls != nil { // A system that has not come back sends no false page either.
+		awaitReady(t, "http://"+address)
+		if reply, err := c.Ask(0, "load", "source", "exact"); err != nil || len(reply.Data.Series) != len(pods) {
+			t.Errorf("in the end, Vouch answers %+v, %v", reply, err)
+		}
+	}
 	return in.judge(ours, start), in.judge(theirs, start)
 }
 
@@ -213,7 +287,7 @@ func (in incident) check(t *testing.T, vouch, prometheus outcome) {
 
 // TestIncidents prints the table of docs/alerts.md, in twelve minutes:
 //
-//	go test ./tools/alerts -long -run Incidents -parallel 9 -timeout 20m -v
+//	go test ./tools/alerts -long -run Incidents -parallel 10 -timeout 20m -v
 func TestIncidents(t *testing.T) {
 	if !*long {
 		t.Skip("it takes minutes; give -long")

@@ -110,13 +110,16 @@ func (p pod) push(ctx context.Context, url string, start time.Time) {
 	}
 }
 
-// scrapeConfig has a Prometheus scrape the pods, which answer for as long as they run.
-func scrapeConfig(t *testing.T, pods []pod, start time.Time) string {
+// scrapeConfig has the pods scraped. They answer for as long as they run, and with a healthy pod's metrics if they expose any.
+func scrapeConfig(t *testing.T, pods []pod, start time.Time, expose bool) string {
 	config := []byte("scrape_configs:\n- job_name: shop\n  scrape_interval: 15s\n  static_configs:\n")
 	for _, p := range pods {
 		target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			if !p.runs.has(time.Since(start).Seconds()) {
 				w.WriteHeader(http.StatusServiceUnavailable)
+			} else if expose {
+				w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+				fmt.Fprintf(w, "load 10\nrequests_total{code=\"200\"} %f\n", 10*time.Since(start.Add(-podHistory)).Seconds())
 			}
 		}))
 		t.Cleanup(target.Close)
