@@ -31,6 +31,7 @@ Only the last was built. The others were ruled out by a case that they cannot ge
 - **A restart keeps the course.** A server saves its time beside the machine's uptime every 10 s. After a reboot that is still a time known to have passed, which exposes a clock that was reset.
 - **A jump of most clocks is followed only after it has lasted** as long as it is large, or a minute. That is what protects a server that is alone. Meanwhile a jump ahead means refusing,
   because if it is true, answers are stale. A jump back does not, because a late "now" only makes the checks stricter.
+- **Collectors are witnesses against a jump, and have no vote.** They can keep the cluster in doubt, and never move its time ([why](bugs/a-jump-of-the-servers-alone-was-followed.md)).
 - **Time never goes back.** A cluster that was truly ahead waits when it is corrected. That is the price of the second option above, and we would rather pay it in a rare case than carry that code.
 - **A collector trusts only the servers.** A reply bounds the time between its stamp and one round trip later, so a slow reply moves nothing. What was scraped before the first reply, by a clock that then proves over 10 s wrong, is dropped.
 - **The alerts on clocks carry no times**, and go past the log. An `endsAt` from a slow clock would resolve the very alert that reports it.

@@ -11,10 +11,11 @@ const Tolerance = 2 * time.Second
 
 // The reasons for doubt.
 var (
-	ErrUnset    = errors.New("it has not yet heard the time from enough servers")
-	errDisputed = errors.New("the servers' clocks disagree, and too few are up to outvote the wrong one")
-	errJumped   = errors.New("most servers' clocks have jumped ahead, and are followed only if they stay there")
-	errSetBack  = errors.New("the servers' clocks show a time that has already passed")
+	ErrUnset     = errors.New("it has not yet heard the time from enough servers")
+	errDisputed  = errors.New("the servers' clocks disagree, and too few are up to outvote the wrong one")
+	errJumped    = errors.New("most servers' clocks have jumped ahead, and are followed only if they stay there")
+	errContested = errors.New("most servers' clocks have jumped ahead, and the collectors' have not")
+	errSetBack   = errors.New("the servers' clocks show a time that has already passed")
 )
 
 // A Source reads a machine's two clocks: the wall clock as the time since 1970, and the monotonic one.
@@ -53,14 +54,19 @@ type Clock struct {
 	leaps    Leaps
 	polled   time.Duration // the monotonic time since which the readings of most servers have gone into the estimate
 
+	witnesses map[string]witness // of the jump that is proposed
+	tally     Tally
+
 	// A collector's.
 	followed bool
 	misdated int
+	// Until these monotonic times, a push has lately been dated at our estimate, or well ahead of it.
+	timelyUntil, earlyUntil time.Duration
 }
 
 // NewServer returns the clock of a server, which is in doubt until Steer has found the time.
 func NewServer(name string, source Source) *Clock {
-	return &Clock{name: name, source: source, doubt: ErrUnset, peers: map[string]peer{}, faults: map[WrongClock]observation{}}
+	return &Clock{name: name, source: source, doubt: ErrUnset, peers: map[string]peer{}, faults: map[WrongClock]observation{}, witnesses: map[string]witness{}}
 }
 
 // Now returns the cluster's time. It stands still while the clock has no estimate.

@@ -381,6 +381,7 @@ func TestRebootsDoNotMakeALongLeapForgotten(t *testing.T) {
 	}
 }
 
+// No clock anywhere speaks against the jump.
 func TestAClusterThatHasFollowedAWrongJumpWorksOnceItsClocksAreRight(t *testing.T) {
 	c := newCluster(t, 3)
 	c.skewAll(time.Hour)

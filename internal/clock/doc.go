@@ -16,8 +16,10 @@
 //	                           ahead, nothing would tell who is right, and both would be in doubt
 //	13:00  13:00  13:00        is in doubt for a minute, in case they all come back, and then follows
 //	next month, on all three   likewise, but for twelve hours: see trialOf
+//	  and collectors: 12:00    stays in doubt, and goes on from where it was once the clocks have come back
 //
-// A collector has no vote. It takes the time from the servers' replies, through Follow.
+// A collector has no vote. It takes the time from the servers' replies, through Follow, and is only a witness
+// against a jump, through Testify.
 //
 // These hold:
 //

@@ -26,6 +26,7 @@ type Reading struct {
 	// Passed stands for Time while it has no estimate: the latest time that it knows the cluster to have had.
 	Passed int64 `json:"passed,omitempty"`
 	Leaps  Leaps `json:"leaps,omitzero"`
+	Tally  Tally `json:"tally,omitzero"`
 	// Hosts is its OwnHosts, for another server only. A collector reports to one server, and all should know.
 	Hosts []Fault `json:"hosts,omitempty"`
 }
@@ -38,6 +39,7 @@ type peer struct {
 	hosts          []Fault
 	passed         time.Duration // a time, and no origin
 	leaps          Leaps
+	tally          Tally
 }
 
 // Read returns what to tell the others.
@@ -49,7 +51,7 @@ func (c *Clock) Read() Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
-	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil, Leaps: c.leaps}
+	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil, Leaps: c.leaps, Tally: c.tally}
 	if c.origin != 0 {
 		r.Time = c.at(monotonic).Milliseconds()
 	} else {
@@ -67,7 +69,7 @@ func (c *Clock) Hear(server string, r Reading, roundTrip time.Duration) {
 	defer c.mu.Unlock()
 	_, monotonic := c.source()
 	taken := monotonic - roundTrip/2
-	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, asked: monotonic - roundTrip, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps}
+	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, asked: monotonic - roundTrip, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps, tally: r.Tally}
 	if r.Time != 0 {
 		p.estimate = millis(r.Time) - taken
 	}
@@ -88,12 +90,16 @@ func (c *Clock) Steer(servers int) {
 		slices.Sort(asked)
 		c.polled = asked[len(asked)-most]
 	}
+	c.countWitnesses(monotonic)
 	if c.origin == 0 {
 		c.doubt = c.begin(walls, servers, monotonic)
 	} else if voted, ok := vote(walls, servers/2+1); ok {
 		c.doubt = c.approach(voted, servers, monotonic)
 	} else {
 		c.outvoted, c.doubt = false, c.disputed()
+	}
+	if c.doubt == errJumped && c.contested() {
+		c.doubt = errContested
 	}
 	c.steered = true
 	c.noteFaults(walls[0], monotonic)
@@ -198,13 +204,13 @@ func (c *Clock) approach(voted time.Duration, servers int, monotonic time.Durati
 // trialOf is how long a jump must last. One far ahead can never be taken back, so it waits a minute for each hour.
 func trialOf(jump time.Duration) time.Duration { return max(longestWait, jump/(farJump/longestWait)) }
 
-// settled reports whether the clocks have stayed at an origin for a while. If a peer is there already, it is we who were
-// wrong, and need not wait: a suspended machine's monotonic clock stands still.
+// settled reports whether the clocks have stayed at an origin for a while, and the collectors are not behind it. If a peer
+// is there already, it is we who were wrong, and need not wait: a suspended machine's monotonic clock stands still.
 func (c *Clock) settled(origin, while, monotonic time.Duration) bool {
 	if !c.outvoted || !agree(origin, c.proposed) {
 		c.outvoted, c.since, c.proposed = true, monotonic, origin
 	}
-	return c.peerAt(origin) != nil || monotonic-c.since >= while
+	return c.peerAt(origin) != nil || monotonic-c.since >= while && !c.contested()
 }
 
 // follow takes an origin that is so far ahead of the time that was last known.

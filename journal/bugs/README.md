@@ -6,7 +6,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 - [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
-- [A cluster that has followed a wrong jump of its clocks stops once they are right](a-wrong-jump-that-was-followed.md)
+- [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
 - [Some results of a Prometheus with the same rules are counted twice](copies-of-recorded-series-count-twice.md)
 - [`count_values` judges the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
@@ -33,6 +33,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
+- [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)

@@ -237,6 +237,38 @@ func TestAHostsScrapesKeepTheTrueTime(t *testing.T) {
 	}
 }
 
+func TestSendersSpeakAgainstAJumpOfAllServers(t *testing.T) {
+	for _, sender := range []string{"a collector", "a pusher"} {
+		t.Run(sender, func(t *testing.T) {
+			s := newSite(t)
+			if sender == "a collector" {
+				s.startCollector(t.TempDir())
+				s.scrapes()
+			} else {
+				s.expectFreshness(0, 0)
+			}
+			for _, p := range s.Processes { // The gateway is among them.
+				harness.SetClock(t, p.Dir, time.Hour)
+			}
+			harness.Eventually(t, func() error {
+				if sender == "a pusher" {
+					s.push("steady", 0)
+				}
+				for i := range s.Query {
+					if status, err := s.Server(i).Status(t.Context()); err != nil || !strings.Contains(status.TimeUnknown, "the collectors' have not") {
+						return fmt.Errorf("server %d says %q, %v", i, status.TimeUnknown, err)
+					}
+				}
+				return nil
+			})
+			for _, p := range s.Processes {
+				harness.SetClock(t, p.Dir, 0)
+			}
+			s.expectPage("after")
+		})
+	}
+}
+
 func TestAHostThatStartsWrongAndAloneSavesNothingMisdated(t *testing.T) {
 	s, dir := newSite(t, "--nodes", "1"), filepath.Join(t.TempDir(), "host")
 	s.Kill("server-0")

@@ -58,6 +58,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 		return counts{}, err
 	}
 	if out.newest > 0 && len(out.batches) > 0 {
+		r.cluster.Clock().NotePush(out.newest)
 		var done func()
 		ctx, done = r.backlogs.await(ctx, out.batches[0].producer, r.cluster.Clock().Now().UnixMilli(), out.newest, pushOverhead+len(body)+out.bytes)
 		defer done()

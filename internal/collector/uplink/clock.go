@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"crypto/rand"
 	"net/http"
 	"strconv"
 	"time"
@@ -26,7 +27,13 @@ func (u *Uplink) hearTime(reply http.Header, roundTrip time.Duration) {
 	}
 }
 
-func (u *Uplink) tellSkew(request http.Header) {
+// witnessName tells this process from the other collectors.
+var witnessName = rand.Text()[:8]
+
+func (u *Uplink) tellTime(request http.Header) {
+	if now, ok := u.clock.Testify(); ok {
+		request[batch.WitnessHeader] = []string{witnessName + " " + strconv.FormatInt(now, 10)}
+	}
 	if skew := u.clock.Skew(); skew.Abs() > clock.Tolerance {
 		request[batch.SkewHeader] = []string{skew.Round(time.Millisecond).String()}
 	}

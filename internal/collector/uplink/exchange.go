@@ -144,7 +144,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 		return nil, err
 	}
 	req.Header["Idempotency-Key"] = nil // lets the transport retry when an idle connection proves dead
-	r.tellSkew(req.Header)
+	r.tellTime(req.Header)
 	req.Header[format.Header] = []string{strconv.Itoa(r.writes())}
 	r.counters.requests.Add(1)
 	sent := time.Now()

@@ -1,10 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"strconv"
+	"strings"
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
 
@@ -12,6 +15,14 @@ import (
 func tellTime(c *call, r clock.Reading) {
 	if !r.Doubt {
 		c.w.Header()[batch.TimeHeader] = []string{strconv.FormatInt(r.Time, 10)}
+	}
+}
+
+// hearWitness takes a collector's word on the time. A host's token has one voice, however many names it gives.
+func (a *API) hearWitness(c *call) {
+	name, text, _ := strings.Cut(c.r.Header.Get(batch.WitnessHeader), " ")
+	if now, err := strconv.ParseInt(text, 10, 64); err == nil {
+		a.Clock.HearWitness(cmp.Or(access.GrantOf(c.r.Context()).Producer, strings.Clone(batch.Shorten(name, maxHostName))), now)
 	}
 }
 

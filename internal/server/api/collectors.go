@@ -18,6 +18,7 @@ import (
 
 // batches is never forwarded: a collector knows the other servers, and moves on by itself.
 func (a *API) batches(c *call) error {
+	a.hearWitness(c)
 	began, b := time.Now(), a.Node.Backend()
 	if b == nil {
 		return errStarting

@@ -37,10 +37,12 @@ func SplitRequest(body []byte) ([][]byte, error) {
 const TurnoverHeader = "Vouch-Turnover"
 
 // A server's replies to a collector give the cluster's time, in Unix milliseconds. A collector whose wall
-// clock is far from that says in its requests how far it is ahead, as a Go duration.
+// clock is far from that says in its requests how far it is ahead, as a Go duration. Any collector gives
+// a name for its process and, after a space, the time that clock.Testify returns.
 const (
-	TimeHeader = "Vouch-Time"
-	SkewHeader = "Vouch-Skew"
+	TimeHeader    = "Vouch-Time"
+	SkewHeader    = "Vouch-Skew"
+	WitnessHeader = "Vouch-Witness"
 )
 
 // AppendVerdicts appends the encoding of a request's verdicts to dst.
