@@ -20,6 +20,9 @@ import (
 // The lease runs from a time at which half of the servers, itself included, had no later edit than it has. An edit is
 // acknowledged once all servers have it, or a whole lease after a majority had it. Any half shares a server with that majority,
 // so a server that lacks the edit has no lease by then. One that hears from too few takes its lease from the log instead.
+//
+// That needs both to count the same servers. So the list of members is in the ledger too, and a change of it counts as an edit.
+// Until a majority of the old list has that change, an edit needs a majority of both.
 
 const (
 	rulesTerm = lease.Silence
@@ -29,7 +32,7 @@ const (
 
 // A rulesLease is what a server knows of how current its rules are.
 type rulesLease struct {
-	edited   atomic.Uint64             // the position of the last edit in Ruler.rules
+	held     atomic.Pointer[holding]   // goes with Ruler.rules
 	since    atomic.Pointer[time.Time] // they have every edit that a majority had by then
 	stranded atomic.Bool               // a whole wait for a lease has failed, and none has come since
 	wanted   chan struct{}
@@ -37,6 +40,20 @@ type rulesLease struct {
 	mu      sync.Mutex // guards the rest
 	reports map[string]report
 	renewed chan struct{} // is closed when since next moves; nil while nobody waits for that
+}
+
+// A holding is what a server has of the ledger's edits.
+type holding struct {
+	edited  uint64 // the position of the last, be it of the rules or of the members
+	members alert.Members
+}
+
+// lists returns those that servers may go by, and last this one's. The ledger has none before format 5.
+func (r *Ruler) lists(h *holding) [][]string {
+	if len(h.members.Lists) == 0 {
+		return [][]string{r.cfg.Members()}
+	}
+	return h.members.Lists
 }
 
 // A report says that a peer had no later edit, at some moment after it was asked.
@@ -50,7 +67,7 @@ func (r *Ruler) Edited() *uint64 {
 	if !r.Ready() {
 		return nil
 	}
-	return new(r.lease.edited.Load())
+	return new(r.lease.held.Load().edited)
 }
 
 // Hear takes what a peer in the same history has answered, and when the question was sent.
@@ -63,11 +80,13 @@ func (r *Ruler) Hear(peer string, edited uint64, asked time.Time) {
 
 // reviewLease renews the lease by the peers' reports.
 func (r *Ruler) reviewLease() {
-	members := r.cfg.Members()
+	held := r.lease.held.Load()
+	lists := r.lists(held)
+	members := lists[len(lists)-1]
 	var agreed []time.Time
 	r.lease.mu.Lock()
 	for _, name := range members {
-		if heard, ok := r.lease.reports[name]; ok && heard.edited <= r.lease.edited.Load() {
+		if heard, ok := r.lease.reports[name]; ok && heard.edited <= held.edited {
 			agreed = append(agreed, heard.asked)
 		} else if name == r.cfg.Name {
 			agreed = append(agreed, time.Now())
@@ -174,23 +193,50 @@ func (r *Ruler) renewLease(ctx context.Context) {
 	}
 }
 
+// recordMembers keeps the ledger's list of members up to date, and drops the earlier ones once they can give no lease.
+func (r *Ruler) recordMembers(ctx context.Context) {
+	for r.cfg.Peers != nil && pause.For(ctx, rulesTerm/3) {
+		var record alert.Record
+		held, members := r.lease.held.Load(), slices.Sorted(slices.Values(r.cfg.Members()))
+		switch behind, majority := r.spread(held.members.Changed); {
+		case !r.Ready() || r.cfg.Format() < format.Mended:
+			continue
+		case !slices.Equal(members, held.members.Current()):
+			record.Members = members
+		case len(held.members.Lists) > 1 && (majority || len(behind) == 0):
+			record.Settled = held.members.Changed
+		default:
+			continue
+		}
+		attempt, cancel := context.WithTimeout(ctx, readWait)
+		_, _ = r.write(attempt, record) // The next round tries again.
+		cancel()
+	}
+}
+
+// spread returns the servers that may lack an edit which this one has, and whether a majority of every list has it.
+func (r *Ruler) spread(edited uint64) (behind []string, majority bool) {
+	lists, peers := r.lists(r.lease.held.Load()), r.cfg.Peers()
+	r.lease.mu.Lock()
+	defer r.lease.mu.Unlock()
+	lacking := func(names []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.cfg.Name || r.lease.reports[name].edited >= edited })
+	}
+	behind = slices.Compact(slices.Sorted(slices.Values(lacking(slices.Concat(peers, lists[len(lists)-1])))))
+	return behind, !slices.ContainsFunc(lists, func(list []string) bool { return 2*len(lacking(list)) >= len(list) })
+}
+
 // awaitPeers returns once no other server can answer by older rules than this one has.
 func (r *Ruler) awaitPeers(ctx context.Context) error {
 	if r.cfg.Peers == nil {
 		return nil
 	}
 	edited := r.Ledger().Edited()
-	lacks := func(name string) bool {
-		r.lease.mu.Lock()
-		defer r.lease.mu.Unlock()
-		return name != r.cfg.Name && r.lease.reports[name].edited < edited
-	}
 	var majoritySince time.Time
 	for {
-		behind := slices.DeleteFunc(r.cfg.Peers(), func(name string) bool { return !lacks(name) })
-		members := r.cfg.Members()
+		behind, majority := r.spread(edited)
 		// Servers of the version before make no reports.
-		if majoritySince.IsZero() && (2*len(slices.DeleteFunc(slices.Clone(members), lacks)) > len(members) || r.cfg.Format() < format.Mended) {
+		if majoritySince.IsZero() && (majority || r.cfg.Format() < format.Mended) {
 			majoritySince = time.Now()
 		}
 		if len(behind) == 0 || !majoritySince.IsZero() && time.Since(majoritySince) > rulesTerm+lease.Margin {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -73,7 +75,7 @@ func withWiredRulers(t *testing.T, story func(t *testing.T, all []*wiredRuler)) 
 }
 
 // withChangingMembers does the same, and asks members whom each of the five takes for the cluster's.
-func withChangingMembers(t *testing.T, members func(of string) []string, story func(t *testing.T, all []*wiredRuler)) {
+func withChangingMembers(t *testing.T, members func(of string) []string, story func(t *testing.T, all []*wiredRuler), configure ...func(*Config)) {
 	// The compressors make channels on their first use, which must not belong to the simulation.
 	must(0, errors.Join(statelog.Decode(statelog.Encode(0), new(int)), statelog.Decode(statelog.EncodeQuickly(0), new(int))))
 	synctest.Test(t, func(t *testing.T) {
@@ -86,12 +88,16 @@ func withChangingMembers(t *testing.T, members func(of string) []string, story f
 		for i, name := range names {
 			w := &wiredRuler{log: log}
 			c := control.New(control.Config{Log: w, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: silent})
-			w.Ruler = must(New(Config{
+			cfg := Config{
 				Name: name, Members: func() []string { return members(name) }, Log: w, Control: c, ArchiveFiles: alone(t),
 				Peers: func() []string { return slices.Delete(slices.Clone(names), i, i+1) }, Ask: func(string) {},
 				Engine: querytest.New(t, 1, time.Now().UnixMilli()).Engine, Options: query.Defaults(),
 				Format: format.Newest, Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: silent,
-			}))
+			}
+			for _, change := range configure {
+				change(&cfg)
+			}
+			w.Ruler = must(New(cfg))
 			running.Go(func() { c.Run(ctx) })
 			running.Go(func() { w.Run(ctx) })
 			all = append(all, w)
@@ -186,4 +192,114 @@ func TestQueriesDoNotNeedTheAlertsLogWhileMostServersAreInTouch(t *testing.T) {
 			t.Errorf("one of two gets %v, after %v", err, time.Since(began))
 		}
 	})
+}
+
+// Of four servers, c and d are cut off together, and do not hear that the members have changed.
+func TestHalfOfTheServersLoseTheirLeaseIfTheMembersChange(t *testing.T) {
+	for _, later := range []string{"abcde", "abce"} {
+		for _, wait := range []time.Duration{0, time.Minute} {
+			var changed, healed atomic.Bool
+			members := func(of string) []string {
+				if healed.Load() || changed.Load() && of != "c" && of != "d" {
+					return strings.Split(later, "")
+				}
+				return []string{"a", "b", "c", "d"}
+			}
+			withChangingMembers(t, members, func(t *testing.T, all []*wiredRuler) {
+				cutOff := func(side int32, rulers ...*wiredRuler) {
+					for _, w := range rulers {
+						w.logless.Store(side != 0)
+						w.side.Store(side)
+					}
+				}
+				put := func(content string) error {
+					ctx, cancel := context.WithTimeout(t.Context(), editTimeout)
+					defer cancel()
+					return all[0].Put(ctx, "f", []byte(content))
+				}
+				cutOff(1, all[2:4]...)
+				changed.Store(true)
+				time.Sleep(wait)
+				acknowledged := put(recordsTotal) == nil
+				time.Sleep(time.Minute)
+				if knows, err := all[2].knowsTotal(t.Context()); acknowledged && !knows && err == nil {
+					t.Errorf("among %s, c answers by the old rules a minute after the edit was acknowledged", later)
+				}
+
+				// Once they have heard, the old list no longer counts.
+				healed.Store(true)
+				cutOff(0, all...)
+				time.Sleep(time.Minute)
+				cutOff(1, all[2:4]...)
+				if err := put("groups: []"); err != nil {
+					t.Errorf("among %s: %v", later, err)
+				}
+				if knows, err := all[2].knowsTotal(t.Context()); knows {
+					t.Errorf("among %s, c still has the rule, with the error %v", later, err)
+				}
+			})
+		}
+	}
+}
+
+// No majority of the old members is left to hear that they have changed.
+func TestRulesCanBeEditedOnceMostServersHaveBeenGivenUp(t *testing.T) {
+	var recovered atomic.Bool
+	members := func(string) []string {
+		if recovered.Load() {
+			return []string{"a", "b"}
+		}
+		return []string{"a", "b", "c", "d", "e"}
+	}
+	withChangingMembers(t, members, func(t *testing.T, all []*wiredRuler) {
+		for _, w := range all[2:] {
+			w.logless.Store(true)
+			w.side.Store(1)
+		}
+		recovered.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), editTimeout)
+		defer cancel()
+		must(0, all[0].Put(ctx, "f", []byte(recordsTotal)))
+	}, func(cfg *Config) {
+		name := cfg.Name
+		cfg.Peers = func() []string {
+			return slices.DeleteFunc(members(name), func(other string) bool { return other == name })
+		}
+	})
+}
+
+func TestFilesThatChangeOnAServerThatIsCutOffTakeNoRulesBack(t *testing.T) {
+	dir := t.TempDir()
+	write := func(name string, servers ...string) {
+		for _, server := range servers {
+			must(0, os.MkdirAll(filepath.Join(dir, server), 0o700))
+			must(0, os.WriteFile(filepath.Join(dir, server, "f.yml"), []byte(strings.Replace(recordsTotal, "total", name, 1)), 0o600))
+		}
+		time.Sleep(2 * editTimeout)
+	}
+	names := []string{"a", "b", "c", "d", "e"}
+	withChangingMembers(t, func(string) []string { return names }, func(t *testing.T, all []*wiredRuler) {
+		want := func(name string) {
+			t.Helper()
+			time.Sleep(2 * editTimeout)
+			if got := all[0].rules.Load().Recordings.Names(); !slices.Equal(got, []string{name}) {
+				t.Errorf("the rules are %v, and not %s", got, name)
+			}
+		}
+		cutOff := func(side int32) {
+			all[4].logless.Store(side != 0)
+			all[4].side.Store(side)
+		}
+		write("first", names...)
+		cutOff(1)
+		write("second", names...)
+		write("third", names[:4]...)
+		cutOff(0)
+		want("third")
+
+		cutOff(1)
+		write("fourth", "e") // The cluster has never had these, so they are news.
+		cutOff(0)
+		want("fourth")
+	}, func(cfg *Config) { cfg.Files = []string{filepath.Join(dir, cfg.Name, "*.yml")} })
 }

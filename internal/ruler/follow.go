@@ -82,11 +82,12 @@ func (r *Ruler) publish() {
 	r.publishArchives()
 	if r.ledger.Position >= r.barrier.Load() {
 		// Neither the lease nor a peer may count on an edit before queries see it, and a peer must never hear of too few.
+		held := &holding{max(r.ledger.Edited(), r.ledger.Members.Changed), r.ledger.Members}
 		if !r.Ready() {
-			r.lease.edited.Store(r.ledger.Edited())
+			r.lease.held.Store(held)
 		}
 		r.rules.Store(r.ledger.Rules())
-		r.lease.edited.Store(r.ledger.Edited())
+		r.lease.held.Store(held)
 	}
 	close(r.applied)
 	r.applied = make(chan struct{})

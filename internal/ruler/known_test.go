@@ -1,11 +1,8 @@
 package ruler
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,32 +98,4 @@ func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Of four servers, c and d are cut off together, and do not hear that e has joined.
-func TestHalfOfTheServersLoseTheirLeaseIfTheMembersChange(t *testing.T) {
-	var joined atomic.Bool
-	members := func(of string) []string {
-		if joined.Load() && of != "c" && of != "d" {
-			return []string{"a", "b", "c", "d", "e"}
-		}
-		return []string{"a", "b", "c", "d"}
-	}
-	withChangingMembers(t, members, func(t *testing.T, all []*wiredRuler) {
-		for _, w := range all[2:4] {
-			w.logless.Store(true)
-			w.side.Store(1)
-		}
-		joined.Store(true)
-		ctx, cancel := context.WithTimeout(t.Context(), editTimeout)
-		defer cancel()
-		acknowledged := all[0].Put(ctx, "f", []byte(recordsTotal)) == nil
-		time.Sleep(time.Minute)
-		knows, err := all[2].knowsTotal(t.Context())
-		var symptom error
-		if acknowledged && !knows && err == nil {
-			symptom = errors.New("c answers by the old rules a minute after the edit was acknowledged")
-		}
-		testkit.KnownIssue(t, "half-keep-old-rules-as-members-change", symptom)
-	})
 }

@@ -116,6 +116,7 @@ func New(cfg Config) (*Ruler, error) {
 		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	r.lease.reports, r.lease.wanted = map[string]report{}, make(chan struct{}, 1)
+	r.lease.held.Store(new(holding))
 	r.breaks = r.stream.Breaks()
 	r.share.Store(new([]*slot))
 	r.metrics = newMetrics(r)
@@ -147,7 +148,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.archive, r.tendFiles, r.watchRefusals} {
+	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.archive, r.tendFiles, r.watchRefusals} {
 		wg.Go(func() { loop(ctx) })
 	}
 }

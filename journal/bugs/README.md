@@ -12,7 +12,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`count_values` judges the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A series that is away just as its Prometheus begins to push can be named until it is back](ending-at-the-start-of-pushing.md)
-- [Half of the servers keep their old rules if the members change while they are cut off](half-keep-old-rules-as-members-change.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [One host's gap can raise a rule on a minimum](one-hosts-gap-sways-a-minimum.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
@@ -104,6 +103,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
 - [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
+- [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
 - [A histogram could have buckets that no float falls into](histogram-indexes.md)
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
 - [The two sources could differ with nothing wrong, and the canary would page](honest-sources-differed.md)

@@ -9,3 +9,5 @@
 **Test.** `TestNoServerAnswersByRulesThatAnAcknowledgedEditHasReplaced`, `TestAnEditThatAMajorityLacksIsNotAcknowledged` and `TestQueriesDoNotNeedTheAlertsLogWhileMostServersAreInTouch`, and on real processes `TestAServerThatWasFrozenDoesNotAnswerByTheOldRules`.
 
 **Cost.** An edit takes 10 ms longer, or 1.75 s while a server is down, and is not acknowledged without a majority of the servers. A server that can reach neither half of the servers nor the alerts' log refuses queries even on a healthy shard. With `--barrier-reads`, a query also waits for that log. The reply to a probe has a new field.
+
+That refusal cannot be avoided. Such a server sees the same whether the others are dead, or alive behind a partition with a majority and the alerts' log. If they are alive, they may record any name, so either it refuses or they must not acknowledge. The second would keep rules from being changed for as long as any shard has lost two servers, which is just when they are needed. A reader who wants the answer all the same has `unconfirmed=allow`.

@@ -1,9 +1,11 @@
-# Half of the servers keep their old rules if the members change while they are cut off (open)
+# Half of the servers kept their old rules if the members changed while they were cut off
 
 **How it showed.** Of four simulated rulers, two were cut off together. The others counted a fifth member and acknowledged an edit. A minute later the two still expanded queries by the old rules, with no error.
 
-**Cause.** [The lease on the rules](an-acknowledged-rule-was-unseen.md) needs half of the members, and an edit needs a majority. Those share a server only if both count the same members. The two that are cut off are still half of the four that they know, and renew each other's leases.
+**Cause.** [The lease on the rules](an-acknowledged-rule-was-unseen.md) needs half of the members, and an edit needs a majority. Those share a server only if both count the same members. The two that were cut off were still half of the four that they knew, and renewed each other's leases.
 
-**Fix.** None yet. An edit would have to reach a majority of each list of members that some server may still go by. Add or remove no server while half are cut off.
+**Fix.** The list of members is in the alerts' ledger, and a change of it counts as an edit. Until a majority of the old list has that change, or every present member has, an edit needs a majority of both lists.
 
-**Test.** `TestHalfOfTheServersLoseTheirLeaseIfTheMembersChange` in `internal/ruler` is expected to fail.
+**Test.** `TestHalfOfTheServersLoseTheirLeaseIfTheMembersChange` and `TestRulesCanBeEditedOnceMostServersHaveBeenGivenUp` in `internal/ruler`.
+
+**Cost.** While half of the former members are away, and one of them is still a member, an edit is saved but not acknowledged. The ledger has a new field in format 5.

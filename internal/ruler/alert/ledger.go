@@ -39,6 +39,10 @@ type Record struct {
 	Mismatch    *Mismatch    `json:",omitempty"`
 	Addition    *Addition    `json:",omitempty"`
 	Disk        *Disk        `json:",omitempty"`
+
+	// Members are the cluster's, as the writer knows them. Settled is a Members.Changed, and says that no server can go by an earlier list.
+	Members []string `json:",omitempty"`
+	Settled uint64   `json:",omitempty"`
 }
 
 func (r *Record) mended() bool { return r.Format >= format.Mended }
@@ -87,6 +91,8 @@ type Ledger struct {
 	// The versions of the rule files that servers have had on their disks, oldest first, and the last of each server.
 	Versions []uint64          `json:",omitempty"`
 	Disks    map[string]uint64 `json:",omitempty"`
+
+	Members Members `json:",omitzero"`
 
 	rules      *rule.Set
 	endedBytes int
@@ -153,6 +159,7 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 		l.noteDisk(*r.Disk)
 	}
 	if r.mended() {
+		l.noteMembers(r)
 		l.expireArchives(logTime, r.Leaps) // The ledger's own time may have made a leap that this writer has yet to hear of.
 	} else {
 		l.expireArchives(l.Now, clock.Leaps{})
