@@ -55,7 +55,7 @@ type Clock struct {
 	polled   time.Duration // the monotonic time since which the readings of most servers have gone into the estimate
 
 	witnesses map[string]witness // of the jump that is proposed
-	tally     Tally
+	testimony Testimony
 
 	// A collector's.
 	followed bool

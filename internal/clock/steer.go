@@ -24,9 +24,9 @@ type Reading struct {
 	Time  int64 `json:"time,omitempty"` // the cluster's, if it has an estimate
 	Doubt bool  `json:"doubt,omitempty"`
 	// Passed stands for Time while it has no estimate: the latest time that it knows the cluster to have had.
-	Passed int64 `json:"passed,omitempty"`
-	Leaps  Leaps `json:"leaps,omitzero"`
-	Tally  Tally `json:"tally,omitzero"`
+	Passed    int64     `json:"passed,omitempty"`
+	Leaps     Leaps     `json:"leaps,omitzero"`
+	Testimony Testimony `json:"testimony,omitzero"`
 	// Hosts is its OwnHosts, for another server only. A collector reports to one server, and all should know.
 	Hosts []Fault `json:"hosts,omitempty"`
 }
@@ -39,7 +39,7 @@ type peer struct {
 	hosts          []Fault
 	passed         time.Duration // a time, and no origin
 	leaps          Leaps
-	tally          Tally
+	testimony      Testimony
 }
 
 // Read returns what to tell the others.
@@ -51,7 +51,7 @@ func (c *Clock) Read() Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
-	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil, Leaps: c.leaps, Tally: c.tally}
+	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil, Leaps: c.leaps, Testimony: c.testimony}
 	if c.origin != 0 {
 		r.Time = c.at(monotonic).Milliseconds()
 	} else {
@@ -69,7 +69,7 @@ func (c *Clock) Hear(server string, r Reading, roundTrip time.Duration) {
 	defer c.mu.Unlock()
 	_, monotonic := c.source()
 	taken := monotonic - roundTrip/2
-	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, asked: monotonic - roundTrip, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps, tally: r.Tally}
+	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, asked: monotonic - roundTrip, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps, testimony: r.Testimony}
 	if r.Time != 0 {
 		p.estimate = millis(r.Time) - taken
 	}

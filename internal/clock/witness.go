@@ -20,8 +20,8 @@ const (
 	timelyPush, pushLife = 20 * time.Second, 65 * time.Second
 )
 
-// A Tally counts the collectors that are at a jump's time, and those that are over longestWait behind it.
-type Tally struct {
+// A Testimony counts the collectors that are at a jump's time, and those that are over longestWait behind it.
+type Testimony struct {
 	For     int `json:"for,omitempty"`
 	Against int `json:"against,omitempty"`
 }
@@ -72,24 +72,24 @@ func (c *Clock) HearWitness(name string, now int64) {
 	}
 }
 
-// countWitnesses tallies those of this server.
+// countWitnesses counts those of this server.
 func (c *Clock) countWitnesses(monotonic time.Duration) {
 	maps.DeleteFunc(c.witnesses, func(_ string, w witness) bool { return !c.outvoted || monotonic-w.heard > witnessLife })
-	c.tally = Tally{}
+	c.testimony = Testimony{}
 	for _, w := range c.witnesses {
 		if c.proposed-w.origin > longestWait {
-			c.tally.Against++
+			c.testimony.Against++
 		} else {
-			c.tally.For++
+			c.testimony.For++
 		}
 	}
 }
 
 // contested reports whether half of all servers' witnesses are behind the jump. A collector sends to one server, and the first that follows takes the others along.
 func (c *Clock) contested() bool {
-	all := c.tally
+	all := c.testimony
 	for _, p := range c.peers {
-		all.For, all.Against = all.For+p.tally.For, all.Against+p.tally.Against
+		all.For, all.Against = all.For+p.testimony.For, all.Against+p.testimony.Against
 	}
 	return all.Against > 0 && all.Against >= all.For
 }
