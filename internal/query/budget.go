@@ -60,6 +60,16 @@ func (a *attempt) charge(c meter.Cost) error {
 	return a.metered.Meter.Charge(&a.metered, c)
 }
 
+// payForCoverage is the completeness report's Pay. Coverage has no errors to give, so the attempt keeps its own for the end.
+func (a *attempt) payForCoverage(c meter.Cost) bool {
+	if a.unpaid == nil {
+		if a.unpaid = a.charge(c); a.unpaid == nil {
+			a.metered.Meter.Refund(c.Bytes) // They were held only while it worked.
+		}
+	}
+	return a.unpaid == nil
+}
+
 // chargeReply makes room for a value's JSON.
 func (a *attempt) chargeReply(v parser.Value) error {
 	const worthMeasuring = 4 << 20

@@ -72,6 +72,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		a.completeness = &a.scratch.completeness
 	}
 	a.completeness.Reset()
+	a.completeness.Pay = a.payForCoverage
 	a.scratch.matched = a.scratch.matched[:0]
 	reads := a.reads(a.req.Grid)
 	if a.req.Grid.Step == 0 && a.req.Grid.End > a.cut.taken {

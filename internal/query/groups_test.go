@@ -1,14 +1,12 @@
 package query_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 // twoOfManyGoDark has thirty hosts with a=1, and two with b=2 that go dark. It returns what is then shown.
@@ -44,9 +42,14 @@ func TestADarkGroupIsWithheldIfItGoesByItsName(t *testing.T) {
 }
 
 func TestADarkGroupIsWithheldIfItGoesByItsValue(t *testing.T) {
-	var symptom error
-	if len(twoOfManyGoDark(t)(`count_values("v", {__name__=~"a|b"})`)) == 2 {
-		symptom = errors.New("the count of the dark hosts' value is shown")
+	shown := twoOfManyGoDark(t)
+	for expr, want := range map[string]string{
+		`count_values("v", {__name__=~"a|b"})`:                     "[30]",
+		`count_values without (instance) ("v", {__name__=~"a|b"})`: "[30]",
+		`count_values("v", {__name__=~"a|b"} * 0)`:                 "[32]",
+	} {
+		if got := fmt.Sprint(shown(expr)); got != want {
+			t.Errorf("%s gives %s, want %s", expr, got, want)
+		}
 	}
-	testkit.KnownIssue(t, "count-values-judges-its-groups-as-one", symptom)
 }

@@ -164,6 +164,8 @@ type attempt struct {
 	every     int64       // between the steps that it can have
 	evidence  certificate.Evidence
 	withheld  withholding
+	unpaid    error       // why the budget did not allow for its coverage
+	byValue   withholding // the part that judgeValues has found
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {
@@ -214,10 +216,11 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
 		a.assess()
 		a.assessLoss()
+		a.assessValues()
 	} else if err == nil && a.recorded != nil {
 		err = a.record(a.recorded)
 	}
-	return err
+	return cmp.Or(a.unpaid, err)
 }
 
 func (a *attempt) fromBestSource(ctx context.Context) error {

@@ -51,6 +51,9 @@ func (a *attempt) fromRaw(ctx context.Context) error {
 
 func (a *attempt) evaluateRaw(ctx context.Context) error {
 	var value parser.Value = promql.Matrix{}
+	if err := a.judgeValues(ctx); err != nil {
+		return err
+	}
 	if a.grid.Len() > 0 {
 		// `@ end()` and the like mean the request's own times, not the watermark.
 		expr, err := engine.Resolve(a.query.expr, a.req.Grid)

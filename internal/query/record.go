@@ -35,6 +35,7 @@ func (a *attempt) record(c *archive.Contents) error {
 		return errors.New("its coverage cannot be judged")
 	}
 	c.Usual, _ = rule.Withhold(&a.query.selectorState.coverage, a.completeness, c.Least, g)
+	c.Usual = append(c.Usual, a.byValue...)
 	c.Strict, _ = rule.Withhold(&a.query.selectorState.coverage, a.completeness, 1, g)
 	// An absence bears on the steps whose windows overlap it. The last step's say how far those reach.
 	window, _ := rule.Windows(engine.Grid{Start: g.End, End: g.End})

@@ -103,6 +103,9 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 		a.deliver(promql.Matrix{})
 		return nil
 	}
+	if err := a.judgeValues(ctx); err != nil {
+		return err
+	}
 	if m != nil {
 		return a.refresh(ctx, m)
 	}

@@ -29,7 +29,8 @@ func (a *attempt) decideCoverage() (blank bool) {
 	if rule := a.coverageRule(); rule != nil {
 		a.withheld, blank = rule.Withhold(&a.query.selectorState.coverage, a.completeness, a.req.MinCoverage, a.grid)
 	}
-	return blank
+	a.withheld = append(a.withheld, a.byValue...)
+	return blank || len(a.byValue) > 0
 }
 
 // coverageRule is nil for a query that cannot be evaluated.

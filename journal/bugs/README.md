@@ -9,7 +9,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
 - [Some results of a Prometheus with the same rules are counted twice](copies-of-recorded-series-count-twice.md)
-- [`count_values` judges the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A series that is away just as its Prometheus begins to push can be named until it is back](ending-at-the-start-of-pushing.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
@@ -76,6 +75,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Summaries and caches outlived an import](caches-outlived-an-import.md)
 - [A rule on `ALERTS` was decided wrongly when it caught up](catch-up-misreads-alerts.md)
 - [Some checks could not fail in CI, and others had been loosened](checks-that-could-not-fail.md)
+- [`count_values` judged the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
+- [The coverage of a join was worked out outside the request's budget](coverage-outside-the-budget.md)
 - [`vouch backup --check` passed a backup that could not be restored](damaged-backup-called-whole.md)
 - [One damaged small file kept a server down](damaged-identity-kept-a-server-down.md)
 - [Dark hosts raised pages that they could explain, and ended one that they had raised](dark-hosts-sway-partial-rules.md)

@@ -1,9 +1,12 @@
-# `count_values` judges the coverage of all its values as one (open)
+# `count_values` judged the coverage of all its values as one
 
 **How it showed.** Two hosts of 32 went dark, and were the only ones with their value. Its count was shown, in an answer that named them.
 
-**Cause.** Coverage looks at no value, so that both sources are held to one rule, and the value of a dark host is just what is not known.
+**Cause.** Coverage looked at no value, and these groups go by their values.
 
-**Fix.** None. Demanding every producer would withhold such a panel whenever one host is missing.
+**Fix.** While members of a `count_values` are missing, they alone are evaluated at the same cut, which says what each adds to which count. A count that has too little of anybody else is withheld, from either source and for rules.
+The complete hosts of a value are reckoned from its count, as if each had as many series there as the missing ones.
 
-**Test.** `TestADarkGroupIsWithheldIfItGoesByItsValue` in `internal/query`, which is expected to fail.
+**Test.** `TestEachValueThatIsCountedHasItsOwnCoverage` in `internal/query/coverage`, and `TestADarkGroupIsWithheldIfItGoesByItsValue` in `internal/query`.
+
+**Cost.** While hosts are missing, such a query reads their raw samples, even with `source=summary`, and its summaries a second time. It reads the whole fleet's raw samples if over 1,000 are missing, or if its members mix hosts.

@@ -44,6 +44,9 @@ func (p locality) local(e parser.Expr) bool {
 	return false
 }
 
+// Local reports whether each producer's results of e follow from its own series alone.
+func Local(e parser.Expr, producerLabel string) bool { return locality(producerLabel).local(e) }
+
 func (p locality) localCall(c *parser.Call) bool {
 	switch c.Func.Name {
 	case "absent", "absent_over_time", "scalar", "sort", "sort_desc", "sort_by_label", "sort_by_label_desc":

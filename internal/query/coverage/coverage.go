@@ -41,6 +41,7 @@ type Rule struct {
 	producerLabel string
 	operands      map[parser.Expr]*operand
 	hasSubquery   bool                                          // above its operands
+	countsValues  bool                                          // some operand is a count_values
 	alerting      bool                                          // gaps are weighed against their windows
 	forAlerts     func() *Rule                                  // the same, but alerting
 	leaveOut      func(*parser.SubqueryExpr, []Withheld, int64) // see climber
@@ -59,6 +60,7 @@ func newRule(expr parser.Expr, producerLabel string, alerting bool) *Rule {
 	find = func(e parser.Expr) {
 		if judged(e) {
 			r.operands[e] = newOperand(e, producerLabel, alerting)
+			r.countsValues = r.countsValues || isCountValues(e)
 			return
 		}
 		_, isSubquery := e.(*parser.SubqueryExpr)

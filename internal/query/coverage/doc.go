@@ -28,7 +28,8 @@
 // What must hold:
 //
 //   - Every answer is a pure function of the expression, the grid and a completeness report of the roster. No
-//     value is looked at, so summary and exact answers are held to one rule by one piece of code.
+//     value is looked at, so summary and exact answers are held to one rule by one piece of code. Only the
+//     groups of count_values go by values, and [Rule.ByValue] has those evaluated at the cut.
 //   - A cache changes no answer. naive_test.go has the same rule without one, and a fuzz test holds them together.
 //   - Knowing less is safe. A label that cannot be followed withholds more, a label that is not known to
 //     change in a deploy excuses nobody, and a function whose direction is not known holds an alert back.

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 )
 
@@ -35,6 +37,8 @@ type hop struct {
 	adds  bool     // results get labels from other series
 	hides bool     // it is the left of an `or on`, so a series is a result itself, and hides others
 	join  *join    // nil unless it matters which series of another operand match, and that can be known
+
+	regexSize int // of label_replace
 }
 
 // A join is a binary operator with `on` or `ignoring`, as one of its operands sees it.
@@ -52,7 +56,7 @@ func newHop(parent, child parser.Expr, next *hop) *hop {
 	case *parser.Call:
 		switch h.adds = n.Func.Name == "info"; n.Func.Name {
 		case "label_replace":
-			h.sets, h.reads = text(n.Args[1]), texts(n.Args[3:4])
+			h.sets, h.reads, h.regexSize = text(n.Args[1]), texts(n.Args[3:4]), engine.PatternSize(text(n.Args[4]))
 		case "label_join":
 			h.sets, h.reads = text(n.Args[1]), texts(n.Args[3:])
 		}
@@ -115,7 +119,29 @@ type follower struct {
 	beyond  map[passage][]trail
 	// credit grows with each series and shrinks with each match, so that no join takes the square of its series.
 	credit int
+	effort *effort // shared with the followers that come from it
 }
+
+// An effort is the work on one producer count. That holds a lock, and so cannot wait for the request's budget. Instead it
+// stops at its allowance, and is begun again with a larger one once that much has been paid for.
+type effort struct {
+	meter.Cost
+	allowance int64
+}
+
+// firstAllowance is about 30 ms of work.
+const firstAllowance = 1 << 20
+
+func (e *effort) overrun() bool { return e.Work > e.allowance }
+
+// spend counts the work on one pattern, and reports whether it was allowed.
+func (e *effort) spend(p Pattern, more int) bool {
+	e.Work += int64(32 + 8*len(p) + more)
+	return !e.overrun()
+}
+
+// keep counts the memory of one.
+func (e *effort) keep(p Pattern) { e.Bytes += int64(96 + 32*len(p)) }
 
 // A passage is the series that have the same labels at a join, on their way to some hop.
 type passage struct {
@@ -126,7 +152,7 @@ type passage struct {
 const creditPerSeries = 256
 
 func followFleet(r *roster.Completeness, producerLabel string) *follower {
-	return &follower{producerLabel: producerLabel, catalogs: func(yield func(*roster.Catalog) bool) {
+	return &follower{producerLabel: producerLabel, effort: &effort{allowance: math.MaxInt64}, catalogs: func(yield func(*roster.Catalog) bool) {
 		for _, list := range r.Lists {
 			for _, c := range list.Catalogs {
 				if !yield(c) {
@@ -139,7 +165,7 @@ func followFleet(r *roster.Completeness, producerLabel string) *follower {
 
 // of returns a follower for one producer's series.
 func (f *follower) of(c *roster.Catalog) *follower {
-	return &follower{producerLabel: f.producerLabel, catalogs: slices.Values([]*roster.Catalog{c}), fleet: f}
+	return &follower{producerLabel: f.producerLabel, catalogs: slices.Values([]*roster.Catalog{c}), fleet: f, effort: f.effort}
 }
 
 // used reports whether anything has been worked out from other producers' series.
@@ -147,12 +173,18 @@ func (f *follower) used() bool { return f.indexes != nil }
 
 // follow returns what becomes of a source's series below some hop, or at the top if that is nil.
 func (f *follower) follow(s *source, l labels.Labels, until *hop) []trail {
+	if f.effort.overrun() {
+		return nil
+	}
 	f.credit += creditPerSeries
 	return f.climb(trail{Pattern: patternOf(l), whole: true}, s.first, until)
 }
 
 func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
 	for ; h != until; h = h.next {
+		if !f.effort.spend(t.Pattern, h.matching(t.Pattern)) {
+			return nil
+		}
 		if h.hides && len(h.up(t.Pattern)) < len(t.Pattern) {
 			if f.credit--; f.credit < 0 {
 				return f.pay(nil)
@@ -168,6 +200,15 @@ func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
 		t = h.pass(t)
 	}
 	return append(ends, t)
+}
+
+// matching is the work of label_replace's regular expression.
+func (h *hop) matching(p Pattern) int {
+	if h.regexSize == 0 {
+		return 0
+	}
+	value, _ := p.value(h.reads[0])
+	return min(h.regexSize*(1+len(value)), mostMatching)
 }
 
 // pass takes a trail through an operator without looking at any other series.
@@ -208,11 +249,15 @@ func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 	}
 	for _, partner := range partners {
 		both := slices.Concat(own, partner)
+		if !f.effort.spend(both, 0) {
+			break
+		}
 		slices.SortStableFunc(both, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
 		both = slices.CompactFunc(both, func(a, b labels.Label) bool { return a.Name == b.Name })
 		for _, end := range f.climb(trail{Pattern: both, whole: true, blind: t.blind}, h.next, until) {
 			if hash := end.hash(); !seen[hash] || !end.whole {
 				seen[hash], ends = true, append(ends, end)
+				f.effort.keep(end.Pattern)
 			}
 		}
 	}
@@ -225,6 +270,7 @@ func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 
 // pay returns some trails, or one that knows nothing if they cannot be afforded.
 func (f *follower) pay(ends []trail) []trail {
+	f.effort.spend(nil, 32*len(ends))
 	if f.credit -= len(ends); f.credit < 0 {
 		f.credit = 0
 		return []trail{{blind: true}}
@@ -241,7 +287,7 @@ func (f *follower) index(h *hop) map[uint64][]Pattern {
 	}
 	index, seen, known := map[uint64][]Pattern{}, map[uint64]bool{}, true
 	for c := range f.catalogs {
-		for i := range h.join.partners {
+		for i := 0; i < len(h.join.partners) && f.effort.spend(nil, c.Names().Len()/16); i++ {
 			s := &h.join.partners[i]
 			s.selector.All(c, func(l labels.Labels) {
 				for _, t := range f.follow(s, l, h.join.other) {
@@ -250,6 +296,7 @@ func (f *follower) index(h *hop) map[uint64][]Pattern {
 					if !seen[p.hash()] {
 						key := h.join.key(p).hash()
 						seen[p.hash()], index[key] = true, append(index[key], p)
+						f.effort.keep(p)
 					}
 				}
 			})

@@ -2,12 +2,17 @@ package coverage_test
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
+	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // playing returns a fleet that has pushed, at each of some steps, the series that a script gives for it.
@@ -152,4 +157,39 @@ func TestAJoinOfCrowdsMayLackAFew(t *testing.T) {
 		}
 	})
 	f.want(`sum by (depot) (x and on (job) x)`, 0.9, "d0=200 d1=200")
+}
+
+// The join's result is a few summaries, and its coverage takes a hundred partners for each series.
+func TestFollowingAJoinIsInsideTheRequestsBudget(t *testing.T) {
+	f := playing(t, 4, func(at int, say func(string, ...any)) {
+		for i := range 2000 {
+			if i > 400 || at < 3 {
+				say(`x{instance="h%d",pod="p%[1]d",rack="r%d"} 1`, i, i%20)
+			}
+		}
+	})
+	expr, err := engine.Parse(`sum by (pod) (x and on (rack) x)`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ask := func(cache *coverage.Cache, budget int64) (withheld int, blank bool, paid int64) {
+		var c roster.Completeness
+		c.Reset()
+		for _, s := range f.Shards {
+			if _, err := s.Roster().Read(roster.NewScope([]roster.Selector{roster.NewSelector(nil)}), s.Position(), roster.Demand{Reads: batch.Span{From: epoch, To: f.Now()}}, &c); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.Pay = func(cost meter.Cost) bool { paid += cost.Work; return paid <= budget }
+		all, blank := coverage.NewRule(expr, querytest.Label).Withhold(cache, &c, 1, querytest.At(f.Now()))
+		return len(all), blank, paid
+	}
+	var cache coverage.Cache
+	want, _, cost := ask(new(coverage.Cache), math.MaxInt64)
+	if withheld, blank, paid := ask(&cache, 0); withheld != 1 || !blank || paid > cost/10 {
+		t.Errorf("with no budget, it did %d of %d, and withheld %d", paid, cost, withheld)
+	}
+	if withheld, _, _ := ask(&cache, math.MaxInt64); withheld != want || want < 2000 {
+		t.Errorf("after a try that was stopped, %d are withheld, and else %d", withheld, want)
+	}
 }

@@ -17,8 +17,23 @@ func share(complete, missing int) float64 { return float64(complete) / float64(c
 
 // withhold returns the operand's groups that fall short. blank says that none is left at any step.
 func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid, alerting bool) (withheld []Withheld, blank bool) {
+	for allowance := int64(firstAllowance); ; allowance *= 4 {
+		e := &effort{allowance: allowance}
+		withheld, blank = t.withholdWithin(e, r, replacements, least, g, alerting)
+		if e.Work > 0 && r.Pay != nil && !r.Pay(e.Cost) {
+			return []Withheld{{From: g.Start, To: g.At(g.Len() - 1)}}, true
+		} else if !e.overrun() {
+			return withheld, blank
+		}
+	}
+}
+
+// withholdWithin gives nothing of use if it overruns.
+func (t *producerCount) withholdWithin(e *effort, r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid, alerting bool) (withheld []Withheld, blank bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.fleet = followFleet(r, t.producerLabel)
+	t.fleet.effort = e
 	t.follow(r, g.Start)
 	defer t.leave()
 	doubts := t.doubts(least)

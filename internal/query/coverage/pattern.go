@@ -124,7 +124,7 @@ func upwardCall(c *parser.Call) (transform, bool) {
 	return same, true
 }
 
-// These bound the work on a label, which is done for each series of each producer, outside the request's budget.
+// These bound the work on a label, which is done for each series of each producer.
 const mostMatching, longestValue = 1 << 18, 4 << 10
 
 // value knows that no series has a label with no name, which is how label_replace sets a constant.

@@ -65,7 +65,6 @@ func (c *class) steady() int { return max(0, c.members-c.aside) }
 
 // follow brings the producer count to a completeness report, for the steps from start on.
 func (t *producerCount) follow(r *roster.Completeness, start int64) {
-	t.fleet = followFleet(r, t.producerLabel)
 	size := 256
 	for _, list := range r.Lists {
 		size += 2*len(list.Catalogs) + 8*len(list.Absentees)
@@ -94,9 +93,10 @@ func (t *producerCount) follow(r *roster.Completeness, start int64) {
 	}
 }
 
-// leave lets go of a completeness report. Counts that depend on a join between producers are no use for the next.
+// leave lets go of a completeness report. Counts that depend on a join between producers are no use for the next,
+// and nor are those that were not finished.
 func (t *producerCount) leave() {
-	if t.fleet.used() {
+	if t.fleet.used() || t.fleet.effort.overrun() {
 		t.shards, t.groups, t.byHash, t.classes, t.known, t.signed = nil, nil, nil, nil, nil, nil
 	}
 	t.fleet = nil

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"vouch/internal/sched/meter"
 	"vouch/internal/wire/batch"
 )
 
@@ -18,6 +19,8 @@ type Completeness struct {
 	Lists []*ProducerList
 	// Err is ErrExpired if Absent has found a position gone since it was read. What it gave is then of no use.
 	Err error
+	// Pay, if not nil, is told of costly work that has been done on the report, and says whether there may be more. It may wait.
+	Pay func(meter.Cost) bool
 
 	sources []source // by producer list
 	window  window

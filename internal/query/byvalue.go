@@ -1,0 +1,93 @@
+package query
+
+import (
+	"context"
+	"regexp"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/refusal"
+)
+
+// judgeValues finds the groups of count_values that lack too much. It comes once the grid is final, and before the
+// attempt takes a slot of the exact path, since the queries that it asks may need one.
+func (a *attempt) judgeValues(ctx context.Context) (err error) {
+	a.byValue = nil
+	if a.grid.Len() == 0 || a.req.prefetch || a.past != nil || a.completeness.Count() == 0 {
+		return nil
+	}
+	a.narrow()
+	rule, least := a.coverageRule(), a.req.MinCoverage
+	if a.alerting != nil {
+		least = a.alerting.MinCoverage
+	} else if a.recorded != nil {
+		least = a.recorded.Least
+	}
+	if rule == nil || least == 0 || !rule.CountsValues() {
+		return nil
+	}
+	completeness := a.completeness
+	if a.alerting != nil {
+		completeness = a.excused()
+	}
+	a.byValue, err = rule.ByValue(&a.query.selectorState.coverage, completeness, least, a.grid, func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error) {
+		return a.askAtCut(ctx, only(producers, expr, a.cfg.ProducerLabel), g)
+	})
+	return err
+}
+
+// askAtCut evaluates another expression as of the attempt's cut, with nothing withheld.
+func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid) (promql.Matrix, error) {
+	req, at := Request{Expr: engine.Print(expr), Grid: g, Options: a.req.Options, Quiet: true}, a.cut
+	at.ceiling = a.evidence.Watermark
+	req.Cut, req.MinCoverage, req.MaxError, req.Limit, req.Source = at.String(), 0, 0, 0, certificate.Auto
+	if a.req.Source == certificate.Exact {
+		req.Source = certificate.Exact
+	}
+	answer, err := a.Engine.answer(ctx, req)
+	if answer.Certificate.Refused == refusal.CutExpired { // The client may have given no cut, and then only has to retry.
+		err = a.expired(roster.ErrExpired)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m := engine.ToMatrix(answer.Value)
+	return m, a.charge(meter.Cost{Bytes: 4 * engine.Size(m), Work: 16 * int64(m.TotalSamples())}) // It is yet to be tallied.
+}
+
+// only narrows an expression to some producers, if that leaves their results as they are.
+func only(producers []string, expr parser.Expr, producerLabel string) parser.Expr {
+	const most = 1000 // A longer list would be refused as a regular expression.
+	if producers == nil || len(producers) > most || !plan.Local(expr, producerLabel) {
+		return expr
+	}
+	var quoted []string
+	for _, id := range producers {
+		quoted = append(quoted, regexp.QuoteMeta(id))
+	}
+	among, err := labels.NewMatcher(labels.MatchRegexp, producerLabel, strings.Join(quoted, "|"))
+	expr = engine.Clone(expr)
+	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
+		if s, ok := n.(*parser.VectorSelector); ok && err == nil {
+			s.LabelMatchers = append(s.LabelMatchers, among)
+		}
+		return nil
+	})
+	return expr
+}
+
+// assessValues holds an alerting rule back from those groups.
+func (a *attempt) assessValues() {
+	if len(a.byValue) > 0 && len(a.answer.Withheld) == 0 {
+		a.answer.Assessment = a.coverageRule().Assess(&a.query.selectorState.coverage, a.excused(), a.grid)
+	}
+	a.answer.Withheld = append(a.answer.Withheld, a.byValue...)
+}

@@ -1,0 +1,154 @@
+package coverage
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+)
+
+// The groups of count_values go by their members' values, which no roster has. Withhold takes all of them for one, and so
+// would show the count of a value that only dark hosts have. What is here looks at those hosts' values.
+
+// An Evaluator gives an expression's results at the cut, with nothing withheld. Unless producers is nil, only theirs are needed.
+type Evaluator func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error)
+
+// mostByValue bounds the evaluations for one query. The groups of any further count_values may lack nobody.
+const mostByValue = 4
+
+// CountsValues is false if ByValue can have nothing to do.
+func (r *Rule) CountsValues() bool { return r.countsValues }
+
+// ByValue returns what must be withheld besides what Withhold gives.
+func (r *Rule) ByValue(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid, evaluate Evaluator) (_ []Withheld, err error) {
+	evaluated := 0
+	withheld, _ := r.spread(g, func(o *operand, g engine.Grid) (found []Withheld, _ bool) {
+		if !isCountValues(o.expr) || err != nil {
+			return nil, false
+		}
+		agg := o.expr.(*parser.AggregateExpr)
+		missing, _ := newRule(agg.Expr, r.producerLabel, false).Withhold(cache, completeness, least, g)
+		if len(missing) == 0 {
+			return nil, false
+		} else if evaluated++; evaluated > mostByValue {
+			return newRule(agg, r.producerLabel, false).Withhold(cache, completeness, 1, g)
+		}
+		found, err = r.byValue(agg, missing, least, g, evaluate)
+		return found, false
+	})
+	return withheld, err
+}
+
+// Assess is the assessment of Judge, for a rule of which only ByValue withholds anything.
+func (r *Rule) Assess(cache *Cache, completeness *roster.Completeness, g engine.Grid) Assessment {
+	return r.newAssessor(completeness, g).assess(cache)
+}
+
+func isCountValues(e parser.Expr) bool {
+	a, ok := e.(*parser.AggregateExpr)
+	return ok && a.Op == parser.COUNT_VALUES
+}
+
+// A valueStep is one group of count_values at one step.
+type valueStep struct {
+	group string
+	at    int64
+}
+
+// A tally is what missing producers give to one.
+type tally struct {
+	members, producers int
+	last               string // of those producers
+}
+
+// byValue judges the groups that have some of the members which are missing.
+func (r *Rule) byValue(agg *parser.AggregateExpr, missing []Withheld, least float64, g engine.Grid, evaluate Evaluator) (withheld []Withheld, _ error) {
+	members, err := evaluate(agg.Expr, g, producersOf(missing, r.producerLabel))
+	if err != nil {
+		return nil, err
+	}
+	tallies := r.tally(agg, members, NewIndex(missing))
+	if len(tallies) == 0 {
+		return nil, nil
+	}
+	counts, err := evaluate(agg, g, nil)
+	for _, s := range counts {
+		group := s.Metric.String()
+		for _, p := range s.Floats {
+			t, found := tallies[valueStep{group, p.T}]
+			if !found {
+				continue
+			}
+			// The complete producers are taken to have as many members each as the missing ones.
+			complete := (max(0, int(p.F)-t.members)*t.producers + t.members - 1) / t.members
+			if !covered(complete, t.producers, least) {
+				pattern := patternOf(s.Metric)
+				if !agg.Without {
+					pattern = pattern.spelled(agg.Grouping)
+				}
+				withheld = append(withheld, Withheld{Pattern: pattern, From: p.T, To: p.T, Coverage: share(complete, t.producers), Since: p.T, Changed: p.T})
+			}
+		}
+	}
+	return joinRuns(withheld, g.Step), err
+}
+
+// producersOf returns nil unless each group is of one producer.
+func producersOf(groups []Withheld, producerLabel string) (all []string) {
+	for _, w := range groups {
+		id, known := w.Pattern.value(producerLabel)
+		if !known {
+			return nil
+		}
+		all = append(all, id)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// tally sorts the points at which members are missing into their groups.
+func (r *Rule) tally(agg *parser.AggregateExpr, members promql.Matrix, missing Index) map[valueStep]tally {
+	producer := func(s promql.Series) string { return s.Metric.Get(r.producerLabel) }
+	slices.SortFunc(members, func(a, b promql.Series) int { return strings.Compare(producer(a), producer(b)) })
+	tallies := map[valueStep]tally{}
+	for _, s := range members {
+		var spans []Withheld
+		missing.Covering(s.Metric, func(w Withheld) { spans = append(spans, w) })
+		add := func(at int64, value string) {
+			if !slices.ContainsFunc(spans, func(w Withheld) bool { return w.From <= at && at <= w.To }) {
+				return
+			}
+			key := valueStep{valueGroup(agg, s.Metric, value).String(), at}
+			t := tallies[key]
+			if id := producer(s); id == "" || id != t.last { // A member without one stands for many.
+				t.producers, t.last = t.producers+1, id
+			}
+			t.members++
+			tallies[key] = t
+		}
+		for i := 0; spans != nil && i < len(s.Floats); i++ {
+			add(s.Floats[i].T, strconv.FormatFloat(s.Floats[i].F, 'f', -1, 64))
+		}
+		for i := 0; spans != nil && i < len(s.Histograms); i++ {
+			add(s.Histograms[i].T, s.Histograms[i].H.String())
+		}
+	}
+	return tallies
+}
+
+// valueGroup returns the labels of the result that counts a member.
+func valueGroup(agg *parser.AggregateExpr, member labels.Labels, value string) labels.Labels {
+	b := labels.NewBuilder(labels.NewBuilder(member).Set(text(agg.Param), value).Labels())
+	if agg.Without {
+		schema.Metadata{}.SetToLabels(b.Del(agg.Grouping...))
+		return b.Labels()
+	}
+	return b.Keep(append(slices.Clip(agg.Grouping), text(agg.Param))...).Labels()
+}

@@ -1,0 +1,43 @@
+package coverage_test
+
+import (
+	"strings"
+	"testing"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+)
+
+// Of 100 hosts, those with the version 1 are all dark, and so are two of the four with 2, one of the two with 3, and two of the rest.
+func TestEachValueThatIsCountedHasItsOwnCoverage(t *testing.T) {
+	versions := map[int]int{0: 1, 1: 1, 2: 2, 3: 2, 4: 3, 7: 2, 8: 2, 9: 3}
+	f := playing(t, 10, func(at int, say func(string, ...any)) {
+		for i := range 100 {
+			for part := 0; part < 2 && (i > 6 || at < 5); part++ {
+				say(`version{instance="h.%d",part="%d",rack="r%d"} %d`, i, part, min(i/2, 1), versions[i])
+			}
+		}
+	})
+	f.want(`count_values("v", version)`, 0.9, "0=184 3=4 -1 -2")
+	f.want(`count_values("v", version)`, 0.5, "0=184 2=8 3=4 -1")
+	f.want(`count_values("v", version)`, 0, "0=184 1=4 2=8 3=4")
+	f.want(`count_values without (instance, part, rack) ("v", version) > 0`, 0.9, "0=184 3=4 -1 -2")
+	f.want(`count_values("v", version == 1)`, 0.9, "refused: incomplete")
+	f.want(`count_values("v", max by (rack) (version))`, 0.9, "3=1 -1")
+	f.want(`max_over_time(count_values("v", version)[2m:15s])`, 0.9, "0=184 3=4 -1 -2")
+	f.want(`sum(count_values("v", version))`, 0.9, "all=200")
+
+	g := engine.Grid{Start: epoch + 4*step.Milliseconds(), End: epoch + 5*step.Milliseconds(), Step: step.Milliseconds()}
+	if got, _ := f.ask(`count_values("v", version == 1)`, g); got != "1=4 -1" {
+		t.Errorf("the graph is %s", got)
+	}
+	for range 2 { // The second is from the results cache.
+		if a, err := f.Ask(`count_values("v", version == 1)`, g, func(r *query.Request) { r.Encode = []byte{} }); err != nil || strings.Count(string(a.Data), `"4"`) != 1 {
+			t.Errorf("got %s, %v", a.Data, err)
+		}
+	}
+	if a, err := f.Ask(`count_values("v", version)`, querytest.At(f.Now()), func(r *query.Request) { r.Alerting = true }); err != nil || len(a.Withheld) != 2 {
+		t.Errorf("a rule is held back from %v, %v", a.Withheld, err)
+	}
+}
