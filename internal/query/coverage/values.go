@@ -62,8 +62,8 @@ type valueStep struct {
 	at    int64
 }
 
-// A tally is what missing producers give to one.
-type tally struct {
+// A contribution is what missing producers give to one.
+type contribution struct {
 	members, producers int
 	last               string // of those producers
 }
@@ -74,15 +74,15 @@ func (r *Rule) byValue(agg *parser.AggregateExpr, missing []Withheld, least floa
 	if err != nil {
 		return nil, err
 	}
-	tallies := r.tally(agg, members, NewIndex(missing))
-	if len(tallies) == 0 {
+	given := r.sortOut(agg, members, NewIndex(missing))
+	if len(given) == 0 {
 		return nil, nil
 	}
 	counts, err := evaluate(agg, g, nil)
 	for _, s := range counts {
 		group := s.Metric.String()
 		for _, p := range s.Floats {
-			t, found := tallies[valueStep{group, p.T}]
+			t, found := given[valueStep{group, p.T}]
 			if !found {
 				continue
 			}
@@ -113,11 +113,11 @@ func producersOf(groups []Withheld, producerLabel string) (all []string) {
 	return slices.Compact(all)
 }
 
-// tally sorts the points at which members are missing into their groups.
-func (r *Rule) tally(agg *parser.AggregateExpr, members promql.Matrix, missing Index) map[valueStep]tally {
+// sortOut sorts the points at which members are missing into their groups.
+func (r *Rule) sortOut(agg *parser.AggregateExpr, members promql.Matrix, missing Index) map[valueStep]contribution {
 	producer := func(s promql.Series) string { return s.Metric.Get(r.producerLabel) }
 	slices.SortFunc(members, func(a, b promql.Series) int { return strings.Compare(producer(a), producer(b)) })
-	tallies := map[valueStep]tally{}
+	given := map[valueStep]contribution{}
 	for _, s := range members {
 		var spans []Withheld
 		missing.Covering(s.Metric, func(w Withheld) { spans = append(spans, w) })
@@ -126,12 +126,12 @@ func (r *Rule) tally(agg *parser.AggregateExpr, members promql.Matrix, missing I
 				return
 			}
 			key := valueStep{valueGroup(agg, s.Metric, value).String(), at}
-			t := tallies[key]
+			t := given[key]
 			if id := producer(s); id == "" || id != t.last { // A member without one stands for many.
 				t.producers, t.last = t.producers+1, id
 			}
 			t.members++
-			tallies[key] = t
+			given[key] = t
 		}
 		for i := 0; spans != nil && i < len(s.Floats); i++ {
 			add(s.Floats[i].T, strconv.FormatFloat(s.Floats[i].F, 'f', -1, 64))
@@ -140,7 +140,7 @@ func (r *Rule) tally(agg *parser.AggregateExpr, members promql.Matrix, missing I
 			add(s.Histograms[i].T, s.Histograms[i].H.String())
 		}
 	}
-	return tallies
+	return given
 }
 
 // valueGroup returns the labels of the result that counts a member.
