@@ -9,7 +9,7 @@ This is that reading, of the changes since `e4d012a`. It changed no check. A ver
 | --- | --- |
 | `held` in the simulation's oracle | The old check was wrong, as a slow scrape is now waited for. But the new one believes the collector's own `Held`, for as long as that is its stream's last batch, and grants 330 s where the roster ignores a larger claim. It would miss a watermark that is up to 330 s too old because a collector overstates `Held`, or because a dead one's is not forgotten. |
 | `tools/hostile` in `.ci/run` | It did not run in CI before, so nothing is lost. But it runs without its limits on latency, and allows a process 12 GiB where the test's own limit is 6, for which no reason is recorded. CI would miss an attack that slows others by any amount short of failing them, or that doubles the memory. |
-| `ALERTS` in the corpus | The old test was wrong, as it pushed `ALERTS`, which now shows only the cluster's own. The three queries concerned are now checked only under another name, so it would miss their being refused or wrong on the real `ALERTS`. Simpler queries on that are tested in `internal/ruler`. |
+| `ALERTS` in the corpus | Its three queries were checked only under another name, since a selector on `ALERTS` saw nothing that was pushed. That has [since been fixed](bugs/sent-alerts-are-hidden.md), and the test is again as it was. |
 | the untidy fleets of `tools/sim` | They are new, and leave out the trouble `limits` because of a known issue. They would miss any bug that needs refused series together with a second job, a reload, an import or a target's own timestamps. |
 | `TestManyFailingTargetsAreAllNamed` | It went from 10,000 targets to 100, and the test of cost that replaces it counts allocations for 1,000. Comparing each series with each failure would pass if it allocated nothing. It is now back at the old size. |
 | `TestDamageThatACheckpointCoversCostsNothing` | It gains a recovery before the log is trimmed. But it now recovers through the server that has the checkpoint, and so would miss a plan that overlooks another server's. Run through another server, as before, it passes. |

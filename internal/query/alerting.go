@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -92,7 +91,7 @@ func (a *attempt) holes() coverage.Holes {
 	return func(s *parser.VectorSelector) []coverage.Withheld {
 		if a.past != nil && a.past.selectors[s.Name] != nil {
 			return a.past.selectors[s.Name].Withheld
-		} else if IsBuiltin(engine.MetricName(s.LabelMatchers)) {
+		} else if SelectsBuiltin(s.LabelMatchers) && savedPart(s.LabelMatchers) == nil {
 			return nil
 		}
 		return dropped

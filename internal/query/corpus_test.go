@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -113,7 +112,6 @@ func TestCorpusIsAnsweredFromSummaries(t *testing.T) {
 }
 
 func checkCorpusQuery(t *testing.T, stock enginetest.Func, q corpusQuery) (outcome string) {
-	q.Expr = strings.ReplaceAll(q.Expr, "ALERTS", "sent_alerts") // The samples are pushed, and ALERTS shows only the cluster's own.
 	expr, err := engine.Parse(q.Expr)
 	if err != nil {
 		return "invalid"

@@ -46,6 +46,8 @@ type Derived interface {
 	Salvage(expr string, sent Sent, try func(expr string) error) (expanded string, warnings []string, err error)
 	// Builtin has the samples of the cluster's own metrics.
 	Builtin() storage.Queryable
+	// AlertNames returns those that the cluster's own ALERTS can have.
+	AlertNames() map[string]bool
 	// Undecided looks at the alerting rules whose ALERTS the selectors may see. It returns the first step that one has yet
 	// to decide, among those that have decided all up to a time, and among the others. Either may be batch.Forever.
 	Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64)
@@ -85,6 +87,9 @@ func (e *Engine) salvage(ctx context.Context, req Request, failed *Answer, failu
 	}
 	req.Expr, req.salvaged = expanded, true
 	answer, err := e.answer(ctx, req)
+	if a.sent != nil {
+		answer.doubted, warnings = a.sent.doubted, append(warnings, a.sent.warnings()...)
+	}
 	first := 0
 	if answer.Certificate.Certified != nil { // The word that it is not certified stays ahead.
 		first = 1
@@ -117,7 +122,12 @@ func (a *attempt) expandAll(ctx context.Context) (string, error) {
 	if a.sent, err = a.findSent(ctx, text); err != nil || a.sent == nil {
 		return text, err
 	}
-	return a.sent.expandWith(func(sent Sent) (string, error) { return a.derived.Merge(a.req.Expr, sent) })
+	if a.sent.merged, err = a.sent.merge(); err == nil && a.alerting != nil && engine.CallsInfo(a.query.expr) {
+		if _, unseen := a.derived.Shadows(a.sent.merged); len(unseen) > 0 { // A client is warned, but a rule would pass over that.
+			err = Invalid{fmt.Errorf("info cannot look up the series of recording rules; leave %s out of its pattern", strings.Join(unseen, ", "))}
+		}
+	}
+	return a.sent.merged, err
 }
 
 // needsNoRules reports whether a query can do without the rules that an error says are unavailable: it reads no series.
@@ -139,19 +149,13 @@ func builtins(expr parser.Expr) (n int) {
 	return n
 }
 
-// selectsOwn reports whether a selector is on one of the cluster's own metrics, or on an archive. It sees nothing that was
-// sent under that name: a Prometheus with the same rules would double ALERTS, and any host could forge the others.
-func selectsOwn(matchers []*labels.Matcher) bool {
-	name := engine.MetricName(matchers)
-	return IsBuiltin(name) || strings.HasPrefix(name, aliasPrefix)
-}
-
 // producersOf returns what finds a selector's producers in a roster.
 func producersOf(matchers []*labels.Matcher) roster.Selector {
-	if selectsOwn(matchers) { // No series has two names.
-		matchers = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, engine.MetricName(matchers)))
+	if saved := savedPart(matchers); saved != nil {
+		return roster.NewSelector(saved)
 	}
-	return roster.NewSelector(matchers)
+	// No series has two names.
+	return roster.NewSelector(append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, engine.MetricName(matchers))))
 }
 
 // holdForRules keeps a client's watermark short of the first step that a rule has yet to decide, from which on ALERTS may change. A
@@ -182,9 +186,9 @@ func (a *attempt) warnOfDerived() {
 	if _, unseen := a.derived.Shadows(a.req.Expr); len(unseen) > 0 {
 		warn("the series of recording rules are left out, since this selector would see them only by their exact name: %s.", strings.Join(unseen, ", "))
 	}
-	for _, selector := range a.sent.leftOut {
-		warn(`samples that were sent as %s are left out, since a recording rule has that name. Select them with __sent__="".`, selector)
-	}
+	a.answer.Warnings = append(a.answer.Warnings, a.sent.warnings()...)
 }
 
-func (q *prepared) onlyBuiltin() bool { return q.builtins > 0 && q.builtins == len(q.selectors) }
+func (q *prepared) onlyBuiltin() bool {
+	return q.builtins > 0 && q.builtins == len(q.selectors) && !q.readsSaved
+}

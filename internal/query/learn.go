@@ -20,7 +20,7 @@ const (
 // learn tells the planner what a client like this one will ask next. It returns the check that
 // failed, which may be nil, without the advice to keep asking if that would not help.
 func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
-	undeclared := a.alerting != nil && a.sent != nil // The plan has only the plain expansion of a rule.
+	undeclared := a.alerting != nil && a.sent != nil || a.req.companion // The plan has only the plain expansion of a rule.
 	if a.req.Quiet && !undeclared || a.query.split == nil || !a.usualLookback() {
 		return failure
 	}

@@ -18,7 +18,7 @@ func needOf(selectors [][]*labels.Matcher, producerLabel string) shard.Need {
 	need := shard.Need{All: len(selectors) == 0}
 	for _, matchers := range selectors {
 		producers := valuesOf(matchers, producerLabel)
-		if len(producers) == 0 || IsBuiltin(engine.MetricName(matchers)) {
+		if len(producers) == 0 || SelectsBuiltin(matchers) {
 			return shard.Need{All: true}
 		}
 		need.Producers = append(need.Producers, producers...)

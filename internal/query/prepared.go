@@ -39,6 +39,7 @@ type prepared struct {
 	need          shard.Need
 	builtins      int // of the selectors
 	onlyAlerts    bool
+	readsSaved    bool        // beside its builtins
 	split         *plan.Split // nil if unplannable says why
 	unplannable   error
 	variantSets   []*variantSet // in the order to try
@@ -84,7 +85,8 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	q.selectors = q.selectorState.selectors
 	if q.builtins = builtins(expr); q.builtins > 0 {
 		q.unplannable = errBuiltin
-		q.onlyAlerts = !slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return engine.MetricName(m) != Alerts })
+		q.readsSaved = slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return savedPart(m) != nil })
+		q.onlyAlerts = !q.readsSaved && !slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return engine.MetricName(m) != Alerts })
 	} else if lists != nil {
 		q.variantSets, q.unplannable = lists.split(text, general, expr, producerLabel)
 	} else {

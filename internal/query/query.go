@@ -88,6 +88,14 @@ func New(cfg Config) *Engine {
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
+	answer, err := e.answerOrSalvage(ctx, req)
+	if err == nil && req.Alerting && len(answer.doubted) > 0 {
+		return e.weighDoubted(ctx, req, answer)
+	}
+	return answer, err
+}
+
+func (e *Engine) answerOrSalvage(ctx context.Context, req Request) (*Answer, error) {
 	answer, err := e.answer(ctx, req)
 	if err != nil && e.derived != nil && Failed(err) && answer.Certificate.Verifiable == nil {
 		return e.salvage(ctx, req, answer, err)
@@ -110,6 +118,12 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
 		return a.answer, err
 	}
+	if a.sent.misjudged(ctx) {
+		req.results = a.sent.results
+		return e.answer(ctx, req)
+	} else if a.sent != nil {
+		a.answer.doubted = a.sent.doubted
+	}
 	if c.Source == certificate.Exact && c.Certified == nil && a.past == nil {
 		a.noteFallback()
 	}
@@ -120,6 +134,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		return e.answer(ctx, req)
 	}
 	a.warnOfDerived()
+	a.warnOfUnseenOwn()
 	if a.past != nil {
 		a.answer.Warnings = append(a.answer.Warnings, a.past.warnings()...)
 	}
@@ -148,6 +163,7 @@ type attempt struct {
 	doubt      *Doubt            // nil unless the answer may be unconfirmed
 	past       *past             // nil unless it reads an archive
 	sent       *sentSeries       // nil unless its recorded names need more than their rules
+	unseenOwn  []string          // the selectors on the cluster's own names that leave out what was sent
 	recorded   *archive.Contents // taken out of req, which the canary may ask again
 	unarchived bool              // it names a rule that has an archive, but reads only later steps
 	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.
@@ -196,6 +212,9 @@ func (a *attempt) run(ctx context.Context) (err error) {
 		return err
 	}
 	if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen()); err != nil {
+		return err
+	}
+	if err = a.admitSent(ctx); err != nil {
 		return err
 	}
 	if t := a.query.expr.Type(); a.req.Grid.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {

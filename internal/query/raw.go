@@ -181,7 +181,7 @@ func (a *attempt) rawAtCut(from sources) storage.Queryable {
 	return append(union{{Queryable: withoutOwn{all}}}, own...)
 }
 
-// withoutOwn is a store that has nothing for a selector on one of the cluster's own names.
+// withoutOwn is a store that gives a selector on one of the cluster's own names only its savedPart.
 type withoutOwn struct{ storage.Queryable }
 
 func (w withoutOwn) Querier(mint, maxt int64) (storage.Querier, error) {
@@ -192,7 +192,7 @@ func (w withoutOwn) Querier(mint, maxt int64) (storage.Querier, error) {
 type withoutOwnQuerier struct{ storage.Querier }
 
 func (q withoutOwnQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if selectsOwn(matchers) {
+	if matchers = savedPart(matchers); matchers == nil {
 		return storage.EmptySeriesSet()
 	}
 	return q.Querier.Select(ctx, sorted, hints, matchers...)

@@ -3,6 +3,7 @@ package query
 import (
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
@@ -30,6 +31,10 @@ type Request struct {
 	record        *archive.Contents // to be filled in for Engine.Record
 	salvaged      bool              // some recording rules in it are coverage.Unknown
 	pastRetention bool              // it is known to read from beyond the retention
+
+	results       map[string]*knownResults // of its recording rules, from an earlier attempt
+	companion     bool                     // an alerting rule needs it at every step
+	countsDoubted bool                     // the sent series that may be copies are taken not to be
 }
 
 // Options are what a client may demand of an answer.
@@ -66,6 +71,11 @@ type Answer struct {
 	BeyondRetention bool                // summaries may then have what the raw samples have lost
 	Withheld        []coverage.Withheld // all of it, however brief the certificate
 	Assessment      coverage.Assessment
+	// Undecided has, for an alerting rule, the results that may or may not be there, each with all its labels and at one step.
+	// Those that are in Value too may be pages that are held back.
+	Undecided []coverage.Withheld
+
+	doubted []labels.Labels // the marks of the sent series that may be copies
 }
 
 // Invalid is the error for a request that is wrong in itself, such as bad PromQL.

@@ -3,12 +3,15 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -18,8 +21,12 @@ import (
 type Sent interface {
 	// Series visits those that a selector matches, until told to stop. It may visit one twice.
 	Series(matchers []*labels.Matcher, visit func(labels.Labels) (more bool))
+	// Results returns the labels of what another query gives at this one's steps, unless it cannot be answered now.
+	Results(query string) (_ []labels.Labels, known bool)
 	// LeftOut hears of a selector that does without some of them.
 	LeftOut(selector string)
+	// Doubt hears of the labels that mark some which may or may not be copies, and says whether they are to count.
+	Doubt(mark labels.Labels) (count bool)
 }
 
 // sentSeries is the Sent of an attempt.
@@ -30,6 +37,17 @@ type sentSeries struct {
 	readers []shard.Reader
 	leftOut []string
 	err     error
+
+	asked, merged string                   // the query, before and after its expansion
+	results       map[string]*knownResults // by query
+	doubted       []labels.Labels
+}
+
+// knownResults are the labels of a query's results.
+type knownResults struct {
+	labels  []labels.Labels
+	refused bool
+	settled bool // its watermark had passed the steps
 }
 
 // An emptyLook is a look at the raw stores that found no series from a time on.
@@ -49,14 +67,8 @@ func (a *attempt) findSent(ctx context.Context, expanded string) (*sentSeries, e
 		return nil, err
 	}
 	q.uses.Add(-1) // The request's own use of it is yet to come.
-	g := a.req.Grid
-	g.Start = min(g.Start, a.now)
-	from := g.Start - engine.Lookback.Milliseconds()
 	a.query = q
-	if len(q.selectors) > 0 {
-		from = min(from, a.reads(g).From)
-	}
-	s := &sentSeries{attempt: a, ctx: ctx, span: batch.Span{From: from - a.req.MaxStaleness.Milliseconds(), To: batch.Forever}}
+	s := a.newSent(ctx)
 	found := len(unseen) > 0
 	for i := 0; i < len(replaced) && !found; i++ {
 		s.visit(replaced[i], func(labels.Labels) bool { found = true; return false })
@@ -67,10 +79,82 @@ func (a *attempt) findSent(ctx context.Context, expanded string) (*sentSeries, e
 	return s, s.err
 }
 
+// newSent looks as far back as the attempt's query reads.
+func (a *attempt) newSent(ctx context.Context) *sentSeries {
+	g := a.req.Grid
+	g.Start = min(g.Start, a.now)
+	from := g.Start - engine.Lookback.Milliseconds()
+	if len(a.query.selectors) > 0 {
+		from = min(from, a.reads(g).From)
+	}
+	s := &sentSeries{attempt: a, ctx: ctx, span: batch.Span{From: from - a.req.MaxStaleness.Milliseconds(), To: batch.Forever}, asked: a.req.Expr, results: a.req.results}
+	if s.results == nil {
+		s.results = map[string]*knownResults{}
+	}
+	return s
+}
+
+// merge expands the query.
+func (s *sentSeries) merge() (string, error) {
+	return s.expandWith(func(sent Sent) (string, error) { return s.derived.Merge(s.asked, sent) })
+}
+
+func (s *sentSeries) Results(query string) ([]labels.Labels, bool) {
+	if s.results[query] == nil {
+		s.results[query] = new(knownResults)
+		s.ask(query, s.req.Grid)
+	}
+	return s.results[query].labels, !s.results[query].refused
+}
+
+// ask adds to what is known of a query's results. One that fails has none, and the query that it is part of fails too.
+func (s *sentSeries) ask(query string, g engine.Grid) {
+	req, known := Request{Expr: query, Grid: g, Options: s.req.Options, Quiet: s.req.Quiet, companion: s.alerting != nil}, s.results[query]
+	req.MinCoverage, req.Limit, req.Source = 0, 0, certificate.Auto
+	answer, err := s.Engine.answer(s.ctx, req)
+	known.refused, known.settled = known.refused || err != nil && !Failed(err), answer.Certificate.Watermark >= certificate.Seconds(g.End)
+	for _, series := range engine.ToMatrix(answer.Value) {
+		known.labels = append(known.labels, series.Metric)
+	}
+}
+
+// misjudged reports whether the answer has a sent series that may be a copy after all. The newest steps that it has
+// need not be those for which the rules' results were known, since each query ends at its own watermark.
+func (s *sentSeries) misjudged(ctx context.Context) bool {
+	if s == nil || s.grid.Len() == 0 || !strings.Contains(s.req.Expr, engine.SentOnly) {
+		return false
+	}
+	s.ctx = ctx
+	unsettled := false
+	for query, known := range s.results {
+		if !known.settled || s.grid.Start != s.req.Grid.Start {
+			s.ask(query, s.grid)
+			unsettled = true
+		}
+	}
+	if !unsettled {
+		return false
+	}
+	text, err := s.merge()
+	return err == nil && text != s.merged
+}
+
+func (s *sentSeries) Doubt(mark labels.Labels) bool {
+	s.doubted = append(s.doubted, mark)
+	return s.req.countsDoubted
+}
+
 func (s *sentSeries) LeftOut(selector string) {
 	if !slices.Contains(s.leftOut, selector) {
 		s.leftOut = append(s.leftOut, selector)
 	}
+}
+
+func (s *sentSeries) warnings() (all []string) {
+	for _, selector := range s.leftOut {
+		all = append(all, fmt.Sprintf(`Vouch: samples that were sent as %s are left out, since a recording rule has that name, and they may be copies of its results. Select them with __sent__="".`, selector))
+	}
+	return all
 }
 
 func (s *sentSeries) Series(matchers []*labels.Matcher, visit func(labels.Labels) bool) {

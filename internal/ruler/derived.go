@@ -91,13 +91,27 @@ func (r *Ruler) Shadows(expr string) (replaced, unseen []string) {
 	return nil, nil
 }
 
+// AlertNames implements query.Derived.
+func (r *Ruler) AlertNames() map[string]bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	names := map[string]bool{}
+	for _, each := range r.ledger.Rules().Alerting {
+		names[each.Name] = true
+	}
+	for _, e := range r.ledger.Ended { // Its rule may have been deleted.
+		names[e.Labels.Get(labels.AlertName)] = true
+	}
+	return names
+}
+
 // Undecided implements query.Derived.
 func (r *Ruler) Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64) {
 	timely, behind = batch.Forever, batch.Forever
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, matchers := range selectors {
-		if engine.MetricName(matchers) != query.Alerts {
+		if engine.MetricName(matchers) != query.Alerts || !query.SelectsBuiltin(matchers) {
 			continue
 		}
 		for id, each := range r.ledger.Rules().Alerting {
@@ -127,7 +141,7 @@ type builtinQuerier struct {
 }
 
 func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if !query.IsBuiltin(engine.MetricName(matchers)) {
+	if !query.SelectsBuiltin(matchers) {
 		return storage.EmptySeriesSet()
 	}
 	if hints != nil {

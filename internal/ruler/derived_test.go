@@ -41,8 +41,43 @@ func TestWhatIsSentUnderABuiltInNameChangesNothing(t *testing.T) {
 		d.catchUp()
 	}
 	d.Push(querytest.Series(t, d.Now()-30_000, 0, `ALERTS{instance="gone"} 1`)...)
-	d.wantValues(`count(ALERTS)`, d.Now(), "", 1)
-	d.wantValues(`count_over_time(ALERTS[1m]) * on (instance) load`, d.Now(), "", 4)
+	d.wantValues(`count(ALERTS)`, d.Now(), "left out", 1)
+	d.wantValues(`count_over_time(ALERTS[1m]) * on (instance) load`, d.Now(), "left out", 4)
+}
+
+func TestWhatIsSentUnderABuiltInNameCanBeRead(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{alert: Hot, expr: load > 0}, {alert: Storm, expr: 'count(ALERTS{alertname=~"Hot|Edge"}) == 2'}]}]`)
+	for range 4 {
+		d.Advance(15 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, `load{instance="h"} 1
+			ALERTS{instance="h",alertname="Hot",alertstate="firing",site="hq"} 1
+			ALERTS{instance="e",alertname="Edge",alertstate="firing"} 1
+			ALERTS_FOR_STATE{instance="e",alertname="Edge"} 9
+			vouch_producer_up{instance="e"} 5
+			__archived_0{instance="e"} 6`)...)
+		d.catchUp()
+	}
+	wantTold(t, d.told, "firing Hot h", "firing Storm ")
+	at := d.Now()
+	d.wantValues(`ALERTS{alertname="Edge"}`, at, "", 1)
+	d.wantValues(`count_over_time(ALERTS{instance="e"}[1m])`, at, "", 4)
+	d.wantValues(`absent(ALERTS{alertname="Edge"})`, at, "")
+	d.wantValues(`count by (alertname) (ALERTS)`, at, "left out", 1, 1, 1)
+	d.wantValues(`count(ALERTS{__sent__=""})`, at, "", 2)
+	d.wantValues(`ALERTS_FOR_STATE`, at, "", 9)
+	d.wantValues(`vouch_producer_up{instance="e"}`, at, "left out", 1)
+	d.wantValues(`vouch_producer_up{__sent__=""} + ignoring (__name__) __archived_0{__sent__=""}`, at, "", 11)
+	d.wantValues(`__archived_0`, at, "left out")
+
+	// They are waited for like any other samples.
+	d.Advance(5 * time.Second)
+	if a := must(d.Ask(`ALERTS{alertname="Edge"}`, querytest.At(d.Now()))); a.Certificate.Producers.Required != 1 {
+		t.Errorf("the certificate is %+v", a.Certificate)
+	}
+	// The cluster's own alert is still in ALERTS when its rule is gone.
+	d.load("f", `groups: [{name: g, rules: [{alert: Other, expr: load < 0}]}]`)
+	d.wantValues(`count(ALERTS{alertname="Hot"})`, at-1000, "left out", 1)
 }
 
 func TestWhatIsSentUnderAnArchivesAliasChangesNothing(t *testing.T) {
@@ -92,7 +127,7 @@ func TestARecordedNameHasWhatWasSentUnderItToo(t *testing.T) {
 	d.wantValues(`{__name__=~"job:.*"}`, at, "", 1, 2, 5, 41)
 	d.wantValues(`{__name__=~"job:.*",site="edge"}`, at, "", 41)
 	d.wantValues(`all`, at, "", 49)
-	d.wantValues(`count_over_time({__name__=~"job:[yz]"}[1m])`, at, "left out", 3)
+	d.wantValues(`count_over_time({__name__=~"job:[yz]"}[1m])`, at, "", 1, 3)
 }
 
 func TestTheResultsOfAPrometheusWithTheSameRuleAreNotCountedTwice(t *testing.T) {
@@ -105,13 +140,16 @@ func TestTheResultsOfAPrometheusWithTheSameRuleAreNotCountedTwice(t *testing.T) 
 	d.wantValues(`sum(r)`, epoch, "left out", 1)
 	d.wantValues(`r{site="hq"}`, epoch, "", 1)
 	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `r{job="j",site="edge",region="eu"} 40 40`)...)
-	d.wantValues(`sum(r)`, epoch, "left out", 41)
-	d.wantValues(`sum(max_over_time(r[1m]))`, epoch, "left out", 41)
+	d.wantValues(`sum(r)`, epoch, "left out", 1) // The edge may scrape h too.
+	d.wantValues(`sum(max_over_time(r[1m]))`, epoch, "left out", 1)
+	d.wantValues(`r{site="edge"}`, epoch, "", 40)
+	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `r{job="k",site="far"} 500 500`)...)
+	d.wantValues(`sum(r)`, epoch, "left out", 501) // The rule has nothing of that job.
 }
 
 func TestWhatWasSentUnderARecordedNameIsFoundAfterItsSeriesIsForgotten(t *testing.T) {
 	d := newDesk(t, epoch)
-	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum(x)}]}]`)
+	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (x)}]}]`)
 	d.Push(querytest.Series(t, epoch-30_000, 15*time.Second, `r{instance="h"} 41 41 stale`+"\n"+`x{instance="a"} 1 1 1`+"\n"+`y{instance="h"} 1 1 1`)...)
 	for range 200 {
 		d.Jump(d.Now() + 600_000)

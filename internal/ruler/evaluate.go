@@ -134,14 +134,18 @@ func (e *evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 		}
 		d.True, seen[instance.Key()] = append(d.True, instance), true
 	}
-	if d.Withheld = len(at.withheld) > 0 && r.WhenPartial() != rule.Fire || at.shed != nil || d.HeldBack; d.Withheld {
+	if d.Withheld = len(at.withheld) > 0 && r.WhenPartial() != rule.Fire || at.shed != nil || at.undecided != nil || d.HeldBack; d.Withheld {
 		for i := range s.Alerts {
-			if a := &s.Alerts[i]; !seen[a.Key()] && (at.unknown(r, a) || at.shed != nil && at.shed[string(a.Series.Bytes(nil))]) {
+			if a := &s.Alerts[i]; !seen[a.Key()] && (at.unknown(r, a) || at.isUndecided(a.Series) || at.shed != nil && at.shed[string(a.Series.Bytes(nil))]) {
 				d.Unknown = append(d.Unknown, a.Key())
 			}
 		}
 		slices.Sort(d.Unknown)
-		if missing := alert.SomeOf(at.assessment.Missing.First, at.assessment.Missing.Count); missing != s.Missing {
+		missing := alert.SomeOf(at.assessment.Missing.First, at.assessment.Missing.Count)
+		if at.assessment.Missing.Count == 0 && at.undecided != nil {
+			missing = "a label that sets a recording rule's results apart from what is sent under its name"
+		}
+		if missing != s.Missing {
 			d.Missing = missing
 		}
 	}
@@ -226,5 +230,5 @@ func (e *evaluator) review(ctx context.Context, r *rule.Rule, s *alert.State, fr
 	if answer.Certificate.Watermark < certificate.Seconds(g.End) {
 		return nil, errNotYet
 	}
-	return s.Review(r, g, engine.ToMatrix(answer.Value), answer.Withheld), nil
+	return s.Review(r, g, engine.ToMatrix(answer.Value), slices.Concat(answer.Withheld, answer.Undecided)), nil
 }

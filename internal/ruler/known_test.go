@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/tools/testkit"
 )
@@ -36,12 +37,15 @@ func TestAHostThatDiesAsAnotherOfItsKindIsAddedPages(t *testing.T) {
 	testkit.KnownIssue(t, "a-newcomer-hides-a-death", differs(told, "firing Down dead at 45"))
 }
 
-func TestARangeOverAPatternHasRecordedSeries(t *testing.T) {
+func TestABareRangeOfARecordedNameHasWhatWasSent(t *testing.T) {
 	d := newDesk(t, epoch)
-	d.load("f", `groups: [{name: g, rules: [{record: 'job:x', expr: sum(x)}]}]`)
-	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h"} 1 1`+"\n"+`job:x{site="edge"} 41 41`)...)
-	got := values(must(d.Ask(`max_over_time({__name__=~"job:.*"}[1m])`, querytest.At(epoch))))
-	testkit.KnownIssue(t, "ranges-of-recorded-and-sent-series", differs(got, 1, 41))
+	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum(x), labels: {site: hq}}]}]`)
+	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h"} 1 1`+"\n"+`r{site="edge"} 41 41`)...)
+	a := must(d.Ask(`r[1m]`, querytest.At(epoch)))
+	if len(a.Warnings) == 0 && len(engine.ToMatrix(a.Value)) != 2 {
+		t.Errorf("%v is clean", a.Value)
+	}
+	testkit.KnownIssue(t, "ranges-of-recorded-and-sent-series", differs([]int{len(engine.ToMatrix(a.Value))}, 2))
 }
 
 func TestAnArchiveTakesInAnImportThatCameJustBeforeARestart(t *testing.T) {
@@ -67,35 +71,4 @@ func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T)
 	s.until(240, 60, hostUp)
 	s.until(240+60+45, 0, "")
 	testkit.KnownIssue(t, "dead-pushed-targets-page-late", differs([]int{len(s.heard)}, 1))
-}
-
-// sumBeside returns sum(r), under some rules and beside what a Prometheus with the same rules has sent.
-func sumBeside(t *testing.T, rules, sent string) []float64 {
-	d := newDesk(t, epoch)
-	d.load("f", "groups: [{name: g, rules: ["+rules+"]}]")
-	d.Push(querytest.Series(t, epoch, 0, `x{instance="h",job="j",region="eu"} 1`+"\n"+sent)...)
-	return values(must(d.Ask(`sum(r)`, querytest.At(epoch))))
-}
-
-func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
-	for name, c := range map[string]struct {
-		rules, sent string
-		want        float64
-		open        bool
-	}{
-		"a constant": {`{record: r, expr: vector(5)}`, `r{region="eu"} 5`, 5, false},
-		"federated":  {`{record: r, expr: sum(x)}`, `r{job="federate",region="eu"} 1`, 1, false},
-		"a chain":    {`{record: q, expr: sum by (job) (x)}, {record: r, expr: sum(q)}`, `q{job="j",region="us"} 40` + "\n" + `r{region="us"} 40`, 41, false},
-		"absent":     {`{record: r, expr: absent(y)}`, `r{region="eu"} 1`, 1, true},
-		"a union":    {`{record: r, expr: sum by (job) (x) or 0 * y}`, `r{job="j",region="eu"} 1`, 1, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			err := differs(sumBeside(t, c.rules, c.sent), c.want)
-			if c.open {
-				testkit.KnownIssue(t, "copies-of-recorded-series-count-twice", err)
-			} else if err != nil {
-				t.Error(err)
-			}
-		})
-	}
 }

@@ -30,7 +30,7 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 	add := func(l labels.Labels) { found[string(l.Bytes(nil))] = l }
 	for _, matchers := range selectors {
 		var err error
-		if query.IsBuiltin(engine.MetricName(matchers)) {
+		if query.SelectsBuiltin(matchers) {
 			err = r.listBuiltin(ctx, matchers, start, end, add)
 		} else if len(rules.Recordings.Intervals(matchers)) > 0 {
 			err = r.listRecorded(ctx, rules.Recordings, matchers, start, end, add)

@@ -31,6 +31,7 @@ type observation struct {
 	present     promql.Vector // the results of assessment.Present, if they were needed
 	confirmed   bool          // and could be had
 	certificate *certificate.Certificate
+	undecided   map[string]bool // the series that may or may not be results
 
 	shed map[string]bool // the series of the results that are left out as a flood; nil if none is
 	full bool            // the rule has room for no further alert
@@ -107,6 +108,14 @@ func observations(answer *query.Answer, g engine.Grid) []observation {
 			}
 		}
 	}
+	for _, w := range answer.Undecided {
+		if i := (w.From - g.Start) / max(g.Step, 1); i >= 0 { // An instant query that is too early is answered for an earlier time.
+			if all[i].undecided == nil {
+				all[i].undecided = map[string]bool{}
+			}
+			all[i].undecided[string(labels.New(w.Pattern...).Bytes(nil))] = true
+		}
+	}
 	if g.Step == 0 {
 		all[0].results = vectorOf(answer)
 		return all
@@ -152,11 +161,15 @@ func (at observation) needsPresent() bool {
 	})
 }
 
+func (at observation) isUndecided(series labels.Labels) bool {
+	return at.undecided != nil && at.undecided[string(series.Bytes(nil))]
+}
+
 // weigh says whether a result is taken for true, with which value, and how it is partial if it is.
 func (at observation) weigh(result promql.Sample) (_ promql.Sample, _ *alert.Partial, taken bool) {
 	short, withheld := at.shortfallOf(result.Metric)
-	if !withheld {
-		return result, nil, true
+	if undecided := at.isUndecided(result.Metric); undecided || !withheld {
+		return result, nil, !undecided
 	}
 	trust := at.assessment.True
 	if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && (!short.dark || at.assessment.OrElse) {

@@ -8,14 +8,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
-- [Some results of a Prometheus with the same rules are counted twice](copies-of-recorded-series-count-twice.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A series that is away just as its Prometheus begins to push can be named until it is back](ending-at-the-start-of-pushing.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [One host's gap can raise a rule on a minimum](one-hosts-gap-sways-a-minimum.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
-- [A range over a pattern of names lacks recorded series](ranges-of-recorded-and-sent-series.md)
+- [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [Series that a limit refused withhold groups that have no samples](refused-series-withhold-empty-groups.md)
 - [A rolled-back volume, an emptied disk and a lagging third server fork the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [A collector whose servers are of two clusters sends to either](seeds-of-two-clusters.md)
@@ -75,6 +74,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Summaries and caches outlived an import](caches-outlived-an-import.md)
 - [A rule on `ALERTS` was decided wrongly when it caught up](catch-up-misreads-alerts.md)
 - [Some checks could not fail in CI, and others had been loosened](checks-that-could-not-fail.md)
+- [Some results of a Prometheus with the same rules were counted twice](copies-of-recorded-series-count-twice.md)
 - [`count_values` judged the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
 - [The coverage of a join was worked out outside the request's budget](coverage-outside-the-budget.md)
 - [`vouch backup --check` passed a backup that could not be restored](damaged-backup-called-whole.md)
@@ -205,6 +205,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A forgotten flag, a restore or a server that had joined earlier shortened the retention](retention-shortened-by-nobody.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
+- [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](sent-alerts-are-hidden.md)
 - [One refused series with 60,000 labels stopped a shard](series-with-many-labels.md)
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)

@@ -1,9 +1,11 @@
-# Some results of a Prometheus with the same rules are counted twice (open)
+# Some results of a Prometheus with the same rules were counted twice
 
-**How it showed.** A Prometheus with external labels sent the results of rules that Vouch has too, and `sum(r)` was cleanly doubled. That happened for a rule with `absent`, and for an `or`, or namesakes, of which only one side aggregates. It also happened for a constant, where `x > scalar(r)` became empty, for federated results, and for a rule on a recorded name that was sent too. This came with [reading what is sent under a recorded name](recorded-name-hides-samples.md), and was in no release.
+**How it showed.** A Prometheus with external labels sent the results of rules that Vouch has too, and `sum(r)` was cleanly doubled. That happened for a rule with `absent`, for an `or` or namesakes of which only one side aggregates, and whenever it sent only results, for hosts that collectors scrape. This came with [reading what is sent under a recorded name](recorded-name-hides-samples.md), and was in no release.
 
-**Cause.** A sent series is taken for a copy only if the rule is sure to drop its extra labels, and one of the rule's raw inputs has them all. A Prometheus that sends only its results, for hosts that collectors scrape, cannot be told from one at the edge at all.
+**Cause.** A sent series was taken for a copy only if the rule's text showed that it drops the extra labels, and one of its inputs had them. In doubt, the series was counted.
 
-**Fix.** A constant is always a copy, the job of a federation is not looked for on the input, and recorded names count as inputs. The rest has none yet. Have that Prometheus drop the recorded names in `write_relabel_configs`.
+**Fix.** The text no longer matters. The rule's results are asked for, and a sent series counts only if it has just the labels of one, or differs from each in the value of a label that both have. Any other is left out with a warning, and is read by one of its own labels or by `__sent__=""`. If its sender also sends all that the rule reads, it is taken for a copy. Otherwise nobody can tell, so an alerting rule is evaluated both with it and without it, and is unknown where the two differ. A result that keeps the sender's own labels is true either way, and pages.
 
-**Test.** `TestCopiesOfARulesResultsAreKnownWhateverTheRule` in `internal/ruler` is expected to fail for `absent` and `or`.
+**Test.** `TestCopiesOfARulesResultsAreKnownWhateverTheRule`, `TestACopyIsKnownAtTheTimeThatIsAnswered` and `TestARulePagesOnlyForWhatIsTrueWhetherOrNotASeriesIsACopy` in `internal/ruler`.
+
+**Cost.** While anything is sent under a recorded name, a query evaluates its rule up to three times. The results of an edge Prometheus are left out of totals until a label tells them apart, as `labels: {site: hq}` on the rule does. An archive lacks the series that were left out.

@@ -4,6 +4,6 @@
 
 **Cause.** A selector on such a name read both the cluster's own series and the shards, as if they could have none in common.
 
-**Fix.** It reads only the cluster's own, and has no producers. What was sent is still saved, and a regular expression on `__name__` selects it.
+**Fix.** It reads only the cluster's own, and has no producers. What was sent is still saved, and [can be read](sent-alerts-are-hidden.md).
 
 **Test.** `TestWhatIsSentUnderABuiltInNameChangesNothing` and `TestWhatIsSentUnderAnArchivesAliasChangesNothing` in `internal/ruler`.

@@ -4,7 +4,7 @@
 
 **Cause.** Every selector with exactly that name was replaced by the rule, and no other was.
 
-**Fix.** A first fix only warned, which no alerting rule heeds. Now a query asks the rosters whether anything was sent under its recorded names, and the raw stores for what those have forgotten. If so, the selector becomes `rule or sent`, and a function of a range is applied to each. A regular expression on the name gets the rules that it matches. A Prometheus that sends a rule's input and its results is not counted twice: results whose extra labels are also on the input are left out, with a warning. Where one side of an `or` is dark, an alerting rule still fires for what is sure of the other. A bare range, and a regular expression in a range or that matches any name, still only warn, as PromQL cannot join ranges.
+**Fix.** A first fix only warned, which no alerting rule heeds. Now a query asks the rosters whether anything was sent under its recorded names, and the raw stores for what those have forgotten. If so, the selector becomes `rule or sent`, and a function of a range is applied to each. A regular expression on the name gets the rules that it matches. What [may be a copy](copies-of-recorded-series-count-twice.md) is left out, with a warning. Where one side of an `or` is dark, an alerting rule still fires for what is sure of the other. A bare range, and a regular expression that matches any name, still only warn, as PromQL cannot join ranges.
 
 **Test.** `TestARecordedNameHasWhatWasSentUnderItToo`, `TestARulePagesForWhatWasSentUnderARecordedName`, `TestASenderOfRecordedSeriesThatGoesDarkMutesNoPage`, `TestARuleThatReadsWhatWasSentIsLearned`, `TestWhatWasSentUnderARecordedNameIsFoundAfterItsSeriesIsForgotten` and `TestTheResultsOfAPrometheusWithTheSameRuleAreNotCountedTwice` in `internal/ruler`.
 

@@ -67,10 +67,21 @@ func (x *expansion) replace(place *parser.Expr) {
 				return
 			}
 		}
-		if n.Func.Name == "absent" || n.Func.Name == "absent_over_time" {
-			*place = withAbsentLabels(n, x.recorded(engine.Unwrap(n.Args[0])))
+		switch n.Func.Name {
+		case "info": // Its second argument is no query, and can only be a selector.
+			x.expand(&n.Args[0])
+			if s := x.recorded(n.Args[len(n.Args)-1]); s != nil && x.err == nil {
+				x.err = fmt.Errorf("%s is a recording rule, which info cannot look up; join with group_left instead", engine.MetricName(s.LabelMatchers))
+			}
+		case "absent", "absent_over_time": // They take labels from a selector, which may not stay one.
+			asked := selectorOf(n.Args[0])
+			x.expand(&n.Args[0])
+			if selectorOf(n.Args[0]) == nil {
+				*place = withAbsentLabels(n, asked)
+			}
+		default:
+			engine.EachChild(n, x.expand)
 		}
-		engine.EachChild(n, x.expand)
 	case *parser.SubqueryExpr:
 		x.inside(n, func() { x.expand(&n.Expr) })
 	default:
@@ -82,12 +93,19 @@ func shifted(s *parser.VectorSelector) bool {
 	return s.OriginalOffset != 0 || s.OriginalOffsetExpr != nil || s.Timestamp != nil || s.StartOrEnd != 0
 }
 
-// recorded returns e's selector, if e is one and may see the series of a rule. Any other sees the saved samples.
-func (x *expansion) recorded(e parser.Expr) *parser.VectorSelector {
+// selectorOf returns e's selector, if e is one, with a range or without.
+func selectorOf(e parser.Expr) *parser.VectorSelector {
+	e = engine.Unwrap(e)
 	if m, ok := e.(*parser.MatrixSelector); ok {
 		e = m.VectorSelector
 	}
-	if s, ok := e.(*parser.VectorSelector); ok && len(x.recordings.Intervals(s.LabelMatchers)) > 0 {
+	s, _ := e.(*parser.VectorSelector)
+	return s
+}
+
+// recorded returns e's selector, if e is one and may see the series of a rule. Any other sees the saved samples.
+func (x *expansion) recorded(e parser.Expr) *parser.VectorSelector {
+	if s := selectorOf(e); s != nil && len(x.recordings.Intervals(s.LabelMatchers)) > 0 {
 		return s
 	}
 	return nil

@@ -1,0 +1,115 @@
+package ruler
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
+)
+
+func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
+	for name, c := range map[string]struct {
+		rules, sent string
+		want        float64
+		warning     string
+	}{
+		"a constant":         {`{record: r, expr: vector(5)}`, `r{region="eu"} 5`, 5, "left out"},
+		"federated":          {`{record: r, expr: sum(x)}`, `r{job="federate",region="eu"} 1`, 1, "left out"},
+		"and relabelled":     {`{record: r, expr: sum by (job) (x)}`, `r{job="federate",exported_job="j",instance="p"} 1`, 1, "left out"},
+		"a chain":            {`{record: q, expr: sum by (job) (x)}, {record: r, expr: sum(q)}`, `q{job="j",region="us"} 1` + "\n" + `r{region="us"} 1`, 1, "left out"},
+		"absent":             {`{record: r, expr: absent(y)}`, `r{region="eu"} 1`, 1, "left out"},
+		"a union":            {`{record: r, expr: sum by (job) (x) or 0 * y}`, `r{job="j",region="eu"} 1`, 1, "left out"},
+		"namesakes":          {`{record: r, expr: sum by (job) (x)}, {record: r, expr: y}`, `r{job="j",region="eu"} 1`, 1, "left out"},
+		"only results":       {`{record: r, expr: sum(x)}`, `r{prometheus="old"} 1`, 1, "left out"},
+		"a label more":       {`{record: r, expr: 2 * x}`, `r{instance="h",job="j",region="eu",prometheus="old"} 2`, 2, "left out"},
+		"a label less":       {`{record: r, expr: 2 * x}`, `r{instance="h",job="j"} 2`, 2, "left out"},
+		"other labels":       {`{record: r, expr: 2 * x}`, `r{instance="h",job="j",prometheus="old"} 2`, 2, "left out"},
+		"the same labels":    {`{record: r, expr: 2 * x}`, `r{instance="h",job="j",region="eu"} 2`, 2, ""},
+		"another group":      {`{record: r, expr: sum by (region) (x)}`, `r{region="us",prometheus="edge"} 40`, 41, ""},
+		"a label of its own": {`{record: r, expr: sum(x), labels: {site: hq}}`, `r{site="edge"} 40`, 41, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t, epoch)
+			d.load("f", "groups: [{name: g, rules: ["+c.rules+"]}]")
+			d.Push(querytest.Series(t, epoch, 0, `x{instance="h",job="j",region="eu"} 1`+"\n"+c.sent)...)
+			for _, expr := range []string{`sum(r)`, `sum(max_over_time(r[1m]))`, `max_over_time(sum({__name__=~"r|s"})[1m:15s])`} {
+				d.wantValues(expr, epoch, c.warning, c.want)
+			}
+			if sent := values(must(d.Ask(`r{__sent__=""}`, querytest.At(epoch)))); len(sent) != 1 {
+				t.Errorf("what was sent is %v", sent)
+			}
+		})
+	}
+}
+
+// The rule has no result at its own watermark, and has one at the earlier watermark of the sender.
+func TestACopyIsKnownAtTheTimeThatIsAnswered(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum(x) > 0}]}]`)
+	for i := range 12 {
+		d.Advance(time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, `x{instance="h"} `+map[bool]string{true: "1", false: "0"}[i < 10])...)
+		if i < 6 {
+			d.Push(querytest.Series(t, d.Now(), 0, `r{prometheus="old"} 1`)...)
+		}
+	}
+	if a := must(d.Ask(`sum(r)`, querytest.At(d.Now()))); slices.Contains(values(a), 2) {
+		t.Errorf("got %v with the warnings %q", a.Value, a.Warnings)
+	}
+}
+
+// The hosts have 10 until second 0, and 2 from then on. A Prometheus sends the same.
+func TestARulePagesOnlyForWhatIsTrueWhetherOrNotASeriesIsACopy(t *testing.T) {
+	t.Parallel()
+	for inputs, want := range map[string][]string{
+		`instance="h"`:                  {"firing Above at -105", "firing Join h at -105", "firing Far at 0", "resolved Above at 0"},
+		`instance="h",prometheus="old"`: {"firing Above at -105", "firing Join h at -105", "firing Near at 0", "firing Far at 0", "resolved Above at 0"},
+	} {
+		d, told := watchScript(t, 120, func(second int64, say func(string, ...any)) {
+			say("x{%s} %d\nr{prometheus='old'} %[2]d", inputs, map[bool]int{true: 10, false: 2}[second < 0])
+		}, `record: r, expr: sum(x)`, `alert: Doubled, expr: sum(r) > 15`, `alert: Near, expr: sum(r) < 3`, `alert: Far, expr: sum(r) < 5`,
+			`alert: Above, expr: sum(r) > 5`, `alert: Join, expr: x / on () group_left r > 0.5`)
+		wantTold(t, told, want...)
+		if held := d.ledger.UnknownRules(d.Now()).Cause != ""; held == strings.Contains(inputs, "old") {
+			t.Errorf("%s: whether a page is held back is %v", inputs, held)
+		}
+	}
+}
+
+func TestAPatternHasRecordedSeriesInAnyFunction(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{record: 'job:x', expr: sum(x), labels: {site: hq}}, {record: 'twin:x', expr: sum(x), labels: {site: hq}}]}]`)
+	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h",job="j"} 1 1
+		job:x{site="edge"} 41 41
+		job:y{site="far"} 7 7
+		host:x{instance="h",job="j",rack="r1"} 1 1`)...)
+	d.wantValues(`max_over_time({__name__=~"job:.*"}[1m])`, epoch, "", 1, 7, 41)
+	d.wantValues(`last_over_time({__name__=~"job:x|twin:x"}[1m])`, epoch, "", 1, 1, 41)
+	d.wantValues(`time() - timestamp({__name__=~"job:.*"})`, epoch, "", 0, 0, 0)
+	d.wantValues(`absent_over_time({__name__=~"job:.*",site="hq"}[1m]) or absent_over_time({__name__=~"job:.*",site="far"}[1m])`, epoch, "")
+	if _, err := d.Ask(`max_over_time({__name__=~"job:x|twin:x"}[1m])`, querytest.At(epoch)); err == nil {
+		t.Error("two series that lose their names do not clash")
+	}
+	for _, expr := range []string{`absent({__name__=~"job:.*",rack="r9"})`, `absent_over_time({__name__=~"job:.*",rack="r9"}[1m])`} {
+		if got := vectorOf(must(d.Ask(expr, querytest.At(epoch)))); len(got) != 1 || got[0].Metric.String() != `{rack="r9"}` {
+			t.Errorf("%s gives %v", expr, got)
+		}
+	}
+	const info = `info(x, {__name__=~"(host|twin):x"})`
+	if a := must(d.Ask(info, querytest.At(epoch))); vectorOf(a)[0].Metric.Get("rack") != "r1" || len(a.Warnings) != 1 {
+		t.Errorf("info gives %v with the warnings %q", a.Value, a.Warnings)
+	}
+	if _, err := d.evaluator.ask(t.Context(), info, querytest.At(epoch), "auto", time.Minute); err == nil {
+		t.Error("an alerting rule is decided without the recorded series")
+	}
+}
+
+func TestARuleOnARangeOverAPatternSeesRecordedSeries(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 60, func(second int64, say func(string, ...any)) {
+		say("x{instance='h'} %d", map[bool]int{true: 1, false: 50}[second < 0])
+	}, `record: 'job:x', expr: sum(x)`, `alert: High, expr: 'max_over_time({__name__=~"job:.*"}[1m]) > 40'`, `alert: Gone, expr: 'absent_over_time({__name__=~"job:.*"}[1m])'`)
+	wantTold(t, told, "firing High at 0")
+}
