@@ -2,6 +2,8 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -291,4 +293,118 @@ func TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten(t *testing.T) {
 	s.until(1500)
 	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(40)))
 	testkit.KnownIssue(t, "a-forgotten-producer-is-not-complete", err)
+}
+
+func TestALossIsNamedBesideASampleThatIsOffItsSchedule(t *testing.T) {
+	for name, c := range map[string]struct {
+		millis []int64 // between the turns at 40 s and 55 s
+		lost   int
+	}{
+		"after a late one":          {[]int64{46_750}, 51},
+		"after one half way":        {[]int64{47_500}, 51},
+		"before an early one":       {[]int64{48_750}, 46},
+		"after a flush":             {[]int64{45_000, 46_250}, 51},
+		"but a late one is no loss": {[]int64{47_500, 50_000}, 0},
+		"nor is a flush":            {[]int64{45_000, 46_250, 50_000}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.pushAtMillis(0, paced, slices.Concat([]int64{20_000, 25_000, 30_000, 35_000, 40_000}, c.millis, []int64{55_000, 60_000, 65_000})...)
+			s.wantNamed(`sum(count_over_time(x[1h]))`, 65, c.lost != 0)
+			s.wantNamed(`sum(x)`, c.lost, c.lost != 0)
+		})
+	}
+}
+
+func TestALateSampleInAFirstGapShowsTheInterval(t *testing.T) {
+	t.Run("and fills it", func(t *testing.T) {
+		const scrape = "up{instance='a'} 1\n" + paced
+		s := newScene(t)
+		s.pushAt(scrape, 10, 30)
+		s.send(&sender{}, 20, scrape)
+		s.pushAt(scrape, 40, 50)
+		s.want(`sum(count_over_time(x[1h]))`, 50, "5")
+	})
+	t.Run("and what it still lacks", func(t *testing.T) {
+		s := newScene(t)
+		s.pushAt(paced, 10, 50)
+		s.send(&sender{}, 20, paced)
+		s.want(`sum(x)`, 25, "1")
+		s.want(`sum(x)`, 35, "incomplete; a gap")
+	})
+	t.Run("which is not that of a quicker series", func(t *testing.T) {
+		s := newScene(t)
+		s.senders["quick"] = &sender{series: `y{instance="a"} 1`, every: 5}
+		s.pushAt(paced, 30, 210)
+		s.send(&sender{}, 150, paced)
+		s.want(`sum(x)`, 180, "1")
+		s.want(`sum(x)`, 120, `incomplete; a gap {__name__="x"}`)
+	})
+}
+
+func TestANewSeriesOfASlowExportIsNotDueWithAQuickJob(t *testing.T) {
+	const stays = "y{instance='a'} 1"
+	s := newScene(t)
+	slow := &sender{series: stays, every: 60, stream: 7}
+	s.senders["quick"], s.senders["slow"] = &sender{series: "up{instance='a',job='quick'} 1", every: 5}, slow
+	s.until(190)
+	slow.series += "\n" + paced
+	s.until(295)
+	s.want(`sum(x)`, 295, "1")
+	slow.series = stays
+	s.until(320)
+	s.want(`sum(count_over_time(x[1h]))`, 290, "1")
+}
+
+func TestASeriesThatIsBackAtItsPaceWasNeverNamedForTheTurnBetween(t *testing.T) {
+	s := newScene(t)
+	s.pushAt(paced, 5, 10, 15, 20, 25, 60, 95)
+	s.until(101)
+	s.want(`sum(x)`, 101, "1") // It is answered before the turn at 100 s.
+	s.until(111)
+	s.want(`sum(x)`, 111, "incomplete; a gap")
+}
+
+func TestASlowSeriesIsNotAbsentBetweenItsPushes(t *testing.T) {
+	for name, gaps := range map[string][]int{
+		"every 3 hours":    {10_800, 10_800, 10_800},
+		"about 10 minutes": {570, 640, 600, 620, 580},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, at := newScene(t), 10
+			s.pushAt(paced, at)
+			for _, gap := range gaps {
+				at += gap
+				s.pushAt(paced, at)
+			}
+			s.Restart()
+			s.until(at + gaps[0]*9/10)
+			s.want(`sum(count_over_time(x[1d]))`, at+gaps[0]*9/10, fmt.Sprint(len(gaps)+1))
+			s.until(at + gaps[0]*11/10)
+			s.wantNamed(`sum(x)`, at+gaps[0]*11/10, true)
+		})
+	}
+}
+
+// Every host has an exporter that has been failing for long, in the same group as one that works.
+func TestAHostWithSeriesThatAreDownIsCompleteByItsOthers(t *testing.T) {
+	s := newScene(t)
+	s.Limits.Down = time.Minute
+	host := func(id, broken string) string {
+		return strings.ReplaceAll("x{instance='@',job='good'} 1\nup{instance='@',job='bad'} "+broken, "@", id)
+	}
+	for _, step := range []struct {
+		until  int
+		broken string
+	}{{20, "1\nx{instance='@',job='bad'} 1"}, {25, "0\nx{instance='@',job='bad'} stale"}, {200, "0"}} {
+		for _, id := range []string{"a", "b", "c"} {
+			s.senders[id] = &sender{series: host(id, step.broken), every: 5}
+		}
+		s.until(step.until)
+	}
+	delete(s.senders, "c")
+	s.until(230)
+	if _, err := s.Ask(`sum(x)`, querytest.At(s.Now())); err != nil {
+		t.Error(err)
+	}
 }

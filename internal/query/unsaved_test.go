@@ -183,3 +183,64 @@ func TestHistoryBeneathALiveSeriesHasItsHolesNamed(t *testing.T) {
 	s.want(`sum(x)`, -700, `incomplete; a gap {__name__="x"}`)
 	s.want(`sum(count_over_time(x[10m]))`, 60, "30")
 }
+
+func TestWhatFollowsARefusedSeriesDecidesHowLongItIsMissing(t *testing.T) {
+	const kept, refused = "y{instance='a',job='kept'} 1\nz{instance='a',job='kept'} 1", "x{instance='a',job='new'} "
+	begin := func(t *testing.T) *scene {
+		s := newScene(t)
+		s.Limits.MaxSeries = 2
+		s.senders["a"] = &sender{series: kept, every: 5}
+		s.until(30)
+		return s
+	}
+	t.Run("its marker, though another series stops just before", func(t *testing.T) {
+		s := begin(t)
+		s.senders["new"] = &sender{series: refused + "1", every: 5}
+		s.until(50)
+		s.senders["a"].series = "y{instance='a',job='kept'} 1"
+		delete(s.senders, "new")
+		s.pushAt(refused+"stale", 55)
+		s.until(100)
+		s.want(`sum(x) or vector(0)`, 100, "0")
+	})
+	t.Run("but not the marker of a failure", func(t *testing.T) {
+		s := begin(t)
+		s.pushAt(refused+"1\nup{instance='a',job='new'} 1", 35)
+		s.pushAt(refused+"stale\nup{instance='a',job='new'} 0", 40)
+		s.until(60)
+		s.wantNamed(`sum(x)`, 60, true)
+	})
+	t.Run("its marker, also for a sample that came out of order", func(t *testing.T) {
+		s := begin(t)
+		s.send(&sender{}, 30, refused+"1")
+		s.send(&sender{}, 25, refused+"1")
+		s.pushAt(refused+"stale", 35)
+		s.until(60)
+		s.wantNamed(`sum(x)`, 27, true)
+		s.wantNamed(`sum(x)`, 60, false)
+	})
+	t.Run("and it is in no group of another job", func(t *testing.T) {
+		s := begin(t)
+		s.senders["b"] = &sender{series: "x{instance='b',job='other'} 1", every: 5}
+		s.senders["new"] = &sender{series: refused + "1\nup{instance='a',job='other'} 1", every: 5}
+		s.until(60)
+		s.want(`sum by (job) (x)`, 60, `1; a limited {__name__="x", job="new"}`)
+	})
+}
+
+func TestRefusedSeriesThatAreTooManyToFollowCountAgainstTheirGroups(t *testing.T) {
+	s := newScene(t)
+	s.Limits.MaxSeries = 1
+	s.senders["a"] = &sender{series: "y{instance='a'} 1", every: 5}
+	s.senders["b"] = &sender{series: "x{instance='b',depot='last'} 1", every: 5}
+	s.until(30)
+	var many strings.Builder
+	for i := range 1100 {
+		fmt.Fprintf(&many, "w{instance='a',i='%d'} 1\n", i)
+	}
+	s.pushAt(many.String()+"x{instance='a',depot='last'} 1", 35)
+	s.until(60)
+	if _, err := s.Ask(`sum by (depot) (x)`, querytest.At(s.Now()), querytest.MinCoverage(1)); err == nil {
+		t.Error("the depot is shown")
+	}
+}

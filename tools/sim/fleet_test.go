@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"vouch/tools/faults/produced"
-	"vouch/tools/testkit"
 )
 
 // defaultFleets is enough to reach every trouble.
@@ -29,8 +28,6 @@ func runFleet(t *testing.T, seed uint64, untidy bool) (*fleet, error) {
 	}
 	f.untidy = untidy
 	if untidy {
-		// Refused series are remembered only roughly, and with several jobs that withholds groups which the ledger knows to be empty.
-		troubles = slices.DeleteFunc(troubles, func(name string) bool { return name == "limits" })
 		troubles = append(troubles, pick(f.world, "failing scrapes", "dead collectors"), pick(f.world, slices.Sorted(maps.Keys(untidyTroubles))...))
 	}
 	if *troubled != "" {
@@ -85,17 +82,11 @@ func testFleets(t *testing.T, name string, untidy bool) {
 }
 
 func TestSeedsOfAFleetThatOnceFailed(t *testing.T) {
-	for seed, untidy := range map[uint64]bool{6701103: false, 9200065: true, 9301265: true, 9301273: true, 9303412: true, 9402711: true} {
+	for seed, untidy := range map[uint64]bool{6701103: false, 9200065: true, 9301265: true, 9301273: true, 9303412: true, 9402711: true,
+		6700424: false, 9302010: true, 9304319: true, 9401418: true, 9403629: true, 9403835: true, 9403935: true,
+		9500164: true, 9500304: true, 9500774: true, 9500902: true, 9501864: true, 9512119: true} {
 		if _, err := runFleet(t, seed, untidy); err != nil {
 			t.Errorf("seed %d %v", seed, err)
 		}
 	}
-}
-
-func TestASeriesThatWasRefusedAndHasEndedIsNotWithheldWhenAQueueStalls(t *testing.T) {
-	_, err := runFleet(t, 6700424, false)
-	if err != nil && !strings.Contains(err.Error(), produced.ErrBlameless.Error()) {
-		t.Fatal(err)
-	}
-	testkit.KnownIssue(t, "refused-series-withhold-empty-groups", err)
 }

@@ -13,7 +13,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 const (
@@ -35,6 +34,10 @@ func scraped(t *testing.T, text string) []promql.Series {
 
 // imported pushes the series' samples after so many steps, and imports those that some matchers select.
 func imported(t *testing.T, all []promql.Series, pushedAfter int64, matchers ...*labels.Matcher) move {
+	return moved(t, all, querytest.Between(all, began+pushedAfter*step, batch.Forever), matchers...)
+}
+
+func moved(t *testing.T, all, pushed []promql.Series, matchers ...*labels.Matcher) move {
 	p := newPrometheus(t)
 	defer p.Close()
 	appender, end := p.Appender(t.Context()), int64(0)
@@ -44,10 +47,15 @@ func imported(t *testing.T, all []promql.Series, pushedAfter int64, matchers ...
 			check(t, err)
 			end = max(end, point.T)
 		}
+		for _, point := range s.Histograms {
+			_, err := appender.AppendHistogram(0, s.Metric, point.T, nil, point.H)
+			check(t, err)
+			end = max(end, point.T)
+		}
 	}
 	check(t, appender.Commit())
 	m := move{querytest.New(t, 1, end+1000), t, end}
-	m.Push(querytest.Between(all, began+pushedAfter*step, end)...)
+	m.Push(pushed...)
 	r := newReader(p, Job{Matchers: matchers}, querytest.Label)
 	for start := int64(began); start <= end; start += slice {
 		producers, err := r.read(t.Context(), start, start+slice-1)
@@ -148,6 +156,11 @@ func TestHistoryBeneathLiveSamplesIsNamedAfterItsSeriesHasComeBack(t *testing.T)
 // Remote write begins with the very scrape that ends the series.
 func TestAnEndingAtTheStartOfPushingIsNoGap(t *testing.T) {
 	m := imported(t, scraped(t, `queue{instance="h"} 1x5 stale _ _ 1x9`+"\n"+`up{instance="h"} 1x18`), 5)
-	_, err := m.Ask("sum(queue) or vector(0)", querytest.At(began+7*step+1000), querytest.MinCoverage(1))
-	testkit.KnownIssue(t, "ending-at-the-start-of-pushing", err)
+	m.expectWithheld(18)
+}
+
+func TestAnImportWithoutUpEndsASeriesAtATimeForWhichUpWasPushed(t *testing.T) {
+	all := scraped(t, `queue{instance="h"} 1x5 stale _x3 1x3 stale _ _ 1x9`+"\n"+`up{instance="h"} 1x13 0 0 0 1x9`)
+	m := moved(t, all, slices.Concat(querytest.Between(all[:1], began+20*step, began+30*step), all[1:]), labels.MustNewMatcher(labels.MatchEqual, "__name__", "queue"))
+	m.expectWithheld(25, 14, 15, 16)
 }

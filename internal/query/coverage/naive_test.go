@@ -204,11 +204,23 @@ func (o twin) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.Grid)
 			}
 			own := d.absentees[len(d.absentees)-1]
 			own.missing = append(own.missing, runs...)
-			if open {
+			if open && !o.carriesOn(a.Catalog, group, m.To) {
 				own.gone = min(own.gone, o.after(g, m.To))
 			}
 		}
 	}
+}
+
+// carriesOn reports whether a producer has series in a group that had begun by a time, and have not stopped.
+func (o twin) carriesOn(c *roster.Catalog, group uint64, by int64) (found bool) {
+	for _, s := range o.sources {
+		s.selector.CarriedOn(c, func(l labels.Labels, first int64) {
+			o.groupsOf(&s, l, o.fleet.of(c), nil, func(p Pattern) {
+				found = found || p.hash() == group && !o.owns(p) && o.lastStep(first-1) <= o.lastStep(by)
+			})
+		})
+	}
+	return found
 }
 
 func (o twin) count(doubts map[uint64]*doubt, complete []*roster.Catalog, g engine.Grid) {

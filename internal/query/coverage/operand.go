@@ -247,7 +247,7 @@ func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 	groups, exact := s.refusedGroups(p.absence, o.merges)
 	for _, group := range groups {
 		found := false
-		if !exact || !s.plain() { // They are taken to feed what their producer's other series do. Failing that, all that fits is withheld.
+		if !exact && o.merges || !s.plain() { // They are taken to feed what their producer's other series do. Failing that, all that fits is withheld.
 			s.selector.All(p.catalog, func(l labels.Labels) {
 				o.groupsOf(s, l, f, scratch, func(own Pattern) {
 					if group.within(own) {

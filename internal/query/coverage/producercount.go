@@ -347,8 +347,9 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 	} else {
 		return
 	}
-	if replaced.By == nil && len(life.former)+len(life.joined) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
-		t.trace(own, lacks, feeds, batch.Forever, a.StandsFor(), sign)
+	carried := t.carried(a, lacks)
+	if replaced.By == nil && len(life.former)+len(life.joined)+len(carried) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+		t.trace(own, lacks, t.untilDown(feeds, lacks, batch.Forever), batch.Forever, a.StandsFor(), sign)
 		return
 	}
 	groups := map[*group]batch.Span{} // with the steps at which it feeds them
@@ -369,13 +370,53 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 			excused = t.lastStep(replaced.gone(a))
 		}
 		here := slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return !l.from.has(g) })
-		t.trace(t.classOf(g), here, feeds, excused, a.StandsFor(), sign)
+		since, carries := carried[g]
+		if !carries {
+			since = batch.Forever
+		}
+		t.trace(t.classOf(g), here, t.untilDown(feeds, here, since), excused, a.StandsFor(), sign)
 		if excused != batch.Forever && len(here) > 0 && !t.remember(part{catalog: replaced.By}).has(g) && g.pattern.setsApart(a.Catalog, replaced.By) {
 			for _, m := range union(t.missing(here), batch.Forever) {
 				t.classOf(g).timeline.add(batch.Span{From: max(m.From, excused), To: m.To}, stepCount{replaced: 1}, sign)
 			}
 		}
 	}
+}
+
+// carried returns the groups that an absentee goes on feeding though some of its series have stopped, with the steps after which it has.
+func (t *producerCount) carried(a *roster.Absentee, lacks []lack) (since map[*group]int64) {
+	if !slices.ContainsFunc(lacks, func(l lack) bool { return l.Of != nil && l.Of.Open() && l.To != batch.Forever }) {
+		return nil
+	}
+	f, scratch := t.fleet.of(a.Catalog), make(Pattern, 0, 8)
+	for i := range t.sources {
+		s := &t.sources[i]
+		s.selector.CarriedOn(a.Catalog, func(l labels.Labels, first int64) {
+			t.groupsOf(s, l, f, scratch, func(pattern Pattern) {
+				if t.owns(pattern) {
+					return
+				} else if since == nil {
+					since = map[*group]int64{}
+				}
+				g, from := t.group(slices.Clone(pattern)), t.lastStep(first-1)
+				if was, known := since[g]; !known || from < was {
+					since[g] = from
+				}
+			})
+		})
+	}
+	return since
+}
+
+// untilDown ends the steps at which an absentee feeds a group where its series are presumed down, unless others had carried
+// on there since an earlier step. Or else one broken exporter on every host would leave nobody complete, for good.
+func (t *producerCount) untilDown(feeds batch.Span, lacks []lack, carried int64) batch.Span {
+	for _, l := range lacks {
+		if down := t.lastStep(l.To); l.Of != nil && l.Of.Open() && down < carried {
+			feeds.To = min(feeds.To, down)
+		}
+	}
+	return feeds
 }
 
 func (c *class) has(g *group) bool {
@@ -387,11 +428,6 @@ func (c *class) has(g *group) bool {
 // feeds, at which it is complete. After the step excused it is neither.
 func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused int64, producers, sign int) {
 	gone := min(feeds.To, excused)
-	for _, l := range lacks {
-		if l.Of != nil && l.Of.Open() {
-			gone = min(gone, t.lastStep(l.To))
-		}
-	}
 	if len(lacks) > 0 {
 		c.lacking += sign * producers
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/batch"
@@ -51,6 +52,7 @@ type absenceSpan struct {
 	imported   bool  // it is open, and its series have come only by an import
 	merged     bool  // it stands for several, so a new outage may begin anywhere in it
 	ahead      bool  // it is the gap that its series will leave at their new pace; see slowed
+	followed   bool  // its refused series have each had a stale marker just after it, or a sample that was taken
 }
 
 // Open reports whether the series are still missing.
@@ -79,7 +81,7 @@ func (e absenceSpan) overlaps(s batch.Span) bool { return e.From < s.To && e.To 
 func (e absenceSpan) hull(o absenceSpan) absenceSpan {
 	markers := e != o && e.awaitsUp() && o.awaitsUp() // They can still be taken back, but only all together.
 	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval),
-		e.untimed && o.untimed, e.unproven && e == o || markers, e.imported && o.imported, e.merged || o.merged || markers, e.ahead && o.ahead}
+		e.untimed && o.untimed, e.unproven && e == o || markers, e.imported && o.imported, e.merged || o.merged || markers, e.ahead && o.ahead, e.followed && o.followed}
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.
@@ -108,8 +110,15 @@ func (n *absenceBuilder) add(e absenceSpan, series int32) {
 	}
 }
 
-func (n *absenceBuilder) addUnlisted(e absenceSpan, abridged labels.Labels) {
-	n.find(e).include(abridged)
+// addUnlisted can keep each job's series to themselves. Described together, one job would seem to have the other's metrics.
+func (n *absenceBuilder) addUnlisted(e absenceSpan, abridged labels.Labels, byJob bool) {
+	job := []string{abridged.Get(model.JobLabel)}
+	n.findAmong(e, func(a *Absence) bool { return !byJob || a.mayJoin(job) }).include(abridged)
+}
+
+// mayJoin reports whether it has no unlisted series of other jobs than some.
+func (a *Absence) mayJoin(jobs []string) bool {
+	return a.unlisted == nil || slices.Equal(a.unlisted.valuesOf(model.JobLabel), jobs)
 }
 
 // include adds a series that is not listed. Its refused samples come in a row, and only the first costs anything.
@@ -120,9 +129,15 @@ func (a *Absence) include(abridged labels.Labels) {
 }
 
 func (n *absenceBuilder) find(e absenceSpan) *Absence {
+	return n.findAmong(e, func(*Absence) bool { return true })
+}
+
+func (n *absenceBuilder) findAmong(e absenceSpan, fits func(*Absence) bool) *Absence {
 	var nearest *Absence
 	for _, a := range slices.Backward(*n) {
-		if a.absenceSpan == e {
+		if len(*n) < 2*maxNoted && !fits(a) {
+			continue
+		} else if a.absenceSpan == e {
 			return a
 		} else if a.Cause == e.Cause && (nearest == nil || a.distance(e, 0) < nearest.distance(e, 0)) {
 			nearest = a
@@ -162,7 +177,7 @@ func (s *series) missing(cause Cause, to int64) absenceSpan {
 func (t times) firstWait() int64 { return firstInterval + t.Overdue.Milliseconds() }
 
 // openAbsences are not kept, since they follow from the series. Those of refused series have an end, which may yet move.
-func (p *Producer) openAbsences() (open absenceBuilder) {
+func (p *Producer) openAbsences(mended bool) (open absenceBuilder) {
 	for i := range p.series {
 		open.add(p.series[i].slowed(), int32(i))
 		switch s := &p.series[i]; s.status {
@@ -177,7 +192,7 @@ func (p *Producer) openAbsences() (open absenceBuilder) {
 		}
 	}
 	for _, s := range p.refused {
-		open.addUnlisted(s.missing(batch.Forever), s.labels)
+		open.addUnlisted(s.missing(batch.Forever), s.labels, mended)
 	}
 	for _, a := range open {
 		a.included = labels.EmptyLabels()
@@ -194,7 +209,8 @@ func (r *Roster) record(p *Producer) {
 	for _, a := range r.noted {
 		a.included = labels.EmptyLabels()
 		i := slices.IndexFunc(all, func(o *Absence) bool {
-			return o.absenceSpan == a.absenceSpan || a.episode && o.Cause == Limited && o.overlaps(a.Span)
+			apart := r.mended() && a.unlisted != nil && !o.mayJoin(a.unlisted.valuesOf(model.JobLabel))
+			return o.absenceSpan == a.absenceSpan && !apart || a.episode && o.Cause == Limited && o.overlaps(a.Span)
 		})
 		if i >= 0 {
 			all[i] = all[i].merge(a)

@@ -139,7 +139,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 		e.PutVarint64(f.heard)
 	}
 	for _, s := range p.series {
-		e.PutUvarint64(uint64(s.former)*newPaceAfter + uint64(s.alike))
+		e.PutUvarint64((uint64(s.former)*newPaceAfter+uint64(s.alike))<<1 | uint64(bit(s.slow)))
 	}
 	putAbsences(e, p.unexplained, nil)
 }
@@ -151,7 +151,8 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 		p.failures[i].heard = d.Varint64()
 	}
 	for i := range p.series {
-		packed := d.UpTo((maxGap + 1) * newPaceAfter)
+		packed := d.UpTo((maxGap + 1) * newPaceAfter << 1)
+		p.series[i].slow, packed = packed&1 != 0, packed>>1
 		p.series[i].former, p.series[i].alike = int32(packed/newPaceAfter), uint8(packed%newPaceAfter)
 	}
 	p.unexplained = readAbsences(d, nil, len(p.series))

@@ -208,9 +208,9 @@ func (r *Roster) markFinal(in *Intake) {
 		} else if in.batch.Imported && len(r.targetsOf(in).ups) == 0 { // It would have told us of a failure.
 			outcome, _ := r.targetsOf(in).scrapeAt(s.Series, s.T)
 			s.final = outcome == scrapeSucceeded
-		} else if s.stated != 0 && s.T < r.targetsOf(in).firstUp { // Likewise, though the live samples have ups.
+		} else if s.stated != 0 { // Likewise, though the live samples have ups.
 			outcome, _ := r.targetsOf(in).scrapeAt(s.Series, s.T)
-			s.final = outcome == scrapeUnknown && r.targetsOf(in).foreign[s.T] == nil
+			s.final = outcome != scrapeFailed && r.targetsOf(in).foreign[s.T] == nil
 		}
 	}
 	in.targets = nil // The ups are about to move on.

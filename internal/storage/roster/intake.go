@@ -39,8 +39,10 @@ type Intake struct {
 
 	batch    *batch.Batch
 	series   []int32
-	notes    []batch.Note // by series, then time
-	stamped  seriesSet    // those that have notes on their scrapes
+	names    []labels.Labels // of those, unless all are known
+	failures map[int64]bool  // nil until needed; see hasFailure
+	notes    []batch.Note    // by series, then time
+	stamped  seriesSet       // those that have notes on their scrapes
 	refused  int
 	reasons  []string
 	stream   *stream // nil for remote write
@@ -55,7 +57,9 @@ type Intake struct {
 	reopened bool                 // a series that had ended has turned out to be failing
 	targets  *targetIndex         // nil until needed
 	proven   map[int32]provenPace // by series
-	standby  []Sample             // the zeros of ups that follow another replica
+	// exportPace is the interval of an OTLP export's series. It is 0 until it is needed, and -1 if they have none.
+	exportPace int64
+	standby    []Sample // the zeros of ups that follow another replica
 }
 
 // A Sample is one that may be saved.
@@ -103,7 +107,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 		}
 		return v
 	}
-	*in = Intake{Producer: p, batch: b, series: series, Samples: in.Samples[:0], ending: -1}
+	*in = Intake{Producer: p, batch: b, series: series, names: names, Samples: in.Samples[:0], ending: -1}
 	p.recatalog = p.recatalog || p.state != Live && p.hasRecentRefusals()
 	if p.through == batch.Never {
 		r.hearUnsaved(p)
@@ -326,6 +330,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	r.followScrapes(in)
 	r.markFinal(in)
 	r.keepEndedGaps(in)
+	r.divideFirstGaps(in)
 	in.filled = r.fill(p, saved)
 	r.resumeGaps(in)
 	r.noteBeneath(p, saved)
@@ -382,15 +387,17 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		switch {
 		case s.replica != b.HAReplica:
 			flags, p.handover = flags|inherited, max(p.handover, sample.T)
+		case r.mended() && s.gaps[0] == 0 && s.has(stale): // It was away, which says nothing of its interval.
 		case b.Kind != batch.Push && s.stream != in.number && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
-		case b.Kind != batch.Push && !s.has(early) && s.returnsToSchedule(gap):
+		case (b.Kind != batch.Push || in.isRemoteWrite() && s.former != 0) && !s.has(early) && s.returnsToSchedule(gap):
 			s.gaps = [2]int32{s.gaps[1], s.gaps[0]}
 		case b.Kind != batch.Push && !s.has(early) && s.gaps[0] > s.gaps[1] && s.gaps[1] >= oneRound && gap < oneRound/10: // It may scrape twice as it thaws.
 			s.gaps[0] = min(s.gaps[0]+int32(gap), maxGap)
 		case export && in.early && s.gaps[1] == 0 && gap < cmp.Or(int64(s.gaps[0]), p.interval): // It is too young to tell for itself.
 			s.gaps, s.flags = [2]int32{cmp.Or(s.gaps[0], int32(p.interval)), int32(gap)}, s.flags|early
 		case s.status != ended || !s.has(leftOut):
+			s.slow = r.mended() && s.isSlow(gap)
 			s.learnGap(gap, b.Kind == batch.Push, p.steady(s) && p.missingUntil <= s.last-2*s.interval())
 			in.early = in.early || s.has(early)
 			if young && s.gaps[1] != 0 {

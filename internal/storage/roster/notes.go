@@ -91,6 +91,9 @@ func (p *Producer) lacksScrape(i int32, at int64) bool {
 func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
 	p, s := in.Producer, &in.Producer.series[sample.Series]
 	if in.stamped.has(sample.Series) {
+		if len(p.refused) > 0 && s.last == batch.Never {
+			r.endRefused(p, r.brief(p.name(sample.Series)), sample.T)
+		}
 		s.last, p.through, in.news = sample.T, max(p.through, sample.T), true
 		return
 	}
@@ -109,7 +112,7 @@ func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
 }
 
 func (s *series) setInterval(interval int64) {
-	s.gaps, s.flags = [2]int32{int32(interval), int32(interval)}, s.flags&^early
+	s.gaps, s.flags, s.slow = [2]int32{int32(interval), int32(interval)}, s.flags&^early, interval > maxInterval
 }
 
 // followScrapes takes the notes on stamped series. It comes after a batch's ups are noted, and before its samples extend their series.

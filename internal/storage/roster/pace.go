@@ -60,6 +60,8 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	s.former = int32(former)
 	if s.has(stale) {
 		return false
+	} else if !long && s.replica == in.batch.HAReplica && !s.has(inherited) {
+		r.noted.add(absenceSpan{Cause: Gap, Span: s.skippedTurn(gap, former), interval: former, unproven: true}, sample.Series)
 	}
 	if !similar(gap, int64(s.gaps[0])) {
 		s.alike = 0
@@ -75,6 +77,30 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: sample.T - 1}, interval: former, unproven: true}, sample.Series)
 	}
 	return long
+}
+
+// skippedTurn is for a gap that is too short to lack a sample by itself. But if it follows a sample that was off the schedule,
+// and leads back to that, the turns in between can be counted. It returns the time of one that has no sample, if there is one.
+func (s *series) skippedTurn(gap, interval int64) batch.Span {
+	near := func(a, b int64) bool { return max(a-b, b-a) <= jitter(interval) }
+	first, second, back := int64(s.gaps[0]), gap, s.last+gap
+	switch {
+	case s.has(early): // A flush takes no turn's place.
+		if gap > interval*3/2 && near(int64(s.gaps[1])+gap, 2*interval) {
+			return batch.Span{From: shortOf(back-2*interval, interval), To: back - 1}
+		}
+		return batch.Span{}
+	case near(gap, first): // These may be a new interval, until the next gap shows that they were not.
+		return batch.Span{}
+	case near(gap, interval) && near(first, int64(s.gaps[1])):
+		first, second, back = int64(s.gaps[1]), first, s.last
+	}
+	if !near(first+second, 3*interval) || hasRoom(first, interval) {
+		return batch.Span{}
+	} else if first < second { // The sample between them is the first turn's. Otherwise it may be either's.
+		return batch.Span{From: shortOf(back-2*interval, interval), To: back - 1}
+	}
+	return batch.Span{From: shortOf(back-3*interval, interval), To: back - 1}
 }
 
 // leavesPace reports whether a gap puts in doubt an interval that is worth holding the series to. For a regular one any
@@ -106,14 +132,54 @@ func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
 	}
 }
 
+// divideFirstGaps is for late samples that land in a pushed series' only gap. They are its second and third, or more, so
+// it learns its interval as if they had come in order. That comes before they fill what the gap lacks.
+func (r *Roster) divideFirstGaps(in *Intake) {
+	if in.batch.Kind != batch.Push || in.batch.Imported {
+		return
+	}
+	for samples := range bySeries(in.Samples) {
+		i, s := samples[0].Series, &in.Producer.series[samples[0].Series]
+		if samples[0].T >= s.last || s.gaps[0] == 0 || s.gaps[1] != 0 || s.replica != in.batch.HAReplica {
+			continue
+		}
+		whole := int64(s.gaps[0])
+		divided, before, longest := series{}, s.last-whole, int64(0)
+		take := func(t int64) {
+			divided.gaps, longest, before = [2]int32{int32(t - before), divided.gaps[0]}, max(longest, t-before), t
+		}
+		for _, late := range samples {
+			if before < late.T && late.T < s.last && !late.isMarker() {
+				take(late.T)
+			}
+		}
+		take(s.last)
+		times, interval := in.Producer.times, divided.interval()
+		if divided.gaps[1] == 0 || interval < oneRound || interval > times.firstWait() { // Then the next sample decides, as for a first gap.
+			continue
+		}
+		s.gaps = divided.gaps
+		in.prove(i, provenPace{interval: interval, first: whole})
+		if divided.setInterval(interval); whole <= times.firstWait() && divided.skips(longest, times.Overdue.Milliseconds()) {
+			r.noted.addRest(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-whole, interval), To: s.last - 1}, interval: interval}, samples)
+		}
+	}
+}
+
 func (in *Intake) isRemoteWrite() bool {
 	return in.batch.Kind == batch.Push && in.stream == nil && !in.batch.Imported
 }
 
-// borrowPace comes with a series' first sample. If that is from a scrape of a slow target, the second is not
-// due as soon as the producer's quickest series. It is no more than a guess, so nothing is named by it.
+// borrowPace comes with a series' first sample. If that is from a slow export, or a scrape of a slow target, the second
+// is not due as soon as the producer's quickest series. It is no more than a guess, so nothing is named by it.
 func (r *Roster) borrowPace(in *Intake, sample *Sample) {
 	p, s := in.Producer, &in.Producer.series[sample.Series]
+	if r.mended() && in.stream != nil && in.stream.exports {
+		if in.exportPace == 0 {
+			in.exportPace = cmp.Or(in.quickest(), -1)
+		}
+		s.former = int32(min(max(in.exportPace, 0), maxInterval))
+	}
 	if !r.mended() || !in.isRemoteWrite() || s.has(isUp) {
 		return
 	}
@@ -124,10 +190,21 @@ func (r *Roster) borrowPace(in *Intake, sample *Sample) {
 	}
 }
 
+// quickest returns the shortest usual interval among the series of a batch, or 0 if none has one.
+func (in *Intake) quickest() (every int64) {
+	for i := range in.Samples {
+		if usual := in.Producer.series[in.Samples[i].Series].usual(0); usual != 0 && (every == 0 || usual < every) {
+			every = usual
+		}
+	}
+	return every
+}
+
 // firstPace is how long a pushed series with one sample is expected to take for its second.
 func (p *Producer) firstPace(s *series) int64 { return max(p.interval, int64(s.former)) }
 
-// slowed returns what a series will have missed, by its former interval, when its next sample comes. Queries do not wait for that.
+// slowed returns what a series will have missed, by its former interval, when its next sample comes.
+// Queries wait only until the first of those samples is overdue.
 func (s *series) slowed() (e absenceSpan) {
 	if former := int64(s.former); s.status <= overdue && !s.has(stale|leftOut) && hasRoom(s.interval(), former) {
 		e = absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: s.last + s.interval()}, interval: former, ahead: true}
@@ -135,9 +212,21 @@ func (s *series) slowed() (e absenceSpan) {
 	return e
 }
 
+// isSlow reports whether a long gap is the series' interval and no pause: it is the second that is the same, or the third that
+// is about as long. A series that is still held to a former interval has yet to show that.
+func (s *series) isSlow(gap int64) bool {
+	last, before := int64(s.gaps[0]), int64(s.gaps[1])
+	if s.slow && similar(last, before) { // One odd gap does not change that.
+		return true
+	} else if gap = min(gap, maxGap); gap <= maxInterval || s.former != 0 && !similar(gap, int64(s.former)) {
+		return false
+	}
+	return max(gap-last, last-gap) <= gap/50 || similar(gap, last) && similar(gap, before)
+}
+
 // learnReturn takes the gap of a series that exports had left out for long enough to end it.
 func (s *series) learnReturn(gap int64) {
-	if before := int64(s.former); gap <= maxSteadyInterval && max(gap-before, before-gap) <= gap/10 {
+	if before := int64(s.former); gap <= maxGap && max(gap-before, before-gap) <= gap/10 {
 		s.setInterval(min(gap, before))
 		s.former = 0
 	} else {

@@ -40,7 +40,9 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 	if s.T <= batch.Never || in.mayBeSaved(s) {
 		return
 	} else if s.isMarker() {
-		r.endRefused(p, l, s.T)
+		if !r.mended() || len(p.refused) == 0 || !in.hasFailure(s.T) {
+			r.endRefused(p, l, s.T)
+		}
 		return
 	} else if s.Series >= 0 && (p.series[s.Series].timed() || s.T < p.series[s.Series].last) {
 		r.noteEpisode(s.T, min(p.series[s.Series].nextAfter(s.T), next-1)).series.add(s.Series)
@@ -52,6 +54,8 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 	switch i, known := p.findRefused(l); {
 	case known && s.T >= p.refused[i].first:
 		p.refused[i].last = max(p.refused[i].last, s.T)
+	case known && r.mended() && s.T+lookback >= p.refused[i].first:
+		p.refused[i].first = s.T
 	case !known && p != r.standIn && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
 		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, s.T, s.T}), r.refusedBytes+labelBytes(l)
 	default:
@@ -59,6 +63,29 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 	}
 	p.recatalog = true
 	r.touch(p)
+}
+
+// hasFailure reports whether a scrape is known to have failed at a time. The whole target may have been refused, up and all,
+// and then nothing else shows that its stale markers end nothing.
+func (in *Intake) hasFailure(at int64) bool {
+	if in.failures == nil {
+		in.failures = map[int64]bool{}
+		for _, f := range in.Producer.failures {
+			in.failures[f.from] = true
+		}
+		for _, t := range in.batch.Failing {
+			in.failures[t] = true
+		}
+		samples := &in.batch.Samples
+		for n, i := range in.series {
+			if i >= 0 && in.Producer.series[i].has(isUp) || i < 0 && flagsOf(in.names[n])&isUp != 0 {
+				for j, end := samples.Bounds(n); j < end; j++ {
+					in.failures[samples.Times[j]] = in.failures[samples.Times[j]] || samples.Floats[j] == 0
+				}
+			}
+		}
+	}
+	return in.failures[at]
 }
 
 // nextTaken returns a time by which a refused sample's series has its next, or a gap that is named anyway. The samples
@@ -113,7 +140,9 @@ func (r *Roster) endRefused(p *Producer, l labels.Labels, t int64) {
 }
 
 func (r *Roster) closeRefused(s refusedSeries, next int64) {
-	r.noted.addUnlisted(s.missing(next), s.labels)
+	e := s.missing(next)
+	e.followed = r.mended() && e.To < s.last+lookback
+	r.noted.addUnlisted(e, s.labels, r.mended())
 	r.refusedBytes -= labelBytes(s.labels)
 }
 
@@ -148,7 +177,9 @@ func (p *Producer) refusedMeanwhile(all []*Absence) (more []*Absence) {
 		}
 		to := a.To
 		for _, other := range all {
-			if other.Cause != Limited && a.From < other.From && other.From <= a.To {
+			// What has ended the refusals may be the stale marker of a scrape that failed.
+			failed := other.From == a.To || other.Cause == Failing
+			if other.Cause != Limited && a.From < other.From && other.From <= a.To && (!a.followed || failed) {
 				to = max(to, other.To)
 			}
 		}
@@ -174,7 +205,7 @@ func (r *Roster) hearUnsaved(p *Producer) {
 	all := p.absences
 	justEnded := func(s refusedSeries) bool { return p.heard < s.last+lookback && s.last+lookback <= r.clock }
 	if slices.ContainsFunc(p.refused, justEnded) { // Describing them takes far longer than a small batch may.
-		all = slices.Concat(all, p.openAbsences())
+		all = slices.Concat(all, p.openAbsences(r.mended()))
 	}
 	for _, a := range all {
 		if a.unlisted != nil && p.heard < a.To && a.To <= r.clock {

@@ -258,6 +258,10 @@ func (v *review) seal() {
 			if mark == batch.Never { // Its collector died before it had sealed anything, which is no fault of earlier steps.
 				mark = s.last
 			}
+		} else if ahead := s.slowed(); ahead.ahead { // It may yet be back at its former pace, and then nobody has named it for nothing.
+			if sooner := due - s.usual(0) + ahead.interval - v.overdue/10; v.now <= sooner+v.overdue {
+				mark, due = min(mark, ahead.From), min(due, sooner)
+			}
 		}
 		switch delay := p.delayOf(s); {
 		case late:

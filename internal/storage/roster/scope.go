@@ -183,6 +183,22 @@ func (s Selector) Began(c *Catalog, visit func(l labels.Labels, first int64)) {
 	s.each(c, nil, func(i int) bool { visit(c.names.At(i), max(c.Born, int64(c.entries[i].began)*1000)); return true })
 }
 
+// CarriedOn is Began for the active series that are neither overdue nor failing.
+func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)) {
+	var stopped seriesSet
+	for _, a := range c.absences {
+		if a.Open() && a.Cause != Delayed {
+			stopped = stopped.union(a.series)
+		}
+	}
+	s.each(c, nil, func(i int) bool {
+		if e := c.entries[i]; e.active() && !stopped.has(int32(i)) {
+			visit(c.names.At(i), max(c.Born, int64(e.began)*1000))
+		}
+		return true
+	})
+}
+
 // BeganSince reports whether a selected series began after its producer, and not before a time.
 func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
 	lately := func(e catalogEntry) bool { return e.began != 0 && int64(e.began)*1000 >= since }

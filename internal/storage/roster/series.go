@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxInterval caps how long a pusher's next sample is waited for: a longer gap may be a pause, unless it
-	// has come twice in a row and is within maxSteadyInterval.
+	// has come twice in a row and is within maxSteadyInterval. See also series.slow.
 	maxInterval, maxSteadyInterval = 5 * 60_000, 2 * 3600_000
 	// maxGap is the longest interval that is remembered.
 	maxGap = 24 * 3600_000
@@ -40,6 +40,7 @@ type series struct {
 
 	flags  seriesFlags
 	status status
+	slow   bool  // its interval is stated or well shown, and so is believed however long it is
 	alike  uint8 // its latest gaps that are alike, while it has a former interval
 	pushes uint8 // of its samples in a row that others have sent in place of its collector, or onlyImported
 	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
@@ -103,7 +104,7 @@ func (s *series) usual(otherwise int64) int64 {
 		return otherwise
 	}
 	interval := s.interval()
-	if interval > maxInterval && (interval > maxSteadyInterval || int64(max(s.gaps[0], s.gaps[1])) > interval+interval/50 || s.gaps[1] == 0) {
+	if interval > maxInterval && !s.slow && (interval > maxSteadyInterval || int64(max(s.gaps[0], s.gaps[1])) > interval+interval/50 || s.gaps[1] == 0) {
 		return maxInterval
 	}
 	return interval

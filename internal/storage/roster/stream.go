@@ -99,9 +99,9 @@ func (r *Roster) leaveOut(in *Intake) {
 		return
 	}
 	oldest := in.Span(func(*Sample) bool { return true }).From
-	every := batch.Forever // the interval of the exports
-	for i := 0; r.mended() && i < len(in.Samples); i++ {
-		every = min(every, p.series[in.Samples[i].Series].usual(batch.Forever))
+	every, first := batch.Forever, p.interval // the interval of the exports, and that of a series with one sample
+	if quickest := in.quickest(); r.mended() && quickest != 0 {
+		every, first = quickest, max(first, min(quickest, maxInterval))
 	}
 	p.eachOf(in.number, func(i int32, s *series) {
 		if s.last > oldest || s.status == ended || s.has(leftOut) {
@@ -116,7 +116,7 @@ func (r *Roster) leaveOut(in *Intake) {
 		}
 		// One late export makes the next gap short.
 		drifts := r.mended() && s.gaps[1] != 0 && s.interval() <= maxInterval && !s.skips(gap, long)
-		if gap > s.usual(p.interval)*3/2 && !drifts { // The exports before this one are missing, and may have had it.
+		if gap > s.usual(first)*3/2 && !drifts { // The exports before this one are missing, and may have had it.
 			r.noted.add(s.missing(Overdue, oldest), i)
 		}
 	})

@@ -25,7 +25,6 @@ type targetIndex struct {
 	noted *absenceBuilder
 
 	ups        seriesSet
-	firstUp    int64                // the time of their oldest sample
 	next       [2]int64             // just short of the first up that is still to come: of those pushed, and of those scraped
 	began      map[int64]recoveries // by the time of their first scrape
 	foreign    map[int64]*failure   // the same, of other producers' targets
@@ -59,12 +58,11 @@ func (r *Roster) targetsOf(in *Intake) *targetIndex {
 }
 
 func (r *Roster) indexTargets(p *Producer) *targetIndex {
-	t := &targetIndex{Producer: p, noted: &r.noted, firstUp: batch.Forever, next: [2]int64{batch.Forever, batch.Forever},
+	t := &targetIndex{Producer: p, noted: &r.noted, next: [2]int64{batch.Forever, batch.Forever},
 		began: map[int64]recoveries{}, foreign: map[int64]*failure{}, failuresOf: map[int32][]failure{}}
 	for i := range p.series {
 		if s := &p.series[i]; s.has(isUp) {
 			t.ups.add(int32(i))
-			t.firstUp = min(t.firstUp, s.first)
 			if s.goesOn() && s.gaps[0] != 0 {
 				next := &t.next[bit(p.collectorOf(s) != nil)]
 				*next = min(*next, s.beforeNextScrape())

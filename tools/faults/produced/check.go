@@ -25,6 +25,7 @@ type check struct {
 	got      result
 	window   int64
 	matching []*Series
+	joined   [][]*labels.Matcher // the sides of a join that is aggregated. A producer feeds a group only if it has both
 
 	// What has been worked out.
 	holesOf map[*Series][]span
@@ -71,6 +72,11 @@ func (c *check) selectSeries() error {
 	})
 	c.window = cmp.Or(c.window, lookback)
 	selectors := parser.ExtractSelectors(expr)
+	if sum, ok := expr.(*parser.AggregateExpr); ok {
+		if join, ok := sum.Expr.(*parser.BinaryExpr); ok && join.VectorMatching != nil && join.VectorMatching.Card == parser.CardManyToOne {
+			c.joined = selectors
+		}
+	}
 	for _, s := range c.all {
 		if len(s.samples) > 0 && s.samples[0].t <= c.Returned && slices.ContainsFunc(selectors, func(all []*labels.Matcher) bool { return matches(s.Labels, all) }) {
 			c.matching = append(c.matching, s)
@@ -217,7 +223,7 @@ func (c *check) checkWithheld() error {
 
 // standing counts the producers of a group that may be held against it at a step, and those that surely count for it.
 func (c *check) standing(group map[string]string, t int64) (missing, complete int) {
-	lacking, sure := map[*producer]bool{}, map[*producer]bool{}
+	lacking, sure := map[*producer]bool{}, map[*producer][]*Series{}
 	for _, s := range c.matching {
 		if !has(s.Labels, group) {
 			continue
@@ -235,10 +241,14 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		if catchingUp || (lacks(s) || c.tooLate(s) && slices.ContainsFunc(s.producer.series, lacks)) && (t <= c.downSince(s, t)+s.Every+s.Lag+downAfter || justFailed) {
 			lacking[s.producer] = true
 		} else if i, _ := s.search(t); i > 0 && i < len(s.samples) && c.saved(s.samples[i-1]) && !s.samples[i-1].marker() {
-			sure[s.producer] = true
+			sure[s.producer] = append(sure[s.producer], s)
 		}
 	}
-	maps.DeleteFunc(sure, func(p *producer, _ bool) bool { return lacking[p] })
+	maps.DeleteFunc(sure, func(p *producer, _ []*Series) bool {
+		return lacking[p] || slices.ContainsFunc(c.joined, func(side []*labels.Matcher) bool {
+			return !slices.ContainsFunc(sure[p], func(s *Series) bool { return matches(s.Labels, side) })
+		})
+	})
 	if len(sure) > 0 {
 		maps.DeleteFunc(lacking, func(p *producer, _ bool) bool { return p.replaced })
 	}

@@ -177,7 +177,9 @@ func (c *check) skipped(s *Series, x sample) bool {
 // untimed reports whether a pushed series has no usual interval yet, and has been silent for as long as anybody may be
 // overdue. Nobody can tell whether it is late, so it may be named. That is no cause for withholding.
 func (c *check) untimed(s *Series) bool {
-	return !s.Scraped && len(s.samples) > 0 && c.Returned > s.samples[0].t+overdue*8/10 && (len(s.samples) == 1 || !c.saved(s.samples[1]))
+	saved := slices.DeleteFunc(slices.Clone(s.samples), func(x sample) bool { return !c.saved(x) })
+	first := slices.IndexFunc(s.samples, func(x sample) bool { return x.sent <= c.Returned })
+	return !s.Scraped && first >= 0 && c.Returned > s.samples[first].t+overdue*8/10 && len(saved) < 2
 }
 
 // mayBeAbsent reports whether one of a producer's streams is overdue, or has been so lately that it may not have caught up.
