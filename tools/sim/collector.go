@@ -85,7 +85,9 @@ func (c *collector) beginScrape() bool {
 		}
 	}
 	c.holds, c.newest, c.previous = append(c.holds, t-1), max(c.newest, t), samples
-	c.after(min(c.scrapeTakes, c.interval-1), func() {
+	takes := min(c.scrapeTakes, c.interval-1)
+	c.oracle.Scrapes(c.id, t, takes)
+	c.after(takes, func() {
 		if c.stopping {
 			c.oracle.Forgive(c.id, t-1)
 		} else {

@@ -122,7 +122,7 @@ func (c *check) checkProducers() error {
 		a, named := c.named[v.id]
 		away := named && isAway(a)
 		switch {
-		case named && !away && v.mayLack(v.matching, c.windows) && (len(v.matching) == 0 || v.mustBeRetired()):
+		case named && !away && v.mayLack(labels.EmptyLabels(), c.windows) && (len(v.matching) == 0 || v.mustBeRetired()):
 			continue // What it missed before it was retired stays named, and so does a series that was never taken.
 		case len(v.matching) == 0 || v.mustBeRetired():
 			if named {
@@ -138,7 +138,7 @@ func (c *check) checkProducers() error {
 			return fmt.Errorf("%s is called %s, %d ms after its last sample", v.id, a.State, v.now().clock-v.through)
 		case !away && v.known() && v.overdue():
 			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
-		case named && !away && !v.mayLack(v.matching, c.windows):
+		case named && !away && !v.mayLack(labels.EmptyLabels(), c.windows):
 			return fmt.Errorf("%s is said to have a gap, but lacks nothing that the query reads", v.id)
 		}
 		if !away {
@@ -242,7 +242,7 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 			continue
 		}
 		a, named := c.named[v.id]
-		isComplete, isMissing := v.standing(t, v.within(group), named && isAway(a))
+		isComplete, isMissing := v.standing(t, group, named && isAway(a))
 		sure = sure && v.known()
 		surely, perhaps := v.joined(group)
 		count(&complete, isComplete && t >= perhaps, sure && t >= surely && !isMissing && (!named || t <= v.through+v.limits.Down))
@@ -298,16 +298,17 @@ func (v *view) joined(group labels.Labels) (surely, perhaps int64) {
 
 // within returns the matching series that have a group's labels.
 func (v *view) within(group labels.Labels) []series {
-	return slices.DeleteFunc(slices.Clone(v.matching), func(s series) (differs bool) {
-		group.Range(func(l labels.Label) {
-			differs = differs || l.Name != model.MetricNameLabel && s.labels.Get(l.Name) != l.Value
-		})
-		return differs
-	})
+	return slices.DeleteFunc(slices.Clone(v.matching), func(s series) bool { return !isIn(group, s.labels) })
+}
+
+func isIn(group, series labels.Labels) bool {
+	in := true
+	group.Range(func(l labels.Label) { in = in && (l.Name == model.MetricNameLabel || series.Get(l.Name) == l.Value) })
+	return in
 }
 
 // standing reports whether the producer may be complete at t, and whether it may count as missing.
-func (v *view) standing(t int64, group []series, away bool) (complete, missing bool) {
+func (v *view) standing(t int64, group labels.Labels, away bool) (complete, missing bool) {
 	missing = v.mayLack(group, batch.Span{From: t - 1, To: t})
 	if !away {
 		return true, missing
@@ -316,7 +317,7 @@ func (v *view) standing(t int64, group []series, away bool) (complete, missing b
 		return false, missing
 	}
 	rhythm := v.rhythm
-	if slices.ContainsFunc(group, series.untimed) {
+	if slices.ContainsFunc(v.within(group), series.untimed) {
 		rhythm = max(rhythm, firstRhythm+v.limits.Overdue)
 	}
 	return t <= max(v.sealed, v.through+rhythm), missing || t > v.surelyComplete()

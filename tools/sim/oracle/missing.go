@@ -52,9 +52,9 @@ func (s series) beneathFirst(i int) bool {
 	return s.samples[i].t < first.t
 }
 
-// mayLack reports whether some of the series may lack a sample in a span. One that is merely between two
+// mayLack reports whether some of the matching series in a group may lack a sample in a span. One that is merely between two
 // scrapes does not, while its producer is on time.
-func (v *view) mayLack(among []series, span batch.Span) bool {
+func (v *view) mayLack(group labels.Labels, span batch.Span) bool {
 	overlaps := func(s batch.Span) bool { return s.From < span.To && s.To > span.From }
 	lost := batch.Span{From: batch.Forever, To: batch.Never}
 	for _, a := range v.heard {
@@ -62,12 +62,13 @@ func (v *view) mayLack(among []series, span batch.Span) bool {
 			lost = batch.Span{From: min(lost.From, s.From), To: max(lost.To, s.To)}
 		}
 		for _, d := range a.tooOld {
-			if overlaps(batch.Span{From: d.t - 1, To: v.silentUntil(batch.Span{From: d.t, To: v.missedUntil(d)})}) {
+			if selected(v.selectors, d.labels) && isIn(group, d.labels) &&
+				overlaps(batch.Span{From: d.t - 1, To: max(d.t+d.every*3/2, v.silentUntil(batch.Span{From: d.t, To: v.missedUntil(d)}))}) {
 				return true
 			}
 		}
 	}
-	return overlaps(lost) || slices.ContainsFunc(among, func(s series) bool {
+	return overlaps(lost) || slices.ContainsFunc(v.within(group), func(s series) bool {
 		return slices.ContainsFunc(s.holes(), func(hole batch.Span) bool {
 			return overlaps(hole) && v.mayBeReal(hole)
 		})
@@ -126,16 +127,24 @@ func (v *view) delay() (most int64) {
 	return most
 }
 
-// held is the most by which one of the producer's collectors has last said that a slow scrape holds its seal back. That is waited for.
+// held is the most by which a slow scrape holds back the seal of one of the producer's collectors. That is waited for, but
+// only if the collector has said so, while it is still heard from, and for no longer than the scrape really takes.
 func (v *view) held() (most int64) {
-	last := map[batch.Stream]int64{}
+	last := map[batch.Stream]arrival{}
 	for _, a := range v.heard {
 		if a.kind == batch.Sequenced && !a.replay {
-			last[a.stream] = a.held
+			last[a.stream] = a
 		}
 	}
-	for _, held := range last {
-		most = max(most, min(held, longestDelay))
+	for _, a := range last {
+		if a.held > longestDelay || v.now().clock > v.log[a.position].clock+v.limits.Overdue+2000 {
+			continue
+		}
+		for _, scrape := range v.scrapes {
+			if scrape.From <= a.seal && a.seal < scrape.To {
+				most = max(most, min(a.held, scrape.To-scrape.From))
+			}
+		}
 	}
 	return most
 }

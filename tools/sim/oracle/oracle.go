@@ -50,9 +50,10 @@ type producer struct {
 	arrivals []arrival
 	admitted map[[3]uint64]admission // the samples of each stream, epoch and sequence number
 	owed     []debt
-	promised int64 // the highest seal that it has sent
-	rewound  bool  // and its shard has had no record since
-	resumed  int64 // the time of the first record after that
+	scrapes  []batch.Span // from just before each began, by its collector's clock, until it returned
+	promised int64        // the highest seal that it has sent
+	rewound  bool         // and its shard has had no record since
+	resumed  int64        // the time of the first record after that
 }
 
 type admission struct {
@@ -88,7 +89,7 @@ type arrival struct {
 	held     int64 // how far a scrape in flight held that back
 	lost     []batch.Span
 	expired  []debt // scrapes that its seal was the first to claim, but that had grown too old
-	tooOld   []debt // samples that were refused for their age
+	tooOld   []debt // samples that were refused for their age, each with the longest interval that it may seem to have
 	givenUp  []debt // samples that came after it, and that a restore has lost
 }
 
@@ -187,8 +188,7 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		case s.t < clock-o.limits.Late || s.t > clock+o.limits.Ahead:
 			refused++
 			if s.t < clock {
-				a.lost = append(slices.Clip(a.lost), batch.Span{From: s.t - 1, To: s.t + max(firstRhythm, p.longestGap())*3/2})
-				a.tooOld = append(a.tooOld, debt{labels: l, t: s.t})
+				a.tooOld = append(a.tooOld, debt{labels: l, t: s.t, every: max(firstRhythm, p.longestGap())})
 			}
 			if b.Kind == batch.Sequenced && s.t < clock && s.t > o.sealed(p) {
 				a.expired = append(a.expired, debt{labels: l, t: s.t})
@@ -283,6 +283,12 @@ func (o *Oracle) Took(id string, l labels.Labels, t, every int64) {
 	if p := o.producer(id); every > 0 || t > p.promised { // Else a clock was set back, and the promise is already broken.
 		p.owed = append(p.owed, debt{l, t, every})
 	}
+}
+
+// Scrapes notes that one of a producer's collectors begins a scrape, and how long that will take.
+func (o *Oracle) Scrapes(id string, t, takes int64) {
+	p := o.producer(id)
+	p.scrapes = append(p.scrapes, batch.Span{From: t - 1, To: t + takes})
 }
 
 // Forgive drops a producer's debts after a time: the samples are gone, and nobody can know of them.

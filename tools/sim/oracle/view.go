@@ -15,11 +15,12 @@ const longestRhythm = 300_000
 // A view is one producer at a cut, as far as one query is concerned.
 type view struct {
 	*producer
-	limits   Limits
-	log      []moment // up to the cut
-	saved    []series
-	matching []series
-	heard    []arrival
+	limits    Limits
+	selectors [][]*labels.Matcher
+	log       []moment // up to the cut
+	saved     []series
+	matching  []series
+	heard     []arrival
 
 	through int64 // its newest sample
 	sealed  int64 // its highest seal
@@ -29,7 +30,7 @@ type view struct {
 func (o *Oracle) views(cut []uint64, selectors [][]*labels.Matcher) (all []*view) {
 	for _, id := range slices.Sorted(maps.Keys(o.producers)) {
 		p := o.producers[id]
-		v := &view{producer: p, limits: o.limits, log: o.logs[p.shard][:cut[p.shard]+1], through: batch.Never, sealed: batch.Never}
+		v := &view{producer: p, limits: o.limits, selectors: selectors, log: o.logs[p.shard][:cut[p.shard]+1], through: batch.Never, sealed: batch.Never}
 		for _, s := range p.series {
 			v.add(s, selectors)
 		}
