@@ -9,16 +9,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
-- [A series that is away just as its Prometheus begins to push can be named until it is back](ending-at-the-start-of-pushing.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [One host's gap can raise a rule on a minimum](one-hosts-gap-sways-a-minimum.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
-- [Series that a limit refused withhold groups that have no samples](refused-series-withhold-empty-groups.md)
 - [A rolled-back volume, an emptied disk and a lagging third server fork the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [A collector whose servers are of two clusters sends to either](seeds-of-two-clusters.md)
-- [Some simulated runs name or withhold too much](seeds-that-name-too-much.md)
 - [A series that goes while its collector loses its folder is named for five minutes](series-that-goes-with-a-lost-folder.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
@@ -34,10 +31,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
+- [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
+- [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
@@ -89,6 +88,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A histogram times infinity had other buckets from a collector than from its shard](empty-buckets-times-infinity.md)
 - [A collector could forget the producer label, and then delete its spool](empty-producer-label-cost-the-spool.md)
 - [The end of a gap paged falsely, and a short one held a rule for its whole window](end-of-a-gap-pages.md)
+- [A series that was away just as its Prometheus began to push was named until it was back](ending-at-the-start-of-pushing.md)
 - [Four valid pushes made every replica panic, again at each start](evicted-stream-panics.md)
 - [`explain` promised summaries that never answered](explain-promised-summaries.md)
 - [A read error was blamed on the query, and so on the rule](failed-read-blamed-the-query.md)
@@ -188,6 +188,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A recovery stopped a restored server whose backup had been deleted](recovery-stopped-restored-servers.md)
 - [Hosts that we had turned away paged as dead](refused-hosts-paged-as-dead.md)
 - [A sample that was too old was named for minutes after the next had been saved](refused-sample-outlasted-the-next.md)
+- [Series that a limit refused withheld groups that have no samples](refused-series-withhold-empty-groups.md)
 - [A reload ended a server that was still joining](reload-ended-a-joining-server.md)
 - [A reload of a job's timeout left healthy targets named for a gap](reload-moved-a-targets-turn.md)
 - [Remote read and look-ups lacked samples that had just been acknowledged](remote-read-lacked-acknowledged-samples.md)
@@ -205,9 +206,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A forgotten flag, a restore or a server that had joined earlier shortened the retention](retention-shortened-by-nobody.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
+- [Some simulated runs named or withheld too much](seeds-that-name-too-much.md)
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](sent-alerts-are-hidden.md)
 - [One refused series with 60,000 labels stopped a shard](series-with-many-labels.md)
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
+- [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)
 - [One push of histograms with no bucket in common stalled a shard](sparse-histograms-stalled-shard.md)
 - [A server passed queries to whoever answered at a peer's address](stranger-at-a-peers-address.md)

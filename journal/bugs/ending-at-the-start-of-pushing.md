@@ -1,9 +1,11 @@
-# A series that is away just as its Prometheus begins to push can be named until it is back (open)
+# A series that was away just as its Prometheus began to push was named until it was back
 
-**How it showed.** Remote write began with a series' stale marker, and the series was back 45 s later. That time is a `gap`, though nothing is missing. Random imports named too much in such ways once in 200 runs.
+**How it showed.** Remote write began with a series' stale marker, and the series was back 45 s later. That time was a `gap`, though nothing was missing. So was the time after an imported marker, if the import left out `up` and `up` had been pushed for that time.
 
-**Cause.** A first gap is judged at the third sample, when the roster no longer knows that the first was a marker. An import that leaves out `up` likewise cannot vouch for a marker from a time for which `up` was pushed.
+**Cause.** The time from the marker to the next sample was learned as a first gap, and judged at the third sample. And the importer's word that no scrape had failed was taken only for times before any pushed `up`.
 
-**Fix.** None was tried. It names too much, and never too little.
+**Fix.** The time after a first marker is no gap. The importer sees every `up`, imported or not, so its word holds for any time.
 
-**Test.** `TestAnEndingAtTheStartOfPushingIsNoGap` in `internal/cli/importer` is expected to fail.
+**Test.** `TestAnEndingAtTheStartOfPushingIsNoGap` and `TestAnImportWithoutUpEndsASeriesAtATimeForWhichUpWasPushed`.
+
+**Cost.** It takes format 5.

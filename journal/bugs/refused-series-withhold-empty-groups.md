@@ -1,9 +1,11 @@
-# Series that a limit refused withhold groups that have no samples (open)
+# Series that a limit refused withheld groups that have no samples
 
-**How it showed.** In fleet 6700424, series were refused by a limit and then ended. One of their sender's queues stalled just afterwards, and their groups were withheld for five more minutes.
+**How it showed.** In fleet 6700424, series were refused by a limit and then ended. One of their sender's queues stalled just afterwards, and their groups were withheld for five more minutes. With a second job, or a target's own timestamps, one untidy fleet in 300 failed likewise.
 
-**Cause.** A refused series has no place in the roster, so it is taken to go on missing for as long as its producer's other series do. The absence does not say that a stale marker has closed it. It also keeps only a rough description of its series, which can match a group of another job.
+**Cause.** An absence did not say that a stale marker had closed it. It described the refused series of all jobs together, so one job seemed to have another's metrics. A series with its target's timestamps went on being named once it was taken. And with no aggregation, a refused series was taken for its namesakes that had ended.
 
-**Fix.** None yet. It names too much and never too little, and telling the two apart needs more state in every absence.
+**Fix.** An absence says whether its series were followed to their next sample, and each job has absences of its own. The first sample that is taken ends any series' refusal.
 
-**Test.** `TestASeriesThatWasRefusedAndHasEndedIsNotWithheldWhenAQueueStalls`, which is expected to fail.
+**Test.** `TestWhatFollowsARefusedSeriesDecidesHowLongItIsMissing` and `TestSeedsOfAFleetThatOnceFailed`. The untidy fleets have the trouble `limits` again.
+
+**Cost.** It takes format 5.

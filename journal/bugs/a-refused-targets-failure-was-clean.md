@@ -1,0 +1,11 @@
+# A target that a limit had refused was no longer named once it failed
+
+**How it showed.** In untidy fleet 9500304 a new target was refused, `up` and all, and its next scrape failed. Answers were clean from then on.
+
+**Cause.** A stale marker ends a refusal. That it was a failure's would have shown by the target's other series, but none was in the roster.
+
+**Fix.** A marker ends no refusal if the collector, the batch or an earlier `up` tells of a failure at its time.
+
+**Test.** `TestWhatFollowsARefusedSeriesDecidesHowLongItIsMissing`.
+
+**Cost.** It takes format 5.
