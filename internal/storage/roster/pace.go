@@ -160,7 +160,8 @@ func (r *Roster) divideFirstGaps(in *Intake) {
 		}
 		s.gaps = divided.gaps
 		in.prove(i, provenPace{interval: interval, first: whole})
-		if divided.setInterval(interval); whole <= times.firstWait() && divided.skips(longest, times.Overdue.Milliseconds()) {
+		divided.setInterval(interval)
+		if whole <= times.firstWait() && divided.skips(longest, times.Overdue.Milliseconds()) {
 			r.noted.addRest(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-whole, interval), To: s.last - 1}, interval: interval}, samples)
 		}
 	}
