@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -70,6 +71,11 @@ func Run(ctx context.Context, cfg Config) error {
 	linkCtx, stopLink := context.WithCancel(context.WithoutCancel(ctx))
 	defer wg.Wait()
 	defer stopLink()
+	if cfg.Dir != "" {
+		file := filepath.Join(cfg.Dir, "receipt")
+		link.LoadReceipt(file)
+		wg.Go(func() { link.SaveReceipts(linkCtx, file) })
+	}
 	wg.Go(func() { link.Run(linkCtx) })
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -145,6 +145,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	}
 	req.Header["Idempotency-Key"] = nil // lets the transport retry when an idle connection proves dead
 	r.tellTime(req.Header)
+	r.showReceipt(req.Header)
 	req.Header[format.Header] = []string{strconv.Itoa(r.writes())}
 	r.counters.requests.Add(1)
 	sent := time.Now()
@@ -166,6 +167,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 		return nil, fmt.Errorf("%s: %.200s", resp.Status, bytes.TrimSpace(reply))
 	}
 	s.heard()
+	r.keepReceipt(resp.Header.Get(batch.ReceiptHeader))
 	r.hearTime(resp.Header, time.Since(sent))
 	r.hearTurnover(resp.Header.Get(batch.TurnoverHeader))
 	return reply, nil

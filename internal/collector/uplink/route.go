@@ -24,6 +24,7 @@ type route struct {
 	outdated  chan struct{} // it has grown since
 	failing   atomic.Bool   // the last exchange found no server that answered
 	allowance atomic.Int64  // how long verdicts have lately taken
+	receipt   atomic.Value  // a string
 }
 
 func (u *Uplink) newRoute(s *servers) *route {

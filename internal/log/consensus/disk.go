@@ -165,7 +165,7 @@ func (n *Node) NextWrite() *Write {
 	c := coder{buf: append(n.scratch[:0], trailerRecord)}
 	s.code(&c)
 	n.writing, n.scratch = &Write{Count: s.count, Release: n.release, Keep: n.keep, entries: n.queued, trailer: slices.Clone(c.buf)}, c.buf
-	n.writing.Verified = !slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && r.unverified })
+	n.writing.Verified = !slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && (r.unverified || r.unwitnessed != 0) })
 	n.queued, n.wanted, n.wholeDue, n.release, n.ticksSinceWrite = nil, false, false, 0, 0
 	return n.writing
 }

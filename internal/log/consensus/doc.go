@@ -20,6 +20,7 @@
 //
 // A snapshot of a whole volume shows no sign of its age. The machine's memory knows it, unless that has rebooted. The
 // replica then takes no part until it has heard from all the other owners, since any one of them may be the only witness.
+// If that one has lost its disk, the group goes on with an empty entry, which tells its readers that others may be missing.
 //
 // # Majorities get lost
 //

@@ -60,7 +60,7 @@ func (r *replica) doubt() {
 
 // rename makes a new replica of this one. It keeps its entries, which were some leader's and so can mislead none.
 func (r *replica) rename(id, former ID) {
-	r.ID, r.Former, r.Floor, r.unverified = id, former, Point{}, false
+	r.ID, r.Former, r.Floor, r.unverified, r.rebooted = id, former, Point{}, false, false
 	r.promise()
 	if r.raft != nil {
 		r.start()
@@ -102,6 +102,32 @@ func (r *replica) verify() {
 		n.cfg.Logger.Warn("this machine has rebooted, so its disk might be an old snapshot; it votes once the other owners are back",
 			"stream", n.streams[r.stream], "missing", group.silent)
 	}
+}
+
+// seekWitness is for a rebooted replica that has heard from all. That proves nothing if a voter has lost its disk: the two
+// were a majority, and may have gone on after a snapshot. Far more often it was a power cut, and a wait for an operator would
+// then stop a cluster that has one bad disk. So the group goes on, and says that it may have lost something. It cannot
+// elect a leader without this replica, whose vote tells the winner to markLoss.
+func (r *replica) seekWitness() {
+	group := r.node.group(r.stream)
+	lost := func(id ID) bool {
+		theirs := group.of(id)
+		return id != r.ID && theirs.ID != 0 && (theirs.ID != id || theirs.Floor != Point{})
+	}
+	if r.node.streams[r.stream] == PlacementStream { // The members pass on the newest, so it needs no witness.
+		r.rebooted = false
+	} else if slices.ContainsFunc(group.conf.allVoters(), lost) {
+		r.unwitnessed = r.mustReach.Index
+	} else if r.whole {
+		r.rebooted = false
+	}
+}
+
+// markLoss has a new leader begin with an empty entry. To a reader, that stands for any that are missing there.
+func (r *replica) markLoss() {
+	r.node.cfg.Logger.Warn("one server has rebooted and another has lost its disk, so nobody can tell whether the first one's volume was rolled back; "+
+		"answers name the time without a leader as lost; if it was rolled back, repeat the changes of queries and rules since", "stream", r.node.streams[r.stream])
+	_ = r.raft.Propose(header{Append, 1, r.Last.Position + 1}.appendTo(nil)) // A new leader refuses nothing.
 }
 
 // mayVoteFor reports whether a candidate's log has all that this replica may have forgotten.

@@ -100,6 +100,14 @@ func (n *Node) History() History {
 	return n.clusterMetadata.history(len(n.clusterMetadata.Steps) - 1)
 }
 
+// Founded says when the cluster began with nothing, in Unix ms. It is zero for one that began with a backup.
+func (n *Node) Founded() int64 {
+	if len(n.clusterMetadata.Bases) > 0 {
+		return 0
+	}
+	return n.clusterMetadata.Born
+}
+
 // Adoptions counts the times that the member has gone over to another history.
 func (n *Node) Adoptions() int { return n.adoptions }
 
@@ -362,7 +370,9 @@ func (n *Node) adopt(next clusterMetadata) {
 }
 
 // lie takes the replica out of its group. It stays until the new group has a leader, in case another recovery needs it.
-func (r *replica) lie() { r.raft, r.held, r.whole, r.unverified = nil, nil, false, false }
+func (r *replica) lie() {
+	r.raft, r.held, r.whole, r.unverified, r.rebooted, r.unwitnessed = nil, nil, false, false, false, 0
+}
 
 // fork begins a stream's new group, if this member is the one to do it.
 func (n *Node) fork(stream int, r *replica, f fork) {

@@ -238,6 +238,9 @@ func (n *Node) Tick(now int64) {
 		if r.unverified {
 			r.verify()
 		}
+		if r.rebooted && r.mustReach != nil {
+			r.seekWitness()
+		}
 		r.tick()
 		if r.leading() {
 			r.reconcile()

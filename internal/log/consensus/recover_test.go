@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"vouch/internal/log/consensus"
-	"vouch/tools/testkit"
 )
 
 // eachSeed runs a story on a few clusters.
@@ -325,23 +324,73 @@ func TestAMoveOffADeadMemberOutlastsARebootOfItsDestination(t *testing.T) {
 	}
 }
 
-func TestARolledBackVolumeWhoseOnlyWitnessIsEmptiedDoesNotForkTheLog(t *testing.T) {
-	w := started(t, 1, 3)
-	a, b, c := w.Members[0], w.Members[1], w.Members[2]
-	w.control = true
-	w.stop(c)
-	w.run(second)
-	rollBack := oldSnapshotAndReboot(a)
-	w.run(2 * second)
-	rollBack()
-	w.wipe(b)
-	w.start(a, b, c)
-	w.run(10 * second)
-	var symptom error
-	if len(w.forks) > 0 {
-		symptom = errors.New(w.forks[0])
+// firstMark returns the position of the first empty entry of a stream, or zero.
+func (w *world) firstMark(m *member, stream int) uint64 {
+	for from := uint64(1); ; {
+		entries, _ := m.Read(stream, from)
+		if i := slices.IndexFunc(entries, func(data []byte) bool { return len(data) == 0 }); i >= 0 {
+			return from + uint64(i)
+		} else if len(entries) == 0 {
+			return 0
+		}
+		from += uint64(len(entries))
 	}
-	testkit.KnownIssue(t, "rolled-back-volume-and-emptied-witness", symptom)
+}
+
+func TestARolledBackVolumeWhoseOnlyWitnessIsEmptiedMarksWhereTheLogForks(t *testing.T) {
+	for seed := range uint64(24) {
+		w := newWorld(t, seed, 3)
+		w.trimming = false
+		w.start(w.Members...)
+		w.settle()
+		order := w.Rand.Perm(3) // Whoever leads must mark it.
+		a, b, c := w.Members[order[0]], w.Members[order[1]], w.Members[order[2]]
+		w.stop(c)
+		w.run(int64(seed%2) * second)
+		rollBack := oldSnapshotAndReboot(a)
+		w.run(2 * second)
+		rollBack()
+		w.wipe(b)
+		acknowledged := w.known[w.readers[a].history]
+		clear(w.known)
+		w.startInAnyOrder(a, b, c)
+		w.await("it has heard from all", func() bool { return !a.Node.Status(0).Replicas[a.Config.Name].Unverified })
+		w.run(int64(seed%3) * 20)
+		w.stop(a) // The next process must know as much.
+		w.start(a)
+		w.settle()
+		for stream := range streams {
+			mark := w.firstMark(a, stream)
+			if mark == 0 {
+				t.Fatalf("%s has lost entries, and has no mark", streams[stream])
+			}
+			for position, data := range w.known[a.Node.History()].data[stream] {
+				if was, ok := acknowledged.data[stream][position]; ok && was != data && position < mark {
+					t.Fatalf("%s@%d was used again, before the mark at %d", streams[stream], position, mark)
+				}
+			}
+		}
+	}
+}
+
+func TestRebootsAndLostDisksAtOtherTimesLeaveNoMark(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.trimming = false
+	w.start(w.Members...)
+	w.settle()
+	for _, m := range w.Members {
+		for _, each := range w.Members {
+			each.CutPower()
+		}
+		w.startInAnyOrder(w.Members...)
+		w.settle()
+		w.wipe(m)
+		w.start(m)
+		w.settle()
+	}
+	if mark := w.firstMark(w.Members[0], 0); mark != 0 {
+		t.Errorf("there is one at %d", mark)
+	}
 }
 
 func TestTheEmptiedSourceOfAMoveIsNotReadyUntilItsDestinationVotes(t *testing.T) {

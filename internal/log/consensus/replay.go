@@ -135,6 +135,7 @@ func (n *Node) load(saved *Replay) error {
 			}
 			lost = lost || !complete
 			r.unverified = !remembered && !n.cfg.TrustVolume && !n.cfg.Trusting
+			r.rebooted = r.unverified
 			damagedEntries += r.damagedEntries
 		}
 	}

@@ -23,6 +23,9 @@ type replica struct {
 
 	unverified bool   // Its disk may have been rolled back. See verify.
 	mustReach  *Point // The end of the log that it needs before it is verified; nil until it has heard from all.
+	rebooted   bool   // It was unverified, and has yet to be whole.
+	// unwitnessed, if not zero, is an index after which entries may have been committed that nobody has now. See seekWitness.
+	unwitnessed uint64
 
 	needs   uint64     // The write that holds all that it has promised so far.
 	held    []response // Oldest first.
@@ -84,6 +87,8 @@ func (r *replica) step(m *pb.Message) {
 		return
 	case kind == pb.MsgTimeoutNow && (r.Floor != Point{} || r.unverified):
 		return
+	case kind == pb.MsgVoteResp && len(m.Context) > 0 && r.role == raft.StateCandidate:
+		r.unwitnessed = r.Last.Index
 	}
 	_ = r.raft.Step(m) // It refuses only what comes from outside the group.
 	r.drain()
@@ -120,6 +125,9 @@ func (r *replica) follow(leader ID, role raft.StateType) {
 		r.waiting, r.changing, r.calm = nil, r.Last.Index+1, 0
 		r.node.reportDue = r.node.reportDue || role == raft.StateLeader // Members without a replica learn of it so.
 		r.becomes(role)
+		if role == raft.StateLeader && r.unwitnessed != 0 {
+			r.markLoss()
+		}
 	}
 	r.leader, r.role = leader, role
 	r.node.resendDue = true
@@ -184,6 +192,9 @@ func (r *replica) deliver(messages ...*pb.Message) {
 			_ = r.raft.Step(m) // It refuses its own vote or acknowledgement once it has left the group.
 			continue
 		}
+		if m.GetType() == pb.MsgVoteResp && r.unwitnessed != 0 {
+			m.Context = []byte{1} // Raft has no use for it here.
+		}
 		r.node.send(r.node.memberOf(m.GetTo()), Message{kind: raftMessage, stream: r.stream, raft: m})
 		if m.GetType() == pb.MsgSnap { // If it is lost, the next append finds that out.
 			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
@@ -194,6 +205,9 @@ func (r *replica) deliver(messages ...*pb.Message) {
 func (r *replica) apply(e *pb.Entry) {
 	r.Applied, r.changed = e.GetIndex(), true
 	r.cached += len(e.Data)
+	if r.unwitnessed != 0 && r.Applied > r.unwitnessed && len(e.Data) > 0 { // It is the mark, or its leader had no need of one.
+		r.unwitnessed, r.rebooted = 0, false
+	}
 	switch h := headerOf(e); {
 	case e.GetType() == pb.EntryConfChangeV2 && r.Applied > r.Conf.Index:
 		r.changeMembers(e)

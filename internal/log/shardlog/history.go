@@ -18,6 +18,13 @@ type (
 // History is the same for as long as the log is open.
 func (l *Log) History() History { return *l.history.Load() }
 
+// Founded says when the cluster began with nothing, in Unix ms. It is zero for one that began with a backup.
+func (l *Log) Founded() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.node.Founded()
+}
+
 // Superseded is closed once this member has gone over to another history. By then the log takes and gives
 // nothing. Drop all that was built on it, close it, and open it again.
 func (l *Log) Superseded() <-chan struct{} { return l.superseded.Done() }

@@ -34,6 +34,7 @@ func (a *API) batches(c *call) error {
 	if strings.Contains(c.r.URL.RawQuery, "refusing") && access.GrantOf(c.r.Context()).Has(access.Write) {
 		b.Store.TurnedAway()
 	}
+	asked := a.Clock.Now().UnixMilli()
 	verdicts, err := submitPermitted(c.r.Context(), b, encoded, strings.Contains(c.r.URL.RawQuery, "promptly"))
 	if err != nil {
 		return a.explain(err)
@@ -41,11 +42,25 @@ func (a *API) batches(c *call) error {
 	if in := b.Log.Placement(); in.Version > 0 {
 		c.w.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(in.Turnover())}
 	}
+	if judgeReceipt(c, b) {
+		if receipt := b.Store.Receipt(encoded, verdicts, asked); receipt != "" {
+			c.w.Header()[batch.ReceiptHeader] = []string{receipt}
+		}
+	}
 	a.noteSkew(c, encoded, verdicts)
 	tellTime(c, a.Clock.Read())
 	c.send(http.StatusOK, binaryType, batch.AppendVerdicts(nil, verdicts))
 	a.metrics.batches.Observe(time.Since(began).Seconds())
 	return nil
+}
+
+// judgeReceipt reports whether the collector's last receipt has served its purpose.
+func judgeReceipt(c *call, b *Backend) bool {
+	var host string
+	if grant := access.GrantOf(c.r.Context()); !grant.Has(access.Write) {
+		host = batch.HostOf(grant.Producer)
+	}
+	return b.Store.JudgeReceipt(c.r.Header.Get(batch.ReceiptHeader), host)
 }
 
 // checkFormat keeps from the log what a replica might not read. It fails a request whole, so that the collector keeps its samples.

@@ -32,9 +32,25 @@ func (r *Roster) noteLost(restored int64) {
 	if restored > r.clock {
 		lost.To = restored + r.nextSamples()
 	}
+	r.addLost(lost)
+}
+
+// Lose notes a loss that has come to light later. The span is the time in which the lost samples were acknowledged.
+func (r *Roster) Lose(span batch.Span) {
+	if slices.ContainsFunc(r.lost, func(known batch.Span) bool { return known.From <= span.From && span.To <= known.To }) {
+		return // Several servers may have found it out.
+	}
+	if span.From != batch.Never {
+		span.From -= r.nextSamples()
+	}
+	span.To += r.nextSamples()
+	r.addLost(span)
+}
+
+func (r *Roster) addLost(lost batch.Span) {
 	all := append(slices.Clone(r.lost), lost) // Readers hold the old list.
 	if len(all) > maxLost {
-		all[1] = batch.Span{From: all[0].From, To: max(all[0].To, all[1].To)}
+		all[1] = batch.Span{From: min(all[0].From, all[1].From), To: max(all[0].To, all[1].To)}
 		all = all[1:]
 	}
 	r.lost = all

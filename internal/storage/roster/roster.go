@@ -189,6 +189,9 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 // Position is that of the current record.
 func (r *Roster) Position() uint64 { return r.position }
 
+// LogTime is the latest time of any record so far.
+func (r *Roster) LogTime() int64 { return r.clock }
+
 // Keep is the retention of the last tick, or zero for ever.
 func (r *Roster) Keep() time.Duration { return r.limits.Keep }
 

@@ -125,6 +125,9 @@ func (s *Shard) Restored(logTime int64) {
 	}
 }
 
+// Lose notes that samples which were acknowledged in a span of time are not in the log.
+func (s *Shard) Lose(span batch.Span) { s.roster.Lose(span) }
+
 // Tick applies a server's tick. A refusing server has lately turned producers away.
 func (s *Shard) Tick(limits Limits, refusing bool) { s.roster.Tick(limits, refusing) }
 

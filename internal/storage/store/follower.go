@@ -30,7 +30,8 @@ type follower struct {
 	breaks       []uint64         // the positions after which a restore or a recovery may have lost records
 	blanks       map[uint64]int64 // those after which a recovery has emptied some, and until when
 
-	caughtUp bool // it has published a tick that was sent since the opening
+	caughtUp   bool // it has published a tick that was sent since the opening
+	afterEmpty bool // the last entry stood for some that the log may have lost
 
 	reported  uint64 // the position that our peers were last told
 	reportDue bool
@@ -93,6 +94,7 @@ func (f *follower) run(ctx context.Context) error {
 
 // read stays one read ahead of the follower, until ctx ends or the log is found trimmed.
 func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlog.Entry) error {
+	var held []shardlog.Entry
 	for ctx.Err() == nil {
 		entries, err := f.store.cfg.Log.Read(ctx, f.stream, from)
 		switch {
@@ -102,6 +104,14 @@ func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlo
 			f.logger.Warn("cannot read the log; retrying; if this lasts, see `vouch status`", "err", err)
 		case len(entries) > 0:
 			from = entries[len(entries)-1].Position + 1
+			if held != nil {
+				entries, held = append(held, entries...), nil
+			}
+			// An empty entry takes effect with the next, so no checkpoint may come between the two.
+			if len(entries[len(entries)-1].Data) == 0 {
+				held = entries
+				continue
+			}
 			select {
 			case reads <- entries:
 			case <-ctx.Done():
@@ -146,7 +156,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if until, blanked := f.blanks[e.Position-1]; blanked {
 		f.core.Restored(until)
 	}
-	if slices.Contains(f.breaks, e.Position-1) {
+	if slices.Contains(f.breaks, e.Position-1) || f.afterEmpty && len(e.Data) > 0 {
 		f.core.Restored(r.time)
 	}
 	listened := r.time
@@ -154,6 +164,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		listened = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
 	}
 	f.core.Begin(e.Position, listened)
+	f.afterEmpty = len(e.Data) == 0 && f.core.Roster().Mended() && !f.followsBlanks()
 	if err != nil {
 		if len(e.Data) > 0 {
 			f.logger.Warn("skipping a log record that cannot be decoded, as every replica does; report this as a bug", "position", e.Position, "err", err)
@@ -163,6 +174,11 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if r.has(isDeletion) {
 		return applyDeletion(f.core, r.deletion)
 	}
+	if r.has(isLoss) {
+		f.core.Lose(r.lost)
+		return nil
+	}
+	f.silences.hear(listened)
 	ours := r.writer == f.store.cfg.Name
 	if r.has(isTick) {
 		f.store.retention.saw(r.limits.Keep)

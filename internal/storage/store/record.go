@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 	"vouch/internal/wire/format"
 )
@@ -16,7 +17,7 @@ import (
 //	version  flags  nonce  time  writer  limits, in a tick  batches
 //	1 byte   1      8      8     field   field, JSON       a field each, to the end
 //
-// A record with no batches that is not a tick is a barrier. A deletion has a field of JSON in place of the limits.
+// A record with no batches that is not a tick is a barrier. A deletion or a loss has a field of JSON in place of the limits.
 type record struct {
 	mended   bool // its writer was in format.Mended, which only the version shows
 	flags    recordFlags
@@ -25,6 +26,7 @@ type record struct {
 	writer   string
 	limits   shard.Limits
 	deletion Selection
+	lost     batch.Span
 	batches  [][]byte
 }
 
@@ -37,6 +39,7 @@ const (
 	hasOverQuota             // some of the batches are beyond their producers' usual shares
 	fromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
 	isDeletion
+	isLoss // a collector has shown that acknowledged samples are gone; from format.Mended on
 )
 
 const (
@@ -71,6 +74,9 @@ func (r *record) appendHeader(dst []byte) []byte {
 	} else if r.has(isDeletion) {
 		deletion, _ := json.Marshal(r.deletion) // Nor can text.
 		dst = appendField(dst, deletion)
+	} else if r.has(isLoss) {
+		lost, _ := json.Marshal(r.lost)
+		dst = appendField(dst, lost)
 	}
 	return dst
 }
@@ -92,6 +98,8 @@ func (r *record) decode(src []byte) error {
 		d.Require(json.Unmarshal(d.Bytes(), &r.limits) == nil)
 	} else if r.has(isDeletion) {
 		d.Require(json.Unmarshal(d.Bytes(), &r.deletion) == nil)
+	} else if r.has(isLoss) {
+		d.Require(json.Unmarshal(d.Bytes(), &r.lost) == nil)
 	}
 	for d.Len() > 0 && d.Err() == nil {
 		r.batches = append(r.batches, d.Bytes())

@@ -40,6 +40,7 @@ type replica struct {
 
 	writer      *writer
 	peers       peers
+	silences    silences
 	planChanged chan struct{}
 	mayServe    atomic.Bool // when it is opened; otherwise a mirror has it
 
@@ -168,6 +169,7 @@ func (r *replica) serve(ctx context.Context) error {
 		r.store.retention.saw(core.Roster().Keep())
 	}
 	r.loadExemplars(core)
+	r.silences.resume(core.Roster().LogTime())
 	r.db.Store(db)
 	r.core.Store(core)
 	r.noteOpening()

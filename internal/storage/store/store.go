@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"vouch/internal/clock"
@@ -32,6 +33,7 @@ import (
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 )
 
@@ -93,6 +95,7 @@ func Streams(shards int) []string {
 type Store struct {
 	cfg     Config
 	history string
+	address uint64 // a hash of its URL, for receipts
 	handles []*handle
 	mux     *http.ServeMux
 	lock    fileutil.Releaser
@@ -108,6 +111,9 @@ type Store struct {
 
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements
+
+	losses   chan batch.Span // that are yet to be put in the logs
+	accusers share.Crowd     // the hosts whose receipts show one
 
 	retention       retention
 	loggedRetention time.Duration // belongs to the compactions
@@ -149,6 +155,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
 	s.retention.age, s.loggedRetention = cfg.Retention, cfg.Retention
+	s.losses, s.address = make(chan batch.Span, 1), xxhash.Sum64String(cfg.Peers()[cfg.Name])
 	s.delegated = make(chan struct{}, 2*s.summaryTurns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
@@ -195,6 +202,7 @@ func (s *Store) Run(ctx context.Context) error {
 	wg.Go(func() { s.inTurn(ctx, compactEvery, (*replica).compact) })
 	wg.Go(func() { s.inTurn(ctx, time.Second, (*replica).repair) })
 	wg.Go(func() { s.scrub(ctx) })
+	wg.Go(func() { s.recordLosses(ctx) })
 	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })
 	wg.Wait()
 	return nil

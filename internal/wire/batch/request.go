@@ -36,6 +36,9 @@ func SplitRequest(body []byte) ([][]byte, error) {
 // each change, so that a collector learns of new servers before the last one that it knows has gone.
 const TurnoverHeader = "Vouch-Turnover"
 
+// ReceiptHeader comes with verdicts, and a collector sends the newest back with its requests. Only servers read it.
+const ReceiptHeader = "Vouch-Receipt"
+
 // A server's replies to a collector give the cluster's time, in Unix milliseconds. A collector whose wall
 // clock is far from that says in its requests how far it is ahead, as a Go duration. Any collector gives
 // a name for its process and, after a space, the time that clock.Testify returns.

@@ -1,0 +1,47 @@
+package uplink
+
+import (
+	"context"
+	"encoding/hex"
+	"net/http"
+	"os"
+	"time"
+
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
+)
+
+// A receipt is the servers' last word that they have saved something. They are shown it with each request, since servers
+// whose disks were all emptied or rolled back have no other way to learn of that.
+
+const saveReceiptEvery = 5 * time.Second
+
+func (r *route) keepReceipt(receipt string) {
+	if receipt != "" {
+		r.receipt.Store(receipt)
+	}
+}
+
+func (r *route) showReceipt(request http.Header) {
+	if receipt, ok := r.receipt.Load().(string); ok {
+		request[batch.ReceiptHeader] = []string{receipt}
+	}
+}
+
+// LoadReceipt takes that of an earlier process, if the file has one.
+func (u *Uplink) LoadReceipt(file string) {
+	data, _ := os.ReadFile(file) // It is missing at the first start.
+	if _, err := hex.DecodeString(string(data)); err == nil {
+		u.first.keepReceipt(string(data))
+	}
+}
+
+// SaveReceipts keeps the newest in a file until ctx ends. Any collector's will do, so that is not worth a sync or a complaint.
+func (u *Uplink) SaveReceipts(ctx context.Context, file string) {
+	for saved, running := "", true; running; {
+		running = pause.For(ctx, saveReceiptEvery)
+		if receipt, _ := u.first.receipt.Load().(string); receipt != saved && os.WriteFile(file+".new", []byte(receipt), 0o600) == nil {
+			saved, _ = receipt, os.Rename(file+".new", file)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/clock"
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// Servers whose disks were all emptied look like a new cluster, and volumes that were rolled back together look like a
+// power cut. Only the collectors know better. So a server gives a receipt with its verdicts, and the collector shows that
+// with its next request. If the log has no record from that time, the samples are gone, and answers say so from then on.
+
+// A receipt says that a shard's log took a record between two times, by the cluster's clock.
+type receipt struct {
+	cluster, server uint64 // hashes of the cluster's name and of the server's URL
+	shard           uint64
+	span            batch.Span
+}
+
+func (r receipt) String() string {
+	var data []byte
+	for _, n := range []uint64{r.cluster, r.server, r.shard, uint64(r.span.From), uint64(r.span.To)} {
+		data = binary.AppendUvarint(data, n)
+	}
+	return hex.EncodeToString(data)
+}
+
+func parseReceipt(text string) (_ receipt, ok bool) {
+	data, err := hex.DecodeString(text)
+	d := codec.NewDecoder(data)
+	r := receipt{d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), batch.Span{From: int64(d.Uvarint64()), To: int64(d.Uvarint64())}}
+	return r, err == nil && d.End() == nil
+}
+
+// Receipt is for the verdicts of a call to Submit that began at a time. It is empty unless this server has put a batch
+// in the log itself, as the record's time is otherwise by another's clock.
+func (s *Store) Receipt(encoded [][]byte, verdicts []batch.Verdict, began int64) string {
+	for i, v := range verdicts {
+		if v.Outcome != batch.Saved {
+			continue
+		}
+		h, _ := batch.HeaderOf(encoded[i]) // It has been saved.
+		if t := s.handles[batch.ShardOf(h.Producer, len(s.handles))]; t.local() != nil && !batch.IsProbe(h, encoded[i]) {
+			span := batch.Span{From: began, To: s.cfg.Clock.Now().UnixMilli()}
+			return receipt{xxhash.Sum64String(s.cfg.Log.History().Cluster), s.address, uint64(t.index), span}.String()
+		}
+	}
+	return ""
+}
+
+// JudgeReceipt has the loss named that a receipt shows, and reports whether the collector may forget it. host is
+// for a sender whose token is for one host. That alone is not believed, since it could make up a receipt.
+func (s *Store) JudgeReceipt(text, host string) (done bool) {
+	r, ok := parseReceipt(text)
+	if !ok {
+		return true
+	}
+	lost, known := s.lossOf(r)
+	if lost == (batch.Span{}) {
+		return known
+	}
+	reader := (*s.readers.Load())[r.shard%uint64(len(s.handles))]
+	if reader != nil && slices.ContainsFunc(reader.Roster().Lost(), func(named batch.Span) bool { return named.From <= r.span.From && r.span.To <= named.To }) {
+		return true
+	}
+	if s.cfg.mended() && (host == "" || s.accusers.Refuse(host, now())) {
+		select {
+		case s.losses <- lost:
+		default: // The receipt will come again.
+		}
+	}
+	return false
+}
+
+// lossOf returns the time that a receipt shows to be lost, or zero. If it is too soon to tell, known is false.
+func (s *Store) lossOf(r receipt) (lost batch.Span, known bool) {
+	if r.cluster == xxhash.Sum64String(s.cfg.Log.History().Cluster) {
+		if r.shard >= uint64(len(s.handles)) || s.handles[r.shard].replica.core.Load() == nil {
+			return lost, r.shard >= uint64(len(s.handles)) || !s.handles[r.shard].kept.Load()
+		}
+		return s.handles[r.shard].replica.silences.around(r.span)
+	}
+	// A collector that was only moved here has a receipt from other servers, or from a time when this cluster was there too.
+	if founded := s.cfg.Log.Founded(); r.span.To < founded {
+		for _, url := range s.cfg.Peers() {
+			if xxhash.Sum64String(url) == r.server {
+				return batch.Span{From: batch.Never, To: founded}, true
+			}
+		}
+	}
+	return lost, true
+}
+
+// recordLosses tells every shard, since no receipt may be left of the others.
+func (s *Store) recordLosses(ctx context.Context) {
+	for {
+		select {
+		case lost := <-s.losses:
+			s.cfg.Logger.Error("a collector has had samples acknowledged that the log lacks, so the servers' disks were emptied or rolled back; "+
+				"answers name that time as lost; restore a backup if there is one, and repeat the changes of queries and rules since", "until", lost.To)
+			r := record{mended: true, flags: isLoss | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), lost: lost} // It must not move the producers' timers.
+			data := r.appendHeader(nil)
+			var appends sync.WaitGroup
+			for _, t := range s.handles {
+				appends.Go(func() {
+					for _, err := s.cfg.Log.Append(ctx, t.stream, data); err != nil && pause.For(ctx, appendBackoff); {
+						_, err = s.cfg.Log.Append(ctx, t.stream, data)
+					}
+				})
+			}
+			appends.Wait()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// maxSilences is ample, since collectors call within seconds of each.
+const maxSilences = 16
+
+// silences are the last times of which a replica has met no record. Unlike the roster's outages, they hold none at all.
+type silences struct {
+	mu     sync.Mutex // guards the rest
+	latest int64
+	spans  []batch.Span
+}
+
+// resume is for a replica that starts from a checkpoint, with the latest time in that.
+func (s *silences) resume(latest int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.latest, s.spans = latest, nil
+}
+
+// hear takes the time of each record, or zero.
+func (s *silences) hear(t int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t > s.latest+clock.Tolerance.Milliseconds() {
+		s.spans = append(s.spans[max(0, len(s.spans)-maxSilences+1):], batch.Span{From: s.latest, To: t})
+	}
+	s.latest = max(s.latest, t)
+	for i, span := range s.spans { // A record may have been slow to land, or the last one's clock ahead.
+		if span.From < t && t < span.To {
+			s.spans[i].To = t
+		}
+	}
+}
+
+// around returns the silence that a span lies well inside, or zero. If the replica has yet to get that far, known is false.
+func (s *silences) around(span batch.Span) (_ batch.Span, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, silence := range s.spans {
+		if silence.From < span.From && span.From <= span.To && span.To < silence.To-clock.Tolerance.Milliseconds()/2 {
+			return silence, true
+		}
+	}
+	return batch.Span{}, s.latest >= span.From
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"vouch/internal/wire/batch"
+)
+
+// saveForReceipt has a sample acknowledged, as a collector would.
+func (n *node) saveForReceipt(producer string) (receipt string, at int64) {
+	eventually(n.t, "there is a receipt", func() bool {
+		at = time.Now().UnixMilli()
+		encoded, s := [][]byte{sample{producer, at}.encode()}, n.store.Load()
+		verdicts, _ := s.Submit(n.t.Context(), encoded)
+		receipt = s.Receipt(encoded, verdicts, at)
+		return receipt != ""
+	})
+	return receipt, at
+}
+
+func (n *node) namesAsLost(at int64) bool {
+	return slices.ContainsFunc(n.readers()[0].Roster().Lost(), func(s batch.Span) bool { return s.From <= at && at <= s.To })
+}
+
+func (n *node) showUntilDone(receipt string) {
+	eventually(n.t, "the receipt has been judged", func() bool { return n.store.Load().JudgeReceipt(receipt, "") })
+}
+
+func TestAReceiptShowsThatTheOnlyVolumeWasRolledBack(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	kept, keptAt := n.saveForReceipt("before")
+	n.close()
+	snapshot := t.TempDir() // Another folder is like another boot.
+	must(t, os.CopyFS(filepath.Join(snapshot, "log"), os.DirFS(n.log.Dir)))
+	must(t, os.CopyFS(filepath.Join(snapshot, "store"), os.DirFS(n.cfg.Dir)))
+	time.Sleep(10 * time.Millisecond)
+	n.open()
+	lost, lostAt := n.saveForReceipt("after")
+	n.close()
+	time.Sleep(2100 * time.Millisecond)
+	n.log.Dir, n.cfg.Dir = filepath.Join(snapshot, "log"), filepath.Join(snapshot, "store")
+	n.open()
+
+	n.readers()
+	n.showUntilDone(kept)
+	for range 2 {
+		if n.store.Load().JudgeReceipt(lost, "liar") {
+			t.Error("one host's receipt was dismissed")
+		}
+	}
+	if n.saveForReceipt("now"); n.namesAsLost(keptAt) || n.namesAsLost(lostAt) {
+		t.Fatal("time is named as lost, on a sound receipt or on one host's word")
+	}
+	n.store.Load().JudgeReceipt(lost, "another")
+	eventually(t, "the time is named", func() bool { return n.namesAsLost(lostAt) })
+	n.showUntilDone(lost)
+}
+
+func TestAReceiptShowsThatAllFoundersHaveLostTheirDisks(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	lost, at := n.saveForReceipt("host")
+	n.close()
+	time.Sleep(10 * time.Millisecond)
+	n.log.Dir, n.cfg.Dir = t.TempDir(), t.TempDir()
+	n.open()
+
+	elsewhere, _ := parseReceipt(lost)
+	later := elsewhere
+	elsewhere.server++
+	later.span.To = time.Now().UnixMilli()
+	for _, harmless := range []string{elsewhere.String(), later.String(), "", "junk"} {
+		if !n.store.Load().JudgeReceipt(harmless, "") {
+			t.Errorf("%q is held against the cluster", harmless)
+		}
+	}
+	n.showUntilDone(lost)
+	if !n.namesAsLost(at) || !n.namesAsLost(0) {
+		t.Error("the time before the founding is not named")
+	}
+}
+
+func TestASilenceHoldsNoRecord(t *testing.T) {
+	var s silences
+	s.resume(1000)
+	s.hear(3_600_000) // One clock is ahead.
+	s.hear(2000)
+	if lost, _ := s.around(batch.Span{From: 5000, To: 5010}); lost != (batch.Span{}) {
+		t.Errorf("%v is taken for silent", lost)
+	}
+}
+
+func TestAnEmptyEntryOfTheLogIsNamedAsLostTimeThoughTheStoreRestarts(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	_, at := n.saveForReceipt("host")
+	n.stop()
+	_, err := n.cfg.Log.Append(t.Context(), "shard-0", nil)
+	must(t, err)
+	marked := time.Now().UnixMilli()
+	n.start()
+	n.stop()
+	n.start()
+	if !n.namesAsLost(marked) {
+		t.Errorf("the time after %d is not named", at)
+	}
+}
