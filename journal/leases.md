@@ -59,7 +59,7 @@ The barrier stays in the tree, as `--barrier-reads` (first in `de29806`).
   attempt can still succeed. A shorter term would cut this, but the term must cover a tick's interval plus an election.
 - Each server adds one append a second to each shard when idle. Under load the tick rides on a data record.
 - Clocks must run at nearly the same rate (250 ms in 6 s). They need not agree on the time. A machine whose monotonic
-  clock stands still while it is suspended [notices that by its wall clock](bugs/suspended-server-outstayed-lease.md). If both stand still, use barriers.
+  clock stands still while it is suspended [notices that by its wall clock](bugs/suspended-server-outstayed-lease.md). If both stand still, [a peer's echo shows it](bugs/a-pause-of-both-clocks-outstayed-the-lease.md).
 
 ## Details that safety or progress hangs on
 

@@ -130,8 +130,8 @@ func (l *rulesLease) nextRenewal() <-chan struct{} {
 }
 
 // leased reports whether a query that began at a time may go by the rules. The wall clock must
-// agree, since the monotonic one stands still while the machine is suspended.
-func (r *Ruler) leased(began time.Time) bool {
+// agree, since the monotonic one stands still while the machine is suspended. If both did, only Config.Awake knows.
+func (r *Ruler) leased(began, awake time.Time) bool {
 	since := r.lease.since.Load()
 	switch {
 	case since == nil:
@@ -139,19 +139,22 @@ func (r *Ruler) leased(began time.Time) bool {
 	case !since.Before(began):
 		return true
 	}
-	return !r.cfg.BarrierReads && max(began.Sub(*since), began.Round(0).Sub(since.Round(0))) < rulesTerm
+	return !r.cfg.BarrierReads && since.After(awake) && max(began.Sub(*since), began.Round(0).Sub(since.Round(0))) < rulesTerm
 }
 
 // awaitLease reports whether the rules now have every edit that was acknowledged before the call.
 func (r *Ruler) awaitLease(ctx context.Context) bool {
-	began := time.Now()
-	if r.cfg.Peers == nil || r.leased(began) {
+	began, awake := time.Now(), time.Time{}
+	if r.cfg.Awake != nil {
+		awake = r.cfg.Awake(ctx, rulesTerm)
+	}
+	if r.cfg.Peers == nil || r.leased(began, awake) {
 		return true
 	}
 	r.reviewLease()
 	for timeout := time.After(readWait); ; {
 		renewed := r.lease.nextRenewal()
-		if r.leased(began) {
+		if r.leased(began, awake) {
 			return true
 		}
 		pause.Nudge(r.lease.wanted)
@@ -175,7 +178,7 @@ func (r *Ruler) renewLease(ctx context.Context) {
 		case <-r.lease.wanted:
 		case <-time.After(rulesTerm / 3):
 			r.reviewLease()
-			if r.cfg.BarrierReads || !r.Ready() || r.leased(time.Now()) {
+			if r.cfg.BarrierReads || !r.Ready() || r.leased(time.Now(), time.Time{}) {
 				continue
 			}
 		case <-ctx.Done():

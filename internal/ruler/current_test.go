@@ -303,3 +303,15 @@ func TestFilesThatChangeOnAServerThatIsCutOffTakeNoRulesBack(t *testing.T) {
 		want("fourth")
 	}, func(cfg *Config) { cfg.Files = []string{filepath.Join(dir, cfg.Name, "*.yml")} })
 }
+
+func TestALeaseOnTheRulesEndsWithAPauseThatOnlyOthersCanSee(t *testing.T) {
+	withWiredRulers(t, func(t *testing.T, all []*wiredRuler) {
+		woken := all[0]
+		woken.logless.Store(true)
+		woken.side.Store(1)
+		woken.cfg.Awake = func(context.Context, time.Duration) time.Time { return time.Now() }
+		if _, err := woken.knowsTotal(t.Context()); err == nil {
+			t.Error("it goes by a lease from before the pause")
+		}
+	})
+}

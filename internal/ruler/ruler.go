@@ -47,6 +47,8 @@ type Config struct {
 	Peers        func() []string
 	Ask          func(peer string)
 	BarrierReads bool // queries hold no lease on the rules
+	// Awake, if not nil, says after when a lease must have begun, for no pause of this machine to have ended it.
+	Awake        func(ctx context.Context, term time.Duration) time.Time
 	Log          statelog.Log
 	ArchiveFiles *filestore.Store
 	Control      *control.Control

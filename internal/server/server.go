@@ -222,7 +222,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	})
 	b.Ruler, err = ruler.New(ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
-		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, ArchiveFiles: s.archives,
+		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, Awake: b.Store.Awake, ArchiveFiles: s.archives,
 		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: b.Store.Retention, Horizon: b.Store.Horizon,
 		Format: s.Format, Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})

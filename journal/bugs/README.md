@@ -14,7 +14,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
-- [A rolled-back volume, an emptied disk and a lagging third server fork the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [A collector whose servers are of two clusters sends to either](seeds-of-two-clusters.md)
 - [A series that goes while its collector loses its folder is named for five minutes](series-that-goes-with-a-lost-folder.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
@@ -35,6 +34,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
+- [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
@@ -84,6 +84,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A deleted series came back from the standby of a pair](deleted-series-returns-from-standby.md)
 - [A deletion missed the summaries whose samples the retention had dropped](deletion-missed-summaries-past-retention.md)
 - [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
+- [Servers whose disks were all emptied, or rolled back together, gave clean answers](disks-that-fail-together-said-nothing.md)
 - [The emptied source of a move said that it was ready, so the next disk was replaced too soon](emptied-source-of-a-move-was-ready.md)
 - [A histogram times infinity had other buckets from a collector than from its shard](empty-buckets-times-infinity.md)
 - [A collector could forget the producer label, and then delete its spool](empty-producer-label-cost-the-spool.md)
@@ -204,6 +205,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that restarted with old rule files took the cluster's rules back](restart-reverts-rules.md)
 - [A server that started without a majority told nobody](restarted-survivor-silent.md)
 - [A forgotten flag, a restore or a server that had joined earlier shortened the retention](retention-shortened-by-nobody.md)
+- [A rolled-back volume, an emptied disk and a lagging third server forked the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [Some simulated runs named or withheld too much](seeds-that-name-too-much.md)

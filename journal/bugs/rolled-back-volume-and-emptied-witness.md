@@ -1,9 +1,11 @@
-# A rolled-back volume, an emptied disk and a lagging third server fork the log in silence (open)
+# A rolled-back volume, an emptied disk and a lagging third server forked the log in silence
 
-**How it showed.** In 1 of 3,400 harsh simulated runs. C is down while A and B acknowledge. A's volume is rolled back to a snapshot and A reboots. B's disk is lost. All three start, go on by themselves, and use the positions again. Nothing names the loss. **This is still open.**
+**How it showed.** In 1 of 3,400 harsh simulated runs. C is down while A and B acknowledge. A's volume is rolled back to a snapshot and A reboots. B's disk is lost. All three start, go on by themselves, and use the positions again. Nothing named the loss.
 
-**Cause.** After a reboot a replica waits to hear from all the other owners, and takes the empty B for a witness. Nothing that is left knows better: the three disks are exactly those of a run in which A lost power at the moment of the snapshot, and nothing was lost.
+**Cause.** After a reboot a replica waits to hear from all the other owners, and took the empty B for a witness. Nothing that is left knows better: the three disks are exactly those of a run in which A lost power at the moment of the snapshot, and nothing was lost.
 
-**Fix.** None. So a wait for an operator must also come in that harmless run. We built the narrowest one that we could find: each write noted which voters were absent from a working majority, and a rebooted replica waited if only those were left to vouch for it. It stopped this story. But it also stopped 25 of 205 runs of `TestRandomFaults` until an operator came, though those spoil just one disk, and so broke the promise that a cluster recovers from one bad disk by itself. And it missed a snapshot from the moment at which C went away. A real fix needs a count that is kept outside the three volumes and outlasts a reboot.
+**Fix.** The samples are on no disk, so all that can be done is to say so, and that must also be done in the harmless run. We first built the narrowest wait for an operator that we could find. It stopped 25 of 205 runs of `TestRandomFaults`, which spoil just one disk, and it missed a snapshot from the moment at which C went away. Now the group goes on, with the outcome that `vouch recover` would have. A rebooted replica that finds a voter's disk lost says so with its vote, without which nobody can lead. The winner's first entry is an empty one, and a shard takes that as it takes a recovery: the time is named as lost, and no epoch is given out twice. The plan and the rules have no time to name, so there the servers only log it.
 
-**Test.** `TestARolledBackVolumeWhoseOnlyWitnessIsEmptiedDoesNotForkTheLog` in `internal/log/consensus`, which is expected to fail.
+**Test.** `TestARolledBackVolumeWhoseOnlyWitnessIsEmptiedMarksWhereTheLogForks` and `TestRebootsAndLostDisksAtOtherTimesLeaveNoMark` in `log/consensus`, and `TestAnEmptyEntryOfTheLogIsNamedAsLostTimeThoughTheStoreRestarts` in `storage/store`.
+
+**Cost.** If one server reboots while another's disk is lost, answers warn of the time without a majority though nothing may be missing, unless the first has `--trust-volume`. An empty entry has this meaning from format 5 on.

@@ -21,8 +21,13 @@ type gossip struct {
 // included. It is not stored, and may be lost. The caller must not change data afterwards.
 func (l *Log) Announce(topic string, data []byte) {
 	l.gossip.deliver(topic, data)
+	l.Tell("", topic, data)
+}
+
+// Tell is Announce for one other member.
+func (l *Log) Tell(member, topic string, data []byte) {
 	if l.mesh != nil {
-		l.mesh.Send("", false, func(dst []byte) []byte {
+		l.mesh.Send(member, false, func(dst []byte) []byte {
 			return append(append(appendNumbers(l.wrap(dst, gossipFrame), uint64(len(topic))), topic...), data...)
 		})
 	}

@@ -56,11 +56,11 @@ func (a *API) batches(c *call) error {
 
 // judgeReceipt reports whether the collector's last receipt has served its purpose.
 func judgeReceipt(c *call, b *Backend) bool {
-	var host string
+	receipt, host := c.r.Header.Get(batch.ReceiptHeader), ""
 	if grant := access.GrantOf(c.r.Context()); !grant.Has(access.Write) {
 		host = batch.HostOf(grant.Producer)
 	}
-	return b.Store.JudgeReceipt(c.r.Header.Get(batch.ReceiptHeader), host)
+	return receipt == "" || b.Store.JudgeReceipt(receipt, host)
 }
 
 // checkFormat keeps from the log what a replica might not read. It fails a request whole, so that the collector keeps its samples.

@@ -58,6 +58,9 @@ func (a *API) directory(c *call) error {
 	if access.GrantOf(c.r.Context()).Has(access.Member) {
 		d.Clock.Hosts = a.Clock.OwnHosts()
 	}
+	if b := a.Node.Backend(); b != nil { // A collector sends no batches to another cluster than its own.
+		judgeReceipt(c, b)
+	}
 	tellTime(c, d.Clock)
 	tellFormat(c, d.Format)
 	return c.sendJSON(d)

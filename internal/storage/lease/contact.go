@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,6 +9,10 @@ import (
 // A lease is long, so that it outlasts an election or a shard that is behind. That alone would keep revisions waiting
 // for the whole Term when its holder dies. So a lease also needs unbroken contact with one other node, which is kept
 // up by heartbeats that do not go through the log. Once all the others have lost contact with a node, it has no lease.
+//
+// A machine can be paused in such a way that all its clocks stand still. Nothing on it shows that its lease has run out. So each
+// query waits for an echo of a heartbeat that was sent after it began, and the lease is timed by the clock of the peer that
+// gave it. That is one round trip to whichever peer is quickest, with no disk and no log, and all waiting queries share it.
 
 const (
 	// HeartbeatEvery is how often each node sends one to all.
@@ -25,6 +30,8 @@ type Heartbeat struct {
 	Hears map[string]Echo `json:"hears"` // the nodes that it is in contact with
 	// Young says that it has just started, and that an earlier process may have been in contact with others.
 	Young bool `json:"young,omitempty"`
+	// Asks says that a query waits for the echo, so that it should be sent at once.
+	Asks bool `json:"asks,omitempty"`
 }
 
 // An Echo promises a node that its contact will not be broken within Silence of one of its heartbeats.
@@ -49,6 +56,18 @@ type contact struct {
 	theirs time.Duration // the peer's session for us,
 	since  time.Duration // when we first saw that,
 	echoed time.Duration // and when we sent what last echoes; negative if it echoes nothing
+
+	// leads has the least by which the peer's heartbeats were dated ahead of our clock, since leadsFrom and in the period before.
+	leads     [2]time.Duration
+	leadsFrom time.Duration
+}
+
+// noteLead keeps that of every heartbeat that may have been the last before a tick that is still good.
+func (p *contact) noteLead(lead, now time.Duration) {
+	if now > p.leadsFrom+Term+Silence {
+		p.leads, p.leadsFrom = [2]time.Duration{lead, p.leads[0]}, now
+	}
+	p.leads[0] = min(p.leads[0], lead)
 }
 
 // NewContacts is given a random offset, which must leave room to add any time.
@@ -81,13 +100,21 @@ func (c *Contacts) Hear(h Heartbeat, now time.Duration) {
 	if echo, ok := h.Hears[c.name]; ok && c.offset <= echo.Sent && echo.Sent <= c.offset+now {
 		if echo.Session != p.theirs {
 			p.theirs, p.since = echo.Session, now
+			p.leads, p.leadsFrom = [2]time.Duration{h.Sent - now, h.Sent - now}, now
 		}
+		p.noteLead(h.Sent-now, now)
 		p.echoed = echo.Sent - c.offset
 	}
 }
 
 // A Span is a time in which some peer has not broken its contact with this node, and will not.
-type Span struct{ Since, Until time.Duration }
+type Span struct {
+	Peer         string
+	Since, Until time.Duration
+	Echoed       time.Duration // when this node sent the last heartbeat that the peer has echoed
+	// Latest is the most that this node's clock would have shown at that echo, had it not stood still within the last Term.
+	Latest time.Duration
+}
 
 // Spans are those of several peers.
 type Spans []Span
@@ -96,14 +123,38 @@ type Spans []Span
 func (c *Contacts) Spans(peers []string) (spans Spans) {
 	for _, name := range peers {
 		if p := c.peers[name]; p != nil && p.echoed >= 0 {
-			spans = append(spans, Span{p.since, p.echoed + Silence - silenceMargin})
+			spans = append(spans, Span{name, p.since, p.echoed + Silence - silenceMargin, p.echoed, p.last.Sent - min(p.leads[0], p.leads[1])})
 		}
 	}
 	return spans
 }
 
-// TickAfter says after when a published tick must have been sent, to answer a query that began at a time.
-// Without any contact that is the query's own time, as for a barrier.
+// Within returns a time from which on all readings of this node's clock were less than a term old, at most Term, when
+// a query began. Contact has been unbroken since. Until a peer has echoed, that is the query's own time, as for a barrier.
+func (s Spans) Within(term, began time.Duration) time.Duration {
+	since := began
+	for _, span := range s {
+		if span.Echoed >= began {
+			since = min(since, max(span.Since, span.Latest-term))
+		}
+	}
+	return since
+}
+
+// Awaited names the peers that are likeliest to echo for a query that began at a time. There are none once one has, or if none is in contact.
+func (s Spans) Awaited(began, now time.Duration) (peers []string) {
+	if slices.ContainsFunc(s, func(span Span) bool { return span.Echoed >= began }) {
+		return nil
+	}
+	for _, span := range slices.SortedFunc(slices.Values(s), func(a, b Span) int { return cmp.Compare(b.Echoed, a.Echoed) }) {
+		if now < span.Until && len(peers) < 2 { // One of them may have just died.
+			peers = append(peers, span.Peer)
+		}
+	}
+	return peers
+}
+
+// TickAfter is Within for format 4, whose servers echo only with their next heartbeat. It has to trust this node's clock.
 func (s Spans) TickAfter(began time.Duration) time.Duration {
 	since := began
 	for _, span := range s {

@@ -151,3 +151,43 @@ func TestNodesThatAreRemovedAsTheyAreCutOffKeepTheirLeases(t *testing.T) {
 		t.Fatal("the lease ended early: the test proves nothing")
 	}
 }
+
+// The reader's machine is paused for up to seconds at a time, and its clock with it. Each of its queries asks for an echo.
+func TestNoPauseOfAllClocksLetsALeaseOutlastItsTerm(t *testing.T) {
+	var leases int
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var now, missed time.Duration
+		reader, peer := NewContacts("reader", 0, 1<<50), NewContacts("peer", 0, 1<<40)
+		type tick struct{ own, real time.Duration }
+		var ticks []tick
+		for now < time.Minute {
+			now += time.Duration(rng.Int64N(int64(HeartbeatEvery)))
+			if rng.IntN(10) == 0 {
+				pause := time.Duration(rng.Int64N(int64(Silence << (seed % 3))))
+				now, missed = now+pause, missed+pause
+			}
+			began, trueBeginning := now-missed, now
+			if since := reader.Spans([]string{"peer"}).Within(Term, began+1); since != began+1 {
+				t.Fatalf("seed %d: a query has a lease before its echo", seed)
+			}
+			peer.Hear(reader.Heartbeat(began), now)
+			echo := peer.Heartbeat(now)
+			now += time.Duration(rng.Int64N(int64(step)))
+			reader.Hear(echo, now-missed)
+			since := reader.Spans([]string{"peer"}).Within(Term, began)
+			for _, tick := range ticks {
+				if tick.own > since {
+					leases++
+					if age := trueBeginning - tick.real; age > Term {
+						t.Fatalf("seed %d: a tick that is %v old gives a lease", seed, age)
+					}
+				}
+			}
+			ticks = append(ticks, tick{now - missed, now})
+		}
+	}
+	if leases == 0 {
+		t.Fatal("there was no lease: the test proves nothing")
+	}
+}

@@ -11,34 +11,97 @@ import (
 	"vouch/internal/storage/lease"
 )
 
-const heartbeatTopic = "heartbeat"
+const (
+	heartbeatTopic = "heartbeat"
+	askAgain       = 50 * time.Millisecond // if no echo has come
+)
 
 // contacts gives lease.Contacts its clock and its network.
 type contacts struct {
 	spans   atomic.Pointer[lease.Spans]
 	changed signal
+	wanted  chan struct{} // a query waits for an echo
 
-	mu    sync.Mutex // guards known, and orders the readings of the clock that it is given
+	mu    sync.Mutex // guards known, and orders the readings of the clock that it is given, and the heartbeats that are sent
 	known *lease.Contacts
 }
 
 // tickAfter says after when a published tick must have been sent, to answer a query that began at a time.
 func (s *Store) tickAfter(began time.Duration) time.Duration {
 	after := began - lease.Term
-	if len(s.cfg.Log.Members()) != 1 {
+	if s.needsEchoes() {
+		after = s.contacts.spans.Load().Within(lease.Term, began)
+	} else if len(s.cfg.Log.Members()) != 1 {
 		after = s.contacts.spans.Load().TickAfter(began)
 	}
 	return max(after, s.suspensions.last())
 }
 
+func (s *Store) needsEchoes() bool {
+	return !s.cfg.BarrierReads && s.cfg.mended() && len(s.cfg.Log.Members()) != 1
+}
+
+// Awake is for other leases than the shards'. It returns a time from which on this machine's clock has not missed so much
+// in a pause that a lease of that term could be over. That is the time of the call if no other server answers.
+func (s *Store) Awake(ctx context.Context, term time.Duration) time.Time {
+	if !s.needsEchoes() {
+		return time.Time{}
+	}
+	began := now()
+	s.awaitEcho(ctx, began)
+	return started.Add(s.contacts.spans.Load().Within(term, began))
+}
+
+// awaitEcho returns once a peer has echoed for a query that began at a time, or none is going to, or ctx has ended.
+func (s *Store) awaitEcho(ctx context.Context, began time.Duration) {
+	for c := &s.contacts; ctx.Err() == nil; {
+		changed := c.changed.next()
+		if c.spans.Load().Awaited(began, now()) == nil {
+			return
+		}
+		pause.Nudge(c.wanted)
+		pause.Until(ctx, changed, lease.HeartbeatEvery)
+	}
+}
+
+// askForEchoes has one question under way at a time, so that the peers' work does not grow with the number of queries.
+func (s *Store) askForEchoes(ctx context.Context) {
+	for c := &s.contacts; ; {
+		select {
+		case <-c.wanted:
+		case <-ctx.Done():
+			return
+		}
+		asked := now()
+		s.sendHeartbeat(true, c.spans.Load().Awaited(asked, asked)...)
+		for changed := c.changed.next(); c.spans.Load().Awaited(asked, now()) != nil && now() < asked+askAgain; changed = c.changed.next() {
+			if !pause.Until(ctx, changed, askAgain) {
+				return
+			}
+		}
+	}
+}
+
+// sendHeartbeat sends one to some peers. "" stands for all, and this node too.
+func (s *Store) sendHeartbeat(asks bool, peers ...string) {
+	s.contacts.mu.Lock()
+	defer s.contacts.mu.Unlock()
+	heartbeat := s.contacts.known.Heartbeat(now())
+	heartbeat.Asks = asks
+	data, _ := json.Marshal(heartbeat) // Plain values cannot fail.
+	for _, peer := range peers {
+		if peer == "" {
+			s.cfg.Log.Announce(s.topic(heartbeatTopic), data)
+		} else {
+			s.cfg.Log.Tell(peer, s.topic(heartbeatTopic), data)
+		}
+	}
+}
+
 func (s *Store) sendHeartbeats(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, lease.HeartbeatEvery) {
 		s.suspensions.last() // So that a query does not wait for one that is long past.
-		s.contacts.mu.Lock()
-		heartbeat := s.contacts.known.Heartbeat(now())
-		s.contacts.mu.Unlock()
-		data, _ := json.Marshal(heartbeat) // Plain values cannot fail.
-		s.cfg.Log.Announce(s.topic(heartbeatTopic), data)
+		s.sendHeartbeat(false, "")
 	}
 }
 
@@ -64,6 +127,9 @@ func (s *Store) hearHeartbeat(data []byte) {
 	c.spans.Store(new(c.known.Spans(settled)))
 	c.known.Revoked(members, now(), func(name string, through time.Duration) { revoked[name] = through })
 	c.mu.Unlock()
+	if heartbeat.Asks {
+		s.sendHeartbeat(false, heartbeat.From)
+	}
 	c.changed.raise()
 	for name, through := range revoked {
 		for _, t := range s.handles {

@@ -36,6 +36,9 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 		doubt = s.cfg.Name + " does not know the time"
 	}
 	began := now()
+	if !need.Timely && s.needsEchoes() {
+		s.awaitEcho(ctx, began)
+	}
 	readers, behind := s.confirmedSince(s.confirmAfter(began, need))
 	if behind == nil {
 		return readers, doubt, nil

@@ -165,6 +165,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.suspensions = newSuspensions(clock.Machine())
 	s.contacts.known = lease.NewContacts(cfg.Name, now(), rand.N(time.Duration(1<<62)))
 	s.contacts.spans.Store(new(lease.Spans))
+	s.contacts.wanted = make(chan struct{}, 1)
 	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))
 	s.routes.Store(new(s.chooseRoutes()))
 	s.mux = s.newMux()
@@ -194,6 +195,7 @@ func (s *Store) Run(ctx context.Context) error {
 
 	var wg sync.WaitGroup
 	wg.Go(func() { s.sendHeartbeats(ctx) })
+	wg.Go(func() { s.askForEchoes(ctx) })
 	wg.Go(func() { s.takeInventory(ctx) })
 	s.awaitClock(ctx)
 	for _, t := range s.handles {

@@ -104,3 +104,17 @@ func TestNotKnowingTheTimeIsSaidThoughAnotherShardIsBehind(t *testing.T) {
 		}
 	})
 }
+
+// To a node whose clocks have all stood still, its last tick and the last heartbeats are as young as they are here.
+func TestANodeThatNoPeerAnswersTrustsNoLease(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, nil)
+	nodes[0].readers()
+	for _, n := range nodes[1:] {
+		must(t, n.cfg.Log.Close())
+	}
+	wantUnavailable(t, nodes[0])
+	if asked := time.Now(); nodes[0].store.Load().Awake(t.Context(), lease.Silence).Before(asked) {
+		t.Error("it would go by its old lease on the rules")
+	}
+}
