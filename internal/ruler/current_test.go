@@ -309,6 +309,7 @@ func TestALeaseOnTheRulesEndsWithAPauseThatOnlyOthersCanSee(t *testing.T) {
 		woken := all[0]
 		woken.logless.Store(true)
 		woken.side.Store(1)
+		time.Sleep(rulesTerm / 5)
 		woken.cfg.Awake = func(context.Context, time.Duration) time.Time { return time.Now() }
 		if _, err := woken.knowsTotal(t.Context()); err == nil {
 			t.Error("it goes by a lease from before the pause")

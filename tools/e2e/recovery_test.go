@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +15,33 @@ import (
 )
 
 // The survivor is a restored server whose backup is gone, which the new history must not ask for.
+func TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "2")
+	write := func() error {
+		return harness.Write(t.Context(), c.Push[0], harness.Sample{Labels: labels.FromStrings("__name__", "parcels", "instance", "a"), T: time.Now().UnixMilli(), V: 1})
+	}
+	harness.Eventually(t, write)
+	servers := []string{"server-0", "server-1", "server-2"}
+	for _, name := range servers {
+		c.Kill(name)
+	}
+	for _, name := range servers {
+		harness.Must(t, os.RemoveAll(c.Process(name).Dir))
+		c.Restart(name)
+	}
+	harness.Eventually(t, func() error {
+		if err := write(); err != nil {
+			return err
+		}
+		reply, err := c.Ask(0, "sum(count_over_time(parcels[1h])) or vector(0)", "source", "exact", "min_coverage", "0")
+		if err != nil {
+			return err
+		}
+		return lacks(strings.Join(reply.Warnings, " "), "may have lost samples")
+	})
+}
+
 func TestTwoDeadMachinesAreReplacedAfterARecovery(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--shards", "2")

@@ -53,7 +53,8 @@ func TestAReceiptShowsThatTheOnlyVolumeWasRolledBack(t *testing.T) {
 			t.Error("one host's receipt was dismissed")
 		}
 	}
-	if n.saveForReceipt("now"); n.namesAsLost(keptAt) || n.namesAsLost(lostAt) {
+	n.saveForReceipt("now")
+	if n.namesAsLost(keptAt) || n.namesAsLost(lostAt) {
 		t.Fatal("time is named as lost, on a sound receipt or on one host's word")
 	}
 	n.store.Load().JudgeReceipt(lost, "another")
