@@ -73,3 +73,21 @@ func TestLostTimeBeginsWhereALateSenderHadGotTo(t *testing.T) {
 		}
 	}
 }
+
+// The series may have ended, or be in a queue that has stalled, so it is named for five minutes. But its producer is back.
+func TestAPushedSeriesThatStopsInLostTimeIsAGapAndNoAbsentHost(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	s.senders["stays"], s.senders["goes"] = &sender{series: `x{instance="a",k="1"} 1`, every: 5}, &sender{series: `x{instance="a",k="2"} 2`, every: 5}
+	s.until(100)
+	delete(s.senders, "goes")
+	s.ShardOf("a").Restored(fromStart(130))
+	s.Jump(fromStart(130))
+	s.until(200)
+	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(195)), querytest.MinCoverage(0))
+	if named := a.Certificate.Producers.Absent; err != nil || len(named) != 1 || named[0].State != "gap" {
+		t.Errorf("it names %+v (%v)", named, err)
+	}
+	if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(195))); err == nil {
+		t.Error("a sum with its last value is not withheld")
+	}
+}

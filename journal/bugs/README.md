@@ -15,7 +15,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [A collector whose servers are of two clusters sends to either](seeds-of-two-clusters.md)
-- [A series that goes while its collector loses its folder is named for five minutes](series-that-goes-with-a-lost-folder.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
 ## Fixed
@@ -210,6 +209,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [Some simulated runs named or withheld too much](seeds-that-name-too-much.md)
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](sent-alerts-are-hidden.md)
+- [A series that went while its collector lost its folder was named for five minutes](series-that-goes-with-a-lost-folder.md)
 - [One refused series with 60,000 labels stopped a shard](series-with-many-labels.md)
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
 - [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)

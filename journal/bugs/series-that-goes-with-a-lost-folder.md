@@ -1,9 +1,12 @@
-# A series that goes while its collector loses its folder is named for five minutes (open)
+# A series that went while its collector lost its folder was named for five minutes
 
-**How it showed.** A collector came back with an empty, old or damaged `--dir`, and a series had left its target meanwhile. The healthy host was named, and the series' groups withheld, for five minutes. A restore that loses a stale marker does the same. If the target is failing when the collector comes back, its series stay named, unless they belong to another producer than its `up`, and something else still feeds that one: then they end after five minutes.
+**How it showed.** A collector came back with an empty, old or damaged `--dir`, and a series had left its target meanwhile. The healthy host was named as absent, and the series' groups withheld, for five minutes. A restore that lost a stale marker did the same, and so did the upgrade of a collector from 0.2. If the target was failing, a series of another producer than its `up` ended after that time, and was then no longer named.
 
-**Cause.** Only the collector's files say which series a target had, so nobody writes the marker.
+**Cause.** Only the collector's files said which series a target had, so nobody wrote the marker. Ending the series without one would have left its last value in clean answers.
 
-**Fix.** None yet. Ending the series in the roster would be worse: without a marker, its last value stays in answers for those five minutes, and they would be clean. The shard would have to write a sample that nobody has sent, or tell the collector which series it misses.
+**Fix.** The shard writes it. It notes a series that was in one scrape, to the millisecond, and is not in the next. Once the collector has sealed an interval beyond that, and any other collector of the series is silent, the marker is dated at that scrape, whose `up` says whether the series has ended or is failing. Two collectors that were running side by side never end each other's series.
+A pushed series gets no marker. One whose marker a restore has lost and one whose queue has stalled leave the same log, and a marker would make the second a clean zero. So it stays named and withheld for the five minutes of any overdue pushed series. Only its state has changed, from `absent` to `gap`, since its producer is back.
 
-**Test.** `TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds`, which is expected to fail.
+**Test.** `TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds`, `TestASeriesWhoseMarkerARestoreHasLostEnds`, `TestATargetsScrapeDoesNotEndTheSeriesOfAnother`, `TestACollectorDoesNotEndTheSeriesOfAnotherThatHasTheSameTarget` and `TestAPushedSeriesThatStopsInLostTimeIsAGapAndNoAbsentHost`.
+
+**Cost.** It is part of format 5. This stale marker is the one sample that no sender has sent. The series can be named until the marker is written, about an interval after the first scrape that lacked it. One that its target dates gets a marker even without `track_timestamps_staleness`.

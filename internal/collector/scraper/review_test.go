@@ -4,14 +4,20 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/discovery"
 	"github.com/prometheus/prometheus/discovery/kubernetes"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/scrape"
+	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/collector/shardtest"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
@@ -247,17 +253,94 @@ func TestAPrometheusThatLetsGoOfATargetHidesNoSamplesOfItsCollector(t *testing.T
 }
 
 func TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds(t *testing.T) {
+	for _, lost := range []string{"", "targets"} { // All of it, or all but what tells the collector from others.
+		for _, goes := range []exposed{{name: "goes"}, {name: "goes@h"}, {name: "goes@pod"}, {name: "goes", stamp: 1}} {
+			for _, failures := range []int{0, 80} {
+				t.Run(fmt.Sprint(lost, goes, failures), func(t *testing.T) {
+					withSite(t, func(s *site) {
+						producer, l := named(goes.name).Get("instance"), s.discover("5s", "/")
+						for range 5 {
+							goes.stamp = min(goes.stamp, 1) * ago(time.Second)
+							l.scrape(1, append(page("stays", "stays@pod"), goes))
+						}
+						s.stop()
+						if err := os.RemoveAll(filepath.Join(s.dir, lost)); err != nil {
+							t.Fatal(err)
+						}
+						s.start()
+						l = s.discover("5s", "/")
+						if l.fail(failures); failures > 0 && s.cluster.NamedIn(producer, batch.Span{From: ago(6 * time.Second), To: ago(0)}) == "" {
+							t.Error("it is not named while its target fails")
+						}
+						l.run(6, "stays", "stays@pod")
+						s.expectNamed(producer, "")
+						s.expectMarkers(goes.name, 1)
+						s.expectMarkers("stays@pod", 0)
+						if failures == 0 {
+							s.expectEverNamed(producer, "")
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// The collector's batches are acknowledged by a cluster that is then lost, and the shard is as it was before them.
+func TestASeriesWhoseMarkerARestoreHasLostEnds(t *testing.T) {
 	withSite(t, func(s *site) {
-		s.discover("5s", "/").run(5, "stays", "goes")
+		l := s.discover("5s", "/")
+		l.run(5, "stays", "goes")
+		s.cluster.SetFault(shardtest.Lost)
+		l.run(1, "stays", "goes")
+		l.run(10, "stays")
+		s.cluster.SetFault(shardtest.None)
+		l.run(6, "stays")
+		s.expectNamed("h", "")
+		s.expectEverNamed("h", "gap")
+		s.expectMarkers("goes", 1)
+		s.expectMarkers("stays", 0)
+	})
+}
+
+// A second target, which is not discovered again, has series with just the labels of the first's.
+func TestATargetsScrapeDoesNotEndTheSeriesOfAnother(t *testing.T) {
+	withSite(t, func(s *site) {
+		other, l := s.discoverAs("gateway", "4s", "/"), s.discover("1s", "/")
+		s.list(l.target, other.target)
+		for range 5 {
+			a := s.sink.AppenderV2(scrape.ContextWithTarget(s.Context(), other.target))
+			for _, set := range []labels.Labels{named("x"), other.named("up")} {
+				if _, err := a.Append(0, set, 0, ago(0), 1, nil, nil, storage.AOptions{}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := a.Commit(); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second / 2)
+			l.run(3, "stays")
+			time.Sleep(time.Second / 2)
+		}
 		s.stop()
 		s.dir = t.TempDir()
 		s.start()
-		s.discover("5s", "/").run(12, "stays")
-		var symptom error
-		if state := s.cluster.NamedIn("h", batch.Span{From: ago(6 * time.Second), To: ago(0)}); state != "" {
-			symptom = fmt.Errorf("a minute later its host is named as %s", state)
-		}
-		testkit.KnownIssue(s, "series-that-goes-with-a-lost-folder", symptom)
+		s.discover("1s", "/").run(60, "stays")
+		s.expectMarkers("x", 0)
+		s.expectNamed("h", "absent")
+	})
+}
+
+func TestACollectorDoesNotEndTheSeriesOfAnotherThatHasTheSameTarget(t *testing.T) {
+	withSite(t, func(s *site) {
+		twin := newSite(s.T, s.cluster)
+		one, other := s.discover("5s", "/"), twin.discover("5s", "/")
+		var wg sync.WaitGroup
+		wg.Go(func() { one.run(10, "both", "one") })
+		time.Sleep(12 * time.Second)
+		other.run(20, "both")
+		wg.Wait()
+		s.expectMarkers("one", 0)
 	})
 }
 
@@ -286,7 +369,7 @@ func TestAFailureIsNamedThoughItsCollectorHasLostItsFolderAndItsSeriesHaveAnothe
 		s.start()
 		l := s.discover("15s", "/")
 		l.fail(40)
-		s.expectNamed("h", "absent")
+		s.expectNamed("h", "failing")
 		l.run(25)
 		s.expectNamed("h", "")
 	})

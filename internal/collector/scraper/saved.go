@@ -21,7 +21,7 @@ import (
 //
 // The first label set is the target's own. The last are of series that have just ended, in case their markers are lost.
 // Nothing is synced, and a file that cannot be used is deleted: the
-// cluster then names the series that do not come back, and ends them after five minutes.
+// cluster then marks the series that do not come back itself.
 const savedVersion = 1
 
 func homeOf(dir string) uint64 {

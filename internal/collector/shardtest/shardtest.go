@@ -37,6 +37,7 @@ const (
 	Away            // it never arrives
 	ReplyLost       // it is applied, but its sender is not told
 	Undecided       // it is not applied, and the verdicts are batch.Unknown
+	Lost            // it is acknowledged, and a restore undoes it before the next fault is set
 )
 
 var errAway = errors.New("connection refused")
@@ -88,6 +89,9 @@ func (c *Cluster) Wipe() {
 func (c *Cluster) SetFault(f Fault) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.fault == Lost {
+		c.shard.Restored(time.Now().UnixMilli())
+	}
 	c.fault = f
 }
 
@@ -143,6 +147,8 @@ func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
 		return nil, errAway
 	case Undecided:
 		return slices.Repeat([]batch.Verdict{{Outcome: batch.Unknown}}, len(encoded)), nil
+	case Lost:
+		return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved}}, len(encoded)), nil
 	case ReplyLost:
 		c.apply(encoded)
 		return nil, errAway

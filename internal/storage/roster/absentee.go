@@ -152,6 +152,7 @@ func (a *Absentee) Describe() (state string, only labels.Labels) {
 		switch {
 		case m.Of == nil:
 			return states[0], labels.Labels{}
+		case m.absent() && m.Of.unproven: // It has stopped in time that a restore has lost, and its producer is back.
 		case m.absent() && a.clock <= m.To:
 			first = 0
 		case m.absent():

@@ -31,6 +31,7 @@ func (r *Roster) readNotes(in *Intake) {
 	}
 	slices.SortStableFunc(in.notes, compareNotes)
 	in.dropRemovals()
+	r.markForgotten(in)
 }
 
 func compareNotes(a, b batch.Note) int {

@@ -9,6 +9,7 @@ import (
 // A pushed marker that no up speaks for is an ending, since many senders have no up. But one may yet turn up: a new
 // target's is in a queue that has stalled, or a gateway's word comes late. While the marker is its series' newest
 // sample, reopen sees to that. Once the series has resumed, the time between is kept here, where it names nobody.
+// So are the series that a collector may have forgotten; see forgotten.go.
 
 // unexplainedLife is about how long a Prometheus server keeps what it could not send.
 const unexplainedLife = 2 * 3600_000
@@ -31,7 +32,7 @@ func (r *Roster) explain(in *Intake, span batch.Span) {
 	p := in.Producer
 	work := 2 * len(p.series) // One sample must not cost a pass for each.
 	for _, a := range p.unexplained {
-		if a.Cause == Gap || !a.mayHaveMarkerIn(span) {
+		if a.Cause != Failing || !a.mayHaveMarkerIn(span) {
 			continue
 		}
 		for i := range slices.Clone(a.series).all {

@@ -1,0 +1,166 @@
+package roster
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/wire/batch"
+)
+
+// A collector marks the series that a scrape lacks, but only those that it remembers. It forgets them with its folder, one
+// of version 0.2 kept none, and a restore can lose the marker itself. The series would then be named until it was abandoned,
+// with its last value in every answer. So the shard does what the collector would have done, in two steps:
+//
+//  1. A series was in one scrape of its target, and is not in the next. That is kept in Producer.unexplained, as
+//     Overdue from the one to the other, with the number of the collector that made the second in place of an interval.
+//  2. The collector has sealed a whole interval past that scrape, so no other batch or target of its own has the series.
+//     It gets a stale marker at the time of that scrape, whose up then says whether it has ended or is failing.
+
+// A scrapeLog is the times of the scrapes that have had each of a producer's series, from its newest saved one on.
+type scrapeLog struct {
+	*Producer
+	inBatch map[int32][]int64 // in order, for the series that have any
+}
+
+// scrapesIn includes the samples that were refused, since those too show that their series is there.
+func scrapesIn(in *Intake) scrapeLog {
+	l, samples := scrapeLog{in.Producer, map[int32][]int64{}}, &in.batch.Samples
+	var mixed seriesSet
+	for _, n := range in.notes {
+		if n.Kind >= batch.Stamped {
+			l.inBatch[int32(n.Series)] = append(l.inBatch[int32(n.Series)], (n.T+rounding)/1000*1000)
+		}
+	}
+	for place, i := range in.series {
+		if from, to := samples.Bounds(place); i >= 0 && from < to && l.inBatch[i] == nil {
+			l.inBatch[i] = samples.Times[from:to:to]
+		} else if i >= 0 && from < to {
+			l.inBatch[i] = append(l.inBatch[i], samples.Times[from:to]...)
+			mixed.add(i)
+		}
+	}
+	for i := range mixed.all {
+		slices.Sort(l.inBatch[i])
+	}
+	return l
+}
+
+func (l scrapeLog) newest(i int32) int64 {
+	if times := l.inBatch[i]; times != nil {
+		return max(l.series[i].lastScrape(), times[len(times)-1])
+	}
+	return l.series[i].lastScrape()
+}
+
+// next returns the first new scrape from a time on of a series that was in the scrape at last, give or take slack. It is 0 if there is none.
+func (l scrapeLog) next(i int32, last, slack, from int64) int64 {
+	times, saved := l.inBatch[i], l.series[i].last
+	first, _ := slices.BinarySearch(times, last-slack)
+	had := first < len(times) && times[first] <= last+slack || last-slack <= saved && saved <= last+slack
+	if n, _ := slices.BinarySearch(times, max(from, saved+1)); had && n < len(times) {
+		return times[n]
+	}
+	return 0
+}
+
+// slack is the most by which a series' lastScrape can be off.
+func (s *series) slack() int64 { return rounding * int64(bit(s.has(stamped))) }
+
+// markForgotten takes a collector's batch once its notes are read, and adds the markers that are due to it.
+func (r *Roster) markForgotten(in *Intake) {
+	p, b := in.Producer, in.batch
+	// A collector states the interval at a target's first scrape, so the batches of one that carries on cost nothing here.
+	resumes := b.Kind == batch.Resend || b.Seq == 1 || slices.ContainsFunc(in.notes, func(n batch.Note) bool { return n.Kind == batch.Scraped })
+	lacked := func(a *Absence) bool { return a.Cause == Overdue && a.interval == int64(in.number) && len(a.series) > 0 }
+	if !resumes && !slices.ContainsFunc(p.unexplained, lacked) {
+		return
+	}
+	scrapes := scrapesIn(in)
+	if resumes {
+		r.noteLacking(in, scrapes)
+	}
+	for _, a := range p.unexplained {
+		if !lacked(a) {
+			continue
+		}
+		for i := range slices.Clone(a.series).all {
+			s := &p.series[i]
+			c, interval := p.collectorOf(s), s.usual(firstInterval)
+			switch {
+			case c == nil || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
+			case b.Kind != batch.Sequenced || min(b.Seal, r.clock) < a.To+interval+jitter(interval)+2*s.slack():
+				continue
+			case c != in.stream && r.clock <= max(c.heard, r.listening)+p.times.Overdue.Milliseconds():
+				continue // Its own collector may yet have it.
+			default:
+				in.mark(i, a.To)
+			}
+			a.series.remove(i)
+		}
+	}
+}
+
+// mark adds a stale marker to the batch. A stamped series is judged by notes, so it gets one of those too.
+func (in *Intake) mark(i int32, at int64) {
+	p := in.Producer
+	in.Samples = append(in.Samples, Sample{Series: i, T: at, F: math.Float64frombits(value.StaleNaN)})
+	p.foreign = max(p.foreign, at) // The collector's partials lack it.
+	if s := &p.series[i]; s.has(stamped) {
+		n := batch.Note{T: at, Series: uint32(i), Interval: uint32(s.interval()), Kind: batch.Gone}
+		place, _ := slices.BinarySearchFunc(in.notes, n, compareNotes)
+		in.notes = slices.Insert(in.notes, place, n)
+	}
+}
+
+// noteLacking finds the series that a scrape has left behind. Labels alone could point to the wrong target, so it takes a
+// witness that was in the series' last scrape, to the millisecond: its own up or, if labels name none, any other series.
+func (r *Roster) noteLacking(in *Intake, scrapes scrapeLog) {
+	p, latest := in.Producer, in.Span(func(*Sample) bool { return true }).To
+	var targets *targetIndex
+	type question struct {
+		last, from int64
+		stream     uint8
+	}
+	answers := map[question]int64{}
+	for n := range p.series {
+		i, s := int32(n), &p.series[n]
+		if s.has(isUp|stale) || s.status >= failing || p.collectorOf(s) == nil && scrapes.inBatch[i] == nil {
+			continue
+		}
+		q, slack := question{last: scrapes.newest(i), stream: s.stream}, s.slack()
+		if q.from = q.last + max(slack+1, s.interval()/2); latest < q.from {
+			continue
+		}
+		if q.last > s.lastScrape() {
+			q.stream = in.number
+		} else if s.stream != in.number && in.stream.sealed > q.last-p.times.Overdue.Milliseconds() {
+			continue // Both collectors were running, and need not have the same series.
+		}
+		witness := func(w int32) int64 {
+			if other := &p.series[w]; other.has(stamped) || other.stream != q.stream && other.last >= q.last {
+				return 0
+			}
+			return scrapes.next(w, q.last, slack, q.from)
+		}
+		if targets == nil {
+			targets = r.indexTargets(p)
+		}
+		at, own := int64(0), targets.of(i)
+		for _, up := range own {
+			at = max(at, witness(up))
+		}
+		if known, asked := answers[q]; own == nil && slack == 0 && asked {
+			at = known
+		} else if own == nil && slack == 0 && len(answers) < maxNoted { // Each is a pass over the batch's series.
+			for w := range scrapes.inBatch {
+				at = max(at, witness(w))
+			}
+			answers[q] = at
+		}
+		if at != 0 && at <= r.clock+r.limits.Ahead.Milliseconds() {
+			p.unexplained.add(absenceSpan{Cause: Overdue, Span: batch.Span{From: q.last, To: at}, interval: int64(in.number)}, i)
+		}
+	}
+}
