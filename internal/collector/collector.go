@@ -66,6 +66,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if cfg.Dir != "" {
+		link.Remember(filepath.Join(cfg.Dir, clusterFile))
+	}
 	// The uplink outlives its users, who need it to finish.
 	var wg sync.WaitGroup
 	linkCtx, stopLink := context.WithCancel(context.WithoutCancel(ctx))
@@ -86,7 +89,9 @@ func Run(ctx context.Context, cfg Config) error {
 		pushes := receive.Handler(link, cfg.replicaLabel())
 		api := proxy.New(link.Servers, cfg.Port.Credentials, status.registry)
 		wg.Go(func() { api.Run(linkCtx) })
-		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, withAPI(cfg, api, status.routes(pushes))) })
+		group.Go(func() error {
+			return listen(ctx, cfg, cfg.Listen, withAPI(cfg, toOwnCluster(link, api), status.routes(pushes)))
+		})
 	}
 	if cfg.Status != "" {
 		group.Go(func() error { return listen(ctx, cfg, cfg.Status, status.routes(http.NotFoundHandler())) })

@@ -23,6 +23,7 @@ import (
 const (
 	spoolFolder   = "spool"
 	targetsFolder = "targets"
+	clusterFile   = "cluster"
 	labelFile     = "producer-label"
 	// firstContact is how long a collector that starts waits to be told the producer label and the time.
 	firstContact = 2 * time.Second

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
 )
 
 // status is what a collector says about itself.
@@ -92,6 +93,19 @@ func (c Config) passesOn(r *http.Request) bool {
 	return proxy.Serves(r) && (r.URL.Path != targetsPath || c.ConfigFile == "")
 }
 
+// toOwnCluster keeps queries from another cluster's servers, as the uplink does batches.
+func toOwnCluster(link *uplink.Uplink, api http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		cluster, conflict := link.Cluster()
+		if cluster == "" && conflict != nil {
+			proxy.Refuse(w, http.StatusServiceUnavailable, conflict)
+			return
+		}
+		r.Header.Set(batch.ClusterHeader, cluster)
+		api.ServeHTTP(w, r)
+	})
+}
+
 // withAPI leaves to the servers the requests that are theirs.
 func withAPI(cfg Config, api, own http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -108,6 +122,10 @@ func withAPI(cfg Config, api, own http.Handler) http.Handler {
 func (s *status) ready(w http.ResponseWriter, _ *http.Request) {
 	if err := s.link.Denied(); err != nil {
 		http.Error(w, "the cluster refuses this collector: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	if _, conflict := s.link.Cluster(); conflict != nil {
+		http.Error(w, "nothing is being sent: "+conflict.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	if s.link.ProducerLabel() == "" {

@@ -245,7 +245,9 @@ func TestWhatAKilledCollectorMissedStaysNamed(t *testing.T) {
 			s.until(100)
 			s.want(`sum(x)`, 65, `incomplete; a gap`)
 			s.want(`sum(x)`, 70, "1")
-			s.want(`old`, 100, `incomplete; a absent {__name__="old"}`)
+			s.want(`old`, 65, `incomplete; a gap`)
+			s.want(`old`, 70, "0 series") // The first scrape that lacked it.
+			s.want(`old`, 100, "0 series")
 			s.until(400)
 			s.want(`old`, 400, "0 series")
 		})

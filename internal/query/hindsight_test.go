@@ -77,7 +77,7 @@ func TestATargetThatFailsAcrossARestartEndsNothing(t *testing.T) {
 	s.until(60)
 	s.senders["own"] = &sender{series: "up{instance='a'} 0", every: 5, scrapes: true, stream: 1} // It has no markers to give.
 	s.until(600)
-	s.want(`sum(x) or vector(0)`, 600, `incomplete; a absent {__name__="x"}`)
+	s.want(`sum(x) or vector(0)`, 600, `incomplete; a failing {__name__="x"}`)
 	s.senders["own"].series = "up{instance='a'} 1"
 	s.until(630)
 	s.want(`sum(x) or vector(0)`, 630, "0")

@@ -14,7 +14,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
-- [A collector whose servers are of two clusters sends to either](seeds-of-two-clusters.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
 ## Fixed
@@ -207,6 +206,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A rolled-back volume, an emptied disk and a lagging third server forked the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
+- [A collector whose servers were of two clusters sent to either](seeds-of-two-clusters.md)
 - [Some simulated runs named or withheld too much](seeds-that-name-too-much.md)
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](sent-alerts-are-hidden.md)
 - [A series that went while its collector lost its folder was named for five minutes](series-that-goes-with-a-lost-folder.md)

@@ -1,9 +1,12 @@
-# A collector whose servers are of two clusters sends to either (open)
+# A collector whose servers were of two clusters sent to either
 
-**How it showed.** In a test, a collector was given one server of each of two clusters, and had its batch acknowledged by whichever it asked first. The other cluster lacks those samples, and names the producer if it knew it.
+**How it showed.** In a test, a collector was given one server of each of two clusters, and had its batch acknowledged by whichever it asked first. The other cluster lacked those samples. So it was if another cluster got a server's address.
 
-**Cause.** A collector learns its cluster from the first server that answers, and keeps its other seeds as a last resort.
+**Cause.** A collector learned its cluster from any server that answered, and kept its seeds as a last resort.
 
-**Fix.** None in the collector. The cluster [keeps removed founders from founding another](removed-founders-founded-again.md) wherever it can reach them, which was the only way to get there without an operator's mistake. A collector cannot tell which of two clusters is meant, and would have to wait for every seed to know that there are two, though seeds are often down. One that kept to the first cluster that it had met would stop for good when that is founded anew.
+**Fix.** A collector names its cluster in every request, and in the queries that it passes on. A server of another refuses them. To choose, it asks all its seeds at once, and sends nothing while they are of different clusters. It keeps its choice and the members in `--dir`. It moves only when no server that it knows is of its cluster and most of the members' addresses have one other, which is a cluster founded anew, or when it is started with other `--servers`.
+A collector that has never met its cluster, and reaches only the wrong one, cannot know better. Servers of version 0.2 refuse nothing.
 
-**Test.** `TestNothingIsSentWhileTheSeedsAreOfDifferentClusters` in `collector/uplink`, which is expected to fail.
+**Test.** `TestNothingIsSentWhileTheSeedsAreOfDifferentClusters`, `TestACollectorKeepsToItsClusterUntilAnotherHasTakenItsPlace` and `TestAServerRefusesWhatIsMeantForAnotherCluster`.
+
+**Cost.** There is a new header, `Vouch-Cluster`. A first start waits up to a second for a seed that is silent. If a cluster is founded anew with half or more of its servers at other addresses, its collectors spool until they are restarted with other `--servers`, or without the file `cluster`. A gateway that gets no pushes can take three minutes to follow a new cluster.

@@ -63,3 +63,14 @@ func TestAnOpenClusterIsClosedToWebPagesAndOtherUsers(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAServerRefusesWhatIsMeantForAnotherCluster(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes", "1")
+	for _, request := range [][2]string{{"POST", "/internal/v1/batches"}, {"GET", "/internal/v1/cluster"}, {"GET", "/api/v1/query?query=1"}} {
+		status, reply := anonymous(t, c).do(request[0], c.Query[0]+request[1], nil, "Vouch-Cluster", "another")
+		if err := lacks(reply, "and not of another"); status != 503 || err != nil {
+			t.Errorf("%v got a %d: %v", request, status, err)
+		}
+	}
+}

@@ -14,12 +14,13 @@ import (
 
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
 // Only these headers are passed on, so a client cannot pose as a server that forwards.
 var (
-	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding"}
+	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader}
 	replyHeaders   = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate"}
 )
 

@@ -146,6 +146,9 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	req.Header["Idempotency-Key"] = nil // lets the transport retry when an idle connection proves dead
 	r.tellTime(req.Header)
 	r.showReceipt(req.Header)
+	if cluster, _ := r.allegiance.get(); cluster != "" {
+		req.Header[batch.ClusterHeader] = []string{cluster}
+	}
 	req.Header[format.Header] = []string{strconv.Itoa(r.writes())}
 	r.counters.requests.Add(1)
 	sent := time.Now()
@@ -155,6 +158,9 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	}
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
+	if err := r.hearCluster(s.url, clusterOf(resp.Header, path, reply)); err != nil {
+		return nil, err
+	}
 	r.hearStatus(resp.StatusCode, reply)
 	r.hearFormat(resp.Header)
 	switch {

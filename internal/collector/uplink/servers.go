@@ -59,13 +59,7 @@ func newServers(seeds []string) *servers {
 // learn replaces the learned servers. Those that stay keep their order. A seed that is not among them
 // has been drained, or is another name for one of them, so it comes last.
 func (s *servers) learn(urls []string, owners [][]string) {
-	trim := func(urls []string) (trimmed []string) {
-		for _, url := range urls {
-			trimmed = append(trimmed, strings.TrimRight(url, "/"))
-		}
-		return trimmed
-	}
-	members, seeds := trim(urls), trim(s.seeds)
+	members, seeds := trimmed(urls), trimmed(s.seeds)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	list := slices.DeleteFunc(slices.Clone(s.list[:s.members]), func(old *server) bool { return !slices.Contains(members, old.url) })
@@ -88,6 +82,13 @@ func (s *servers) learn(urls []string, owners [][]string) {
 		s.owners = owners
 	}
 	s.arrange()
+}
+
+func trimmed(urls []string) (bare []string) {
+	for _, url := range urls {
+		bare = append(bare, strings.TrimRight(url, "/"))
+	}
+	return bare
 }
 
 // serve names a producer that this process sends for.
@@ -234,10 +235,21 @@ func (r *route) discover(ctx context.Context) {
 	for backoff := (Backoff{First: 100 * time.Millisecond, Limit: 2 * time.Second}); ctx.Err() == nil; {
 		own := r.servers.own()
 		var described atomic.Bool
-		err := r.exchange(ctx, r.servers.fromOwn(), request{path: "/internal/v1/cluster", hedgeDelay: silentAfter}, func(reply []byte) error {
-			described.Store(true)
-			return r.learn(reply)
-		})
+		describe := func() error {
+			return r.exchange(ctx, r.servers.fromOwn(), request{path: clusterPath, hedgeDelay: silentAfter}, func(reply []byte) error {
+				described.Store(true)
+				return r.learn(reply)
+			})
+		}
+		_, err := r.allegiance.get()
+		lost := err != nil
+		if !lost {
+			err = describe()
+			lost = err != nil && r.allegiance.inDoubt()
+		}
+		if lost && r.callRoll(ctx) {
+			err = describe()
+		}
 		if newOwn := r.servers.own(); newOwn != own {
 			r.servers.prefer(newOwn) // Else a whole fleet would stay with the seeds that told it of the rest.
 		}
@@ -299,6 +311,9 @@ func (r *route) learn(reply []byte) error {
 				owners[shard] = append(owners[shard], cluster.Servers[i])
 			}
 		}
+	}
+	if strings.Trim(cluster.History, "/") != "" {
+		r.keepMembers(cluster.Servers)
 	}
 	r.servers.learn(cluster.Servers, owners)
 	r.turnover.Store(cluster.Turnover)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/sched/pause"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
@@ -38,12 +39,13 @@ var errStopped = errors.New("the collector is shutting down; send to another")
 
 // An Uplink sends batches for as long as Run runs. It is safe for concurrent use.
 type Uplink struct {
-	client   *http.Client
-	logger   *slog.Logger
-	servers  *servers
-	label    *label
-	clock    *clock.Clock
-	misdated chan struct{} // the clock may have been found wrong
+	client     *http.Client
+	logger     *slog.Logger
+	servers    *servers
+	label      *label
+	allegiance *allegiance
+	clock      *clock.Clock
+	misdated   chan struct{} // the clock may have been found wrong
 
 	clusterFormat atomic.Int64 // 0 until it is heard
 
@@ -84,7 +86,7 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	}
 	u := &Uplink{
 		client: client, logger: logger, clock: clock.NewCollector(clock.Machine()), misdated: make(chan struct{}, 1),
-		servers: newServers(seeds), label: &label{known: make(chan struct{})},
+		servers: newServers(seeds), allegiance: newAllegiance(seeds), label: &label{known: make(chan struct{})},
 		opened: make(chan *route, 1), stopped: make(chan struct{}), started: time.Now(),
 	}
 	u.first = u.newRoute(u.servers)
@@ -196,6 +198,10 @@ func (u *Uplink) Run(ctx context.Context) {
 var errUndecided = errors.New("some batches got no verdict in time")
 
 func (r *route) deliver(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration, promptly bool) (verdicts []batch.Verdict, err error) {
+	if _, err := r.allegiance.get(); err != nil {
+		pause.Nudge(r.outdated)
+		return nil, err
+	}
 	began, allowance := time.Now(), time.Duration(r.allowance.Load())
 	order := r.servers.holdersFirst()
 	if r.failing.Load() {
@@ -220,6 +226,9 @@ func (r *route) deliver(ctx context.Context, body []byte, batches int, hedgeDela
 	if verdicts != nil {
 		r.allowance.Store(int64(min(maxAllowance, max(time.Since(began), allowance*3/4))))
 		return verdicts, nil
+	}
+	if !errors.Is(err, ErrOverloaded) && r.allegiance.inDoubt() {
+		pause.Nudge(r.outdated)
 	}
 	return nil, err
 }

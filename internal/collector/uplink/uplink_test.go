@@ -19,7 +19,6 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A network serves the hosts a, b and c in process, so that the tests can run on a fake clock.
@@ -545,10 +544,14 @@ func TestNothingIsSentWhileTheSeedsAreOfDifferentClusters(t *testing.T) {
 		defer wg.Wait()
 		defer cancel()
 		wg.Go(func() { u.Run(ctx) })
-		var symptom error
-		if _, err := u.Send(ctx, [][]byte{numbered(1)}); err == nil {
-			symptom = errors.New("a batch was acknowledged by one of two clusters")
+		for range 10 {
+			if _, err := u.Send(ctx, [][]byte{numbered(1)}); err == nil {
+				t.Fatal("a batch was acknowledged by one of two clusters")
+			}
+			time.Sleep(5 * time.Second)
 		}
-		testkit.KnownIssue(t, "seeds-of-two-clusters", symptom)
+		if _, conflict := u.Cluster(); conflict == nil {
+			t.Error("it does not say why")
+		}
 	})
 }

@@ -81,7 +81,8 @@ type API struct {
 func New(cfg Config) *API {
 	outgoing.resize(int(min(cmp.Or(cfg.ReplyBytes, outboxBytes), outboxBytes)))
 	mux := http.NewServeMux()
-	a := &API{Config: cfg, Handler: guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), mux), metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
+	a := &API{Config: cfg, metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
+	a.Handler = guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), a.forOwnCluster(mux))
 	for path, h := range map[string]http.HandlerFunc{
 		"query":               a.queries(instantGrid),
 		"query_range":         a.queries(rangeGrid),

@@ -63,6 +63,30 @@ func judgeReceipt(c *call, b *Backend) bool {
 	return receipt == "" || b.Store.JudgeReceipt(receipt, host)
 }
 
+// forOwnCluster refuses what a collector means for another cluster, whose server may have had this address.
+func (a *API) forOwnCluster(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		meant := r.Header.Get(batch.ClusterHeader)
+		if meant == "" {
+			next.ServeHTTP(w, r)
+			return
+		}
+		own := meant // A server that is starting takes nothing in any case.
+		if b := a.Node.Backend(); b != nil {
+			own = b.Log.History().Cluster
+			w.Header()[batch.ClusterHeader] = []string{own}
+			if own != meant && r.URL.Path == "/internal/v1/batches" { // This cluster may have been founded on the other's emptied disks.
+				judgeReceipt(&call{w: w, r: r}, b)
+			}
+		}
+		if own == meant {
+			next.ServeHTTP(w, r)
+			return
+		}
+		classify(refusal.New(refusal.Unavailable, "this server is of the cluster %s, and not of %.64s; check the collector's --servers", own, meant)).send(&call{w: w, r: r}, nil)
+	})
+}
+
 // checkFormat keeps from the log what a replica might not read. It fails a request whole, so that the collector keeps its samples.
 func (a *API) checkFormat(c *call, encoded [][]byte) error {
 	cluster := a.Node.Format()

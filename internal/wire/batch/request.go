@@ -39,6 +39,10 @@ const TurnoverHeader = "Vouch-Turnover"
 // ReceiptHeader comes with verdicts, and a collector sends the newest back with its requests. Only servers read it.
 const ReceiptHeader = "Vouch-Receipt"
 
+// ClusterHeader names the cluster for which a collector means a request, which a server of any other refuses.
+// In the reply it names the server's.
+const ClusterHeader = "Vouch-Cluster"
+
 // A server's replies to a collector give the cluster's time, in Unix milliseconds. A collector whose wall
 // clock is far from that says in its requests how far it is ahead, as a Go duration. Any collector gives
 // a name for its process and, after a space, the time that clock.Testify returns.
