@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -144,8 +145,15 @@ func (w *world) acknowledge(c *call, verdicts []batch.Verdict) {
 	w.after(1, func() { c.finish(verdicts) })
 }
 
+// A marker is a stale marker that a shard has written itself, with one of a record's batches.
+type marker struct {
+	batch  int
+	series labels.Labels
+	t      int64
+}
+
 // agree shows the oracle the first verdicts on a record, and holds other replicas' to those.
-func (l *log) agree(position uint64, verdicts []batch.Verdict) {
+func (l *log) agree(position uint64, verdicts []batch.Verdict, marked []marker) {
 	r := l.records[position-1]
 	for i, v := range verdicts {
 		v.PlanTag = 0
@@ -153,6 +161,13 @@ func (l *log) agree(position uint64, verdicts []batch.Verdict) {
 			r.decided = append(r.decided, v)
 			if l.witness == nil {
 				l.must(l.oracle.Decided(r.call.batches[i], position, v))
+			}
+			for _, m := range marked {
+				if m.batch == i && l.witness == nil {
+					l.must(l.oracle.Marked(r.call.batches[i], position, m.series, m.t))
+				} else if m.batch == i {
+					l.witness.marked(m.series, m.t)
+				}
 			}
 			l.reached[outcomes[v.Outcome]]++
 		} else if v != r.decided[i] {

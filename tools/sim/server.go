@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/sched/exact"
@@ -271,13 +273,15 @@ func (r *replica) apply(position uint64, rec *record) held {
 		return h
 	}
 	var b batch.Batch
-	for _, encoded := range rec.call.encoded {
+	var marked []marker
+	for i, encoded := range rec.call.encoded {
 		s.must(b.Decode(encoded))
 		v, after, err := r.core.Admit(&b)
 		s.must(err)
+		r.core.TakeMarked(func(l labels.Labels, t int64) { marked = append(marked, marker{i, l, t}) })
 		h.verdicts, h.after = append(h.verdicts, v), max(h.after, after)
 	}
-	r.log.agree(position, h.verdicts)
+	r.log.agree(position, h.verdicts, marked)
 	return h
 }
 

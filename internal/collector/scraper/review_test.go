@@ -269,7 +269,8 @@ func TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds(t *testing.T) {
 						}
 						s.start()
 						l = s.discover("5s", "/")
-						if l.fail(failures); failures > 0 && s.cluster.NamedIn(producer, batch.Span{From: ago(6 * time.Second), To: ago(0)}) == "" {
+						l.fail(failures)
+						if failures > 0 && s.cluster.NamedIn(producer, batch.Span{From: ago(6 * time.Second), To: ago(0)}) == "" {
 							t.Error("it is not named while its target fails")
 						}
 						l.run(6, "stays", "stays@pod")

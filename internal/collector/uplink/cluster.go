@@ -131,7 +131,9 @@ func (u *Uplink) keepMembers(members []string) {
 	defer a.mu.Unlock()
 	if members = slices.Sorted(slices.Values(trimmed(members))); slices.Equal(members, a.Members) {
 		return
-	} else if a.Members = members; a.file == "" {
+	}
+	a.Members = members
+	if a.file == "" {
 		return
 	}
 	text, err := json.Marshal(a.home)

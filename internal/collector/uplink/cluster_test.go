@@ -68,9 +68,11 @@ func TestACollectorKeepsToItsClusterUntilAnotherHasTakenItsPlace(t *testing.T) {
 					of, want, sends := strings.Cut(step, "=")
 					if !sends {
 						stop()
-						if u = nil; step == "reseed" {
+						u = nil
+						if step == "reseed" {
 							seeds = append(seeds, "http://b")
-						} else if content, _ := os.ReadFile(file); step == "damage" {
+						} else if step == "damage" {
+							content, _ := os.ReadFile(file)
 							_ = os.WriteFile(file, []byte(strings.Replace(string(content), "//b", "//c", 1)), 0o600)
 						}
 						continue

@@ -138,7 +138,10 @@ type Missing struct {
 }
 
 // absent reports whether the samples are not waited for at this cut. Every answer that they could match says so.
-func (m Missing) absent() bool { return m.Of == nil || m.Of.Open() && m.Of.Cause <= Delayed }
+// A pushed series that has stopped in time which a restore has lost is only a gap, for the steps since.
+func (m Missing) absent() bool {
+	return m.Of == nil || m.Of.Open() && m.Of.Cause <= Delayed && !m.Of.unproven
+}
 
 // Describe returns the state that a certificate gives the absentee and, unless all of its series are
 // meant, the labels that those have in common.
@@ -152,7 +155,6 @@ func (a *Absentee) Describe() (state string, only labels.Labels) {
 		switch {
 		case m.Of == nil:
 			return states[0], labels.Labels{}
-		case m.absent() && m.Of.unproven: // It has stopped in time that a restore has lost, and its producer is back.
 		case m.absent() && a.clock <= m.To:
 			first = 0
 		case m.absent():

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"vouch/internal/wire/batch"
@@ -73,7 +74,9 @@ func (r *Roster) markForgotten(in *Intake) {
 	p, b := in.Producer, in.batch
 	// A collector states the interval at a target's first scrape, so the batches of one that carries on cost nothing here.
 	resumes := b.Kind == batch.Resend || b.Seq == 1 || slices.ContainsFunc(in.notes, func(n batch.Note) bool { return n.Kind == batch.Scraped })
-	lacked := func(a *Absence) bool { return a.Cause == Overdue && a.interval == int64(in.number) && len(a.series) > 0 }
+	lacked := func(a *Absence) bool {
+		return a.Cause == Overdue && a.interval == int64(in.number) && len(a.series) > 0
+	}
 	if !resumes && !slices.ContainsFunc(p.unexplained, lacked) {
 		return
 	}
@@ -105,13 +108,22 @@ func (r *Roster) markForgotten(in *Intake) {
 // mark adds a stale marker to the batch. A stamped series is judged by notes, so it gets one of those too.
 func (in *Intake) mark(i int32, at int64) {
 	p := in.Producer
-	in.Samples = append(in.Samples, Sample{Series: i, T: at, F: math.Float64frombits(value.StaleNaN)})
+	marker := Sample{Series: i, T: at, F: math.Float64frombits(value.StaleNaN)}
+	in.Samples, in.marked = append(in.Samples, marker), append(in.marked, marker)
 	p.foreign = max(p.foreign, at) // The collector's partials lack it.
 	if s := &p.series[i]; s.has(stamped) {
 		n := batch.Note{T: at, Series: uint32(i), Interval: uint32(s.interval()), Kind: batch.Gone}
 		place, _ := slices.BinarySearchFunc(in.notes, n, compareNotes)
 		in.notes = slices.Insert(in.notes, place, n)
 	}
+}
+
+// TakeMarked visits, once, the series and times of the stale markers that were added to the batch.
+func (in *Intake) TakeMarked(visit func(labels.Labels, int64)) {
+	for _, marker := range in.marked {
+		visit(in.Producer.name(marker.Series), marker.T)
+	}
+	in.marked = nil
 }
 
 // noteLacking finds the series that a scrape has left behind. Labels alone could point to the wrong target, so it takes a

@@ -60,6 +60,7 @@ type Intake struct {
 	// exportPace is the interval of an OTLP export's series. It is 0 until it is needed, and -1 if they have none.
 	exportPace int64
 	standby    []Sample // the zeros of ups that follow another replica
+	marked     []Sample // the stale markers that the shard has added; see forgotten.go
 }
 
 // A Sample is one that may be saved.

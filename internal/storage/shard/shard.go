@@ -149,6 +149,9 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 	return v, after, s.err
 }
 
+// TakeMarked is for a simulation, which must know every saved sample. It follows Admit, and visits the stale markers that the shard has written itself.
+func (s *Shard) TakeMarked(visit func(labels.Labels, int64)) { s.intake.TakeMarked(visit) }
+
 func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after uint64, err error) {
 	if err := s.roster.Settle(in, func(first int32, after []int64, through int64) ([]promql.Series, error) {
 		return s.raw.read(in.Producer, int(first), after, through)

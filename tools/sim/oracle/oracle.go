@@ -74,6 +74,7 @@ type sample struct {
 	pushed   bool
 	stream   batch.Stream
 	acked    bool
+	unsent   bool // it is a stale marker that the shard has written
 }
 
 func (s sample) marker() bool { return s.h == nil && value.IsStaleNaN(s.f) }
@@ -181,7 +182,13 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		}
 	}
 	refused, clock := 0, o.logs[p.shard][position].clock
+	var belied error
 	o.each(b, func(l labels.Labels, s sample) {
+		if in := p.find(l); in != nil && !s.marker() && !s.pushed {
+			if i, had := in.search(s.t); had && in.samples[i].unsent {
+				belied = fmt.Errorf("%s was marked stale at %d, but that scrape had it", l, s.t)
+			}
+		}
 		s.position = position
 		switch {
 		case a.replay:
@@ -206,6 +213,22 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 	if refused != v.Refused {
 		return fmt.Errorf("%d samples of %s should be refused at position %d, but the verdict is %+v", refused, p.id, position, v)
 	}
+	return belied
+}
+
+// Marked takes a stale marker that a shard has added to a collector's batch, after the verdict on that. It must be
+// the first sample of a scraped series since an earlier scrape, and have the time of a scrape that the batch's seal has passed.
+func (o *Oracle) Marked(b *batch.Batch, position uint64, l labels.Labels, t int64) error {
+	p := o.producer(b.Producer)
+	in := p.find(l)
+	scraped := slices.ContainsFunc(p.series, func(s *series) bool {
+		i, had := s.search(t)
+		return had && !s.samples[i].pushed
+	})
+	if in == nil || in.last().t >= t || in.last().marker() || !scraped || b.Kind != batch.Sequenced || b.Seal < t {
+		return fmt.Errorf("%s was marked stale at %d without cause", l, t)
+	}
+	in.samples = append(in.samples, sample{t: t, f: math.Float64frombits(value.StaleNaN), position: position, stream: b.Stream, unsent: true})
 	return nil
 }
 
