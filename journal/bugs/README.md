@@ -12,7 +12,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [One host's gap can raise a rule on a minimum](one-hosts-gap-sways-a-minimum.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
-- [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
+- [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
@@ -174,6 +174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Samples that were sent under one of Vouch's own names got into its answers](pushed-samples-under-own-names.md)
 - [New and removed targets of a Prometheus paged as dead](pushed-targets-page-as-dead.md)
 - [Many replicas, resources or attributes in one push cost by their square](pushes-that-cost-by-the-square.md)
+- [A Pushgateway's failure was clean if its up and its markers went through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A failed scrape of a Pushgateway was clean](pushgateway-failure.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
 - [One failed read at a start set a shard's store aside, and a second deleted it](read-error-at-start-discarded-store.md)

@@ -1,9 +1,11 @@
-# A Pushgateway's failure is clean if its up and its markers go through different gateways (open)
+# A Pushgateway's failure was clean if its up and its markers went through different gateways
 
-**How it showed.** Behind a load balancer, a Prometheus's queues reach different gateways. The series of a Pushgateway that could not be scraped then seem to have ended, and a sum without them is clean.
+**How it showed.** Behind a load balancer, a Prometheus's queues reach different gateways. The series of a Pushgateway that could not be scraped then seemed to have ended, and a sum without them was clean for good.
 
-**Cause.** The series and their `up` are different producers, mostly in different shards. Only [a gateway that sees both](pushgateway-failure.md) within 5 minutes can connect them, and only for a sender that may write any producer.
+**Cause.** The series and their `up` are different producers, mostly in different shards. Only [a gateway that saw both](pushgateway-failure.md) within 5 minutes could connect them.
 
-**Fix.** None. A shard sees just markers, and a producer that marks all its series stale has retired, as the interface says. Naming every such producer would name each pod that is scaled away. The other way is to tell every shard of every target that begins to fail. Among 40,000 targets some fail in most milliseconds of an incident, so unrelated endings would be named for a day.
+**Fix.** Each shard publishes the times at which its pushed targets began to fail, so every server has them all, and lists the pushed markers of series that have no `up`. Five times a second a server looks for a time in both, and tells the marker's shard through its log, as a gateway would. The two may come in any order, up to two hours apart. [Until both have come](pushgateway-failure-before-its-up.md), the marker is an ending.
 
-**Test.** `TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway`, which is expected to fail.
+**Test.** `TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway` and `TestAPushgatewaysFailureIsNamedThroughTwoGateways`.
+
+**Cost.** It takes format 5, and a shard keeps 16,384 of each. A pushed series with no `up` of its own that ends in the very millisecond in which any pushed target begins to fail is named as failing until it is retired. That held only within one gateway and for the write token, and now holds across the fleet.

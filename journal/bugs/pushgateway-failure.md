@@ -4,7 +4,7 @@
 
 **Cause.** The series have instances of their own, so their shard saw only stale markers. The `up` went to another producer.
 
-**Fix.** The gateway remembers for 5 minutes when an `up` turned to 0, and who had stale markers when. Where the times are equal, in either order, it tells that producer's shard in `Batch.Failing`. It cannot if the two pass through different gateways.
+**Fix.** The gateway remembers for 5 minutes when an `up` turned to 0, and who had stale markers when. Where the times are equal, in either order, it tells that producer's shard in `Batch.Failing`. If the two pass through different gateways, [the servers do](pushgateway-failure-through-two-gateways.md).
 
 **Test.** `TestAProducerIsToldOfAFailureThatAnothersUpShows` and `TestAGatewaysWordTurnsMarkersIntoAFailure`.
 

@@ -3,11 +3,15 @@ package e2e_test
 import (
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
 	"vouch/tools/harness"
 )
@@ -73,4 +77,22 @@ func TestAServerRefusesWhatIsMeantForAnotherCluster(t *testing.T) {
 			t.Errorf("%v got a %d: %v", request, status, err)
 		}
 	}
+}
+
+func TestAPushgatewaysFailureIsNamedThroughTwoGateways(t *testing.T) {
+	t.Parallel()
+	c, failed := harness.Up(t, "--nodes", "4", "--gateways", "2"), time.Now().UnixMilli()
+	for gateway, series := range [...]struct {
+		name, instance string
+		last           float64
+	}{{"up", "pushgateway", 0}, {"x", "a", math.Float64frombits(value.StaleNaN)}} {
+		l := labels.FromStrings("__name__", series.name, "instance", series.instance)
+		harness.Eventually(t, func() error {
+			return harness.Write(t.Context(), c.Push[gateway], harness.Sample{Labels: l, T: failed - 1000, V: 1}, harness.Sample{Labels: l, T: failed, V: series.last})
+		})
+	}
+	harness.Eventually(t, func() error {
+		_, reply := anonymous(t, c).do("GET", c.Query[0]+"/api/v1/query?source=exact&query=sum(x)", nil)
+		return lacks(reply, `"id":"a"`, `"failing"`)
+	})
 }

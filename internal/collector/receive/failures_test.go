@@ -1,17 +1,13 @@
 package receive
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
-
-	"vouch/tools/testkit"
 )
 
 func TestAProducerIsToldOfAFailureThatAnothersUpShows(t *testing.T) {
@@ -45,17 +41,4 @@ func TestAProducerIsToldOfAFailureThatAnothersUpShows(t *testing.T) {
 			t.Errorf("%s: the shards were told %q, want %q", way, got, want)
 		}
 	}
-}
-
-func TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway(t *testing.T) {
-	one, other := newGateway(t), newGateway(t)
-	one.write(http.StatusNoContent, "", sample(one.now, 0, "__name__", "up", "instance", "pushgateway"))
-	other.write(http.StatusNoContent, "", sample(one.now, math.Float64frombits(value.StaleNaN), "__name__", "x", "instance", "a"))
-	symptom := errors.New("no shard is told that the marker is that of a failure")
-	for _, b := range slices.Concat(one.cluster.Admitted(), other.cluster.Admitted()) {
-		if len(b.Failing) > 0 {
-			symptom = nil
-		}
-	}
-	testkit.KnownIssue(t, "pushgateway-failure-through-two-gateways", symptom)
 }

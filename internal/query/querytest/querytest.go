@@ -141,6 +141,23 @@ func (r *Rig) Send(b *batch.Batch) batch.Verdict {
 	return v
 }
 
+// MatchFailures does what a server does several times a second, and returns how many batches that took.
+func (r *Rig) MatchFailures() (sent int) {
+	readers, err := r.mixed(context.Background())
+	r.must(err)
+	var rosters []*roster.Roster
+	for _, reader := range readers {
+		rosters = append(rosters, reader.Roster())
+	}
+	for _, s := range r.Shards {
+		for _, b := range s.Roster().FailedElsewhere(rosters, batch.Never) {
+			r.Send(&b)
+			sent++
+		}
+	}
+	return sent
+}
+
 // Readers returns the shards themselves, and no mirrors.
 func (r *Rig) Readers() []shard.Reader {
 	readers := make([]shard.Reader, len(r.Shards))

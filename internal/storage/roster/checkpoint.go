@@ -212,6 +212,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	if d.End() != nil {
 		return nil, errDamaged
 	}
+	for i := 0; r.mended() && i < len(r.producers); i++ {
+		r.relistElsewhere(r.producers[i])
+	}
 	return r, nil
 }
 

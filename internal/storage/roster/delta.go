@@ -11,7 +11,7 @@ import (
 // A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas
 // publish alike, so a mirror may take each delta from a different one.
 //
-//	format  after  position clock  outages...  lost...  metadata...  dropped metadata...  producers...  revisions...  deletions, to the end
+//	format  after  position clock  outages...  lost...  failures...  metadata...  dropped metadata...  producers...  revisions...  deletions, to the end
 //
 // A snapshot is the delta from nothing, and has 0 for after.
 type Delta []byte
@@ -68,7 +68,7 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 		r.mu.RUnlock()
 		return dst, now.position
 	}
-	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published), outages: r.shownOutages, lost: r.Lost()}
+	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published), outages: r.shownOutages, lost: r.Lost(), began: slices.Clone(r.shownBegan)}
 	r.mu.RUnlock()
 	return append(dst, b.encode(0, nil)), now.position
 }
@@ -87,6 +87,7 @@ func (b *update) encode(after uint64, has []published) Delta {
 	if b.mended {
 		putOutages(&e.Encbuf, b.outages)
 		putSpans(&e.Encbuf, b.lost)
+		putTimes(&e.Encbuf, b.began, b.clock)
 	}
 	e.PutUvarint(len(b.metadata))
 	for _, m := range b.metadata {

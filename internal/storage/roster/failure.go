@@ -42,6 +42,9 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 	add := func(up labels.Labels, from, to int64) {
 		p.failures = append(p.failures, failure{up, from, to, r.clock})
 		change(from, to)
+		if !up.IsEmpty() && in.isLivePush() && len(r.began) < maxElsewhere {
+			r.began = append(r.began, from)
+		}
 	}
 	var open map[labels.Labels]int
 	for i, f := range p.failures {
@@ -89,6 +92,13 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			told := func(f failure) bool { return f.up.IsEmpty() && f.from == t }
 			if batch.Never < t && t <= r.clock+r.limits.Ahead.Milliseconds() && !slices.ContainsFunc(p.failures, told) {
 				add(labels.EmptyLabels(), t, batch.Forever)
+			}
+			r.unlistEnding(p, t)
+		}
+		for _, zero := range in.standby { // Each replica meets a failure at a scrape of its own.
+			n, fails := open[p.name(zero.Series)]
+			if interval := p.series[zero.Series].usual(firstInterval); len(r.began) < maxElsewhere && (!fails || zero.T <= p.failures[n].from+interval+jitter(interval)) {
+				r.began = append(r.began, zero.T)
 			}
 		}
 	}

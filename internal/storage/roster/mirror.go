@@ -69,6 +69,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 	if mended {
 		b.outages = readOutages(&d.Decoder)
 		b.lost = readSpans(&d.Decoder)
+		b.began = readTimes(&d.Decoder, b.clock)
 	}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))

@@ -95,11 +95,13 @@ type update struct {
 	deletions   []deletion
 	outages     []batch.Span // all of them, if they have changed
 	lost        []batch.Span // all of them
+	began       []int64      // the times at which pushed targets began to fail
 }
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost}
+	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.began}
+	r.began = nil
 	if !slices.Equal(r.outages, r.shownOutages) {
 		b.outages = r.outages
 	}
@@ -144,6 +146,7 @@ func (r *Roster) show(b *update) {
 	}
 	r.listDeletions(b.deletions)
 	r.showLost(b.lost)
+	r.showBegan(b.began)
 	if b.outages != nil {
 		r.shownOutages = b.outages
 	}

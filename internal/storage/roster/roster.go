@@ -77,6 +77,7 @@ type Roster struct {
 	described   []batch.Metadata
 	undescribed []batch.Metadata
 	deleting    []deletion
+	began       []int64     // see elsewhere.go
 	items       []published // its memory, for the next
 
 	mu           sync.RWMutex   // guards what follows, and the published fields of each Producer
@@ -98,6 +99,8 @@ type Roster struct {
 	unlisted     uint64     // the last position whose revisions may be missing there
 	deletions    []deletion // never empty once there is a publication
 	shownOutages []batch.Span
+	shownBegan   []int64 // in order, like the next
+	bareEndings  []bareEnding
 	deltas       deltaLog
 	index        index
 	unsteady     map[*Producer]struct{} // absent, or in another state at some position that is kept

@@ -205,6 +205,7 @@ func (s *Store) Run(ctx context.Context) error {
 	wg.Go(func() { s.inTurn(ctx, time.Second, (*replica).repair) })
 	wg.Go(func() { s.scrub(ctx) })
 	wg.Go(func() { s.recordLosses(ctx) })
+	wg.Go(func() { s.matchFailures(ctx) })
 	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })
 	wg.Wait()
 	return nil

@@ -1,0 +1,78 @@
+package query_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
+)
+
+// pushgateway gives a scene a target whose series are those of a and of ended, up to its scrape at 60.
+func pushgateway(s *scene, id string) (up, series *sender) {
+	up, series = &sender{series: "up{instance='" + id + "'} 1", every: 5}, &sender{series: "x{instance='a'} 1", every: 5}
+	s.senders["up"], s.senders["a"], s.senders["b"] = up, series, &sender{series: "x{instance='b'} 1\nx{instance='ended'} 1", every: 5}
+	s.until(60)
+	s.senders["b"].series = "x{instance='b'} 1"
+	s.send(s.senders["b"], 61, "x{instance='ended'} stale")
+	delete(s.senders, "up")
+	delete(s.senders, "a")
+	s.until(65)
+	return up, series
+}
+
+// No gateway has seen both the up and the markers.
+func TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway(t *testing.T) {
+	for shard := range 2 { // The second is read through a mirror.
+		id := "pushgateway"
+		for batch.ShardOf(id, 2) != shard {
+			id += "0"
+		}
+		for _, story := range []string{"up markers", "markers up", "markers wait up", "up wait markers", "up restart markers", "markers restart up"} {
+			t.Run(fmt.Sprint(shard, " ", story), func(t *testing.T) {
+				s := newScene(t, `sum(x)`)
+				up, series := pushgateway(s, id)
+				sent := 0
+				for step := range strings.FieldsSeq(story) {
+					switch step {
+					case "up":
+						s.send(up, 65, strings.Replace(up.series, "} 1", "} 0", 1))
+					case "markers":
+						s.send(series, 65, "x{instance='a'} stale")
+					case "wait":
+						s.until(600)
+					case "restart":
+						s.Restart()
+						s.Backfill()
+					}
+					sent += s.MatchFailures()
+				}
+				s.until(700)
+				if sent += s.MatchFailures(); sent != 1 {
+					t.Errorf("the shards were told %d times", sent)
+				}
+				s.want(`sum(x)`, 70, "incomplete; a absent")
+				s.want(`sum(x)`, 700, "incomplete; a absent")
+				s.senders["a"] = series
+				s.until(1100)
+				s.want(`sum(x)`, 1100, "2")
+			})
+		}
+	}
+}
+
+func TestAFailureIsNamedBeforeAnothersUpHasCome(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	_, series := pushgateway(s, "pushgateway")
+	s.send(series, 65, "x{instance='a'} stale")
+	s.until(70)
+	s.MatchFailures()
+	var symptom error
+	if a, err := s.Ask(`sum(x)`, querytest.At(fromStart(65))); err == nil && a.Certificate.Producers.AbsentCount == 0 {
+		symptom = errors.New("a sum without the series is clean")
+	}
+	testkit.KnownIssue(t, "pushgateway-failure-before-its-up", symptom)
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// A stale marker and its up mostly come within seconds of each other. So the markers of the last
+	// recentEndings are held against the failures every matchEvery, and all the rest at every matchAllEvery-th time.
+	matchEvery, recentEndings, matchAllEvery = 200 * time.Millisecond, time.Minute, 25
+)
+
+// matchFailures tells this server's shards of the stale markers that a failure in any shard explains. Each replica's
+// server may do so, since a shard takes the news once.
+func (s *Store) matchFailures(ctx context.Context) {
+	var rosters []*roster.Roster
+	for round := 0; pause.For(ctx, matchEvery); round++ {
+		rosters = rosters[:0]
+		for _, r := range *s.readers.Load() {
+			if r != nil {
+				rosters = append(rosters, r.Roster())
+			}
+		}
+		since := s.cfg.Clock.Now().Add(-recentEndings).UnixMilli()
+		if round%matchAllEvery == 0 {
+			since = batch.Never
+		}
+		var encoded [][]byte
+		for _, r := range rosters {
+			for _, b := range r.FailedElsewhere(rosters, since) {
+				encoded = append(encoded, b.AppendTo(nil))
+			}
+		}
+		if len(encoded) > 0 {
+			_, _ = s.submit(ctx, encoded, submitOptions{}) // What is not taken is found again.
+		}
+	}
+}
