@@ -43,7 +43,7 @@ func roleFor(pattern string) access.Role {
 
 // guard goes by the route that the mux will take, so no spelling of a path can get around it.
 // A request is forwarded under the forwarding server's own certificate, after it has passed here.
-func guard(port access.Port, room int64, mux *http.ServeMux) http.Handler {
+func guard(port access.Port, room int64, mux *http.ServeMux, next http.Handler) http.Handler {
 	needs := func(r *http.Request) access.Role {
 		if r.Header.Get(forwardedHeader) != "" {
 			return access.Member
@@ -51,7 +51,7 @@ func guard(port access.Port, room int64, mux *http.ServeMux) http.Handler {
 		_, pattern := mux.Handler(r)
 		return roleFor(pattern)
 	}
-	return port.Guard(holdBodies(room, mux), needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
+	return port.Guard(holdBodies(room, next), needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
 		if status == http.StatusTooManyRequests {
 			busy := &certificate.Certificate{Refused: refusal.Overloaded, Error: certificate.NoError}
 			classify(refusal.New(refusal.Overloaded, "%v", why)).send(&call{w: w, r: r}, busy)

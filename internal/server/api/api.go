@@ -82,7 +82,7 @@ func New(cfg Config) *API {
 	outgoing.resize(int(min(cmp.Or(cfg.ReplyBytes, outboxBytes), outboxBytes)))
 	mux := http.NewServeMux()
 	a := &API{Config: cfg, metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
-	a.Handler = guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), a.forOwnCluster(mux))
+	a.Handler = guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), mux, a.forOwnCluster(mux))
 	for path, h := range map[string]http.HandlerFunc{
 		"query":               a.queries(instantGrid),
 		"query_range":         a.queries(rangeGrid),
