@@ -6,15 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -73,11 +76,34 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 			}
 		}
 		x.Producers = max(x.Producers, producers)
+		if why, err := e.closedElsewhere(ctx, shards, entry.ID); why != "" {
+			x.Source, x.Reason = string(certificate.Exact), "it is over the plan's budget: "+why
+			return x, nil
+		} else if unavailable == nil {
+			unavailable = err
+		}
 	}
 	if unavailable != nil {
 		x.Reason += fmt.Sprintf(" (its cost is not known: %v)", unavailable)
 	}
 	return x, nil
+}
+
+// closedElsewhere says why a shard of other servers has given a view up, which its mirror does not know. It asks for no steps.
+func (e *Engine) closedElsewhere(ctx context.Context, shards []shard.Reader, view plan.ID) (why string, _ error) {
+	var distant []shard.Place
+	for i, s := range shards {
+		if elsewhere(s) {
+			distant = append(distant, shard.Place{Shard: i, Position: s.Position()})
+		}
+	}
+	if distant == nil || !slices.ContainsFunc(e.cfg.Plan().Entries, func(entry plan.Entry) bool { return entry.ID == view }) {
+		return "", nil
+	}
+	responses := make([]tables.ReadResponse, 1)
+	responses[0].Reset()
+	err := e.cfg.Distant(ctx, distant, []tables.ReadRequest{{View: view, Grid: engine.Grid{Start: 1}}}, responses)
+	return responses[0].OverBudget, err
 }
 
 type cost struct {

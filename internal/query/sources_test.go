@@ -17,6 +17,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/storage/tables"
 )
 
 // fromBothSources declares an expression on two shards that have some series at the epoch, and visits each source's answer.
@@ -165,5 +166,27 @@ func TestTheRateOfAGaugeHistogramCountsAsInPrometheus(t *testing.T) {
 				t.Errorf("%s from %s is %v, %v, and in Prometheus %v", expr, source, a.Value, err, want)
 			}
 		}
+	}
+}
+
+// No estimate foresees how many groups count_values makes.
+func TestExplainKnowsOfAViewThatAnotherServerHasGivenUp(t *testing.T) {
+	r, q := querytest.New(t, 2, epoch), plan.Query{Expr: `count_values("v", x)`, Step: 15 * time.Second, Range: time.Hour}
+	host := "a"
+	for r.ShardOf(host) == r.Shards[0] { // That is the one which the rig does not mirror.
+		host += "a"
+	}
+	budget := tables.DefaultBudget()
+	budget.ViewBytes = 6000
+	r.ShardOf(host).Tables().SetBudget(budget)
+	for i := range 20 {
+		r.Push(querytest.Series(t, epoch-240*step, millis(step), fmt.Sprintf(`x{instance=%q,i="%d"} %d+100x240`, host, i, i))...)
+	}
+	r.Advance(2 * time.Second)
+	for _, want := range []string{"summary", "exact"} {
+		if x, err := r.Engine.Explain(t.Context(), q); err != nil || x.Source != want {
+			t.Errorf("got %+v, %v, want %s", x, err, want)
+		}
+		r.Declare(q)
 	}
 }

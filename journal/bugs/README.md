@@ -24,6 +24,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
+- [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
@@ -90,6 +91,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A series that was away just as its Prometheus began to push was named until it was back](ending-at-the-start-of-pushing.md)
 - [Four valid pushes made every replica panic, again at each start](evicted-stream-panics.md)
 - [`explain` promised summaries that never answered](explain-promised-summaries.md)
+- [`explain` promised summaries that another server had given up](explain-through-mirrors.md)
 - [A read error was blamed on the query, and so on the rule](failed-read-blamed-the-query.md)
 - [After a read error that had passed, the log deleted a sound file](failed-read-deleted-the-log.md)
 - [One failing step stopped an archive, and took sound steps with it](failed-step-stops-archive.md)
@@ -139,6 +141,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Many failing targets of one producer stopped its shard](many-failing-targets.md)
 - [Descriptions of metrics filled servers and gateways, and only one of each metric was kept](metadata-fills-memory.md)
+- [`metadata?limit_per_metric=-1` gave nothing](metadata-without-a-limit-per-metric.md)
 - [Two wrong clocks of five set the time after a reboot, and so muted every page](minority-of-clocks-set-the-time.md)
 - [After a founder had moved, no server could join](moved-founder-blocked-joins.md)
 - [The finished move paged for a host without a name](moving-pages-for-a-nameless-host.md)

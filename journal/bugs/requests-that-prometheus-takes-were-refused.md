@@ -6,4 +6,4 @@
 
 **Fix.** All three are taken.
 
-**Test.** `TestFormsAndTimesThatPrometheusTakes` has the last two.
+**Test.** `TestMetadataTakesMinusOneForNoLimit` has the first, and `TestFormsAndTimesThatPrometheusTakes` the others.

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // These labels tell groups apart that have the same results. They are not UTF-8, so no series has them.
@@ -106,6 +107,31 @@ type trail struct {
 	Pattern
 	whole bool // it has no other labels
 	blind bool // it has some that could not be worked out
+	// during has the steps at which the series that it was joined to are there. A host that has been upgraded still has the
+	// info series of its last version in its catalog, and must not make good the outage of those that still run that.
+	during batch.Span
+}
+
+var always = batch.Span{From: batch.Never, To: batch.Forever}
+
+func overlap(a, b batch.Span) batch.Span {
+	return batch.Span{From: max(a.From, b.From), To: min(a.To, b.To)}
+}
+
+func hull(a, b batch.Span) batch.Span {
+	return batch.Span{From: min(a.From, b.From), To: max(a.To, b.To)}
+}
+
+// stepsWith returns those at which a source has a series whose samples are in a span.
+func (s *source) stepsWith(life batch.Span) batch.Span {
+	steps := always
+	if !s.pinned && life.From != batch.Never {
+		steps.From = life.From + s.lag
+	}
+	if !s.pinned && life.To != batch.Forever {
+		steps.To = life.To + s.lag + s.window
+	}
+	return steps
 }
 
 // A follower works out which results series feed, by doing to their labels what the query does.
@@ -115,7 +141,7 @@ type follower struct {
 	catalogs      func(yield func(*roster.Catalog) bool)
 	fleet         *follower // for joins across producers; nil if this is that one
 
-	indexes map[*hop]map[uint64][]Pattern // the partners by their key; nil if some are not known
+	indexes map[*hop]map[uint64][]trail // the partners by their key; nil if some are not known
 	beyond  map[passage][]trail
 	// credit grows with each series and shrinks with each match, so that no join takes the square of its series.
 	credit int
@@ -177,7 +203,7 @@ func (f *follower) follow(s *source, l labels.Labels, until *hop) []trail {
 		return nil
 	}
 	f.credit += creditPerSeries
-	return f.climb(trail{Pattern: patternOf(l), whole: true}, s.first, until)
+	return f.climb(trail{Pattern: patternOf(l), whole: true, during: always}, s.first, until)
 }
 
 func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
@@ -194,7 +220,11 @@ func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
 		// A total over many producers bears alike on all that it is joined to, unless it takes labels from them.
 		if _, named := t.find(f.producerLabel); h.join != nil && t.whole && (named || h.adds) {
 			if found, known := f.across(t, h, until); known {
-				return append(ends, found...)
+				for _, end := range found {
+					end.during = overlap(end.during, t.during)
+					ends = append(ends, end)
+				}
+				return ends
 			}
 		}
 		t = h.pass(t)
@@ -214,7 +244,7 @@ func (h *hop) matching(p Pattern) int {
 // pass takes a trail through an operator without looking at any other series.
 func (h *hop) pass(t trail) trail {
 	if h.sets == "" {
-		return trail{h.up(t.Pattern), t.whole && h.plain, t.blind || h.adds}
+		return trail{h.up(t.Pattern), t.whole && h.plain, t.blind || h.adds, t.during}
 	} else if schema.IsMetadataLabel(h.sets) {
 		return t
 	}
@@ -240,7 +270,7 @@ func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 	if ends, done := f.beyond[at]; done {
 		return f.pay(ends), true
 	}
-	partners, seen := index[h.join.key(own).hash()], map[uint64]bool{}
+	partners, seen := index[h.join.key(own).hash()], map[uint64]int{}
 	if len(partners) > creditPerSeries/2 && !h.join.within { // It is one of a crowd, as in `and on (job)`, and is judged with that.
 		return nil, false
 	}
@@ -248,15 +278,18 @@ func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 		return f.pay(nil), true
 	}
 	for _, partner := range partners {
-		both := slices.Concat(own, partner)
+		both := slices.Concat(own, partner.Pattern)
 		if !f.effort.spend(both, 0) {
 			break
 		}
 		slices.SortStableFunc(both, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
 		both = slices.CompactFunc(both, func(a, b labels.Label) bool { return a.Name == b.Name })
-		for _, end := range f.climb(trail{Pattern: both, whole: true, blind: t.blind}, h.next, until) {
-			if hash := end.hash(); !seen[hash] || !end.whole {
-				seen[hash], ends = true, append(ends, end)
+		for _, end := range f.climb(trail{Pattern: both, whole: true, blind: t.blind, during: partner.during}, h.next, until) {
+			hash := end.hash()
+			if i, twice := seen[hash]; twice && end.whole {
+				ends[i].during = hull(ends[i].during, end.during)
+			} else {
+				seen[hash], ends = len(ends), append(ends, end)
 				f.effort.keep(end.Pattern)
 			}
 		}
@@ -273,29 +306,31 @@ func (f *follower) pay(ends []trail) []trail {
 	f.effort.spend(nil, 32*len(ends))
 	if f.credit -= len(ends); f.credit < 0 {
 		f.credit = 0
-		return []trail{{blind: true}}
+		return []trail{{blind: true, during: always}}
 	}
 	return ends
 }
 
 // index returns what the other operand's series give to the results of a join.
-func (f *follower) index(h *hop) map[uint64][]Pattern {
+func (f *follower) index(h *hop) map[uint64][]trail {
 	if !h.join.within && f.fleet != nil {
 		return f.fleet.index(h)
 	} else if index, done := f.indexes[h]; done {
 		return index
 	}
-	index, seen, known := map[uint64][]Pattern{}, map[uint64]bool{}, true
+	index, seen, known := map[uint64][]trail{}, map[uint64]int{}, true
 	for c := range f.catalogs {
 		for i := 0; i < len(h.join.partners) && f.effort.spend(nil, c.Names().Len()/16); i++ {
 			s := &h.join.partners[i]
-			s.selector.All(c, func(l labels.Labels) {
+			s.selector.Lifetimes(c, func(l labels.Labels, life batch.Span) {
 				for _, t := range f.follow(s, l, h.join.other) {
-					p := h.join.other.up(t.Pattern)
+					p, during := h.join.other.up(t.Pattern), overlap(t.during, s.stepsWith(life))
 					known = known && t.whole
-					if !seen[p.hash()] {
-						key := h.join.key(p).hash()
-						seen[p.hash()], index[key] = true, append(index[key], p)
+					key := h.join.key(p).hash()
+					if at, twice := seen[p.hash()]; twice {
+						index[key][at].during = hull(index[key][at].during, during)
+					} else {
+						seen[p.hash()], index[key] = len(index[key]), append(index[key], trail{Pattern: p, during: during})
 						f.effort.keep(p)
 					}
 				}
@@ -306,7 +341,7 @@ func (f *follower) index(h *hop) map[uint64][]Pattern {
 		index = nil
 	}
 	if f.indexes == nil {
-		f.indexes = map[*hop]map[uint64][]Pattern{}
+		f.indexes = map[*hop]map[uint64][]trail{}
 	}
 	f.indexes[h] = index
 	return index

@@ -193,3 +193,36 @@ func TestFollowingAJoinIsInsideTheRequestsBudget(t *testing.T) {
 		t.Errorf("after a try that was stopped, %d are withheld, and else %d", withheld, want)
 	}
 }
+
+// Forty hosts run v1. The two canaries begin on v2, and are dark for a while. Then all move to v2 but the two laggards, which go dark.
+func TestAHostFeedsAJoinsGroupOnlyWhileItsPartnerIsThere(t *testing.T) {
+	for name, info := range map[string]string{"its own": `instance="h%d"`, "another's": `instance="kube",pod="p%d"`} {
+		t.Run(name, func(t *testing.T) {
+			f := playing(t, 24, func(at int, say func(string, ...any)) {
+				for i := range 40 {
+					canary, laggard := i < 2, i >= 38
+					dark := canary && 5 <= at && at <= 8 || laggard && at > 20
+					if !dark {
+						say(`x{instance="h%d",pod="p%[1]d"} 1`, i)
+					} else if name == "its own" {
+						continue
+					}
+					if canary || !laggard && at >= 12 {
+						say(`build{`+info+`,version="v2"} 1`, i)
+					} else {
+						say(`build{`+info+`,version="v1"} 1`, i)
+					}
+					if !canary && !laggard && at == 12 {
+						say(`build{`+info+`,version="v1"} stale`, i)
+					}
+				}
+			})
+			expr := fmt.Sprintf(`sum by (version) (x * on (%s) group_left (version) build)`, map[string]string{"its own": "instance", "another's": "pod"}[name])
+			for at, want := range map[int64]string{7: "v1=38 -v2", 16: "v1=2 v2=38", 24: "v2=38 -v1"} {
+				if got, _ := f.ask(expr, querytest.At(epoch+at*step.Milliseconds())); got != want {
+					t.Errorf("at step %d: got %s, want %s", at, got, want)
+				}
+			}
+		})
+	}
+}

@@ -44,10 +44,10 @@ type feeding struct {
 	patterns []Pattern
 }
 
-func (o twin) fed(c *roster.Catalog) []uint64 { return o.lacking(c, nil).groups }
+func (o twin) fed(c *roster.Catalog) []uint64 { return o.feeding(part{catalog: c}).groups }
 
-func (o twin) lacking(c *roster.Catalog, a *roster.Absence) (f feeding) {
-	f.groups, f.patterns = o.feeds(part{catalog: c, absence: a}, o.fleet)
+func (o twin) feeding(p part) (f feeding) {
+	f.groups, f.patterns = o.feeds(p, o.fleet)
 	return f
 }
 
@@ -95,20 +95,25 @@ func (o twin) after(g engine.Grid, t int64) int {
 
 // born returns the first position in g at which a producer has had a sample in a group.
 func (o twin) born(g engine.Grid, c *roster.Catalog, group uint64) int {
-	first := batch.Forever
+	first := -1
 	for _, s := range o.sources {
 		s.selector.Began(c, func(l labels.Labels, began int64) {
-			o.groupsOf(&s, l, o.fleet.of(c), nil, func(p Pattern) {
-				if p.hash() == group {
-					first = min(first, began)
+			o.groupsEver(&s, l, o.fleet.of(c), nil, func(p Pattern, during batch.Span) {
+				if at := max(o.after(g, began-1), stepAfter(g, during.From)); p.hash() == group && (first < 0 || at < first) {
+					first = at
 				}
 			})
 		})
 	}
-	if first == batch.Forever { // Its series there are forgotten.
-		first = c.Born
+	if first < 0 { // Its series there are forgotten.
+		return o.after(g, c.Born-1)
 	}
-	return o.after(g, first-1)
+	return first
+}
+
+func stepAfter(g engine.Grid, t int64) int {
+	first, _ := stepsIn(g, t, batch.Forever)
+	return first
 }
 
 // excuse stops holding against a group the absentees whose successors can feed it.
@@ -151,7 +156,7 @@ func (o twin) naiveWithhold(r *listing, replacements func() map[string]Replaceme
 		}
 	}
 	lit := func(c *roster.Catalog) bool {
-		return slices.ContainsFunc(o.lacking(c, nil).patterns, func(p Pattern) bool { return !dark[unmarked(p).hash()] })
+		return slices.ContainsFunc(o.feeding(part{catalog: c}).patterns, func(p Pattern) bool { return !dark[unmarked(p).hash()] })
 	}
 	blank = len(dark) > 0 && !slices.ContainsFunc(r.Complete, lit)
 	for _, a := range r.Absent {
@@ -168,7 +173,7 @@ func (o twin) doubts(r *listing, g engine.Grid) map[uint64]*doubt {
 			if o.runs(g, m.Span) == nil {
 				continue
 			}
-			lacking := o.lacking(a.Catalog, m.Of)
+			lacking := o.feeding(o.partOf(a.Catalog, m))
 			for i, group := range lacking.groups {
 				if doubts[group] == nil {
 					doubts[group] = &doubt{pattern: lacking.patterns[i]}
@@ -194,7 +199,7 @@ func (o twin) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.Grid)
 		if runs == nil && !open {
 			continue
 		}
-		for _, group := range o.lacking(a.Catalog, m.Of).groups {
+		for _, group := range o.feeding(o.partOf(a.Catalog, m)).groups {
 			d := doubts[group]
 			if d == nil {
 				continue
@@ -284,13 +289,15 @@ func (o twin) former(r *listing, group uint64, d *doubt, g engine.Grid) {
 	for _, a := range all {
 		gone := 0
 		for _, s := range o.sources {
-			s.selector.Ended(a.Catalog, batch.Never, func(l labels.Labels, last int64) {
-				o.groupsOf(&s, l, o.fleet.of(a.Catalog), nil, func(p Pattern) {
+			until := func(l labels.Labels, end int) {
+				o.groupsEver(&s, l, o.fleet.of(a.Catalog), nil, func(p Pattern, during batch.Span) {
 					if p.hash() == group {
-						gone = max(gone, o.after(g, last))
+						gone = max(gone, min(end, stepAfter(g, during.To)))
 					}
 				})
-			})
+			}
+			s.selector.Ended(a.Catalog, batch.Never, func(l labels.Labels, last int64) { until(l, o.after(g, last)) })
+			s.selector.Active(a.Catalog, func(l labels.Labels) { until(l, g.Len()) })
 		}
 		if gone == 0 || o.owns(d.pattern) || slices.Contains(o.fed(a.Catalog), group) {
 			continue

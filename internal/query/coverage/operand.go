@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // An operand is an aggregation, or a selector under none, whose groups are judged together.
@@ -26,6 +27,7 @@ type operand struct {
 	by            []string // just these labels
 	// relabels says that a result may have the producer label with some other producer's value.
 	relabels bool
+	joins    bool // some series feed a group only while others are there
 	expr     parser.Expr
 	key      atomic.Pointer[string] // worked out when first asked for
 }
@@ -35,6 +37,28 @@ type part struct {
 	catalog *roster.Catalog
 	absence *roster.Absence
 	ended   bool // with no absence: those that have, too
+	// missed is the time that they lack, if that bears on the series that they are joined to. Otherwise only present ones count.
+	missed batch.Span
+}
+
+// partOf returns the part that something missing is about.
+func (o *operand) partOf(c *roster.Catalog, m roster.Missing) part {
+	if !o.joins {
+		return part{catalog: c, absence: m.Of}
+	}
+	return part{catalog: c, absence: m.Of, missed: m.Span}
+}
+
+// meets reports whether a source's series in a part feed a group that they are joined into at some steps.
+func (p part) meets(s *source, during batch.Span) bool {
+	if p.ended || during == always {
+		return true
+	} else if p.missed == (batch.Span{}) {
+		return during.To == batch.Forever
+	}
+	// The partner may have been in the same outage, so its samples need only be near.
+	steps, near := s.steps(p.missed), engine.Lookback.Milliseconds()
+	return during.From < steps.To+near+s.window && steps.From < during.To+near
 }
 
 // A source is one selector of an operand.
@@ -107,7 +131,7 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 		for i, other := range []parser.Expr{b.RHS, b.LHS} {
 			if j := joinOf(b, i == 0, other); j != nil {
 				j.other, j.partners, j.within = hops[1-i], sides[1-i], own
-				hops[i].join, o.relabels = j, o.relabels || !own
+				hops[i].join, o.joins, o.relabels = j, true, o.relabels || !own
 			}
 		}
 		if !own && b.VectorMatching.Card == parser.CardOneToMany {
@@ -188,10 +212,19 @@ func (s *source) marked(p Pattern) Pattern {
 	return p.with(sideLabel, s.side)
 }
 
-// groupsOf visits the groups that one series feeds. visit must not keep them.
+// groupsOf visits the groups that one series feeds now. visit must not keep them.
 func (o *operand) groupsOf(s *source, l labels.Labels, f *follower, scratch Pattern, visit func(Pattern)) {
+	o.groupsEver(s, l, f, scratch, func(p Pattern, during batch.Span) {
+		if during.To == batch.Forever {
+			visit(p)
+		}
+	})
+}
+
+// groupsEver is groupsOf for any time, with the steps at which the series has partners for each.
+func (o *operand) groupsEver(s *source, l labels.Labels, f *follower, scratch Pattern, visit func(Pattern, batch.Span)) {
 	if s.by != nil {
-		visit(s.groupOf(l, scratch))
+		visit(s.groupOf(l, scratch), always)
 		return
 	}
 	for _, t := range f.follow(s, l, nil) {
@@ -200,7 +233,7 @@ func (o *operand) groupsOf(s *source, l labels.Labels, f *follower, scratch Patt
 		} else if t.blind && (!o.grouped || len(t.Pattern) < len(o.by)) {
 			t.Pattern = t.with(blindLabel, "")
 		}
-		visit(s.marked(t.Pattern))
+		visit(s.marked(t.Pattern), t.during)
 	}
 }
 
@@ -229,7 +262,12 @@ func (o *operand) identity() string {
 // each visits the groups that a source's series in a part feed. visit must not keep them.
 func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 	scratch := make(Pattern, 0, 8)
-	series := func(l labels.Labels) { o.groupsOf(s, l, f, scratch, visit) }
+	met := func(group Pattern, during batch.Span) {
+		if p.meets(s, during) {
+			visit(group)
+		}
+	}
+	series := func(l labels.Labels) { o.groupsEver(s, l, f, scratch, met) }
 	if p.ended {
 		s.selector.All(p.catalog, series)
 		for _, a := range p.catalog.Absences() { // Of its forgotten series, only those that missed something are known.
@@ -249,7 +287,7 @@ func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 		found := false
 		if !exact && o.merges || !s.plain() { // They are taken to feed what their producer's other series do. Failing that, all that fits is withheld.
 			s.selector.All(p.catalog, func(l labels.Labels) {
-				o.groupsOf(s, l, f, scratch, func(own Pattern) {
+				o.groupsEver(s, l, f, scratch, func(own Pattern, _ batch.Span) {
 					if group.within(own) {
 						visit(own)
 						found = true

@@ -167,7 +167,7 @@ func (l lifetime) from(g *group) int64 {
 }
 
 func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64) {
-	if !slices.ContainsFunc(t.sources, func(s source) bool { return s.selector.BeganSince(c, t.since(&s)) }) {
+	if !t.joins && !slices.ContainsFunc(t.sources, func(s source) bool { return s.selector.BeganSince(c, t.since(&s)) }) {
 		return nil
 	}
 	joined = map[*group]int64{}
@@ -175,11 +175,11 @@ func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64) {
 	for i := range t.sources {
 		s := &t.sources[i]
 		s.selector.Began(c, func(l labels.Labels, first int64) {
-			t.groupsOf(s, l, f, nil, func(pattern Pattern) {
+			t.groupsEver(s, l, f, nil, func(pattern Pattern, during batch.Span) {
 				if t.owns(pattern) {
 					return
 				}
-				g, from := t.group(pattern), t.lastStep(first-1)
+				g, from := t.group(pattern), max(t.lastStep(first-1), during.From)
 				if was, known := joined[g]; !known || from < was {
 					joined[g] = from
 				}
@@ -198,25 +198,29 @@ func (t *producerCount) since(s *source) int64 {
 	return t.horizon - s.lag
 }
 
-// former returns the last steps at which a producer fed the groups in which all its series have ended since. It was
+// former returns the last steps at which a producer fed the groups in which all its series, or their partners, have ended since. It was
 // complete there, or else a label that changes would take steps out of a graph that had been shown.
 func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]int64) {
 	f := t.fleet.of(c)
 	for i := range t.sources {
 		s := &t.sources[i]
-		s.selector.Ended(c, t.since(s), func(l labels.Labels, last int64) {
-			t.groupsOf(s, l, f, nil, func(pattern Pattern) {
+		until := func(l labels.Labels, last int64) {
+			t.groupsEver(s, l, f, nil, func(pattern Pattern, during batch.Span) {
 				if t.owns(pattern) {
 					return
 				} else if fed == nil {
 					fed = map[*group]int64{}
 				}
-				g, to := t.group(pattern), t.lastStep(last)
+				g, to := t.group(pattern), min(last, during.To)
 				if was, known := fed[g]; !own.has(g) && (!known || was < to) {
 					fed[g] = to
 				}
 			})
-		})
+		}
+		s.selector.Ended(c, t.since(s), func(l labels.Labels, last int64) { until(l, t.lastStep(last)) })
+		if t.joins {
+			s.selector.Active(c, func(l labels.Labels) { until(l, batch.Forever) })
+		}
 	}
 	return fed
 }
@@ -328,7 +332,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 	lacks := make([]lack, 0, 8)
 	for _, m := range a.Missing {
 		if m.Of != nil && m.Of.Open() || t.reaches(m.To) || resumed(m) && t.sees(m.Of.To) {
-			lacks = append(lacks, lack{m, t.remember(part{catalog: a.Base(), absence: m.Of})})
+			lacks = append(lacks, lack{m, t.remember(t.partOf(a.Base(), m))})
 		}
 	}
 	if len(lacks) == 0 && a.State == roster.Live {

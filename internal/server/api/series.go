@@ -196,7 +196,7 @@ func sendListed[T any](c *call, l *lookup, items []T) error {
 
 func metadata(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
-	only, limit, perMetric := p.Get("metric"), param(&p, "limit", 0, strconv.Atoi), param(&p, "limit_per_metric", 0, strconv.Atoi) // In Prometheus, -1 is no limit here.
+	only, limit, perMetric := p.Get("metric"), param(&p, "limit", 0, strconv.Atoi), param(&p, "limit_per_metric", 0, strconv.Atoi) // In Prometheus, -1 is no limit for either.
 	if p.err != nil {
 		return p.err
 	}
@@ -211,7 +211,7 @@ func metadata(ctx context.Context, c *call, b *Backend) error {
 	}
 	found, seen := map[string][]entry{}, map[batch.Metadata]bool{}
 	for _, m := range all {
-		if !seen[m] && (only == "" || only == m.Metric) && (perMetric == 0 || len(found[m.Metric]) < perMetric) {
+		if !seen[m] && (only == "" || only == m.Metric) && (perMetric <= 0 || len(found[m.Metric]) < perMetric) {
 			found[m.Metric], seen[m] = append(found[m.Metric], entry{m.Type, m.Help, m.Unit}), true
 		}
 	}

@@ -199,6 +199,21 @@ func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)
 	})
 }
 
+// Lifetimes visits the selected series, each with the time of its samples. That is open at an end that is not known, or not yet.
+func (s Selector) Lifetimes(c *Catalog, visit func(labels.Labels, batch.Span)) {
+	s.each(c, nil, func(i int) bool {
+		e, life := c.entries[i], batch.Span{From: batch.Never, To: batch.Forever}
+		if e.began != 0 {
+			life.From = int64(e.began)*1000 - 1
+		}
+		if !e.active() {
+			life.To = int64(e.ended) * 1000
+		}
+		visit(c.names.At(i), life)
+		return true
+	})
+}
+
 // BeganSince reports whether a selected series began after its producer, and not before a time.
 func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
 	lately := func(e catalogEntry) bool { return e.began != 0 && int64(e.began)*1000 >= since }

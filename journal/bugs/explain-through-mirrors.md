@@ -1,0 +1,9 @@
+# `explain` promised summaries that another server had given up
+
+**How it showed.** With more than three servers, one said `summary` of a view that was over its budget, and another `exact`.
+
+**Cause.** A mirror does not know which views its shard has closed.
+
+**Fix.** `explain` asks the owners about a view that is in the plan, with a read of no steps.
+
+**Test.** `TestExplainKnowsOfAViewThatAnotherServerHasGivenUp` in `internal/query`.
