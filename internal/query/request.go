@@ -26,6 +26,9 @@ type Request struct {
 	// Alerting asks for what an alerting rule needs. Nothing is left out of the value: Answer.Withheld says what would
 	// be, and Answer.Assessment what can be concluded there. And `up` is 0 for targets that died with their collectors.
 	Alerting bool
+	// Confirm asks, with Alerting, that Answer.Undecided have the changes to the rule's Alerts that missing samples explain.
+	Confirm bool
+	Alerts  []Alert
 
 	prefetch      bool              // only the results cache is wanted
 	record        *archive.Contents // to be filled in for Engine.Record

@@ -20,16 +20,18 @@ import (
 // scatterCost is the estimate, in samples, from which an exact query is worth several cores.
 const scatterCost = 1_000_000
 
-// evaluateOn runs a resolved expression on the sources, whole or in pieces.
-func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
+// evaluateOn runs a resolved expression on the sources, whole or in pieces. filling may be nil.
+func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources, filling *filling) (parser.Value, annotations.Annotations, error) {
 	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
 	sifted, withheld := a.sifted()
-	if sifted != nil {
+	if filling != nil { // Its steps are all whole.
+		expr, in.Raw = filling.apply(expr, in.Raw)
+	} else if sifted != nil {
 		expr, in.Placeholders = sifted, withheld
 	}
 	if silent := a.silentTargets(); len(silent) > 0 {
 		expr, in.Raw = withoutZerosForPresence(expr), withZeros(in.Raw, silent)
-	} else if a.query.split != nil && sifted == nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
+	} else if a.query.split != nil && sifted == nil && filling == nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {

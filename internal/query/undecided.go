@@ -48,14 +48,17 @@ func valueOf(samples promql.Vector, g engine.Grid) parser.Value {
 		if len(m) == 0 || !labels.Equal(m[len(m)-1].Metric, s.Metric) {
 			m = append(m, promql.Series{Metric: s.Metric})
 		}
-		last := &m[len(m)-1]
-		if s.H == nil {
-			last.Floats = append(last.Floats, promql.FPoint{T: s.T, F: s.F})
-		} else {
-			last.Histograms = append(last.Histograms, promql.HPoint{T: s.T, H: s.H})
-		}
+		appendSample(&m[len(m)-1], s)
 	}
 	return m
+}
+
+func appendSample(series *promql.Series, s promql.Sample) {
+	if s.H == nil {
+		series.Floats = append(series.Floats, promql.FPoint{T: s.T, F: s.F})
+	} else {
+		series.Histograms = append(series.Histograms, promql.HPoint{T: s.T, H: s.H})
+	}
 }
 
 // except returns the samples of which others have no like.

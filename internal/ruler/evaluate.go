@@ -57,8 +57,23 @@ func newEvaluator(cfg Config, external labels.Labels) evaluator {
 }
 
 func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
+	return e.engine.Query(ctx, e.request(expr, g, source, maxStaleness))
+}
+
+func (e *evaluator) request(expr string, g engine.Grid, source certificate.Source, maxStaleness time.Duration) query.Request {
 	req := query.Request{Expr: expr, Grid: g, Options: e.options, Quiet: true, Alerting: true}
 	req.Source, req.MaxStaleness = source, maxStaleness
+	return req
+}
+
+// askRule asks a rule's own query, for the steps that follow a state.
+func (e *evaluator) askRule(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
+	req := e.request(r.Expr, g, source, maxStaleness)
+	req.Confirm = r.WhenPartial() != rule.Fire
+	for i := range s.Alerts {
+		a := &s.Alerts[i]
+		req.Alerts = append(req.Alerts, query.Alert{Series: a.Series, Firing: a.FiredAt != 0, RaisedPartial: a.RaisedPartial})
+	}
 	return e.engine.Query(ctx, req)
 }
 

@@ -19,17 +19,6 @@ func differs[T comparable](got []T, want ...T) error {
 	return fmt.Errorf("got %v, want %v", got, want)
 }
 
-func TestOneHostsGapRaisesNoRuleOnAMinimum(t *testing.T) {
-	t.Parallel()
-	pods := six("p", func(i int, p *pod) {
-		if i == 0 {
-			p.dark = span{0, 150}
-		}
-	})
-	_, told := watchPods(t, pods, 200, `alert: Idle, expr: 'min(rate(requests_total[2m])) < 5'`)
-	testkit.KnownIssue(t, "one-hosts-gap-sways-a-minimum", differs(told))
-}
-
 func TestAHostThatDiesAsAnotherOfItsKindIsAddedPages(t *testing.T) {
 	t.Parallel()
 	pods := []pod{{name: "dead", runs: span{-1000, 0}}, {name: "added", runs: span{-60, 1000}}}

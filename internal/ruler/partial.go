@@ -71,22 +71,22 @@ func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g eng
 // askPatiently raises the bound on staleness for a rule that would otherwise wait for nobody, if that lets it see somebody.
 func (e *evaluator) askPatiently(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
 	if bound := r.MaxStaleness(); bound > 0 {
-		return e.ask(ctx, r.Expr, g, source, bound)
+		return e.askRule(ctx, r, s, g, source, bound)
 	}
 	var usual *query.Answer
 	var err error
 	if s.StalenessBound == 0 {
-		usual, err = e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness)
+		usual, err = e.askRule(ctx, r, s, g, source, e.options.MaxStaleness)
 		if !waitsForNobody(usual) {
 			return usual, err
 		}
 	} else { // Late producers have completed a step that is old enough, so only the present shows whether they are still late.
 		now := e.engine.Now()
 		if present, _ := e.ask(ctx, r.Expr, engine.Grid{Start: now, End: now}, certificate.Summary, e.options.MaxStaleness); present.Certificate.Producers.Required > 0 {
-			return e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness)
+			return e.askRule(ctx, r, s, g, source, e.options.MaxStaleness)
 		}
 	}
-	patient, patientErr := e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness+longestDelay)
+	patient, patientErr := e.askRule(ctx, r, s, g, source, e.options.MaxStaleness+longestDelay)
 	if usual != nil && patient.Certificate.Producers.Required == 0 {
 		return usual, err
 	}

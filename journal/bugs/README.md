@@ -10,7 +10,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
-- [One host's gap can raise a rule on a minimum](one-hosts-gap-sways-a-minimum.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
@@ -154,6 +153,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An outage was no longer withheld once it was forgotten or merged](old-outages-shown-as-zero.md)
 - [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
+- [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](one-odd-gap-unsettled-a-pace.md)
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
 - [The chart let anybody in the cluster reload a collector and list its targets](open-status-port.md)

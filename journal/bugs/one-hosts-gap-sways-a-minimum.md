@@ -1,9 +1,11 @@
-# One host's gap can raise a rule on a minimum (open)
+# A few missing hosts raised and resolved alerts
 
-**How it showed.** One host of six was cut off. Its rate faded, and `min(rate(requests_total[2m])) < 5` paged. `min(min_over_time(recorded[1h]))` keeps such a dip for the hour. Prometheus pages too.
+**How it showed.** One host of six was cut off. Its rate faded, and `min(rate(requests_total[2m])) < 5` paged. So did a rule on a drop of 5% when 5% of the hosts were silent, `rate(sum(x)[3m:]) < k` at the end of a gap, and `sum(rate(x[2m])) / count(up == 1)` in either direction. An alert resolved when the one host that caused it went dark.
 
-**Cause.** A group may lack one producer, or a tenth, and is then decided on all saved samples. That is about right for a total, and not for a minimum.
+**Cause.** A group may lack one producer, or a tenth, and was then decided on all saved samples. Judging it strictly would hold such rules back whenever any host is missing, which in a large fleet is always. Apart from that, the zeros of `up` were taken to cancel in a ratio like samples that are missing.
 
-**Fix.** None. Judging a minimum strictly would leave its rule unknown, and decided from raw samples, whenever any host is missing, which in a large fleet is always. The page names the host in `vouch_absent`.
+**Fix.** Before such a group raises or ends an alert, the rule is evaluated again with the gaps filled: a series that was rising goes on at that slope, any other stays as it was, and one that is back is joined up. If the outcome differs, the lack explains it, and the alert is unknown. The made-up samples can only keep an alert as it is. `absent`, `up == 0` and `count(x) < n` never see them. A total that is divided by a count of `up` is confirmed over the hosts that are there.
 
-**Test.** `TestOneHostsGapRaisesNoRuleOnAMinimum` in `internal/ruler`, which is expected to fail.
+**Test.** `TestOneHostsGapRaisesNoRuleOnAMinimum`, `TestNoGapRaisesOrEndsAnAlert`, `TestAnAlertDoesNotResolveBecauseItsOneCauseWentDark`, `TestAFailingTargetRaisesNoRuleOnTheOthersTotals` and `TestWhatOneMissingHostCannotExplainPagesAtOnce` in `internal/ruler`.
+
+**Cost.** Each step at which such an alert is pending, or would change, is a query over raw samples. If that is refused, takes 10 s or needs over 2 million samples of the missing series, the step is decided as before, since a busy cluster must still page. A true drop that is no larger than the missing hosts' share waits until they are back or down, and `VouchRulesUnknown` says so.

@@ -46,6 +46,7 @@ type bias struct {
 	total          bool // and grows with their number
 	affected       bool // somebody is missing
 	signed         bool // a value may be negative all the same
+	zeros          bool // it has the `up` of those who are missing
 	uses           []*use
 }
 
@@ -60,6 +61,7 @@ func (b *bias) estimate() {
 func (b bias) with(o bias) bias {
 	b.there, b.lacking = max(b.there, o.there), max(b.lacking, o.lacking)
 	b.affected, b.merged, b.uses = b.affected || o.affected, b.merged || o.merged, slices.Concat(b.uses, o.uses)
+	b.zeros = b.zeros || o.zeros
 	return b
 }
 
@@ -113,8 +115,8 @@ func (a *assessor) bias(e parser.Expr) bias {
 func (a *assessor) selected(s *parser.VectorSelector, stale, gapped direction) bias {
 	u := a.uses[s]
 	b := bias{uses: []*use{u}, affected: len(u.lacks) > 0 || u.holed}
-	if engine.MetricName(s.LabelMatchers) == "up" && a.leftOut == nobody && !u.holed {
-		b.affected = false // A rule sees it as 0.
+	if engine.MetricName(s.LabelMatchers) == "up" && a.leftOut == nobody && !u.holed && !a.noZeros {
+		b.affected, b.zeros = false, b.affected // A rule sees it as 0.
 		return b
 	}
 	if a.stale(u) {
@@ -224,9 +226,12 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 	if n.Op.IsSetOperator() {
 		return setOperation(n, l, r)
 	}
+	if n.Op == parser.DIV && l.affected && r.zeros && !countsAll(n.RHS) { // A host leaves count(up == 1) at once, while its rate takes a window to fade.
+		r.direction |= low
+	}
 	// Two totals that lack the same producers keep their proportion.
 	cancel := func() bool {
-		return l.total && r.total && b.affected && (l.direction|r.direction)&high == 0 && a.alike(l.uses, r.uses)
+		return l.total && r.total && b.affected && !b.zeros && (l.direction|r.direction)&high == 0 && a.alike(l.uses, r.uses)
 	}
 	switch gap := l.direction | r.direction.flipped(); {
 	case n.Op.IsComparisonOperator():
@@ -302,6 +307,16 @@ func setOperation(n *parser.BinaryExpr, l, r bias) bias {
 	}
 	l.signed = l.signed || n.Op == parser.LOR && r.signed
 	return l.with(r)
+}
+
+// countsAll reports whether e counts a selector's series, whatever their values.
+func countsAll(e parser.Expr) bool {
+	a, ok := engine.Unwrap(e).(*parser.AggregateExpr)
+	if ok && a.Op == parser.COUNT {
+		_, ok = engine.Unwrap(a.Expr).(*parser.VectorSelector)
+		return ok
+	}
+	return false
 }
 
 // isZeroFill reports whether e is vector(0), or something multiplied by 0.

@@ -106,6 +106,7 @@ type assessor struct {
 	producerLabel string
 	uses          map[*parser.VectorSelector]*use
 	leftOut       leftOut
+	noZeros       bool // `up` is taken to be missing like any other series
 	holed         bool // something is lacking that is no producer's,
 	blind         bool // and the expression asks whether it is there
 }

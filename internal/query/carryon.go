@@ -1,0 +1,254 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// What is here makes up the samples that are known to be missing. They can only keep an alert from changing; see confirm.go.
+
+const (
+	// trendSamples is how many of a series' samples before a gap say how it would have gone on, and trendWithin how old they may be.
+	trendSamples, trendWithin = 5, 10 * 60_000
+	// maxFilled bounds the samples, saved and made up, of the series that have gaps.
+	maxFilled = 2_000_000
+	// asSaved is a label that no series has. A selector that asks for it to be empty sees no made-up sample.
+	asSaved = "__saved__"
+)
+
+var errTooMuchMissing = errors.New("too many samples are missing")
+
+// A filling is the series that a query lacks samples of, with those made up.
+type filling struct {
+	reads     batch.Span
+	selectors [][]*labels.Matcher
+	gaps      map[string][]batch.Span // by the labels' bytes
+	producers map[string]bool
+	ongoing   bool // some gap is not over
+	series    map[string]promql.Series
+}
+
+// newFilling finds the gaps in what an expression reads.
+func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
+	f := &filling{reads: reads, gaps: map[string][]batch.Span{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
+	completeness := a.excused()
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		if selectsOwn(matchers) {
+			continue
+		}
+		f.selectors = append(f.selectors, matchers)
+		selector := roster.NewSelector(matchers)
+		for p := range completeness.Absent {
+			for _, m := range p.Missing {
+				gap, open := m.Span, m.Of == nil || m.Of.Open()
+				if !open && m.Of.Cause != roster.Overdue && gap.From < gap.To {
+					gap = m.Of.Span // Between two samples, it can be filled however long it is.
+				}
+				if gap.From >= min(gap.To, reads.To) || gap.To <= reads.From {
+					continue
+				}
+				selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
+					key := string(l.Bytes(nil))
+					f.gaps[key], f.producers[regexp.QuoteMeta(p.ID)] = append(f.gaps[key], gap), true
+					f.reads.From, f.ongoing = min(f.reads.From, max(gap.From, 0)-trendWithin), f.ongoing || open
+				})
+			}
+		}
+	}
+	return f
+}
+
+// read gets the saved samples of the series that have gaps, and fills those.
+func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel string) error {
+	theirs, err := labels.NewMatcher(labels.MatchRegexp, producerLabel, strings.Join(slices.Sorted(maps.Keys(f.producers)), "|"))
+	if err != nil {
+		return err
+	}
+	q, err := raw.Querier(f.reads.From, f.reads.To)
+	if err != nil {
+		return err
+	}
+	defer q.Close()
+	room := maxFilled
+	for _, matchers := range f.selectors {
+		set := q.Select(ctx, false, &storage.SelectHints{Start: f.reads.From, End: f.reads.To}, append(slices.Clip(matchers), theirs)...)
+		for set.Next() {
+			l := set.At().Labels()
+			key := string(l.Bytes(nil))
+			if _, done := f.series[key]; done || f.gaps[key] == nil {
+				continue
+			}
+			saved, err := allSamples(set.At())
+			if err != nil {
+				return err
+			}
+			filled := carryOn(saved, f.gaps[key], f.reads.To, room)
+			if room -= len(filled); room <= 0 {
+				return errTooMuchMissing
+			}
+			series := promql.Series{Metric: l}
+			for _, s := range filled {
+				appendSample(&series, s)
+			}
+			f.series[key] = series
+		}
+		if set.Err() != nil {
+			return set.Err()
+		}
+	}
+	return nil
+}
+
+func allSamples(series storage.Series) (all []promql.Sample, _ error) {
+	it := series.Iterator(nil)
+	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+		var s promql.Sample
+		if kind == chunkenc.ValFloat {
+			s.T, s.F = it.At()
+		} else if s.T, s.H = it.AtFloatHistogram(nil); value.IsStaleNaN(s.H.Sum) {
+			s = marker(s.T)
+		}
+		all = append(all, s)
+	}
+	return all, it.Err()
+}
+
+func marker(t int64) promql.Sample {
+	return promql.Sample{T: t, F: math.Float64frombits(value.StaleNaN)}
+}
+
+func isMarker(s promql.Sample) bool { return s.H == nil && value.IsStaleNaN(s.F) }
+
+// carryOn returns a series' samples with its gaps filled up to a time. It stops filling once they are too many.
+func carryOn(saved []promql.Sample, gaps []batch.Span, until int64, most int) (all []promql.Sample) {
+	missed := func(from, to int64) bool {
+		return slices.ContainsFunc(gaps, func(g batch.Span) bool { return g.From <= to && from <= g.To })
+	}
+	saved = slices.DeleteFunc(saved, func(s promql.Sample) bool { return isMarker(s) && missed(s.T, s.T) }) // They are of failed scrapes.
+	for i, s := range saved {
+		all = append(all, s)
+		if isMarker(s) || !missed(s.T, s.T+trendWithin) {
+			continue
+		}
+		every, from := trendOf(all[max(0, len(all)-trendSamples):])
+		to, end := s, until
+		if i+1 < len(saved) {
+			end = saved[i+1].T - every/2
+		}
+		if i+1 < len(saved) && rises(s, saved[i+1]) {
+			from, to = s, saved[i+1]
+		}
+		t := s.T + every
+		for ; t <= end && missed(t, t+every) && len(all) < most; t += every {
+			all = append(all, along(s, from, to, t))
+		}
+		if t > s.T+every && t <= end { // From here on it no longer counts as missing.
+			all = append(all, marker(t))
+		}
+	}
+	return all
+}
+
+// trendOf returns the interval of some samples, and the first from which they only rise, as a counter's do. A gauge is taken to stay as it is.
+func trendOf(recent []promql.Sample) (every int64, from promql.Sample) {
+	every, from = engine.Lookback.Milliseconds(), recent[0]
+	for i := 1; i < len(recent); i++ {
+		every = min(every, max(recent[i].T-recent[i-1].T, 1000))
+		if !rises(recent[i-1], recent[i]) {
+			from = recent[len(recent)-1]
+		}
+	}
+	return every, from
+}
+
+// rises reports whether a counter could have gone from one sample to the next.
+func rises(a, b promql.Sample) bool {
+	if a.H != nil && b.H != nil {
+		return a.H.Count <= b.H.Count
+	}
+	return a.H == nil && b.H == nil && a.F <= b.F
+}
+
+// along moves a sample on to a time, at the slope between two others, or at none if those are the same.
+func along(s, from, to promql.Sample, t int64) promql.Sample {
+	share := float64(t-s.T) / float64(cmp.Or(to.T-from.T, 1))
+	s.T = t
+	switch {
+	case from.T == to.T:
+	case s.H == nil:
+		s.F += (to.F - from.F) * share
+	default:
+		if growth, _, _, err := to.H.Copy().Sub(from.H); err == nil {
+			if sum, _, _, err := s.H.Copy().Add(growth.Mul(share)); err == nil {
+				sum.CounterResetHint, s.H = histogram.UnknownCounterReset, sum
+			}
+		}
+	}
+	return s
+}
+
+// apply returns the expression and the store by which a query is evaluated with the made-up samples. Who is
+// there is never a question for those, since a dead host must be able to page.
+func (f *filling) apply(expr parser.Expr, raw storage.Queryable) (parser.Expr, storage.Queryable) {
+	expr = engine.Clone(expr)
+	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
+		if s, ok := n.(*parser.VectorSelector); ok && coverage.AsksWhoIsThere(s, path) {
+			s.LabelMatchers = append(slices.Clip(s.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, asSaved, ""))
+		}
+		return nil
+	})
+	filled := engine.Memory(slices.Collect(maps.Values(f.series)))
+	return expr, storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		saved, err := raw.Querier(mint, maxt)
+		made, _ := filled.Querier(mint, maxt) // It cannot fail.
+		return filledQuerier{saved, made, f}, err
+	})
+}
+
+type filledQuerier struct {
+	storage.Querier
+	filled storage.Querier
+	*filling
+}
+
+func (q filledQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if selectsOwn(matchers) || slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == asSaved }) {
+		return q.Querier.Select(ctx, sorted, hints, matchers...)
+	}
+	both := []storage.SeriesSet{unfilledSet{q.Querier.Select(ctx, true, hints, matchers...), q.filling}, q.filled.Select(ctx, true, hints, matchers...)}
+	return storage.NewMergeSeriesSet(both, 0, storage.ChainedSeriesMerge)
+}
+
+// An unfilledSet passes over the series that a filling has.
+type unfilledSet struct {
+	storage.SeriesSet
+	*filling
+}
+
+func (s unfilledSet) Next() bool {
+	for s.SeriesSet.Next() {
+		if _, filled := s.series[string(s.At().Labels().Bytes(nil))]; !filled {
+			return true
+		}
+	}
+	return false
+}

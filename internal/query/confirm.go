@@ -1,0 +1,140 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/sched/exact"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+// A group that lacks only a few producers is not withheld, and in a large fleet some are always missing. Yet one host's fading
+// rate is a minimum, and a twentieth of the hosts are a drop of 5%. So before such a result raises or ends an alert, the rule is
+// evaluated again as if the missing series had carried on. If that gives another outcome, the lack is its cause.
+
+// confirmWithin bounds the wait for that. The outcome then stands as it is, since a busy cluster must still page.
+const confirmWithin = 10 * time.Second
+
+// An Alert is one that a rule has.
+type Alert struct {
+	Series labels.Labels
+	Firing bool
+	// RaisedPartial says that it was found true in a withheld group, and so may end there too.
+	RaisedPartial bool
+}
+
+// confirm leaves undecided the changes to a rule's alerts that missing samples explain.
+func (a *attempt) confirm(ctx context.Context) error {
+	if !a.req.Confirm || a.alerting.MinCoverage == 0 || a.evidence.Missing == 0 || a.grid.Len() == 0 {
+		return nil
+	}
+	results := samplesOf(a.answer.Value)
+	raising, ending := a.swayable(a.changes(results))
+	if len(raising)+len(ending) == 0 {
+		return nil
+	} else if a.req.Source == certificate.Summary {
+		return refusal.New(refusal.Unplanned, "only raw samples can show whether the missing producers explain the outcome")
+	}
+	soon, cancel := context.WithTimeout(ctx, confirmWithin)
+	defer cancel()
+	whole, over, err := a.evaluateFilled(soon)
+	if err != nil {
+		return ctx.Err()
+	}
+	unfounded := except(raising, whole)
+	a.answer.leaveUndecided(slices.Concat(unfounded, except(ending, except(ending, whole))))
+	if over && len(unfounded) > 0 { // They are all back, and their samples bear that out. So no page is being held back.
+		a.answer.Value = valueOf(except(results, unfounded), a.grid)
+	}
+	if a.answer.Assessment.Missing.Count == 0 && len(a.answer.Undecided) > 0 {
+		a.answer.Assessment.Missing = a.coverageRule().Sway(&a.query.selectorState.coverage, a.excused(), a.grid).Missing
+	}
+	return nil
+}
+
+// changes returns the results that bring an alert nearer to firing, and those for lack of which one would end.
+func (a *attempt) changes(results promql.Vector) (raising, ending promql.Vector) {
+	alerts, at := map[string]Alert{}, map[int64]promql.Vector{}
+	for _, alert := range a.req.Alerts {
+		alerts[string(alert.Series.Bytes(nil))] = alert
+	}
+	for _, s := range results {
+		at[s.T] = append(at[s.T], s)
+	}
+	for i := range a.grid.Len() {
+		step, there := a.grid.At(i), map[string]bool{}
+		for _, s := range at[step] {
+			key := outcomeOf(s).series
+			if !alerts[key].Firing {
+				raising, alerts[key] = append(raising, s), Alert{Series: s.Metric}
+			}
+			there[key] = true
+		}
+		for key, alert := range alerts {
+			if !there[key] {
+				ending, alerts[key] = append(ending, promql.Sample{Metric: alert.Series, T: step}), Alert{Series: alert.Series}
+			}
+		}
+	}
+	return raising, ending
+}
+
+// swayable keeps the changes that missing producers could account for. Those in a withheld group have been assessed already.
+func (a *attempt) swayable(raising, ending promql.Vector) (_, _ promql.Vector) {
+	withheld := coverage.NewIndex(a.answer.Withheld)
+	isWithheld := func(s promql.Sample) bool { return within(hiddenSpans(nil, withheld, s.Metric), s.T) }
+	mayEnd := map[string]bool{}
+	for _, alert := range a.req.Alerts {
+		if alert.RaisedPartial {
+			mayEnd[string(alert.Series.Bytes(nil))] = true
+		}
+	}
+	raising = slices.DeleteFunc(raising, isWithheld)
+	ending = slices.DeleteFunc(ending, func(s promql.Sample) bool { return isWithheld(s) && !mayEnd[outcomeOf(s).series] })
+	rule := a.coverageRule()
+	if len(raising)+len(ending) == 0 || rule == nil {
+		return nil, nil
+	}
+	sway := rule.Sway(&a.query.selectorState.coverage, a.excused(), a.grid)
+	if !sway.Raises {
+		raising = nil
+	}
+	if !sway.Ends {
+		ending = nil
+	}
+	if len(raising)+len(ending) == 0 {
+		return nil, nil
+	}
+	lacking := coverage.NewIndex(rule.Lacking(&a.query.selectorState.coverage, a.excused(), a.grid))
+	isWhole := func(s promql.Sample) bool { return hiddenSpans(nil, lacking, s.Metric) == nil }
+	return slices.DeleteFunc(raising, isWhole), slices.DeleteFunc(ending, isWhole)
+}
+
+// evaluateFilled returns the results that there would be if the missing series had carried on, and whether all are back.
+func (a *attempt) evaluateFilled(ctx context.Context) (_ promql.Vector, over bool, _ error) {
+	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+	if err != nil {
+		return nil, false, err
+	}
+	from, to := engine.Span(expr, a.grid, a.req.Lookback)
+	f := a.newFilling(expr, batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
+	sources := a.sources(f.reads)
+	a.refine(sources, expr)
+	if err := a.metered.Meter.Admit(ctx, sources.cost()); err != nil {
+		return nil, false, err
+	}
+	ctx = exact.WithClaim(ctx, a.claim(sources.cost()/int64(max(1, len(sources)))))
+	if err := f.read(ctx, a.rawAtCut(sources), a.cfg.ProducerLabel); err != nil {
+		return nil, false, err
+	}
+	value, _, err := a.evaluateOn(ctx, expr, sources, f)
+	return samplesOf(value), !f.ongoing, err
+}

@@ -1,0 +1,66 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+)
+
+// A Sway is what missing producers can do to an alerting rule, however few they are.
+type Sway struct {
+	Missing      Few
+	Raises, Ends bool // a result may be there, or not be, for lack of them
+}
+
+// Sway goes by the expression alone.
+func (r *Rule) Sway(cache *Cache, completeness *roster.Completeness, g engine.Grid) Sway {
+	a := r.newAssessor(completeness, g)
+	missing := a.findAbsentees(cache)
+	a.noZeros = true
+	b := a.bias(a.expr)
+	return Sway{missing, b.there != Sure, b.lacking != Sure}
+}
+
+// Lacking returns the groups that lack any producer at any time that the steps of g read.
+func (r *Rule) Lacking(cache *Cache, completeness *roster.Completeness, g engine.Grid) []Withheld {
+	windows, _ := r.Windows(g)
+	lacking, _ := r.forAlerts().Withhold(cache, completeness, 1, engine.Grid{Start: min(windows.From, g.Start), End: g.End, Step: 1})
+	return lacking
+}
+
+// AsksWhoIsThere reports whether a selector under these nodes is asked whether its series are there or, as in `count(x) < 3`,
+// whether enough of them are. So is `up`, unless it gives the number of hosts by which some other metric is divided.
+func AsksWhoIsThere(s *parser.VectorSelector, path []parser.Node) bool {
+	isUp := func(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) == "up" }
+	if slices.ContainsFunc(path, asksPresence) {
+		return true
+	} else if isUp(s.LabelMatchers) {
+		return !slices.ContainsFunc(path, func(n parser.Node) bool {
+			b, ok := n.(*parser.BinaryExpr)
+			if !ok || b.Op != parser.DIV {
+				return false
+			}
+			divided := parser.ExtractSelectors(b.LHS)
+			return len(divided) > 0 && !slices.ContainsFunc(divided, isUp)
+		})
+	}
+	for _, n := range slices.Backward(path) {
+		switch n := n.(type) {
+		case *parser.ParenExpr:
+		case *parser.AggregateExpr:
+			if n.Op == parser.COUNT {
+				return slices.ContainsFunc(path, func(above parser.Node) bool {
+					b, ok := above.(*parser.BinaryExpr)
+					return ok && b.Op.IsComparisonOperator() && (engine.Unwrap(b.LHS) == n || engine.Unwrap(b.RHS) == n)
+				})
+			}
+		default:
+			return false
+		}
+	}
+	return false
+}

@@ -1,0 +1,110 @@
+package ruler
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestOneHostsGapRaisesNoRuleOnAMinimum(t *testing.T) {
+	t.Parallel()
+	pods := six("p", func(i int, p *pod) {
+		if i == 0 {
+			p.dark = span{0, 150}
+		}
+	})
+	_, told := watchPods(t, pods, 200, `alert: Idle, expr: 'min(rate(requests_total[2m])) < 5'`)
+	wantTold(t, told)
+}
+
+// exprFrom makes an expression wait for a second, since the first rates are low.
+func exprFrom(second int64, expr string) string {
+	return fmt.Sprint("expr: '", expr, " and on () vector(time()) >= ", epoch/1000+300+second, "'")
+}
+
+// Each host serves 10 requests a second throughout. So none of these is ever true, and the opposite of each always is.
+func TestNoGapRaisesOrEndsAnAlert(t *testing.T) {
+	t.Parallel()
+	rules := []string{`record: own, ` + exprFrom(-180, `rate(requests_total[1m])`)}
+	var want []string
+	for i, never := range []string{
+		`rate(sum(requests_total)[3m:15s]) < 55`,
+		`rate(sum(requests_total)[3m:15s]) > 70`,
+		`rate(sum(requests_total)[3m:]) < 50`,
+		`sum(rate(requests_total[2m])) / count(up == 1) < 9.5`,
+		`sum(rate(requests_total[2m])) / count(up == 1) > 11`,
+		`sum(rate(requests_total[2m])) / count(up) < 9.5`,
+		`avg(rate(requests_total[2m])) < 9.5`,
+		`stddev(rate(requests_total[2m])) > 1`,
+		`sum(rate(requests_total[1m])) < 0.95 * sum(rate(requests_total[1m] offset 2m))`,
+		`min(count_over_time(load[3m])) < 12`,
+		`min(min_over_time(own[1h])) < 5`,
+	} {
+		always := strings.NewReplacer(" < ", " >= ", " > ", " <= ").Replace(never)
+		rules = append(rules, fmt.Sprintf("alert: Never%d, %s", i, exprFrom(-30, never)), fmt.Sprintf("alert: Always%d, %s", i, exprFrom(-30, always)))
+		want = append(want, fmt.Sprintf("firing Always%d at -30", i))
+	}
+	for _, dark := range [][6]span{
+		{{0, 45}},
+		{{0, 400}},
+		{{50, 205}, {125, 395}},
+		{{95, 470}, {60, 425}, {115, 265}},
+		{{5, 400}, {30, 430}, {185, 500}, {40, 330}, {35, 410}},
+		{{0, 150}, {0, 150}, {0, 150}, {0, 150}, {0, 150}, {0, 150}},
+	} {
+		t.Run(fmt.Sprint(dark), func(t *testing.T) {
+			t.Parallel()
+			_, told := watchPods(t, six("p", func(i int, p *pod) { p.dark = dark[i] }), 720, rules...)
+			wantTold(t, told, want...)
+		})
+	}
+}
+
+func TestWhatOneMissingHostCannotExplainPagesAtOnce(t *testing.T) {
+	t.Parallel()
+	pods := six("p", func(i int, p *pod) {
+		if i == 0 {
+			p.dark = span{0, 1000}
+		} else if i == 1 {
+			p.failing = span{120, 240}
+		}
+	})
+	d, told := watchPods(t, pods, 330,
+		`alert: Idle, expr: 'min(rate(requests_total{code="200"}[1m])) < 6'`,
+		`alert: Drop, expr: 'sum(rate(requests_total{code="200"}[1m])) < 57'`,
+		`alert: Fewer, expr: 'count(load) < 6'`)
+	wantTold(t, told, "firing Drop at 150", "firing Idle at 165", "resolved Idle at 255", "firing Fewer at 300")
+	if d.exact > 40 {
+		t.Errorf("%d steps were decided from raw samples", d.exact)
+	}
+}
+
+func TestAnAlertDoesNotResolveBecauseItsOneCauseWentDark(t *testing.T) {
+	t.Parallel()
+	pods := six("p", func(i int, p *pod) {
+		p.runs.to = 2000
+		if i == 0 {
+			p.dark, p.failing, p.busy = span{0, 2000}, forever, forever
+		}
+	})
+	_, told := watchPods(t, pods, 1000, `alert: Errors, expr: 'sum(rate(requests_total[1m])) - sum(rate(requests_total{code="200"}[1m])) > 3'`, `alert: Load, expr: max(load) > 50`)
+	wantTold(t, told, "firing Errors at -105", "firing Load at -105", "resolved Load at 915", "resolved Errors at 945") // It is down by then.
+}
+
+func TestAFailingTargetRaisesNoRuleOnTheOthersTotals(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 240, func(second int64, say func(string, ...any)) {
+		for i := range 3 {
+			n := second + 1000
+			if i > 0 || second < 0 || second > 120 {
+				say("up{instance='p%d'} 1\nx{instance='p%[1]d'} %d\nh{instance='p%[1]d'} {{schema:0 count:%[2]d sum:1 buckets:[%[2]d]}}", i, n)
+			} else if second == 0 {
+				say("up{instance='p0'} 0\nx{instance='p0'} stale\nh{instance='p0'} stale")
+			} else {
+				say("up{instance='p0'} 0")
+			}
+		}
+	}, `alert: Drop, expr: 'sum(rate(x[1m])) < 2.5'`, `alert: Reset, expr: 'rate(sum(x)[1m:5s]) > 4'`, `alert: Native, expr: 'sum(histogram_count(rate(h[1m]))) < 2.5'`,
+		`alert: Down, expr: up == 0`, `alert: Fewer, expr: count(x) < 3`, `alert: Either, expr: 'absent(x{instance="p0"}) or sum(x) < 0'`)
+	wantTold(t, told, "firing Down p0 at 0", "firing Fewer at 0", "firing Either p0 at 0", "resolved Down p0 at 135", "resolved Fewer at 135", "resolved Either p0 at 135")
+}
