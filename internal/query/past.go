@@ -222,6 +222,15 @@ func (a *attempt) askView(ctx context.Context, one *archivedSelector) error {
 	}
 	one.view = view
 	watermark := int64(math.Round(answer.Certificate.Watermark * 1000))
+	if one.archive.Mixed && !one.Instant {
+		req.Expr = archive.OwnSteps(req.Expr, step)
+		own, answer, err := a.Record(ctx, req)
+		if err != nil {
+			return err
+		}
+		view.NoteBetween(own.Series, g)
+		watermark = min(watermark, int64(math.Round(answer.Certificate.Watermark*1000)))
+	}
 	if watermark >= g.End { // Its last step stands until the next.
 		watermark = max(watermark, a.grid.End)
 	}

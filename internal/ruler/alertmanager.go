@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	promconfig "github.com/prometheus/common/config"
@@ -34,7 +36,7 @@ func newestWatermark(ctx context.Context, alerting *config.Config) (newest time.
 		for _, address := range addressesOf(am) {
 			u := url.URL{Scheme: am.Scheme, Host: address, Path: path.Join("/", am.PathPrefix, "api/v2/alerts"), RawQuery: ours.Encode()}
 			for _, a := range heldAlerts(ctx, am, u.String()) {
-				if t, err := time.Parse(time.RFC3339, a.Annotations[watermarkNote]); err == nil && t.After(newest) {
+				if t := a.decided(); t.After(newest) {
 					newest = t
 				}
 			}
@@ -65,7 +67,23 @@ func addressesOf(am *config.AlertmanagerConfig) (all []string) {
 	return all
 }
 
-func heldAlerts(ctx context.Context, am *config.AlertmanagerConfig, url string) (alerts []struct{ Annotations map[string]string }) {
+type heldAlert struct {
+	Annotations  map[string]string
+	GeneratorURL string
+}
+
+// decided returns how far the alert's rule had got, or zero if it is none of ours. A plain notification says so only in its link.
+func (a heldAlert) decided() time.Time {
+	t, err := time.Parse(time.RFC3339, a.Annotations[watermarkNote])
+	if link, _ := url.Parse(a.GeneratorURL); err != nil && link != nil && strings.HasSuffix(link.Path, "/api/v1/query") {
+		if step, err := strconv.ParseFloat(link.Query().Get("time"), 64); err == nil {
+			return time.Unix(int64(step), 0)
+		}
+	}
+	return t
+}
+
+func heldAlerts(ctx context.Context, am *config.AlertmanagerConfig, url string) (alerts []heldAlert) {
 	ctx, cancel := context.WithTimeout(ctx, alertmanagerTimeout)
 	defer cancel()
 	client, err := promconfig.NewClientFromConfig(am.HTTPClientConfig, "alertmanager", promconfig.WithKeepAlivesDisabled())

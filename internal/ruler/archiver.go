@@ -103,11 +103,21 @@ type archiving struct {
 	positions []uint64 // by shard: revisions up to here have been noted
 	revised   int64    // samples have come for the archived steps from this one on; 0 if none have
 	revisedAt int64    // when the last did
+	unsaid    int64    // like revised, of those that this server has found and the ledger may lack
+	adopted   uint64   // the archive's RevisedAt that revised takes in
 }
 
 // archive adds the steps that are too old for late samples to the archives, on whichever server comes first.
 func (r *Ruler) archive(ctx context.Context) {
 	all := map[string]*archiving{}
+	defer func() { // A server that starts knows nothing of the revisions before its checkpoints.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+		defer cancel()
+		for _, a := range all {
+			a.noteRevisions(ctx, r.rules.Load().Recordings)
+			_ = a.reportRevisions(ctx) // Another server may have.
+		}
+	}()
 	wanted := func(l *alert.Ledger) bool { return len(l.Rules().Recordings.Retained())+len(all) > 0 }
 	for busy := false; r.await(ctx, wanted) == nil && (busy || pause.For(ctx, archiveEvery)); {
 		previous := all
@@ -134,18 +144,25 @@ func (a *archiving) advance(ctx context.Context) bool {
 		a.through, a.notBefore = through, time.Time{}
 		a.unarchived.Delete(a.name)
 	}
-	if rules.Retention(a.name) == 0 || a.cfg.Clock.Doubt() != nil || time.Now().Before(a.notBefore) {
+	if rules.Retention(a.name) == 0 || a.cfg.Clock.Doubt() != nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
 	a.noteRevisions(ctx, rules)
+	if a.reportRevisions(ctx) != nil || time.Now().Before(a.notBefore) {
+		return false
+	}
 	due, err := a.due(rules, a.through)
 	if err == nil && due.Len() == 0 && a.revised != 0 && a.cfg.Engine.Now()-a.revisedAt > settleFor && a.cfg.Format() >= format.Mended {
-		a.note(a.redo(ctx, l, func(add *alert.Addition) error {
+		err := a.redo(ctx, l, func(add *alert.Addition) error {
 			_, err := a.write(ctx, alert.Record{Addition: add})
 			return err
-		}))
+		})
+		if err == nil && a.revised == 0 {
+			_, err = a.write(ctx, alert.Record{Revision: &alert.Revision{Name: a.name, Done: a.adopted}})
+		}
+		a.note(err)
 		return false
 	}
 	if err == nil && (due.Len() == 0 || a.yields()) {
@@ -178,7 +195,7 @@ func (a *archiving) save(ctx context.Context, l *alert.Ledger, g engine.Grid) (a
 
 // list saves a file, and returns what puts it in the archive, perhaps in the place of another.
 func (a *archiving) list(ctx context.Context, l *alert.Ledger, whole archive.Block, file []byte, replaces string) (add alert.Addition, err error) {
-	add = alert.Addition{Name: a.name, After: l.Archives[a.name].Through(), Basis: l.Edited(), Deadline: max(l.Now, a.now()) + listWithin, Block: whole, Replaces: replaces}
+	add = alert.Addition{Name: a.name, After: l.Archives[a.name].Through(), Basis: l.Edited(), Deadline: max(l.Now, a.now()) + listWithin, Block: whole, Replaces: replaces, Watched: a.positions}
 	add.Block.File, err = a.cfg.ArchiveFiles.Put(ctx, add.Deadline, file)
 	return add, err
 }
@@ -204,6 +221,11 @@ func (a *archiving) yields() bool {
 	return true
 }
 
+// listed returns the archive as the ledger has it. If the rule has just gone, that is a stand-in to which nothing can be added.
+func (a *archiving) listed() *archive.Archive {
+	return cmp.Or(a.archives()[a.name], &archive.Archive{Interval: time.Minute.Milliseconds()})
+}
+
 func (a *archiving) selector() string { return fmt.Sprintf("{%q}", a.name) }
 
 // final returns the steps that no late sample can change, and of which the samples and absences are all still there.
@@ -218,7 +240,7 @@ func (a *archiving) final(rules *rule.Recordings) (first, last int64, _ error) {
 	}
 	back, ahead, err := reachOf(text, now)
 	first, last = max(now-cmp.Or(raw, retention), a.cfg.Horizon())+back, now-a.cfg.Late.Milliseconds()-inFlight-ahead
-	if err == nil && last-first < 2*rules.Interval(a.name) {
+	if err == nil && last-first < 2*a.listed().Interval {
 		err = errors.New("the raw samples do not last for its window, two of its steps and --max-late; archive a rule with a shorter window, and make this one a view of it")
 	}
 	return first, last, err
@@ -257,7 +279,7 @@ func (a *archiving) due(rules *rule.Recordings, after int64) (engine.Grid, error
 	if err != nil {
 		return engine.Grid{}, err
 	}
-	step := rules.Interval(a.name)
+	step := a.listed().Interval
 	start := after - after%step + step
 	if start < first { // The margin keeps it from growing too old while it is evaluated.
 		start = first + min((last-first)/8, time.Hour.Milliseconds())
@@ -279,21 +301,30 @@ func (a *archiving) nextBlock(ctx context.Context, rules *rule.Recordings, g eng
 		c, err = a.record(ctx, rules, a.selector(), g)
 	}
 	if first, last, _ := a.final(rules); errors.As(err, new(ruleFailure)) && g.Start < first+(last-first)/2 {
-		c, err = a.recordSound(ctx, rules, g)
+		c, err = a.recordSound(ctx, rules, a.selector(), g)
 	}
 	if err != nil {
 		return archive.Block{}, err
 	}
-	return blockOf(c, archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step})
+	return a.blockOf(ctx, rules, c, archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step})
 }
 
 // A ruleFailure is an error of the expression itself.
 type ruleFailure struct{ error }
 
+// recordAnyway is record, or recordSound if a rule fails.
+func (a *archiving) recordAnyway(ctx context.Context, rules *rule.Recordings, text string, g engine.Grid) (*archive.Contents, error) {
+	c, err := a.record(ctx, rules, text, g)
+	if errors.As(err, new(ruleFailure)) {
+		return a.recordSound(ctx, rules, text, g)
+	}
+	return c, err
+}
+
 // recordSound withholds the series of those of the name's rules that fail on g.
-func (a *archiving) recordSound(ctx context.Context, rules *rule.Recordings, g engine.Grid) (*archive.Contents, error) {
+func (a *archiving) recordSound(ctx context.Context, rules *rule.Recordings, text string, g engine.Grid) (*archive.Contents, error) {
 	var withheld []coverage.Withheld
-	expr, _ := rules.ExpandSound(a.selector(), func(r *rule.Rule, alone string) bool {
+	expr, _ := rules.ExpandSound(text, func(r *rule.Rule, alone string) bool {
 		_, err := a.record(ctx, rules, alone, g)
 		if !errors.As(err, new(ruleFailure)) {
 			return true
@@ -336,7 +367,15 @@ func (a *archiving) record(ctx context.Context, rules *rule.Recordings, expr str
 	return c, nil
 }
 
-func blockOf(c *archive.Contents, b archive.Block) (archive.Block, error) {
+func (a *archiving) blockOf(ctx context.Context, rules *rule.Recordings, c *archive.Contents, b archive.Block) (archive.Block, error) {
+	if a.listed().Mixed {
+		g := engine.Grid{Start: b.From, End: b.To, Step: b.Step}
+		own, err := a.recordAnyway(ctx, rules, archive.OwnSteps(a.selector(), g.Step), g)
+		if err != nil {
+			return b, err
+		}
+		c.NoteBetween(own.Series, g)
+	}
 	b.Data = c.Encode()
 	if len(b.Data) > maxBlockBytes {
 		return b, errors.New("it has too many series; aggregate further")

@@ -363,3 +363,58 @@ func TestWhatIsSentUnderAnArchivedNameGetsIntoTheArchive(t *testing.T) {
 	must(0, a.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
 	d.wantValues(`r{depot="edge"}`, epoch+8*archiveMinute, "archive", 42)
 }
+
+func TestAnArchiveTakesInAnImportThatCameJustBeforeARestart(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="imported",depot="d9"} 42x5 stale`)...)
+	restarted := func() *archiving {
+		must(0, d.Ruler.load(statelog.Encode(d.ledger)))
+		a := &archiving{Ruler: d.Ruler, name: "r"}
+		a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+		return a
+	}
+	first := restarted()
+	if first.revised == 0 || first.revised > epoch+5*archiveMinute {
+		t.Fatalf("from the log that it has replayed, the steps from %d on are to be done again", first.revised)
+	}
+
+	found := &alert.Revision{Name: "r", From: first.unsaid, Watched: first.positions}
+	d.record(alert.Record{Revision: found})
+	second := restarted()
+	if second.revised != first.revised || second.unsaid != 0 {
+		t.Fatalf("by the ledger, the steps from %d on are to be done again, and those from %d are news", second.revised, second.unsaid)
+	}
+	must(0, second.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
+	d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
+
+	d.record(alert.Record{Revision: found}) // More has come meanwhile.
+	d.record(alert.Record{Revision: &alert.Revision{Name: "r", Done: second.adopted}})
+	third := restarted()
+	d.record(alert.Record{Revision: &alert.Revision{Name: "r", Done: third.adopted}})
+	if last := restarted(); third.revised == 0 || last.revised != 0 {
+		t.Errorf("the steps from %d on were to be done again, and then those from %d", third.revised, last.revised)
+	}
+}
+
+func TestArchivedNamesakesKeepToTheirOwnSteps(t *testing.T) {
+	for _, file := range []string{"ahead", "slow"} { // The files' order is the rules'.
+		for _, interval := range []string{"5m", "90s", "30s"} {
+			d := newArchiveDesk(t)
+			d.load(file, `groups: [{name: g, interval: `+interval+`, rules: [{record: r, expr: 'sum(load{depot="d2"})', labels: {depot: all}}]}]`)
+			answers := func() (all []string) {
+				for _, expr := range []string{`r`, `count_over_time(r[10m])`, `sum_over_time(r[10m])`, `rate(r[11m])`, `count_over_time(h[10m])`} {
+					all = append(all, expr+outcome(d.Ask(expr, minutes(15, 58, time.Minute), querytest.MinCoverage(0))))
+				}
+				return all
+			}
+			want := answers()
+			d.archiveAll()
+			for i, got := range answers() {
+				if got != want[i] {
+					t.Errorf("with %s at %s:\n got %.300s\nwant %.300s", file, interval, got, want[i])
+				}
+			}
+		}
+	}
+}

@@ -196,7 +196,13 @@ func (e *evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 			return text
 		}
 		data := template.AlertTemplateData(result.Metric.Map(), e.externalLabels, e.externalURL.String(), result)
-		text, err := template.NewTemplateExpander(ctx, variables+text, r.Name, data, model.Time(step), e.templateQuery, e.externalURL, nil).Expand()
+		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}
+		expander := template.NewTemplateExpander(ctx, countRounds(variables+text), r.Name, data, model.Time(step), e.templateQuery, e.externalURL, nil)
+		expander.Funcs(rounds.funcs())
+		text, err := expander.Expand()
+		if rounds.left < 0 {
+			failed, text = true, text+"…"
+		}
 		if err != nil {
 			failed = true
 			return fmt.Sprintf("<error expanding template: %s>", err)

@@ -102,7 +102,7 @@ func (r *Ruler) snapshot(ctx context.Context) (position uint64, err error) {
 // load replaces the ledger with a snapshot.
 func (r *Ruler) load(snapshot []byte) error {
 	l := alert.NewLedger()
-	if err := statelog.Decode(snapshot, l); err != nil {
+	if err := statelog.DecodeSnapshot(snapshot, l); err != nil {
 		return err
 	}
 	l.Restored()

@@ -37,22 +37,30 @@ func TestABareRangeOfARecordedNameHasWhatWasSent(t *testing.T) {
 	testkit.KnownIssue(t, "ranges-of-recorded-and-sent-series", differs([]int{len(engine.ToMatrix(a.Value))}, 2))
 }
 
-func TestAnArchiveTakesInAnImportThatCameJustBeforeARestart(t *testing.T) {
+func TestAnArchiveTakesInAnImportThatNoServerLivedToSee(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
 	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="imported",depot="d9"} 42x5 stale`)...)
-	a := &archiving{Ruler: d.Ruler, name: "r", through: d.ledger.Archives["r"].Through()}
+	d.Advance(20 * time.Minute)
+	d.Push(querytest.Series(t, d.Now()-archiveMinute, 0, `load{instance="imported",depot="d9"} 1`)...) // A shard always keeps its last revision.
+	a := &archiving{Ruler: d.Ruler, name: "r"}
 	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-	testkit.KnownIssue(t, "archives-miss-some-steps", differs([]bool{a.revised != 0}, true))
+	testkit.KnownIssue(t, "an-import-that-no-archive-saw", differs([]bool{0 < a.revised && a.revised <= epoch+5*archiveMinute}, true))
 }
 
-func TestArchivedNamesakesKeepToTheirOwnSteps(t *testing.T) {
-	d := newArchiveDesk(t)
-	d.load("slow", `groups: [{name: g, interval: 5m, rules: [{record: r, expr: sum(load), labels: {depot: all}}]}]`)
-	d.archiveAll()
-	got := values(must(d.Ask(`count_over_time(r{depot="all"}[10m])`, querytest.At(epoch+25*archiveMinute), querytest.MinCoverage(0))))
-	testkit.KnownIssue(t, "archives-miss-some-steps", differs(got, 2))
+func TestAServerThatIsCutOffKeepsQuietThoughNoAlertFires(t *testing.T) {
+	testkit.KnownIssue(t, "a-cut-off-server-pages-for-the-others", differs([]bool{pagesWhenCutOff(t, "vector(1) > 1", false)}, false))
+}
+
+func TestAnAlertThatEndedLongBeforeItsRuleCaughtUpIsSent(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", fmt.Sprintf("groups: [{name: g, rules: [{alert: Early, expr: vector(time()) < %d}]}]", epoch/1000+120))
+	d.Advance(20 * time.Minute)
+	d.catchUp()
+	if len(d.ledger.Ended) != 1 {
+		t.Fatalf("the history has %v", d.ledger.Ended)
+	}
+	testkit.KnownIssue(t, "an-alert-long-over-is-not-sent", differs(d.told, "firing Early ", "resolved Early "))
 }
 
 func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T) {

@@ -3,7 +3,6 @@ package ruler
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"vouch/internal/promql/engine"
@@ -11,16 +10,24 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A step is archived once it is older than --max-late. Samples may come for it all the same, by an import or after that limit
 // has been raised. Every server watches for those, and evaluates the blocks that they bear on again. The first to change a file wins.
+// What is to be done is noted in the ledger, so that it outlasts the servers that have seen it.
 
 // settleFor is how long such samples must have stopped coming, in milliseconds, so that an import is followed only once.
 const settleFor = 5000
 
-// noteRevisions looks at what has come since it last did.
+// noteRevisions looks at what has come since it last did, and at what the ledger says that others have found.
 func (a *archiving) noteRevisions(ctx context.Context, rules *rule.Recordings) {
+	now, known := a.cfg.Engine.Now(), a.listed()
+	revise := func(from int64) { a.revised, a.revisedAt = min(cmp.Or(a.revised, from), from), now }
+	if known.Revised != 0 && known.RevisedAt != a.adopted {
+		a.adopted = known.RevisedAt
+		revise(known.Revised)
+	}
 	text, _ := rules.Expand(a.selector()) // Edits are checked.
 	shards, err := a.cfg.Engine.Shards(ctx)
 	if err != nil {
@@ -30,20 +37,34 @@ func (a *archiving) noteRevisions(ctx context.Context, rules *rule.Recordings) {
 	if err != nil {
 		return
 	}
-	after := a.positions
+	after := make([]uint64, len(shards))
+	if a.positions == nil { // It takes over from whoever looked last.
+		a.positions = known.Watched
+	}
+	copy(after, a.positions)
 	a.positions = make([]uint64, len(shards))
 	for i, s := range shards {
-		a.positions[i] = s.Position()
+		a.positions[i], after[i] = s.Position(), max(after[i], s.Roster().LastUnlisted())
 	}
-	if after == nil {
-		return
-	}
-	now := a.cfg.Engine.Now()
 	_, ahead, _ := reachOf(text, now)
-	if from := watch.FirstAdded(shards, after); from != batch.Forever && from-ahead <= a.through {
+	final := max(known.Through(), now-a.cfg.Late.Milliseconds()-inFlight) // Some server may be evaluating the steps up to there.
+	if from := watch.FirstAdded(shards, after); from != batch.Forever && from-ahead <= final {
 		from = max(1, from-ahead)
-		a.revised, a.revisedAt = min(cmp.Or(a.revised, from), from), now
+		a.unsaid = min(cmp.Or(a.unsaid, from), from)
+		revise(from)
 	}
+}
+
+// reportRevisions puts what this server has found into the ledger.
+func (a *archiving) reportRevisions(ctx context.Context) error {
+	if a.unsaid == 0 || a.cfg.Format() < format.Mended {
+		return nil
+	}
+	_, err := a.append(ctx, &entry{Record: alert.Record{Revision: &alert.Revision{Name: a.name, From: a.unsaid, Watched: a.positions}}})
+	if err == nil {
+		a.unsaid = 0
+	}
+	return err
 }
 
 // redo evaluates the revised blocks again, as far as all their samples are still there. It commits a file at a time.
@@ -57,15 +78,11 @@ func (a *archiving) redo(ctx context.Context, l *alert.Ledger, commit func(*aler
 		if b.To < a.revised || b.From < first {
 			return b, nil
 		}
-		g := engine.Grid{Start: b.From, End: b.To, Step: b.Step}
-		c, err := a.record(ctx, rules, a.selector(), g)
-		if errors.As(err, new(ruleFailure)) {
-			c, err = a.recordSound(ctx, rules, g)
-		}
+		c, err := a.recordAnyway(ctx, rules, a.selector(), engine.Grid{Start: b.From, End: b.To, Step: b.Step})
 		if err != nil {
 			return b, err
 		}
-		return blockOf(c, b)
+		return a.blockOf(ctx, rules, c, b)
 	}
 	for _, old := range l.Archives[a.name].Blocks {
 		if old.To < max(a.revised, first) {

@@ -238,7 +238,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer stop(nil)
 	for stream, state := range restored {
 		running.Go(func() { // This needs a majority, and a server must be able to say that it has none.
-			err := statelog.Stream{Log: b.Log, Name: stream}.WriteSnapshot(ctx, s.bases[stream], state)
+			err := statelog.Stream{Log: b.Log, Name: stream}.RestoreSnapshot(ctx, s.bases[stream], state)
 			if err != nil && !errors.Is(err, shardlog.ErrClosed) {
 				stop(fmt.Errorf("cannot restore %s: %w", stream, err))
 			}

@@ -4,10 +4,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Open
 
+- [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
-- [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
+- [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
+- [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
@@ -25,6 +27,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
+- [A snapshot of the alerts that version 0.2 had written too large could not be loaded](a-large-snapshot-of-0-2-was-refused.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
@@ -47,6 +50,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)
 - [A target whose timestamps had caught up was withheld for a time that it had samples for](a-target-that-caught-up-was-withheld.md)
 - [A target that dates its own samples was named while healthy, and clean while failing](a-target-with-its-own-timestamps-was-misjudged.md)
+- [A template's loops could hold up its rule for ever](a-template-could-run-for-ever.md)
 - [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)
 - [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
 - [A wrong clock at boot deleted the spool of the run before](a-wrong-clock-deleted-an-earlier-runs-spool.md)
@@ -63,6 +67,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
 - [History that came after its steps were archived never got into the archive](archive-hides-later-history.md)
 - [A jump of the clocks expired the archives of recording rules](archives-expired-by-a-jump.md)
+- [An archive missed an import after a restart, and had one interval for all the rules of its name](archives-miss-some-steps.md)
 - [After a visit to an empty cluster, a collector's batches were acknowledged and dropped](batches-were-acknowledged-as-replays-of-another-epoch.md)
 - [A recovery that blanked one batch of a collector gave up all its later ones](blanked-batch-took-later-ones.md)
 - [A recovery blanked the snapshot of the plan or the alerts, and no query was answered again](blanked-snapshot-stopped-all-queries.md)

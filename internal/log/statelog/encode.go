@@ -7,7 +7,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// maxDecoded bounds what a record or a snapshot may expand to.
+// maxDecoded bounds what a record may expand to, and a snapshot that is written now.
 const maxDecoded = 1 << 30
 
 // No constructor can fail with these options.
@@ -15,6 +15,8 @@ var (
 	thorough, _     = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 	quick, _        = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithEncoderLevel(zstd.SpeedFastest))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(maxDecoded))
+	// Version 0.2 wrote snapshots of any size, and trimmed the log behind them.
+	snapshots, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 )
 
 // A compressor makes a channel at its first use, which must not be in a test's synctest bubble.
@@ -34,8 +36,8 @@ func encode(compressor *zstd.Encoder, v any) []byte {
 	return compressor.EncodeAll(text, nil)
 }
 
-// ErrTooLarge is the error for a snapshot that Decode would refuse.
-var ErrTooLarge = fmt.Errorf("the state takes over %d MiB, so no server could load it", maxDecoded>>20)
+// ErrTooLarge is the error for a snapshot that is too large to be written.
+var ErrTooLarge = fmt.Errorf("the state takes over %d MiB, so not every server could load it", maxDecoded>>20)
 
 // tooLarge reads the size from the header, which has one unless the text is tiny.
 func tooLarge(data []byte) bool {
@@ -44,7 +46,12 @@ func tooLarge(data []byte) bool {
 }
 
 // Decode reads either encoding into v.
-func Decode(data []byte, v any) error {
+func Decode(data []byte, v any) error { return decode(decompressor, data, v) }
+
+// DecodeSnapshot is Decode for a state, which is all that is left of its records, and so is read whatever its size.
+func DecodeSnapshot(data []byte, v any) error { return decode(snapshots, data, v) }
+
+func decode(decompressor *zstd.Decoder, data []byte, v any) error {
 	text, err := decompressor.DecodeAll(data, nil)
 	if err != nil {
 		return fmt.Errorf("cannot decompress: %w", err)

@@ -125,6 +125,11 @@ func (s Stream) WriteSnapshot(ctx context.Context, position uint64, snapshot []b
 	if tooLarge(snapshot) { // The stream must not be trimmed behind it.
 		return fmt.Errorf("cannot write a snapshot to the %s stream: %w", s.Name, ErrTooLarge)
 	}
+	return s.RestoreSnapshot(ctx, position, snapshot)
+}
+
+// RestoreSnapshot is WriteSnapshot for the state in a backup, which has no records to fall back on, and so may be of any size.
+func (s Stream) RestoreSnapshot(ctx context.Context, position uint64, snapshot []byte) error {
 	id, chunks := rand.Uint64(), slices.Collect(slices.Chunk(snapshot, PartBytes))
 	for i, data := range chunks {
 		p := Part{Snapshot: id, Position: position, Index: i, Count: len(chunks), Data: data}

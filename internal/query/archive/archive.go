@@ -79,6 +79,14 @@ type Archive struct {
 	// These are the rule's, as they last were.
 	Retention, Interval int64
 	Blocks              []Block
+	// Mixed is set if the name's rules have different intervals, of which Interval is then the common step.
+	Mixed bool `json:",omitempty"`
+
+	// Samples have come for the steps from Revised on, which are to be evaluated again; it is 0 if none have. RevisedAt is the position
+	// of the last record that said so. Watched has a position for each shard, up to which somebody has looked for such samples.
+	Revised   int64    `json:",omitempty"`
+	RevisedAt uint64   `json:",omitempty"`
+	Watched   []uint64 `json:",omitempty"`
 }
 
 // A Set has archives by their recorded names. It is replaced, never changed.

@@ -1,6 +1,10 @@
 package archive
 
 import (
+	"bytes"
+	"fmt"
+
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
@@ -8,6 +12,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/log/statelog"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 )
 
@@ -21,6 +26,33 @@ type Contents struct {
 	// Usual is what is withheld at a min_coverage of Least, and Strict what is at 1.
 	Least         float64
 	Usual, Strict []coverage.Withheld `json:",omitempty"`
+	// Between has, for a series of a slower rule, a bit for each step that is none of its own. A range has no point there.
+	Between map[string][]byte `json:",omitempty"`
+}
+
+// OwnSteps returns a query that has a point wherever a series of a selector has one of its own since the step before.
+func OwnSteps(selector string, step int64) string {
+	return fmt.Sprintf("count_over_time(%s[%dms])", selector, step)
+}
+
+// NoteBetween takes the result of OwnSteps on the contents' steps.
+func (c *Contents) NoteBetween(own promql.Matrix, g engine.Grid) {
+	c.Between = map[string][]byte{}
+	for _, s := range c.Series {
+		c.Between[withoutName(s.Metric)] = bytes.Repeat([]byte{0xff}, (g.Len()+7)/8)
+	}
+	for _, s := range own {
+		if bits := c.Between[withoutName(s.Metric)]; bits != nil {
+			for _, p := range s.Floats {
+				step := (p.T - g.Start) / g.Step
+				bits[step/8] &^= 1 << (step % 8)
+			}
+		}
+	}
+}
+
+func withoutName(series labels.Labels) string {
+	return labels.NewBuilder(series).Del(model.MetricNameLabel).Labels().String()
 }
 
 // An Absence names a producer at the steps from From to To.

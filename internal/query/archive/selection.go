@@ -122,13 +122,21 @@ func (s *Selection) Add(ctx context.Context, c *Contents, b Block, until int64) 
 		cost := meter.Cost{Work: int64(len(b.Data)/len(c.Series) + len(series.Floats) + len(series.Histograms))}
 		into := s.seriesOf(series.Metric)
 		floats, histograms := len(into.Floats), len(into.Histograms)
+		var between []byte
+		if !s.Instant && c.Between != nil {
+			between = c.Between[withoutName(series.Metric)]
+		}
+		times := func(t int64, visit func(int64)) {
+			if step := (t - b.From) / b.Step; between == nil || between[step/8]&(1<<(step%8)) == 0 {
+				span, _ := reach(t, t)
+				s.eachTime(span, visit)
+			}
+		}
 		for _, p := range series.Floats {
-			span, _ := reach(p.T, p.T)
-			s.eachTime(span, func(t int64) { into.Floats = append(into.Floats, promql.FPoint{T: t, F: p.F}) })
+			times(p.T, func(t int64) { into.Floats = append(into.Floats, promql.FPoint{T: t, F: p.F}) })
 		}
 		for _, p := range series.Histograms {
-			span, _ := reach(p.T, p.T)
-			s.eachTime(span, func(t int64) { into.Histograms = append(into.Histograms, promql.HPoint{T: t, H: p.H}) })
+			times(p.T, func(t int64) { into.Histograms = append(into.Histograms, promql.HPoint{T: t, H: p.H}) })
 		}
 		cost.Bytes = engine.Size(promql.Matrix{{Floats: into.Floats[floats:], Histograms: into.Histograms[histograms:]}})
 		if err := meter.Of(ctx).Charge(ctx, cost); err != nil {

@@ -37,7 +37,7 @@ func newState() *state {
 // restore rebuilds a state from its encoding.
 func restore(snapshot []byte) (*state, error) {
 	s := newState()
-	if err := statelog.Decode(snapshot, s); err != nil {
+	if err := statelog.DecodeSnapshot(snapshot, s); err != nil {
 		return nil, err
 	}
 	for _, set := range s.Sets {

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +25,30 @@ type Addition struct {
 	Block    archive.Block
 	// Replaces is the file whose steps it has taken over, if any, which need not be the last. It is void unless that is still there.
 	Replaces string `json:",omitempty"`
+	// Watched is the archive's, as far as the writer has got.
+	Watched []uint64 `json:",omitempty"`
+}
+
+// A Revision says that samples have come for a name's archived steps, or that those have been evaluated again.
+type Revision struct {
+	Name    string
+	From    int64    `json:",omitempty"`
+	Watched []uint64 `json:",omitempty"`
+	// Done is the archive's RevisedAt when the work began. It is void if more samples have been reported since.
+	Done uint64 `json:",omitempty"`
+}
+
+func (l *Ledger) revise(v *Revision) {
+	if l.Archives[v.Name] == nil {
+		return
+	}
+	a := *l.Archives[v.Name]
+	if v.From != 0 {
+		a.Revised, a.RevisedAt, a.Watched = min(cmp.Or(a.Revised, v.From), v.From), l.Position, v.Watched
+	} else if v.Done == a.RevisedAt {
+		a.Revised = 0
+	}
+	l.setArchive(v.Name, a)
 }
 
 func (l *Ledger) add(add *Addition, mended bool) {
@@ -31,6 +56,10 @@ func (l *Ledger) add(add *Addition, mended bool) {
 		return
 	}
 	a, b := *l.Archives[add.Name], add.Block
+	if mended { // The rules may be from before that format.
+		a.Interval, a.Mixed = l.rules.Recordings.Interval(add.Name, true)
+		a.Watched = add.Watched
+	}
 	if add.Replaces != "" && mended {
 		if i := slices.IndexFunc(a.Blocks, func(old archive.Block) bool { return old.File == add.Replaces }); i >= 0 && (b.To == a.Blocks[i].To || i == len(a.Blocks)-1) {
 			a.Blocks = slices.Clone(a.Blocks)
@@ -60,7 +89,7 @@ func (l *Ledger) adjustArchives(before *rule.Set, mended bool) {
 	for name, old := range l.Archives {
 		a, rules := *old, l.rules.Recordings
 		if rules.Has(name) {
-			a.Interval = rules.Interval(name)
+			a.Interval, a.Mixed = rules.Interval(name, mended)
 		}
 		if retention := rules.Retention(name); retention > a.Retention || retention > 0 && (!mended || lowered(before, l.rules, name, a.Retention)) {
 			a.Retention = retention
@@ -84,7 +113,9 @@ func (l *Ledger) expireArchives(now int64, leaps clock.Leaps) {
 	for name, a := range l.Archives {
 		leapt := leaps.Within(time.Duration(a.Retention)*time.Millisecond, time.Duration(now)*time.Millisecond)
 		if blocks := a.Unexpired(now - leapt.Milliseconds()); len(blocks) < len(a.Blocks) {
-			l.setArchive(name, archive.Archive{Retention: a.Retention, Interval: a.Interval, Blocks: blocks})
+			rest := *a
+			rest.Blocks = blocks
+			l.setArchive(name, rest)
 		}
 	}
 }

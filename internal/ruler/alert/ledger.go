@@ -38,6 +38,7 @@ type Record struct {
 	Corrections []Correction `json:",omitempty"`
 	Mismatch    *Mismatch    `json:",omitempty"`
 	Addition    *Addition    `json:",omitempty"`
+	Revision    *Revision    `json:",omitempty"`
 	Disk        *Disk        `json:",omitempty"`
 
 	// Members are the cluster's, as the writer knows them. Settled is a Members.Changed, and says that no server can go by an earlier list.
@@ -154,6 +155,9 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	}
 	if r.Addition != nil {
 		l.add(r.Addition, r.mended())
+	}
+	if r.Revision != nil && r.mended() {
+		l.revise(r.Revision)
 	}
 	if r.Disk != nil {
 		l.noteDisk(*r.Disk)

@@ -69,8 +69,15 @@ func (v *Recordings) Intervals(matchers []*labels.Matcher) (all []int64) {
 	return slices.Compact(all)
 }
 
-// Interval is the time between the steps of a recorded name's archive.
-func (v *Recordings) Interval(name string) int64 { return v.byName[name][0].Group.Interval }
+// Interval returns the time between the steps of a recorded name's archive, and whether some of its rules have fewer steps.
+// Before format 5 it is that of the first rule.
+func (v *Recordings) Interval(name string, mended bool) (step int64, mixed bool) {
+	if !mended {
+		return v.byName[name][0].Group.Interval, false
+	}
+	intervals := v.Intervals([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)})
+	return CommonStep(intervals), len(intervals) > 1
+}
 
 // Retained returns the names that have a retention of their own. The caller must not change them.
 func (v *Recordings) Retained() []string { return v.retained }

@@ -81,6 +81,13 @@ func (r *Roster) LastRevision() uint64 {
 	return r.revisions[len(r.revisions)-1].position
 }
 
+// LastUnlisted returns the earliest position after which all revisions are known.
+func (r *Roster) LastUnlisted() uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.unlisted
+}
+
 // revisionsAfter returns those that are listed. The caller holds the lock.
 func (r *Roster) revisionsAfter(position uint64) []Revision {
 	return r.revisions[sort.Search(len(r.revisions), func(i int) bool { return r.revisions[i].position > position }):]

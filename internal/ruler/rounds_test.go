@@ -1,0 +1,45 @@
+package ruler
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+)
+
+func expanded(t *testing.T, text string) string {
+	r := &rule.Rule{Spec: &rule.Spec{Name: "A", Annotations: labels.FromStrings("a", text)}}
+	e := newEvaluator(Config{}, labels.EmptyLabels())
+	return e.instance(t.Context(), r, new(alert.State), promql.Sample{Metric: labels.FromStrings("x", "1", "y", "2")}, epoch, 1<<14).Annotations.Get("a")
+}
+
+func TestATemplateThatWouldTakeForEverIsCutShort(t *testing.T) {
+	for text, want := range map[string]string{
+		`a{{range 1000000}}{{range 1000000}}{{range 1000000}}{{end}}{{end}}{{end}}b`:                                                  "ab…",
+		`{{if false}}{{else if true}}{{with 1}}{{range 0}}{{else}}{{range 1000000000000}}{{end}}{{end}}{{end}}{{end}}`:                "…",
+		`{{define "t"}}{{if lt (len .) 60}}{{template "t" print . "x"}}{{template "t" print . "x"}}{{end}}{{end}}{{template "t" ""}}`: "it takes too long>",
+	} {
+		if got := expanded(t, text); !strings.HasSuffix(got, want) {
+			t.Errorf("%s gives %q", text, got)
+		}
+	}
+}
+
+func TestCountingItsRoundsChangesNoTemplate(t *testing.T) {
+	for text, want := range map[string]string{
+		`{{range $k, $v := $labels}} {{$k}}={{$v}}{{end}}`:                                        " x=1 y=2",
+		"{{range 2 -}} \n a {{- end}}|{{range 2}} \n {{- .}} {{end}}":                             "aa|0 1 ",
+		`{{range 2}}{{/* c */}} {{.}}{{end}}|{{range 2}} {{- /* c */}} {{.}}{{end}}`:              " 0 1| 0 1",
+		`{{range 2}}}{ {{- .}}{{end}}{{range 2}}{{end}}{{range 0}}a{{else}}b{{end}}`:              "}{0}{1b",
+		`{{define "t"}} é{{range .}}{{.}}{{end}}{{end}}{{block "u" 2}} {{template "t" .}}{{end}}`: "  é01",
+		`{{define "empty"}}{{end}}{{template "empty"}}a range`:                                    "a range",
+	} {
+		if got := expanded(t, text); got != want {
+			t.Errorf("%s gives %q, and not %q", text, got, want)
+		}
+	}
+}

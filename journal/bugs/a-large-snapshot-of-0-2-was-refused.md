@@ -1,0 +1,11 @@
+# A snapshot of the alerts that version 0.2 had written too large could not be loaded
+
+**How it showed.** Version 0.2 [trimmed its log behind a snapshot of over 1 GiB](large-alerts-brick-a-server.md). After a restart the server refused every query, and an upgrade did not help. Nor could a backup with such a state be restored.
+
+**Cause.** Snapshots were decoded under the limit that is meant for records.
+
+**Fix.** A snapshot is loaded, and restored, whatever its size. The next record trims the ended alerts to their bound, and a rule's runs expire in 15 minutes.
+
+**Test.** `TestASnapshotThatAnOlderVersionWroteIsNotRefusedForItsSize` in `internal/log/statelog`.
+
+**Cost.** Loading such a snapshot takes a few times its size in memory, outside `--memory`.
