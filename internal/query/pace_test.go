@@ -304,6 +304,7 @@ func TestALossIsNamedBesideASampleThatIsOffItsSchedule(t *testing.T) {
 		"after one half way":        {[]int64{47_500}, 51},
 		"before an early one":       {[]int64{48_750}, 46},
 		"after a flush":             {[]int64{45_000, 46_250}, 51},
+		"after an extra one":        {[]int64{45_000, 47_700}, 51},
 		"but a late one is no loss": {[]int64{47_500, 50_000}, 0},
 		"nor is a flush":            {[]int64{45_000, 46_250, 50_000}, 0},
 	} {
@@ -406,5 +407,64 @@ func TestAHostWithSeriesThatAreDownIsCompleteByItsOthers(t *testing.T) {
 	s.until(230)
 	if _, err := s.Ask(`sum(x)`, querytest.At(s.Now())); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestALateSampleThatIsOutOfTurnMakesGoodNoLoss(t *testing.T) {
+	s := newScene(t)
+	s.pushAt(paced, 10, 20, 30, 40, 60, 70)
+	s.send(&sender{}, 47, paced)
+	s.wantNamed(`sum(x)`, 55, true)
+	s.send(&sender{}, 50, paced)
+	s.want(`sum(count_over_time(x[1h]))`, 70, "8")
+}
+
+func TestShortOutagesDoNotKeepASeriesFromEnding(t *testing.T) {
+	s := newScene(t)
+	s.senders["a"] = &sender{series: paced + "\ny{instance='a'} 1", every: 5}
+	s.until(30)
+	s.senders["a"].series = "y{instance='a'} 1"
+	for at := 60; at <= 420; at += 60 {
+		s.until(at)
+		s.Jump(fromStart(at + 4))
+		s.until(at + 30)
+		s.wantNamed(`sum(x)`, at+30, at+30 < 370)
+	}
+}
+
+func TestALossIsNamedJustAfterASeriesIsBack(t *testing.T) {
+	s := newScene(t)
+	s.pushAt(paced, 10, 20, 30)
+	s.pushAt(`x{instance="a"} stale`, 40)
+	s.pushAt(paced, 140, 170, 180)
+	s.wantNamed(`sum(x)`, 100, false)
+	s.wantNamed(`sum(x)`, 155, true)
+}
+
+// The series is not among the live ones, so its marker is its newest sample. The failure lasts into the next batch.
+func TestAFailureInABacklogIsNamedForAsLongAsItLasts(t *testing.T) {
+	const up, x = "up{instance='a'} ", "\nx{instance='a'} "
+	s := newScene(t)
+	s.pushAt(up+"1", 200, 210, 220)
+	s.Push(querytest.Series(t, fromStart(10), 10*time.Second, up+"1 1 1 0 0"+x+"1 1 1 stale")...)
+	s.Push(querytest.Series(t, fromStart(60), 10*time.Second, up+"0 0 0 1x10"+x+"_ _ _ 1 1 stale")...)
+	s.wantNamed(`sum(x)`, 85, true)
+	s.wantNamed(`sum(x)`, 105, false)
+}
+
+func TestABacklogsHolesAreNamedAfterItsFirstBatchHasEndedTheSeries(t *testing.T) {
+	const up, x = "up{instance='a'} ", "\nx{instance='a'} "
+	for _, wait := range []int{0, 3 * 3600} {
+		t.Run(fmt.Sprint(wait), func(t *testing.T) {
+			s := newScene(t)
+			s.pushAt(up+"1"+x+"1", 200, 210, 220)
+			s.Jump(fromStart(221 + wait))
+			s.pushAt(up+"1"+x+"1", 230+wait)
+			s.Push(querytest.Series(t, fromStart(10), 10*time.Second, up+"1x4"+x+"1 1 1 stale")...)
+			s.until(300 + wait)
+			s.Push(querytest.Series(t, fromStart(60), 10*time.Second, up+"1x13"+x+"1 1 _ _ 1x9")...)
+			s.wantNamed(`sum(count_over_time(x[5s]))`, 55, false)
+			s.wantNamed(`sum(count_over_time(x[5s]))`, 92, true)
+		})
 	}
 }

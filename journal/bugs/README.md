@@ -23,6 +23,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
+- [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
@@ -31,6 +32,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
+- [Samples that were lost just after a series came back were clean](a-loss-after-a-return-was-clean.md)
 - [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
@@ -62,6 +64,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server answered by rules that an acknowledged edit had replaced](an-acknowledged-rule-was-unseen.md)
 - [An acknowledged set was unseen on other servers, or not yet planned](an-acknowledged-set-was-unseen.md)
 - [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
+- [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](an-ending-in-a-backlog-hid-later-holes.md)
+- [An import into a cluster in format 4 was misjudged for good](an-import-during-the-upgrade-lost-its-notes.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
@@ -220,6 +224,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](sent-alerts-are-hidden.md)
 - [A series that went while its collector lost its folder was named for five minutes](series-that-goes-with-a-lost-folder.md)
 - [One refused series with 60,000 labels stopped a shard](series-with-many-labels.md)
+- [A series that had stopped did not end while its shard kept having short outages](short-outages-kept-a-series-from-ending.md)
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
 - [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)

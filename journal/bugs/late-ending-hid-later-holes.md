@@ -4,7 +4,7 @@
 
 **Cause.** The time beneath a series' live samples is a gap that late samples shrink. A stale marker from a scrape that succeeded closed all the rest of it, and nothing opened it again when the series came back.
 
-**Fix.** Such a marker closes the gap only until its series' next sample. The importer looks that up, and gives its time in a note. For a backlog, the rest of the gap is kept aside for two hours, and is named again if a value comes for it.
+**Fix.** Such a marker closes the gap only until its series' next sample. The importer looks that up, and gives its time in a note. For a backlog, the rest of the gap is kept aside, and is named again if a value comes for it.
 
 **Test.** `TestHistoryBeneathLiveSamplesIsNamedAfterItsSeriesHasComeBack` in `internal/cli/importer`, and `TestAFailureInABacklogIsNamedAfterItsSeriesHasComeBack` in `internal/query`.
 

@@ -35,7 +35,11 @@ func (u *Uplink) forCluster(encoded [][]byte) [][]byte {
 	}
 	rewritten := make([][]byte, len(encoded))
 	for i, one := range encoded {
-		rewritten[i] = batch.Rewrite(one, f)
+		rewritten[i] = one
+		// An import loses nothing by being refused until the upgrade is done. Without its notes, it would be misjudged for good.
+		if h, _ := batch.HeaderOf(one); !h.Imported {
+			rewritten[i] = batch.Rewrite(one, f)
+		}
 	}
 	return rewritten
 }

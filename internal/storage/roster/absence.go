@@ -273,7 +273,8 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 			for end < len(samples) && samples[end].Series == i {
 				end++
 			}
-			if !a.series.has(i) || !r.noted.addRest(r.timed(p, a.absenceSpan, i), samples[first:end]) {
+			if !a.series.has(i) || r.mended() && p.series[i].missesTurn(a.absenceSpan, samples[first:end]) ||
+				!r.shrink(p, r.timed(p, a.absenceSpan, i), samples[first:end]) {
 				continue
 			}
 			if rest == a {

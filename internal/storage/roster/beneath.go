@@ -24,7 +24,7 @@ func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
 			}
 			// History may have been scraped at another interval than the series is now.
 			interval := cmp.Or(int64(oldest.stated), medianGap(samples[from:to]), s.usual(firstInterval))
-			r.noted.addRest(absenceSpan{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
+			r.shrink(p, absenceSpan{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
 		}
 		s.first, p.recatalog = oldest.T, p.recatalog || r.mended()
 	}

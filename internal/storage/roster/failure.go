@@ -104,6 +104,12 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 	}
 	if unordered {
 		p.joinFailures()
+		earliest := changed.From
+		for _, f := range p.failures { // One that now lasts longer has its markers at its start, which may be in an earlier batch.
+			if f.heard == r.clock && f.from <= earliest && earliest < f.to {
+				change(f.from, f.from)
+			}
+		}
 	}
 	return changed
 }

@@ -330,7 +330,6 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	failed, ups := r.noteFailures(in), in.upSpan()
 	r.followScrapes(in)
 	r.markFinal(in)
-	r.keepEndedGaps(in)
 	r.divideFirstGaps(in)
 	in.filled = r.fill(p, saved)
 	r.resumeGaps(in)
@@ -393,7 +392,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		switch {
 		case s.replica != b.HAReplica:
 			flags, p.handover = flags|inherited, max(p.handover, sample.T)
-		case r.mended() && s.gaps[0] == 0 && s.has(stale): // It was away, which says nothing of its interval.
+		case r.mended() && s.has(stale): // It was away, which says nothing of its interval.
 		case b.Kind != batch.Push && s.stream != in.number && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
 		case (b.Kind != batch.Push || in.isRemoteWrite() && s.former != 0) && !s.has(early) && s.returnsToSchedule(gap):

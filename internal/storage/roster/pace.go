@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"slices"
 
 	"vouch/internal/wire/batch"
 )
@@ -19,6 +20,8 @@ const (
 	newPaceAfter = 10
 	// regularAfter is how many gaps alike, with nothing missing in them, put a series' pace beyond doubt again.
 	regularAfter = 3
+	// outOfTurn is how long before a turn a sample must be, to be surely not that turn's.
+	outOfTurn = 2000
 )
 
 // A provenPace is what a batch has shown about a series' earlier gaps.
@@ -61,7 +64,7 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	if s.has(stale) {
 		return false
 	} else if !long && s.replica == in.batch.HAReplica && !s.has(inherited) {
-		r.noted.add(absenceSpan{Cause: Gap, Span: s.skippedTurn(gap, former), interval: former, unproven: true}, sample.Series)
+		r.noted.add(absenceSpan{Cause: Gap, Span: s.skippedTurn(gap, former, in.stream != nil), interval: former, unproven: true}, sample.Series)
 	}
 	if !similar(gap, int64(s.gaps[0])) {
 		s.alike = 0
@@ -81,12 +84,12 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 
 // skippedTurn is for a gap that is too short to lack a sample by itself. But if it follows a sample that was off the schedule,
 // and leads back to that, the turns in between can be counted. It returns the time of one that has no sample, if there is one.
-func (s *series) skippedTurn(gap, interval int64) batch.Span {
+func (s *series) skippedTurn(gap, interval int64, export bool) batch.Span {
 	near := func(a, b int64) bool { return max(a-b, b-a) <= jitter(interval) }
 	first, second, back := int64(s.gaps[0]), gap, s.last+gap
 	switch {
-	case s.has(early): // A flush takes no turn's place.
-		if gap > interval*3/2 && near(int64(s.gaps[1])+gap, 2*interval) {
+	case s.has(early): // Timers are never early, so it took no turn's place. But an SDK that restarts flushes, and then starts a new schedule.
+		if (gap > interval*3/2 || !export && gap > interval+outOfTurn) && near(int64(s.gaps[1])+gap, 2*interval) {
 			return batch.Span{From: shortOf(back-2*interval, interval), To: back - 1}
 		}
 		return batch.Span{}
@@ -101,6 +104,14 @@ func (s *series) skippedTurn(gap, interval int64) batch.Span {
 		return batch.Span{From: shortOf(back-2*interval, interval), To: back - 1}
 	}
 	return batch.Span{From: shortOf(back-3*interval, interval), To: back - 1}
+}
+
+// missesTurn is the same for late samples. It reports whether a gap is just one turn of a series, and they have none for that.
+func (s *series) missesTurn(gap absenceSpan, late []Sample) bool {
+	turn := gap.From + jitter(gap.interval)
+	off := gap.To + 1 - turn - gap.interval
+	return gap.Cause == Gap && s.stream == 0 && s.replica == 0 && max(off, -off) <= jitter(gap.interval) &&
+		!slices.ContainsFunc(late, func(x Sample) bool { return (x.T >= turn-outOfTurn || x.stated != 0 || x.isMarker()) && x.T <= gap.To })
 }
 
 // leavesPace reports whether a gap puts in doubt an interval that is worth holding the series to. For a regular one any

@@ -169,7 +169,7 @@ func (r *Roster) tidy(p *Producer) {
 	r.account(p)
 	p.expireMissed(r.clock)
 	r.expireFailures(p)
-	p.expireUnexplained(r.clock)
+	r.expireUnexplained(p)
 	r.expireRefused(p)
 	expired := func(a *Absence) bool { return a.To < r.clock-r.limits.Keep.Milliseconds()-maxGap }
 	if r.limits.Keep > 0 && slices.ContainsFunc(p.absences, expired) {

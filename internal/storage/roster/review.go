@@ -143,7 +143,14 @@ func (v *review) abandoned(s *series) bool {
 		}
 	}
 	usual := s.usual(v.interval)
-	return v.through > s.last+usual+endAfter && v.now > max(s.heardAt()+usual, v.returned, v.listening)+endAfter
+	since, away := max(s.heardAt()+usual, v.returned), int64(0)
+	if !v.mended() {
+		return v.through > s.last+usual+endAfter && v.now > max(since, v.listening)+endAfter
+	}
+	for _, outage := range v.outages { // Its sender could not have come through then.
+		away += max(0, outage.To-max(outage.From, since))
+	}
+	return v.through > s.last+usual+endAfter && v.now > max(since+away+endAfter, v.listening+v.overdue)
 }
 
 func (v *review) targets() []int32 {

@@ -50,19 +50,14 @@ func (r *Roster) explain(in *Intake, span batch.Span) {
 	}
 }
 
-// keepEndedGaps is for a backlog with a marker that ends its series in the middle of a gap, and so closes that. The
-// series may be back in a later batch, so the rest of the gap is kept here too. An import says when a series is back.
-func (r *Roster) keepEndedGaps(in *Intake) {
-	p := in.Producer
-	for i := range in.Samples {
-		if s := &in.Samples[i]; s.final && s.resumes == 0 && !in.batch.Imported {
-			for _, a := range p.absences {
-				if a.Cause == Gap && a.interval > 0 && a.From-a.interval/2 < s.T && s.T <= a.To && a.series.has(s.Series) {
-					p.unexplained.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.T, To: a.To}, interval: a.interval}, s.Series)
-				}
-			}
-		}
+// shrink notes what one series' late samples leave of an absence, if any of them is in it. A marker that ends the series in the
+// middle of a gap closes that. Unless it is known when the series is back, that may be in a later batch, so the rest is kept here too.
+func (r *Roster) shrink(p *Producer, e absenceSpan, late []Sample) (touched bool) {
+	last := late[len(late)-1]
+	if r.mended() && last.final && last.resumes == 0 && last.stated == 0 && e.Cause == Gap && e.interval > 0 && e.From-e.interval/2 < last.T {
+		p.unexplained.add(absenceSpan{Cause: Gap, Span: batch.Span{From: last.T, To: e.To}, interval: e.interval}, last.Series)
 	}
+	return r.noted.addRest(e, late)
 }
 
 // resumeGaps names the rest of such a gap again once its series has a value in it.
@@ -87,8 +82,12 @@ func (r *Roster) resumeGaps(in *Intake) {
 	}
 }
 
-func (p *Producer) expireUnexplained(clock int64) {
+func (r *Roster) expireUnexplained(p *Producer) {
+	clock := r.clock
 	p.unexplained = slices.DeleteFunc(p.unexplained, func(a *Absence) bool {
+		if a.Cause == Gap && len(a.series) > 0 && a.To+r.limits.Late.Milliseconds() >= clock { // A backlog is taken for that long.
+			return false
+		}
 		return len(a.series) == 0 || a.To+unexplainedLife < min(clock, p.through)
 	})
 }

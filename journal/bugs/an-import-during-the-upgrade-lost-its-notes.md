@@ -1,0 +1,11 @@
+# An import into a cluster in format 4 was misjudged for good
+
+**How it showed.** By reading. Its batches were rewritten for the older format, which has no notes, so the shards guessed at intervals and took some failures for endings. The upgrade did not mend that, and nor did importing again.
+
+**Cause.** A collector must get its samples through in either format, and the importer shares its link.
+
+**Fix.** An import's batches are not rewritten. The cluster refuses them until it is in format 5, and the importer says so after two minutes.
+
+**Test.** `TestAnImportKeepsItsNotesAndWaitsForTheUpgrade`.
+
+**Cost.** This version's `vouch import` needs a cluster whose upgrade is done.
