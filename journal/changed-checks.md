@@ -12,7 +12,7 @@ This is that reading, of the changes since `e4d012a`. It changed no check. A ver
 | `ALERTS` in the corpus | Its three queries were checked only under another name, since a selector on `ALERTS` saw nothing that was pushed. That has [since been fixed](bugs/sent-alerts-are-hidden.md), and the test is again as it was. |
 | the untidy fleets of `tools/sim` | They are new, and leave out the trouble `limits` because of a known issue. They would miss any bug that needs refused series together with a second job, a reload, an import or a target's own timestamps. |
 | `TestManyFailingTargetsAreAllNamed` | It went from 10,000 targets to 100, and the test of cost that replaces it counts allocations for 1,000. Comparing each series with each failure would pass if it allocated nothing. It is now back at the old size. |
-| `TestDamageThatACheckpointCoversCostsNothing` | It gains a recovery before the log is trimmed. But it now recovers through the server that has the checkpoint, and so would miss a plan that overlooks another server's. Run through another server, as before, it passes. |
+| `TestDamageThatACheckpointCoversCostsNothing` | It gains a recovery before the log is trimmed. But it now recovers through the server that has the checkpoint, and so would miss a plan that overlooks another server's. It now runs through another server too. |
 | one server for each trial of `tools/absence` | The old trials were wrong to expect a write that was not yet acknowledged on every server at once. But a trial no longer compares servers at all, so one that names other producers than its peers is seen only by the trials that happen to ask it. |
 
 ## As strict, or stricter

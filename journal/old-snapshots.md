@@ -38,5 +38,5 @@ The way out of the wait is `vouch recover --without NAME`, which says what may b
 
 ## What is left
 
-- A virtual machine that is rolled back together with its memory, and a snapshot that returns to the machine that it was taken on after the server has run on another, are noticed only by a peer that saw the later writes.
+- A virtual machine that is rolled back together with [its memory and its clock](bugs/a-machine-rolled-back-with-its-memory.md), and a snapshot that returns to the machine that it was taken on after the server has run on another, are noticed only by a peer that saw the later writes.
 - If two volumes of a shard are rolled back and both machines reboot, and the third had been away, all three are in touch and none knows better. [The collectors do](bugs/disks-that-fail-together-said-nothing.md).

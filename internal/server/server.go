@@ -111,6 +111,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%w; stop what uses the address, or choose another --listen", err)
 	}
 	defer listener.Close()
+	cfg.reserve().draw()
 	if err := cfg.markFolder(folderFormat); err != nil {
 		return fmt.Errorf("cannot write to --dir: %w", err)
 	}
@@ -136,6 +137,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { return s.watchMembers(ctx) })
 	group.Go(func() error { s.steerClock(ctx); return nil })
 	group.Go(func() error { s.saveClock(ctx); return nil })
+	group.Go(func() error { cfg.reserve().keep(ctx); return nil })
 	err = group.Wait()
 	if errors.Is(err, shardlog.ErrRemoved) && s.Backend() != nil {
 		log.Info("drained, and removed from the cluster; its folder can be deleted")
@@ -196,7 +198,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		RetentionFrom: cfg.originOf("retention"), RetentionBytesFrom: cfg.originOf("retention-bytes"),
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, Clock: s.clock, Logger: s.log,
 	})
-	if err != nil {
+	if errors.Is(err, shardlog.ErrClosed) {
+		return errSuperseded
+	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.Store.Close()) }()

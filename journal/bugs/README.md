@@ -26,6 +26,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
+- [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
 - [A snapshot of the alerts that version 0.2 had written too large could not be loaded](a-large-snapshot-of-0-2-was-refused.md)
@@ -34,6 +35,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
 - [Samples that were lost just after a series came back were clean](a-loss-after-a-return-was-clean.md)
 - [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)
+- [A virtual machine that was rolled back with its memory forked the log](a-machine-rolled-back-with-its-memory.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
@@ -66,6 +68,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](an-ending-in-a-backlog-hid-later-holes.md)
 - [An import into a cluster in format 4 was misjudged for good](an-import-during-the-upgrade-lost-its-notes.md)
+- [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
@@ -241,6 +244,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
+- [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)
 - [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)
 - [`vouch verify` passed a sum that was off](verify-passed-a-sum-that-was-off.md)
 - [Planned queries with long windows made a small server refuse new series](window-caches-refused-series.md)

@@ -86,6 +86,7 @@ func (r *replica) verify() {
 	if len(group.silent) == 0 {
 		term, best := group.furthest(func(theirs Replica) bool { return group.conf.votes(theirs.ID) })
 		if r.mustReach == nil {
+			r.rebooted = r.rebooted && !group.wentOnWithout(r)
 			if term > r.State.Term || r.Vote == 0 {
 				r.State.Term, r.Vote = term, r.ID
 			}
@@ -101,6 +102,33 @@ func (r *replica) verify() {
 	} else if len(group.silent) > 0 && n.ticks%complainTicks == 2*joinTicks {
 		n.cfg.Logger.Warn("this machine has rebooted, so its disk might be an old snapshot; it votes once the other owners are back",
 			"stream", n.streams[r.stream], "missing", group.silent)
+	}
+}
+
+// Wake is for a machine that seems to have been suspended for long. It may be a snapshot that was resumed
+// together with its memory, and has gone on once already. So it counts as a new process on a machine that has rebooted.
+func (n *Node) Wake() {
+	if n.cfg.TrustVolume || n.cfg.Trusting || n.alone() {
+		return
+	}
+	n.run.Boot, n.bootCount, n.reportDue = n.cfg.Rand()|1, n.synced, true
+	for _, p := range n.peers {
+		p.silence = reportLife
+	}
+	for r := range n.running {
+		r.woken = r.woken || !r.unverified
+		r.unverified, r.rebooted, r.mustReach = true, true, nil
+		r.start()
+	}
+	n.settle()
+}
+
+// NeverSlept takes Wake back, once it is known that the machine's clock was only set ahead.
+func (n *Node) NeverSlept() {
+	for r := range n.running {
+		if r.woken && r.unverified {
+			r.unverified, r.rebooted, n.reportDue = false, false, true
+		}
 	}
 }
 
@@ -206,6 +234,16 @@ func (g group) furthest(chosen func(Replica) bool) (term uint64, best Point) {
 }
 
 func anyReplica(Replica) bool { return true }
+
+// wentOnWithout reports whether another voter took entries for some seconds after a replica's last, and so was not the one
+// that was away. Had the replica been there meanwhile, that voter would have seen its later writes.
+func (g group) wentOnWithout(r *replica) bool {
+	const surely = 2000 // In ms. Reports trail the writes by far less.
+	return slices.ContainsFunc(g.conf.allVoters(), func(id ID) bool {
+		theirs := g.of(id)
+		return theirs.ID == id && theirs.Last.compare(r.Last) > 0 && theirs.Appended > r.Appended+surely
+	})
+}
 
 // waits reports whether a replica has rebooted, and cannot hear from all the other owners.
 func (g group) waits(r Replica) bool { return r.Unverified && len(g.silent) > 0 }

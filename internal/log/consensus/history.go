@@ -130,6 +130,33 @@ func (n *Node) Inherits(h History, stream string, position uint64) bool {
 	return false
 }
 
+// MayPrecede reports whether this member's history may be an old one, from before h: it
+// has never heard of h, and most members have yet to show that they are in the same as it is.
+func (n *Node) MayPrecede(h History) bool {
+	c := &n.clusterMetadata
+	for left := range c.Left {
+		if c.named(left) == h {
+			return false
+		}
+	}
+	known := slices.ContainsFunc(c.Steps, func(s step) bool { return c.named(s.ID) == h })
+	return !known && (n.alone() || 2*len(n.Health().Up) <= len(c.Placement.Members))
+}
+
+// Rival names a peer that leads a stream in another recovery of the same history, while this member's has taken entries too.
+// Each side then lacks what the other acknowledges, and neither gives way.
+func (n *Node) Rival() string {
+	own := &n.clusterMetadata
+	for _, p := range n.peers {
+		theirs := p.clusterMetadata
+		if p.fresh() && theirs != nil && own.rivals(theirs) && slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Leading }) &&
+			n.progressOf(own.id(), own.shared(theirs)) == used && n.progressOf(theirs.id(), own.shared(theirs)) == used {
+			return p.name
+		}
+	}
+	return ""
+}
+
 // Breaks returns the positions of a stream after which a restore or a recovery may have lost entries, oldest first.
 func (n *Node) Breaks(stream string) (positions []uint64) {
 	if base := n.clusterMetadata.Bases[stream]; base > 0 {

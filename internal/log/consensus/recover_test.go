@@ -133,7 +133,15 @@ func TestARecoveryNamesTheEntriesThatItBlanks(t *testing.T) {
 }
 
 func TestDamageThatACheckpointCoversCostsNothing(t *testing.T) {
-	for name, wait := range map[string]int64{"at once": 0, "once the log has trimmed itself": 5 * second} {
+	for name, c := range map[string]struct {
+		wait    int64
+		through int
+	}{
+		"at once":                         {0, 2},
+		"at once, through another":        {0, 0},
+		"once the log has trimmed itself": {5 * second, 2},
+		"then, through another":           {5 * second, 0},
+	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 3, func(w *world, m []*member) {
 				w.trimming = false
@@ -143,11 +151,14 @@ func TestDamageThatACheckpointCoversCostsNothing(t *testing.T) {
 				w.start(m...)
 				w.idle(2 * second)
 				m[2].Do(func(n *consensus.Node) { n.SetCheckpoint(0, consensus.Checkpoint{Saved: last - 1, Applied: last - 1}) })
-				w.idle(wait)
-				if _, err := m[2].Node.PlanRecovery(nil); err != nil && strings.Contains(err.Error(), "of x;") { // No checkpoint covers the others.
+				w.idle(c.wait)
+				if c.through != 2 {
+					w.idle(second / 4) // Until the next report.
+				}
+				if _, err := m[c.through].Node.PlanRecovery(nil); err != nil && strings.Contains(err.Error(), "of x;") { // No checkpoint covers the others.
 					w.t.Fatal(err)
 				}
-				if loss := w.recover(m[2])[0]; loss.Blanked != 0 || loss.Kept != last {
+				if loss := w.recover(m[c.through])[0]; loss.Blanked != 0 || loss.Kept != last {
 					w.t.Fatalf("the plan has %+v", loss)
 				}
 				w.settle()
@@ -373,6 +384,22 @@ func TestARolledBackVolumeWhoseOnlyWitnessIsEmptiedMarksWhereTheLogForks(t *test
 	}
 }
 
+func TestAMemberThatWasThereToTheEndIsWitnessEnough(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.trimming = false
+	w.start(w.Members...)
+	w.settle()
+	a, b, c := w.Members[0], w.Members[1], w.Members[2]
+	c.CutPower()
+	w.run(5 * second)
+	w.wipe(b)
+	w.start(b, c)
+	w.settle()
+	if mark := w.firstMark(a, 0); mark != 0 {
+		t.Errorf("there is a mark at %d", mark)
+	}
+}
+
 func TestRebootsAndLostDisksAtOtherTimesLeaveNoMark(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	w.trimming = false
@@ -411,5 +438,67 @@ func TestTheEmptiedSourceOfAMoveIsNotReadyUntilItsDestinationVotes(t *testing.T)
 		}
 		late.Thaw()
 		w.settle()
+	})
+}
+
+// The snapshot of the machine is the frozen member, and its first life after that is a twin with the same disk.
+func TestAMachineThatIsRolledBackWithItsMemoryWaitsForItsWitness(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		a, b, c := m[0], m[1], m[2]
+		w.stop(c)
+		w.run(second)
+		a.Freeze()
+		twin := w.Add("a", a.Config.Placement)
+		twin.Disk, twin.Config.TrustVolume = a.Disk.Snapshot(), true
+		w.Blocked = func(_, to *member) bool { return to == a }
+		w.start(twin)
+		w.progress(twin, b)
+		w.run(second)
+		twin.CutPower()
+		b.CutPower()
+		w.Blocked = nil
+		a.Thaw()
+		a.Do((*consensus.Node).Wake)
+		w.start(c)
+		w.expectNoAcks(c)
+		w.start(b)
+		w.settle()
+	})
+}
+
+func TestAClockThatWasOnlySetAheadDoesNotWaitForADeadMember(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		w.stop(m[2])
+		m[0].Do((*consensus.Node).Wake)
+		w.run(second)
+		m[0].Do((*consensus.Node).NeverSlept)
+		w.progress(m[0], m[1])
+	})
+}
+
+func TestTwoRecoveriesThatBothWentOnKnowOfEachOther(t *testing.T) {
+	eachSeed(t, 6, func(w *world, m []*member) {
+		sides := [][]*member{m[:3], m[3:]}
+		w.Blocked = func(from, to *member) bool { return slices.Contains(sides[0], from) != slices.Contains(sides[0], to) }
+		w.idle(3 * second)
+		for i, side := range sides {
+			others := sides[1-i]
+			w.recover(side[0], others[0].String(), others[1].String(), others[2].String())
+			for _, other := range others {
+				w.leave(side[0], other)
+			}
+		}
+		w.progress(m...)
+		w.run(10 * second)
+		w.Blocked = nil
+		w.run(3 * second)
+		if m[0].Node.Rival() == "" || m[3].Node.Rival() == "" {
+			w.t.Error("a side takes itself for the whole cluster")
+		}
+		w.stop(m[4], m[5])
+		w.run(5 * second)
+		if rival := m[0].Node.Rival(); rival != "" {
+			w.t.Errorf("%s, which can acknowledge nothing, still stops the others", rival)
+		}
 	})
 }

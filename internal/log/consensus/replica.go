@@ -23,7 +23,8 @@ type replica struct {
 
 	unverified bool   // Its disk may have been rolled back. See verify.
 	mustReach  *Point // The end of the log that it needs before it is verified; nil until it has heard from all.
-	rebooted   bool   // It was unverified, and has yet to be whole.
+	woken      bool   // It is unverified only because of Wake.
+	rebooted   bool   // It was unverified, and may yet turn out to have no witness.
 	// unwitnessed, if not zero, is an index after which entries may have been committed that nobody has now. See seekWitness.
 	unwitnessed uint64
 

@@ -36,6 +36,19 @@ func (l *Log) Inherits(h History, stream string, position uint64) bool {
 	return l.node.Inherits(h, stream, position)
 }
 
+// MayPrecede reports whether the log may have been rolled back to before h, as far as it has heard yet.
+func (l *Log) MayPrecede(h History) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.node.MayPrecede(h)
+}
+
+// Rival names a member that is at work in another recovery of the same history, if there is one. Neither side has all that is acknowledged.
+func (l *Log) Rival() string {
+	rival, _ := l.rival.Load().(string)
+	return rival
+}
+
 // Breaks returns the positions of a stream after which a restore or a recovery may have lost entries, oldest first.
 // To its users, a restored stream looks as if all up to the backup had been trimmed.
 func (l *Log) Breaks(stream string) []uint64 {

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/log/consensus"
 	"vouch/internal/log/mesh"
 	"vouch/internal/log/placement"
@@ -49,6 +50,7 @@ type Log struct {
 	mesh      *mesh.Mesh // nil if it is alone.
 	placement atomic.Pointer[placement.Map]
 	history   atomic.Pointer[History] // Set once, before Open returns.
+	rival     atomic.Value            // A string.
 	gossip    gossip
 
 	mu        sync.Mutex // Guards the node and the rest of this group. Release it with unlock.
@@ -60,6 +62,7 @@ type Log struct {
 	callers   map[string]string // The addresses of those who may be members that this one has not heard of.
 	isolated  bool              // It listens to them.
 	claimed   map[string]string // The address that each member last gave for itself.
+	sleep     sleepWatch
 	message   *consensus.Message
 	encode    func([]byte) []byte // Encodes that.
 
@@ -132,7 +135,7 @@ func (l *Log) start() error {
 	if saved.Unread != nil && (cfg.Dispensable == nil || !cfg.Dispensable()) {
 		return errors.Join(saved.Unread, files.Close())
 	}
-	l.wal = files
+	l.wal, l.sleep = files, newSleepWatch(clock.Machine(), cfg.Clock)
 	l.node, err = consensus.New(consensus.Config{
 		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
 		Started: l.cfg.Clock.Now().UnixMilli(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
@@ -174,6 +177,7 @@ func (l *Log) close() error {
 func (l *Log) do(input func()) {
 	l.mu.Lock()
 	defer l.unlock()
+	l.sleep.check(l.node)
 	input()
 }
 
@@ -215,6 +219,7 @@ func (l *Log) tick() {
 		case <-ticker.C:
 			l.do(func() {
 				l.node.Tick(l.cfg.Clock.Now().UnixMilli())
+				l.rival.Store(l.node.Rival())
 				l.callBack()
 			})
 		case <-l.life.Done():

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
@@ -19,6 +20,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/wire/refusal"
 )
 
 // A position means something only within one history of the log, and a store lives in just one. So the
@@ -82,6 +84,9 @@ func adoptReplica(ctx context.Context, cfg Config, stream string, was shardlog.H
 		return fmt.Errorf("%s holds samples of the cluster %q, and the log is that of %q; correct --members or --dir, "+
 			"restore a backup if the logs are lost, or empty this server's folder if its samples are not wanted", cfg.Dir, was.Cluster, is.Cluster)
 	}
+	if err := awaitHistory(ctx, cfg, was); err != nil {
+		return err
+	}
 	position, err := rawstore.Position(dir)
 	for ; err != nil; position, err = rawstore.Position(dir) { // It may be the only copy, so an error decides nothing.
 		cfg.Logger.Error("cannot read a checkpoint; still trying; check the disk, and if other servers have the shard, its folder can be deleted", "folder", dir, "err", err)
@@ -93,6 +98,39 @@ func adoptReplica(ctx context.Context, cfg Config, stream string, was shardlog.H
 		return nil
 	}
 	return setAside(cfg, stream, was)
+}
+
+// awaitHistory keeps a folder that may be newer than the log, and so the only copy, until it is known which of the two is out of date.
+func awaitHistory(ctx context.Context, cfg Config, was shardlog.History) error {
+	for tries := 1; cfg.Restore == nil && cfg.Log.MayPrecede(was); tries++ {
+		err := fmt.Errorf("%s is of a history that the log has never heard of, so the log may be old; start the other servers, or bring back the newer log; "+
+			"failing that, rename its file %s to %s and use --force-join, or delete the folder if its samples are not wanted", cfg.Dir, markOf(was), markOf(cfg.Log.History()))
+		if len(cfg.Log.Members()) == 1 {
+			return err
+		}
+		if tries%100 == 20 {
+			cfg.Logger.Error("the store cannot be opened yet; start the other servers", "err", err)
+		}
+		select {
+		case <-time.After(minReopenBackoff):
+		case <-cfg.Log.Superseded():
+			return shardlog.ErrClosed
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// checkRival refuses while the cluster is split in two. Answers would lack the other side's samples, and one side's will be given up.
+func (s *Store) checkRival() error {
+	if s.cfg.Log == nil { // Only in tests.
+		return nil
+	}
+	if rival := s.cfg.Log.Rival(); rival != "" {
+		return refusal.New(refusal.Unavailable, "%s and %s are in different recoveries of the cluster; stop the servers of one side, and empty their folders", s.cfg.Name, rival)
+	}
+	return nil
 }
 
 func markOf(h shardlog.History) string { return historyPrefix + h.Cluster + "-" + h.ID }

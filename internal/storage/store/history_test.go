@@ -1,9 +1,13 @@
 package store
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +15,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/log/shardlog"
+	"vouch/internal/storage/backup"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -136,4 +142,85 @@ func TestABlankedBatchOfACollectorDoesNotTakeTheLaterOnesWithIt(t *testing.T) {
 	if n.samples()[saved[1]] {
 		t.Error("no batch was lost, so this shows nothing")
 	}
+}
+
+func TestAStoreIsNotSetAsideForALogFromBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	first, second := n.saveAndLoseTheLogsEnd()
+	old := t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(n.log.Dir)))
+	n.forceJoin()
+	saved := slices.Concat(first, second, n.save("third-", 2))
+	newer := n.cfg.Log.History()
+	n.close()
+
+	n.log.Dir, n.log.ConsentToRecovery = old, true
+	var err error
+	n.cfg.Log, err = shardlog.Open(t.Context(), n.log)
+	must(t, err)
+	if s, err := Open(t.Context(), n.cfg); err == nil {
+		must(t, s.Close())
+		t.Fatal("the only copy of the samples was given up")
+	}
+	must(t, os.Rename(filepath.Join(n.cfg.Dir, markOf(newer)), filepath.Join(n.cfg.Dir, markOf(n.cfg.Log.History())))) // As the error advises.
+	n.close()
+	n.forceJoin()
+	n.wantAtOnce(saved)
+}
+
+func TestTheTimeOfBlankedEntriesIsNamedAsLost(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	var times []int64
+	for _, producer := range []string{"before", "blanked", "after"} {
+		times = append(times, n.save(producer, 1)[0].t)
+		n.close()
+		n.open() // Each start begins a new file of the log.
+	}
+	n.awaitReady()
+	time.Sleep(10 * time.Millisecond)
+	n.close()
+	must(t, os.RemoveAll(filepath.Join(n.cfg.Dir, "shard-0")))
+	files, err := filepath.Glob(filepath.Join(n.log.Dir, "*.wal"))
+	must(t, err)
+	must(t, os.Truncate(files[1], 0))
+	n.forceJoin()
+	if lost := n.readers()[0].Roster().Lost(); len(lost) != 2 || lost[0].From > times[1] || lost[0].To < times[2] {
+		t.Errorf("%v is named, for the blanks at %d and the recovery", lost, times[1])
+	}
+}
+
+func TestABackupWhosePieceIsAtAnotherPositionIsRefused(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	n.save("host-", 1)
+	snapshot := httptest.NewRecorder()
+	must(t, n.store.Load().Backup(t.Context(), "shard-0", snapshot))
+	position, err := rawstore.SnapshotPosition(bytes.NewReader(snapshot.Body.Bytes()))
+	must(t, err)
+	for _, claimed := range []uint64{position, position ^ 1<<20} {
+		b := backupOf(t, snapshot.Body.Bytes(), claimed)
+		r := newHandle(&Store{cfg: Config{Dir: t.TempDir(), Restore: b, Logger: n.cfg.Logger}}, 0, "shard-0").replica
+		restored, err := r.restore(1)
+		if checked := CheckPosition(b, b.Piece("shard-0")); restored != (claimed == position) || (err == nil) != restored || (checked == nil) != restored {
+			t.Errorf("a piece at %d that is said to be at %d: the check gives %v, and the restore %v", position, claimed, checked, err)
+		}
+	}
+}
+
+func backupOf(t *testing.T, snapshot []byte, position uint64) *backup.Backup {
+	dir := t.TempDir()
+	w, err := backup.Create(dir)
+	must(t, err)
+	piece, err := w.Add("shard-0", func(to io.Writer) (uint64, error) {
+		_, err := to.Write(snapshot)
+		return position, err
+	})
+	must(t, err)
+	_, err = w.Finish(backup.Manifest{Pieces: []backup.Piece{piece}})
+	must(t, err)
+	b, err := backup.Open(dir)
+	must(t, err)
+	return b
 }

@@ -35,6 +35,11 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 	} else if err != nil {
 		doubt = s.cfg.Name + " does not know the time"
 	}
+	if err := s.checkRival(); err != nil && !need.Unconfirmed {
+		return nil, "", err
+	} else if err != nil {
+		doubt = s.cfg.Name + " is in one of two recoveries of the cluster"
+	}
 	began := now()
 	if !need.Timely && s.needsEchoes() {
 		s.awaitEcho(ctx, began)

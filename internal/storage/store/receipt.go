@@ -1,15 +1,20 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
 	"vouch/internal/clock"
+	"vouch/internal/log/shardlog"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
@@ -22,13 +27,21 @@ import (
 // A receipt says that a shard's log took a record between two times, by the cluster's clock.
 type receipt struct {
 	cluster, server uint64 // hashes of the cluster's name and of the server's URL
+	history         uint64 // the ID within the cluster
 	shard           uint64
 	span            batch.Span
 }
 
+// letterheadOf returns what all of a store's receipts have in common.
+func letterheadOf(cfg *Config) receipt {
+	h := cfg.Log.History()
+	id, _ := strconv.ParseUint(h.ID, 16, 64) // The log has written it so.
+	return receipt{cluster: xxhash.Sum64String(h.Cluster), server: xxhash.Sum64String(cfg.Peers()[cfg.Name]), history: id}
+}
+
 func (r receipt) String() string {
 	var data []byte
-	for _, n := range []uint64{r.cluster, r.server, r.shard, uint64(r.span.From), uint64(r.span.To)} {
+	for _, n := range []uint64{r.cluster, r.server, r.history, r.shard, uint64(r.span.From), uint64(r.span.To)} {
 		data = binary.AppendUvarint(data, n)
 	}
 	return hex.EncodeToString(data)
@@ -37,7 +50,7 @@ func (r receipt) String() string {
 func parseReceipt(text string) (_ receipt, ok bool) {
 	data, err := hex.DecodeString(text)
 	d := codec.NewDecoder(data)
-	r := receipt{d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), batch.Span{From: int64(d.Uvarint64()), To: int64(d.Uvarint64())}}
+	r := receipt{d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), batch.Span{From: int64(d.Uvarint64()), To: int64(d.Uvarint64())}}
 	return r, err == nil && d.End() == nil
 }
 
@@ -50,8 +63,9 @@ func (s *Store) Receipt(encoded [][]byte, verdicts []batch.Verdict, began int64)
 		}
 		h, _ := batch.HeaderOf(encoded[i]) // It has been saved.
 		if t := s.handles[batch.ShardOf(h.Producer, len(s.handles))]; t.local() != nil && !batch.IsProbe(h, encoded[i]) {
-			span := batch.Span{From: began, To: s.cfg.Clock.Now().UnixMilli()}
-			return receipt{xxhash.Sum64String(s.cfg.Log.History().Cluster), s.address, uint64(t.index), span}.String()
+			r := s.letterhead
+			r.shard, r.span = uint64(t.index), batch.Span{From: began, To: s.cfg.Clock.Now().UnixMilli()}
+			return r.String()
 		}
 	}
 	return ""
@@ -83,11 +97,11 @@ func (s *Store) JudgeReceipt(text, host string) (done bool) {
 
 // lossOf returns the time that a receipt shows to be lost, or zero. If it is too soon to tell, known is false.
 func (s *Store) lossOf(r receipt) (lost batch.Span, known bool) {
-	if r.cluster == xxhash.Sum64String(s.cfg.Log.History().Cluster) {
-		if r.shard >= uint64(len(s.handles)) || s.handles[r.shard].replica.core.Load() == nil {
-			return lost, r.shard >= uint64(len(s.handles)) || !s.handles[r.shard].kept.Load()
+	if r.cluster == s.letterhead.cluster {
+		if r.shard >= uint64(len(s.handles)) || !s.handles[r.shard].kept.Load() {
+			return lost, true
 		}
-		return s.handles[r.shard].replica.silences.around(r.span)
+		return s.handles[r.shard].replica.lossOf(r)
 	}
 	// A collector that was only moved here has a receipt from other servers, or from a time when this cluster was there too.
 	if founded := s.cfg.Log.Founded(); r.span.To < founded {
@@ -100,12 +114,36 @@ func (s *Store) lossOf(r receipt) (lost batch.Span, known bool) {
 	return lost, true
 }
 
+func (r *replica) lossOf(shown receipt) (lost batch.Span, known bool) {
+	core := r.core.Load()
+	if core == nil || !r.serving() {
+		return lost, false
+	}
+	if lost = r.lossAfterRecovery(core.Roster().Lost(), shown); lost != (batch.Span{}) && lost.To <= r.store.cfg.Clock.Now().UnixMilli() {
+		return lost, true
+	}
+	return r.silences.around(shown.span)
+}
+
+// lossAfterRecovery is for servers that a recovery did without, though they were only cut off. They may have gone on for longer than it has named.
+func (r *replica) lossAfterRecovery(named []batch.Span, shown receipt) (lost batch.Span) {
+	if shown.history == r.store.letterhead.history || len(named) == 0 {
+		return lost
+	}
+	log, until := r.store.cfg.Log, slices.MaxFunc(named, func(a, b batch.Span) int { return cmp.Compare(a.To, b.To) }).To
+	theirs := shardlog.History{Cluster: log.History().Cluster, ID: fmt.Sprintf("%016x", shown.history)}
+	if shown.span.To <= until || log.Inherits(theirs, r.stream, math.MaxUint64) {
+		return lost
+	}
+	return batch.Span{From: until, To: shown.span.To}
+}
+
 // recordLosses tells every shard, since no receipt may be left of the others.
 func (s *Store) recordLosses(ctx context.Context) {
 	for {
 		select {
 		case lost := <-s.losses:
-			s.cfg.Logger.Error("a collector has had samples acknowledged that the log lacks, so the servers' disks were emptied or rolled back; "+
+			s.cfg.Logger.Error("a collector has had samples acknowledged that the log lacks, so disks were emptied, rolled back or given up; "+
 				"answers name that time as lost; restore a backup if there is one, and repeat the changes of queries and rules since", "until", lost.To)
 			r := record{mended: true, flags: isLoss | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), lost: lost} // It must not move the producers' timers.
 			data := r.appendHeader(nil)

@@ -111,3 +111,23 @@ func TestAnEmptyEntryOfTheLogIsNamedAsLostTimeThoughTheStoreRestarts(t *testing.
 		t.Errorf("the time after %d is not named", at)
 	}
 }
+
+func TestAReceiptShowsThatServersWentOnAfterARecoveryWithoutThem(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	kept, _ := n.saveForReceipt("host")
+	n.saveAndLoseTheLogsEnd()
+	n.forceJoin()
+	named := n.readers()[0].Roster().Lost()
+	n.showUntilDone(kept)
+
+	later, _ := parseReceipt(kept)
+	later.span = batch.Span{From: named[0].To + 60_000, To: named[0].To + 60_010}
+	r := n.replicaOf("host")
+	if lost := r.lossAfterRecovery(named, later); lost != (batch.Span{From: named[0].To, To: later.span.To}) {
+		t.Errorf("%v is lost, after %v", lost, named)
+	}
+	if now := n.readers()[0].Roster().Lost(); !slices.Equal(now, named) {
+		t.Errorf("a receipt from before the recovery has made %v of %v", now, named)
+	}
+}

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"vouch/internal/clock"
@@ -95,7 +94,6 @@ func Streams(shards int) []string {
 type Store struct {
 	cfg     Config
 	history string
-	address uint64 // a hash of its URL, for receipts
 	handles []*handle
 	mux     *http.ServeMux
 	lock    fileutil.Releaser
@@ -112,8 +110,9 @@ type Store struct {
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements
 
-	losses   chan batch.Span // that are yet to be put in the logs
-	accusers share.Crowd     // the hosts whose receipts show one
+	letterhead receipt
+	losses     chan batch.Span // that are yet to be put in the logs
+	accusers   share.Crowd     // the hosts whose receipts show one
 
 	retention       retention
 	loggedRetention time.Duration // belongs to the compactions
@@ -155,7 +154,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
 	s.retention.age, s.loggedRetention = cfg.Retention, cfg.Retention
-	s.losses, s.address = make(chan batch.Span, 1), xxhash.Sum64String(cfg.Peers()[cfg.Name])
+	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
 	s.delegated = make(chan struct{}, 2*s.summaryTurns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {

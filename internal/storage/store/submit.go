@@ -54,7 +54,7 @@ func (s *Store) count(ctx context.Context, encodedBatches [][]byte, how submitOp
 
 // submit relays the batches of shards that are only mirrored here, unless they have had their one hop.
 func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitOptions) ([]batch.Verdict, error) {
-	if err := s.checkClock(); err != nil {
+	if err := cmp.Or(s.checkClock(), s.checkRival()); err != nil {
 		s.pauseAbsence()
 		return nil, err
 	}

@@ -1,0 +1,50 @@
+package shardlog
+
+import (
+	"time"
+
+	"vouch/internal/clock"
+)
+
+// longSleep is less than it takes to snapshot a virtual machine, run it on and roll it back, and more than a live migration stops it for.
+const longSleep = 10 * time.Second
+
+// A sleeper is a consensus.Node.
+type sleeper interface {
+	Wake()
+	NeverSlept()
+}
+
+// A sleepWatch notices that the wall clock has gained much on the monotonic one. Either the machine was suspended,
+// or its clock was set ahead. Only the other servers can say which, and that takes a moment, so it first assumes the worse.
+type sleepWatch struct {
+	machine clock.Source
+	cluster *clock.Clock
+
+	lead        time.Duration // Of the wall clock over the monotonic one, at the last look.
+	clusterLead time.Duration // Likewise of the cluster's time, but it stays as it was while a gain is unexplained.
+	unexplained bool
+	woke        time.Duration // When that gain was noticed.
+}
+
+func newSleepWatch(machine clock.Source, cluster *clock.Clock) sleepWatch {
+	wall, monotonic := machine()
+	return sleepWatch{machine: machine, cluster: cluster, lead: wall - monotonic}
+}
+
+// check comes before each input of the node.
+func (w *sleepWatch) check(n sleeper) {
+	wall, monotonic := w.machine()
+	clusterLead := time.Duration(w.cluster.Now().UnixNano()) - monotonic
+	switch {
+	case wall-monotonic >= w.lead+longSleep:
+		w.unexplained, w.woke = true, monotonic
+		n.Wake()
+	case !w.unexplained, clusterLead > w.clusterLead+longSleep/2: // The cluster's time has leapt too, so it did sleep.
+		w.unexplained, w.clusterLead = false, clusterLead
+	case !w.cluster.MayHaveSlept(monotonic-w.woke) && w.cluster.Doubt() == nil:
+		w.unexplained = false
+		n.NeverSlept()
+	}
+	w.lead = wall - monotonic
+}
