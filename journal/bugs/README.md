@@ -6,7 +6,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
-- [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
+- [A pushing host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
 - [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
@@ -93,6 +93,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The documented recovery from two dead machines never ended](dead-machines-never-replaced.md)
 - [A deleted series came back from the standby of a pair](deleted-series-returns-from-standby.md)
 - [A deletion missed the summaries whose samples the retention had dropped](deletion-missed-summaries-past-retention.md)
+- [A deploy that changed an image tag, a chart or a zone was withheld, and paged](deploys-that-change-labels.md)
 - [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](disks-that-fail-together-said-nothing.md)
 - [The emptied source of a move said that it was ready, so the next disk was replaced too soon](emptied-source-of-a-move-was-ready.md)

@@ -4,6 +4,6 @@
 
 **Cause.** It is the price of [not paging for new and removed targets](pushed-targets-page-as-dead.md). Until its stale markers come, a target that Prometheus has removed sends just what a dead one does, which is nothing.
 
-**Fix.** None is possible from the samples alone, and a late page is the lesser harm. A target that a collector scrapes does not wait.
+**Fix.** None is possible. Take a Prometheus that scrapes one target every minute, and pushes. In one history the target is removed, and the next request has its stale markers, 66 s after a scrape was due. In the other the machine dies, with that Prometheus. Until then the requests are the same, so a page at 30 s would come for every removal too, and is false. That the sender has other targets which go on cannot settle it either, since remote write does not say which sender a request is from. A target that dies while its Prometheus lives pages at once, by its own `up` of 0. So the wait is only for intervals over 18 s, and both histories are named at once. A target that a collector scrapes does not wait.
 
 **Test.** `TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue`, which is expected to fail.

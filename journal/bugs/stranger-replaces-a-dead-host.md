@@ -8,4 +8,4 @@
 
 **Test.** `TestAStrangerReplacesNobody` and `TestAGroupThatNoSuccessorHasFedStaysWithheld` in `internal/query/coverage`.
 
-**Cost.** A deploy without stale markers that drops a job or a target label looks like a death. After any such deploy, a group like `code="500"` that no new pod feeds is withheld for up to 15 minutes. A newcomer of the very same kind still hides a death.
+**Cost.** A deploy without stale markers that drops a job or a target label looks like a death. A newcomer of the very same kind [can still hide a death](a-newcomer-hides-a-death.md).

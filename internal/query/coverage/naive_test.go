@@ -122,7 +122,7 @@ func (o twin) excuse(d *doubt, replacements func() map[string]Replacement, g eng
 		return
 	}
 	for _, a := range d.absentees {
-		if r, ok := replacements()[a.of.ID]; ok && !d.pattern.contradicts(r.By.Common) {
+		if r, ok := replacements()[a.of.ID]; ok && !unmarked(d.pattern).rulesOut(a.of.Catalog, r.By) {
 			gone := o.after(g, r.excuse(*a.of).Gone)
 			if !slices.Contains(o.fed(r.By), d.pattern.hash()) && unmarked(d.pattern).setsApart(a.of.Catalog, r.By) {
 				a.excused = slices.Clone(a.missing)

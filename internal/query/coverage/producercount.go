@@ -370,7 +370,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 	}
 	for g, feeds := range groups {
 		excused := batch.Forever
-		if replaced.By != nil && !g.own && !g.pattern.contradicts(replaced.By.Common) {
+		if replaced.By != nil && !g.own && !g.pattern.rulesOut(a.Catalog, replaced.By) {
 			excused = t.lastStep(replaced.gone(a))
 		}
 		here := slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return !l.from.has(g) })

@@ -25,13 +25,32 @@ const (
 // personal matches the labels that a deploy may change: those of a pod, its machine or its version.
 // A label that is not known here keeps an absentee counted as missing, which is the safe mistake.
 var personal = regexp.MustCompile(`(?i)(^|[_.])((instance|pod|node|host|replicaset|task|alloc|image|build)(_?name|[_.]name|[_.]u?id)?` +
-	`|container[_.]id|ip|address|uid|pid|version|revision|generation|hash|sha|commit)$`)
+	`|container[_.]id|ip|address|uid|pid|version|revision|generation|hash|sha|commit|(image|git|build)[_.]?tags?|digest|chart|start[_.]time)$`)
+
+// ofPod matches the labels that show a producer to be a pod, or the like. A scheduler may start its successor anywhere, so
+// those that ofPlace matches are personal to it too. A host in one zone takes the place of none in another.
+var (
+	ofPod   = regexp.MustCompile(`(?i)(^|[_.])((pod|replicaset|task|alloc)(_?name|[_.]name|[_.]u?id|[_.]arn)?|container[_.]id)$`)
+	ofPlace = regexp.MustCompile(`(?i)(^|[_.])(zone|az|rack|node_?pool|node_?group|instance[_.]type|host[_.]type)$`)
+)
+
+func isPod(shared labels.Labels) (is bool) {
+	shared.Range(func(l labels.Label) { is = is || ofPod.MatchString(l.Name) })
+	return is
+}
 
 // A Replacement is a new producer that has taken the place of an absent one.
 type Replacement struct {
 	By *roster.Catalog
 	// From is when the absentee ceased to be missed. It is batch.Never if one followed the other closely.
 	From int64
+	// Pages says that the absentee must page all the same. It is a host whose collector has not signed off, and
+	// that another was added does not show that it was meant to go.
+	Pages bool
+}
+
+func replacement(a *roster.Absentee, by *roster.Catalog, from int64) Replacement {
+	return Replacement{by, from, a.Scraped() && !isPod(a.Common)}
 }
 
 // gone returns the time after which a replaced producer counts neither for nor against.
@@ -108,7 +127,7 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 	found := map[string]Replacement{}
 	for _, a := range leavers {
 		if by := pool.take(a, a.Through+handover); by != nil {
-			found[a.ID] = Replacement{by, batch.Never}
+			found[a.ID] = replacement(a, by, batch.Never)
 		}
 	}
 	for _, a := range leavers {
@@ -116,7 +135,7 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 			continue
 		}
 		if by := pool.take(a, a.Gone); by != nil {
-			found[a.ID] = Replacement{by, by.Born - 1}
+			found[a.ID] = replacement(a, by, by.Born-1)
 		}
 	}
 	return found
@@ -132,7 +151,7 @@ type pool struct {
 	producerLabel string
 	kinds         []*kind
 	fitting       map[string][]*kind // by the key of an absentee's kind
-	personal      map[string]bool    // by label name
+	roles         map[string]role    // by label name
 	stopped       map[string]int64   // by ID, the last samples of those that are silent or retired
 }
 
@@ -147,7 +166,7 @@ func byBirth(a, b *roster.Catalog) int {
 }
 
 func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
-	p, byKey := &pool{producerLabel, nil, map[string][]*kind{}, map[string]bool{}, map[string]int64{}}, map[string]*kind{}
+	p, byKey := &pool{producerLabel, nil, map[string][]*kind{}, map[string]role{}, map[string]int64{}}, map[string]*kind{}
 	var newcomers []*roster.Catalog
 	for _, list := range r.Lists {
 		for _, c := range list.Catalogs { // Absent ones too: the next deploy may have replaced them in turn.
@@ -177,14 +196,25 @@ func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
 	return p
 }
 
+// A role is what a label's name says.
+type role struct{ personal, ofPod, ofPlace bool }
+
+func (p *pool) roleOf(name string) role {
+	r, known := p.roles[name]
+	if !known {
+		r = role{name == p.producerLabel || schema.IsMetadataLabel(name) || personal.MatchString(name), ofPod.MatchString(name), ofPlace.MatchString(name)}
+		p.roles[name] = r
+	}
+	return r
+}
+
 func (p *pool) kindOf(c *roster.Catalog) (jobs []labels.Labels, key string) {
 	for _, shared := range c.Jobs() {
 		b := labels.NewScratchBuilder(shared.Len())
+		pod := false
+		shared.Range(func(l labels.Label) { pod = pod || p.roleOf(l.Name).ofPod })
 		shared.Range(func(l labels.Label) {
-			if _, known := p.personal[l.Name]; !known {
-				p.personal[l.Name] = l.Name == p.producerLabel || schema.IsMetadataLabel(l.Name) || personal.MatchString(l.Name)
-			}
-			if !p.personal[l.Name] {
+			if role := p.roleOf(l.Name); !role.personal && !(pod && role.ofPlace) {
 				b.Add(l.Name, l.Value)
 			}
 		})
@@ -245,11 +275,34 @@ func (p Pattern) contradicts(common labels.Labels) bool {
 	return slices.ContainsFunc(p, func(l labels.Label) bool { return common.Has(l.Name) && common.Get(l.Name) != l.Value })
 }
 
-// setsApart reports whether the pattern has a label that some series of an absentee has, and none of its successor.
-// That may be code="500" on a pod that has had no error yet, or service="db" on a host of another service.
+// rulesOut reports whether a successor can never feed a group that its absentee did.
+func (p Pattern) rulesOut(absentee, successor *roster.Catalog) bool {
+	return slices.ContainsFunc(p, func(l labels.Label) bool {
+		return Pattern{l}.contradicts(successor.Common) && !shareAnother(l, absentee, successor)
+	})
+}
+
+// setsApart reports whether the pattern has a label that some series of an absentee has, and none of its successor, such as
+// service="db" on a host of another service. code="500" does not, if they both have code="200" in the same metric.
 func (p Pattern) setsApart(absentee, successor *roster.Catalog) bool {
 	return slices.ContainsFunc(p, func(l labels.Label) bool {
-		with := roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value)})
-		return with.Has(absentee) && !with.Has(successor)
+		with := having(l.Name, l.Value)
+		return with.Has(absentee) && !with.Has(successor) && !shareAnother(l, absentee, successor)
 	})
+}
+
+// shareAnother reports whether, in a metric in which an absentee has a label, both have the same other value of it.
+func shareAnother(l labels.Label, absentee, successor *roster.Catalog) (share bool) {
+	metrics := map[string]bool{}
+	having(l.Name, l.Value).All(absentee, func(series labels.Labels) { metrics[series.Get(model.MetricNameLabel)] = true })
+	for metric := range metrics {
+		ofMetric, values := having(model.MetricNameLabel, metric), map[string]bool{}
+		ofMetric.All(absentee, func(series labels.Labels) { values[series.Get(l.Name)] = true })
+		ofMetric.All(successor, func(series labels.Labels) { share = share || series.Has(l.Name) && values[series.Get(l.Name)] })
+	}
+	return share
+}
+
+func having(name, value string) roster.Selector {
+	return roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, name, value)})
 }

@@ -53,13 +53,17 @@ func TestOnlyASuccessorExcusesAnAbsentee(t *testing.T) {
 		pods     []pods
 		withheld string // steps
 	}{
-		"a deploy":                          {[]pods{old, newcomers(4, shop+`,version="2"`, 21)}, ""},
-		"the new ones start first":          {[]pods{old, newcomers(4, shop, 15)}, ""},
-		"the new ones take a minute":        {[]pods{old, newcomers(4, shop, 25)}, ""},
-		"the new ones take four minutes":    {[]pods{old, newcomers(4, shop, 36)}, "21-35"},
-		"one is not replaced":               {[]pods{old, newcomers(3, shop, 21)}, ""},
-		"half are not replaced":             {[]pods{old, newcomers(2, shop, 21)}, "21-40"},
-		"two deploys in a row":              {[]pods{old, {name: "mid", n: 4, labels: shop, first: 21, last: 28}, newcomers(4, shop, 29)}, ""},
+		"a deploy":                       {[]pods{old, newcomers(4, shop+`,version="2"`, 21)}, ""},
+		"the new ones start first":       {[]pods{old, newcomers(4, shop, 15)}, ""},
+		"the new ones take a minute":     {[]pods{old, newcomers(4, shop, 25)}, ""},
+		"the new ones take four minutes": {[]pods{old, newcomers(4, shop, 36)}, "21-35"},
+		"one is not replaced":            {[]pods{old, newcomers(3, shop, 21)}, ""},
+		"half are not replaced":          {[]pods{old, newcomers(2, shop, 21)}, "21-40"},
+		"two deploys in a row":           {[]pods{old, {name: "mid", n: 4, labels: shop, first: 21, last: 28}, newcomers(4, shop, 29)}, ""},
+		"a new image and chart": {[]pods{{name: "old", n: 4, labels: shop + `,image_tag="1",helm_sh_chart="shop-1"`, first: 1, last: 20},
+			newcomers(4, shop+`,image_tag="2",helm_sh_chart="shop-2"`, 21)}, ""},
+		"in another zone": {[]pods{{name: "old", n: 4, labels: shop + `,topology_kubernetes_io_zone="a"`, first: 1, last: 20},
+			newcomers(4, shop+`,topology_kubernetes_io_zone="b"`, 21)}, ""},
 		"another depot grows":               {[]pods{old, newcomers(4, `job="shop",depot="b"`, 21)}, "21-40"},
 		"another job grows":                 {[]pods{old, newcomers(4, `job="mail",depot="a"`, 21)}, "21-40"},
 		"the others came long before":       {[]pods{old, newcomers(4, shop, 11)}, "21-40"},
@@ -153,4 +157,17 @@ func TestAGroupThatNoSuccessorHasFedStaysWithheld(t *testing.T) {
 	})
 	f.want(`sum by (service) (count_over_time(x[15s]))`, 0.9, "web=4 -db")
 	f.want(`sum by (code) (count_over_time(y[15s]))`, 0.9, "200=3 500=1") // One of them has.
+}
+
+func TestAnErrorThatNoSuccessorHasHadYetWithholdsNothing(t *testing.T) {
+	f := playing(t, 24, func(at int, say func(string, ...any)) {
+		for i := range 3 {
+			if at <= 20 {
+				say("y{instance='old%d',code='200'} 1\ny{instance='old%[1]d',code='500'} 1", i)
+			} else {
+				say("y{instance='new%d',code='200'} 1", i)
+			}
+		}
+	})
+	f.want(`sum by (code) (count_over_time(y[15s]))`, 0.9, "200=3")
 }

@@ -19,7 +19,7 @@ func (g *Progress) fields() [8]int64 {
 
 func progressOf(position uint64, f [8]int64) Progress {
 	return Progress{position: position, Seal: f[0], Through: f[1], forgotten: f[2], interval: int32(f[3]), lateLag: int32(f[4]),
-		excuse: excuse{uint32(f[3] >> 32), f[5]>>16 != 0},
+		excuse: excuse{until: uint32(f[3] >> 32), fresh: f[5]>>16 != 0},
 		delay:  centis(f[5]), lateDelay: centis(f[6]), State: State(f[7] >> 3), waited: f[7]&4 != 0, untimed: f[7]&2 != 0, repaired: f[7]&1 != 0}
 }
 
