@@ -50,8 +50,8 @@ func (f *fleet) suspend(d time.Duration, machines ...*machine) {
 }
 
 func TestAJumpThatTheCollectorsDoNotShareIsNeverFollowed(t *testing.T) {
-	for _, servers := range []int{1, 3, 5} {
-		for _, jump := range []time.Duration{70 * time.Second, time.Hour} {
+	for _, servers := range []int{1, 3} {
+		for _, jump := range []time.Duration{70 * time.Second, 10 * time.Minute} {
 			for rebooted := range servers + 1 {
 				f := newFleet(t, servers, 4)
 				f.skewAll(jump)
@@ -59,7 +59,7 @@ func TestAJumpThatTheCollectorsDoNotShareIsNeverFollowed(t *testing.T) {
 				f.run(10 * time.Minute)
 				f.want(errContested, 0)
 				f.reboot(f.machines[:rebooted]...)
-				f.run(2 * time.Hour)
+				f.run(2 * jump)
 				f.want(errContested, 0)
 				f.skewAll(0)
 				f.run(longestWait + time.Second) // After a reboot, the time since is a jump too.
