@@ -10,7 +10,6 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/wire/batch"
 )
 
 // What is here serves Request.Alerting.
@@ -35,17 +34,9 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 	if age := now - f.at; 0 <= age && age < replacementsLife || len(shards) == 0 || slices.Contains(shards, shard.Omitted) {
 		return f.found
 	}
-	var completeness roster.Completeness
-	completeness.Reset()
-	for i, s := range shards {
-		if i == len(f.scopes) {
-			f.scopes = append(f.scopes, roster.NewScope([]roster.Selector{roster.NewSelector(nil)}))
-		}
-		if _, err := s.Roster().Read(f.scopes[i], s.Position(), roster.Demand{Reads: batch.Span{From: now, To: now}, Staleness: batch.Forever}, &completeness); err != nil {
-			return f.found
-		}
+	if found, err := e.replacementsAt(shards, positionsOf(shards), now); err == nil {
+		f.at, f.found = now, found
 	}
-	f.at, f.found = now, coverage.Replacements(&completeness, e.cfg.ProducerLabel)
 	return f.found
 }
 

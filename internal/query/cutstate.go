@@ -119,9 +119,11 @@ func (a *attempt) reads(g engine.Grid) batch.Span {
 // clockSkew is how far a client's clock may be ahead of ours, in milliseconds, and still find max_staleness kept.
 const clockSkew = 250
 
-func (a *attempt) positions() []uint64 {
-	positions := make([]uint64, len(a.shards))
-	for i, s := range a.shards {
+func (a *attempt) positions() []uint64 { return positionsOf(a.shards) }
+
+func positionsOf(shards []shard.Reader) []uint64 {
+	positions := make([]uint64, len(shards))
+	for i, s := range shards {
 		positions[i] = s.Position()
 	}
 	return positions

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestAHostsPartialsCannotSpeakForAnother(t *testing.T) {
@@ -98,4 +100,51 @@ func TestPartialsAreReadOnlyByTheViewListThatTheyName(t *testing.T) {
 	if got, want := []uint64{send(0, true), send(0, false), send(1, false), send(1, true)}, []uint64{1, 2, 2, 3}; !slices.Equal(got, want) {
 		t.Errorf("the partials taken were %v, want %v", got, want)
 	}
+}
+
+// lie has a host save x = 1, and send the partials of some other series. It returns what summaries and raw samples then give.
+func lie(t *testing.T, expr, claimed string) (summary, exact string) {
+	r := querytest.New(t, 1, epoch)
+	r.Declare(plan.Query{Expr: expr})
+	at := func(text string) []promql.Series { return querytest.Series(t, r.Now(), time.Second, text) }
+	opened, sealed := r.Send(&batch.Batch{Producer: "liar", Kind: batch.Open, Seq: 1}), r.Now()
+	for seq := range uint64(12) {
+		r.Advance(5 * time.Second)
+		version, views := r.ShardOf("liar").Views("liar")
+		b := &batch.Batch{
+			Producer: "liar", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq + 1, Seal: r.Now(), Plan: version, Since: batch.Never,
+			Partials: partial.NewEvaluator(views).Partials(at(claimed), 0, batch.Never, sealed, r.Now()),
+		}
+		own := at(`x{instance="liar"} 1`)[0]
+		b.Samples.Add(own.Metric, own.Floats, nil)
+		r.Send(b)
+		r.Backfill()
+		sealed = r.Now()
+	}
+	r.Advance(time.Second)
+	ask := func(source certificate.Source) string {
+		a, err := r.Ask(expr, querytest.At(sealed), querytest.From(source))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a.Value.String()
+	}
+	return ask(certificate.Summary), ask(certificate.Exact)
+}
+
+func TestAHostsPartialsWeighNoMoreThanItsSeries(t *testing.T) {
+	const three = "x{instance='liar',i='1'} 5\nx{instance='liar',i='2'} 5\nx{instance='liar',i='3'} 5"
+	for _, expr := range []string{`count(x)`, `avg(x)`, `count(label_replace(x, "a", "b", "", ""))`} {
+		if summary, exact := lie(t, expr, three); summary != exact {
+			t.Errorf("%s is %s from summaries, and %s from the samples", expr, summary, exact)
+		}
+	}
+}
+
+func TestAHostsPartialsHaveTheValuesOfItsSamples(t *testing.T) {
+	var symptom error
+	if summary, exact := lie(t, `sum(x)`, `x{instance="liar"} 666`); summary != exact {
+		symptom = fmt.Errorf("summaries say %s, and the samples %s", summary, exact)
+	}
+	testkit.KnownIssue(t, "a-host-can-lie-about-its-own-values", symptom)
 }

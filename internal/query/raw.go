@@ -70,7 +70,7 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		}
 		var annos annotations.Annotations
 		ctx = exact.WithClaim(ctx, a.claim(sources.cost()/int64(max(1, len(sources)))))
-		if value, annos, err = a.evaluateOn(ctx, expr, sources, nil); err != nil {
+		if value, annos, err = a.evaluateOn(a.withRosters(ctx), expr, sources, nil); err != nil {
 			return err
 		}
 		if err := a.chargeReply(value); err != nil {

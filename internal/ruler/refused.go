@@ -41,7 +41,7 @@ func (r *Ruler) noteRefusals(shards []shard.Reader, now int64) {
 	var last roster.Refusal
 	for _, s := range shards {
 		// A refused sample is missing for a lookback, unless its series has ended or been taken since.
-		s.Roster().Absences(now-refusedFor+engine.Lookback.Milliseconds(), func(c *roster.Catalog, a *roster.Absence) {
+		s.Roster().Absences(s.Position(), now-refusedFor+engine.Lookback.Milliseconds(), func(c *roster.Catalog, a *roster.Absence) {
 			if a.Cause == roster.Limited && !a.Open() {
 				producers = append(producers, c.ID)
 			}

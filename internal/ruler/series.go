@@ -16,7 +16,6 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/shard"
 )
 
 const (
@@ -68,11 +67,11 @@ func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint 
 	case query.Alerts:
 		all = alertTimelines(r.Ledger(), mint)
 	case query.ProducerIncomplete:
-		shards, err := r.cfg.Engine.Shards(ctx)
+		rosters, err := r.cfg.Engine.Rosters(ctx)
 		if err != nil {
 			return nil, err
 		}
-		all = incompleteTimelines(shards, mint)
+		all = incompleteTimelines(rosters, mint)
 	case query.ServerUp:
 		members := r.cfg.Members()
 		r.mu.RLock()
@@ -87,14 +86,17 @@ func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint 
 // presenceTimelines lets one live host stand for its group under `max by`, which is how a rule asks
 // whether a depot is dark. The engine is then spared a series for each host of the fleet.
 func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []timeline, _ error) {
-	shards, err := r.cfg.Engine.Shards(ctx)
+	rosters, err := r.cfg.Engine.Rosters(ctx)
+	if err != nil {
+		return nil, err
+	}
 	name, underMax := engine.MetricName(matchers), hints != nil && hints.Func == "max" && hints.By
 	var by []string
 	if underMax {
 		by = slices.Sorted(slices.Values(hints.Grouping))
 	}
 	var group []byte
-	replaced := r.cfg.Engine.Replacements(shards)
+	replaced := rosters.Replacements()
 	liveSince := map[string]int64{} // by group
 	visit := func(c *roster.Catalog, changes []roster.Change) {
 		stands := underMax && len(changes) == 1 && changes[0].State == roster.Live
@@ -119,10 +121,10 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 			liveSince[string(group)] = changes[0].At
 		}
 	}
-	for _, s := range shards {
-		s.Roster().Presence(mint, r.cfg.Overdue.Milliseconds(), name == query.ProducerAbsent, visit)
+	for i, s := range rosters.Shards {
+		s.Roster().Presence(rosters.Positions[i], mint, r.cfg.Overdue.Milliseconds(), name == query.ProducerAbsent, visit)
 	}
-	return all, err
+	return all, nil
 }
 
 // untilReplaced ends the last absence of a producer that has a successor. Nobody is to be paged for it.
@@ -210,10 +212,10 @@ var states = map[roster.Cause]string{
 }
 
 // incompleteTimelines has the times at which a producer lacks some of its series, by their state.
-func incompleteTimelines(shards []shard.Reader, mint int64) []timeline {
+func incompleteTimelines(rosters *query.Rosters, mint int64) []timeline {
 	var phases []phase
-	for _, s := range shards {
-		s.Roster().Absences(mint, func(c *roster.Catalog, a *roster.Absence) {
+	for i, s := range rosters.Shards {
+		s.Roster().Absences(rosters.Positions[i], mint, func(c *roster.Catalog, a *roster.Absence) {
 			b := labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, query.ProducerIncomplete).Set("state", states[a.Cause])
 			phases = append(phases, phase{b.Labels(), valueSpan{max(a.From+1, 0), a.To + 1, presenceEvery, 1}})
 		})

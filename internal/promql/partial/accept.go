@@ -80,11 +80,12 @@ type Acceptor struct {
 }
 
 // Accept adds a collector's partial to a sink. It reports false, and adds nothing, if the rows are
-// malformed or speak for a group that does not follow from the task's series. Where only the engine
+// malformed, have more members than the task has series, or speak for a group that does not follow from those. Where only the engine
 // could tell, it takes any group for which mine is true. floats says whether any row has a float.
 func (a *Acceptor) Accept(t *Task, s Sent, mine func(labels.Labels) bool, sink Sink) (floats, ok bool) {
 	a.keys, a.states, a.encoded = a.keys[:0], a.states[:0], a.encoded[:0]
 	d, hashes := codec.NewDecoder(s.rows), codec.NewDecoder(s.hashes)
+	var members uint64
 	for group := 0; d.Len() > 0; group++ {
 		head := d.Uvarint64()
 		if head == skipGroups {
@@ -100,6 +101,9 @@ func (a *Acceptor) Accept(t *Task, s Sent, mine func(labels.Labels) bool, sink S
 			key, known = t.Groups.listed(hashes.Le64(), &group)
 		}
 		if !known || !a.read(&d, head, t.View.Def.Merge.Kind) {
+			return false, false
+		}
+		if members += a.states[len(a.keys)].Count(); members > uint64(len(t.Series)) { // It could outweigh a fleet in a mean or a quantile.
 			return false, false
 		}
 		a.keys = append(a.keys, key)

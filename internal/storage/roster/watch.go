@@ -10,8 +10,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// What is here serves rules, which wait for each step and look back on it. It reads the newest
-// published position, from any goroutine.
+// What is here serves rules, which wait for each step and look back on it. Unless it is given a position,
+// it reads the newest that is published. Any goroutine may call it.
 
 // Await reports whether, at a position, the producers in the scope are complete up to t, as far as a request
 // with this max_staleness waits for them.
@@ -109,30 +109,33 @@ func (r *Roster) Remembers() int64 {
 	return r.publications[0].clock
 }
 
-// Presence visits each producer with its changes in order, from the last one at or before since. With
+// Presence visits each producer with its changes up to a position, in order, from the last one at or before since. With
 // absentees, it may pass over those that have not been absent, and takes none for absent that may have been removed.
 // overdue is that of the Rules. visit must
 // not keep the changes, or call the roster.
-func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Catalog, []Change)) {
+func (r *Roster) Presence(position uint64, since, overdue int64, absentees bool, visit func(*Catalog, []Change)) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if len(r.publications) == 0 {
 		return
 	}
-	first := r.publications[max(0, sort.Search(len(r.publications), func(i int) bool { return r.publications[i].clock > since })-1)]
+	first := r.publications[max(0, sort.Search(len(r.publications), func(i int) bool { return r.publications[i].clock > since || r.publications[i].position > position })-1)]
 	var changes []Change
 	trace := func(p *published) {
-		if p.State != Absent && p.producer.lastTransition <= first.position {
-			changes = append(changes[:0], Change{first.clock, p.State})
+		then, known := p.at(position)
+		if !known {
+			return
+		} else if then.State != Absent && p.producer.lastTransition <= first.position {
+			changes = append(changes[:0], Change{first.clock, then.State})
 		} else {
-			changes = r.appendChanges(changes[:0], p, first.position, overdue, absentees)
+			changes = r.appendChanges(changes[:0], p, then, first.position, overdue, absentees)
 			for i := 1; i < len(changes); i++ { // An absence that ended while it was excused lasts no time.
 				changes[i].At = min(changes[i].At, changes[i-1].At)
 			}
 			slices.Reverse(changes)
 		}
-		if p.catalog.names.Len() > 0 {
-			visit(p.catalog, changes)
+		if c := p.catalogAt(position); c.names.Len() > 0 {
+			visit(c, changes)
 		}
 	}
 	if absentees {
@@ -146,15 +149,18 @@ func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Cata
 	}
 }
 
-// appendChanges goes back from the newest to the one that held at a position.
-func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64, absentees bool) []Change {
-	first, last := p.Progress, p.Progress // of the time in one state that is being traced back
+// appendChanges goes back from some progress to the one that held at a position.
+func (r *Roster) appendChanges(changes []Change, p *published, from Progress, position uint64, overdue int64, absentees bool) []Change {
+	first, last := from, from // of the time in one state that is being traced back
+	arrived := min(p.arrived, r.clockAt(from.position))
 	for s := range p.earlier {
-		if s.Through == batch.Never || first.position <= position && first.State != Absent {
+		if s.position >= from.position {
+			continue
+		} else if s.Through == batch.Never || first.position <= position && first.State != Absent {
 			break
 		}
 		if s.State != first.State {
-			changes = append(changes, r.changeTo(p, first, last, s.State == Live, overdue, absentees))
+			changes = append(changes, r.changeTo(arrived, first, last, s.State == Live, overdue, absentees))
 			last = s
 			if first.position <= position {
 				return changes
@@ -162,15 +168,15 @@ func (r *Roster) appendChanges(changes []Change, p *published, position uint64, 
 		}
 		first = s
 	}
-	return append(changes, r.changeTo(p, first, last, false, overdue, absentees))
+	return append(changes, r.changeTo(arrived, first, last, false, overdue, absentees))
 }
 
-func (r *Roster) changeTo(p *published, first, last Progress, wasLive bool, overdue int64, absentees bool) Change {
+func (r *Roster) changeTo(arrived int64, first, last Progress, wasLive bool, overdue int64, absentees bool) Change {
 	c := Change{r.clockAt(first.position), first.State}
 	switch {
 	case c.State != Absent:
 	case first.position <= r.publications[0].position: // It began before all that is kept.
-		c.At = max(min(c.At, first.Through+overdue), p.arrived+overdue)
+		c.At = max(min(c.At, first.Through+overdue), arrived+overdue)
 	case !wasLive: // A newcomer is absent until it has caught up, which is no news unless it falls silent.
 		c.At = r.clockAt(last.position) + overdue
 	}
@@ -189,16 +195,21 @@ func (r *Roster) clockAt(position uint64) int64 {
 	return r.publications[sort.Search(len(r.publications)-1, func(i int) bool { return r.publications[i].position >= position })].clock
 }
 
-// Absences visits what producers lack at times after since. visit must not call the roster.
-func (r *Roster) Absences(since int64, visit func(*Catalog, *Absence)) {
+// Absences visits what producers lacked, at a position, of the time after since. visit must not call the roster.
+func (r *Roster) Absences(position uint64, since int64, visit func(*Catalog, *Absence)) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for i := range r.published {
-		if p := &r.published[i]; p.missingUntil > since {
-			for _, a := range p.catalog.absences {
-				if a.To > since {
-					visit(p.catalog, a)
-				}
+		p := &r.published[i]
+		if p.transitionAt <= position && p.missingUntil <= since {
+			continue
+		} else if _, known := p.at(position); !known {
+			continue
+		}
+		c := p.catalogAt(position)
+		for _, a := range c.absences {
+			if a.To > since {
+				visit(c, a)
 			}
 		}
 	}

@@ -1,0 +1,66 @@
+package ruler
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
+)
+
+// After the cuts, a late sample fills a gap, a dead host comes back with a series that has other labels, and another proves to have been replaced.
+func TestACutFixesWhatIsSaidOfProducers(t *testing.T) {
+	d := newDesk(t, epoch)
+	push := func(at int64, series string) { d.Push(querytest.Series(t, at, 0, series+" 1")...) }
+	type asked struct {
+		expr  string
+		grid  engine.Grid
+		first *query.Answer
+	}
+	var all []asked
+	for second := int64(0); second < 600; second += 5 {
+		now := epoch + 1000*second
+		d.Advance(time.Duration(now-d.Now()) * time.Millisecond)
+		if second != 60 {
+			push(now, `x{instance="gappy"}`)
+		}
+		if second < 100 || second > 300 {
+			push(now, `x{instance="dead",rack="r"}`)
+		}
+		if second < 150 {
+			push(now, `x{instance="old",job="pod"}`)
+		} else if second > 175 {
+			push(now, `x{instance="new",job="pod"}`)
+		}
+		if second == 310 {
+			push(epoch+60_000, `x{instance="gappy"}`)
+			push(now, `y{instance="dead"}`)
+		}
+		for _, name := range []string{query.ProducerUp, query.ProducerAbsent, query.ProducerIncomplete} {
+			g := engine.Grid{Start: epoch, End: now, Step: 1000}
+			if second%15 == 0 {
+				all = append(all, asked{name, g, must(d.Ask(name, g))})
+			}
+		}
+	}
+	for _, q := range all {
+		again := must(d.Ask(q.expr, q.grid, func(r *query.Request) { r.Cut = q.first.Certificate.Cut }))
+		got, want := querytest.Flatten(again.Value), querytest.Flatten(q.first.Value)
+		if places := got.Differences(want, 0); len(places) > 0 {
+			t.Errorf("at the cut of second %d, %s", (q.grid.End-epoch)/1000, got.Describe(want, places[0]))
+		}
+	}
+}
+
+func TestAnAnswerFromAnArchiveHasACut(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	var symptom error
+	if must(d.Ask(`r`, querytest.At(epoch+5*archiveMinute))).Certificate.Cut == "" {
+		symptom = errors.New("it has none")
+	}
+	testkit.KnownIssue(t, "some-reads-are-outside-cuts", symptom)
+}
