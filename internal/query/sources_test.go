@@ -190,3 +190,16 @@ func TestExplainKnowsOfAViewThatAnotherServerHasGivenUp(t *testing.T) {
 		r.Declare(q)
 	}
 }
+
+func TestAHistogramKeepsTheSignOfItsZeros(t *testing.T) {
+	const expr = `count_values without (instance) ("v", h * -1)`
+	r := querytest.New(t, 1, epoch)
+	r.Push(querytest.Series(t, epoch, 0, `h{instance="a"} {{count:0 sum:0}}`)...)
+	r.Advance(2 * time.Second)
+	r.Declare(plan.Query{Expr: expr})
+	for _, source := range []certificate.Source{certificate.Auto, certificate.Exact} {
+		if a, err := r.Ask(expr, querytest.At(epoch), querytest.From(source)); err != nil || !strings.Contains(a.Value.String(), "sum:-0") {
+			t.Errorf("%s: got %v, %v", source, a.Value, err)
+		}
+	}
+}

@@ -6,7 +6,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
+- [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A pushing host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
+- [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
 - [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
@@ -15,6 +17,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
+- [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
+- [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
+- [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
 ## Fixed
@@ -22,6 +27,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
+- [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
@@ -236,6 +242,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server passed queries to whoever answered at a peer's address](stranger-at-a-peers-address.md)
 - [Any newcomer could be taken for the successor of a dead host](stranger-replaces-a-dead-host.md)
 - [After a restart, summaries lacked dropped samples and no longer warned of the retention](summaries-lost-retention-warning.md)
+- [Summaries lost the sign of a histogram's zero](summaries-lost-the-sign-of-a-histograms-zero.md)
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [A template could resolve its alert, or grow without bound](templates-disturb-alerts.md)

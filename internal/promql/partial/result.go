@@ -1,6 +1,8 @@
 package partial
 
 import (
+	"math"
+
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -35,7 +37,7 @@ func (r *Result) take(m promql.Matrix, g engine.Grid) error {
 	if len(m)*g.Len() > maxSamples {
 		return overrun("it has too many results")
 	}
-	outputs := make([]labels.Labels, len(m))
+	outputs, signed := make([]labels.Labels, len(m)), false
 	r.cells = append(r.cells, make([]cell, len(m)*g.Len())...)
 	for i, s := range m {
 		outputs[i] = s.Metric
@@ -49,11 +51,18 @@ func (r *Result) take(m promql.Matrix, g engine.Grid) error {
 		for _, p := range s.Histograms {
 			r.cells[at(p.T)].ok, r.histograms[at(p.T)] = true, p.H
 			r.Fragile = r.Fragile || p.H.CounterResetHint != histogram.GaugeType
+			signed = signed || isMinusZero(p.H.Count) || isMinusZero(p.H.Sum)
 		}
+	}
+	if signed && r.view.Def.Merge.Kind == summary.Value {
+		r.Annotations = append(r.Annotations, Unusual)
 	}
 	r.keys, r.groupOf, r.items = groupOutputs(r.view.Def.Merge, outputs)
 	return nil
 }
+
+// isMinusZero finds what a summary cannot keep of a histogram, whose fields it holds as exact sums.
+func isMinusZero(f float64) bool { return f == 0 && math.Signbit(f) }
 
 // Groups counts those that its values may fall in.
 func (r *Result) Groups() int { return len(r.keys) }

@@ -1,0 +1,11 @@
+# Beyond the retention, summaries count samples that the exact answer lacks (open)
+
+**How it showed.** For a step whose samples the retention had dropped, `sum(x)` was 1 from summaries and empty from raw samples. Both answers warned of it.
+
+**Cause.** Each replica drops its own files, at its own times and by its own `--retention-bytes`. So even two exact answers can differ there, and a summary keeps what it was computed from.
+
+**Fix.** Refusing summaries to a query that reads before the horizon was tried. The sources then agree on one replica. But every graph that is longer than the retention, and every rule with such a window, goes to raw samples as a whole,
+which a large fleet cannot afford. And a point that had all its acknowledged samples gives way to one that lacks some.
+Agreement on all servers takes a horizon that goes through the log and into the cut, and summaries that are computed anew each time it moves. That was not built.
+
+**Test.** `TestBothSourcesAgreeBeyondTheRetention` in `internal/query`, which is expected to fail.
