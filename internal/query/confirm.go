@@ -20,20 +20,25 @@ import (
 // rate is a minimum, and a twentieth of the hosts are a drop of 5%. So before such a result raises or ends an alert, the rule is
 // evaluated again as if the missing series had carried on. If that gives another outcome, the lack is its cause.
 
-// confirmWithin bounds the wait for that. The outcome then stands as it is, since a busy cluster must still page.
-const confirmWithin = 10 * time.Second
+const (
+	// confirmWithin bounds the wait for that. The outcome then stands as it is, since a busy cluster must still page.
+	confirmWithin = 10 * time.Second
+	// confirmPause is how long a rule then goes without, so that it neither falls behind nor holds up the others.
+	confirmPause = 60_000
+)
 
 // An Alert is one that a rule has.
 type Alert struct {
 	Series labels.Labels
-	Firing bool
+	// Steady says that being true changes nothing: it is firing, or has begun to wait and cannot fire yet.
+	Steady bool
 	// RaisedPartial says that it was found true in a withheld group, and so may end there too.
 	RaisedPartial bool
 }
 
 // confirm leaves undecided the changes to a rule's alerts that missing samples explain.
 func (a *attempt) confirm(ctx context.Context) error {
-	if !a.req.Confirm || a.alerting.MinCoverage == 0 || a.evidence.Missing == 0 || a.grid.Len() == 0 {
+	if !a.req.Confirm || a.alerting.MinCoverage == 0 || a.evidence.Missing == 0 || a.grid.Len() == 0 || a.now < a.query.confirmFrom.Load() {
 		return nil
 	}
 	results := samplesOf(a.answer.Value)
@@ -47,6 +52,9 @@ func (a *attempt) confirm(ctx context.Context) error {
 	defer cancel()
 	whole, over, err := a.evaluateFilled(soon)
 	if err != nil {
+		if soon.Err() != nil && ctx.Err() == nil {
+			a.query.confirmFrom.Store(a.Now() + confirmPause)
+		}
 		return ctx.Err()
 	}
 	unfounded := except(raising, whole)
@@ -60,7 +68,7 @@ func (a *attempt) confirm(ctx context.Context) error {
 	return nil
 }
 
-// changes returns the results that bring an alert nearer to firing, and those for lack of which one would end.
+// changes returns the results that would begin an alert or fire it, and those for lack of which one would end.
 func (a *attempt) changes(results promql.Vector) (raising, ending promql.Vector) {
 	alerts, at := map[string]Alert{}, map[int64]promql.Vector{}
 	for _, alert := range a.req.Alerts {
@@ -73,7 +81,7 @@ func (a *attempt) changes(results promql.Vector) (raising, ending promql.Vector)
 		step, there := a.grid.At(i), map[string]bool{}
 		for _, s := range at[step] {
 			key := outcomeOf(s).series
-			if !alerts[key].Firing {
+			if !alerts[key].Steady {
 				raising, alerts[key] = append(raising, s), Alert{Series: s.Metric}
 			}
 			there[key] = true

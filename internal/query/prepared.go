@@ -48,8 +48,9 @@ type prepared struct {
 
 	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 
-	adHocPlan atomic.Pointer[adHocPlan]
-	emptyLook atomic.Pointer[emptyLook] // the last, if it is a selector
+	adHocPlan   atomic.Pointer[adHocPlan]
+	confirmFrom atomic.Int64              // see confirmPause
+	emptyLook   atomic.Pointer[emptyLook] // the last, if it is a selector
 
 	uses, usedAt atomic.Int64
 	ownBytes     int64

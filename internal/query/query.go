@@ -235,8 +235,8 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
 		a.assess()
 		a.assessLoss()
-		err = a.confirm(ctx)
 		a.assessValues()
+		err = a.confirm(ctx)
 	} else if err == nil && a.recorded != nil {
 		err = a.record(a.recorded)
 	}

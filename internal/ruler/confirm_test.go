@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
 )
 
 func TestOneHostsGapRaisesNoRuleOnAMinimum(t *testing.T) {
@@ -107,4 +110,51 @@ func TestAFailingTargetRaisesNoRuleOnTheOthersTotals(t *testing.T) {
 	}, `alert: Drop, expr: 'sum(rate(x[1m])) < 2.5'`, `alert: Reset, expr: 'rate(sum(x)[1m:5s]) > 4'`, `alert: Native, expr: 'sum(histogram_count(rate(h[1m]))) < 2.5'`,
 		`alert: Down, expr: up == 0`, `alert: Fewer, expr: count(x) < 3`, `alert: Either, expr: 'absent(x{instance="p0"}) or sum(x) < 0'`)
 	wantTold(t, told, "firing Down p0 at 0", "firing Fewer at 0", "firing Either p0 at 0", "resolved Down p0 at 135", "resolved Fewer at 135", "resolved Either p0 at 135")
+}
+
+// The drop at second 60 is real. If it ends, the missing host alone keeps the total low.
+func TestAPendingAlertIsConfirmedOnlyAsItBeginsAndFires(t *testing.T) {
+	t.Parallel()
+	for until, want := range map[int64][]string{150: nil, 1000: {"firing Drop at 255"}} {
+		pods := six("p", func(i int, p *pod) {
+			p.failing = span{60, until}
+			if i == 0 {
+				p.dark = span{45, 1000}
+			}
+		})
+		d, told := watchPods(t, pods, 280, `alert: Drop, expr: 'sum(rate(requests_total{code="200"}[1m])) < 52', for: 3m`)
+		wantTold(t, told, want...)
+		if want != nil && d.exact > 6 {
+			t.Errorf("%d steps were decided from raw samples", d.exact)
+		}
+	}
+}
+
+// Each host is scraped at its own moment, and the rules decide five minutes at once.
+func TestStepsThatAreCaughtUpAreWeighedLikeLiveOnes(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	for second := range int64(600) {
+		d.Advance(time.Second)
+		for host := range int64(5) {
+			if second%10 != 2*host || host == 0 && 300 < second && second < 420 {
+				continue
+			}
+			d.Push(querytest.Series(t, d.Now()-7*second%40, 0, fmt.Sprintf(`x{instance="%d"} %d`, host, second))...)
+		}
+		if second%10 == 0 {
+			d.Push(querytest.Series(t, d.Now(), 0, `r{prometheus="old"} 5`)...)
+		}
+		if second == 200 {
+			d.load("f", `groups: [{name: g, rules: [{record: r, expr: count(x)}, {alert: Idle, expr: 'min(rate(x[1m])) < 0.9'},
+				{alert: Busy, expr: 'sum(rate(x[1m])) > 4.5'}, {alert: Doubled, expr: sum(r) > 7}, {alert: Some, expr: sum(r) > 3}]}]`)
+		}
+		if second > 200 && second < 250 || second > 550 {
+			d.catchUp()
+		}
+	}
+	wantTold(t, d.told, "firing Busy ", "firing Some ")
+	if d.exact == 0 {
+		t.Error("nothing was confirmed")
+	}
 }

@@ -72,7 +72,8 @@ func (e *evaluator) askRule(ctx context.Context, r *rule.Rule, s *alert.State, g
 	req.Confirm = r.WhenPartial() != rule.Fire
 	for i := range s.Alerts {
 		a := &s.Alerts[i]
-		req.Alerts = append(req.Alerts, query.Alert{Series: a.Series, Firing: a.FiredAt != 0, RaisedPartial: a.RaisedPartial})
+		waits := a.TrueSince != 0 && g.End-a.ActiveAt-a.Paused < r.For
+		req.Alerts = append(req.Alerts, query.Alert{Series: a.Series, Steady: a.FiredAt != 0 || waits, RaisedPartial: a.RaisedPartial})
 	}
 	return e.engine.Query(ctx, req)
 }

@@ -8,4 +8,4 @@
 
 **Test.** `TestCopiesOfARulesResultsAreKnownWhateverTheRule`, `TestACopyIsKnownAtTheTimeThatIsAnswered` and `TestARulePagesOnlyForWhatIsTrueWhetherOrNotASeriesIsACopy` in `internal/ruler`.
 
-**Cost.** While anything is sent under a recorded name, a query evaluates its rule up to three times. The results of an edge Prometheus are left out of totals until a label tells them apart, as `labels: {site: hq}` on the rule does. An archive lacks the series that were left out.
+**Cost.** While anything is sent under a recorded name, a query evaluates its rule up to three times. The results of an edge Prometheus are left out of totals until a label tells them apart, as `labels: {site: hq}` on the rule does. An archive lacks the series that were left out, so a rule that reads one is decided without them.
