@@ -2,6 +2,9 @@ package query
 
 import (
 	"fmt"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
@@ -61,16 +64,31 @@ func (a *attempt) lostHoles() (holes []coverage.Withheld) {
 	return holes
 }
 
-// assessLoss is for a rule that asks whether series are there. No hole holds that back, but in lost time it is just what is not known.
+// assessLoss is for a rule that asks whether series are there. No hole holds that back, but in time that was
+// lost, or dropped for room, it is just what is not known.
 func (a *attempt) assessLoss() {
-	for span := range a.lost {
+	doubt := func(span batch.Span, weighs int64) {
 		rule := a.coverageRule()
 		if rule == nil || a.alerting.MinCoverage == 0 || !rule.AsksPresence() || !a.readsAnyOf(span) {
-			continue
+			return
 		}
-		if unknown := rule.RestingOn(span, lostWeighs, a.grid); len(unknown) > 0 {
+		if unknown := rule.RestingOn(span, weighs, a.grid); len(unknown) > 0 {
 			a.answer.Withheld = append(a.answer.Withheld, unknown...)
 			a.answer.Assessment = coverage.Assessment{Missing: a.answer.Assessment.Missing, True: coverage.Unsure, False: coverage.Unsure}
 		}
 	}
+	for span := range a.lost {
+		doubt(span, lostWeighs)
+	}
+	for _, hole := range a.droppedEarly() {
+		if !a.foundPresent() {
+			doubt(batch.Span{From: hole.From, To: hole.To}, a.now-hole.To)
+		}
+	}
+}
+
+// foundPresent reports whether the rule is only an `absent`, and false. No further sample could change that.
+func (a *attempt) foundPresent() bool {
+	call, ok := engine.Unwrap(a.query.expr).(*parser.Call)
+	return ok && strings.HasPrefix(call.Func.Name, "absent") && len(engine.ToMatrix(a.answer.Value)) == 0
 }

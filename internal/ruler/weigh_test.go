@@ -191,6 +191,28 @@ func TestSamplesThatWereDroppedForRoomDecideNothing(t *testing.T) {
 	}
 }
 
+func TestASeriesThatWasDroppedForRoomIsNotAbsent(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	d.Advance(time.Minute)
+	d.Push(querytest.Series(t, epoch, time.Minute, `other{instance="a"} 1 stale`)...) // Whether a backup was dropped with it, nobody can tell.
+	d.Retain(time.Hour)
+	d.Jump(epoch + 3*3600_000)
+	d.Push(querytest.Series(t, d.Now()-60_000, time.Minute, `x{instance="a"} 1 1`)...)
+	d.Retain(time.Hour)
+	d.load("rules", `groups: [{name: g, interval: 1m, rules: [{alert: NoBackup, expr: 'absent_over_time(backup[5h])'},
+		{alert: Unless, expr: 'x unless present_over_time(backup[5h])'}, {alert: NoX, expr: 'absent_over_time(x[5h])'}, {alert: NoneNow, expr: absent(backup)}]}]`)
+	for range 3 {
+		d.Advance(time.Minute)
+		d.Push(querytest.Series(t, d.Now(), 0, `x{instance="a"} 1`)...)
+		d.catchUp()
+	}
+	wantTold(t, d.told, "firing NoneNow ")
+	if b := d.ledger.UnknownRules(d.Now()); b.Count != 2 || !b.HeldBack {
+		t.Errorf("the unknown rules are %+v", b)
+	}
+}
+
 // The traffic is 60 a second, but for the gap, in which it seems to fade to nothing. Later it really halves.
 func TestTheWithheldStepsOfARecordedNameSwayNoRule(t *testing.T) {
 	t.Parallel()

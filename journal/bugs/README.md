@@ -102,6 +102,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A deploy that changed an image tag, a chart or a zone was withheld, and paged](deploys-that-change-labels.md)
 - [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](disks-that-fail-together-said-nothing.md)
+- [A series whose samples had been dropped for room paged as absent](dropped-samples-paged-as-absent.md)
 - [The emptied source of a move said that it was ready, so the next disk was replaced too soon](emptied-source-of-a-move-was-ready.md)
 - [A histogram times infinity had other buckets from a collector than from its shard](empty-buckets-times-infinity.md)
 - [A collector could forget the producer label, and then delete its spool](empty-producer-label-cost-the-spool.md)
