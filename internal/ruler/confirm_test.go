@@ -75,8 +75,9 @@ func TestWhatOneMissingHostCannotExplainPagesAtOnce(t *testing.T) {
 	d, told := watchPods(t, pods, 330,
 		`alert: Idle, expr: 'min(rate(requests_total{code="200"}[1m])) < 6'`,
 		`alert: Drop, expr: 'sum(rate(requests_total{code="200"}[1m])) < 57'`,
-		`alert: Fewer, expr: 'count(load) < 6'`)
-	wantTold(t, told, "firing Drop at 150", "firing Idle at 165", "resolved Idle at 255", "firing Fewer at 300")
+		`alert: Fewer, expr: 'count(load) < 6'`,
+		`alert: Five, expr: 'count(count by (instance) (count_over_time(requests_total[1m]))) == 5'`)
+	wantTold(t, told, "firing Five at 60", "firing Drop at 150", "firing Idle at 165", "resolved Idle at 255", "firing Fewer at 300")
 	if d.exact > 40 {
 		t.Errorf("%d steps were decided from raw samples", d.exact)
 	}

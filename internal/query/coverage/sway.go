@@ -48,18 +48,13 @@ func AsksWhoIsThere(s *parser.VectorSelector, path []parser.Node) bool {
 			return len(divided) > 0 && !slices.ContainsFunc(divided, isUp)
 		})
 	}
-	for _, n := range slices.Backward(path) {
+	counted := false
+	for _, n := range slices.Backward(path) { // Up to the first operator, no value decides which series are left.
 		switch n := n.(type) {
-		case *parser.ParenExpr:
 		case *parser.AggregateExpr:
-			if n.Op == parser.COUNT {
-				return slices.ContainsFunc(path, func(above parser.Node) bool {
-					b, ok := above.(*parser.BinaryExpr)
-					return ok && b.Op.IsComparisonOperator() && (engine.Unwrap(b.LHS) == n || engine.Unwrap(b.RHS) == n)
-				})
-			}
-		default:
-			return false
+			counted = counted || n.Op == parser.COUNT
+		case *parser.BinaryExpr:
+			return counted && n.Op.IsComparisonOperator()
 		}
 	}
 	return false
