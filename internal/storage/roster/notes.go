@@ -95,6 +95,7 @@ func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
 		if len(p.refused) > 0 && s.last == batch.Never {
 			r.endRefused(p, r.brief(p.name(sample.Series)), sample.T)
 		}
+		r.reachSample(in, sample)
 		s.last, p.through, in.news = sample.T, max(p.through, sample.T), true
 		return
 	}
@@ -154,9 +155,9 @@ func (r *Roster) followScrapes(in *Intake) {
 		switch {
 		case n.Kind == batch.Failed || s.status == ended:
 		case s.status == failing:
-			r.noted.add(s.missing(Failing, n.T-1), i)
+			r.noteUnscraped(in, i, s.missing(Failing, n.T-1))
 		case missed:
-			r.noted.add(s.missing(Gap, n.T-1), i)
+			r.noteUnscraped(in, i, s.missing(Gap, n.T-1))
 		}
 		s.stream, p.recatalog = in.number, p.recatalog || s.status == overdue
 		switch {
@@ -172,6 +173,30 @@ func (r *Roster) followScrapes(in *Intake) {
 			s.setInterval(int64(n.Interval))
 			s.delay, s.lastDelay, in.news = centisOf(int64(n.Lag)), 0, true
 		}
+	}
+}
+
+// noteUnscraped notes what a stamped series has missed, up to the scrape that has it again.
+func (r *Roster) noteUnscraped(in *Intake, i int32, missed absenceSpan) {
+	r.noted.add(missed, i)
+	if in.resumed == nil {
+		in.resumed = map[int32]absenceSpan{}
+	}
+	in.resumed[i] = missed
+}
+
+// reachSample carries that on to the first sample after it. A target whose clock runs fast would have
+// dated the missing samples after their scrapes, and so perhaps after the one that ended the outage.
+func (r *Roster) reachSample(in *Intake, sample *Sample) {
+	s := &in.Producer.series[sample.Series]
+	missed, ok := in.resumed[sample.Series]
+	if !ok || s.last == batch.Never || sample.T-s.last <= s.interval()*3/2 {
+		return
+	}
+	delete(in.resumed, sample.Series)
+	if s.last <= missed.To+r.limits.Ahead.Milliseconds() { // Else it is a later pause in a backlog.
+		missed.Span = batch.Span{From: max(missed.To, s.last), To: sample.T - 1}
+		r.noted.add(missed, sample.Series)
 	}
 }
 
