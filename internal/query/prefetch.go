@@ -50,6 +50,7 @@ type recurring struct {
 
 type prefetcher struct {
 	running atomic.Bool
+	fetched atomic.Uint64 // how often it has added steps to a results cache
 	mu      sync.Mutex
 	queries []*recurring
 }
@@ -141,6 +142,9 @@ func (e *Engine) Prefetch(ctx context.Context) {
 	workers.Wait()
 }
 
+// Prefetched counts the times that a query's new steps were fetched before a client asked for them. No answer shows that.
+func (e *Engine) Prefetched() uint64 { return e.prefetcher.fetched.Load() }
+
 func summarized(shards []shard.Reader, limit int64) int64 {
 	for _, s := range shards {
 		limit = min(limit, s.Status().Summarized)
@@ -158,6 +162,9 @@ func (e *Engine) prefetchOne(ctx context.Context, r *recurring, ready int64) {
 	a := e.newAttempt(req)
 	if a.run(ctx) == nil { // After a failure, clients do their own reading, and hear of any refusal.
 		step = a.grid.End
+		if a.fresh.Len() > 0 {
+			e.prefetcher.fetched.Add(1)
+		}
 	}
 	r.next.Store(max(next, step+r.every))
 }

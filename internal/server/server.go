@@ -224,6 +224,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		IsHome: s.isHome, Budget: budget, Memory: cfg.Memory, Now: s.clock.Now,
 	})
+	promauto.With(s.registry).NewCounterFunc(prometheus.CounterOpts{Name: "vouch_query_prefetches_total", Help: "Times that a query's new steps were fetched before a client asked for them."},
+		func() float64 { return float64(b.Engine.Prefetched()) })
 	b.Ruler, err = ruler.New(ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, Awake: b.Store.Awake, ArchiveFiles: s.archives,

@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
+	"regexp"
 	"sync"
 
 	"vouch/tools/faults/load"
@@ -92,6 +94,16 @@ func gatewayReads(s *stage) {
 	}
 }
 
-func prefetch(s *stage) { s.load.WithLargePlan(s.ctx, func() { gatewayReads(s) }) }
+// prefetch fails unless every server prefetches, or its answers would say nothing of that. The one that is killed counts from its restart.
+func prefetch(s *stage) {
+	s.load.WithLargePlan(s.ctx, func() { gatewayReads(s) })
+	for _, server := range s.Servers {
+		if !hasPrefetched.MatchString(s.load.Get(s.ctx, server.URL+"/metrics").Body) {
+			s.err = errors.Join(s.err, fmt.Errorf("%s has prefetched nothing", server.Name))
+		}
+	}
+}
+
+var hasPrefetched = regexp.MustCompile(`(?m)^vouch_query_prefetches_total [1-9]`)
 
 func prefetchDelete(s *stage) { s.load.WithDeletions(s.ctx, func() { prefetch(s) }) }
