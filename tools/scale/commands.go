@@ -140,7 +140,7 @@ func loadCommand(f *flag.FlagSet) func(context.Context) error {
 	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
 	corpusFlag(f, run)
 	cfg, gateways := load.Config{Progress: os.Stdout}, gatewaysFlag(f, "to ask through in place of asking the servers")
-	f.DurationVar(&cfg.Warmup, "warmup", 30*time.Second, "how long before the start dashboards begin to open; with 0, the opening of every dashboard is measured")
+	f.DurationVar(&cfg.Warmup, "warmup", 30*time.Second, "how long before the start all dashboards open; with 0, the opening of every dashboard is measured")
 	f.DurationVar(&cfg.Timeout, "patience", 500*time.Millisecond, "how long a server may be silent before a panel asks another too")
 	f.Float64Var(&cfg.OneOffs, "one-offs", 70, "how many `queries` a second, at scale 1, are asked once and never again")
 	f.IntVar(&cfg.Checks, "checks", 2000, "about how many `answers` all machines draw uniformly; more are drawn near faults")

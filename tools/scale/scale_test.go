@@ -113,6 +113,23 @@ func runSmallFleet(t *testing.T, c *harness.Cluster, oneOffs string) *record.Rec
 			}
 		})
 	}
+	t.Run("hosts that are back after a gap are not named", func(t *testing.T) {
+		r := read()
+		i := slices.IndexFunc(r.Answers, func(a record.Answer) bool {
+			return isSum(a) && !strings.Contains(a.Expr, "offset") && a.Certificate.Producers.Required > a.Certificate.Producers.AbsentCount
+		})
+		if i < 0 {
+			harness.Skip(t, "this run drew no answer of that kind")
+		}
+		r.Answers = r.Answers[i : i+1]
+		for i, l := range r.Ledgers {
+			lost := r.Fleet().Host(l.Host).ScrapeAt(slices.Max(r.Answers[0].Steps))
+			r.Ledgers[i].Saved = []record.Scrapes{{From: l.Saved[0].From, To: lost - 2}, {From: lost + 1, To: lost + 1}}
+		}
+		if broken := check.Answers(r).Broken; len(broken) != 1 || !strings.Contains(broken[0], "never came") {
+			t.Errorf("named should fail for %s, but: %q", r.Answers[0].Expr, broken)
+		}
+	})
 	if credentials != "" { // This process has none.
 		return rep.Record
 	}

@@ -45,13 +45,9 @@ const patience = 10 * time.Minute
 // Credentials are those with which this process calls the cluster. They are nil if it has no TLS.
 var Credentials *access.Credentials
 
-// MaxInFlight bounds a process's queries. Without a bound, a slow second has the load's own machine spend its
-// cores on handshakes, and the run measures those.
-const MaxInFlight = 4096
-
-// Client is for all of a process's calls, but a host's.
+// Client is for all of a process's calls, but a host's. Its connections have no bound, as real viewers do not wait for each other.
 var Client = sync.OnceValue(func() *http.Client {
-	return &http.Client{Transport: Transport(Credentials, &http.Transport{MaxIdleConnsPerHost: MaxInFlight, DisableCompression: true})}
+	return &http.Client{Transport: Transport(Credentials, &http.Transport{MaxIdleConnsPerHost: 4096, DisableCompression: true})}
 })
 
 // Transport makes base reach servers and gateways with some credentials, which may be nil.

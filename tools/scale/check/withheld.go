@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/tools/scale/api"
+	"vouch/tools/scale/record"
 	"vouch/tools/scale/world"
 )
 
@@ -79,12 +80,12 @@ func (a *answer) surelyLacks(_ *producer, through, t int64) bool {
 }
 
 // mayLack allows for a host that is sending its spool, and is complete only to where it stopped, and for the gap
-// around a scrape that is missing.
+// around a scrape that is missing, or that a collector skipped as it was restarted.
 func (a *answer) mayLack(p *producer, through, t int64) bool {
 	for scrape := p.ScrapeAt(t); scrape <= p.ScrapeAt(t+sealBefore); scrape++ {
 		if p.ledger.Late[scrape] != 0 || !p.ledger.Has(scrape) {
 			return true
 		}
 	}
-	return t > through-sealBefore
+	return t > through-sealBefore || slices.ContainsFunc(p.ledger.Unscraped, func(u record.Pause) bool { return u.From < t && t <= u.To })
 }

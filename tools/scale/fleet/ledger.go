@@ -61,8 +61,30 @@ func account(r *record.Record, h world.Host, entries []host.Entry, skew api.Skew
 	if !ackedPast(h, entries, r.End()) {
 		r.Broken = append(r.Broken, fmt.Sprintf("recovers: %s had no ack for a scrape after the run's end", h.Name))
 	}
+	ledger.Unscraped = unscraped(entries, &ledger, skew)
 	ledger.Unacked = slices.Sorted(maps.Keys(waiting))
 	r.Ledgers = append(r.Ledgers, ledger)
+}
+
+// unscraped returns the pauses around a collector's restarts that are too long to be an interval. The exporter
+// serves ahead, and so may make up for one, but no server can know that.
+func unscraped(entries []host.Entry, ledger *record.Ledger, skew api.Skew) (all []record.Pause) {
+	served := map[int64]int64{} // when, for the last time: what was served before may have died with the collector
+	for _, e := range entries {
+		if e.Event == host.Served && ledger.Has(e.N) {
+			served[e.N] = e.Micros / 1000
+		}
+	}
+	times := slices.Sorted(maps.Values(served))
+	for _, e := range entries {
+		if e.Event != host.Started {
+			continue
+		}
+		if i, _ := slices.BinarySearch(times, e.Micros/1000); 0 < i && i < len(times) && times[i]-times[i-1] > world.Interval*5/4 {
+			all = append(all, record.Pause{From: times[i-1] + skew.Least.Milliseconds(), To: times[i] + skew.Most.Milliseconds()})
+		}
+	}
+	return all
 }
 
 // inHand is how long before its restart a collector's scrapes may die with it, not yet being spooled.

@@ -23,7 +23,6 @@ type client struct {
 	http     *http.Client
 	servers  []*server
 	patience time.Duration
-	inFlight chan struct{}
 	failedAt atomic.Int64 // the last time that any server was marked unhealthy
 }
 
@@ -44,7 +43,7 @@ type response struct {
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func newClient(urls []string, patience time.Duration) *client {
-	c := &client{http: api.Client(), patience: patience, inFlight: make(chan struct{}, api.MaxInFlight)}
+	c := &client{http: api.Client(), patience: patience}
 	for _, url := range urls {
 		c.servers = append(c.servers, &server{url: url})
 	}
@@ -124,12 +123,6 @@ func since(t *atomic.Int64) time.Duration { return time.Since(time.Unix(0, t.Loa
 func (c *client) get(ctx context.Context, s *server, path string) response {
 	r := response{server: s, body: buffers.Get().(*bytes.Buffer)}
 	r.body.Reset()
-	select {
-	case c.inFlight <- struct{}{}:
-		defer func() { <-c.inFlight }()
-	case <-time.After(time.Second): // The panel has failed. A longer queue would send only what is about to be given up.
-		return r
-	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+path, nil)
 	if err != nil {
 		return r

@@ -106,8 +106,7 @@ func Run(ctx context.Context, cfg Config) *record.Record {
 
 // keepOpen refreshes a dashboard at a phase of its own.
 func (l *load) keepOpen(ctx context.Context, i int, d world.Dashboard, wg *sync.WaitGroup) {
-	rounds := max(1, int(l.Warmup/world.Refresh)-2) // Over a long warm-up, dashboards open a few at a time.
-	opens, closes := l.Start.Add(time.Duration(i/l.Share.Count%rounds)*world.Refresh-l.Warmup), l.End()
+	opens, closes := l.Start.Add(-l.Warmup), l.End()
 	if d.Opens > 0 {
 		opens = l.Start.Add(l.Incident + d.Opens)
 	}

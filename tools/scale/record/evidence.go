@@ -13,13 +13,17 @@ const OnTime = 6000
 
 // A Ledger says which of a host's scrapes are saved, and since when that is known.
 type Ledger struct {
-	Host    int
-	Pushes  bool            // and so marks the series of its old pods stale
-	Began   int64           // when it first sent anything
-	Saved   []Scrapes       // in order
-	Late    map[int64]int64 // the latest, by the first server's clock, that each was acknowledged, if that was in the run and not on time
-	Unacked []int64         // sent, but with no verdict. The audit adds to Saved those that it finds
+	Host      int
+	Pushes    bool            // and so marks the series of its old pods stale
+	Began     int64           // when it first sent anything
+	Saved     []Scrapes       // in order
+	Late      map[int64]int64 // the latest, by the first server's clock, that each was acknowledged, if that was in the run and not on time
+	Unacked   []int64         // sent, but with no verdict. The audit adds to Saved those that it finds
+	Unscraped []Pause         // in which its collector was restarted, and so skipped a scrape
 }
+
+// A Pause is the time between two of a collector's scrapes, by the first server's clock.
+type Pause struct{ From, To int64 }
 
 // Scrapes are those from From to To, both included.
 type Scrapes struct{ From, To int64 }
@@ -27,6 +31,22 @@ type Scrapes struct{ From, To int64 }
 // Has reports whether a scrape is saved.
 func (l *Ledger) Has(scrape int64) bool {
 	return slices.ContainsFunc(l.Saved, func(s Scrapes) bool { return s.From <= scrape && scrape <= s.To })
+}
+
+// Lost returns the first of some scrapes that lies between two saved ones, and was never sent. It passes over a single one
+// of a host with a collector: the exporter skips that for a collector that is only a second late, and no scrape has then failed.
+func (l *Ledger) Lost(from, to int64) (scrape int64, found bool) {
+	for i := 1; i < len(l.Saved); i++ {
+		if !l.Pushes && l.Saved[i].From-l.Saved[i-1].To <= 2 {
+			continue
+		}
+		for scrape := max(from, l.Saved[i-1].To+1); scrape <= min(to, l.Saved[i].From-1); scrape++ {
+			if !slices.Contains(l.Unacked, scrape) {
+				return scrape, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // Save adds a scrape to Saved.
