@@ -103,14 +103,18 @@ func (t trial) live(from int, series ...string) {
 	t.keep(1, 0, series...)
 }
 
-// ask returns a reply, which may be a refusal. params are like min_coverage=1. A trial keeps to one server,
-// since a write that is not yet acknowledged may show on one before it does on another.
+// ask returns a reply of some server, which may be a refusal. params are like min_coverage=1.
 func (t trial) ask(expr string, params ...string) *client.Reply {
+	t.Helper()
+	return t.askServer(len(expr)%len(t.Query), expr, params)
+}
+
+func (t trial) askServer(server int, expr string, params []string) *client.Reply {
 	t.Helper()
 	form, err := url.ParseQuery(strings.Join(params, "&"))
 	harness.Must(t, err)
 	form.Set("query", expr)
-	reply, err := t.Server(len(t.Name())%len(t.Query)).Query(t.Context(), form)
+	reply, err := t.Server(server).Query(t.Context(), form)
 	harness.Must(t, err)
 	return reply
 }
@@ -143,16 +147,20 @@ func gist(r *client.Reply) string {
 	return strings.Join(parts, "; ")
 }
 
-func (t trial) differs(expr, want string, params []string) (err error) {
-	for _, source := range []string{"source=auto", "source=exact"} {
-		if got := gist(t.ask(expr, append(params, source)...)); got != want {
-			err = errors.Join(err, fmt.Errorf("%s %q, %d s after the start, with %s:\n got %s\nwant %s", expr, params, t.now(), source, got, want))
+func (t trial) differs(expr, want string, params []string) error {
+	return errors.Join(t.differsFrom("source=auto", expr, want, params), t.differsFrom("source=exact", expr, want, params))
+}
+
+func (t trial) differsFrom(source, expr, want string, params []string) (err error) {
+	for server := range t.Query {
+		if got := gist(t.askServer(server, expr, append(params, source))); got != want {
+			err = errors.Join(err, fmt.Errorf("%s %q, %d s after the start, with %s on server %d:\n got %s\nwant %s", expr, params, t.now(), source, server, got, want))
 		}
 	}
 	return err
 }
 
-// want compares the gist of a query, from both sources.
+// want compares the gist of a query, from both sources and on every server.
 func (t trial) want(expr, want string, params ...string) {
 	t.Helper()
 	if err := t.differs(expr, want, params); err != nil {
@@ -163,7 +171,8 @@ func (t trial) want(expr, want string, params ...string) {
 // patience is ample for a producer to become overdue or to catch up, and for the next step of a planned query.
 const patience = 45 * time.Second
 
-// await is want for what takes a while to become so.
+// await is want for what takes a while to become so. It waits for every server, since a write that is
+// not yet acknowledged, or the passing of a deadline, shows on one before it does on another.
 func (t trial) await(expr, want string, params ...string) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
@@ -177,8 +186,8 @@ func (t trial) await(expr, want string, params ...string) {
 // wantByNextStep is want for raw samples, and await for summaries, which answer at the last step of their grid.
 func (t trial) wantByNextStep(expr, want string, params ...string) {
 	t.Helper()
-	if got := gist(t.ask(expr, append(params, "source=exact")...)); got != want {
-		t.Errorf("%s %q, %d s after the start, with source=exact:\n got %s\nwant %s", expr, params, t.now(), got, want)
+	if err := t.differsFrom("source=exact", expr, want, params); err != nil {
+		t.Error(err)
 	}
 	t.await(expr, want, params...)
 }
