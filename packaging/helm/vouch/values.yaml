@@ -14,8 +14,9 @@ servers:
   resources: {requests: {cpu: "1", memory: 4Gi}, limits: {memory: 4Gi}} # Its budgets follow the limit.
   flags: [] # such as --retention=30d or --alertmanager=http://alertmanager:9093
 
-# Prometheus rule files, by name. Servers reload them when they change.
-rules: {}
+# Prometheus rule files, by name. Servers reload them when they change. An upgrade that leaves
+# this out while there are rules is refused: give {} to remove them all.
+rules:
 
 gateways:
   replicas: 2

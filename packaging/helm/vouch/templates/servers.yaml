@@ -19,7 +19,16 @@ apiVersion: v1
 kind: ConfigMap
 metadata: {name: {{ .Release.Name }}-rules, labels: {{ $labels }}}
 # Servers do not restart on an upgrade, and refuse a pattern that matches nothing. So they always watch this folder, and it is never empty.
-data: {{ merge (dict "vouch-empty.yml" "groups: []") (.Values.rules | default dict) | toJson }}
+{{- $files := dict "vouch-empty.yml" "groups: []" }}
+{{- range $name, $file := .Values.rules }}
+{{- $_ := set $files $name (ternary $file (toYaml $file) (kindIs "string" $file)) }}
+{{- end }}
+{{- /* Helm forgets the values that an upgrade does not give again, and without its rules the cluster would page nobody. */}}
+{{- $before := (lookup "v1" "ConfigMap" .Release.Namespace (print .Release.Name "-rules")).data | default dict }}
+{{- if and (not (kindIs "map" .Values.rules)) (omit $before "vouch-empty.yml") }}
+{{- fail "this upgrade would remove every rule; give the same values as before, or --set-json 'rules={}' if that is what you want" }}
+{{- end }}
+data: {{ toJson $files }}
 {{- range $set, $count := dict "server" .Values.servers.founders "added" .Values.servers.added }}
 {{- $own := merge (dict "vouch/set" $set) (fromYaml $labels) | toJson }}
 {{- with $ }}
