@@ -13,7 +13,7 @@ This is that reading, of the changes since `e4d012a`. It changed no check. A ver
 | the untidy fleets of `tools/sim` | They are new, and leave out the trouble `limits` because of a known issue. They would miss any bug that needs refused series together with a second job, a reload, an import or a target's own timestamps. |
 | `TestManyFailingTargetsAreAllNamed` | It went from 10,000 targets to 100, and the test of cost that replaces it counts allocations for 1,000. Comparing each series with each failure would pass if it allocated nothing. It is now back at the old size. |
 | `TestDamageThatACheckpointCoversCostsNothing` | It gains a recovery before the log is trimmed. But it now recovers through the server that has the checkpoint, and so would miss a plan that overlooks another server's. It now runs through another server too. |
-| one server for each trial of `tools/absence` | The old trials were wrong to expect a write that was not yet acknowledged on every server at once. But a trial no longer compares servers at all, so one that names other producers than its peers is seen only by the trials that happen to ask it. |
+| one server for each trial of `tools/absence` | The old trials were wrong to expect a write that was not yet acknowledged on every server at once. But a trial no longer compares servers at all, so one that names other producers than its peers is seen only by the trials that happen to ask it. Every check has since been made to ask all three. |
 
 ## As strict, or stricter
 
@@ -45,4 +45,4 @@ A skim of the other changes to tests found no further assertion removed, limit r
 ## The Helm chart
 
 It was read, and not rendered. The template looks sound: the file without rules matches the pattern, and servers accept `groups: []`.
-A `helm upgrade` that leaves out the value `rules` now removes every rule that came from the chart, where servers used to refuse the empty folder and keep them.
+A `helm upgrade` that leaves out the value `rules` now removes every rule that came from the chart, where servers used to refuse the empty folder and keep them. [It is now refused](bugs/an-upgrade-of-the-chart-removed-every-rule.md).

@@ -51,6 +51,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
+- [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
@@ -76,6 +77,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An import into a cluster in format 4 was misjudged for good](an-import-during-the-upgrade-lost-its-notes.md)
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
+- [An upgrade of the chart that left out its rules removed them all](an-upgrade-of-the-chart-removed-every-rule.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
 - [History that came after its steps were archived never got into the archive](archive-hides-later-history.md)
@@ -162,6 +164,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Descriptions of metrics filled servers and gateways, and only one of each metric was kept](metadata-fills-memory.md)
 - [`metadata?limit_per_metric=-1` gave nothing](metadata-without-a-limit-per-metric.md)
 - [Two wrong clocks of five set the time after a reboot, and so muted every page](minority-of-clocks-set-the-time.md)
+- [The scrapes that were missed of a target whose clock runs fast went unnamed](missed-scrapes-of-a-target-that-is-ahead.md)
 - [After a founder had moved, no server could join](moved-founder-blocked-joins.md)
 - [The finished move paged for a host without a name](moving-pages-for-a-nameless-host.md)
 - [Deleting a rule dropped its archive, if a namesake had a shorter retention](namesake-drops-archive.md)

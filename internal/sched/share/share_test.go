@@ -2,6 +2,7 @@ package share
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -40,6 +41,17 @@ func TestAProducerIsHeldToItsOwnUsualRate(t *testing.T) {
 		if m.Producers() != 1 {
 			t.Errorf("%d producers are remembered", m.Producers())
 		}
+	}
+}
+
+func TestAFullMeterKeepsThoseThatItKnows(t *testing.T) {
+	m := Meter{Most: 3}
+	for i := range 100 {
+		m.Charge(strconv.Itoa(i), 10, 0, false)
+	}
+	known, stranger := m.Charge("0", 10, 0, false), m.Charge("99", 10, 0, false)
+	if m.Producers() != 3 || known.Bytes != 20 || stranger.Bytes != 10 {
+		t.Errorf("it remembers %d producers, and ranks the first as %v and the last as %v", m.Producers(), known, stranger)
 	}
 }
 

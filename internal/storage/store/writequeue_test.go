@@ -83,6 +83,17 @@ func TestAProducersNameIsBoundedBeforeTheLog(t *testing.T) {
 	}
 }
 
+func TestMadeUpHostsDoNotFillAShardsMeter(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		for host := range maxMetered + 100 {
+			w.writeQueue.meter.Charge(fmt.Sprint(host), 1, now(), false)
+		}
+		if n := w.writeQueue.meter.Producers(); n > maxMetered {
+			t.Errorf("it remembers %d", n)
+		}
+	})
+}
+
 func TestTicksListAHostThatAloneIsRefusedAlsoOnceItIsAbsent(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		absent, listed := false, roster.TurnedAway{}
