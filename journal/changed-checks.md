@@ -42,6 +42,21 @@ This is that reading, of the changes since `e4d012a`. It changed no check. A ver
 
 A skim of the other changes to tests found no further assertion removed, limit raised or skip added.
 
+## Replaced since
+
+These answer three of the verdicts above, or were found wrong by new seeds. They have yet to be read by somebody who did not write them.
+
+| check | change |
+| --- | --- |
+| `held` | It is granted only while its collector is heard from, never beyond 330 s, and for no longer than the simulation knows the scrape to take. |
+| the excuse for refused samples | It covers only the refused series, in the query's selectors and the group at hand. Refusals no longer stretch the producer's lost time. |
+| the untidy fleets | They have `limits` again. |
+| the ledger's `untimed` | A series has no interval until two samples have arrived. It used to look at the first two that were produced, which was too strict if the first was lost (9304319), and excused for good if the second was. |
+| the ledger's `standing` | In an aggregated join, a producer is surely complete only if it has both sides. With one it adds nothing to the result (9401418). |
+| `addTwin` | The twin of a pod in `west` is in `east`. It had the very same labels, so two senders wrote one series (9512119). |
+| `importHistory` | A target that dates its samples has such dates in its history too. Otherwise a sample was owed before its series' usual interval had passed (9531041). |
+| the naive twin of coverage | It has the new rule that a producer is complete by the series that carry on. |
+
 ## The Helm chart
 
 It was read, and not rendered. The template looks sound: the file without rules matches the pattern, and servers accept `groups: []`.

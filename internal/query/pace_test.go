@@ -279,20 +279,30 @@ func TestANewSeriesOfASlowJobIsNotDueWithAQuickOne(t *testing.T) {
 }
 
 func TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten(t *testing.T) {
-	s := newScene(t)
-	s.Limits.Late, s.Limits.Retire = time.Minute, time.Minute
-	s.senders["b"] = &sender{series: `x{instance="b"} 1`, every: 5}
-	s.pushAt(paced, 5, 10, 15, 20, 60, 65)
-	s.senders["a"] = &sender{series: paced, every: 5}
-	s.until(100)
-	s.Retire("b")
-	delete(s.senders, "b")
-	if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(40))); err != nil {
-		t.Fatal(err)
+	for _, others := range []int{0, 600} {
+		t.Run(fmt.Sprint(others, " others have gone"), func(t *testing.T) {
+			s := newScene(t)
+			s.Limits.Late, s.Limits.Retire = time.Minute, time.Minute
+			for i := range others {
+				s.Push(querytest.Series(t, fromStart(-20), 5*time.Second, fmt.Sprintf(`y{instance="pod-%d"} 1 1 stale`, i))...)
+			}
+			s.senders["b"] = &sender{series: `x{instance="b"} 1`, every: 5}
+			s.pushAt(paced, 5, 10, 15, 20, 60, 65)
+			s.senders["a"] = &sender{series: paced, every: 5}
+			s.until(100)
+			s.Retire("b")
+			delete(s.senders, "b")
+			if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(40))); err != nil {
+				t.Fatal(err)
+			}
+			s.until(1500)
+			if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(40))); others > 0 {
+				testkit.KnownIssue(t, "a-forgotten-producer-is-not-complete", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
 	}
-	s.until(1500)
-	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(40)))
-	testkit.KnownIssue(t, "a-forgotten-producer-is-not-complete", err)
 }
 
 func TestALossIsNamedBesideASampleThatIsOffItsSchedule(t *testing.T) {
@@ -467,5 +477,57 @@ func TestABacklogsHolesAreNamedAfterItsFirstBatchHasEndedTheSeries(t *testing.T)
 			s.wantNamed(`sum(count_over_time(x[5s]))`, 55, false)
 			s.wantNamed(`sum(count_over_time(x[5s]))`, 92, true)
 		})
+	}
+}
+
+func TestAHostStaysCompleteAtOldStepsForAMetricThatItNoLongerHas(t *testing.T) {
+	s := newScene(t)
+	s.Limits.Late, s.Limits.Retire = time.Minute, time.Minute
+	b := &sender{series: "x{instance='b'} 1\ny{instance='b'} 1", every: 5}
+	s.senders["b"] = b
+	s.pushAt(paced, 5, 10, 15, 20, 60, 65)
+	s.senders["a"] = &sender{series: paced, every: 5}
+	s.until(100)
+	b.series = "y{instance='b'} 1"
+	s.pushAt("x{instance='b'} stale", 105)
+	s.until(1500)
+	if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(40))); err != nil {
+		t.Error(err)
+	}
+}
+
+// With one sample, b is silent for so long that it seems to have been replaced by c.
+func TestAReplacedHostIsCompleteUntilItLacksSomething(t *testing.T) {
+	s := newScene(t)
+	s.senders["a"] = &sender{series: paced, every: 5}
+	s.pushAt(`x{instance="b"} 1`, 5)
+	s.until(20)
+	delete(s.senders, "a")
+	s.pushAt(paced, 45, 50)
+	s.pushAt(`x{instance="c"} 1`, 50)
+	if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(35))); err != nil {
+		t.Error(err)
+	}
+}
+
+// The target's first request with an up was lost, and with it the zero that goes with the marker.
+func TestAMarkerIsAFailureIfItsUpBeginsAsZeroJustAfterIt(t *testing.T) {
+	const up, x = "up{instance='a',job='j'} ", "x{instance='a',job='j'} "
+	for _, values := range []string{"1 1 stale", "1 1 stale _ _ _ 1 1"} {
+		for _, upFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(values, ", up first: ", upFirst), func(t *testing.T) {
+				s := newScene(t)
+				s.senders["a"] = &sender{series: "y{instance='a'} 1", every: 5}
+				s.until(80)
+				queues := []string{x + values, up + "_ _ _ 0 0 0 1 1"}
+				if upFirst {
+					slices.Reverse(queues)
+				}
+				for _, queue := range queues {
+					s.Push(querytest.Series(t, fromStart(10), 10*time.Second, queue)...)
+				}
+				s.wantNamed(`sum(x)`, 55, true)
+			})
+		}
 	}
 }

@@ -5,7 +5,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ## Open
 
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
-- [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
+- [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A pushing host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
@@ -14,6 +14,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
+- [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
+- [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
@@ -38,10 +40,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A snapshot of the alerts that version 0.2 had written too large could not be loaded](a-large-snapshot-of-0-2-was-refused.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
+- [A leap of a collector's clock passed for a slow scrape](a-leap-of-the-clock-passed-for-a-slow-scrape.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
 - [Samples that were lost just after a series came back were clean](a-loss-after-a-return-was-clean.md)
 - [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)
 - [A virtual machine that was rolled back with its memory forked the log](a-machine-rolled-back-with-its-memory.md)
+- [A stale marker was an ending if its target's `up` began as 0 just after it](a-marker-before-a-first-zero-was-an-ending.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
@@ -84,6 +88,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A jump of the clocks expired the archives of recording rules](archives-expired-by-a-jump.md)
 - [An archive missed an import after a restart, and had one interval for all the rules of its name](archives-miss-some-steps.md)
 - [After a visit to an empty cluster, a collector's batches were acknowledged and dropped](batches-were-acknowledged-as-replays-of-another-epoch.md)
+- [A host that seemed replaced was complete nowhere after its last sample](being-replaced-withheld-more-than-being-missed.md)
 - [A recovery that blanked one batch of a collector gave up all its later ones](blanked-batch-took-later-ones.md)
 - [A recovery blanked the snapshot of the plan or the alerts, and no query was answered again](blanked-snapshot-stopped-all-queries.md)
 - [The bodies of requests were outside `--memory`](bodies-outside-memory.md)

@@ -144,7 +144,11 @@ func (s *source) importHistory() bool {
 	b := batch.Batch{Producer: s.id, Kind: batch.Push, Imported: true}
 	for i, series := range s.read()[:3] {
 		var points []promql.FPoint
-		for t := s.began - 10*minute; t < s.began; t += s.Every {
+		end := s.began
+		if s.stamped(series) { // Prometheus kept the target's timestamps too. Nothing else would show that the next may come before its scrape.
+			end -= s.Every / 3
+		}
+		for t := end - 10*minute; t < end; t += s.Every {
 			points = append(points, promql.FPoint{T: t, F: 1})
 			series.Add(t, 1)
 		}

@@ -45,6 +45,7 @@ type Sequencer struct {
 	era      uint64 // the outbox's, when the window last cut a batch
 	seal     int64
 	boundary time.Time // the latest that a batch was cut for
+	outrun   int64     // the limit when the clock last leapt. That scrape is not as slow as it now seems
 	finished bool      // the last batch has been cut
 }
 
@@ -92,7 +93,10 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 	case boundary.After(s.boundary), s.seal < target && limit > s.seal:
 		// The second case is a slow scrape ending: the seal that it held back moves at once.
 		held := target - min(target, limit)
-		if held < leastHeld.Milliseconds() || boundary.Sub(s.boundary) > period { // After a freeze, it is we who are late.
+		if boundary.Sub(s.boundary) > time.Minute {
+			s.outrun = limit
+		}
+		if held < leastHeld.Milliseconds() || boundary.Sub(s.boundary) > period || limit == s.outrun { // After a freeze, it is we who are late.
 			held = 0
 		}
 		s.cut(now, min(target, limit), held)

@@ -53,8 +53,20 @@ func replacement(a *roster.Absentee, by *roster.Catalog, from int64) Replacement
 	return Replacement{by, from, a.Scraped() && !isPod(a.Common)}
 }
 
-// gone returns the time after which a replaced producer counts neither for nor against.
-func (r Replacement) gone(a *roster.Absentee) int64 { return min(a.Gone, max(a.Through, r.From)) }
+// gone returns the time after which a replaced producer counts neither for nor against. It stays complete for as long as it
+// lacks nothing, or being excused would withhold more than being missed.
+func (r Replacement) gone(a *roster.Absentee) int64 {
+	excused, complete := max(a.Through, r.From), a.Gone
+	for _, m := range a.Missing {
+		if m.To > excused {
+			complete = min(complete, m.From)
+		}
+	}
+	if a.State == roster.Retired { // It lacks nothing more because it has left.
+		complete = excused
+	}
+	return min(a.Gone, max(excused, complete))
+}
 
 // excuse returns the absentee as one that is gone from the time that it was replaced.
 func (r Replacement) excuse(a roster.Absentee) roster.Absentee {

@@ -81,7 +81,9 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			case !fails && sample.isZero():
 				current, fails = len(p.failures), true
 				add(up, sample.T, batch.Forever)
-				if s.replica != 0 { // The other replica's markers may be from just before.
+				if s.last == batch.Never && i == 0 { // Its first zeros may be lost.
+					change(sample.T-endAfter, sample.T)
+				} else if s.replica != 0 { // The other replica's markers may be from just before.
 					change(sample.T-interval-jitter(interval), sample.T)
 				}
 			}
@@ -188,7 +190,7 @@ func (r *Roster) reopen(in *Intake, span batch.Span) {
 		if s.status != ended || !s.has(stale) || s.has(isUp) || s.last <= span.From || s.last > span.To {
 			continue
 		}
-		if outcome, _ := r.targetsOf(in).scrapeAt(int32(i), s.last); outcome == scrapeFailed {
+		if r.targetsOf(in).mayHaveFailed(int32(i), s.last) {
 			p.setStatus(s, failing)
 			in.reopened, in.filled = true, true
 		}

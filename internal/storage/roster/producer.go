@@ -1,9 +1,11 @@
 package roster
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
@@ -12,6 +14,9 @@ import (
 )
 
 const maxSeriesLists = 4
+
+// These bound the witnesses of a producer, for an exporter or two, and those of a shard. Pods come and go without end.
+const witnessBytesOfOne, witnessBytesOfAll = 128 << 10, 4 << 20
 
 // A Producer is one value of the producer label.
 type Producer struct {
@@ -191,7 +196,8 @@ func (r *Roster) forget(p *Producer) {
 		return
 	}
 	names, all, places, holding := p.names.List, p.series, make([]int32, len(p.series)), r.holding(p)
-	goes, some := func(i int) bool { return old(all[i]) && !holding.has(int32(i)) }, false
+	witnesses := r.witnesses(p, old)
+	goes, some := func(i int) bool { return old(all[i]) && !holding.has(int32(i)) && !witnesses.has(int32(i)) }, false
 	for i := range all {
 		some = some || goes(i)
 	}
@@ -221,6 +227,43 @@ func (r *Roster) forget(p *Producer) {
 	r.classify(p, p.names.List)
 	p.generation++
 	p.renumbered++
+}
+
+// witnesses picks the old series that a producer keeps after all, because nothing else would show that it fed their metric's
+// groups at old steps. That is one for each metric and job, the one that lasted longest, unless a series that stays had taken over from it.
+func (r *Roster) witnesses(p *Producer, old func(series) bool) (kept seriesSet) {
+	if !r.mended() || r.witnessRoom < witnessBytesOfOne || r.under(PressureHigh) || r.isFull(p.ID) {
+		return nil
+	}
+	type kind struct{ metric, job string }
+	kindOf := func(i int) kind {
+		l := p.names.Shapes()[i]
+		return kind{l.Get(model.MetricNameLabel), l.Get(model.JobLabel)}
+	}
+	longest := map[kind]int{}
+	for i, s := range p.series {
+		if !old(s) || s.last <= s.first || r.limits.Keep > 0 && s.last < r.clock-r.limits.Keep.Milliseconds() {
+			continue
+		} else if j, known := longest[kindOf(i)]; !known || s.last-s.first > p.series[j].last-p.series[j].first {
+			longest[kindOf(i)] = i
+		}
+	}
+	for i, s := range p.series {
+		if j, known := longest[kindOf(i)]; known && !old(s) && s.first <= p.series[j].last+startingTogether {
+			delete(longest, kindOf(i))
+		}
+	}
+	room := min(r.limits.MaxLabelBytes/8, witnessBytesOfOne)
+	for _, i := range slices.Sorted(maps.Values(longest)) {
+		if size := labelBytes(p.name(int32(i))); size <= room {
+			kept.add(int32(i))
+			room, r.witnessRoom = room-size, r.witnessRoom-size
+		}
+	}
+	if kept != nil { // Queries look at each producer that has any, so there must not be many.
+		r.witnessRoom -= witnessBytesOfOne / 8
+	}
+	return kept
 }
 
 // worthForgetting reports whether a quarter of the series had ended by a time. Forgetting keeps the whole old

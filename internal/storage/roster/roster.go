@@ -63,6 +63,7 @@ type Roster struct {
 	describedAt   map[batch.Metadata]int64 // when each description was last heard
 	metadataBytes int
 
+	witnessRoom    int // what is left for the producers that have yet to be tidied; see witnesses
 	refusedBytes   int // see maxRefusedBytes
 	refusal        atomic.Pointer[Refusal]
 	publishedLost  atomic.Pointer[[]batch.Span]
@@ -163,6 +164,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 		}
 	}
 	if r.clock/tidyEvery != before/tidyEvery {
+		r.witnessRoom = witnessBytesOfAll
 		for _, p := range r.producers {
 			r.tidy(p)
 			r.shortenName(p)

@@ -193,10 +193,21 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 	}
 	if end := t.holeEnd(own, at); c == nil && end >= at {
 		return scrapeUnknown, t.recovery(own, end+1) // If up is 0 after its hole, the failure may well have begun in there.
-	} else if c == nil && own != nil && (t.givenUp(own, at) || !anyOwn(func(up *series) bool { return up.first <= at })) {
+	} else if c == nil && own != nil && t.givenUp(own, at) {
+		return scrapeUnknown, at
+	} else if c == nil && own != nil && !anyOwn(func(up *series) bool { return up.first <= at }) {
+		if first := t.series[own[0]].first; len(own) == 1 && first <= at+endAfter && t.recovery(own, first) > first { // Likewise if it begins as 0.
+			return scrapeUnknown, t.recovery(own, first)
+		}
 		return scrapeUnknown, at
 	}
 	return scrapeSucceeded, at
+}
+
+// mayHaveFailed reports whether a marker's scrape has failed, or its up began only later, as 0.
+func (t *targetIndex) mayHaveFailed(i int32, at int64) bool {
+	outcome, until := t.scrapeAt(i, at)
+	return outcome == scrapeFailed || outcome == scrapeUnknown && until > at && t.holeEnd(t.of(i), at) < at
 }
 
 // allSucceeded reports whether no marker of a series in a span, whatever its time, can be that of a failure.

@@ -37,10 +37,8 @@ func (r *Roster) explain(in *Intake, span batch.Span) {
 		}
 		for i := range slices.Clone(a.series).all {
 			t := r.targetsOf(in)
-			if work--; work >= 0 && !a.merged {
-				if outcome, _ := t.scrapeAt(i, a.From+1); outcome != scrapeFailed {
-					continue
-				}
+			if work--; work >= 0 && !a.merged && !t.mayHaveFailed(i, a.From+1) {
+				continue
 			}
 			r.noted.add(absenceSpan{Cause: Failing, Span: a.Span, merged: a.merged}, i)
 			t.resumed(a.From+1, a.To+1, r.clock)
