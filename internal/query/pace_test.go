@@ -296,7 +296,8 @@ func TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten(t *testing.T) {
 				t.Fatal(err)
 			}
 			s.until(1500)
-			if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(40))); others > 0 {
+			_, err := s.Ask(`sum(x)`, querytest.At(fromStart(40)))
+			if others > 0 {
 				testkit.KnownIssue(t, "a-forgotten-producer-is-not-complete", err)
 			} else if err != nil {
 				t.Error(err)

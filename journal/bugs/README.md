@@ -59,6 +59,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
+- [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
 - [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)

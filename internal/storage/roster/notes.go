@@ -149,6 +149,9 @@ func (r *Roster) followScrapes(in *Intake) {
 			// A Prometheus that is federated leaves out the series of a target that it fails to scrape, and shows only its up.
 			if own := r.targetsOf(in).of(i); own != nil && r.targetsOf(in).recovery(own, n.T) > n.T {
 				n.Kind = batch.Failed
+				if s.status < failing { // A marker of the shard's may come with the note, and the open absence would begin only at that.
+					r.noted.add(s.missing(Failing, n.T), i)
+				}
 			}
 		}
 		missed := n.T-s.heardAt() > max(int64(n.Interval), s.interval())*3/2+rounding

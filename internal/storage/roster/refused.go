@@ -177,8 +177,7 @@ func (p *Producer) refusedMeanwhile(all []*Absence) (more []*Absence) {
 		}
 		to := a.To
 		for _, other := range all {
-			// What has ended the refusals may be the stale marker of a scrape that failed.
-			failed := other.From == a.To || other.Cause == Failing
+			failed := other.From == a.To // What has ended the refusals may be the stale marker of a scrape that failed.
 			if other.Cause != Limited && a.From < other.From && other.From <= a.To && (!a.followed || failed) {
 				to = max(to, other.To)
 			}
