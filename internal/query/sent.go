@@ -62,6 +62,7 @@ func (a *attempt) findSent(ctx context.Context, expanded string) (*sentSeries, e
 	if len(replaced)+len(unseen) == 0 {
 		return nil, nil
 	}
+	a.shadowed = replaced
 	q, err := a.cache.get(ctx, expanded, a.cfg.ProducerLabel, a.now, a.screen())
 	if err != nil {
 		return nil, err
@@ -77,6 +78,23 @@ func (a *attempt) findSent(ctx context.Context, expanded string) (*sentSeries, e
 		return nil, s.err
 	}
 	return s, s.err
+}
+
+// lostSent fails at a client's cut if samples under the query's recorded names have been deleted since. The expansion goes
+// by the series that there are now, so it may select none of those, and no read would notice.
+func (a *attempt) lostSent(reads batch.Span) error {
+	for i := 0; a.req.Cut != "" && a.shadowed != nil && i < len(a.shards); i++ {
+		guard := a.shards[i].Roster().Guard(a.cut.positions[i], reads)
+		for _, selector := range a.shadowed {
+			if expr, err := engine.Parse(selector); err == nil {
+				guard.Cover(parser.ExtractSelectors(expr)[0])
+			}
+		}
+		if err := guard.Err(); err != nil {
+			return a.expired(err)
+		}
+	}
+	return nil
 }
 
 // newSent looks as far back as the attempt's query reads.

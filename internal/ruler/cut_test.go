@@ -8,6 +8,8 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
 )
 
@@ -63,4 +65,19 @@ func TestAnAnswerFromAnArchiveHasACut(t *testing.T) {
 		symptom = errors.New("it has none")
 	}
 	testkit.KnownIssue(t, "some-reads-are-outside-cuts", symptom)
+}
+
+// Once it is deleted, nothing says that a forgotten series was sent under the rule's name, and so the query no longer selects it.
+func TestDeletingWhatWasSentUnderARecordedNameEndsTheCutsThatHadIt(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.Limits.Late, d.Limits.Retire = time.Minute, time.Minute
+	d.load("f", "groups: [{name: g, rules: [{record: r, expr: sum by (depot) (x)}]}]")
+	d.Push(querytest.Series(t, epoch-1000, 0, `r{instance="edge"} 1`)...)
+	d.Advance(20 * time.Minute)
+	first := must(d.Ask(`r`, querytest.At(epoch)))
+	d.Rig.Delete(`r`, batch.Span{From: batch.Never, To: batch.Forever})
+	again, err := d.Ask(`r`, querytest.At(epoch), func(r *query.Request) { r.Cut = first.Certificate.Cut })
+	if len(values(first)) != 1 || again.Certificate.Refused != refusal.CutExpired {
+		t.Errorf("it was %v, and is %v, %v", first.Value, again.Value, err)
+	}
 }
