@@ -80,6 +80,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](an-ending-in-a-backlog-hid-later-holes.md)
 - [An import into a cluster in format 4 was misjudged for good](an-import-during-the-upgrade-lost-its-notes.md)
+- [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
 - [An upgrade of the chart that left out its rules removed them all](an-upgrade-of-the-chart-removed-every-rule.md)

@@ -14,7 +14,10 @@ func (n *Node) compareRuns(p *peer) {
 	rolledBack := func(seen, now diskProgress, bootCount uint64) bool {
 		return seen.Disk == now.Disk && seen.Boot != now.Boot && seen.Count > bootCount
 	}
-	if slices.ContainsFunc(p.Seen, func(seen diskProgress) bool { return rolledBack(seen, n.run, n.bootCount) }) {
+	accused := slices.ContainsFunc(p.Seen, func(seen diskProgress) bool { return rolledBack(seen, n.run, n.bootCount) })
+	if accused && n.caughtUp { // The peer's own disk must be old, and remember one of ours that the others had forgotten.
+		n.renameDisk()
+	} else if accused {
 		n.distrustDisk(p.name + " has seen later writes than it has")
 	}
 	i := slices.IndexFunc(n.seen, func(seen diskProgress) bool { return seen.Member == p.Member })
@@ -30,18 +33,36 @@ func (n *Node) compareRuns(p *peer) {
 // distrustDisk is for a disk that has surely lost something.
 func (n *Node) distrustDisk(why string) {
 	n.cfg.Logger.Warn("this server's disk has lost part of the log; it will catch up before it votes", "why", why)
-	n.run.Disk = n.cfg.Rand()
 	for _, r := range n.replicas {
 		if r != nil {
 			r.rename(n.newID(), 0)
 		}
 	}
+	n.renameDisk()
+}
+
+// renameDisk leaves behind whatever the peers remember of this disk's writes.
+func (n *Node) renameDisk() {
+	n.run.Disk, n.copied = n.cfg.Rand(), false
 	n.restateAndQuiet()
+}
+
+// noteCaughtUp finds that the disk lacks nothing now, however old it was at the start. To distrust it later would put nothing right.
+func (n *Node) noteCaughtUp() {
+	if n.caughtUp || slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && !(r.whole && r.isCounted()) }) {
+		return
+	}
+	n.caughtUp = true
+	// A copy whose replicas all vote under new IDs is a new disk, and should be so to the next process too.
+	if n.copied && !slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && r.Former != 0 }) {
+		n.renameDisk()
+	}
 }
 
 // doubtDisk is for files that are a copy. They may be all that they were, or may be old.
 func (n *Node) doubtDisk() {
 	n.cfg.Logger.Warn("the log's files are a copy, and may be old; this server will catch up before it votes")
+	n.copied = true
 	for _, r := range n.replicas {
 		if r != nil {
 			r.doubt()
@@ -111,7 +132,7 @@ func (n *Node) Wake() {
 	if n.cfg.TrustVolume || n.cfg.Trusting || n.alone() {
 		return
 	}
-	n.run.Boot, n.bootCount, n.reportDue = n.cfg.Rand()|1, n.synced, true
+	n.run.Boot, n.bootCount, n.caughtUp, n.reportDue = n.cfg.Rand()|1, n.synced, false, true
 	for _, p := range n.peers {
 		p.silence = reportLife
 	}

@@ -107,6 +107,8 @@ type Node struct {
 	adoptions int
 	ticks     int
 	joined    bool // It has heard what its peers know of its disk and its history, or has waited long enough.
+	copied    bool // Its files are a copy, and still go by the original's name.
+	caughtUp  bool // All its replicas have been whole since it started.
 	peers     []*peer
 	seen      []diskProgress // The last that was heard of each peer.
 	replicas  []*replica     // By stream, nil where it has none.
@@ -283,6 +285,7 @@ func (n *Node) review() {
 			n.advance(r.stream)
 		}
 	}
+	n.noteCaughtUp()
 	n.recoverByConsent()
 }
 

@@ -502,3 +502,34 @@ func TestTwoRecoveriesThatBothWentOnKnowOfEachOther(t *testing.T) {
 		}
 	})
 }
+
+// One disk is bad at a time. The last has seen writes of a's that are from before a's own disk was replaced, and caught up.
+func TestAnOldDiskDoesNotCondemnOneThatHasLongCaughtUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		save    func(*member) func()
+		restart bool
+	}{"a copy": {oldCopy, false}, "a copy that has restarted since": {oldCopy, true}, "a snapshot": {oldSnapshotAndReboot, false}} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(w *world, m []*member) {
+				a, b := m[0], m[1]
+				restoreA := c.save(a)
+				w.run(40 * second)
+				restoreB := oldCopy(b)
+				for _, spoil := range []func(){func() { w.wipe(a) }, restoreA} {
+					a.CutPower()
+					spoil()
+					w.start(a)
+					w.settle()
+					w.run(2 * second)
+				}
+				if c.restart {
+					w.stop(a)
+				}
+				w.stop(b)
+				restoreB()
+				w.start(a, b)
+				w.settle()
+			})
+		})
+	}
+}
