@@ -392,8 +392,9 @@ func TestAMemberThatWasThereToTheEndIsWitnessEnough(t *testing.T) {
 	a, b, c := w.Members[0], w.Members[1], w.Members[2]
 	c.CutPower()
 	w.run(5 * second)
+	w.stop(a)
 	w.wipe(b)
-	w.start(b, c)
+	w.start(a, b, c)
 	w.settle()
 	if mark := w.firstMark(a, 0); mark != 0 {
 		t.Errorf("there is a mark at %d", mark)
