@@ -2,12 +2,14 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
 
@@ -16,8 +18,16 @@ const lostWeighs = 15 * 60_000
 
 // lost yields the times that a restore or a recovery may have taken from the shards that the query reads.
 func (a *attempt) lost(yield func(batch.Span) bool) {
-	for _, s := range a.shards {
-		for _, span := range s.Roster().Lost() {
+	for i, s := range a.shards {
+		spans := s.Roster().Lost()
+		if a.cfg.Lost != nil && s != shard.Omitted {
+			for _, span := range a.cfg.Lost(i) {
+				if !slices.Contains(spans, span) {
+					spans = append(slices.Clip(spans), span)
+				}
+			}
+		}
+		for _, span := range spans {
 			if a.query.onlyAlerts || !yield(span) {
 				return
 			}

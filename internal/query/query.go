@@ -21,6 +21,7 @@ import (
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
@@ -37,6 +38,8 @@ type Config struct {
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.
 	Horizon func() int64
+	// Lost, if not nil, has the times that a shard may have lost in format 4, which its roster does not keep.
+	Lost func(shard int) []batch.Span
 	// Retention, if not nil, says how long the cluster keeps raw samples while there is room, or 0 for ever.
 	Retention func() time.Duration
 	// History names the history of the log that the shards' positions are in.

@@ -220,7 +220,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 			b.Control.Blame(expr)
 		},
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
-		Horizon: b.Store.Horizon, Retention: b.Store.Retention, History: b.Log.History().String(),
+		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		IsHome: s.isHome, Budget: budget, Memory: cfg.Memory, Now: s.clock.Now,
 	})

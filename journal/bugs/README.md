@@ -167,6 +167,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A file that had lost samples kept deleted ones on the disk](lost-span-kept-deleted-samples.md)
 - [One batch with a million lost spans stopped a shard for good](lost-spans-wedge-a-shard.md)
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
+- [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
 - [Many failing targets of one producer stopped its shard](many-failing-targets.md)
 - [Descriptions of metrics filled servers and gateways, and only one of each metric was kept](metadata-fills-memory.md)
 - [`metadata?limit_per_metric=-1` gave nothing](metadata-without-a-limit-per-metric.md)

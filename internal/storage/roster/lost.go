@@ -13,7 +13,7 @@ import (
 // A restore or a recovery may lose series, and whole producers, that the roster has never seen. No absence can
 // stand for those, so the shard also keeps the time itself, and it concerns every query that reads it.
 //
-// Nothing that the roster decides depends on it. So it is noted in any format, and saved and sent from format.Mended on.
+// Nothing that the roster decides depends on it. So it is noted in any format, and saved and sent from format.Mended on. Until then the store sees to that.
 
 // maxLost bounds the spans. Beyond it the two oldest are merged.
 const maxLost = 32

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
+	"vouch/internal/wire/batch"
 )
 
 const (
@@ -28,7 +29,8 @@ type inventory struct {
 	Store    string              `json:"store"`
 	Replicas map[int]replicaInfo `json:"replicas"` // those that are open, by shard
 
-	Retention *retentionFlags `json:"retention,omitempty"` // nil from a build before format.Mended
+	Retention *retentionFlags      `json:"retention,omitempty"` // nil from a build before format.Mended
+	Lost      map[int][]batch.Span `json:"lost,omitempty"`      // see unsavedLosses
 }
 
 type replicaInfo struct {
@@ -55,11 +57,16 @@ type listing struct {
 	expiry *time.Timer
 }
 
-func (d *directory) hear(data []byte) {
+func (s *Store) hearInventory(data []byte) {
 	var heard inventory
-	if json.Unmarshal(data, &heard) == nil {
-		d.list(heard)
+	if json.Unmarshal(data, &heard) != nil {
+		return
 	}
+	s.directory.list(heard)
+	for shard, spans := range heard.Lost {
+		s.unsavedLosses.add(shard, spans)
+	}
+	_ = s.unsavedLosses.save() // The next inventory tries again.
 }
 
 func (d *directory) list(heard inventory) {
@@ -171,7 +178,7 @@ func (s *Store) Replicas(shard int) []string {
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, inventoryEvery) {
-		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Retention: s.cfg.retentionFlags()}
+		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Retention: s.cfg.retentionFlags(), Lost: s.unsavedLosses.all()}
 		for i, t := range s.handles {
 			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {

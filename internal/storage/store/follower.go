@@ -131,6 +131,12 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if err := f.core.Publish(); err != nil {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
+	if roster := f.core.Roster(); !roster.Mended() && len(roster.Lost()) > 0 {
+		f.store.unsavedLosses.add(f.handle.index, roster.Lost())
+		if err := f.store.unsavedLosses.save(); err != nil { // No checkpoint may pass the break without it.
+			return fmt.Errorf("cannot save the time that was lost: %w", err)
+		}
+	}
 	f.advanced.raise()
 	if f.core.Roster().LastRevision() >= entries[0].Position {
 		f.revised.raise()

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A lone node is one whose log can be closed, harmed and opened again.
@@ -27,12 +28,15 @@ type lone struct {
 	log shardlog.Config
 }
 
-func startLone(t *testing.T) *lone {
+func startLone(t *testing.T, adjust ...func(*Config)) *lone {
 	n := &lone{log: shardlog.Config{Name: "a", Dir: t.TempDir(), Streams: Streams(1), Checkpointed: Streams(1)}}
 	n.node = &node{t: t, cfg: Config{
 		Name: "a", Dir: t.TempDir(), Shards: 1, ProducerLabel: "instance", Limits: roster.DefaultLimits(),
 		Peers: func() map[string]string { return map[string]string{"a": ""} }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}}
+	for _, f := range adjust {
+		f(&n.cfg)
+	}
 	n.open()
 	t.Cleanup(n.close)
 	return n
@@ -223,4 +227,32 @@ func backupOf(t *testing.T, snapshot []byte, position uint64) *backup.Backup {
 	b, err := backup.Open(dir)
 	must(t, err)
 	return b
+}
+
+func TestTimeThatWasLostInFormat4OutlastsARestartAndReachesOtherStores(t *testing.T) {
+	t.Parallel()
+	n := startLone(t, func(cfg *Config) { cfg.Format = func() int { return format.Mended - 1 } })
+	n.saveAndLoseTheLogsEnd()
+	n.forceJoin()
+	noted := n.readers()[0].Roster().Lost()
+	n.close()
+	n.open()
+	if kept := n.store.Load().Lost(0); len(noted) == 0 || !slices.Equal(kept, noted) {
+		t.Errorf("%v was noted, and %v is left", noted, kept)
+	}
+	other := &Store{directory: directory{stores: map[string]*listing{}}}
+	other.unsavedLosses.load(t.TempDir())
+	heard := make(chan []byte, 1)
+	stop, err := n.cfg.Log.Listen(n.store.Load().topic(inventoryTopic), func(data []byte) {
+		select {
+		case heard <- data:
+		default:
+		}
+	})
+	must(t, err)
+	defer stop()
+	other.hearInventory(<-heard)
+	if !slices.Equal(other.Lost(0), noted) {
+		t.Errorf("another store has %v", other.Lost(0))
+	}
 }

@@ -110,9 +110,10 @@ type Store struct {
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements
 
-	letterhead receipt
-	losses     chan batch.Span // that are yet to be put in the logs
-	accusers   share.Crowd     // the hosts whose receipts show one
+	unsavedLosses unsavedLosses
+	letterhead    receipt
+	losses        chan batch.Span // that are yet to be put in the logs
+	accusers      share.Crowd     // the hosts whose receipts show one
 
 	retention       retention
 	loggedRetention time.Duration // belongs to the compactions
@@ -155,6 +156,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
 	s.retention.age, s.loggedRetention = cfg.Retention, cfg.Retention
 	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
+	s.unsavedLosses.load(cfg.Dir)
 	s.delegated = make(chan struct{}, 2*s.summaryTurns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
@@ -184,7 +186,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	for topic, hear := range map[string]func([]byte){inventoryTopic: s.directory.hear, heartbeatTopic: s.hearHeartbeat} {
+	for topic, hear := range map[string]func([]byte){inventoryTopic: s.hearInventory, heartbeatTopic: s.hearHeartbeat} {
 		stopListening, err := s.cfg.Log.Listen(s.topic(topic), hear)
 		if err != nil {
 			return fmt.Errorf("cannot listen to the other stores: %w", err)
