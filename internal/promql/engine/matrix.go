@@ -8,17 +8,24 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
-// copyPoints gives each series of m points of its own.
+// slabPoints is about how many points share an allocation.
+const slabPoints = 1 << 16
+
+// copyPoints gives each series of m points of its own. It takes a slab at a time, since the runtime can interrupt it at an
+// allocation and not during a copy. A collection that had to wait for the whole would stop every other query meanwhile.
 func copyPoints(m promql.Matrix) promql.Matrix {
-	total := 0
+	left := 0
 	for _, s := range m {
-		total += len(s.Floats)
+		left += len(s.Floats)
 	}
-	floats := make([]promql.FPoint, 0, total)
+	var floats []promql.FPoint
 	for i := range m {
 		s := &m[i]
+		if cap(floats)-len(floats) < len(s.Floats) {
+			floats = make([]promql.FPoint, 0, min(left, max(1, slabPoints/len(s.Floats))*len(s.Floats)))
+		}
 		if len(s.Floats) > 0 {
-			floats = append(floats, s.Floats...)
+			floats, left = append(floats, s.Floats...), left-len(s.Floats)
 			s.Floats = slices.Clip(floats[len(floats)-len(s.Floats):])
 		}
 		s.Histograms = slices.Clone(s.Histograms)

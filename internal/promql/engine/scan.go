@@ -213,7 +213,6 @@ func (s *scan) add(ctx context.Context, series storage.Series, it *chunkenc.Iter
 // makeRoom starts a new slab if the next series' points might not fit. Growing one would copy it, which
 // the runtime cannot interrupt: a collection then stops every other query for as long.
 func (s *scan) makeRoom() {
-	const slabPoints = 1 << 16
 	if steps := s.grid.Len(); cap(s.points)-len(s.points) < min(steps, slabPoints) {
 		s.points = make([]promql.FPoint, 0, max(min(steps, slabPoints), min(2*cap(s.points), 4*slabPoints)))
 	}
