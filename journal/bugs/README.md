@@ -9,6 +9,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A pushing host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
+- [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
 - [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
@@ -22,6 +23,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
+- [Two servers that are paused together, with all their clocks, vouch for each other's leases](two-machines-paused-together.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
 ## Fixed

@@ -4,7 +4,7 @@
 
 **Cause.** Nothing on the machine shows that time has passed, so its leases seem to hold. Only `--barrier-reads` asked anybody else.
 
-**Fix.** Each query waits for a peer's echo of a heartbeat that was sent after the query began. The echo shows whether contact was broken, and the peer's clock in it bounds how old the lease can be, so shorter pauses count too. Waiting queries share one question, which goes to two peers, and the first answer will do. Unlike a barrier it needs no disk, no leader and no shard that has caught up, so queries still last through an election. The lease on the rules is checked in the same way. Two machines that are paused together can still vouch for each other, which matters only if five or more servers go on without both.
+**Fix.** Each query waits for a peer's echo of a heartbeat that was sent after the query began. The echo shows whether contact was broken, and the peer's clock in it bounds how old the lease can be, so shorter pauses count too. Waiting queries share one question, which goes to two peers, and the first answer will do. Unlike a barrier it needs no disk, no leader and no shard that has caught up, so queries still last through an election. The lease on the rules is checked in the same way. [Two machines that are paused together](two-machines-paused-together.md) can still vouch for each other.
 
 **Test.** `TestNoPauseOfAllClocksLetsALeaseOutlastItsTerm` in `storage/lease`, `TestANodeThatNoPeerAnswersTrustsNoLease` in `storage/store` and `TestALeaseOnTheRulesEndsWithAPauseThatOnlyOthersCanSee` in `ruler`.
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"vouch/internal/log/consensus"
+	"vouch/tools/testkit"
 )
 
 // eachSeed runs a story on a few clusters.
@@ -533,4 +534,26 @@ func TestAnOldDiskDoesNotCondemnOneThatHasLongCaughtUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTwoVolumesThatAreRolledBackTogetherLeaveAMark(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.trimming = false
+	w.start(w.Members...)
+	w.settle()
+	a, b, c := w.Members[0], w.Members[1], w.Members[2]
+	w.control = true
+	w.stop(c)
+	w.run(second)
+	restoreA, restoreB := oldSnapshotAndReboot(a), oldSnapshotAndReboot(b)
+	w.run(2 * second)
+	restoreA()
+	restoreB()
+	w.start(a, b, c)
+	w.run(10 * second)
+	var symptom error
+	if len(w.forks) > 0 && w.firstMark(a, 0) == 0 {
+		symptom = errors.New(w.forks[0])
+	}
+	testkit.KnownIssue(t, "a-rollback-that-nobody-remembers", symptom)
 }

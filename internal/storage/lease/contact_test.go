@@ -1,10 +1,13 @@
 package lease
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"vouch/tools/testkit"
 )
 
 // A network is nodes that send heartbeats. The first acknowledges, and the second answers queries.
@@ -190,4 +193,21 @@ func TestNoPauseOfAllClocksLetsALeaseOutlastItsTerm(t *testing.T) {
 	if leases == 0 {
 		t.Fatal("there was no lease: the test proves nothing")
 	}
+}
+
+func TestTwoNodesThatWerePausedTogetherHaveNoLease(t *testing.T) {
+	n := newNetwork(1, 4)
+	for n.now < 2*Silence {
+		n.step()
+	}
+	// However long the others go on, it is still the same time for these two.
+	tick, reader, peer := n.now, n.nodes[1], n.nodes[2]
+	began := tick + step
+	peer.Hear(reader.Heartbeat(began), began)
+	reader.Hear(peer.Heartbeat(began), began)
+	var symptom error
+	if tick > reader.Spans(n.names).Within(Term, began) {
+		symptom = errors.New("the echo of one peer in three gives a lease")
+	}
+	testkit.KnownIssue(t, "two-machines-paused-together", symptom)
 }
