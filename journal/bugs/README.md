@@ -8,6 +8,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A pushing host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
+- [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
@@ -199,6 +200,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
+- [A pair's backlog was counted twice for ten scrapes after its interval was raised](pair-backlog-doubled-after-a-longer-interval.md)
 - [A pair whose interval was raised was counted twice from then on](pair-doubled-by-a-longer-interval.md)
 - [A sample that was held for a failover was dropped if nothing followed it](pair-drops-held-samples.md)
 - [Scrapes of one replica got a 2xx, though the cluster had them from neither](pair-drops-scrapes.md)

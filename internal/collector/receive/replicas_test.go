@@ -1,11 +1,14 @@
 package receive
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -446,5 +449,52 @@ func TestAPairHasNoTwoSamplesWithinHalfAnInterval(t *testing.T) {
 		if got := g.times("x"); len(got) != int(end/interval) {
 			t.Errorf("%d samples are saved for %d scrapes: %v", len(got), end/interval, got)
 		}
+	})
+}
+
+// The followed replica is cut off some scrapes after the change, and the other takes over. Its last samples come late.
+func TestAPairsBacklogIsCountedOnceAfterItsIntervalIsRaised(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, raised, change, cut, end = 5 * time.Second, time.Minute, time.Minute, 6 * time.Minute, 10 * time.Minute
+		g := newGateway(t)
+		g.play(3*end, func(time.Duration) {}, g.scrapes("x", 1, 0, change, interval, 0), g.scrapes("x", 1, change, cut, raised, 0),
+			g.scrapes("x", 1, cut, cut+2*raised, raised, end), g.scrapes("x", 2, 2*time.Second, change, interval, 0), g.scrapes("x", 2, change+40*time.Second, end, raised, 0))
+		if got, want := g.times("x"), int(change/interval+(end-change)/raised); len(got) < want || len(got) > want+2 {
+			t.Errorf("%d samples are saved for %d scrapes: %v", len(got), want, got)
+		}
+	})
+}
+
+// Replica 2 has filled a hole, so the series has had samples from both.
+func TestAPairsSecondValueForATimeIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		g.play(2*time.Minute, func(time.Duration) {}, without(g.scrapes("x", 1, 0, time.Minute, 5*time.Second, 0), 30, 35),
+			g.scrapes("x", 2, time.Second, time.Minute, 5*time.Second, 0))
+		second := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(g.now+10_000, 7, "__name__", "x", "__replica__", "1", "instance", "h")}}
+		w := httptest.NewRecorder()
+		g.handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(compress(&second))))
+		if x := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats; len(x) != 12 || x[2].F != 1 {
+			t.Errorf("x is saved as %v", x)
+		}
+		var symptom error
+		if w.Code == http.StatusNoContent {
+			symptom = errors.New("a second value was acknowledged")
+		}
+		testkit.KnownIssue(t, "a-pairs-second-value", symptom)
+	})
+}
+
+// Replica 2 began three hours before the one that is followed, and was cut off for all that time.
+func TestAPairsOldBacklogIsSavedAlsoFromBeforeItsFirstSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, age, end = time.Minute, 3 * time.Hour, 5 * time.Minute
+		g := newGateway(t)
+		backlog := g.scrapes("x", 2, 20*time.Second-age, end, interval, 0)
+		for i := range backlog {
+			backlog[i].at = end
+		}
+		g.play(2*end, func(time.Duration) {}, g.scrapes("x", 1, 0, end, interval, 0), backlog)
+		g.expectOnce("x", interval, age+end)
 	})
 }

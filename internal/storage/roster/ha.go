@@ -288,6 +288,19 @@ func (e election) paceAround(h heldSample) int64 {
 	return 0
 }
 
+// likelyPace is for when the other replica has too few samples to tell, as at the end of a backlog. Lost scrapes seldom leave
+// gaps that are alike, unless every other one is lost. A wrong guess leaves a hole that is named, and not a count that is doubled.
+func (e election) likelyPace(h heldSample) int64 {
+	s := &e.series[h.Series]
+	newest := int64(s.gaps[0])
+	before, after, scrapes := e.gapAfter(h, -1), e.gapAfter(h, 0), (newest+s.scrapeInterval()/2)/s.scrapeInterval()
+	shared, lone := similar(before, newest) || similar(after, newest), before+after == 0
+	if similar(s.interval(), newest) && e.mended && (s.alike > regularAfter || shared && scrapes >= 3 || lone && scrapes >= 6) {
+		return newest
+	}
+	return 0
+}
+
 // passed reports whether a sample may be a rival. Before format.Mended none is.
 func (e election) passed(h heldSample) bool { return e.mended && h.T <= e.series[h.Series].last }
 
@@ -299,7 +312,7 @@ func (e election) interval(h heldSample) int64 {
 		own = s.scrapeInterval()
 	}
 	if own != 0 && s.slowing() {
-		own = cmp.Or(e.paceAround(h), own)
+		own = cmp.Or(e.paceAround(h), e.likelyPace(h), own)
 	}
 	return min(cmp.Or(own, shown), cmp.Or(shown, own))
 }
