@@ -58,8 +58,9 @@ type Clock struct {
 	testimony Testimony
 
 	// A collector's.
-	followed bool
-	misdated int
+	followed   bool
+	misdated   int
+	startedOff time.Duration // see StartedOff
 	// Until these monotonic times, a push has lately been dated at our estimate, or well ahead of it.
 	timelyUntil, earlyUntil time.Duration
 }

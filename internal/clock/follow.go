@@ -31,14 +31,18 @@ func (c *Clock) Follow(serverTime int64, roundTrip time.Duration) {
 	if jump.Abs() <= slack {
 		return
 	}
+	was := c.origin
 	c.origin += jump
 	if own := wall - monotonic; correction(own).Abs() <= noise {
 		c.origin = own
 	}
 	// To fall behind after having been right is to have been suspended, and then nothing was dated meanwhile.
 	if jump < -misdating || jump > misdating && first {
-		c.floor = 0
+		c.floor, c.startedOff = 0, 0
 		c.misdated++
+		if first {
+			c.startedOff = c.origin - was
+		}
 	}
 }
 
@@ -48,4 +52,12 @@ func (c *Clock) Misdated() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.misdated
+}
+
+// StartedOff is what must be added to all of a collector's timestamps from before the last time that Misdated rose.
+// It is 0 unless that was with the first word of the cluster's time, since they may otherwise be off by different amounts.
+func (c *Clock) StartedOff() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.startedOff
 }

@@ -52,9 +52,15 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 		return nil
 	}
 	for label := cmp.Or(string(remembered), link.ProducerLabel(), model.InstanceLabel); ; label = cmp.Or(link.ProducerLabel(), label) {
-		assumed := labelled{link, label, link.Clock().Misdated()}
-		if err := scrapeBy(ctx, cfg, assumed, status); err != nil || ctx.Err() != nil {
+		assumed, dating := labelled{link, label, link.Clock().Misdated()}, newDating()
+		if err := scrapeBy(ctx, cfg, assumed, dating, status); err != nil || ctx.Err() != nil {
 			return err
+		}
+		if off := link.Clock().StartedOff(); off != 0 && link.ProducerLabel() == label && dating.ranThroughout() {
+			cfg.Logger.Warn("this host's clock was wrong when the collector started; correcting the times of what it has spooled since; check the time service", "by", off)
+			by := off.Milliseconds()
+			status.spool.Load().RedateThisRun(by, func(encoded []byte) []byte { return dating.redate(encoded, by, link.Format()) })
+			continue
 		}
 		cfg.Logger.Error("dropping spooled samples that the cluster cannot use; nothing needs doing unless this recurs", "why", assumed.confirm(ctx))
 		if link.ProducerLabel() == label { // Only the clock was wrong, which says nothing against an earlier run's.
@@ -81,7 +87,7 @@ func lockFolder(dir string) (fileutil.Releaser, error) {
 }
 
 // scrapeBy scrapes until ctx ends or the cluster turns out to have another label, or another time.
-func scrapeBy(ctx context.Context, cfg Config, link labelled, status *status) error {
+func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, status *status) error {
 	limit := cmp.Or(max(0, cfg.SpoolLimit), DefaultSpoolLimit)
 	sp, err := spool.Open(filepath.Join(cfg.Dir, spoolFolder), limit, link.Clock().Now().UnixMilli(), cfg.Logger)
 	if err != nil {
@@ -93,6 +99,15 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, status *status) er
 	status.spool.Store(sp)
 	streams := stream.Start(link, sp, cfg.Logger)
 	streams.SignOff = cfg.SignOff
+	streams.Admit = func(scrapes map[string]*stream.Scrape) bool {
+		alone := link.ProducerLabel() == ""
+		if link.Clock().Misdated() != link.misdated { // It may be dated by either time.
+			return false
+		} else if alone {
+			dating.see(scrapes)
+		}
+		return true
+	}
 	defer streams.Stop(shutdownGrace)
 
 	var wg sync.WaitGroup

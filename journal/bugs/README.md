@@ -72,6 +72,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A template's loops could hold up its rule for ever](a-template-could-run-for-ever.md)
 - [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)
 - [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
+- [A collector that started alone with a wrong clock dropped all that it had scraped](a-wrong-clock-at-the-start-cost-the-spool.md)
 - [A wrong clock at boot deleted the spool of the run before](a-wrong-clock-deleted-an-earlier-runs-spool.md)
 - [A rule on the absence of `up` never fired](absent-up-never-pages.md)
 - [An alert that began and ended while rules caught up paged nobody](alert-within-a-catch-up.md)

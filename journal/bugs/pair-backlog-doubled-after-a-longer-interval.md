@@ -1,6 +1,6 @@
 # A pair's backlog was counted twice for ten scrapes after its interval was raised
 
-**How it showed.** In 300 random runs in which both replicas raised their interval, one after the other or with one cut off for a while, 73 had two to six samples too many. Some had every scrape twice for minutes.
+**How it showed.** In 300 random runs in which both replicas raised their interval, one after the other or with one cut off for a while, 77 had two to six samples too many. Some had every scrape twice for minutes.
 
 **Cause.** A series is held to its former interval for ten gaps, and only two gaps of the other replica could show that a long gap was no hole. The end of a backlog has fewer, and was judged by the former interval.
 

@@ -275,6 +275,9 @@ func TestAHostThatStartsWrongAndAloneSavesNothingMisdated(t *testing.T) {
 	harness.SetClock(t, dir, -5*time.Minute)
 	s.startCollector(dir)
 	time.Sleep(9 * time.Second) // It gives up waiting for the cluster, and scrapes.
+	back := float64(time.Now().Unix())
 	s.Restart("server-0")
-	s.scrapes()
+	if times := s.scrapes(); times[0] > back {
+		t.Errorf("no scrape is saved from before %.0f: %.0f", back, times)
+	}
 }

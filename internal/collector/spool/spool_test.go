@@ -245,3 +245,20 @@ func TestDroppingThisRunsBatchesKeepsThoseOfTheRunBefore(t *testing.T) {
 		t.Errorf("%v and %v are left", a, b)
 	}
 }
+
+func TestRedatingThisRunsBatchesLeavesThoseOfTheRunBefore(t *testing.T) {
+	dir, seen := t.TempDir(), 0
+	fill(open(t, dir, 1<<20).Queue("a"), 0, 2)
+	s := open(t, dir, 1<<20)
+	fill(s.Queue("a"), 3, 5)
+	s.RedateThisRun(1000, func(encoded []byte) []byte {
+		seen++
+		if seen == 2 {
+			return nil
+		}
+		return encoded
+	})
+	if got := drain(t, open(t, dir, 1<<20).Queue("a")); seen != 3 || !slices.Equal(got, []int64{0, 1, 2, 3, 5}) {
+		t.Errorf("%d were redated, and %v are left", seen, got)
+	}
+}

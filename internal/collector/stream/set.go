@@ -61,6 +61,8 @@ type Lack struct {
 type Set struct {
 	// SignOff, if set before Stop, has it sign the producers off.
 	SignOff bool
+	// Admit, if set before the first scrape, sees each one's results, one at a time. If it reports false, they are dropped.
+	Admit func(map[string]*Scrape) bool
 
 	cluster Cluster
 	spool   *spool.Spool
@@ -158,6 +160,9 @@ func (h *Hold) Commit(scrapes map[string]*Scrape) {
 	defer s.mu.Unlock()
 	if s.stopped() {
 		return
+	}
+	if s.Admit != nil && !s.Admit(scrapes) {
+		scrapes = nil
 	}
 	for producer, scrape := range scrapes {
 		in := s.inbox(producer)

@@ -1,0 +1,87 @@
+package collector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/clock"
+	"vouch/internal/collector/stream"
+	"vouch/internal/wire/batch"
+)
+
+// A dating is what is needed to put right the scrapes of a collector that has started without the cluster, should its
+// wall clock prove to have been wrong. It dates them by the monotonic clock from then on, so all are off by as much.
+type dating struct {
+	began   time.Time
+	uptime  clock.Uptime
+	stamped map[uint64]bool // the series that their targets have dated, by clocks that may be right or wrong
+}
+
+func newDating() *dating {
+	return &dating{began: time.Now(), uptime: clock.ReadUptime(), stamped: map[uint64]bool{}}
+}
+
+func (d *dating) see(scrapes map[string]*stream.Scrape) {
+	for _, scrape := range scrapes {
+		for i := range scrape.Samples {
+			if scrape.Samples[i].Stamped {
+				d.stamped[labels.StableHash(scrape.Samples[i].Labels)] = true
+			}
+		}
+		for _, lack := range scrape.Lacking {
+			if lack.Why != batch.Removed {
+				d.stamped[labels.StableHash(lack.Labels)] = true
+			}
+		}
+	}
+}
+
+// ranThroughout is false if the machine may have been suspended. The monotonic clock stands still then, and only the later scrapes are off.
+func (d *dating) ranThroughout() bool {
+	now := clock.ReadUptime()
+	return now.Elapsed > 0 && now.Elapsed-d.uptime.Elapsed < time.Since(d.began)+clock.Tolerance
+}
+
+// redate moves a spooled batch in time, and leaves out the series that their targets have dated. It returns nil if nothing is left.
+func (d *dating) redate(encoded []byte, by int64, format int) []byte {
+	var b batch.Batch
+	if b.Decode(encoded) != nil {
+		return nil
+	}
+	names, err := b.Samples.SeriesList.Decode()
+	if err != nil || len(names) != len(b.Samples.Ends) {
+		return nil
+	}
+	was, places := b.Samples, slices.Repeat([]int{-1}, len(names))
+	b.Samples = batch.Samples{}
+	for i, l := range names {
+		if d.stamped[labels.StableHash(l)] {
+			continue
+		}
+		for j, end := was.Bounds(i); j < end; j++ {
+			if was.Histograms == nil {
+				b.Samples.Append(was.Times[j]+by, was.Floats[j], nil)
+			} else {
+				b.Samples.Append(was.Times[j]+by, was.Floats[j], was.Histograms[j])
+			}
+		}
+		places[i] = len(b.Samples.Ends)
+		b.Samples.Add(l, nil, nil)
+	}
+	for _, n := range was.Notes {
+		if place := places[n.Series]; place >= 0 {
+			n.T, n.Series = n.T+by, uint32(place)
+			b.Samples.Notes = append(b.Samples.Notes, n)
+		}
+	}
+	for i := range b.Failing {
+		b.Failing[i] += by
+	}
+	if len(b.Samples.Ends) == 0 {
+		return nil
+	}
+	b.Samples.Digest = b.Samples.SeriesList.Digest()
+	return batch.Rewrite(b.AppendTo(nil), format)
+}

@@ -1,0 +1,12 @@
+# A collector that started alone with a wrong clock dropped all that it had scraped
+
+**How it showed.** A host booted during an outage with its clock five minutes off. When the cluster was back, every scrape since the boot was deleted, and named as a gap.
+
+**Cause.** The collector knew only that its timestamps were wrong.
+
+**Fix.** It dates scrapes by the monotonic clock, so all are off by the correction that the cluster's first reply brings. It moves the spooled batches by that much.
+Some are still dropped, since nothing says how far off they are: the series that a target dates by its own clock, and all of a run in which the machine was suspended. A run that is stopped before it reaches the cluster leaves its spool as it is, and the next run sends that.
+
+**Test.** `TestAHostThatStartsWrongAndAloneSavesNothingMisdated`, `TestRedatingMovesAllButWhatTargetsHaveDated` and `TestRedatingThisRunsBatchesLeavesThoseOfTheRunBefore`.
+
+**Cost.** A pause of over 10 s in which all of a machine's clocks stood still, before its collector has ever reached the cluster, looks like a clock that was behind. The scrapes from before it are then dated too late.
