@@ -1,8 +1,14 @@
 package scraper
 
 import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +18,11 @@ import (
 	"github.com/prometheus/prometheus/discovery/file"
 	"github.com/prometheus/prometheus/discovery/kubernetes"
 
+	"vouch/internal/collector/shardtest"
+	"vouch/internal/collector/spool"
+	"vouch/internal/collector/stream"
 	"vouch/internal/storage/roster"
+	"vouch/tools/testkit"
 )
 
 func TestATargetThatDiscoveryDroppedWhileItsCollectorWasDownEnds(t *testing.T) {
@@ -80,5 +90,46 @@ func TestAFileThatDiscoveryCannotReadIsAFailure(t *testing.T) {
 		if got := hasFailed(registry); got != want {
 			t.Errorf("with %s, got %t", content, got)
 		}
+	}
+}
+
+// This runs the library's own discovery, which passes on the same empty list before an answer as after it.
+func TestASourceOnTheNetworkThatAnswersWithNoTargetsHasAnswered(t *testing.T) {
+	var well atomic.Bool
+	var asked atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if well.Load() {
+			fmt.Fprint(w, "[]")
+		}
+		asked.Add(1)
+	}))
+	defer server.Close()
+	cfg, err := config.Load(fmt.Sprintf("scrape_configs: [{job_name: j, static_configs: [], http_sd_configs: [{url: %q, refresh_interval: 1s}]}]", server.URL), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	logger := slog.New(slog.DiscardHandler)
+	sp, err := spool.Open(t.TempDir(), 1<<20, 0, logger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	streams := stream.Start(shardtest.New(t, "instance"), sp, logger)
+	defer streams.Stop(0)
+	s, err := New(ctx, cfg, streams, Settings{ProducerLabel: "instance", Dir: t.TempDir(), Logger: logger})
+	if err != nil {
+		t.Fatal(err)
+	}
+	answered, eventually := func() bool { return hasAnswered(s.sources.inDoubt(cfg.ScrapeConfigs[0], true), false, true) }, testkit.Within(time.Minute)
+	eventually(t, "it is asked", func() bool { return asked.Load() > 0 })
+	if answered() {
+		t.Error("a bad reply is an answer")
+	}
+	well.Store(true)
+	eventually(t, "it has answered", answered)
+	if err := s.Apply(cfg); err != nil || !answered() {
+		t.Errorf("a reload has made it doubtful again (%v)", err)
 	}
 }

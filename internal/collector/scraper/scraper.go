@@ -40,8 +40,9 @@ type Scraper struct {
 	manager    *scrape.Manager
 	metrics    prometheus.Gatherer // of discovery
 
-	mu      sync.Mutex // guards applied, and lets one configuration be applied at a time
+	mu      sync.Mutex // guards the rest, and lets one configuration be applied at a time
 	applied *config.Config
+	sources watchedSources
 }
 
 // Settings are what a scraper goes by, apart from its configuration.
@@ -110,10 +111,14 @@ func (s *Scraper) apply(cfg *config.Config) error {
 	if err := s.manager.ApplyConfig(cfg); err != nil {
 		return err
 	}
-	sources := map[string]discovery.Configs{}
+	sources, watched := map[string]discovery.Configs{}, watchedSources(nil)
 	for _, job := range cfg.ScrapeConfigs {
-		sources[job.JobName] = job.ServiceDiscoveryConfigs
+		sources[job.JobName] = nil
+		for _, source := range job.ServiceDiscoveryConfigs {
+			sources[job.JobName] = append(sources[job.JobName], watched.watch(source, s.sources))
+		}
 	}
+	s.sources = watched
 	return s.discoverer.ApplyConfig(sources)
 }
 
@@ -140,7 +145,7 @@ func (s *Scraper) review() {
 		active = s.manager.TargetsActive()
 		return active
 	}, func(job *config.ScrapeConfig) bool {
-		return hasAnswered(job, len(active[job.JobName])+dropped[job.JobName] > 0, failed())
+		return hasAnswered(s.sources.inDoubt(job, failed()), len(active[job.JobName])+dropped[job.JobName] > 0, failed())
 	})
 }
 
