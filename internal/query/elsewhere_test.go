@@ -76,3 +76,32 @@ func TestAFailureIsNamedBeforeAnothersUpHasCome(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "pushgateway-failure-before-its-up", symptom)
 }
+
+// The export at 70 is the first that its sender splits, and one of its two requests is lost.
+func TestTheLostHalfOfAFirstSplitExportIsNamed(t *testing.T) {
+	for lost := range 2 {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			s, halves := newScene(t, `sum(z)`), []string{"z{instance='a',half='1'} 1", "z{instance='a',half='2'} 1"}
+			whole := &sender{series: strings.Join(halves, "\n"), every: 10, stream: 1}
+			s.senders["whole"] = whole
+			s.until(60)
+			clear(s.senders)
+			s.until(70)
+			s.send(whole, 70, halves[1-lost])
+			s.until(75)
+			if lost == 0 {
+				var symptom error
+				if a, err := s.Ask(`sum(count_over_time(z[30s]))`, querytest.At(fromStart(70))); err == nil && a.Certificate.Producers.AbsentCount == 0 {
+					symptom = errors.New("a count without it is clean until the sender is seen to split")
+				}
+				testkit.KnownIssue(t, "the-lost-half-of-a-first-split-export", symptom)
+			}
+			for _, half := range halves {
+				s.senders[half] = &sender{series: half, every: 10, stream: 1}
+			}
+			s.until(120)
+			s.wantNamed(`sum(count_over_time(z[30s]))`, 90, true)
+			s.want(`sum(count_over_time(z[30s]))`, 120, "6")
+		})
+	}
+}

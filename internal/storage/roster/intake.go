@@ -457,7 +457,9 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		onTime = min(onTime, s.usual(p.interval)+p.interval/2)
 	}
 	if s.has(leftOut) && in.stream != nil && s.stream == in.number && gap <= onTime {
-		in.stream.splits = true // It came on time after all.
+		r.proveSplit(in) // It came on time after all.
+	} else if s.has(leftOut) && s.status == ended && r.mended() && in.stream != nil && s.stream == in.number && !in.stream.splits {
+		p.unexplained.add(absenceSpan{Cause: Delayed, Span: s.missing(Gap, sample.T-1).Span, interval: s.interval()}, i)
 	}
 	long := p.times.Overdue.Milliseconds()
 	if in.batch.Kind != batch.Push && s.delay == 0 { // A collector does not drift.

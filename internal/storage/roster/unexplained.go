@@ -58,6 +58,25 @@ func (r *Roster) shrink(p *Producer, e absenceSpan, late []Sample) (touched bool
 	return r.noted.addRest(e, late)
 }
 
+// proveSplit is for an OTLP sender that turns out to split its exports over requests. It may have begun to do so with one
+// of which a request was lost. So the time for which exports have left out series that are just back is kept here too, as Delayed.
+func (r *Roster) proveSplit(in *Intake) {
+	p := in.Producer
+	in.stream.splits = true
+	p.unexplained = slices.DeleteFunc(p.unexplained, func(a *Absence) bool {
+		if a.Cause != Delayed || a.To+3*a.interval < p.through {
+			return false
+		}
+		for i := range a.series.all {
+			if p.series[i].stream == in.number {
+				r.noted.add(absenceSpan{Cause: Gap, Span: a.Span, interval: a.interval}, i)
+				in.filled = true
+			}
+		}
+		return true
+	})
+}
+
 // resumeGaps names the rest of such a gap again once its series has a value in it.
 func (r *Roster) resumeGaps(in *Intake) {
 	for _, a := range in.Producer.unexplained {
@@ -86,6 +105,6 @@ func (r *Roster) expireUnexplained(p *Producer) {
 		if a.Cause == Gap && len(a.series) > 0 && a.To+r.limits.Late.Milliseconds() >= clock { // A backlog is taken for that long.
 			return false
 		}
-		return len(a.series) == 0 || a.To+unexplainedLife < min(clock, p.through)
+		return len(a.series) == 0 || a.To+unexplainedLife < min(clock, p.through) || a.Cause == Delayed && a.To+3*a.interval < p.through
 	})
 }
