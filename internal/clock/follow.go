@@ -6,8 +6,8 @@ const (
 	// slack is how far a collector may be from the servers before it is corrected. Small corrections
 	// would only make its scrapes' timestamps uneven.
 	slack = Tolerance / 2
-	// misdating is the error from which a collector's samples are better lost, and known to be, than saved.
-	misdating = 5 * Tolerance
+	// Misdating is the error from which a collector's samples are better lost, and known to be, than saved.
+	Misdating = 5 * Tolerance
 )
 
 // NewCollector returns a clock that starts from the wall clock, and from then on heeds only Follow.
@@ -37,7 +37,7 @@ func (c *Clock) Follow(serverTime int64, roundTrip time.Duration) {
 		c.origin = own
 	}
 	// To fall behind after having been right is to have been suspended, and then nothing was dated meanwhile.
-	if jump < -misdating || jump > misdating && first {
+	if jump < -Misdating || jump > Misdating && first {
 		c.floor, c.startedOff = 0, 0
 		c.misdated++
 		if first {

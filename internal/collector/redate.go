@@ -1,6 +1,9 @@
 package collector
 
 import (
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -84,4 +87,44 @@ func (d *dating) redate(encoded []byte, by int64, format int) []byte {
 	}
 	b.Samples.Digest = b.Samples.SeriesList.Digest()
 	return batch.Rewrite(b.AppendTo(nil), format)
+}
+
+// A loneRun is one that began without the cluster, and has spooled scrapes by a clock that nobody has checked since.
+// The machine's uptime tells a later run whether that was right, unless it has rebooted.
+type loneRun struct {
+	Boot    string
+	Booted  int64  // when that was by its clock, in Unix milliseconds
+	Segment uint64 // its first in the spool
+}
+
+func thisRun(c *clock.Clock, segment uint64) loneRun {
+	uptime := clock.ReadUptime()
+	return loneRun{uptime.Boot, c.Now().Add(-uptime.Elapsed).UnixMilli(), segment}
+}
+
+func readLoneRuns(dir string) (runs []loneRun) {
+	text, _ := os.ReadFile(filepath.Join(dir, loneRunsFile)) // It is missing unless there are any.
+	if json.Unmarshal(text, &runs) != nil {
+		return nil
+	}
+	return runs
+}
+
+func saveLoneRuns(dir string, runs []loneRun) {
+	path := filepath.Join(dir, loneRunsFile)
+	text, _ := json.Marshal(runs)
+	if len(runs) == 0 || os.WriteFile(path+".new", text, 0o600) != nil || os.Rename(path+".new", path) != nil {
+		_ = os.Remove(path) // Their scrapes are then sent as they are.
+	}
+}
+
+// misdatedRuns returns the first segment and the one after the last of each earlier run whose clock was wrong, given a run whose clock is right.
+func misdatedRuns(earlier []loneRun, right loneRun) (segments [][2]uint64) {
+	for i, run := range earlier {
+		next := slices.Concat(earlier[i+1:], []loneRun{right})[0]
+		if off := time.Duration(run.Booted-right.Booted) * time.Millisecond; run.Boot != "" && run.Boot == right.Boot && off.Abs() > clock.Misdating {
+			segments = append(segments, [2]uint64{run.Segment, next.Segment})
+		}
+	}
+	return segments
 }

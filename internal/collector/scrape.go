@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	spoolFolder   = "spool"
 	targetsFolder = "targets"
 	clusterFile   = "cluster"
+	loneRunsFile  = "lone-runs"
 	labelFile     = "producer-label"
 	// firstContact is how long a collector that starts waits to be told the producer label and the time.
 	firstContact = 2 * time.Second
@@ -52,26 +54,42 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 		return nil
 	}
 	for label := cmp.Or(string(remembered), link.ProducerLabel(), model.InstanceLabel); ; label = cmp.Or(link.ProducerLabel(), label) {
-		assumed, dating := labelled{link, label, link.Clock().Misdated()}, newDating()
+		earlier := readLoneRuns(cfg.Dir)
+		wrong := sync.OnceValue(func() bool { return misdatedRuns(earlier, thisRun(link.Clock(), 0)) != nil })
+		assumed, dating := labelled{link, label, link.Clock().Misdated(), earlier, wrong}, newDating()
 		if err := scrapeBy(ctx, cfg, assumed, dating, status); err != nil || ctx.Err() != nil {
 			return err
 		}
-		if off := link.Clock().StartedOff(); off != 0 && link.ProducerLabel() == label && dating.ranThroughout() {
-			cfg.Logger.Warn("this host's clock was wrong when the collector started; correcting the times of what it has spooled since; check the time service", "by", off)
-			by := off.Milliseconds()
-			status.spool.Load().RedateThisRun(by, func(encoded []byte) []byte { return dating.redate(encoded, by, link.Format()) })
-			continue
-		}
-		cfg.Logger.Error("dropping spooled samples that the cluster cannot use; nothing needs doing unless this recurs", "why", assumed.confirm(ctx))
-		if link.ProducerLabel() == label { // Only the clock was wrong, which says nothing against an earlier run's.
-			err = status.spool.Load().DropThisRun()
-		} else {
-			err = os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder))
-		}
-		if err != nil {
+		if err := mendSpool(ctx, cfg, assumed, dating, status.spool.Load()); err != nil {
 			return fmt.Errorf("cannot empty the spool: %w", err)
 		}
+		saveLoneRuns(cfg.Dir, nil)
 	}
+}
+
+// mendSpool is for when the cluster has turned out to have another label or another time than scrapes were made by.
+func mendSpool(ctx context.Context, cfg Config, link labelled, dating *dating, sp *spool.Spool) (err error) {
+	dropping := func() {
+		cfg.Logger.Error("dropping spooled samples that the cluster cannot use; nothing needs doing unless this recurs", "why", link.confirm(ctx))
+	}
+	if link.ProducerLabel() != link.label {
+		dropping()
+		return os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder))
+	}
+	for _, segments := range misdatedRuns(link.earlier, thisRun(link.Clock(), sp.FirstOfThisRun())) {
+		dropping()
+		err = errors.Join(err, sp.Drop(segments[0], segments[1]))
+	}
+	switch off := link.Clock().StartedOff(); {
+	case link.Clock().Misdated() == link.misdated:
+	case off != 0 && dating.ranThroughout():
+		cfg.Logger.Warn("this host's clock was wrong when the collector started; correcting the times of what it has spooled since; check the time service", "by", off)
+		sp.RedateThisRun(off.Milliseconds(), func(encoded []byte) []byte { return dating.redate(encoded, off.Milliseconds(), link.Format()) })
+	default:
+		dropping()
+		err = errors.Join(err, sp.DropThisRun())
+	}
+	return err
 }
 
 // lockFolder keeps two collectors from sending, and deleting, each other's spooled samples.
@@ -96,6 +114,9 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 	if err := rememberLabel(cfg.Dir, link.label); err != nil {
 		cfg.Logger.Warn("cannot remember the producer label; check that --dir is writable and has room", "err", err)
 	}
+	if link.ProducerLabel() == "" {
+		saveLoneRuns(cfg.Dir, append(slices.Clip(link.earlier), thisRun(link.Clock(), sp.FirstOfThisRun())))
+	}
 	status.spool.Store(sp)
 	streams := stream.Start(link, sp, cfg.Logger)
 	streams.SignOff = cfg.SignOff
@@ -116,6 +137,9 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 	defer cancel()
 	wg.Go(func() {
 		defer cancel()
+		if link.confirm(ctx) == nil {
+			saveLoneRuns(cfg.Dir, nil)
+		}
 		for link.confirm(ctx) == nil && pause.Until(ctx, link.Misdated(), time.Hour) {
 		}
 	})
@@ -145,6 +169,8 @@ type labelled struct {
 	*uplink.Uplink
 	label    string
 	misdated int
+	earlier  []loneRun
+	wrong    func() bool // whether any of those was misdated; asked once the time is known
 }
 
 func (l labelled) confirm(ctx context.Context) error {
@@ -153,7 +179,7 @@ func (l labelled) confirm(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if l.Clock().Misdated() != l.misdated {
+	if l.Clock().Misdated() != l.misdated || len(l.earlier) > 0 && l.wrong() {
 		return errors.New("they were dated by a clock that has proved wrong")
 	}
 	if l.ProducerLabel() != l.label {

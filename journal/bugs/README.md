@@ -24,6 +24,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
+- [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
 - [Two servers that are paused together, with all their clocks, vouch for each other's leases](two-machines-paused-together.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
@@ -50,6 +51,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A virtual machine that was rolled back with its memory forked the log](a-machine-rolled-back-with-its-memory.md)
 - [A stale marker was an ending if its target's `up` began as 0 just after it](a-marker-before-a-first-zero-was-an-ending.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
+- [A spool that was dated by a wrong clock was saved if its collector was restarted](a-misdated-spool-was-sent-by-the-next-run.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
@@ -82,6 +84,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server answered by rules that an acknowledged edit had replaced](an-acknowledged-rule-was-unseen.md)
 - [An acknowledged set was unseen on other servers, or not yet planned](an-acknowledged-set-was-unseen.md)
 - [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
+- [A target that a source on the network dropped while its collector was down stayed absent](an-empty-source-left-its-last-target-absent.md)
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](an-ending-in-a-backlog-hid-later-holes.md)
 - [An import into a cluster in format 4 was misjudged for good](an-import-during-the-upgrade-lost-its-notes.md)
 - [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)

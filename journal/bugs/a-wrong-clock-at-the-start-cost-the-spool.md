@@ -5,7 +5,7 @@
 **Cause.** The collector knew only that its timestamps were wrong.
 
 **Fix.** It dates scrapes by the monotonic clock, so all are off by the correction that the cluster's first reply brings. It moves the spooled batches by that much.
-Some are still dropped, since nothing says how far off they are: the series that a target dates by its own clock, and all of a run in which the machine was suspended. A run that is stopped before it reaches the cluster leaves its spool as it is, and the next run sends that.
+Some are still dropped, since nothing says how far off they are: the series that a target dates by its own clock, and all of a run in which the machine was suspended.
 
 **Test.** `TestAHostThatStartsWrongAndAloneSavesNothingMisdated`, `TestRedatingMovesAllButWhatTargetsHaveDated` and `TestRedatingThisRunsBatchesLeavesThoseOfTheRunBefore`.
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -181,14 +182,14 @@ func TestALoneServerOutlastsBlipsAndARestartInOne(t *testing.T) {
 }
 
 // A target reports the true time, so each sample shows how wrongly it was dated.
-func (s *site) startCollector(dir string) {
+func (s *site) startCollector(dir string) *harness.Program {
 	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
 		fmt.Fprintln(w, "true_time", float64(time.Now().UnixMilli())/1000)
 	}))
 	s.t.Cleanup(target.Close)
 	config := fmt.Sprintf("scrape_configs: [{job_name: j, scrape_interval: 1s, static_configs: [{targets: [%q], labels: {instance: h}}]}]", target.Listener.Addr())
-	harness.Start(s.t, harness.Vouch(), "collector", "--servers", strings.Join(s.Query, ","), "--dir", dir, "--config", harness.File(s.t, "prometheus.yml", config))
+	return harness.Start(s.t, harness.Vouch(), "collector", "--servers", strings.Join(s.Query, ","), "--dir", dir, "--config", harness.File(s.t, "prometheus.yml", config))
 }
 
 // scrapes waits until the host is complete up to now, and returns the times of all its samples, which must be true.
@@ -280,4 +281,17 @@ func TestAHostThatStartsWrongAndAloneSavesNothingMisdated(t *testing.T) {
 	if times := s.scrapes(); times[0] > back {
 		t.Errorf("no scrape is saved from before %.0f: %.0f", back, times)
 	}
+}
+
+func TestTheSpoolOfAnEarlierRunThatWasWrongAndAloneIsNotSaved(t *testing.T) {
+	s, dir := newSite(t, "--nodes", "1"), filepath.Join(t.TempDir(), "host")
+	s.Kill("server-0")
+	harness.SetClock(t, dir, -5*time.Minute)
+	wrong := s.startCollector(dir)
+	time.Sleep(9 * time.Second)
+	wrong.Stop(syscall.SIGTERM)
+	harness.SetClock(t, dir, 0)
+	s.Restart("server-0")
+	s.startCollector(dir)
+	s.scrapes()
 }

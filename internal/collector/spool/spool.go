@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -116,17 +117,27 @@ func (s *Spool) Bytes() int64 {
 	return s.bytes
 }
 
+// FirstOfThisRun numbers the first segment that has been written since Open. Later ones have higher numbers.
+func (s *Spool) FirstOfThisRun() uint64 { return s.firstID }
+
 // DropThisRun deletes the batches that have been appended since Open. No queue may be in use.
-func (s *Spool) DropThisRun() (err error) {
+func (s *Spool) DropThisRun() error { return s.Drop(s.firstID, math.MaxUint64) }
+
+// Drop deletes the segments from one number up to another. No queue may be in use.
+func (s *Spool) Drop(first, end uint64) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, q := range s.queues {
-		for n := len(q.segments); n > 0 && q.segments[n-1].id >= s.firstID; n-- {
-			if failed := os.Remove(q.path(q.segments[n-1].name)); !errors.Is(failed, os.ErrNotExist) {
+		q.segments = slices.DeleteFunc(q.segments, func(one segment) bool {
+			if one.id < first || one.id >= end {
+				return false
+			}
+			if failed := os.Remove(q.path(one.name)); !errors.Is(failed, os.ErrNotExist) {
 				err = errors.Join(err, failed)
 			}
-			s.bytes, q.segments = s.bytes-q.segments[n-1].bytes, q.segments[:n-1]
-		}
+			s.bytes -= one.bytes
+			return true
+		})
 	}
 	return err
 }

@@ -1,0 +1,9 @@
+# A spool that was dated by a wrong clock was saved if its collector was restarted
+
+**How it showed.** A collector started during an outage with its clock five minutes off, and was restarted before the cluster was back. The first run's scrapes were saved five minutes early, among the true ones of that time.
+
+**Cause.** Only the run that learned of a wrong clock did anything about it, and it trusted the spool of [any run before](a-wrong-clock-deleted-an-earlier-runs-spool.md).
+
+**Fix.** A run that begins without the cluster notes in `--dir` when, by its clock, the machine booted. The first run that learns the time drops the scrapes of those that were over 10 s off, and answers name the gap. If the machine has rebooted since, nothing can tell, and they are sent.
+
+**Test.** `TestTheSpoolOfAnEarlierRunThatWasWrongAndAloneIsNotSaved`.
