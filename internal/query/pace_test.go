@@ -217,6 +217,7 @@ func TestLossesAreNamedThoughTheSeriesIsNotRegularJustThen(t *testing.T) {
 	}{
 		"one, after a late sample":      {[]int64{5000, 10_000, 15_000, 20_000, 25_700, 35_000, 40_000}, 31},
 		"one, soon after a late sample": {[]int64{5000, 10_000, 15_000, 20_000, 25_600, 30_000, 35_000, 40_000, 50_700, 55_000}, 46},
+		"one, between two late samples": {[]int64{5000, 10_000, 15_000, 20_000, 26_500, 35_900, 40_000}, 33},
 		"one, after slight jitter":      {[]int64{5000, 10_000, 15_000, 20_000, 25_300, 30_000, 35_000, 45_000, 50_000}, 41},
 		"many, after a late sample":     {[]int64{5000, 10_000, 15_000, 20_000, 26_000, 45_000, 65_000, 85_000, 105_000}, 95},
 		"many, in a young series":       {[]int64{5000, 10_000, 15_000, 35_000, 55_000, 75_000, 95_000}, 85},
@@ -447,9 +448,9 @@ func TestALossIsNamedJustAfterASeriesIsBack(t *testing.T) {
 	s := newScene(t)
 	s.pushAt(paced, 10, 20, 30)
 	s.pushAt(`x{instance="a"} stale`, 40)
-	s.pushAt(paced, 140, 170, 180)
+	s.pushAt(paced, 143, 173, 183)
 	s.wantNamed(`sum(x)`, 100, false)
-	s.wantNamed(`sum(x)`, 155, true)
+	s.wantNamed(`sum(x)`, 158, true)
 }
 
 // The series is not among the live ones, so its marker is its newest sample. The failure lasts into the next batch.
@@ -529,6 +530,32 @@ func TestAMarkerIsAFailureIfItsUpBeginsAsZeroJustAfterIt(t *testing.T) {
 				}
 				s.wantNamed(`sum(x)`, 55, true)
 			})
+		}
+	}
+}
+
+func TestAReplicaThatWasNeverRegularIsHeldToItsShortestGap(t *testing.T) {
+	s := newScene(t)
+	for _, at := range []int{5, 15, 20, 30, 40, 50, 60} {
+		s.until(at)
+		b := &batch.Batch{Producer: "a", HAReplica: 1}
+		series := querytest.Series(t, s.Now(), 0, paced)[0]
+		b.Samples.Add(series.Metric, series.Floats, nil)
+		s.Send(b)
+	}
+	s.wantNamed(`sum(x)`, 56, true)
+}
+
+func TestLostTimeBeginsWhereASenderThatIsNotWaitedForHadGotTo(t *testing.T) {
+	s := newScene(t)
+	s.senders["a"] = &sender{series: paced, every: 5, delay: 120}
+	s.until(200)
+	s.ShardOf("a").Restored(fromStart(300))
+	s.Jump(fromStart(300))
+	s.until(500)
+	for at, want := range map[int]bool{60: false, 100: true} {
+		if a, err := s.Ask(`sum(errors) or vector(0)`, querytest.At(fromStart(at))); err != nil || len(a.Warnings) > 0 != want {
+			t.Errorf("at %d, the warnings are %q (%v)", at, a.Warnings, err)
 		}
 	}
 }

@@ -6,6 +6,6 @@
 
 **Fix.** The shard keeps the lost time itself, in checkpoints and for mirrors. It begins where the slowest live producer had got to. Every answer that reads it has a warning. An alerting rule takes it as unknown while it is over a tenth of a window, also for `absent`. What is too high all the same still fires.
 
-**Test.** `TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen` and `TestLostTimeBeginsWhereALateSenderHadGotTo`.
+**Test.** `TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen` and `TestLostTimeBeginsWhereALateSenderHadGotTo`, with `TestLostTimeBeginsWhereASenderThatIsNotWaitedForHadGotTo`.
 
 **Cost.** Checkpoints and deltas have it from format 5. After a restore or a recovery, a rule that looks for too little keeps its state for most of its window.

@@ -6,6 +6,6 @@
 
 **Fix.** Any odd gap of a regular series puts its pace in doubt, and it is held to the former interval until it is regular again. A new interval also takes back the gap that led to it. A scraped series' second gap shows whether its first skipped scrapes.
 
-**Test.** `TestLossesAreNamedThoughTheSeriesIsNotRegularJustThen` and `TestAChangedIntervalLeavesNoGap`.
+**Test.** `TestLossesAreNamedThoughTheSeriesIsNotRegularJustThen`, `TestAReplicaThatWasNeverRegularIsHeldToItsShortestGap` and `TestAChangedIntervalLeavesNoGap`.
 
 **Cost.** It takes format 5. A series that ends within ten samples of a doubled interval keeps those gaps.

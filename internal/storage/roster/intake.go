@@ -378,7 +378,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	if b.HAReplica != 0 && !r.mended() {
 		p.noteMissed(sample)
 	}
-	if len(p.refused) > 0 && !s.timed() {
+	if len(p.refused) > 0 && (!s.timed() || s.last == batch.Never) { // A note may have given a new series its interval.
 		r.endRefused(p, r.brief(p.name(sample.Series)), sample.T)
 	}
 	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
