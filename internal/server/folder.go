@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
@@ -75,6 +76,13 @@ func (c Config) checkIdentity(was *identity, log *slog.Logger) error {
 	}
 	whose := "the data in " + c.Dir
 	return cmp.Or(format.Check(format.Newest(), was.Format, whose), agree(c.Settings, was.Settings, whose))
+}
+
+// hasLostIdentity reports whether the folder has data, and nothing that says what that was written under.
+// The flags may be wrong then, and must not be written down before the server has worked with them.
+func (c Config) hasLostIdentity() bool {
+	_, err := os.Stat(filepath.Join(c.Dir, "log"))
+	return err == nil && readJSON(c.identityFile(), new(identity)) != nil
 }
 
 // agree explains a difference between our settings and those of whose.

@@ -11,8 +11,9 @@ import (
 type clusterFormat struct {
 	current atomic.Int64
 
-	raising sync.Mutex // guards the rest, and the identity's file
-	warned  bool
+	raising  sync.Mutex // guards the rest, and the identity's file
+	warned   bool
+	unmarked bool // that file is yet to be written anew
 }
 
 // Format implements api.Node.
@@ -38,6 +39,9 @@ func (s *server) reviewFormat() {
 	}
 	agreed := format.Agree(s.support(), others)
 	if agreed == s.Format() {
+		if s.format.unmarked && s.served.Load() {
+			s.format.unmarked = s.cfg.markFolder(agreed) != nil
+		}
 		return
 	}
 	if err := s.cfg.markFolder(agreed); err == nil {

@@ -112,8 +112,11 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	}
 	defer listener.Close()
 	cfg.reserve().draw()
-	if err := cfg.markFolder(folderFormat); err != nil {
-		return fmt.Errorf("cannot write to --dir: %w", err)
+	s.format.unmarked = cfg.hasLostIdentity()
+	if !s.format.unmarked {
+		if err := cfg.markFolder(folderFormat); err != nil {
+			return fmt.Errorf("cannot write to --dir: %w", err)
+		}
 	}
 	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(s.members.all()), "shards", cfg.Shards, "memory", cfg.Memory>>20<<20)
 	if cfg.Port.Open && cfg.Port.Credentials == nil {

@@ -76,6 +76,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
 - [A collector that started alone with a wrong clock dropped all that it had scraped](a-wrong-clock-at-the-start-cost-the-spool.md)
 - [A wrong clock at boot deleted the spool of the run before](a-wrong-clock-deleted-an-earlier-runs-spool.md)
+- [One start with a wrong flag, on a damaged `server.json`, had the right flag refused for good](a-wrong-flag-was-written-over-a-damaged-identity.md)
 - [A rule on the absence of `up` never fired](absent-up-never-pages.md)
 - [An alert that began and ended while rules caught up paged nobody](alert-within-a-catch-up.md)
 - [A CA file that was missing at the start silenced a server for good](alertmanager-ca-late.md)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -75,4 +76,16 @@ func TestTwoDeadMachinesAreReplacedAfterARecovery(t *testing.T) {
 	succeeds(t, c, []string{"status", waitFlag}, "safe to stop any one server")
 	write("after")
 	awaitValue(t, c, 0, 2, "sum(count_over_time(parcels[1h]))", "source", "exact", "min_coverage", "0")
+}
+
+func TestWrongFlagsAreNotWrittenOverADamagedIdentity(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "2")
+	c.Up.Stop(syscall.SIGINT)
+	p := c.Process("server-0")
+	harness.Must(t, os.WriteFile(filepath.Join(p.Dir, "server.json"), []byte("junk"), 0o600))
+	if output, err := harness.Run(t, append(slices.Clone(p.Argv), "--shards", "3")...); err == nil {
+		t.Fatal("it has run with the wrong number of shards: ", output)
+	}
+	c.Resume()
 }
