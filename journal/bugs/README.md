@@ -270,6 +270,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A template could resolve its alert, or grow without bound](templates-disturb-alerts.md)
 - [Two tests passed or failed by the phase of the clock](tests-that-depended-on-the-grid.md)
 - [Five tests could fail though Vouch was right](tests-that-failed-by-luck.md)
+- [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)

@@ -211,14 +211,17 @@ func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
 		if !f.effort.spend(t.Pattern, h.matching(t.Pattern)) {
 			return nil
 		}
-		if h.hides && len(h.up(t.Pattern)) < len(t.Pattern) {
+		// A total over many producers bears alike on all that it is joined to, unless it takes labels from them.
+		_, named := t.find(f.producerLabel)
+		joined := h.join != nil && t.whole && (named || h.adds) && f.index(h) != nil
+		// It is a result itself. Passing the hop says as much, if that leaves it all its labels, but its partners do not.
+		if h.hides && (joined || len(h.up(t.Pattern)) < len(t.Pattern)) {
 			if f.credit--; f.credit < 0 {
 				return f.pay(nil)
 			}
 			ends = append(ends, f.climb(t, h.next, until)...)
 		}
-		// A total over many producers bears alike on all that it is joined to, unless it takes labels from them.
-		if _, named := t.find(f.producerLabel); h.join != nil && t.whole && (named || h.adds) {
+		if joined {
 			if found, known := f.across(t, h, until); known {
 				for _, end := range found {
 					end.during = overlap(end.during, t.during)
@@ -263,9 +266,6 @@ func (h *hop) pass(t trail) trail {
 // across takes a whole trail through a join, once for each series that matches it. With none, it feeds nothing.
 func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 	index, own := f.index(h), h.up(t.Pattern)
-	if index == nil {
-		return nil, false
-	}
 	at := passage{h, until, own.hash()}
 	if ends, done := f.beyond[at]; done {
 		return f.pay(ends), true

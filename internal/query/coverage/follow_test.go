@@ -226,3 +226,11 @@ func TestAHostFeedsAJoinsGroupOnlyWhileItsPartnerIsThere(t *testing.T) {
 		})
 	}
 }
+
+// The matching leaves the series all its labels, and nothing on the right matches it.
+func TestASeriesOnTheLeftOfOrFeedsItsOwnGroup(t *testing.T) {
+	f := newFleet(t)
+	f.want(`sum by (depot) (x or ignoring (code) y)`, 0.9, "big=20 pair=2 well=2 -dark -thin")
+	f.want(`sum by (depot) (sum by (depot) (x) or on (depot) y)`, 0.9, "big=20 pair=2 well=2 -dark -thin")
+	f.want(`sum by (depot) (x or on (depot, instance) y)`, 0.9, "big=20 pair=2 well=2 -dark -thin")
+}
