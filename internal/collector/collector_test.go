@@ -292,3 +292,22 @@ func TestARestartDoesNotWriteTheProducerLabelAgain(t *testing.T) {
 		t.Errorf("it was written again: %v", err)
 	}
 }
+
+func TestADamagedLabelFileDoesNotCostTheSpool(t *testing.T) {
+	t.Parallel()
+	var scrapes atomic.Int64
+	cluster := shardtest.New(t, "instance")
+	cluster.SetFault(shardtest.Away)
+	cfg := staticConfig(t, cluster, "1s", target(t, &scrapes))
+	stop := start(t, cfg)
+	eventually(t, "it scrapes", func() bool { return scrapes.Load() >= 3 })
+	stop()
+	spooled := time.Now().UnixMilli()
+	writeFile(t, filepath.Join(cfg.Dir, labelFile), "instalce")
+	cluster.SetFault(shardtest.None)
+	start(t, cfg)
+	eventually(t, "the host is live", func() bool { return cluster.Member("i").State == roster.Live })
+	if up := cluster.Saved()[`{__name__="up", host="h", instance="i", job="j"}`].Floats; len(up) == 0 || up[0].T > spooled {
+		t.Errorf("nothing is saved from before %d: %v", spooled, up)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"vouch/internal/collector/spool"
@@ -74,7 +75,9 @@ func mendSpool(ctx context.Context, cfg Config, link labelled, dating *dating, s
 	}
 	if link.ProducerLabel() != link.label {
 		dropping()
-		return os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder))
+		if err = sp.DropThisRun(); err != nil || !dividedBy(sp, link.ProducerLabel()) { // It may be only the label's file that is wrong.
+			return os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder))
+		}
 	}
 	for _, segments := range misdatedRuns(link.earlier, thisRun(link.Clock(), sp.FirstOfThisRun())) {
 		dropping()
@@ -90,6 +93,19 @@ func mendSpool(ctx context.Context, cfg Config, link labelled, dating *dating, s
 		err = errors.Join(err, sp.DropThisRun())
 	}
 	return err
+}
+
+// dividedBy reports whether the oldest spooled series of each producer have its name in a label.
+func dividedBy(sp *spool.Spool, label string) bool {
+	return !slices.ContainsFunc(sp.Producers(), func(producer string) bool {
+		var b batch.Batch
+		_, encoded, _ := sp.Queue(producer).Oldest()
+		if len(encoded) == 0 || b.Decode(encoded[0]) != nil {
+			return false // The cluster will say.
+		}
+		names, _ := b.Samples.SeriesList.Decode()
+		return slices.ContainsFunc(names, func(l labels.Labels) bool { return l.Get(label) != producer })
+	})
 }
 
 // lockFolder keeps two collectors from sending, and deleting, each other's spooled samples.

@@ -177,12 +177,7 @@ func (s *series) missing(cause Cause, to int64) absenceSpan {
 func (t times) firstWait() int64 { return firstInterval + t.Overdue.Milliseconds() }
 
 // openAbsences are not kept, since they follow from the series. Those of refused series have an end, which may yet move.
-func (p *Producer) openAbsences(mended bool) absenceBuilder {
-	return p.openAbsencesAfter(batch.Never, mended)
-}
-
-// openAbsencesAfter also says which series have been silent since a restore.
-func (p *Producer) openAbsencesAfter(restored int64, mended bool) (open absenceBuilder) {
+func (p *Producer) openAbsences(mended bool) (open absenceBuilder) {
 	for i := range p.series {
 		open.add(p.series[i].slowed(), int32(i))
 		switch s := &p.series[i]; s.status {
@@ -191,8 +186,6 @@ func (p *Producer) openAbsencesAfter(restored int64, mended bool) (open absenceB
 		case overdue:
 			e := s.missing(Overdue, batch.Forever)
 			e.imported = s.imported()
-			// Only its sender could say whether its queue has stalled, or the restore has lost its stale marker, which is far likelier.
-			e.unproven = s.last < restored && !s.has(isUp) && p.collectorOf(s) == nil
 			open.add(e, int32(i))
 		case failing:
 			open.add(s.missing(Failing, batch.Forever), int32(i))

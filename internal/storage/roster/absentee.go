@@ -138,10 +138,7 @@ type Missing struct {
 }
 
 // absent reports whether the samples are not waited for at this cut. Every answer that they could match says so.
-// A pushed series that has stopped in time which a restore has lost is only a gap, for the steps since.
-func (m Missing) absent() bool {
-	return m.Of == nil || m.Of.Open() && m.Of.Cause <= Delayed && !m.Of.unproven
-}
+func (m Missing) absent() bool { return m.Of == nil || m.Of.Open() && m.Of.Cause <= Delayed }
 
 // Describe returns the state that a certificate gives the absentee and, unless all of its series are
 // meant, the labels that those have in common.

@@ -102,9 +102,9 @@ func (c *Catalog) Jobs() []labels.Labels {
 }
 
 // catalog reuses what it can of the last one, which may be nil.
-func (p *Producer) catalog(old *Catalog, mended bool, restored int64) *Catalog {
+func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.names.List, entries: make([]catalogEntry, len(p.series)),
-		absences: slices.Concat(p.absences, p.openAbsencesAfter(restored, mended)), times: p.times, renumbered: p.renumbered}
+		absences: slices.Concat(p.absences, p.openAbsences(mended)), times: p.times, renumbered: p.renumbered}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
 	kept := 0
 	if old != nil && old.renumbered == c.renumbered {

@@ -66,14 +66,6 @@ func (r *Roster) endLost() {
 	}
 }
 
-// restored is the time of the last restore or recovery. Before format.Mended a catalog cannot say what follows from it.
-func (r *Roster) restored() int64 {
-	if !r.mended() {
-		return batch.Never
-	}
-	return int64(r.epochFloor)
-}
-
 // nextSamples is how long a series that was lost may take to show itself again. Nobody waits for it meanwhile.
 func (r *Roster) nextSamples() int64 {
 	var longest int64

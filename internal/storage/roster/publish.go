@@ -111,7 +111,7 @@ func (r *Roster) Publish() {
 			item.catalog = r.published[p.Index].catalog
 		}
 		if p.recatalog {
-			item.catalog = p.catalog(item.catalog, r.mended(), r.restored())
+			item.catalog = p.catalog(item.catalog, r.mended())
 		}
 		b.items, p.touched, p.recatalog = append(b.items, item), false, false
 	}
