@@ -77,6 +77,7 @@ func TestACollectorKeepsToItsClusterUntilAnotherHasTakenItsPlace(t *testing.T) {
 						}
 						continue
 					}
+					synctest.Wait() // A roll call across the change would see a mixture of the two steps.
 					c.mu.Lock()
 					c.of, c.saved = of, ""
 					c.mu.Unlock()
