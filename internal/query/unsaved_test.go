@@ -210,6 +210,20 @@ func TestWhatFollowsARefusedSeriesDecidesHowLongItIsMissing(t *testing.T) {
 		s.until(60)
 		s.wantNamed(`sum(x)`, 60, true)
 	})
+	for _, job := range []string{"new", "kept"} {
+		t.Run("nor if the up comes later, of the job "+job, func(t *testing.T) {
+			s, up := begin(t), "up{instance='a',job='"+job+"'} "
+			if job == "kept" {
+				s.Limits.MaxSeries = 3
+			}
+			s.pushAt(up+"1", 35)
+			s.pushAt(refused+"1", 35)
+			s.pushAt(refused+"stale", 40)
+			s.pushAt(up+"0", 40)
+			s.until(45)
+			s.wantNamed(`sum(x)`, 43, true)
+		})
+	}
 	t.Run("its marker, also for a sample that came out of order", func(t *testing.T) {
 		s := begin(t)
 		s.send(&sender{}, 30, refused+"1")

@@ -4,7 +4,7 @@
 
 **Cause.** A stale marker ends a refusal. That it was a failure's would have shown by the target's other series, but none was in the roster.
 
-**Fix.** A marker ends no refusal if the collector, the batch or an earlier `up` tells of a failure at its time.
+**Fix.** A marker ends no refusal if the collector, the batch or an earlier `up` tells of a failure at its time. If that `up` comes later, the series are missing for 5 more minutes.
 
 **Test.** `TestWhatFollowsARefusedSeriesDecidesHowLongItIsMissing`.
 

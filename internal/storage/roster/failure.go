@@ -42,6 +42,7 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 	add := func(up labels.Labels, from, to int64) {
 		p.failures = append(p.failures, failure{up, from, to, r.clock})
 		change(from, to)
+		r.reopenRefused(p, from)
 		if !up.IsEmpty() && in.isLivePush() && len(r.began) < maxElsewhere {
 			r.began = append(r.began, from)
 		}

@@ -44,7 +44,10 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 			r.endRefused(p, l, s.T)
 		}
 		return
-	} else if s.Series >= 0 && (p.series[s.Series].timed() || s.T < p.series[s.Series].last) {
+	} else if s.isZero() && flagsOf(l)&isUp != 0 {
+		r.reopenRefused(p, s.T)
+	}
+	if s.Series >= 0 && (p.series[s.Series].timed() || s.T < p.series[s.Series].last) {
 		r.noteEpisode(s.T, min(p.series[s.Series].nextAfter(s.T), next-1)).series.add(s.Series)
 		return
 	}
@@ -86,6 +89,19 @@ func (in *Intake) hasFailure(at int64) bool {
 		}
 	}
 	return in.failures[at]
+}
+
+// reopenRefused is for a failure that is told after its markers have ended some refusals. Their series are no longer
+// followed one by one, so they are missing for a whole lookback.
+func (r *Roster) reopenRefused(p *Producer, failed int64) {
+	for _, all := range [...][]*Absence{p.absences, r.noted} {
+		for _, a := range all {
+			if a.followed && a.To == failed-1 {
+				longer := r.noted.find(absenceSpan{Cause: Limited, Span: batch.Span{From: a.To, To: failed + lookback}})
+				longer.unlisted = a.unlisted.clone().union(longer.unlisted)
+			}
+		}
+	}
 }
 
 // nextTaken returns a time by which a refused sample's series has its next, or a gap that is named anyway. The samples
