@@ -170,7 +170,10 @@ func (p *pendingBatch) finish(verdicts []batch.Verdict, err error) {
 
 // await waits for a request that is full, or for any once earliest has passed. It is nil if ctx ends.
 func (l *lane) await(ctx context.Context, earliest time.Time) *pendingBatch {
-	due := time.After(time.Until(earliest))
+	var due <-chan time.Time
+	if wait := time.Until(earliest); wait > 0 { // See pause.Until.
+		due = time.After(wait)
+	}
 	for {
 		if p := l.pack(!time.Now().Before(earliest)); p != nil {
 			return p
