@@ -23,6 +23,7 @@ type sleepWatch struct {
 
 	lead        time.Duration // Of the wall clock over the monotonic one, at the last look.
 	clusterLead time.Duration // Likewise of the cluster's time, but it stays as it was while a gain is unexplained.
+	timed       bool          // The server has had an estimate of the cluster's time at some look.
 	unexplained bool
 	woke        time.Duration // When that gain was noticed.
 }
@@ -35,9 +36,11 @@ func newSleepWatch(machine clock.Source, cluster *clock.Clock) sleepWatch {
 // check comes before each input of the node.
 func (w *sleepWatch) check(n sleeper) {
 	wall, monotonic := w.machine()
-	clusterLead := time.Duration(w.cluster.Now().UnixNano()) - monotonic
+	estimate := w.cluster.Read().Time
+	clusterLead := time.Duration(estimate)*time.Millisecond - monotonic
 	switch {
-	case wall-monotonic >= w.lead+longSleep:
+	// Without an estimate, the first would pass for a leap. And a server that lacks one is waiting for just this: a clock that is put right.
+	case w.timed && wall-monotonic >= w.lead+longSleep:
 		w.unexplained, w.woke = true, monotonic
 		n.Wake()
 	case !w.unexplained, clusterLead > w.clusterLead+longSleep/2: // The cluster's time has leapt too, so it did sleep.
@@ -46,5 +49,5 @@ func (w *sleepWatch) check(n sleeper) {
 		w.unexplained = false
 		n.NeverSlept()
 	}
-	w.lead = wall - monotonic
+	w.lead, w.timed = wall-monotonic, w.timed || estimate != 0
 }

@@ -39,3 +39,18 @@ func TestASuspensionIsToldFromAClockThatWasSetAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowClockThatIsPutRightBeforeTheTimeIsKnownIsNoSuspension(t *testing.T) {
+	wall, truth := 999*time.Hour, 1000*time.Hour
+	machine := func() (time.Duration, time.Duration) { return wall, time.Second }
+	c := clock.NewServer("a", machine)
+	w, node := newSleepWatch(machine, c), new(drowsy)
+	for _, wall = range []time.Duration{wall, truth, truth} {
+		c.Hear("b", clock.Reading{Wall: truth.Milliseconds(), Doubt: true}, 0)
+		c.Steer(3)
+		w.check(node)
+	}
+	if c.Doubt() != nil || *node {
+		t.Errorf("its doubt of the time is %v, and it doubts its memory: %v", c.Doubt(), *node)
+	}
+}
