@@ -559,3 +559,14 @@ func TestLostTimeBeginsWhereASenderThatIsNotWaitedForHadGotTo(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryGivesAnIntervalToASeriesWithOneLiveSample(t *testing.T) {
+	s := newScene(t)
+	s.pushAt(paced, 100)
+	b, history := &batch.Batch{Producer: "a", Imported: true}, querytest.Series(t, fromStart(10), 10*time.Second, `x{instance="a"} 1x8`)[0]
+	b.Samples.Add(history.Metric, history.Floats, nil)
+	b.Samples.Notes = []batch.Note{{T: fromStart(10), Interval: 10_000}}
+	s.Send(b)
+	s.pushAt(paced, 160)
+	s.want(`sum(x)`, 130, "incomplete; a gap")
+}

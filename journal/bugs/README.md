@@ -147,6 +147,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
 - [A histogram could have buckets that no float falls into](histogram-indexes.md)
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
+- [A series with one live sample learned no interval from its imported history](history-gave-a-young-series-no-interval.md)
 - [The two sources could differ with nothing wrong, and the canary would page](honest-sources-differed.md)
 - [Nothing warned that the hosts' tokens were about to expire](hosts-tokens-expired-unannounced.md)
 - [Connections that declared a body and sent none kept out every writer](idle-uploads-keep-out-writers.md)

@@ -92,6 +92,10 @@ func (s *source) account(samples []stream.Sample) {
 		s.scraped = has
 	}
 	s.loop, s.turning = c, false
+	others := slices.ContainsFunc(s.sources, func(job *source) bool { return job.owner() == s.owner() && !job.gone })
+	if others && len(scrape.Samples)+len(scrape.Lacking) == 0 { // It went before this collector began. A real one would expect its others, and not sign off.
+		return
+	}
 	c.advance([]stream.Scrape{scrape})
 }
 

@@ -45,6 +45,18 @@ func (in *Intake) readIntervals() {
 	}
 }
 
+// learnStated gives an interval to the series that have one live sample, where their history leads up to that.
+func (in *Intake) learnStated() {
+	p := in.Producer
+	for _, late := range in.Samples {
+		s, interval := &p.series[late.Series], int64(late.stated)
+		if s.gaps[0] == 0 && late.T < s.last && s.last-late.T <= interval*3/2 && !late.isMarker() {
+			s.setInterval(interval)
+			p.recatalog, in.reopened = true, true
+		}
+	}
+}
+
 // extendImported is extend, for a sample of an import.
 func (r *Roster) extendImported(in *Intake, sample *Sample, first bool) {
 	s := &in.Producer.series[sample.Series]

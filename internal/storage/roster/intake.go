@@ -54,7 +54,7 @@ type Intake struct {
 	revision bool
 	unsure   bool                 // replicas may differ on how many of its samples they refuse; see Settle
 	failed   bool                 // it has news of a failure
-	reopened bool                 // a series that had ended has turned out to be failing
+	reopened bool                 // late samples have changed how a series is judged, as when one that had ended is failing
 	targets  *targetIndex         // nil until needed
 	proven   map[int32]provenPace // by series
 	// exportPace is the interval of an OTLP export's series. It is 0 until it is needed, and -1 if they have none.
@@ -332,6 +332,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	failed, ups := r.noteFailures(in), in.upSpan()
 	r.followScrapes(in)
 	r.markFinal(in)
+	in.learnStated()
 	r.divideFirstGaps(in)
 	in.filled = r.fill(p, saved)
 	r.resumeGaps(in)
