@@ -68,6 +68,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
 - [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
+- [A sign-off just after a restart hid the scrape that the restart had missed](a-sign-off-hid-a-missed-scrape.md)
 - [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)

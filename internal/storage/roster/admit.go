@@ -73,9 +73,11 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 func (r *Roster) signOff(p *Producer, stream uint8) {
 	at := min(p.streams[stream-1].sealed, r.clock)
 	p.eachOf(stream, func(i int32, s *series) {
+		since, interval := at-s.lastScrape(), s.interval()
+		missed := r.mended() && s.has(unsealed) && interval > 0 && since > interval+jitter(interval)+s.slack()
 		if s.status != expected { // The seal speaks for the others.
 			r.end(p, i, at)
-		} else if s.skips(at-s.lastScrape(), p.times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
+		} else if missed || s.skips(since, p.times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
 			r.noted.add(s.missing(Overdue, at), i)
 		}
 		p.setStatus(s, ended)
