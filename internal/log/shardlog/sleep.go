@@ -23,7 +23,7 @@ type sleepWatch struct {
 
 	lead        time.Duration // Of the wall clock over the monotonic one, at the last look.
 	clusterLead time.Duration // Likewise of the cluster's time, but it stays as it was while a gain is unexplained.
-	timed       bool          // The server has had an estimate of the cluster's time at some look.
+	timed       bool          // The server had an estimate of the cluster's time at the last look.
 	unexplained bool
 	woke        time.Duration // When that gain was noticed.
 }
@@ -49,5 +49,5 @@ func (w *sleepWatch) check(n sleeper) {
 		w.unexplained = false
 		n.NeverSlept()
 	}
-	w.lead, w.timed = wall-monotonic, w.timed || estimate != 0
+	w.lead, w.timed = wall-monotonic, estimate != 0
 }
