@@ -161,7 +161,7 @@ func carriedOn(p roster.Absentee, up labels.Labels, gap *roster.Absence) bool {
 // silence ends when the producer is replaced, and has nothing to say of the future.
 func (a *attempt) silence(p roster.Absentee, m roster.Missing) silence {
 	s := silence{Silence: a.shards[batch.ShardOf(p.ID, len(a.shards))].Roster().Silence(p, m)}
-	if by, replaced := a.Replacements(a.shards)[p.ID]; replaced && !by.Pages && s.To == batch.Forever {
+	if by, replaced := a.Replacements(a.shards)[p.ID]; replaced && s.To == batch.Forever {
 		s.To, s.ends = by.From, true
 	}
 	if present := max(a.cut.taken, a.grid.End); s.To > present {

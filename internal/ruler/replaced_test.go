@@ -18,7 +18,8 @@ func TestWhoPagesThoughAnotherHasJustStarted(t *testing.T) {
 		old, added     string
 		scraped, pages bool
 	}{
-		"a host with a collector":       {`job="node"`, `job="node"`, true, true},
+		"a host with a collector":       {`job="node"`, `job="node"`, true, false},
+		"and one of another job":        {`job="db"`, `job="web"`, true, true},
 		"a pod whose node has died":     {`job="shop",pod="a"`, `job="shop",pod="b"`, true, false},
 		"a pod of a new release":        {`pod="a",image_tag="1",helm_sh_chart="s-1"`, `pod="b",image_tag="2",helm_sh_chart="s-2"`, false, false},
 		"a pod that moves":              {`pod="a",zone="1"`, `pod="b",zone="2"`, false, false},

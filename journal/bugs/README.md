@@ -7,7 +7,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
-- [A pushing host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
+- [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)

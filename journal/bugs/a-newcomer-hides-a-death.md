@@ -1,11 +1,11 @@
-# A pushing host that dies as another of its kind is added pages nobody (open)
+# A host that dies as another of its kind is added pages nobody (open)
 
 **How it showed.** A host was added, and a minute later another with the same jobs and labels died. `up == 0` stayed quiet. Answers named the dead one.
 
-**Cause.** Any silent producer could be replaced by a newcomer of its kind.
+**Cause.** Any silent producer can be replaced by a newcomer of its kind.
 
-**Fix.** A collector's target now pages all the same, unless it has the labels of a pod: a collector ends a target that is removed, and signs off a host that is meant to go. A pod whose node has died is still replaced. For a pusher there is no fix. Take a pod that pushes `up` under nothing but `job` and `instance`, and exits a minute after its successor has started, and a host with those labels that dies a minute after another was added. Both send the same requests at the same times, and then nothing. Paging for both would page for every pod of every such deploy, until it is retired a day later. Answers name both.
+**Fix.** None is possible. Take a machine that a rollout switches off a minute after its successor has started, and one that loses power a minute after another was added. Both send the same requests at the same times, and then nothing. Paging for both pages for every machine of every such rollout, until it is retired a day later. Answers name both.
 
-**Test.** `TestWhoPagesThoughAnotherHasJustStarted` in `internal/ruler`. `TestAHostThatDiesAsAnotherOfItsKindIsAddedPages` is expected to fail.
+We tried paging for a collector's host unless it had signed off, and undid that before any release. Neither the packages nor the chart run collectors with `--sign-off`, and they cannot, since a host that is rebooted and never comes back must page. So each machine of a rolling replacement paged as dead.
 
-**Cost.** Machines that are replaced on purpose page unless their collectors have `--sign-off`, as those that are scaled down always did. Before format 5, only a server that holds the host's shard knows that it had a collector.
+**Test.** `TestAHostThatDiesAsAnotherOfItsKindIsAddedPages` in `internal/ruler` is expected to fail. `TestWhoPagesThoughAnotherHasJustStarted` shows that a rollout pages nobody.

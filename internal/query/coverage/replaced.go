@@ -34,23 +34,11 @@ var (
 	ofPlace = regexp.MustCompile(`(?i)(^|[_.])(zone|az|rack|node_?pool|node_?group|instance[_.]type|host[_.]type)$`)
 )
 
-func isPod(shared labels.Labels) (is bool) {
-	shared.Range(func(l labels.Label) { is = is || ofPod.MatchString(l.Name) })
-	return is
-}
-
 // A Replacement is a new producer that has taken the place of an absent one.
 type Replacement struct {
 	By *roster.Catalog
 	// From is when the absentee ceased to be missed. It is batch.Never if one followed the other closely.
 	From int64
-	// Pages says that the absentee must page all the same. It is a host whose collector has not signed off, and
-	// that another was added does not show that it was meant to go.
-	Pages bool
-}
-
-func replacement(a *roster.Absentee, by *roster.Catalog, from int64) Replacement {
-	return Replacement{by, from, a.Scraped() && !isPod(a.Common)}
 }
 
 // gone returns the time after which a replaced producer counts neither for nor against. It stays complete for as long as it
@@ -139,7 +127,7 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 	found := map[string]Replacement{}
 	for _, a := range leavers {
 		if by := pool.take(a, a.Through+handover); by != nil {
-			found[a.ID] = replacement(a, by, batch.Never)
+			found[a.ID] = Replacement{by, batch.Never}
 		}
 	}
 	for _, a := range leavers {
@@ -147,7 +135,7 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 			continue
 		}
 		if by := pool.take(a, a.Gone); by != nil {
-			found[a.ID] = replacement(a, by, by.Born-1)
+			found[a.ID] = Replacement{by, by.Born - 1}
 		}
 	}
 	return found

@@ -100,7 +100,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 		if item.delay, item.lateDelay, item.lateLag = centis(d.Uvarint()), centis(d.Uvarint()), 0; item.lateDelay > 0 {
 			item.lateLag = int32(d.Uvarint())
 		}
-		item.excuse = excuse{untold: !mended && item.State == Absent}
+		item.excuse = excuse{}
 		if mended && item.State == Absent {
 			packed := d.Uvarint64()
 			item.excuse = excuse{until: uint32(packed >> 1), fresh: packed&1 != 0}

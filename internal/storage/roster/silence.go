@@ -28,16 +28,9 @@ const (
 type excuse struct {
 	until uint32 // in seconds
 	fresh bool   // it has sent only one sample. Otherwise it may have been removed
-	// untold is set on a mirror before format.Mended, whose deltas do not carry the rest.
-	untold bool
 }
 
 func (e excuse) millis() int64 { return int64(e.until) * 1000 }
-
-// Scraped reports whether a silent absentee is known to have been a collector's target. That would have ended its series, had it been removed.
-func (a *Absentee) Scraped() bool {
-	return (a.State == Absent || a.State == Down) && a.excuse == excuse{}
-}
 
 // removalWait is how long after a scrape was due a target that has been removed looks dead. Prometheus
 // writes its stale markers 1.1 intervals after that.
