@@ -6,4 +6,4 @@
 
 **Fix.** The archive and the Debian package have both binaries. The chart always gives the flag, and a file without rules. The changelog and the error give the right steps.
 
-**Test.** None runs the packaging. The release was built by hand, and the chart was rendered with Helm.
+**Test.** `TestAFolderOfTheFirstReleaseIsRefusedWithAdviceThatLosesNothing` in `internal/server`. None runs the packaging. The release was built by hand, and the chart was rendered with Helm.
