@@ -45,22 +45,25 @@ type Clock struct {
 	doubt  error
 
 	// A server's.
-	peers    map[string]peer
-	steered  bool          // Steer has been called
-	outvoted bool          // most wall clocks are far from our estimate,
-	since    time.Duration // and have been since this monotonic time,
-	proposed time.Duration // at this origin
-	faults   map[WrongClock]observation
-	leaps    Leaps
-	polled   time.Duration // the monotonic time since which the readings of most servers have gone into the estimate
+	peers       map[string]peer
+	steered     bool          // Steer has been called
+	outvoted    bool          // most wall clocks are far from our estimate,
+	since       time.Duration // and have been since this monotonic time,
+	proposed    time.Duration // at this origin
+	faults      map[WrongClock]observation
+	leaps       Leaps
+	polled      time.Duration // the monotonic time since which the readings of most servers have gone into the estimate
+	own, gained time.Duration // our wall clock's origin when it was last read, and the monotonic time at which that was seen to rise
 
 	witnesses map[string]witness // of the jump that is proposed
 	testimony Testimony
 
 	// A collector's.
-	followed   bool
-	misdated   int
-	startedOff time.Duration // see StartedOff
+	followed       bool
+	misdated       int
+	contradicted   bool          // every reply has been behind our estimate,
+	contradictedAt time.Duration // since this monotonic time
+	startedOff     time.Duration // see StartedOff
 	// Until these monotonic times, a push has lately been dated at our estimate, or well ahead of it.
 	timelyUntil, earlyUntil time.Duration
 }

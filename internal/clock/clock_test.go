@@ -267,6 +267,53 @@ func TestACollectorGoesByTheServers(t *testing.T) {
 	f(0, 0, 0, 1)
 }
 
+func TestACollectorGoesBackOnlyIfEveryReplyIsBehindItForAWhile(t *testing.T) {
+	c, m := &cluster{T: t, now: beginning}, &machine{}
+	m.Clock = NewCollector(c.source(m))
+	f := func(replies int, behind, wantBehind time.Duration, wantMisdated int) {
+		t.Helper()
+		for range replies {
+			c.now += time.Second
+			m.Follow((c.now - behind).Milliseconds(), 0)
+		}
+		c.now += time.Millisecond
+		if c.errorOf(m) != -wantBehind || m.Misdated() != wantMisdated {
+			t.Fatalf("it is %s ahead, and was misdated %d times", c.errorOf(m), m.Misdated())
+		}
+	}
+	for _, behind := range []time.Duration{3 * time.Second, 15 * time.Second, time.Hour} {
+		f(1, 0, 0, 0)
+		f(4, behind, 0, 0) // A server has woken from a pause.
+	}
+	f(2, time.Hour, time.Hour, 1) // The cluster's time has been set back.
+}
+
+func TestAServerThatHasWokenTellsNoTimeUntilItHasAskedTheOthers(t *testing.T) {
+	for _, servers := range []int{1, 3} {
+		for _, slept := range []bool{true, false} {
+			c := newCluster(t, servers)
+			m := c.machines[0]
+			c.now += time.Millisecond
+			if slept {
+				c.now, m.started = c.now+15*time.Second, m.started+15*time.Second
+			} else {
+				m.skew = 15 * time.Second // It cannot tell the difference.
+			}
+			for range 40 { // It is still cut off.
+				if _, sure := m.Tell(); sure {
+					t.Fatalf("one of %d tells a time that is %s ahead", servers, c.errorOf(m))
+				}
+				c.now += round
+				m.Steer(servers)
+			}
+			c.run(round)
+			if now, sure := m.Tell(); servers > 1 && (!sure || now != c.now.Milliseconds()) {
+				t.Errorf("once it has heard the others, it is %s ahead, and sure: %v", c.errorOf(m), sure)
+			}
+		}
+	}
+}
+
 func (c *cluster) skewAll(by time.Duration) {
 	for _, m := range c.machines {
 		m.skew = by

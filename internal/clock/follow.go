@@ -8,6 +8,9 @@ const (
 	slack = Tolerance / 2
 	// Misdating is the error from which a collector's samples are better lost, and known to be, than saved.
 	Misdating = 5 * Tolerance
+	// backAfter is how long every reply must be behind a collector that has been right, before it goes back. A server
+	// that has just woken from a pause may not know of it, until it has heard from the others.
+	backAfter = 5 * time.Second
 )
 
 // NewCollector returns a clock that starts from the wall clock, and from then on heeds only Follow.
@@ -28,9 +31,15 @@ func (c *Clock) Follow(serverTime int64, roundTrip time.Duration) {
 	}
 	jump, first := correction(c.origin), !c.followed
 	c.followed = true
-	if jump.Abs() <= slack {
+	if first || jump >= -slack {
+		c.contradicted = false
+	} else if !c.contradicted {
+		c.contradicted, c.contradictedAt = true, monotonic
+	}
+	if jump.Abs() <= slack || c.contradicted && monotonic-c.contradictedAt < backAfter {
 		return
 	}
+	c.contradicted = false
 	was := c.origin
 	c.origin += jump
 	if own := wall - monotonic; correction(own).Abs() <= noise {

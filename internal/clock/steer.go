@@ -81,6 +81,7 @@ func (c *Clock) Steer(servers int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
+	c.noteGain(wall, monotonic)
 	maps.DeleteFunc(c.peers, func(_ string, p peer) bool { return monotonic-p.heard > readingLife })
 	walls, asked := []time.Duration{wall - monotonic}, []time.Duration{monotonic}
 	for _, p := range c.peers {
@@ -115,6 +116,26 @@ func (c *Clock) MayHaveSlept(ago time.Duration) bool {
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
 	return wall-monotonic-c.origin > Tolerance && monotonic-c.polled > ago
+}
+
+// Tell returns the cluster's time for a collector, in Unix milliseconds, unless there is doubt. After a suspension the estimate is
+// behind, and a collector would date its samples by it. So a wall clock that has gained silences it until most servers have been asked.
+func (c *Clock) Tell() (_ int64, sure bool) {
+	if c == nil {
+		return time.Now().UnixMilli(), true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, monotonic := c.source()
+	c.noteGain(wall, monotonic)
+	return c.at(monotonic).Milliseconds(), c.doubt == nil && (c.own-c.origin <= slack || c.polled >= c.gained)
+}
+
+func (c *Clock) noteGain(wall, monotonic time.Duration) {
+	if c.own != 0 && wall-monotonic-c.own > slack {
+		c.gained = monotonic
+	}
+	c.own = wall - monotonic
 }
 
 // vote returns the median of the largest group of clocks that agree, if that is a quorum. The first clock is ours.

@@ -77,6 +77,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A template's loops could hold up its rule for ever](a-template-could-run-for-ever.md)
 - [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)
 - [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
+- [A server that woke from a suspension made a collector drop its spool](a-woken-server-made-collectors-drop-their-spools.md)
 - [A collector that started alone with a wrong clock dropped all that it had scraped](a-wrong-clock-at-the-start-cost-the-spool.md)
 - [A wrong clock at boot deleted the spool of the run before](a-wrong-clock-deleted-an-earlier-runs-spool.md)
 - [One start with a wrong flag, on a damaged `server.json`, had the right flag refused for good](a-wrong-flag-was-written-over-a-damaged-identity.md)

@@ -6,15 +6,14 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/clock"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
 
 // tellTime gives a collector the cluster's time, if this server is sure of it.
-func tellTime(c *call, r clock.Reading) {
-	if !r.Doubt {
-		c.w.Header()[batch.TimeHeader] = []string{strconv.FormatInt(r.Time, 10)}
+func (a *API) tellTime(c *call) {
+	if now, sure := a.Clock.Tell(); sure {
+		c.w.Header()[batch.TimeHeader] = []string{strconv.FormatInt(now, 10)}
 	}
 }
 

@@ -48,7 +48,7 @@ func (a *API) batches(c *call) error {
 		}
 	}
 	a.noteSkew(c, encoded, verdicts)
-	tellTime(c, a.Clock.Read())
+	a.tellTime(c)
 	c.send(http.StatusOK, binaryType, batch.AppendVerdicts(nil, verdicts))
 	a.metrics.batches.Observe(time.Since(began).Seconds())
 	return nil

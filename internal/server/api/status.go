@@ -61,7 +61,7 @@ func (a *API) directory(c *call) error {
 	if b := a.Node.Backend(); b != nil { // A collector sends no batches to another cluster than its own.
 		judgeReceipt(c, b)
 	}
-	tellTime(c, d.Clock)
+	a.tellTime(c)
 	tellFormat(c, d.Format)
 	return c.sendJSON(d)
 }
