@@ -56,6 +56,7 @@ These answer three of the verdicts above, or were found wrong by new seeds. They
 | `addTwin` | The twin of a pod in `west` is in `east`. It had the very same labels, so two senders wrote one series (9512119). |
 | `importHistory` | A target that dates its samples has such dates in its history too. Otherwise a sample was owed before its series' usual interval had passed (9531041). |
 | `account` | A target that went while its collector was down makes no empty scrape if that has other targets. The simulated collector then signed off, where a real one expects their scrapes (9702236). |
+| tests of forgotten series | They leave no room for witnesses, so that their series are still forgotten. What they expect is unchanged. |
 | the naive twin of coverage | It has the new rule that a producer is complete by the series that carry on. |
 
 ## The Helm chart

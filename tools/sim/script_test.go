@@ -117,6 +117,8 @@ func (s *script) do(c command) string {
 		s.run(s.instant(c.words[0]) - s.now)
 	case "suspend":
 		s.freeze(s.instant(c.options["until"]) - s.now)
+	case "limit":
+		s.limits.MaxLabelBytes = int(s.number(c.options["label-bytes"]))
 	case "send":
 		s.sendSample(c)
 	case "acks":
