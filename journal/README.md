@@ -110,6 +110,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [fault-check-3](fault-check-3.md): the independent check of prefetching, deletion and the reboot guard, and what is still open
 - [promise-check-1](promise-check-1.md): the independent check of the promises during the fixes of 0.3.0, with each breach and what was not checked
 - [promise-check-2](promise-check-2.md): the same check repeated after those fixes, with a second reading of the breaches that were put down to the recorder
+- [promise-check-3](promise-check-3.md): the check before the last fixes, which also covers PromQL against Prometheus, overload, many rules and retention by size
 - [changed-checks](changed-checks.md): a second reading of the checks that changed in 0.3.0, and which of them are weaker than they should be
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
 - [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents
