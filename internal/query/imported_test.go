@@ -45,6 +45,7 @@ func TestSummariesAndCachesFollowAnImportOfSeriesThatAreForgottenAtOnce(t *testi
 			t.Run(fmt.Sprint(name, " in ", shards), func(t *testing.T) {
 				t.Parallel()
 				r := querytest.New(t, shards, then+25*60*minute)
+				r.Limits.MaxLabelBytes = 600 // That leaves no room for witnesses, so the series are forgotten.
 				importEnded(t, r, then, 7, "instance", hostName(1))
 				r.Declare(plan.Query{Expr: `sum(load)`, Step: 5 * time.Minute, Range: 25*time.Hour + 30*time.Minute},
 					plan.Query{Expr: `sum(load{instance=~".+"})`, Step: 5 * time.Minute, Range: 25*time.Hour + 30*time.Minute})

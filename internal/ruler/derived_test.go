@@ -149,6 +149,7 @@ func TestTheResultsOfAPrometheusWithTheSameRuleAreNotCountedTwice(t *testing.T) 
 
 func TestWhatWasSentUnderARecordedNameIsFoundAfterItsSeriesIsForgotten(t *testing.T) {
 	d := newDesk(t, epoch)
+	d.Limits.MaxLabelBytes = 600 // That leaves no room for witnesses, so the series are forgotten.
 	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (x)}]}]`)
 	d.Push(querytest.Series(t, epoch-30_000, 15*time.Second, `r{instance="h"} 41 41 stale`+"\n"+`x{instance="a"} 1 1 1`+"\n"+`y{instance="h"} 1 1 1`)...)
 	for range 200 {

@@ -120,6 +120,7 @@ func TestYesterdaysOutageStaysWithheldAndItsDeployShown(t *testing.T) {
 			}
 		}
 	})
+	f.Limits.MaxLabelBytes = 600 // That leaves no room for witnesses, so the series are forgotten.
 	then := querytest.At(epoch + 30*step.Milliseconds())
 	for range 4 {
 		if got := describe(f.Ask(`sum by (job) (count_over_time(x[15s]))`, then)); got != "deploy=2 -outage" {
