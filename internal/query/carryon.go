@@ -42,6 +42,7 @@ type filling struct {
 	reads     batch.Span
 	selectors [][]*labels.Matcher
 	gaps      map[string][]batch.Span // by the labels' bytes
+	counters  map[string]bool         // those of them whose rate is asked for
 	producers map[string]bool
 	ongoing   bool // some gap is not over
 	series    map[string]promql.Series
@@ -49,14 +50,15 @@ type filling struct {
 
 // newFilling finds the gaps in what an expression reads.
 func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
-	f := &filling{reads: reads, gaps: map[string][]batch.Span{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
+	f := &filling{reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
 	completeness := a.excused()
-	for _, matchers := range parser.ExtractSelectors(expr) {
-		if selectsOwn(matchers) {
-			continue
+	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
+		s, ok := n.(*parser.VectorSelector)
+		if !ok || selectsOwn(s.LabelMatchers) {
+			return nil
 		}
-		f.selectors = append(f.selectors, matchers)
-		selector := roster.NewSelector(matchers)
+		f.selectors = append(f.selectors, s.LabelMatchers)
+		selector, counts := roster.NewSelector(s.LabelMatchers), slices.ContainsFunc(path, takesCounters)
 		for p := range completeness.Absent {
 			for _, m := range p.Missing {
 				gap, open := m.Span, m.Of == nil || m.Of.Open()
@@ -69,12 +71,19 @@ func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
 				selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
 					key := string(l.Bytes(nil))
 					f.gaps[key], f.producers[regexp.QuoteMeta(p.ID)] = append(f.gaps[key], gap), true
+					f.counters[key] = f.counters[key] || counts
 					f.reads.From, f.ongoing = min(f.reads.From, max(gap.From, 0)-trendWithin), f.ongoing || open
 				})
 			}
 		}
-	}
+		return nil
+	})
 	return f
+}
+
+func takesCounters(n parser.Node) bool {
+	call, ok := n.(*parser.Call)
+	return ok && (call.Func.Name == "rate" || call.Func.Name == "irate" || call.Func.Name == "increase")
 }
 
 // read gets the saved samples of the series that have gaps, and fills those.
@@ -101,7 +110,7 @@ func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel
 			if err != nil {
 				return err
 			}
-			filled := carryOn(saved, f.gaps[key], f.reads.To, room)
+			filled := carryOn(saved, f.counters[key], f.gaps[key], f.reads.To, room)
 			if room -= len(filled); room <= 0 {
 				return errTooMuchMissing
 			}
@@ -139,7 +148,7 @@ func marker(t int64) promql.Sample {
 func isMarker(s promql.Sample) bool { return s.H == nil && value.IsStaleNaN(s.F) }
 
 // carryOn returns a series' samples with its gaps filled up to a time. It stops filling once they are too many.
-func carryOn(saved []promql.Sample, gaps []batch.Span, until int64, most int) (all []promql.Sample) {
+func carryOn(saved []promql.Sample, counter bool, gaps []batch.Span, until int64, most int) (all []promql.Sample) {
 	missed := func(from, to int64) bool {
 		return slices.ContainsFunc(gaps, func(g batch.Span) bool { return g.From <= to && from <= g.To })
 	}
@@ -149,8 +158,8 @@ func carryOn(saved []promql.Sample, gaps []batch.Span, until int64, most int) (a
 		if isMarker(s) || !missed(s.T, s.T+trendWithin) {
 			continue
 		}
-		every, from := trendOf(all[max(0, len(all)-trendSamples):])
-		to, end := s, until
+		every, from, to := trendOf(all[max(0, len(all)-trendSamples):], counter)
+		end := until
 		if i+1 < len(saved) {
 			end = saved[i+1].T - every/2
 		}
@@ -168,16 +177,21 @@ func carryOn(saved []promql.Sample, gaps []batch.Span, until int64, most int) (a
 	return all
 }
 
-// trendOf returns the interval of some samples, and the first from which they only rise, as a counter's do. A gauge is taken to stay as it is.
-func trendOf(recent []promql.Sample) (every int64, from promql.Sample) {
-	every, from = engine.Lookback.Milliseconds(), recent[0]
+// trendOf returns the interval of some samples, and two whose slope the series is taken to keep. They are the same if it stays as it is.
+// A counter keeps the slope of its longest stretch without a reset. Any other series must have risen each time, as a timestamp does,
+// since a gauge that had just gone up would soon be far beyond any value that it has had.
+func trendOf(recent []promql.Sample, counter bool) (every int64, from, to promql.Sample) {
+	every = engine.Lookback.Milliseconds()
+	first, longest := 0, 0
 	for i := 1; i < len(recent); i++ {
 		every = min(every, max(recent[i].T-recent[i-1].T, 1000))
-		if !rises(recent[i-1], recent[i]) {
-			from = recent[len(recent)-1]
+		if !rises(recent[i-1], recent[i]) || !counter && rises(recent[i], recent[i-1]) {
+			first = i
+		} else if i-first >= longest && (counter || i-first == trendSamples-1) {
+			from, to, longest = recent[first], recent[i], i-first
 		}
 	}
-	return every, from
+	return every, from, to
 }
 
 // rises reports whether a counter could have gone from one sample to the next.
@@ -194,6 +208,7 @@ func along(s, from, to promql.Sample, t int64) promql.Sample {
 	s.T = t
 	switch {
 	case from.T == to.T:
+	case (s.H == nil) != (to.H == nil): // It has just become a histogram, or ceased to be one.
 	case s.H == nil:
 		s.F += (to.F - from.F) * share
 	default:

@@ -58,14 +58,45 @@ func (a *attempt) confirm(ctx context.Context) error {
 		return ctx.Err()
 	}
 	unfounded := except(raising, whole)
-	a.answer.leaveUndecided(slices.Concat(unfounded, except(ending, except(ending, whole))))
 	if over && len(unfounded) > 0 { // They are all back, and their samples bear that out. So no page is being held back.
 		a.answer.Value = valueOf(except(results, unfounded), a.grid)
+	} else {
+		unfounded = a.estimate(unfounded)
 	}
+	a.answer.leaveUndecided(slices.Concat(unfounded, except(ending, except(ending, whole))))
 	if a.answer.Assessment.Missing.Count == 0 && len(a.answer.Undecided) > 0 {
 		a.answer.Assessment.Missing = a.coverageRule().Sway(&a.query.selectorState.coverage, a.excused(), a.grid).Missing
 	}
 	return nil
+}
+
+// estimate has results weighed like those of a withheld group, if they may then page, and returns the others. A mean or a ratio
+// over the hosts that are left would otherwise wait longer for one missing host than for many.
+func (a *attempt) estimate(results promql.Vector) (others promql.Vector) {
+	if len(results) == 0 {
+		return nil
+	}
+	lacking, assessment := a.coverageRule().Judge(&a.query.selectorState.coverage, a.excused(), 1, a.grid, nil)
+	if len(a.answer.Withheld) > 0 { // That one allows for holes too.
+		assessment = a.answer.Assessment
+	}
+	if assessment.True != coverage.Estimated && assessment.Present == nil {
+		return results
+	}
+	a.answer.Assessment = assessment
+	index, entered := coverage.NewIndex(lacking), map[outcome]bool{}
+	return slices.DeleteFunc(results, func(s promql.Sample) (withheld bool) {
+		index.Covering(s.Metric, func(w coverage.Withheld) {
+			if s.T < w.From || s.T > w.To {
+				return
+			}
+			withheld, w.From, w.To = true, s.T, s.T
+			if group := (outcome{s.T, labels.New(w.Pattern...).String()}); !entered[group] {
+				a.answer.Withheld, entered[group] = append(a.answer.Withheld, w), true
+			}
+		})
+		return withheld
+	})
 }
 
 // changes returns the results that would begin an alert or fire it, and those for lack of which one would end.

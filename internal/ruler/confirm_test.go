@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/certificate"
+	"vouch/internal/clock"
 	"vouch/internal/query/querytest"
 )
 
@@ -157,5 +159,105 @@ func TestStepsThatAreCaughtUpAreWeighedLikeLiveOnes(t *testing.T) {
 	wantTold(t, d.told, "firing Busy ", "firing Some ")
 	if d.exact == 0 {
 		t.Error("nothing was confirmed")
+	}
+}
+
+// One host of two goes at second 0, and the other is overloaded from then on. Those that are left page as they would in a withheld group.
+func TestOneMissingHostHoldsBackNoEstimateForLong(t *testing.T) {
+	t.Parallel()
+	for how, want := range map[string][]string{
+		"dark":    {"firing Slow at 90", "firing Mean at 345"},
+		"failing": {"firing Mean at 45", "firing Slow at 90", "firing Waits at 150"},
+	} {
+		_, told := watchScript(t, 400, func(second int64, say func(string, ...any)) {
+			const text = "up{instance='%s'} %d\nload{instance='%[1]s'} %[3]v\nh{instance='%[1]s',le='1'} %[4]v\nh{instance='%[1]s',le='+Inf'} %[5]v"
+			served := 100 * (second + 1000)
+			if second < 0 {
+				say(text, "a", 1, 10, served, served)
+				say(text, "b", 1, 10, served, served)
+				return
+			}
+			say(text, "a", 1, 80, served-15*second, served)
+			if how == "failing" && second == 0 {
+				say(text, "b", 0, "stale", "stale", "stale")
+			} else if how == "failing" {
+				say("up{instance='b'} 0")
+			}
+		}, `alert: Mean, expr: avg(load) > 50`, `alert: Slow, expr: 'histogram_quantile(0.9, sum by (le) (rate(h[1m]))) >= 1'`,
+			`alert: Waits, expr: avg(load) > 50, for: 1m`, `alert: Held, expr: avg(load) > 50, annotations: {vouch_when_partial: hold}`,
+			`alert: Drop, expr: 'sum(rate(h{le="+Inf"}[1m])) < 150'`)
+		wantTold(t, told, want...)
+	}
+}
+
+// The host with most of the requests, none of which fail, is cut off for too short a time for an estimate.
+func TestOneHostsShortGapRaisesNoEstimate(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 200, func(second int64, say func(string, ...any)) {
+		say("errors{instance='small'} %d\nrequests{instance='small'} %d", second+1000, 2*(second+1000))
+		if second < 0 || second > 35 {
+			say("errors{instance='big'} 0\nrequests{instance='big'} %d", 100*(second+1000))
+		}
+	}, `alert: Ratio, expr: 'sum(rate(errors[20s])) / sum(rate(requests[20s])) > 0.1'`)
+	wantTold(t, told)
+}
+
+// The last sample of the host that goes is higher than those before. The others change at second 120.
+func TestAGaugeThatHadJustRisenIsNotTakenToGoOnRising(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 150, func(second int64, say func(string, ...any)) {
+		if second < 0 {
+			say("free{instance='gone'} %d", map[bool]int{true: 20, false: 10}[second == -5])
+		}
+		for i := range 3 {
+			say("free{instance='%d'} %d", i, map[bool]int{true: 100, false: 10}[second < 120])
+		}
+	}, `alert: Low, expr: sum(free) < 100`, `alert: High, expr: max(free) > 50`)
+	wantTold(t, told, "firing High at -105", "firing Low at 120", "resolved High at 120")
+}
+
+// A process restarts, and soon after that its host is cut off. It goes on serving, and so do the others.
+func TestACounterThatHadJustBeenResetIsTakenToGoOn(t *testing.T) {
+	t.Parallel()
+	for _, reset := range []int64{-5, -10, -15} {
+		_, told := watchScript(t, 150, func(second int64, say func(string, ...any)) {
+			if second < reset {
+				say("x{instance='gone'} %d\nbeat{instance='gone'} %d", second+1000, epoch/1000+300+second)
+			} else if second < 0 {
+				say("x{instance='gone'} %d\nbeat{instance='gone'} %d", second-reset+5, epoch/1000+300+second)
+			}
+			say("x{instance='a'} %d\nx{instance='b'} %[1]d\nbeat{instance='a'} %d", second+1000, epoch/1000+300+second)
+		}, `alert: Drop, expr: 'sum(rate(x[1m])) < 2.5'`, `alert: Silent, expr: time() - min(beat) > 60`)
+		wantTold(t, told)
+	}
+}
+
+// afterWaiting returns whether a step that one missing host sways is taken for true, once it has waited so long for a worker.
+func afterWaiting(t *testing.T, wait time.Duration) bool {
+	pods := six("p", func(i int, p *pod) {
+		if i == 0 {
+			p.dark = span{0, 1000}
+		}
+	})
+	d, _ := watchPods(t, pods, 75, `alert: Drop, expr: 'sum(rate(requests_total[1m])) < 57'`)
+	r, state := d.named("Drop")
+	earlier := *state
+	earlier.Last -= r.Group.Interval // So that the last step is decided again.
+	d.ledger.States[r.ID] = &earlier
+	d.cfg.Clock = clock.NewCollector(func() (_, _ time.Duration) { return millis(d.Now()), 0 })
+	s := d.slot(r)
+	d.evaluate(t.Context(), s, certificate.Summary)
+	if s.decisions[0].Took != 0 {
+		t.Fatalf("summaries give %+v", s.decisions)
+	}
+	s.queued = s.queued.Add(-wait)
+	d.evaluate(t.Context(), s, certificate.Auto)
+	return len(s.decisions[0].True) > 0
+}
+
+func TestALongQueueOfConfirmationsHoldsNoPageUp(t *testing.T) {
+	t.Parallel()
+	if afterWaiting(t, 0) || !afterWaiting(t, time.Minute) {
+		t.Error("it is not the long wait that ends confirming")
 	}
 }

@@ -31,6 +31,9 @@ const (
 	exactWorkers = 16
 	// catchUpWorkers are so few that a live rule, or a person, is next in that budget's queue.
 	catchUpWorkers = 2
+	// confirmUntil is how long a rule may have waited for such a worker, and still have its alerts confirmed from raw samples.
+	// An incident changes many rules at once, and neither their pages nor those of dead hosts may wait for all of that.
+	confirmUntil = 30 * time.Second
 )
 
 // A slot is a rule that this server owns. It goes from the scheduler to a worker to the committer,
@@ -41,9 +44,10 @@ type slot struct {
 	watch atomic.Pointer[query.Watch] // nil until a worker has found its producers
 	busy  atomic.Bool
 
-	due        int64 // there is no need to look before this
-	incomplete int64 // the last time at which its step was seen not to be complete
-	stride     int64 // while it catches up
+	due        int64     // there is no need to look before this
+	incomplete int64     // the last time at which its step was seen not to be complete
+	stride     int64     // while it catches up
+	queued     time.Time // when summaries were last tried, and so since when it has waited for the exact path
 	decisions  []alert.Decision
 	before     map[rule.ID]progress // of the rules that it has waited for; see inTurn
 }
@@ -222,11 +226,16 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	}
 	now := r.now()
 	late := behind(s.rule, state, now)
+	evaluator := r.evaluator
+	if source == certificate.Summary {
+		s.queued = time.Now()
+	}
+	evaluator.hurried = time.Since(s.queued) > confirmUntil
 	if _, builtin := watch.Builtin(); builtin {
 		source = certificate.Auto // It reads no raw samples.
 	}
 	var err error
-	s.decisions, err = r.evaluator.advance(ctx, s, state, source, now)
+	s.decisions, err = evaluator.advance(ctx, s, state, source, now)
 	switch {
 	case err == nil:
 		r.hand(r.decided, s)

@@ -13,7 +13,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
+- [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
+- [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
 - [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
@@ -110,6 +112,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Summaries and caches outlived an import](caches-outlived-an-import.md)
 - [A rule on `ALERTS` was decided wrongly when it caught up](catch-up-misreads-alerts.md)
 - [Some checks could not fail in CI, and others had been loosened](checks-that-could-not-fail.md)
+- [Confirming alerts held true pages back for 15 minutes](confirming-held-true-pages.md)
 - [Some results of a Prometheus with the same rules were counted twice](copies-of-recorded-series-count-twice.md)
 - [Copying a large result stalled every other query](copying-a-large-result-stalled-the-others.md)
 - [`count_values` judged the coverage of all its values as one](count-values-judges-its-groups-as-one.md)

@@ -4,8 +4,8 @@
 
 **Cause.** A group may lack one producer, or a tenth, and was then decided on all saved samples. Judging it strictly would hold such rules back whenever any host is missing, which in a large fleet is always. Apart from that, the zeros of `up` were taken to cancel in a ratio like samples that are missing.
 
-**Fix.** Before such a group raises or ends an alert, the rule is evaluated again with the gaps filled: a series that was rising goes on at that slope, any other stays as it was, and one that is back is joined up. If the outcome differs, the lack explains it, and the alert is unknown. The made-up samples can only keep an alert as it is. `absent`, `up == 0` and `count(x) < n` never see them. A total that is divided by a count of `up` is confirmed over the hosts that are there.
+**Fix.** Before such a group raises or ends an alert, the rule is evaluated again with the gaps filled: a counter goes on at its slope, any other stays as it was, and one that is back is joined up. If the outcome differs, the lack explains it, and the alert is unknown. The made-up samples can only keep an alert as it is. `absent`, `up == 0` and `count(x) < n` never see them. A total that is divided by a count of `up` is confirmed over the hosts that are there.
 
 **Test.** `TestOneHostsGapRaisesNoRuleOnAMinimum`, `TestNoGapRaisesOrEndsAnAlert`, `TestAnAlertDoesNotResolveBecauseItsOneCauseWentDark`, `TestAFailingTargetRaisesNoRuleOnTheOthersTotals`, `TestWhatOneMissingHostCannotExplainPagesAtOnce`, `TestAPendingAlertIsConfirmedOnlyAsItBeginsAndFires` and `TestStepsThatAreCaughtUpAreWeighedLikeLiveOnes` in `internal/ruler`.
 
-**Cost.** Each step at which such an alert would begin, fire or end is a query over raw samples. If that is refused, takes 10 s or needs over 2 million samples of the missing series, the step is decided as before, since a busy cluster must still page. After a timeout, so are the next minute's. A true drop that is no larger than the missing hosts' share waits until they are back or down, and `VouchRulesUnknown` says so.
+**Cost.** Each step at which such an alert would begin, fire or end is a query over raw samples. If that is refused, takes 10 s or needs over 2 million samples of the missing series, the step is [decided as before](alerts-that-cannot-be-confirmed.md), since a busy cluster must still page. After a timeout, so are the next minute's. A true drop that is no larger than the missing hosts' share waits until they are back or down, and `VouchRulesUnknown` says so.
