@@ -303,11 +303,28 @@ func TestADamagedLabelFileDoesNotCostTheSpool(t *testing.T) {
 	eventually(t, "it scrapes", func() bool { return scrapes.Load() >= 3 })
 	stop()
 	spooled := time.Now().UnixMilli()
-	writeFile(t, filepath.Join(cfg.Dir, labelFile), "instalce")
+	for _, file := range []string{labelFile, checkedLabelFile} {
+		writeFile(t, filepath.Join(cfg.Dir, file), "instalce")
+	}
 	cluster.SetFault(shardtest.None)
 	start(t, cfg)
 	eventually(t, "the host is live", func() bool { return cluster.Member("i").State == roster.Live })
 	if up := cluster.Saved()[`{__name__="up", host="h", instance="i", job="j"}`].Floats; len(up) == 0 || up[0].T > spooled {
 		t.Errorf("nothing is saved from before %d: %v", spooled, up)
+	}
+}
+
+func TestTheLabelOutlastsDamageToEitherOfItsFiles(t *testing.T) {
+	for _, file := range []string{labelFile, checkedLabelFile} {
+		dir := t.TempDir()
+		if err := rememberLabel(dir, "host"); err != nil {
+			t.Fatal(err)
+		}
+		text, _ := os.ReadFile(filepath.Join(dir, file))
+		text[len(text)-1] ^= 1
+		writeFile(t, filepath.Join(dir, file), "%s", text)
+		if got := recallLabel(dir); got != "host" {
+			t.Errorf("with %s damaged, the label is %q", file, got)
+		}
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,11 +25,12 @@ import (
 )
 
 const (
-	spoolFolder   = "spool"
-	targetsFolder = "targets"
-	clusterFile   = "cluster"
-	loneRunsFile  = "lone-runs"
-	labelFile     = "producer-label"
+	spoolFolder      = "spool"
+	targetsFolder    = "targets"
+	clusterFile      = "cluster"
+	loneRunsFile     = "lone-runs"
+	checkedLabelFile = "producer-label-checked" // the same after its checksum, which version 0.2 would take for a part of it
+	labelFile        = "producer-label"
 	// firstContact is how long a collector that starts waits to be told the producer label and the time.
 	firstContact = 2 * time.Second
 )
@@ -47,14 +50,14 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 		return err
 	}
 	defer lock.Release()
-	remembered, _ := os.ReadFile(filepath.Join(cfg.Dir, labelFile)) // missing at the first start
+	remembered := recallLabel(cfg.Dir)
 	select {
 	case <-link.Connected():
 	case <-time.After(firstContact):
 	case <-ctx.Done():
 		return nil
 	}
-	for label := cmp.Or(string(remembered), link.ProducerLabel(), model.InstanceLabel); ; label = cmp.Or(link.ProducerLabel(), label) {
+	for label := cmp.Or(remembered, link.ProducerLabel(), model.InstanceLabel); ; label = cmp.Or(link.ProducerLabel(), label) {
 		earlier := readLoneRuns(cfg.Dir)
 		wrong := sync.OnceValue(func() bool { return misdatedRuns(earlier, thisRun(link.Clock(), 0)) != nil })
 		assumed, dating := labelled{link, label, link.Clock().Misdated(), earlier, wrong}, newDating()
@@ -162,17 +165,35 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 	return status.targets.scrape(ctx, link.label, streams)
 }
 
-// rememberLabel never leaves the file empty. A start without it, while the cluster is away, guesses the label, and a wrong guess costs the spool.
+// recallLabel returns "" at the first start.
+func recallLabel(dir string) string {
+	checked, _ := os.ReadFile(filepath.Join(dir, checkedLabelFile))
+	if _, label, _ := strings.Cut(string(checked), " "); string(checked) == withChecksum(label) {
+		return label
+	}
+	plain, _ := os.ReadFile(filepath.Join(dir, labelFile))
+	return string(plain)
+}
+
+func withChecksum(label string) string {
+	return fmt.Sprintf("%08x %s", crc32.ChecksumIEEE([]byte(label)), label)
+}
+
+// rememberLabel matters since a start without the label, while the cluster is away, guesses it, and a wrong guess costs the scrapes until it is back.
 func rememberLabel(dir, label string) error {
-	path := filepath.Join(dir, labelFile)
-	if old, _ := os.ReadFile(path); string(old) == label {
+	return errors.Join(keep(filepath.Join(dir, checkedLabelFile), withChecksum(label)), keep(filepath.Join(dir, labelFile), label))
+}
+
+// keep never leaves a file empty, and does not write one that has the text already.
+func keep(path, text string) error {
+	if old, _ := os.ReadFile(path); string(old) == text {
 		return nil
 	}
 	f, err := os.Create(path + ".new")
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteString(label)
+	_, err = f.WriteString(text)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

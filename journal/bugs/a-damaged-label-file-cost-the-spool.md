@@ -1,9 +1,9 @@
 # One flipped bit in a collector's label file deleted its whole spool
 
-**How it showed.** A collector came back with a damaged folder, in which the remembered producer label read `instalce`. It deleted all that it had spooled, sound segments included.
+**How it showed.** A collector came back with a damaged folder, in which the remembered producer label read `instalce`. It deleted all that it had spooled, sound segments included, and all that it scraped until it reached the cluster.
 
 **Cause.** A label other than the cluster's was taken to mean that the spool had been divided by the wrong one.
 
-**Fix.** It drops only what this run has written, if the series in the rest are divided by the cluster's label.
+**Fix.** The label is kept a second time, with a checksum. If it is wrong all the same, the collector drops only what this run has written, if the series in the rest are divided by the cluster's label.
 
-**Test.** `TestADamagedLabelFileDoesNotCostTheSpool`.
+**Test.** `TestTheLabelOutlastsDamageToEitherOfItsFiles` and `TestADamagedLabelFileDoesNotCostTheSpool`.

@@ -4,9 +4,9 @@
 
 **Cause.** Only the collector's files said which series a target had, so nobody wrote the marker. Ending the series without one would have left its last value in clean answers.
 
-**Fix.** The shard writes it. It notes a series that was in one scrape, to the millisecond, and is not in the next. Once the collector has sealed an interval beyond that, and any other collector of the series is silent, the marker is dated at that scrape, whose `up` says whether the series has ended or is failing. Two collectors that were running side by side never end each other's series.
+**Fix.** The shard writes it. It notes a series that was in one scrape, to the millisecond, and is not in the next. Once the collector has sealed an interval beyond that, and any other collector of the series is silent, the marker is dated at that scrape, whose `up` says whether the series has ended or is failing. Of two collectors that run side by side, one can end the other's series only as it begins to scrape the target.
 [A pushed series gets no marker](a-restore-loses-a-pushed-marker.md).
 
-**Test.** `TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds`, `TestASeriesWhoseMarkerARestoreHasLostEnds`, `TestATargetsScrapeDoesNotEndTheSeriesOfAnother` and `TestACollectorDoesNotEndTheSeriesOfAnotherThatHasTheSameTarget`.
+**Test.** `TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds`, `TestASeriesEndsWhateverTurnItsTargetGetsWithANewFolder`, `TestASeriesEndsThoughItsCollectorLosesItsFolderTwice`, `TestASeriesWhoseMarkerARestoreHasLostEnds`, `TestATargetsScrapeDoesNotEndTheSeriesOfAnother` and `TestACollectorDoesNotEndTheSeriesOfAnotherThatHasTheSameTarget`.
 
 **Cost.** It is part of format 5. This stale marker is the one sample that no sender has sent. The series can be named until the marker is written, about an interval after the first scrape that lacked it. One that its target dates gets a marker even without `track_timestamps_staleness`.

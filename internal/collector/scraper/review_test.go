@@ -287,6 +287,43 @@ func TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds(t *testing.T) {
 	}
 }
 
+// The collector is back at once, and may seal before its first scrape. That comes at any time after the last.
+func TestASeriesEndsWhateverTurnItsTargetGetsWithANewFolder(t *testing.T) {
+	for pause := 2 * time.Second; pause < 30*time.Second; pause += 3 * time.Second {
+		t.Run(pause.String(), func(t *testing.T) {
+			withSite(t, func(s *site) {
+				l := s.discover("15s", "/")
+				l.run(3, "stays", "goes")
+				l.interval = 0
+				l.run(1, "stays", "goes")
+				s.stop()
+				s.dir = t.TempDir()
+				s.start()
+				l = s.discover("15s", "/")
+				time.Sleep(pause)
+				l.run(4, "stays")
+				s.expectNamed("h", "")
+				s.expectMarkers("goes", 1)
+				s.expectMarkers("stays", 0)
+			})
+		})
+	}
+}
+
+func TestASeriesEndsThoughItsCollectorLosesItsFolderTwice(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.discover("5s", "/").run(5, "stays", "goes")
+		for _, scrapes := range []int{1, 8} {
+			s.stop()
+			s.dir = t.TempDir()
+			s.start()
+			s.discover("5s", "/").run(scrapes, "stays")
+		}
+		s.expectNamed("h", "")
+		s.expectMarkers("goes", 1)
+	})
+}
+
 // The collector's batches are acknowledged by a cluster that is then lost, and the shard is as it was before them.
 func TestASeriesWhoseMarkerARestoreHasLostEnds(t *testing.T) {
 	withSite(t, func(s *site) {

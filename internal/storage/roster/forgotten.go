@@ -3,6 +3,7 @@ package roster
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -74,15 +75,23 @@ func (r *Roster) markForgotten(in *Intake) {
 	p, b := in.Producer, in.batch
 	// A collector states the interval at a target's first scrape, so the batches of one that carries on cost nothing here.
 	resumes := b.Kind == batch.Resend || b.Seq == 1 || slices.ContainsFunc(in.notes, func(n batch.Note) bool { return n.Kind == batch.Scraped })
-	lacked := func(a *Absence) bool {
-		return a.Cause == Overdue && a.interval == int64(in.number) && len(a.series) > 0
-	}
+	lacked := func(a *Absence) bool { return a.Cause == Overdue && len(a.series) > 0 }
 	if !resumes && !slices.ContainsFunc(p.unexplained, lacked) {
 		return
 	}
 	scrapes := scrapesIn(in)
 	if resumes {
 		r.noteLacking(in, scrapes)
+	}
+	silent := func(c *stream) bool { return r.clock > max(c.heard, r.listening)+p.times.Overdue.Milliseconds() }
+	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
+	// The collector that made the scrape speaks for it, or else the one that has taken over the target from that.
+	speaks := func(a *Absence, i int32) bool {
+		if n := a.interval; n == int64(in.number) || n < 1 || n > int64(len(p.streams)) || !silent(&p.streams[n-1]) {
+			return n == int64(in.number)
+		}
+		own := targets().of(i)
+		return own == nil || slices.ContainsFunc(own, func(up int32) bool { return p.series[up].stream == in.number })
 	}
 	for _, a := range p.unexplained {
 		if !lacked(a) {
@@ -95,8 +104,8 @@ func (r *Roster) markForgotten(in *Intake) {
 			case c == nil || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
 			case b.Kind != batch.Sequenced || min(b.Seal, r.clock) < a.To+interval+jitter(interval)+2*s.slack():
 				continue
-			case c != in.stream && r.clock <= max(c.heard, r.listening)+p.times.Overdue.Milliseconds():
-				continue // Its own collector may yet have it.
+			case c != in.stream && !silent(c), !speaks(a, i):
+				continue // Another collector may yet have it.
 			default:
 				in.mark(i, a.To)
 			}
@@ -142,24 +151,31 @@ func (r *Roster) noteLacking(in *Intake, scrapes scrapeLog) {
 			continue
 		}
 		q, slack := question{last: scrapes.newest(i), stream: s.stream}, s.slack()
-		if q.from = q.last + max(slack+1, s.interval()/2); latest < q.from {
+		if q.from = q.last + slack + 1; latest < q.from {
 			continue
 		}
 		if q.last > s.lastScrape() {
 			q.stream = in.number
-		} else if s.stream != in.number && in.stream.sealed > q.last-p.times.Overdue.Milliseconds() {
-			continue // Both collectors were running, and need not have the same series.
 		}
+		// Two collectors that run side by side need not have the same series, so then only a target's first scrape counts.
+		beside := q.stream != in.number && in.stream.sealed > q.last-p.times.Overdue.Milliseconds()
 		witness := func(w int32) int64 {
 			if other := &p.series[w]; other.has(stamped) || other.stream != q.stream && other.last >= q.last {
 				return 0
 			}
-			return scrapes.next(w, q.last, slack, q.from)
+			at := scrapes.next(w, q.last, slack, q.from)
+			if _, first := in.noteOn(&Sample{Series: w, T: at}, batch.Scraped); beside && !first {
+				return 0
+			}
+			return at
 		}
 		if targets == nil {
 			targets = r.indexTargets(p)
 		}
 		at, own := int64(0), targets.of(i)
+		if own == nil && q.stream == in.number { // A witness that is out of turn may have gone to another target, and its collector will say.
+			q.from = max(q.from, q.last+s.interval()/2)
+		}
 		for _, up := range own {
 			at = max(at, witness(up))
 		}
