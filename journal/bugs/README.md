@@ -66,6 +66,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
+- [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)
 - [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
 - [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)

@@ -32,7 +32,7 @@ type Producer struct {
 	earliest  int64 // its oldest
 	heard     int64 // the log time of its last news
 	arrived   int64 // the same until it is first live, and from then on just before that
-	returned  int64 // when it last became live
+	returned  int64 // when it last became live, or just before one of its collectors came back
 	interval  int64 // the shortest usual interval among its series
 	foreign   int64 // the newest sample that the collector's epoch and the shard may disagree on
 	forgotten int64 // the newest sample of any series that the roster has dropped
