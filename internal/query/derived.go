@@ -130,13 +130,26 @@ func (a *attempt) expandAll(ctx context.Context) (string, error) {
 	return a.sent.merged, err
 }
 
-// needsNoRules reports whether a query can do without the rules that an error says are unavailable: it reads no series.
-func (a *attempt) needsNoRules(ctx context.Context, err error) bool {
-	if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.Unavailable {
-		return false
+// prepare sets a.query, with its recorded names replaced. The text is screened as it was written, before the rules are
+// confirmed, so that what is refused in a flood has waited for no peer.
+func (a *attempt) prepare(ctx context.Context) error {
+	written, err := a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen())
+	if err != nil {
+		return err
 	}
-	q, err := a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen())
-	return err == nil && len(q.selectors) == 0
+	text, err := a.expandOrAlias(ctx)
+	refused, _ := errors.AsType[*refusal.Error](err)
+	needsNoRules := refused != nil && refused.Reason == refusal.Unavailable && len(written.selectors) == 0
+	switch {
+	case needsNoRules, err == nil && text == a.req.Expr:
+		a.query = written
+		return nil
+	case err != nil:
+		return err
+	}
+	a.req.Expr = text
+	a.query, err = a.cache.get(ctx, text, a.cfg.ProducerLabel, a.now, nil)
+	return err
 }
 
 // builtins counts the selectors on the cluster's own metrics, and on archives.

@@ -159,6 +159,7 @@ type attempt struct {
 	*Engine
 	req        Request
 	now        int64
+	began      time.Time // by this machine's clock
 	answer     *Answer
 	metered    meter.Context
 	query      *prepared
@@ -189,7 +190,7 @@ type attempt struct {
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {
-	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
+	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), began: time.Now(), plan: e.cfg.Plan(), answer: new(Answer)}
 	a.recorded, a.req.record = req.record, nil
 	if req.Alerting {
 		a.alerting, a.req.Alerting, a.req.MinCoverage = new(req.Options), false, 0
@@ -210,12 +211,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	a.metered.Context, a.metered.Meter.Room, a.metered.Meter.Queue = ctx, &a.room, a
 	ctx = &a.metered
 	defer a.metered.Meter.Close()
-	if text, err := a.expandOrAlias(ctx); err == nil {
-		a.req.Expr = text
-	} else if !a.needsNoRules(ctx, err) {
-		return err
-	}
-	if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen()); err != nil {
+	if err = a.prepare(ctx); err != nil {
 		return err
 	}
 	if err = a.admitSent(ctx); err != nil {
@@ -227,7 +223,9 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if len(a.query.selectors) == 0 {
 		return a.constant(ctx)
 	}
-	if a.shards, err = a.shardsFor(ctx, a.query.need); err != nil {
+	need := a.query.need
+	need.Began = a.began
+	if a.shards, err = a.shardsFor(ctx, need); err != nil {
 		return err
 	}
 	if a.doubt.reason() != "" {

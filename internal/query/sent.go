@@ -63,7 +63,7 @@ func (a *attempt) findSent(ctx context.Context, expanded string) (*sentSeries, e
 		return nil, nil
 	}
 	a.shadowed = replaced
-	q, err := a.cache.get(ctx, expanded, a.cfg.ProducerLabel, a.now, a.screen())
+	q, err := a.cache.get(ctx, expanded, a.cfg.ProducerLabel, a.now, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -129,6 +129,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](disks-that-fail-together-said-nothing.md)
 - [A series whose samples had been dropped for room paged as absent](dropped-samples-paged-as-absent.md)
+- [The wait for a peer's echo slowed a server that was flooded](echoes-slowed-a-flooded-server.md)
 - [The emptied source of a move said that it was ready, so the next disk was replaced too soon](emptied-source-of-a-move-was-ready.md)
 - [A histogram times infinity had other buckets from a collector than from its shard](empty-buckets-times-infinity.md)
 - [A collector could forget the producer label, and then delete its spool](empty-producer-label-cost-the-spool.md)

@@ -8,4 +8,4 @@
 
 **Test.** `TestNoPauseOfAllClocksLetsALeaseOutlastItsTerm` in `storage/lease`, `TestANodeThatNoPeerAnswersTrustsNoLease` in `storage/store` and `TestALeaseOnTheRulesEndsWithAPauseThatOnlyOthersCanSee` in `ruler`.
 
-**Cost.** Two round trips to the nearest peer for each query, from format 5 on. On loopback and a very busy machine `BenchmarkShards` has 0.8 ms for one, against 50 ns before and 2.2 ms for a barrier. A server that is cut off stops answering at once, and not after 1.5 s.
+**Cost.** A round trip to the nearest peer for each query, from format 5 on. On loopback and a very busy machine `BenchmarkShards` has 0.8 ms for one, against 50 ns before and 2.2 ms for a barrier. A server that is cut off stops answering at once, and not after 1.5 s.

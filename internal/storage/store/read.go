@@ -41,6 +41,9 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 		doubt = s.cfg.Name + " is in one of two recoveries of the cluster"
 	}
 	began := now()
+	if !need.Began.IsZero() {
+		began = need.Began.Sub(started)
+	}
 	if !need.Timely && s.needsEchoes() {
 		s.awaitEcho(ctx, began)
 	}

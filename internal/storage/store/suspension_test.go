@@ -118,3 +118,20 @@ func TestANodeThatNoPeerAnswersTrustsNoLease(t *testing.T) {
 		t.Error("it would go by its old lease on the rules")
 	}
 }
+
+func TestOneEchoDoesForAllOfAQuery(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, nil)
+	s := nodes[0].store.Load()
+	var need shard.Need
+	testkit.Within(time.Minute)(t, "the shards are confirmed", func() bool {
+		need = shard.Need{All: true, Began: time.Now()}
+		_, _, err := s.ShardsFor(t.Context(), need)
+		return err == nil
+	})
+	hurried, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, _, err := s.ShardsFor(hurried, need); err != nil {
+		t.Errorf("it would wait for another echo: %v", err)
+	}
+}

@@ -1,0 +1,59 @@
+package query_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/archive"
+	"vouch/internal/query/querytest"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
+)
+
+// slowRules has no rules, and takes a round trip to a peer to confirm that.
+type slowRules struct {
+	query.Derived
+	asked []time.Time
+}
+
+func (r *slowRules) Expand(_ context.Context, expr string) (string, error) {
+	r.asked = append(r.asked, time.Now())
+	time.Sleep(10 * time.Microsecond)
+	return expr, nil
+}
+
+func (*slowRules) Shadows(string) (replaced, unseen []string) { return nil, nil }
+
+func (*slowRules) Archived(expr string, _ query.Sent) (string, archive.Set, error) {
+	return expr, nil, nil
+}
+
+func TestAFloodWaitsForNoPeerAndOtherQueriesForOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rules, budget := new(slowRules), exact.NewBudget(exact.Config{Slots: 1, Queue: 1})
+		e := query.New(query.Config{Budget: budget, Now: time.Now, Plan: func() *plan.Plan { return new(plan.Plan) }, ShardsFor: func(_ context.Context, need shard.Need) ([]shard.Reader, string, error) {
+			if need.Began.IsZero() || need.Began.After(rules.asked[len(rules.asked)-1]) {
+				t.Fatal("the echo that confirmed the rules will not do for the shards")
+			}
+			return nil, "", refusal.New(refusal.Unavailable, "there are none")
+		}})
+		e.Derive(rules)
+		release, _ := budget.Acquire(t.Context(), exact.Person, true, 1_000_000)
+		defer release()
+		if _, err := budget.Acquire(t.Context(), exact.Person, true, 1_000_000); err == nil {
+			t.Fatal("two queries have one slot")
+		}
+		for i := range 2000 {
+			e.Query(t.Context(), query.Request{Expr: fmt.Sprint("x + ", i), Grid: querytest.At(epoch), Options: query.Defaults()})
+		}
+		if n := len(rules.asked); n < 250 || n > 260 {
+			t.Errorf("%d of 2,000 new queries had the rules confirmed, and about 250 are looked at", n)
+		}
+	})
+}

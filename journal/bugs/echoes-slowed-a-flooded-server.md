@@ -1,0 +1,11 @@
+# The wait for a peer's echo slowed a server that was flooded
+
+**How it showed.** After [each query began to check its leases with a peer](a-pause-of-both-clocks-outstayed-the-lease.md), `alerts-flood` had a p99 of 157 ms in a traced run, against a limit of 100. It was in no release.
+
+**Cause.** Every query of the flood waited for an echo before it was refused, and each echo woke all of them, so that hundreds were in line for a core at once. A query that was answered waited for two echoes in turn, for the rules and for the shards.
+
+**Fix.** A new text is screened before the rules are confirmed. The shards go by the time at which the request came, so the echo for the rules does for them too.
+
+**Test.** `TestAFloodWaitsForNoPeerAndOtherQueriesForOne` in `internal/query`, and `TestOneEchoDoesForAllOfAQuery` in `storage/store`.
+
+**Cost.** A query on a recorded name has a second, small entry in the cache of parsed queries.
