@@ -49,13 +49,15 @@ type connection struct {
 	known atomic.Bool // changes under of.mu
 	// parsing is set from the arrival of an anonymous connection's bytes until more are asked for.
 	parsing atomic.Bool
+	writing atomic.Bool // during a write, which lasts as long as the client likes
 
-	place  *list.Element // in anonymous or idle, or nil
-	bytes  int           // its part of anonymousBytes
-	closed bool
-	active bool      // it has a request that has not been answered
-	holder Grant     // that made it known
-	since  time.Time // when it took its place
+	place    *list.Element // in anonymous or idle, or nil
+	bytes    int           // its part of anonymousBytes
+	closed   bool
+	active   bool      // it has a request that has not been answered
+	stranger bool      // it has had a reply, and has shown no credentials
+	holder   Grant     // that it has shown
+	since    time.Time // when it took its place
 }
 
 // newConnections leaves over a quarter of the process's descriptors for files and for calls to peers.
@@ -91,9 +93,9 @@ func (cs *connections) behind() bool {
 }
 
 // awaitsReply follows a request from the kernel to its handler, in that order, so that one that moves on is not missed.
-// The caller holds the lock.
+// A stranger has only one turn, or its requests could follow one another for ever. The caller holds the lock.
 func (c *connection) awaitsReply() bool {
-	return time.Since(c.since) < longestTurn && (c.hasUnread() || c.parsing.Load() || c.active)
+	return !c.stranger && !c.writing.Load() && time.Since(c.since) < longestTurn && (c.hasUnread() || c.parsing.Load() || c.active)
 }
 
 func (c *connection) hasUnread() bool {
@@ -124,6 +126,12 @@ func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
 	c.charge(n)
 	return n, err
+}
+
+func (c *connection) Write(p []byte) (int, error) {
+	c.writing.Store(true)
+	defer c.writing.Store(false)
+	return c.TCPConn.Write(p)
 }
 
 func (c *connection) charge(bytes int) {
@@ -166,6 +174,7 @@ func (c *connection) recognize(holder Grant, administers bool) bool {
 	cs := c.of
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	c.holder, c.stranger = holder, false
 	switch over := cs.byHolder[holder] >= cs.shareOf(holder); {
 	case c.closed:
 		return false
@@ -179,7 +188,6 @@ func (c *connection) recognize(holder Grant, administers bool) bool {
 	if cs.byHolder == nil {
 		cs.byHolder = map[Grant]int{}
 	}
-	c.holder = holder
 	cs.known++
 	cs.byHolder[holder]++
 	return true
@@ -230,7 +238,7 @@ func (c *connection) note(state http.ConnState) {
 		c.since = time.Now()
 	case state == http.StateIdle:
 		cs.anonymousBytes -= c.bytes - anonymousCost
-		c.bytes = anonymousCost
+		c.bytes, c.stranger = anonymousCost, c.holder == Grant{}
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"vouch/tools/testkit"
 )
 
 // anonymousPool has room for so many connections. Its function opens one more, and gives it once it is accepted.
@@ -67,4 +69,32 @@ func TestAStrangersRequestHoldsUpNewcomersOnlySoLong(t *testing.T) {
 	if !stranger.closed {
 		t.Error("it has kept its place")
 	}
+}
+
+// One who sends many requests at once, and takes the replies slowly, always has a young one under way.
+func TestAStrangersFurtherRequestsHoldUpNobody(t *testing.T) {
+	for _, hasToken := range []bool{false, true} {
+		cs, open := anonymousPool(t, 1)
+		cs.maxKnown = 0
+		c := <-open()
+		c.note(http.StateActive)
+		if hasToken && c.recognize(Grant{Role: Read}, false) {
+			t.Fatal("there was room")
+		}
+		c.note(http.StateIdle)
+		c.note(http.StateActive)
+		if cs.behind() != hasToken {
+			t.Errorf("with a token: %v; the port waits: %v", hasToken, !hasToken)
+		}
+	}
+}
+
+func TestAReplyThatIsNotTakenHoldsUpNobody(t *testing.T) {
+	cs, open := anonymousPool(t, 1)
+	c := <-open()
+	defer c.Close()
+	c.note(http.StateActive)
+	c.since = c.since.Add(time.Hour) // Its turn does not end during the test.
+	go c.Write(make([]byte, 64<<20))
+	testkit.Within(time.Minute)(t, "the port takes newcomers", func() bool { return !cs.behind() })
 }
