@@ -29,3 +29,23 @@ func TestAMarkerFromBeforeACollectorHadItsSeriesIsSaved(t *testing.T) {
 		})
 	}
 }
+
+// A collector that states no interval has lost every other scrape of x, and the stale marker of the next. A gateway brings that.
+func TestAMarkerOnItsCollectorsScheduleIsSaved(t *testing.T) {
+	s := newScene(t)
+	collector := &sender{scrapes: true}
+	for at := 10; at <= 80; at += 10 {
+		s.until(at)
+		text := "y{instance='a'} 1"
+		if at%20 == 10 {
+			text += "\nx{instance='a'} 1"
+		}
+		s.send(collector, at, text)
+	}
+	s.until(82)
+	s.pushEvery(80, 10, "x{instance='a'} stale")
+	a, err := s.Ask(`x`, querytest.At(fromStart(80)), querytest.MinCoverage(0))
+	if err != nil || a.Value.String() != "" {
+		t.Errorf("after its end, x is %v (%v)", a.Value, err)
+	}
+}

@@ -4,6 +4,7 @@
 
 **Cause.** A pushed marker was dropped up to 5 minutes before the collector's last scrape, whether or not the collector had the series then.
 
-**Fix.** A marker is kept if it lies before its series' first sample, or in one of its gaps.
+**Fix.** A marker is kept if it lies before its series' first sample, or in one of its gaps. So is one that is on its collector's schedule to the millisecond, however many scrapes before or after the last.
+Random tests had such a marker dropped where a collector stated no intervals, and the series had missed every other scrape.
 
-**Test.** `TestAMarkerFromBeforeACollectorHadItsSeriesIsSaved` in `internal/query`.
+**Test.** `TestAMarkerFromBeforeACollectorHadItsSeriesIsSaved` and `TestAMarkerOnItsCollectorsScheduleIsSaved` in `internal/query`.

@@ -65,7 +65,7 @@ func (in *Intake) dropRemovals() {
 }
 
 // dropStrayMarkers does the same for a Prometheus that has let go of a target, or fails to scrape it, while a collector has it.
-// The collector marks the series itself when it goes. So one at the very time of its last or next scrape may be a copy of its own, and stays.
+// The collector marks the series itself when it goes. So one at the very time of one of its scrapes may be a copy of its own, and stays.
 func (in *Intake) dropStrayMarkers() {
 	p := in.Producer
 	if !slices.ContainsFunc(p.streams, func(c stream) bool { return !c.exports }) {
@@ -75,10 +75,19 @@ func (in *Intake) dropStrayMarkers() {
 		s := &p.series[marker.Series]
 		scraped := marker.isMarker() && p.collectorOf(s) != nil && s.status < failing && !s.has(stale)
 		scraped = scraped && (!s.has(unsealed) || s.has(stamped) || s.pushes > 0) // Else its collector has restarted, and not had it since.
-		copied := marker.T == s.last || marker.T == s.last+s.interval()
 		near := s.lastScrape()-lookback < marker.T && marker.T < s.lastScrape()+s.interval()+p.times.Overdue.Milliseconds()
-		return scraped && !copied && near && !p.lacksScrape(marker.Series, marker.T)
+		return scraped && near && !p.onSchedule(s, marker.T) && !p.lacksScrape(marker.Series, marker.T)
 	})
+}
+
+// onSchedule is true to the millisecond, which another scraper's times hardly ever are. A series that has missed every other
+// scrape seems to have twice its interval, and its producer's then says when it was due.
+func (p *Producer) onSchedule(s *series, at int64) bool {
+	interval := s.interval()
+	if p.interval > 0 && interval%p.interval == 0 {
+		interval = p.interval
+	}
+	return at == s.last || interval > 0 && (at-s.last)%interval == 0
 }
 
 // lacksScrape reports whether a time is before a series' first sample, or in one of its gaps. A marker hides nothing there.
