@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"strings"
 
@@ -39,8 +40,14 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 		completeness = a.excused()
 	}
 	a.byValue, err = rule.ByValue(&a.query.selectorState.coverage, completeness, least, a.grid, func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error) {
-		return a.askAtCut(ctx, only(producers, expr, a.cfg.ProducerLabel), g)
+		if a.req.Source != certificate.Summary { // A plan may have the members, but not for just those producers.
+			expr = only(producers, expr, a.cfg.ProducerLabel)
+		}
+		return a.askAtCut(ctx, expr, g)
 	})
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.Unplanned {
+		return refusal.New(refusal.Unplanned, "producers are missing, and only raw samples show which counts of count_values they belong to; use source=auto, or min_coverage=0")
+	}
 	return err
 }
 
@@ -48,10 +55,7 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid) (promql.Matrix, error) {
 	req, at := Request{Expr: engine.Print(expr), Grid: g, Options: a.req.Options, Quiet: true}, a.cut
 	at.ceiling = a.evidence.Watermark
-	req.Cut, req.MinCoverage, req.MaxError, req.Limit, req.Source = at.String(), 0, 0, 0, certificate.Auto
-	if a.req.Source == certificate.Exact {
-		req.Source = certificate.Exact
-	}
+	req.Cut, req.MinCoverage, req.MaxError, req.Limit = at.String(), 0, 0, 0
 	answer, err := a.Engine.answer(ctx, req)
 	if answer.Certificate.Refused == refusal.CutExpired { // The client may have given no cut, and then only has to retry.
 		err = a.expired(roster.ErrExpired)

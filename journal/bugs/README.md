@@ -5,6 +5,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ## Open
 
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
+- [An outage is no longer withheld once the series that it was joined to is forgotten](a-forgotten-partner-withholds-nothing.md)
 - [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // playing returns a fleet that has pushed, at each of some steps, the series that a script gives for it.
@@ -234,4 +235,39 @@ func TestASeriesOnTheLeftOfOrFeedsItsOwnGroup(t *testing.T) {
 	f.want(`sum by (depot) (x or ignoring (code) y)`, 0.9, "big=20 pair=2 well=2 -dark -thin")
 	f.want(`sum by (depot) (sum by (depot) (x) or on (depot) y)`, 0.9, "big=20 pair=2 well=2 -dark -thin")
 	f.want(`sum by (depot) (x or on (depot, instance) y)`, 0.9, "big=20 pair=2 well=2 -dark -thin")
+}
+
+// The two pods of the team "old" are dark for a while. Then they are handed to another team.
+func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
+	f := playing(t, 120, func(at int, say func(string, ...any)) {
+		for i := range 40 {
+			if i > 1 || at < 5 || at > 8 {
+				say(`x{instance="h%d",pod="p%[1]d"} 1`, i)
+			}
+			switch owner := `owner{instance="kube",pod="p%d",team=%q} %s`; {
+			case i > 1 || at > 12:
+				say(owner, i, "big", "1")
+			case at < 12:
+				say(owner, i, "old", "1")
+			default:
+				say(owner, i, "old", "stale")
+			}
+		}
+	})
+	const expr = `sum by (team) (x * on (pod) group_left (team) owner)`
+	then := querytest.At(epoch + 7*step.Milliseconds())
+	if got := describe(f.Ask(expr, then)); got != "big=38 -old" {
+		t.Fatalf("at first it is %s", got)
+	}
+	f.Limits.MaxLabelBytes = 600 // A producer with many labels forgets its ended series after 15 minutes.
+	f.Advance(2 * time.Minute)
+	a, err := f.Ask(expr, then)
+	if err != nil || a.Certificate.Producers.AbsentCount < 2 {
+		t.Fatalf("it names %v (%v)", a.Certificate.Producers.Absent, err)
+	}
+	var symptom error
+	if got := describe(a, err); got != "big=38 -old" {
+		symptom = fmt.Errorf("it is %s", got)
+	}
+	testkit.KnownIssue(t, "a-forgotten-partner-withholds-nothing", symptom)
 }

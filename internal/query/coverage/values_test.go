@@ -3,8 +3,11 @@ package coverage_test
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 )
@@ -19,18 +22,31 @@ func TestEachValueThatIsCountedHasItsOwnCoverage(t *testing.T) {
 			}
 		}
 	})
-	f.want(`count_values("v", version)`, 0.9, "0=184 3=4 -1 -2")
-	f.want(`count_values("v", version)`, 0.5, "0=184 2=8 3=4 -1")
+	want := func(expr string, least float64, want string) {
+		t.Helper()
+		f.Declare(plan.Query{Expr: expr, Step: step, Range: 30 * time.Minute})
+		for _, source := range []certificate.Source{certificate.Auto, certificate.Exact} {
+			a, err := f.Ask(expr, querytest.At(f.Now()), querytest.MinCoverage(least), querytest.From(source))
+			if got := describe(a, err); got != want || err == nil && (a.Certificate.Source == certificate.Summary) != (source == certificate.Auto) {
+				t.Errorf("%s with min_coverage %g, from %s:\n got %s\nwant %s", expr, least, a.Certificate.Source, got, want)
+			}
+		}
+	}
+	want(`count_values("v", version)`, 0.9, "0=184 3=4 -1 -2")
+	want(`count_values("v", version)`, 0.5, "0=184 2=8 3=4 -1")
 	f.want(`count_values("v", version)`, 0, "0=184 1=4 2=8 3=4")
 	f.want(`count_values without (instance, part, rack) ("v", version) > 0`, 0.9, "0=184 3=4 -1 -2")
-	f.want(`count_values("v", version == 1)`, 0.9, "refused: incomplete")
+	want(`count_values("v", version == 1)`, 0.9, "refused: incomplete")
 	f.want(`count_values("v", max by (rack) (version))`, 0.9, "3=1 -1")
-	f.want(`max_over_time(count_values("v", version)[2m:15s])`, 0.9, "0=184 3=4 -1 -2")
+	want(`max_over_time(count_values("v", version)[2m:15s])`, 0.9, "0=184 3=4 -1 -2")
 	f.want(`sum(count_values("v", version))`, 0.9, "all=200")
 
 	g := engine.Grid{Start: epoch + 4*step.Milliseconds(), End: epoch + 5*step.Milliseconds(), Step: step.Milliseconds()}
-	if got, _ := f.ask(`count_values("v", version == 1)`, g); got != "1=4 -1" {
-		t.Errorf("the graph is %s", got)
+	f.Declare(plan.Query{Expr: `count_values("v", version == 1)`, Step: step, Range: 30 * time.Minute})
+	for _, source := range []certificate.Source{certificate.Auto, certificate.Exact} {
+		if got := describe(f.Ask(`count_values("v", version == 1)`, g, querytest.From(source))); got != "1=4 -1" {
+			t.Errorf("the graph from %s is %s", source, got)
+		}
 	}
 	for range 2 { // The second is from the results cache.
 		if a, err := f.Ask(`count_values("v", version == 1)`, g, func(r *query.Request) { r.Encode = []byte{} }); err != nil || strings.Count(string(a.Data), `"4"`) != 1 {
@@ -39,5 +55,19 @@ func TestEachValueThatIsCountedHasItsOwnCoverage(t *testing.T) {
 	}
 	if a, err := f.Ask(`count_values("v", version)`, querytest.At(f.Now()), func(r *query.Request) { r.Alerting = true }); err != nil || len(a.Withheld) != 2 {
 		t.Errorf("a rule is held back from %v, %v", a.Withheld, err)
+	}
+}
+
+func TestCountingValuesFromSummariesAloneReadsNoRawSamples(t *testing.T) {
+	f := newFleet(t)
+	for expr, want := range map[string]string{
+		`count_values("v", x{depot="big"})`:                     "refused: unplanned",
+		`count_values("v", x{depot="well"})`:                    "1=2",      // Nobody is missing.
+		`count_values without (instance) ("v", x{depot="big"})`: "1,big=20", // Its summaries have each series.
+	} {
+		f.Declare(plan.Query{Expr: expr, Step: step})
+		if got := describe(f.Ask(expr, querytest.At(f.Now()), querytest.From(certificate.Summary))); got != want {
+			t.Errorf("%s: got %s, want %s", expr, got, want)
+		}
 	}
 }
