@@ -22,7 +22,7 @@ This is that reading, of the changes since `e4d012a`. It changed no check. A ver
 | pauses in `produced/owed.go` | The old check was wrong: a pause of over 1.5 intervals cannot be told from a loss, and is plain once its end has been sent. The excuse covers only that series and that time. |
 | `twinHolds` | The old excuse was wrong to need a frozen twin, since a running one can be overtaken too. The new one needs the overtaking and is bound to its time, which the old one was not, and it has a test. |
 | `recoverFrom` | It retries on one refusal, which is new and says to wait. Any other error fails at once, as before. |
-| `power-cut-all` | Stricter: the two servers must now refuse until the third is back. Any failure counts as a refusal, and CI does not run this scenario. |
+| `power-cut-all` | Stricter: the two servers must now refuse until the third is back. Any failure counts as a refusal. CI has since been made to run it. |
 | `prefetch-delete` | Stricter: failed replies are judged, and half of the sums must be answered. As before, it excuses `cut_expired` throughout, and does not demand that anything was prefetched. |
 | the seeded patches | Those that were ported seed the same bugs, and all apply. Their scenarios were not run for this reading, so it does not show that they are still caught. |
 | `fuzz_test.go` and the test of duplicate matches | Stricter: the exemption and the known issue are gone. The test was run with the fix taken out, and fails. It also passes in its earlier form, on 16 shards. |
