@@ -1,6 +1,6 @@
 # A collector's series ended just as it came back, if another had kept its producer live
 
-**How it showed.** In untidy fleet 9801319, one of a producer's two collectors was away for 8 minutes. Between its first batch and its first scrape, answers lacked its series and were clean.
+**How it showed.** In untidy fleets 9801319 and 9900297, one of a producer's two collectors was away for 8 minutes. Between its first batch and its first scrape, answers lacked its series and were clean.
 
 **Cause.** A dead collector's series wait for it. Once it was heard, they had been overdue for 5 minutes while their producer carried on, and so ended.
 

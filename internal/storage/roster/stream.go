@@ -77,12 +77,12 @@ func (r *Roster) join(in *Intake) {
 		in.number, in.stream = p.addStream(b, r.clock)
 	}
 	r.hearFailing(in)
+	back := b.Kind == batch.Resend || b.Kind == batch.Sequenced && (b.Seq == 1 || r.clock > max(in.stream.heard, r.listening)+p.times.Overdue.Milliseconds())
+	if back && r.mended() { // Another stream may have kept the producer live. This one's series must not be given up before their first scrape.
+		p.returned = max(p.returned, r.clock-1)
+	}
 	if b.Kind != batch.Sequenced {
 		return
-	}
-	if r.mended() && r.clock > max(in.stream.heard, r.listening)+p.times.Overdue.Milliseconds() {
-		// Another stream may have kept the producer live. This one's series must not be given up before their first scrape.
-		p.returned = max(p.returned, r.clock-1)
 	}
 	if b.Seq == 1 || b.Seal > in.stream.sealed+p.times.Overdue.Milliseconds() {
 		p.eachOf(in.number, func(_ int32, s *series) { s.flags |= unsealed })
