@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/archive"
@@ -14,6 +15,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
+	"vouch/tools/testkit"
 )
 
 // slowRules has no rules, and takes a round trip to a peer to confirm that.
@@ -55,5 +57,34 @@ func TestAFloodWaitsForNoPeerAndOtherQueriesForOne(t *testing.T) {
 		if n := len(rules.asked); n < 250 || n > 260 {
 			t.Errorf("%d of 2,000 new queries had the rules confirmed, and about 250 are looked at", n)
 		}
+	})
+}
+
+func TestSummariesAnswerANewTextInAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := querytest.New(t, 1, epoch-minute)
+		r.Declare(plan.Query{Expr: "sum(x)"})
+		r.Jump(epoch)
+		r.Push(querytest.Series(t, epoch-minute, time.Minute, `x{instance="a"} 1 1`)...)
+		r.Advance(time.Second)
+		ask := func() error {
+			_, err := r.Ask("sum (x)", querytest.At(epoch), func(req *query.Request) { req.Source = certificate.Summary })
+			return err
+		}
+		for {
+			release, err := r.Budget.Acquire(t.Context(), exact.Person, true, 1_000_000)
+			if err != nil {
+				break
+			}
+			defer release()
+		}
+		for r.Budget.Screen() == nil {
+		}
+		symptom := ask()
+		time.Sleep(2 * time.Second)
+		if err := ask(); err != nil {
+			t.Fatalf("after the flood: %v", err)
+		}
+		testkit.KnownIssue(t, "a-new-text-is-refused-in-a-flood", symptom)
 	})
 }

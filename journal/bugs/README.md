@@ -8,6 +8,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An outage is no longer withheld once the series that it was joined to is forgotten](a-forgotten-partner-withholds-nothing.md)
 - [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
+- [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)

@@ -5,5 +5,6 @@
 **Cause.** A shard cannot tell two hostile senders from the start of an overload, in which hosts that it has not heard from may be waiting too.
 
 **Fix.** None. Any larger number of hosts would leave the write token as it is, and would name healthy hosts in a small overload.
+Against a write token no fix is possible, since it may send the dead host's samples itself. In a large overload a gateway refuses pushes unread, so nobody knows whose they were, and to name all that are silent would page for healthy hosts. For a few hosts that the shard has refused by name, it could list them in its ticks as it does one. That was not built.
 
 **Test.** `TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood` in `internal/storage/store`, which is expected to fail.

@@ -40,6 +40,7 @@ const (
 
 // A Rig is one server. One goroutine drives it; any may query it.
 type Rig struct {
+	Budget *exact.Budget
 	Engine *query.Engine
 	Shards []*shard.Shard
 	Limits shard.Limits // take effect at the next tick
@@ -70,6 +71,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	}
 	t.Cleanup(r.Close)
 	distant := mirrortest.Client(func(i int) *shard.Shard { return r.Shards[i] })
+	r.Budget = exact.NewBudget(exact.Config{})
 	r.Engine = query.New(query.Config{
 		ProducerLabel: Label,
 		Shards:        r.mixed,
@@ -82,7 +84,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 		},
 		Plan:   r.plan.Load,
 		Saw:    r.saw,
-		Budget: exact.NewBudget(exact.Config{}),
+		Budget: r.Budget,
 		Now:    func() time.Time { return time.UnixMilli(r.Now()) },
 	})
 	r.plan.Store(plan.Build(0, nil, Label, nil))
