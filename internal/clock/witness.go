@@ -7,7 +7,8 @@ import (
 
 // When most servers' wall clocks jump ahead, the servers cannot tell among themselves whether they were paused, were slow and
 // have been put right, or have gone wrong together. The collectors can, as they are other machines: in the first two cases they
-// are at the new time already. So a jump is not followed while half of them are behind it.
+// are at the new time already. So a jump is not followed while half of them are behind it. Those that cannot tell are counted too,
+// or one wrong clock would speak for a whole fleet that has just started.
 //
 // They can only hold the cluster in doubt. No collector moves its time, and so none can make a stale answer pass.
 
@@ -16,17 +17,23 @@ const (
 	witnessLife = time.Minute
 	// maxWitnesses are sample enough of any fleet.
 	maxWitnesses = 1000
+	// maxPerAddress keeps a sender that makes up names from outnumbering a fleet.
+	maxPerAddress = 8
 	// A push is timely if it is dated no earlier than this before it comes. It counts for pushLife, in which most senders push again.
 	timelyPush, pushLife = 20 * time.Second, 65 * time.Second
 )
 
-// A Testimony counts the collectors that are at a jump's time, and those that are over longestWait behind it.
+// A Testimony counts the collectors that are over longestWait behind a jump as against it, and all others as for it.
 type Testimony struct {
 	For     int `json:"for,omitempty"`
 	Against int `json:"against,omitempty"`
 }
 
-type witness struct{ origin, heard time.Duration }
+type witness struct {
+	origin, heard time.Duration
+	canTell       bool
+	address       string
+}
 
 // NotePush tells a collector the newest timestamp of a push, in Unix milliseconds.
 func (c *Clock) NotePush(newest int64) {
@@ -46,30 +53,45 @@ func (c *Clock) NotePush(newest int64) {
 
 // Testify returns the time, in Unix milliseconds, by a collector's own evidence. That is the cluster's time as it has run on here,
 // or the wall clock if that is later. A gateway may share the servers' machine and its mistake, so timely pushes outweigh its wall clock.
-// It has nothing to say until it has been told the time, or while its wall clock is slow: that would be behind any jump.
-func (c *Clock) Testify() (now int64, ok bool) {
+// It returns 0 until it has been told the time, and while its wall clock is slow: that would be behind any jump.
+func (c *Clock) Testify() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
 	course := c.origin + monotonic
-	ok = c.followed && wall > course-dispute
-	if monotonic < c.timelyUntil && monotonic >= c.earlyUntil {
-		return course.Milliseconds(), ok
+	switch {
+	case !c.followed || wall <= course-dispute:
+		return 0
+	case monotonic < c.timelyUntil && monotonic >= c.earlyUntil:
+		return course.Milliseconds()
 	}
-	return max(wall, course).Milliseconds(), ok
+	return max(wall, course).Milliseconds()
 }
 
-// HearWitness gives a server what a collector has testified. It matters only while a jump is on trial.
-func (c *Clock) HearWitness(name string, now int64) {
+// HearWitness gives a server what a collector has testified, or 0. It matters only while a jump is on trial.
+func (c *Clock) HearWitness(name, address string, now int64) {
 	if c == nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, known := c.witnesses[name]; c.outvoted && (known || len(c.witnesses) < maxWitnesses) {
+	if _, known := c.witnesses[name]; c.outvoted && (known || c.hasRoomFor(address)) {
 		_, monotonic := c.source()
-		c.witnesses[name] = witness{millis(now) - monotonic, monotonic}
+		c.witnesses[name] = witness{millis(now) - monotonic, monotonic, now != 0, address}
 	}
+}
+
+func (c *Clock) hasRoomFor(address string) bool {
+	if len(c.witnesses) >= maxWitnesses {
+		return false
+	}
+	same := 0
+	for _, w := range c.witnesses {
+		if w.address == address {
+			same++
+		}
+	}
+	return same < maxPerAddress
 }
 
 // countWitnesses counts those of this server.
@@ -77,7 +99,7 @@ func (c *Clock) countWitnesses(monotonic time.Duration) {
 	maps.DeleteFunc(c.witnesses, func(_ string, w witness) bool { return !c.outvoted || monotonic-w.heard > witnessLife })
 	c.testimony = Testimony{}
 	for _, w := range c.witnesses {
-		if c.proposed-w.origin > longestWait {
+		if w.canTell && c.proposed-w.origin > longestWait {
 			c.testimony.Against++
 		} else {
 			c.testimony.For++

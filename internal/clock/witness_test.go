@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"vouch/tools/testkit"
 )
 
 // A fleet is a cluster with collectors, which all send to its last server.
@@ -31,9 +33,7 @@ func (f *fleet) run(d time.Duration) {
 			if f.push != nil {
 				f.push(h)
 			}
-			if now, ok := h.Testify(); ok {
-				server.HearWitness(h.name, now)
-			}
+			server.HearWitness(h.name, h.name, h.Testify())
 			if r := server.Read(); !r.Doubt {
 				h.Follow(r.Time, 0)
 			}
@@ -125,4 +125,31 @@ func TestARightJumpIsFollowedWithCollectorsToo(t *testing.T) {
 			f.want(nil, 0)
 		})
 	}
+}
+
+// After a power cut most collectors have started anew too, and cannot tell. One was on a machine that was only paused.
+func TestOneWitnessHoldsUpNoFleetThatCannotTell(t *testing.T) {
+	for _, servers := range []int{1, 3} {
+		f := newFleet(t, servers, 3)
+		f.suspend(time.Hour, append(f.machines, f.hosts[0])...)
+		f.hosts[0].skew = -time.Hour
+		for _, h := range f.hosts[1:] {
+			h.Clock = NewCollector(f.source(h))
+		}
+		f.reboot(f.machines...)
+		f.run(longestWait + 2*time.Second)
+		f.want(nil, 0)
+	}
+}
+
+func TestOneOfTwoWitnessesHoldsUpNoCluster(t *testing.T) {
+	f := newFleet(t, 3, 2)
+	f.suspend(time.Hour, append(f.machines, f.hosts[0])...)
+	f.hosts[0].skew = -time.Hour
+	f.run(time.Hour)
+	testkit.KnownIssue(t, "one-paused-host-holds-up-a-tiny-fleet", f.machines[0].Doubt())
+
+	f.hosts[0].Clock = NewCollector(f.source(f.hosts[0]))
+	f.run(2 * time.Second)
+	f.want(nil, 0)
 }

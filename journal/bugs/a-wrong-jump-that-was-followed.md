@@ -4,7 +4,7 @@
 
 **Cause.** The cluster has certified answers, declared producers absent and decided rules' steps up to the time that it reached, and its logs' times never go back.
 
-**Fix.** A jump is [no longer followed if the collectors do not share it](a-jump-of-the-servers-alone-was-followed.md). It still is if most do, or if none can tell: none is sending, or all are gateways whose clocks have jumped too and whose senders only repeat the push that was refused.
+**Fix.** A jump is [no longer followed if the collectors do not share it](a-jump-of-the-servers-alone-was-followed.md). It still is if most do, or if most cannot tell: none is sending, they have just started or are of version 0.2, or they are gateways whose clocks have jumped too and whose senders only repeat the push that was refused.
 
 No rule does better at the time. Take a fleet whose clocks are all stepped an hour ahead by mistake, and one that was an hour slow, or paused for an hour, and is put right. Every wall clock, monotonic clock and message is the same in both until the first is corrected, which may be after any wait. To refuse in both stops the second for good, though all its clocks are right. To keep the old time in both certifies the paused one's answers as fresh when they are an hour old.
 

@@ -31,9 +31,7 @@ func (u *Uplink) hearTime(reply http.Header, roundTrip time.Duration) {
 var witnessName = rand.Text()[:8]
 
 func (u *Uplink) tellTime(request http.Header) {
-	if now, ok := u.clock.Testify(); ok {
-		request[batch.WitnessHeader] = []string{witnessName + " " + strconv.FormatInt(now, 10)}
-	}
+	request[batch.WitnessHeader] = []string{witnessName + " " + strconv.FormatInt(u.clock.Testify(), 10)}
 	if skew := u.clock.Skew(); skew.Abs() > clock.Tolerance {
 		request[batch.SkewHeader] = []string{skew.Round(time.Millisecond).String()}
 	}

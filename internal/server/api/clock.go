@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -20,8 +21,12 @@ func (a *API) tellTime(c *call) {
 // hearWitness takes a collector's word on the time. A host's token has one voice, however many names it gives.
 func (a *API) hearWitness(c *call) {
 	name, text, _ := strings.Cut(c.r.Header.Get(batch.WitnessHeader), " ")
+	address, _, _ := net.SplitHostPort(c.r.RemoteAddr)
+	if name == "" { // It is of version 0.2, and cannot tell.
+		name, text = address, "0"
+	}
 	if now, err := strconv.ParseInt(text, 10, 64); err == nil {
-		a.Clock.HearWitness(cmp.Or(access.GrantOf(c.r.Context()).Producer, strings.Clone(batch.Shorten(name, maxHostName))), now)
+		a.Clock.HearWitness(cmp.Or(access.GrantOf(c.r.Context()).Producer, strings.Clone(batch.Shorten(name, maxHostName))), address, now)
 	}
 }
 

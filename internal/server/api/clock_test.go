@@ -2,6 +2,8 @@ package api
 
 import (
 	"encoding/json"
+	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"strconv"
 	"strings"
@@ -24,5 +26,38 @@ func TestHostsWithWrongClocksAreReportedUnderShortNames(t *testing.T) {
 	hosts := a.Clock.OwnHosts()
 	if text, _ := json.Marshal(hosts); len(hosts) == 0 || len(text) > 64<<10 {
 		t.Errorf("%d hosts take %d bytes", len(hosts), len(text))
+	}
+}
+
+// A lone server's clock is put an hour ahead, and it is right. One sender says otherwise, under many names.
+func TestOneSenderDoesNotOutnumberTheOtherWitnessesOfAJump(t *testing.T) {
+	for _, version := range []string{"0.2", "0.3"} {
+		wall, monotonic := 1_800_000_000*time.Second, time.Duration(0)
+		a := &API{Config: Config{Clock: clock.NewServer("s", func() (_, _ time.Duration) { return wall + monotonic, monotonic })}}
+		hear := func(host int, name string, now time.Duration) {
+			r := &http.Request{RemoteAddr: fmt.Sprintf("10.0.0.%d:%d", host, 1024+monotonic/time.Second), Header: http.Header{}}
+			if name != "" {
+				r.Header.Set(batch.WitnessHeader, fmt.Sprint(name, " ", now.Milliseconds()))
+			}
+			a.hearWitness(&call{r: r})
+		}
+		a.Clock.Steer(1)
+		wall += time.Hour
+		for ; monotonic < 2*time.Minute; monotonic += time.Second {
+			a.Clock.Steer(1)
+			for i := range 1000 {
+				hear(0, fmt.Sprint("forged-", i), wall+monotonic-time.Hour)
+			}
+			for host := 1; host <= 10; host++ {
+				if version == "0.2" {
+					hear(host, "", 0)
+				} else {
+					hear(host, fmt.Sprint("host-", host), wall+monotonic)
+				}
+			}
+		}
+		if err := a.Clock.Doubt(); err != nil {
+			t.Errorf("beside ten collectors of %s: %v", version, err)
+		}
 	}
 }
