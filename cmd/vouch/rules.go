@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/cli/render"
 	"vouch/internal/ruler"
+	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -32,7 +33,8 @@ func rulesCommand() *cobra.Command {
 		}
 		return show(cmd, r, groups, render.Rules)
 	}
-	cmd.AddCommand(&cobra.Command{
+	var replace bool
+	apply := &cobra.Command{
 		Use: "apply FILE...", Args: arguments(1, -1),
 		Short:   "Load each file under its base name, or its path if two share one; rules that stay keep their alerts",
 		Example: "  vouch rules apply examples/rules/*.yml",
@@ -49,13 +51,17 @@ func rulesCommand() *cobra.Command {
 				}
 			}()
 			for _, path := range paths {
+				name := ruleFileName(path, paths, before)
 				content, err := os.ReadFile(path)
+				if err == nil && !replace {
+					err = checkSuccessor(path, content, ruleNames(before, name))
+				}
 				if err == nil {
-					err = r.PutRules(cmd.Context(), ruleFileName(path, paths), content)
+					err = r.PutRules(cmd.Context(), name, content)
 				}
 				errs = append(errs, err)
 				if err == nil {
-					loaded = append(loaded, ruleFileName(path, paths))
+					loaded = append(loaded, name)
 				}
 			}
 			if err := errors.Join(errs...); err != nil {
@@ -63,7 +69,9 @@ func rulesCommand() *cobra.Command {
 			}
 			return showFiles(cmd, r, "Loaded", loaded)
 		},
-	}, &cobra.Command{
+	}
+	apply.Flags().BoolVar(&replace, "replace", false, "replace a file of the same name even if most of its rules would go")
+	cmd.AddCommand(apply, &cobra.Command{
 		Use: "delete NAME", Args: arguments(1, 1),
 		Short:   "Remove a file's rules, and resolve their alerts",
 		Example: "  vouch rules delete fleet.yml",
@@ -88,24 +96,45 @@ func rulesCommand() *cobra.Command {
 	return cmd
 }
 
-// warnOfDropped names the rules that went when files were replaced. Another team's file may have had the same base name.
-func warnOfDropped(w io.Writer, files []string, before, after []apiv1.RuleGroup) {
-	namesIn := func(groups []apiv1.RuleGroup, file string) map[string]bool {
-		names := map[string]bool{}
-		for _, g := range groups {
-			for _, r := range g.Rules {
-				if g.File == file {
-					names[r.Name] = true
-				}
+func ruleNames(groups []apiv1.RuleGroup, file string) map[string]bool {
+	names := map[string]bool{}
+	for _, g := range groups {
+		for _, r := range g.Rules {
+			if g.File == file {
+				names[r.Name] = true
 			}
 		}
-		return names
 	}
+	return names
+}
+
+// checkSuccessor refuses a file that lacks most of the rules that are loaded under its name. It is more likely
+// another team's than a new version, and would end the first one's pages.
+func checkSuccessor(path string, content []byte, had map[string]bool) error {
+	file, err := rule.Parse(content)
+	if err != nil {
+		return nil // The server says what is wrong with it.
+	}
+	gone := maps.Clone(had)
+	for _, g := range file.Groups {
+		for _, r := range g.Rules {
+			delete(gone, r.Name)
+		}
+	}
+	if 2*len(gone) <= len(had) {
+		return nil
+	}
+	return fmt.Errorf("%s would replace a loaded file of the same name, and lacks most of its rules: %s; rename it to keep both, or give --replace",
+		path, strings.Join(slices.Sorted(maps.Keys(gone)), ", "))
+}
+
+// warnOfDropped names the rules that went when files were replaced.
+func warnOfDropped(w io.Writer, files []string, before, after []apiv1.RuleGroup) {
 	for _, file := range files {
-		had, has := namesIn(before, file), namesIn(after, file)
+		had, has := ruleNames(before, file), ruleNames(after, file)
 		maps.DeleteFunc(had, func(name string, _ bool) bool { return has[name] })
 		if len(had) > 0 {
-			fmt.Fprintf(w, "vouch: %s has replaced a file of that name, and no longer has these rules: %s. If you meant to keep both files, apply them in one command.\n",
+			fmt.Fprintf(w, "vouch: %s has replaced a file of that name, and no longer has these rules: %s. If you meant to keep both files, rename one and apply them again.\n",
 				file, strings.Join(slices.Sorted(maps.Keys(had)), ", "))
 		}
 	}
@@ -158,9 +187,10 @@ func (p pathFlag) Set(text string) (err error) {
 	return err
 }
 
-// ruleFileName keeps teamA/alerts.yml from being replaced by teamB/alerts.yml.
-func ruleFileName(path string, all []string) string {
-	if slices.ContainsFunc(all, func(other string) bool { return other != path && filepath.Base(other) == filepath.Base(path) }) {
+// ruleFileName keeps teamA/alerts.yml from being replaced by teamB/alerts.yml, and from being loaded twice if it later comes alone.
+func ruleFileName(path string, all []string, loaded []apiv1.RuleGroup) string {
+	shared := slices.ContainsFunc(all, func(other string) bool { return other != path && filepath.Base(other) == filepath.Base(path) })
+	if shared || len(ruleNames(loaded, filepath.Clean(path))) > 0 {
 		return filepath.Clean(path)
 	}
 	return filepath.Base(path)

@@ -1,9 +1,11 @@
 # `vouch rules apply` replaced another team's file without a word
 
-**How it showed.** It was found by reading. After `apply a/alerts.yml`, a later `apply b/alerts.yml` said only "Loaded", and the first file's alerts were gone.
+**How it showed.** It was found by reading. After `apply a/alerts.yml`, a later `apply b/alerts.yml` said only "Loaded", and the first file's alerts were gone. And a file that had been loaded under its path, beside a namesake, was loaded a second time if it was later applied alone, so that its old rules ran on.
 
 **Cause.** A file is known by its base name.
 
-**Fix.** The command names the rules that a file no longer has. It still replaces the file, since that is also how rules are removed.
+**Fix.** The command refuses a file that lacks most of the rules that are loaded under its name, unless it is given `--replace`. Folders cannot tell a new version from a stranger, as one file is applied from many checkouts. If half or more of the names stay, it is taken for a new version, and the command names the rules that went. A file that is loaded under its path keeps that name.
 
-**Test.** `TestApplyingARuleFileNamesTheRulesThatItReplaces`.
+**Test.** `TestApplyingARuleFileNamesTheRulesThatItReplaces` and `TestAnotherFoldersRuleFileOfTheSameNameReplacesNoneUnasked` in `tools/e2e`.
+
+**Cost.** A script that renames or removes most of a file's rules needs `--replace`. The API is as it was.

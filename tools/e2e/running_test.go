@@ -132,6 +132,25 @@ func TestApplyingARuleFileNamesTheRulesThatItReplaces(t *testing.T) {
 	succeeds(t, c, []string{"rules", "apply", file("theirs")}, "no longer has these rules: ours.")
 }
 
+func TestAnotherFoldersRuleFileOfTheSameNameReplacesNoneUnasked(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes=1", "--gateways=0", "--shards=1")
+	file := func(name string) string {
+		return harness.File(t, "alerts.yml", "groups: [{name: g, rules: [{record: "+name+", expr: x}]}]")
+	}
+	ours, theirs := file("ours"), file("theirs")
+	succeeds(t, c, []string{"rules", "apply", ours})
+	if output, err := c.Vouch("rules", "apply", theirs); err == nil || lacks(output, "ours", "--replace") != nil {
+		t.Errorf("the second file is applied with the error %v: %s", err, output)
+	}
+	succeeds(t, c, []string{"rules", "apply", "--replace", theirs}, "no longer has these rules: ours.")
+
+	// A file that is known by its path stays so, or its old rules would run beside the new.
+	succeeds(t, c, []string{"rules", "delete", "alerts.yml"})
+	succeeds(t, c, []string{"rules", "apply", ours, theirs}, "Loaded "+ours)
+	succeeds(t, c, []string{"rules", "apply", ours}, "Loaded "+ours)
+}
+
 func TestAServerThatWasFrozenDoesNotAnswerByTheOldRules(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--gateways=0", "--shards=1")
