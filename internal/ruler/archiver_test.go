@@ -20,6 +20,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/format"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
@@ -415,6 +416,18 @@ func TestArchivedNamesakesKeepToTheirOwnSteps(t *testing.T) {
 					t.Errorf("with %s at %s:\n got %.300s\nwant %.300s", file, interval, got, want[i])
 				}
 			}
+		}
+	}
+}
+
+func TestArchivedNamesakesMayNotHaveMoreStepsThanAnyRule(t *testing.T) {
+	for interval, refused := range map[string]bool{"61s": false, "60500ms": true, "60001ms": true} {
+		files := map[string]rule.File{
+			"a": must(rule.Parse([]byte(retainedRule("1m", "sum(load)")))),
+			"b": must(rule.Parse([]byte(`groups: [{name: g, interval: ` + interval + `, rules: [{record: r, expr: sum(load), labels: {depot: all}}]}]`))),
+		}
+		if err := check(rule.NewSet(files)); refused != (err != nil) {
+			t.Errorf("beside a namesake at %s, the error is %v", interval, err)
 		}
 	}
 }

@@ -22,7 +22,8 @@ import (
 // so a server that lacks the edit has no lease by then. One that hears from too few takes its lease from the log instead.
 //
 // That needs both to count the same servers. So the list of members is in the ledger too, and a change of it counts as an edit.
-// Until a majority of the old list has that change, an edit needs a majority of both.
+// Until a majority of the old list has that change, an edit needs a majority of both. A server that is not on the list, as
+// while it joins, may be unknown to the one that edits. So it holds no lease, and each of its queries asks the log.
 
 const (
 	rulesTerm = lease.Silence
@@ -129,6 +130,12 @@ func (l *rulesLease) nextRenewal() <-chan struct{} {
 	return l.renewed
 }
 
+// holdsLeases reports whether the server may answer without asking the log each time.
+func (r *Ruler) holdsLeases() bool {
+	members := r.lease.held.Load().members.Current()
+	return !r.cfg.BarrierReads && (members == nil || slices.Contains(members, r.cfg.Name))
+}
+
 // leased reports whether a query that began at a time may go by the rules. The wall clock must
 // agree, since the monotonic one stands still while the machine is suspended. If both did, only Config.Awake knows.
 func (r *Ruler) leased(began, awake time.Time) bool {
@@ -139,7 +146,7 @@ func (r *Ruler) leased(began, awake time.Time) bool {
 	case !since.Before(began):
 		return true
 	}
-	return !r.cfg.BarrierReads && since.After(awake) && max(began.Sub(*since), began.Round(0).Sub(since.Round(0))) < rulesTerm
+	return r.holdsLeases() && since.After(awake) && max(began.Sub(*since), began.Round(0).Sub(since.Round(0))) < rulesTerm
 }
 
 // awaitLease reports whether the rules now have every edit that was acknowledged before the call.
@@ -178,7 +185,7 @@ func (r *Ruler) renewLease(ctx context.Context) {
 		case <-r.lease.wanted:
 		case <-time.After(rulesTerm / 3):
 			r.reviewLease()
-			if r.cfg.BarrierReads || !r.Ready() || r.leased(time.Now(), time.Time{}) {
+			if !r.holdsLeases() || !r.Ready() || r.leased(time.Now(), time.Time{}) {
 				continue
 			}
 		case <-ctx.Done():
@@ -201,12 +208,12 @@ func (r *Ruler) recordMembers(ctx context.Context) {
 	for r.cfg.Peers != nil && pause.For(ctx, rulesTerm/3) {
 		var record alert.Record
 		held, members := r.lease.held.Load(), slices.Sorted(slices.Values(r.cfg.Members()))
-		switch behind, majority := r.spread(held.members.Changed); {
+		switch _, majority := r.spread(held.members.Changed); {
 		case !r.Ready() || r.cfg.Format() < format.Mended:
 			continue
 		case !slices.Equal(members, held.members.Current()):
 			record.Members = members
-		case len(held.members.Lists) > 1 && (majority || len(behind) == 0):
+		case len(held.members.Lists) > 1 && majority:
 			record.Settled = held.members.Changed
 		default:
 			continue
@@ -217,7 +224,7 @@ func (r *Ruler) recordMembers(ctx context.Context) {
 	}
 }
 
-// spread returns the servers that may lack an edit which this one has, and whether a majority of every list has it.
+// spread returns the servers that may lack an edit which this one has, and whether a majority has it of every list that they are on.
 func (r *Ruler) spread(edited uint64) (behind []string, majority bool) {
 	lists, peers := r.lists(r.lease.held.Load()), r.cfg.Peers()
 	r.lease.mu.Lock()
@@ -226,7 +233,9 @@ func (r *Ruler) spread(edited uint64) (behind []string, majority bool) {
 		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.cfg.Name || r.lease.reports[name].edited >= edited })
 	}
 	behind = slices.Compact(slices.Sorted(slices.Values(lacking(slices.Concat(peers, lists[len(lists)-1])))))
-	return behind, !slices.ContainsFunc(lists, func(list []string) bool { return 2*len(lacking(list)) >= len(list) })
+	return behind, !slices.ContainsFunc(lists, func(list []string) bool {
+		return 2*len(lacking(list)) >= len(list) && slices.ContainsFunc(behind, func(name string) bool { return slices.Contains(list, name) })
+	})
 }
 
 // awaitPeers returns once no other server can answer by older rules than this one has.

@@ -260,12 +260,7 @@ func TestRulesCanBeEditedOnceMostServersHaveBeenGivenUp(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), editTimeout)
 		defer cancel()
 		must(0, all[0].Put(ctx, "f", []byte(recordsTotal)))
-	}, func(cfg *Config) {
-		name := cfg.Name
-		cfg.Peers = func() []string {
-			return slices.DeleteFunc(members(name), func(other string) bool { return other == name })
-		}
-	})
+	}, peersAmong(members))
 }
 
 func TestFilesThatChangeOnAServerThatIsCutOffTakeNoRulesBack(t *testing.T) {
@@ -315,4 +310,56 @@ func TestALeaseOnTheRulesEndsWithAPauseThatOnlyOthersCanSee(t *testing.T) {
 			t.Error("it goes by a lease from before the pause")
 		}
 	})
+}
+
+// e has a line to the log and to its peers, but they have yet to hear that it has joined.
+func TestAServerThatIsJoiningDoesNotAnswerByTheOldRules(t *testing.T) {
+	founders := []string{"a", "b", "c", "d"}
+	withChangingMembers(t, func(string) []string { return founders }, func(t *testing.T, all []*wiredRuler) {
+		joiner := all[4]
+		if _, err := joiner.knowsTotal(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		joiner.logless.Store(true)
+		must(0, all[0].Put(t.Context(), "f", []byte(recordsTotal)))
+		if knows, err := joiner.knowsTotal(t.Context()); !knows && err == nil {
+			t.Error("it answers by the old rules")
+		}
+		joiner.logless.Store(false)
+		time.Sleep(2 * rulesTerm)
+		if knows, err := joiner.knowsTotal(t.Context()); !knows {
+			t.Errorf("with the log back, it lacks the rule: %v", err)
+		}
+	}, peersAmong(func(string) []string { return founders }))
+}
+
+// The ledger is that of a backup, and lists servers that have gone. One of the new ones is down.
+func TestRulesCanBeEditedAfterARestoreOntoOtherServers(t *testing.T) {
+	var restored atomic.Bool
+	members := func(string) []string {
+		if restored.Load() {
+			return []string{"a", "b", "c"}
+		}
+		return []string{"d", "e"}
+	}
+	withChangingMembers(t, members, func(t *testing.T, all []*wiredRuler) {
+		for _, w := range all[2:] {
+			w.logless.Store(true)
+			w.side.Store(1)
+		}
+		restored.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), editTimeout)
+		defer cancel()
+		must(0, all[0].Put(ctx, "f", []byte(recordsTotal)))
+	}, peersAmong(members))
+}
+
+// peersAmong has each ruler know of no servers but the members.
+func peersAmong(members func(of string) []string) func(*Config) {
+	return func(cfg *Config) {
+		name := cfg.Name
+		cfg.Peers = func() []string {
+			return slices.DeleteFunc(slices.Clone(members(name)), func(other string) bool { return other == name })
+		}
+	}
 }

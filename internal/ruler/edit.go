@@ -17,6 +17,7 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
@@ -132,6 +133,11 @@ func check(s *rule.Set) error {
 	for _, r := range s.Rules {
 		if r.Records && query.IsBuiltin(r.Name) {
 			errs = append(errs, fmt.Errorf("%s: that is one of Vouch's own metrics; record under another name", r.Place()))
+		}
+	}
+	for _, name := range s.Recordings.Retained() {
+		if step, _ := s.Recordings.Interval(name, true); step < plan.MinStep.Milliseconds() {
+			errs = append(errs, fmt.Errorf("the rules that record %s would need an archive with steps of %s; give them intervals of whole seconds", name, millis(step)))
 		}
 	}
 	if err := errors.Join(append(errs, s.Check())...); err != nil {

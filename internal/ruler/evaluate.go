@@ -199,7 +199,7 @@ func (e *evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		}
 		data := template.AlertTemplateData(result.Metric.Map(), e.externalLabels, e.externalURL.String(), result)
 		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}
-		expander := template.NewTemplateExpander(ctx, countRounds(variables+text), r.Name, data, model.Time(step), e.templateQuery, e.externalURL, nil)
+		expander := template.NewTemplateExpander(ctx, countRounds(variables+text), r.Name, data, model.Time(step), rounds.query(e), e.externalURL, nil)
 		expander.Funcs(rounds.funcs())
 		text, err := expander.Expand()
 		if rounds.left < 0 {

@@ -8,6 +8,10 @@ import (
 	"strings"
 	"text/template"
 	"text/template/parse"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	promtemplate "github.com/prometheus/prometheus/template"
 )
 
 // Nothing can interrupt a Go template, and one that lists the dead hosts for each dead host would hold up its rule's page.
@@ -17,6 +21,8 @@ import (
 const (
 	// A template may take leastRounds, and one more for so many bytes that its instance has room for.
 	leastRounds, bytesPerRound = 200, 16
+	// It may also go so many times through the largest result of its queries. That costs about as much as the query did.
+	passes = 3
 
 	// These trim the space before them, of which there is some only if the action after them has trimmed it.
 	askInLoop     = "{{- if vouchOutOfRounds}}{{break}}{{end}}"
@@ -25,8 +31,20 @@ const (
 
 // rounds are what is left to one expansion.
 type rounds struct {
-	ctx  context.Context
-	left int // negative once one has been refused
+	ctx     context.Context
+	left    int // negative once one has been refused
+	largest int // of its queries' results
+}
+
+// query runs a template's query, and adds the rounds that it takes to look something up in the result.
+func (r *rounds) query(e *evaluator) promtemplate.QueryFunc {
+	return func(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
+		result, err := e.templateQuery(ctx, expr, at)
+		if r.left >= 0 && len(result) > r.largest {
+			r.left, r.largest = r.left+passes*(len(result)-r.largest), len(result)
+		}
+		return result, err
+	}
 }
 
 func (r *rounds) funcs() template.FuncMap {

@@ -1,12 +1,14 @@
 package ruler
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 )
@@ -42,4 +44,27 @@ func TestCountingItsRoundsChangesNoTemplate(t *testing.T) {
 			t.Errorf("%s gives %q, and not %q", text, got, want)
 		}
 	}
+}
+
+func TestATemplateMayGoThroughWhatItsQueriesReturn(t *testing.T) {
+	d := newDesk(t, epoch)
+	var owners strings.Builder
+	for i := range 3000 {
+		fmt.Fprintf(&owners, "owner{instance=\"cmdb\",host=\"h%04d\",team=\"t%d\"} 1\n", i, i)
+	}
+	d.Push(querytest.Series(t, epoch, 0, strings.TrimSpace(owners.String()))...)
+	e := newEvaluator(d.cfg, labels.EmptyLabels())
+	f := func(text, want string) {
+		t.Helper()
+		r := &rule.Rule{Spec: &rule.Spec{Name: "A", Labels: labels.FromStrings("team", text)}}
+		got := e.instance(t.Context(), r, new(alert.State), promql.Sample{Metric: labels.FromStrings("host", "h2999")}, epoch, maxDecisionBytes/4/500)
+		if team := got.Labels.Get("team"); team != want {
+			t.Errorf("among 500 results, %s gives %q, and not %q", text, team, want)
+		}
+	}
+	const lookUp = `{{range query "owner" | sortByLabel "host"}}{{if eq .Labels.host $labels.host}}{{.Labels.team}}{{end}}{{end}}`
+	f(lookUp, "t2999")
+	f(lookUp+"/"+lookUp, "t2999/t2999")
+	f(`{{$all := query "owner"}}{{range $all}}{{range $all}}{{end}}{{end}}`, "…")
+	f(`{{range 1000000}}{{range query "owner"}}{{end}}{{end}}`, "…")
 }

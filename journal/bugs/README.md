@@ -23,6 +23,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
 - [A pusher whose clock is set back for just one scrape is named for that turn](one-early-sample-is-named.md)
+- [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
@@ -47,12 +48,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
+- [A server that was joining could answer by rules that an acknowledged edit had replaced](a-joiner-answered-by-old-rules.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
 - [A snapshot of the alerts that version 0.2 had written too large could not be loaded](a-large-snapshot-of-0-2-was-refused.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
 - [A leap of a collector's clock passed for a slow scrape](a-leap-of-the-clock-passed-for-a-slow-scrape.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
+- [A template that looked its host up in a query was cut short when many alerts fired](a-look-up-in-a-template-was-cut-short.md)
 - [Samples that were lost just after a series came back were clean](a-loss-after-a-return-was-clean.md)
 - [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)
 - [A virtual machine that was rolled back with its memory forked the log](a-machine-rolled-back-with-its-memory.md)
@@ -209,6 +212,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](one-odd-gap-unsettled-a-pace.md)
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
+- [One collector with a wrong clock kept a large cluster from starting, for good](one-witness-spoke-for-a-whole-fleet.md)
 - [The chart let anybody in the cluster reload a collector and list its targets](open-status-port.md)
 - [The simulation's oracle blamed two right answers on wrong clocks](oracle-and-wrong-clocks.md)
 - [The simulation's oracle did not know that a slow scrape is waited for](oracle-did-not-know-that-slow-scrapes-are-waited-for.md)
