@@ -329,6 +329,24 @@ func TestALossIsNamedBesideASampleThatIsOffItsSchedule(t *testing.T) {
 	}
 }
 
+// A job starts on the minute, and dates its samples when it is done. That mostly takes it 12 s.
+func TestAJobThatIsQuickForOnceLacksNothing(t *testing.T) {
+	before, after := []int{12, 72, 132, 192, 252}, []int{372, 432}
+	for _, quick := range []int{309, 301} {
+		t.Run(fmt.Sprint(quick), func(t *testing.T) {
+			s := newScene(t)
+			s.pushAt(paced, slices.Concat(before, []int{quick}, after)...)
+			s.want(`sum(count_over_time(x[1h]))`, 432, "8")
+		})
+		t.Run(fmt.Sprint(quick, ", sent late"), func(t *testing.T) {
+			s := newScene(t)
+			s.pushAt(paced, slices.Concat(before, after)...)
+			s.send(&sender{}, quick, paced)
+			s.want(`sum(count_over_time(x[1h]))`, 432, "8")
+		})
+	}
+}
+
 func TestALateSampleInAFirstGapShowsTheInterval(t *testing.T) {
 	t.Run("and fills it", func(t *testing.T) {
 		const scrape = "up{instance='a'} 1\n" + paced

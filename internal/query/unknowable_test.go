@@ -36,6 +36,13 @@ func TestLossesThatLookLikeAHealthySender(t *testing.T) {
 	}
 }
 
+func TestAPusherThatIsOnceVeryEarlyIsNotNamed(t *testing.T) {
+	s := newScene(t)
+	s.pushAt(paced, 10, 20, 30, 40, 50, 57, 70, 80)
+	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(65)))
+	testkit.KnownIssue(t, "one-early-sample-is-named", err)
+}
+
 func TestASeriesThatStopsAfterOneSampleIsWithheld(t *testing.T) {
 	s := newScene(t)
 	s.senders["a"] = &sender{series: `y{instance="a"} 1`, every: 5}

@@ -22,7 +22,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
-- [A pusher whose clock is set back for just one scrape is named for that turn](one-early-sample-is-named.md)
+- [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)

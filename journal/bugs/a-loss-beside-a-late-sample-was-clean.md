@@ -4,8 +4,8 @@
 
 **Cause.** Each gap was judged alone, and neither 7 s nor 8 s has room for a sample.
 
-**Fix.** When a regular series is back on its schedule, the turns since it left are counted. Two gaps of an interval and a half may be a new interval, so for those the next sample decides. A remote-written sample that is over 2 s early is not that turn's, also if it arrives late.
+**Fix.** When a regular series is back on its schedule, the turns since it left are counted. Two gaps of an interval and a half may be a new interval, so for those the next sample decides. A remote-written sample that is early by over a quarter of its interval, and over 2 s, is not that turn's, also if it arrives late.
 
 **Test.** `TestALossIsNamedBesideASampleThatIsOffItsSchedule` and `TestALateSampleThatIsOutOfTurnMakesGoodNoLoss`.
 
-**Cost.** It takes format 5. A sender whose clock is set back by over 2 s for just one scrape looks the same, and is named for that turn.
+**Cost.** It takes format 5. A sender that is that early for just one sample looks the same, and [is named](one-early-sample-is-named.md) for that turn.

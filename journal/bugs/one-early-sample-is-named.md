@@ -1,9 +1,10 @@
-# A pusher whose clock is set back for just one scrape is named for that turn (open)
+# A pusher that is once very early is named for that turn (open)
 
-**How it showed.** In seed 9900058, a host that pushes every 15 s had its clock 3 s back for one sample. The time until its next was a `gap`, though nothing was missing.
+**How it showed.** A host that pushes every 15 s had its clock 3 s back for one sample, and the time until its next was a `gap`. So it was for 27 of 40 healthy jobs that start on the minute and take up to 5 s, within 100 minutes.
 
-**Cause.** A sample that is over 2 s early is taken for an extra one, and its turn for [lost](a-loss-beside-a-late-sample-was-clean.md).
+**Cause.** A sample that was over 2 s early was taken for an extra one, and its turn for [lost](a-loss-beside-a-late-sample-was-clean.md). But a job that dates its samples when it is done is early whenever it is quick.
 
-**Fix.** None is possible. A series with an extra sample that then loses the next has the very same timestamps, and a clean answer there is short. Naming is the safe mistake.
+**Fix.** In part. The sample must now also be early by over a quarter of its interval. Of such jobs, at intervals from 5 s to 5 minutes, none is named whose time varies by no more than that.
+For the rest no fix is possible. A series with an extra sample that then loses the next has the very same timestamps, and a clean answer there is short. Naming is the safe mistake.
 
-**Test.** `TestAPusherWhoseClockIsBackForOneScrapeIsNotNamed`, which is expected to fail.
+**Test.** `TestAJobThatIsQuickForOnceLacksNothing` and seed 9900058. `TestAPusherThatIsOnceVeryEarlyIsNotNamed` is expected to fail.

@@ -20,9 +20,11 @@ const (
 	newPaceAfter = 10
 	// regularAfter is how many gaps alike, with nothing missing in them, put a series' pace beyond doubt again.
 	regularAfter = 3
-	// outOfTurn is how long before a turn a sample must be, to be surely not that turn's.
-	outOfTurn = 2000
 )
+
+// outOfTurn is how long before a turn a sample must be, to be surely not that turn's. A job that dates
+// its samples when its work is done is early whenever that goes quickly, and a slow job has more work.
+func outOfTurn(interval int64) int64 { return max(2000, interval/4) }
 
 // A provenPace is what a batch has shown about a series' earlier gaps.
 type provenPace struct {
@@ -89,7 +91,7 @@ func (s *series) skippedTurn(gap, interval int64, export bool) batch.Span {
 	first, second, back := int64(s.gaps[0]), gap, s.last+gap
 	switch {
 	case s.has(early): // Timers are never early, so it took no turn's place. But an SDK that restarts flushes, and then starts a new schedule.
-		if (gap > interval*3/2 || !export && gap > interval+outOfTurn) && near(int64(s.gaps[1])+gap, 2*interval) {
+		if (gap > interval*3/2 || !export && gap > interval+outOfTurn(interval)) && near(int64(s.gaps[1])+gap, 2*interval) {
 			return batch.Span{From: shortOf(back-2*interval, interval), To: back - 1}
 		}
 		return batch.Span{}
@@ -111,7 +113,9 @@ func (s *series) missesTurn(gap absenceSpan, late []Sample) bool {
 	turn := gap.From + jitter(gap.interval)
 	off := gap.To + 1 - turn - gap.interval
 	return gap.Cause == Gap && s.stream == 0 && s.replica == 0 && max(off, -off) <= jitter(gap.interval) &&
-		!slices.ContainsFunc(late, func(x Sample) bool { return (x.T >= turn-outOfTurn || x.stated != 0 || x.isMarker()) && x.T <= gap.To })
+		!slices.ContainsFunc(late, func(x Sample) bool {
+			return (x.T >= turn-outOfTurn(gap.interval) || x.stated != 0 || x.isMarker()) && x.T <= gap.To
+		})
 }
 
 // leavesPace reports whether a gap puts in doubt an interval that is worth holding the series to. For a regular one any
