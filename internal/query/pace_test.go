@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
@@ -587,4 +590,24 @@ func TestHistoryGivesAnIntervalToASeriesWithOneLiveSample(t *testing.T) {
 	s.Send(b)
 	s.pushAt(paced, 160)
 	s.want(`sum(x)`, 130, "incomplete; a gap")
+}
+
+// The target dates its samples 40 s ahead, and its collector sends them in one backlog.
+func TestEachOutageInABacklogIsNamedUntilItsNextSample(t *testing.T) {
+	s := newScene(t)
+	var points []promql.FPoint
+	b := &batch.Batch{Producer: "a", Kind: batch.Sequenced, Stream: 1, Seq: 1, Seal: fromStart(400)}
+	b.Epoch = s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: 1, Seq: 1}).Epoch
+	for at := 10; at <= 400; at += 10 {
+		if !slices.Contains([]int{100, 110, 250, 260}, at) {
+			points = append(points, promql.FPoint{T: fromStart(at + 40), F: 1})
+			b.Samples.Notes = append(b.Samples.Notes, batch.Note{Kind: batch.Stamped, T: fromStart(at), Interval: 10_000})
+		}
+	}
+	b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), points, nil)
+	s.until(400)
+	s.Send(b)
+	for at, named := range map[int]bool{85: false, 145: true, 155: true, 200: false, 295: true, 305: true, 350: false} {
+		s.wantNamed(`sum(count_over_time(x[1s])) or vector(0)`, at, named)
+	}
 }

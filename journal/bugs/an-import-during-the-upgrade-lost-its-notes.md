@@ -4,8 +4,8 @@
 
 **Cause.** A collector must get its samples through in either format, and the importer shares its link.
 
-**Fix.** An import's batches are not rewritten. The cluster refuses them until it is in format 5, and the importer says so after two minutes.
+**Fix.** An import's batches are not rewritten. The cluster refuses them until it is in format 5, and the importer says so after two minutes. A server of the version before calls them invalid instead. The importer took that for a verdict on their samples, and skipped them, so it now waits for that too.
 
-**Test.** `TestAnImportKeepsItsNotesAndWaitsForTheUpgrade`.
+**Test.** `TestAnImportKeepsItsNotesAndWaitsForTheUpgrade` and `TestAnImportSkipsNothingThatAnOlderServerCannotRead`.
 
 **Cost.** This version's `vouch import` needs a cluster whose upgrade is done.

@@ -4,6 +4,6 @@
 
 **Cause.** A series that its target dates is judged by its scrapes. Its gap ran from its last sample to the scrape that had it again. But the missing samples would have been dated after their scrapes, and so up to the first one that came.
 
-**Fix.** The gap, or the failure, goes on to that sample.
+**Fix.** The gap, or the failure, goes on to that sample. At first only one outage was remembered for each batch, so a backlog with two had neither named in full. Now all are.
 
-**Test.** `TestScrapesThatAreMissedAreNamedAtTheTimesThatTheirSamplesWouldHave` in `internal/collector/scraper`.
+**Test.** `TestScrapesThatAreMissedAreNamedAtTheTimesThatTheirSamplesWouldHave` in `internal/collector/scraper`, and `TestEachOutageInABacklogIsNamedUntilItsNextSample`.

@@ -62,7 +62,7 @@ type Intake struct {
 	standby    []Sample // the zeros of ups that follow another replica
 	marked     []Sample // the stale markers that the shard has added; see forgotten.go
 
-	resumed map[int32]absenceSpan // what stamped series have missed, until their next samples
+	resumed map[int32][]absenceSpan // what stamped series have missed, until their next samples
 }
 
 // A Sample is one that may be saved.

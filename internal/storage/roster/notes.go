@@ -192,24 +192,30 @@ func (r *Roster) followScrapes(in *Intake) {
 func (r *Roster) noteUnscraped(in *Intake, i int32, missed absenceSpan) {
 	r.noted.add(missed, i)
 	if in.resumed == nil {
-		in.resumed = map[int32]absenceSpan{}
+		in.resumed = map[int32][]absenceSpan{}
 	}
-	in.resumed[i] = missed
+	in.resumed[i] = append(in.resumed[i], missed)
 }
 
 // reachSample carries that on to the first sample after it. A target whose clock runs fast would have
 // dated the missing samples after their scrapes, and so perhaps after the one that ended the outage.
 func (r *Roster) reachSample(in *Intake, sample *Sample) {
 	s := &in.Producer.series[sample.Series]
-	missed, ok := in.resumed[sample.Series]
-	if !ok || s.last == batch.Never || sample.T-s.last <= s.interval()*3/2 {
+	outages := in.resumed[sample.Series]
+	if len(outages) == 0 || s.last == batch.Never || sample.T-s.last <= s.interval()*3/2 {
 		return
 	}
-	delete(in.resumed, sample.Series)
-	if s.last <= missed.To+r.limits.Ahead.Milliseconds() { // Else it is a later pause in a backlog.
-		missed.Span = batch.Span{From: max(missed.To, s.last), To: sample.T - 1}
-		r.noted.add(missed, sample.Series)
+	// A backlog may have several outages, and each pause in its samples is for the first that has begun.
+	for len(outages) > 0 && outages[0].From < sample.T {
+		missed := outages[0]
+		outages = outages[1:]
+		if s.last <= missed.To+r.limits.Ahead.Milliseconds() { // Else that one has left no pause.
+			missed.Span = batch.Span{From: max(missed.To, s.last), To: sample.T - 1}
+			r.noted.add(missed, sample.Series)
+			break
+		}
 	}
+	in.resumed[sample.Series] = outages
 }
 
 // lastScrape is the time from which a series' next scrape is due.
