@@ -53,6 +53,7 @@ type Clock struct {
 	faults      map[WrongClock]observation
 	leaps       Leaps
 	polled      time.Duration // the monotonic time since which the readings of most servers have gone into the estimate
+	shared      time.Duration // likewise, of readings that had the same estimate
 	own, gained time.Duration // our wall clock's origin when it was last read, and the monotonic time at which that was seen to rise
 
 	witnesses map[string]witness // of the jump that is proposed

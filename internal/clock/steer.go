@@ -83,14 +83,14 @@ func (c *Clock) Steer(servers int) {
 	wall, monotonic := c.source()
 	c.noteGain(wall, monotonic)
 	maps.DeleteFunc(c.peers, func(_ string, p peer) bool { return monotonic-p.heard > readingLife })
-	walls, asked := []time.Duration{wall - monotonic}, []time.Duration{monotonic}
+	walls, asked, agreed := []time.Duration{wall - monotonic}, []time.Duration{monotonic}, []time.Duration{monotonic}
 	for _, p := range c.peers {
 		walls, asked = append(walls, p.wall), append(asked, p.asked)
+		if p.estimate != 0 && agree(p.estimate, c.origin) {
+			agreed = append(agreed, p.asked)
+		}
 	}
-	if most := servers/2 + 1; len(asked) >= most {
-		slices.Sort(asked)
-		c.polled = asked[len(asked)-most]
-	}
+	c.polled, c.shared = ofMost(asked, servers, c.polled), ofMost(agreed, servers, c.shared)
 	c.countWitnesses(monotonic)
 	if c.origin == 0 {
 		c.doubt = c.begin(walls, servers, monotonic)
@@ -104,6 +104,26 @@ func (c *Clock) Steer(servers int) {
 	}
 	c.steered = true
 	c.noteFaults(walls[0], monotonic)
+}
+
+// ofMost returns the latest time that most servers' are not before, or was if there are too few.
+func ofMost(times []time.Duration, servers int, was time.Duration) time.Duration {
+	if most := servers/2 + 1; len(times) >= most {
+		slices.Sort(times)
+		return times[len(times)-most]
+	}
+	return was
+}
+
+// Shared reports whether most servers have been asked within a while, and had the same estimate as this one, whatever their wall clocks showed.
+func (c *Clock) Shared(within time.Duration) bool {
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, monotonic := c.source()
+	return monotonic-c.shared <= within
 }
 
 // MayHaveSlept reports whether the estimate may lack the time of a suspension that ended a while ago: the wall clock

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
@@ -93,4 +94,18 @@ func TestAPushedSeriesWhoseMarkerARestoreHasLostEndsSoon(t *testing.T) {
 	testkit.KnownIssue(t, "a-restore-loses-a-pushed-marker", err)
 	s.until(500)
 	s.want(`sum(x)`, 500, "1")
+}
+
+func TestTimeThatOnlyTheStoreKnowsToBeLostIsNamed(t *testing.T) {
+	s := newScene(t, `sum(errors)`)
+	s.until(1000)
+	for shard := range 2 {
+		s.Lost = map[int][]batch.Span{shard: {{From: fromStart(100), To: fromStart(200)}}}
+		for at, lost := range map[int]bool{90: false, 150: true, 900: false} {
+			a, err := s.Ask(`sum(errors) or vector(0)`, querytest.At(fromStart(at)))
+			if err != nil || strings.Contains(strings.Join(a.Warnings, " "), "may have lost") != lost {
+				t.Errorf("the answer at %d has the warnings %q (%v)", at, a.Warnings, err)
+			}
+		}
+	}
 }

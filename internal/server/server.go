@@ -193,7 +193,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
-		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Client: cfg.Port.Credentials.Client(),
+		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Rival: b.Log.Rival, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
 		Budget: cfg.planBudget(len(s.members.all())), Format: s.Format, Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),

@@ -22,6 +22,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
+- [One bad disk can stop a log until `vouch recover`, if a sound server restarts just then](one-bad-disk-can-need-a-recovery.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
@@ -65,6 +66,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
+- [A server whose clocks had both stood still took the time of its pause for now](a-paused-server-answered-for-the-past.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
@@ -81,11 +83,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)
+- [A step of all clocks stopped a cluster for as long as one server was dead](a-step-of-all-clocks-waited-for-a-dead-server.md)
 - [A target whose timestamps had caught up was withheld for a time that it had samples for](a-target-that-caught-up-was-withheld.md)
 - [A target that dates its own samples was named while healthy, and clean while failing](a-target-with-its-own-timestamps-was-misjudged.md)
 - [A template's loops could hold up its rule for ever](a-template-could-run-for-ever.md)
 - [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)
 - [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
+- [A reboot in mid-move and one lost disk stopped a log until `vouch recover`](a-vote-given-up-after-a-reboot.md)
 - [A server that woke from a suspension made a collector drop its spool](a-woken-server-made-collectors-drop-their-spools.md)
 - [A collector that started alone with a wrong clock dropped all that it had scraped](a-wrong-clock-at-the-start-cost-the-spool.md)
 - [A wrong clock at boot deleted the spool of the run before](a-wrong-clock-deleted-an-earlier-runs-spool.md)
@@ -240,6 +244,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
 - [One failed read at a start set a shard's store aside, and a second deleted it](read-error-at-start-discarded-store.md)
 - [A read error that passed lost samples for good](read-error-lost-samples.md)
+- [Receipts named time that was not lost, and missed a single server's emptied disk](receipts-named-time-that-was-not-lost.md)
 - [A recording rule hid the samples that were sent under its name, in clean answers](recorded-name-hides-samples.md)
 - [Ranges and times of recorded names were wrong](recorded-steps.md)
 - [A recovery emptied damaged entries without a word](recovery-blanked-entries-in-silence.md)

@@ -6,6 +6,6 @@
 
 **Fix.** A server refuses queries and samples while it hears of a leader in the rival history. Senders keep their samples meanwhile. A single disk that returns from a rival leads nothing, and so stops nobody.
 
-**Test.** `TestTwoRecoveriesThatBothWentOnKnowOfEachOther` in `log/consensus`.
+**Test.** `TestTwoRecoveriesThatBothWentOnKnowOfEachOther` in `log/consensus`, and `TestAStoreWithARivalNeitherAnswersNorAcknowledges` in `storage/store`.
 
 **Cost.** Such a cluster serves nothing until an operator stops one side.

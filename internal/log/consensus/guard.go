@@ -81,7 +81,7 @@ func (r *replica) doubt() {
 
 // rename makes a new replica of this one. It keeps its entries, which were some leader's and so can mislead none.
 func (r *replica) rename(id, former ID) {
-	r.ID, r.Former, r.Floor, r.unverified, r.rebooted = id, former, Point{}, false, false
+	r.ID, r.Former, r.Floor, r.unverified, r.rebooted, r.spared = id, former, Point{}, false, false, false
 	r.promise()
 	if r.raft != nil {
 		r.start()
@@ -101,6 +101,7 @@ func (r *replica) verify() {
 	if len(group.silent) > 0 && r.mustReach == nil && owner && n.ticks >= 2*joinTicks && group.led && group.hasMajority() {
 		n.cfg.Logger.Info("this machine has rebooted, and catches up from a majority that does not need it", "stream", n.streams[r.stream])
 		r.doubt()
+		r.spared = true
 		n.restateAndQuiet()
 		return
 	}
@@ -191,6 +192,7 @@ func (r *replica) mayVoteFor(last Point) bool {
 //   - every majority includes a voter that is still what it was, as in a cluster of two.
 //
 // The best of their logs then has all that was committed, and the replica votes for no worse one.
+// One that was spared has now heard from all, which is all that its reboot asked for. So it counts as still what it was.
 func (r *replica) resume() {
 	n, group := r.node, r.node.group(r.stream)
 	newestFirst := slices.Concat(group.conf.Voters, group.conf.Outgoing)
@@ -200,7 +202,8 @@ func (r *replica) resume() {
 	}
 	stands := func(id ID) bool { return group.of(id).ID == id && group.of(id).Floor == Point{} }
 	lost := func(id ID) bool { return group.of(id).ID != id && group.of(id).Former != id }
-	fallen := func(id ID) bool { return !stands(id) }
+	spared := r.spared && r.Former == newestFirst[i]
+	fallen := func(id ID) bool { return !stands(id) && !(spared && id == r.Former) }
 	if group.conf.hasQuorum(stands) || slices.ContainsFunc(newestFirst, lost) && group.conf.hasQuorum(fallen) {
 		return
 	}
@@ -210,6 +213,10 @@ func (r *replica) resume() {
 	r.rename(newestFirst[i], r.Former)
 	if floor.compare(r.Last) > 0 {
 		r.Floor = floor
+	}
+	if spared && !group.wentOnWithout(r) {
+		r.rebooted, r.mustReach = true, &floor
+		r.seekWitness()
 	}
 	n.reportDue = true
 }

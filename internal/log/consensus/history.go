@@ -100,12 +100,9 @@ func (n *Node) History() History {
 	return n.clusterMetadata.history(len(n.clusterMetadata.Steps) - 1)
 }
 
-// Founded says when the cluster began with nothing, in Unix ms. It is zero for one that began with a backup.
-func (n *Node) Founded() int64 {
-	if len(n.clusterMetadata.Bases) > 0 {
-		return 0
-	}
-	return n.clusterMetadata.Born
+// Founded says when the cluster began, in Unix ms, and whether that was with a backup.
+func (n *Node) Founded() (at int64, restored bool) {
+	return n.clusterMetadata.Born, len(n.clusterMetadata.Bases) > 0
 }
 
 // Adoptions counts the times that the member has gone over to another history.

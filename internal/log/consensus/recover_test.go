@@ -557,3 +557,67 @@ func TestTwoVolumesThatAreRolledBackTogetherLeaveAMark(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "a-rollback-that-nobody-remembers", symptom)
 }
+
+// spareAndLoseADisk has the first member reboot while a joining one is silent, so that it gives up its vote. The second's disk is then lost.
+func spareAndLoseADisk(t *testing.T, seed uint64) (w *world, spared *member) {
+	w = newWorld(t, seed, 3)
+	w.trimming = false
+	w.start(w.Members...)
+	w.settle()
+	a, b, late := w.Members[0], w.Members[1], w.join(w.Members[0])
+	w.leave(a, w.Members[2])
+	w.await("the move has begun", func() bool { return slices.Contains(a.Node.Placement().Streams[0].Group(), late.Config.Name) })
+	w.stop(late)
+	w.run(second)
+	a.CutPower()
+	w.start(a)
+	w.await("it has given up its vote", func() bool { return a.Node.Status(0).Replicas[a.Config.Name].Former != 0 })
+	w.stop(b)
+	w.wipe(b)
+	return w, a
+}
+
+func TestAReplicaThatWasSparedAfterARebootVotesAgainIfAnotherDiskIsLost(t *testing.T) {
+	for seed := range uint64(8) {
+		w, _ := spareAndLoseADisk(t, seed)
+		w.start(w.Members...)
+		w.settle()
+	}
+}
+
+// stall says so if a member gets no more acknowledgements for the first stream.
+func (w *world) stall(m *member) error {
+	w.run(20 * second)
+	before := w.readerOf(m).acks[0]
+	if w.run(10 * second); w.readerOf(m).acks[0] == before {
+		return errors.New("the log waits for a recovery")
+	}
+	return nil
+}
+
+func TestAReplicaThatWasSparedVotesAgainThoughItRestarts(t *testing.T) {
+	w, spared := spareAndLoseADisk(t, 0)
+	w.run(second)
+	w.stop(spared)
+	w.start(w.Members...)
+	testkit.KnownIssue(t, "one-bad-disk-can-need-a-recovery", w.stall(spared))
+}
+
+func TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted(t *testing.T) {
+	w := started(t, 1, 3)
+	a, b := w.Members[0], w.Members[1]
+	restoreA := oldSnapshotAndReboot(a)
+	w.run(40 * second)
+	restoreB := oldCopy(b)
+	for _, spoil := range []func(){func() { w.wipe(a) }, restoreA} {
+		a.CutPower()
+		spoil()
+		w.start(a)
+		w.settle()
+		w.run(2 * second)
+	}
+	w.stop(a, b)
+	restoreB()
+	w.start(a, b)
+	testkit.KnownIssue(t, "one-bad-disk-can-need-a-recovery", w.stall(a))
+}

@@ -25,6 +25,7 @@ type replica struct {
 	mustReach  *Point // The end of the log that it needs before it is verified; nil until it has heard from all.
 	woken      bool   // It is unverified only because of Wake.
 	rebooted   bool   // It was unverified, and may yet turn out to have no witness.
+	spared     bool   // It has given up its ID after a reboot, only so as not to wait for a silent member.
 	// unwitnessed, if not zero, is an index after which entries may have been committed that nobody has now. See seekWitness.
 	unwitnessed uint64
 

@@ -18,8 +18,8 @@ type (
 // History is the same for as long as the log is open.
 func (l *Log) History() History { return *l.history.Load() }
 
-// Founded says when the cluster began with nothing, in Unix ms. It is zero for one that began with a backup.
-func (l *Log) Founded() int64 {
+// Founded says when the cluster began, in Unix ms, and whether that was with a backup.
+func (l *Log) Founded() (at int64, restored bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.node.Founded()

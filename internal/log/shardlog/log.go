@@ -8,6 +8,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,7 +139,7 @@ func (l *Log) start() error {
 	l.wal, l.sleep = files, newSleepWatch(clock.Machine(), cfg.Clock)
 	l.node, err = consensus.New(consensus.Config{
 		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
-		Started: l.cfg.Clock.Now().UnixMilli(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
+		Started: l.now(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
 		TrustVolume: cfg.TrustVolume, Checkpointed: cfg.Checkpointed,
 	}, saved)
 	if err == nil && !cfg.alone() {
@@ -218,7 +219,7 @@ func (l *Log) tick() {
 		select {
 		case <-ticker.C:
 			l.do(func() {
-				l.node.Tick(l.cfg.Clock.Now().UnixMilli())
+				l.node.Tick(l.now())
 				l.rival.Store(l.node.Rival())
 				l.callBack()
 			})
@@ -285,4 +286,10 @@ func await[T any](ctx context.Context, l *Log, from <-chan T) (v T, err error) {
 func (l *Log) pause(ctx context.Context, d time.Duration) error {
 	_, err := await(ctx, l, time.After(d))
 	return err
+}
+
+// now is the cluster's time. A server on an empty folder may found the cluster before it knows any, and goes by its wall clock then.
+func (l *Log) now() int64 {
+	r := l.cfg.Clock.Read()
+	return cmp.Or(r.Time, r.Passed, r.Wall)
 }

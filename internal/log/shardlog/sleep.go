@@ -36,6 +36,10 @@ func newSleepWatch(machine clock.Source, cluster *clock.Clock) sleepWatch {
 // check comes before each input of the node.
 func (w *sleepWatch) check(n sleeper) {
 	wall, monotonic := w.machine()
+	// If most servers have missed the same time, either all their clocks were set, or they slept together and none went on without
+	// this one. That is asked before the estimate is read, so that a leap in between cannot pass for agreement.
+	since := monotonic - w.woke
+	confirmed := w.unexplained && (w.cluster.Shared(since) || !w.cluster.MayHaveSlept(since) && w.cluster.Doubt() == nil)
 	estimate := w.cluster.Read().Time
 	clusterLead := time.Duration(estimate)*time.Millisecond - monotonic
 	switch {
@@ -45,7 +49,7 @@ func (w *sleepWatch) check(n sleeper) {
 		n.Wake()
 	case !w.unexplained, clusterLead > w.clusterLead+longSleep/2: // The cluster's time has leapt too, so it did sleep.
 		w.unexplained, w.clusterLead = false, clusterLead
-	case !w.cluster.MayHaveSlept(monotonic-w.woke) && w.cluster.Doubt() == nil:
+	case confirmed:
 		w.unexplained = false
 		n.NeverSlept()
 	}

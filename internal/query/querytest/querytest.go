@@ -46,6 +46,8 @@ type Rig struct {
 	Limits shard.Limits // take effect at the next tick
 	// AfterDistant, if not nil, is called after each read of summaries through a mirror.
 	AfterDistant func()
+	// Lost has the times that shards have lost in format 4.
+	Lost map[int][]batch.Span
 
 	t          testing.TB
 	now        atomic.Int64
@@ -85,6 +87,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 		Plan:   r.plan.Load,
 		Saw:    r.saw,
 		Budget: r.Budget,
+		Lost:   func(shard int) []batch.Span { return r.Lost[shard] },
 		Now:    func() time.Time { return time.UnixMilli(r.Now()) },
 	})
 	r.plan.Store(plan.Build(0, nil, Label, nil))

@@ -186,6 +186,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	f.silences.hear(listened)
 	ours := r.writer == f.store.cfg.Name
+	if !ours && f.caughtUp {
+		f.othersTime.Store(r.time)
+	}
 	if r.has(isTick) {
 		f.store.retention.saw(r.limits.Keep)
 		f.core.Tick(r.limits, r.has(isRefusing))

@@ -124,10 +124,10 @@ func awaitHistory(ctx context.Context, cfg Config, was shardlog.History) error {
 
 // checkRival refuses while the cluster is split in two. Answers would lack the other side's samples, and one side's will be given up.
 func (s *Store) checkRival() error {
-	if s.cfg.Log == nil { // Only in tests.
+	if s.cfg.Rival == nil {
 		return nil
 	}
-	if rival := s.cfg.Log.Rival(); rival != "" {
+	if rival := s.cfg.Rival(); rival != "" {
 		return refusal.New(refusal.Unavailable, "%s and %s are in different recoveries of the cluster; stop the servers of one side, and empty their folders", s.cfg.Name, rival)
 	}
 	return nil

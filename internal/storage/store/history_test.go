@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 )
@@ -255,4 +257,23 @@ func TestTimeThatWasLostInFormat4OutlastsARestartAndReachesOtherStores(t *testin
 	if !slices.Equal(other.Lost(0), noted) {
 		t.Errorf("another store has %v", other.Lost(0))
 	}
+}
+
+func TestAStoreWithARivalNeitherAnswersNorAcknowledges(t *testing.T) {
+	t.Parallel()
+	var rival atomic.Value
+	rival.Store("")
+	n := startLone(t, func(cfg *Config) { cfg.Rival = func() string { return rival.Load().(string) } })
+	saved, s := n.save("before-", 1), n.store.Load()
+	rival.Store("b")
+	wantUnavailable(t, n.node)
+	if _, err := s.Submit(t.Context(), [][]byte{sample{"during", saved[0].t}.encode()}); err == nil {
+		t.Error("it takes a sample that may be given up")
+	}
+	if _, doubt, err := s.ShardsFor(t.Context(), shard.Need{Unconfirmed: true}); err != nil || doubt == "" {
+		t.Errorf("its doubt is %q: %v", doubt, err)
+	}
+	rival.Store("")
+	n.readers()
+	n.wantAtOnce(saved)
 }

@@ -40,6 +40,17 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 	} else if err != nil {
 		doubt = s.cfg.Name + " is in one of two recoveries of the cluster"
 	}
+	readers, unconfirmed, err := s.confirmedShards(ctx, need)
+	if err == nil && s.overtaken() != nil && !need.Unconfirmed { // The wait for its lease may have brought the news.
+		err = s.checkClock()
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	return readers, cmp.Or(unconfirmed, doubt), nil
+}
+
+func (s *Store) confirmedShards(ctx context.Context, need shard.Need) (_ []shard.Reader, doubt string, _ error) {
 	began := now()
 	if !need.Began.IsZero() {
 		began = need.Began.Sub(started)
@@ -49,7 +60,7 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 	}
 	readers, behind := s.confirmedSince(s.confirmAfter(began, need))
 	if behind == nil {
-		return readers, doubt, nil
+		return readers, "", nil
 	}
 	since, err := s.awaitConfirmed(ctx, began, need)
 	if err != nil {
@@ -57,10 +68,9 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 	}
 	readers, behind = s.confirmedSince(since)
 	if behind == nil {
-		return readers, doubt, nil
+		return readers, "", nil
 	}
-	readers, unconfirmed, err := s.makeDo(readers, behind, need)
-	return readers, cmp.Or(unconfirmed, doubt), err
+	return s.makeDo(readers, behind, need)
 }
 
 // confirmAfter says after when a shard's newest published record of ours must have been sent, for a query that began at a time.

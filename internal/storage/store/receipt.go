@@ -28,6 +28,7 @@ import (
 type receipt struct {
 	cluster, server uint64 // hashes of the cluster's name and of the server's URL
 	history         uint64 // the ID within the cluster
+	founded         int64  // tells apart the clusters that were restored from one another, which have one name
 	shard           uint64
 	span            batch.Span
 }
@@ -36,12 +37,13 @@ type receipt struct {
 func letterheadOf(cfg *Config) receipt {
 	h := cfg.Log.History()
 	id, _ := strconv.ParseUint(h.ID, 16, 64) // The log has written it so.
-	return receipt{cluster: xxhash.Sum64String(h.Cluster), server: xxhash.Sum64String(cfg.Peers()[cfg.Name]), history: id}
+	founded, _ := cfg.Log.Founded()
+	return receipt{cluster: xxhash.Sum64String(h.Cluster), server: xxhash.Sum64String(cfg.Peers()[cfg.Name]), history: id, founded: founded}
 }
 
 func (r receipt) String() string {
 	var data []byte
-	for _, n := range []uint64{r.cluster, r.server, r.history, r.shard, uint64(r.span.From), uint64(r.span.To)} {
+	for _, n := range []uint64{r.cluster, r.server, r.history, uint64(r.founded), r.shard, uint64(r.span.From), uint64(r.span.To)} {
 		data = binary.AppendUvarint(data, n)
 	}
 	return hex.EncodeToString(data)
@@ -50,7 +52,7 @@ func (r receipt) String() string {
 func parseReceipt(text string) (_ receipt, ok bool) {
 	data, err := hex.DecodeString(text)
 	d := codec.NewDecoder(data)
-	r := receipt{d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), batch.Span{From: int64(d.Uvarint64()), To: int64(d.Uvarint64())}}
+	r := receipt{d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), int64(d.Uvarint64()), d.Uvarint64(), batch.Span{From: int64(d.Uvarint64()), To: int64(d.Uvarint64())}}
 	return r, err == nil && d.End() == nil
 }
 
@@ -104,10 +106,10 @@ func (s *Store) lossOf(r receipt) (lost batch.Span, known bool) {
 		return s.handles[r.shard].replica.lossOf(r)
 	}
 	// A collector that was only moved here has a receipt from other servers, or from a time when this cluster was there too.
-	if founded := s.cfg.Log.Founded(); r.span.To < founded {
+	if founded, restored := s.cfg.Log.Founded(); !restored && r.span.To < founded {
 		for _, url := range s.cfg.Peers() {
 			if xxhash.Sum64String(url) == r.server {
-				return batch.Span{From: batch.Never, To: founded}, true
+				return batch.Span{From: batch.Never, To: min(founded, s.cfg.Clock.Now().UnixMilli())}, true
 			}
 		}
 	}
@@ -119,7 +121,10 @@ func (r *replica) lossOf(shown receipt) (lost batch.Span, known bool) {
 	if core == nil || !r.serving() {
 		return lost, false
 	}
-	if lost = r.lossAfterRecovery(core.Roster().Lost(), shown); lost != (batch.Span{}) && lost.To <= r.store.cfg.Clock.Now().UnixMilli() {
+	if shown.span.To > r.store.cfg.Clock.Now().Add(clock.Tolerance).UnixMilli() {
+		return lost, true // Its clocks were wrong. If it were kept until its time comes, all the time up to then would seem lost.
+	}
+	if lost = r.lossAfterRecovery(core.Roster().Lost(), shown); lost != (batch.Span{}) {
 		return lost, true
 	}
 	return r.silences.around(shown.span)
@@ -127,7 +132,8 @@ func (r *replica) lossOf(shown receipt) (lost batch.Span, known bool) {
 
 // lossAfterRecovery is for servers that a recovery did without, though they were only cut off. They may have gone on for longer than it has named.
 func (r *replica) lossAfterRecovery(named []batch.Span, shown receipt) (lost batch.Span) {
-	if shown.history == r.store.letterhead.history || len(named) == 0 {
+	// A cluster that is younger was restored from a backup of this one, as for a rehearsal, and what it took was never ours.
+	if own := r.store.letterhead; shown.history == own.history || shown.founded > own.founded || len(named) == 0 {
 		return lost
 	}
 	log, until := r.store.cfg.Log, slices.MaxFunc(named, func(a, b batch.Span) int { return cmp.Compare(a.To, b.To) }).To

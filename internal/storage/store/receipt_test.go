@@ -1,13 +1,18 @@
 package store
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"vouch/internal/log/shardlog"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // saveForReceipt has a sample acknowledged, as a collector would.
@@ -71,6 +76,7 @@ func TestAReceiptShowsThatAllFoundersHaveLostTheirDisks(t *testing.T) {
 	n.log.Dir, n.cfg.Dir = t.TempDir(), t.TempDir()
 	n.open()
 
+	n.readers()
 	elsewhere, _ := parseReceipt(lost)
 	later := elsewhere
 	elsewhere.server++
@@ -127,7 +133,65 @@ func TestAReceiptShowsThatServersWentOnAfterARecoveryWithoutThem(t *testing.T) {
 	if lost := r.lossAfterRecovery(named, later); lost != (batch.Span{From: named[0].To, To: later.span.To}) {
 		t.Errorf("%v is lost, after %v", lost, named)
 	}
+	later.founded++
+	if lost := r.lossAfterRecovery(named, later); lost != (batch.Span{}) {
+		t.Errorf("%v is lost, on the word of a cluster that was restored from this one", lost)
+	}
 	if now := n.readers()[0].Roster().Lost(); !slices.Equal(now, named) {
 		t.Errorf("a receipt from before the recovery has made %v of %v", now, named)
 	}
+}
+
+// The way out of a wrong jump of all clocks is a restore. The collectors then hold receipts from the future.
+func TestAReceiptFromTheFutureIsNotKeptUntilItsTimeComes(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	kept, _ := n.saveForReceipt("host")
+	n.saveAndLoseTheLogsEnd()
+	n.forceJoin()
+	n.readers()
+	n.showUntilDone(kept)
+
+	early, _ := parseReceipt(kept)
+	early.span.From, early.span.To = early.span.From+86_400_000, early.span.To+86_400_000
+	eventually(t, "the collector may forget it", func() bool { return n.store.Load().JudgeReceipt(early.String(), "") })
+}
+
+// A checkpoint between the two would know nothing of the empty one.
+func TestAnEmptyEntryIsHeldBackUntilTheNext(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	f := &follower{replica: n.replicaOf("host")}
+	n.stop()
+	empty, err := n.cfg.Log.Append(t.Context(), "shard-0", nil)
+	must(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	reads := make(chan []shardlog.Entry)
+	var reader sync.WaitGroup
+	reader.Go(func() { _ = f.read(ctx, empty, reads) })
+	defer reader.Wait()
+	defer cancel()
+	time.Sleep(100 * time.Millisecond) // If it has not read by then, the test shows less.
+	_, err = n.cfg.Log.Append(t.Context(), "shard-0", new(record).appendHeader(nil))
+	must(t, err)
+	if entries := <-reads; len(entries) < 2 || entries[0].Position != empty {
+		t.Errorf("the follower gets %v", entries)
+	}
+	n.start()
+}
+
+func TestAReceiptThatWasMadeUpNamesNothing(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	kept, _ := n.saveForReceipt("host")
+	n.saveAndLoseTheLogsEnd()
+	n.forceJoin()
+	named := n.readers()[0].Roster().Lost()
+	forged, _ := parseReceipt(kept)
+	forged.span = batch.Span{From: named[0].To + 60_000, To: named[0].To + 60_010}
+	var symptom error
+	if lost := n.replicaOf("host").lossAfterRecovery(named, forged); lost != (batch.Span{}) {
+		symptom = fmt.Errorf("%v is taken for lost", lost)
+	}
+	testkit.KnownIssue(t, "two-senders-pause-absence", symptom)
 }

@@ -41,6 +41,7 @@ type replica struct {
 	writer      *writer
 	peers       peers
 	silences    silences
+	othersTime  atomic.Int64 // that of the last record that another server has written while this one was following
 	planChanged chan struct{}
 	mayServe    atomic.Bool // when it is opened; otherwise a mirror has it
 

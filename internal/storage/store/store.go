@@ -60,7 +60,9 @@ type Config struct {
 	LacksMajority func(stream string) bool
 	// Dispensable, if not nil, says whether the cluster is working without this node.
 	Dispensable func() bool
-	Client      *http.Client // for fetching from peers; nil for the default
+	// Rival, if not nil, is shardlog.Log.Rival.
+	Rival  func() string
+	Client *http.Client // for fetching from peers; nil for the default
 
 	Retention       time.Duration // zero keeps samples of any age
 	RetentionBytes  int64         // for all shards together; zero sets no limit

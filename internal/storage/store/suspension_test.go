@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -134,4 +135,25 @@ func TestOneEchoDoesForAllOfAQuery(t *testing.T) {
 	if _, _, err := s.ShardsFor(hurried, need); err != nil {
 		t.Errorf("it would wait for another echo: %v", err)
 	}
+}
+
+func TestAServerWhoseClocksHaveBothStoodStillLearnsThatFromTheLog(t *testing.T) {
+	t.Parallel()
+	var paused atomic.Int64 // What the first has missed.
+	nodes := startCluster(t, 3, func(cfg *Config) {
+		machine := clock.Machine()
+		cfg.Clock = clock.NewCollector(func() (wall, monotonic time.Duration) {
+			if wall, monotonic = machine(); cfg.Name != "a" {
+				return wall + time.Duration(paused.Load()), monotonic + time.Duration(paused.Load())
+			}
+			return wall, monotonic
+		})
+	})
+	nodes[0].readers()
+	paused.Store(int64(time.Hour))
+	eventually(t, "it does not take an hour ago for now", func() bool {
+		_, err := nodes[0].store.Load().Shards(t.Context())
+		return err != nil && strings.Contains(err.Error(), "does not know the time")
+	})
+	nodes[1].readers()
 }
