@@ -37,7 +37,9 @@ func (r *Ruler) follow(ctx context.Context) {
 
 func (r *Ruler) apply(raw shardlog.Entry) {
 	var e entry
-	if err := statelog.Decode(raw.Data, &e); err != nil {
+	if len(raw.Data) == 0 {
+		r.cfg.Logger.Warn("the alerts' log may have lost records with a disk; check `vouch rules`", "position", raw.Position)
+	} else if err := statelog.Decode(raw.Data, &e); err != nil {
 		// Every server passes over the same entry, so they still agree.
 		r.cfg.Logger.Error("skipping an unreadable record of the alerts' log; check `vouch rules`, and report this as a bug", "position", raw.Position, "err", err)
 		e = entry{}

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -31,6 +33,8 @@ type peer struct {
 	client *http.Client
 	seen   atomic.Pointer[probeResult]
 	wanted chan struct{} // brings the next probe forward
+	// settled says that this server had a store before it met the peer, and so knows that the cluster has reached its own oldest format.
+	settled bool
 }
 
 // A probeResult's alive ends when the peer next fails to respond.
@@ -45,6 +49,8 @@ type probeResult struct {
 
 func (c Config) newPeer(m Member) *peer {
 	p := &peer{Member: m, wanted: make(chan struct{}, 1), url: c.urlOf(m), client: &http.Client{Transport: c.Port.Credentials.Transport(&http.Transport{}), Timeout: probeTimeout}}
+	_, err := os.Stat(filepath.Join(c.Dir, "store"))
+	p.settled = err == nil
 	p.seen.Store(unreachable())
 	return p
 }
@@ -59,7 +65,11 @@ func unreachable() *probeResult {
 func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c *clock.Clock) (err error) {
 	last, asked := p.seen.Load(), time.Now()
 	if d, ok := p.directory(ctx); ok && !p.isStranger(d, history) {
-		if err = cmp.Or(format.Check(format.Newest(), d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
+		theirs := d.Format
+		if p.settled { // The version before begins in an older format if its folder is empty, and rises only once it has served.
+			theirs = max(theirs, min(d.Newest, format.Oldest()))
+		}
+		if err = cmp.Or(format.Check(format.Newest(), theirs, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
 			if d.History != history {
 				d.RulesEdited = nil

@@ -4,7 +4,7 @@
 
 **Cause.** A shard cannot tell two hostile senders from the start of an overload, in which hosts that it has not heard from may be waiting too.
 
-**Fix.** None. Any larger number of hosts would leave the write token as it is, and would name healthy hosts in a small overload. A receipt cannot be signed, since the servers share no secret, and the one that gave it may be gone for good.
+**Fix.** None. Any larger number of hosts would leave the write token as it is, and would name healthy hosts in a small overload. A receipt has no secret to prove it, since the servers share none, and the one that gave it may be gone for good.
 Against a write token no fix is possible, since it may send the dead host's samples itself. In a large overload a gateway refuses pushes unread, so nobody knows whose they were, and to name all that are silent would page for healthy hosts. For a few hosts that the shard has refused by name, it could list them in its ticks as it does one. That was not built.
 
 **Test.** `TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood` and `TestAReceiptThatWasMadeUpNamesNothing` in `internal/storage/store`, which are expected to fail.

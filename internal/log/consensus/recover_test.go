@@ -589,7 +589,8 @@ func TestAReplicaThatWasSparedAfterARebootVotesAgainIfAnotherDiskIsLost(t *testi
 func (w *world) stall(m *member) error {
 	w.run(20 * second)
 	before := w.readerOf(m).acks[0]
-	if w.run(10 * second); w.readerOf(m).acks[0] == before {
+	w.run(10 * second)
+	if w.readerOf(m).acks[0] == before {
 		return errors.New("the log waits for a recovery")
 	}
 	return nil
