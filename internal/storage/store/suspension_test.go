@@ -143,7 +143,8 @@ func TestAServerWhoseClocksHaveBothStoodStillLearnsThatFromTheLog(t *testing.T) 
 	nodes := startCluster(t, 3, func(cfg *Config) {
 		machine := clock.Machine()
 		cfg.Clock = clock.NewCollector(func() (wall, monotonic time.Duration) {
-			if wall, monotonic = machine(); cfg.Name != "a" {
+			wall, monotonic = machine()
+			if cfg.Name != "a" {
 				return wall + time.Duration(paused.Load()), monotonic + time.Duration(paused.Load())
 			}
 			return wall, monotonic
