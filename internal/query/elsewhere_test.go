@@ -105,3 +105,72 @@ func TestTheLostHalfOfAFirstSplitExportIsNamed(t *testing.T) {
 		})
 	}
 }
+
+// ending has the series of the producer ended, which has no up, end at a time.
+func ending(s *scene, at int) {
+	s.senders["b"] = &sender{series: "x{instance='b'} 1\nx{instance='ended'} 1", every: 5}
+	s.until(at - 1)
+	s.senders["b"].series = "x{instance='b'} 1"
+	s.until(at)
+	s.send(s.senders["b"], at, "x{instance='ended'} stale")
+}
+
+func (s *scene) pushUp(b batch.Batch, at int, value string) {
+	b.Producer = "other"
+	up := querytest.Series(s.t, fromStart(at), 0, "up{instance='other'} "+value)[0]
+	b.Samples.Add(up.Metric, up.Floats, nil)
+	s.Send(&b)
+}
+
+func TestAHostsFailuresExplainNoMarkersOfOthers(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	ending(s, 60)
+	var confined batch.Batch
+	encoded := confined.AppendTo(nil)
+	batch.Confine(encoded)
+	if err := confined.Decode(encoded); err != nil {
+		t.Fatal(err)
+	}
+	s.pushUp(confined, 60, "0")
+	s.MatchFailures()
+	s.Restart()
+	s.Backfill()
+	s.until(65)
+	s.MatchFailures()
+	s.until(100)
+	s.want(`sum(x)`, 100, "1")
+}
+
+// One of a pair cannot reach a target. Only the first scrape that fails leaves markers.
+func TestAStandbysLaterZerosExplainNoMarkers(t *testing.T) {
+	for failsFrom, want := range map[int]string{30: "1", 60: "incomplete; ended absent"} {
+		t.Run(fmt.Sprint(failsFrom), func(t *testing.T) {
+			s := newScene(t, `sum(x)`)
+			s.senders["b"] = &sender{series: "x{instance='b'} 1\nx{instance='ended'} 1", every: 5}
+			for at := 5; at <= 100; at += 5 {
+				if at == 60 {
+					ending(s, at)
+					s.Restart()
+					s.Backfill()
+				}
+				s.until(at)
+				s.pushUp(batch.Batch{HAReplica: 1}, at-1, "1")
+				s.pushUp(batch.Batch{HAReplica: 2}, at, map[bool]string{false: "1", true: "0"}[at >= failsFrom])
+				s.MatchFailures()
+			}
+			s.want(`sum(x)`, 100, want)
+		})
+	}
+}
+
+func TestAnEndingThatCoincidesWithAnothersFailureIsNotNamed(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	ending(s, 60)
+	s.pushUp(batch.Batch{}, 60, "0")
+	s.MatchFailures()
+	s.until(65)
+	s.pushUp(batch.Batch{}, 65, "1")
+	s.until(100)
+	_, symptom := s.Ask(`sum(x)`, querytest.At(fromStart(100)), querytest.MinCoverage(1))
+	testkit.KnownIssue(t, "an-ending-in-the-millisecond-of-a-failure", symptom)
+}

@@ -4,7 +4,7 @@
 
 **Cause.** Only the collector's files said which series a target had, so nobody wrote the marker. Ending the series without one would have left its last value in clean answers.
 
-**Fix.** The shard writes it. It notes a series that was in one scrape, to the millisecond, and is not in the next. Once the collector has sealed an interval beyond that, and any other collector of the series is silent, the marker is dated at that scrape, whose `up` says whether the series has ended or is failing. Of two collectors that run side by side, one can end the other's series only as it begins to scrape the target.
+**Fix.** The shard writes it. It notes a series that was in one scrape, to the millisecond, and is not in the next. Once the collector has sealed an interval beyond that, and any other collector of the series is silent, the marker is dated at that scrape, whose `up` says whether the series has ended or is failing. [A scrape that was saved in part, or one of a collector that has run beside the series' own, proves nothing.](the-shard-marked-a-series-that-was-alive.md)
 [A pushed series gets no marker](a-restore-loses-a-pushed-marker.md).
 
 **Test.** `TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds`, `TestASeriesEndsWhateverTurnItsTargetGetsWithANewFolder`, `TestASeriesEndsThoughItsCollectorLosesItsFolderTwice`, `TestASeriesWhoseMarkerARestoreHasLostEnds`, `TestATargetsScrapeDoesNotEndTheSeriesOfAnother` and `TestACollectorDoesNotEndTheSeriesOfAnotherThatHasTheSameTarget`.

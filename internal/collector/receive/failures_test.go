@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+
+	"vouch/internal/wire/access"
 )
 
 func TestAProducerIsToldOfAFailureThatAnothersUpShows(t *testing.T) {
@@ -39,6 +41,20 @@ func TestAProducerIsToldOfAFailureThatAnothersUpShows(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s: the shards were told %q, want %q", way, got, want)
+		}
+	}
+}
+
+func TestAGatewayPassesOnAHostsPushConfined(t *testing.T) {
+	for role, want := range map[access.Role]bool{access.Host: true, access.Write: false} {
+		g := newGateway(t)
+		open := g.handler
+		g.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			open.ServeHTTP(w, access.WithGrant(r, access.Grant{Role: role, Producer: "a"}))
+		})
+		g.write(http.StatusNoContent, "", sample(g.now, 0, "__name__", "up", "instance", "a"))
+		if b := g.cluster.Admitted()[0]; b.Confined() != want {
+			t.Errorf("with a %s token it is %+v", role, b)
 		}
 	}
 }

@@ -102,7 +102,8 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		out.newest = slices.Max(p.samples.Times)
 	}
 	var earlier map[string][]int64
-	if access.GrantOf(ctx).Has(access.Write) { // A sender that is confined to one producer says nothing about others.
+	confined := !access.GrantOf(ctx).Has(access.Write) // to one host, and then it says nothing about others
+	if !confined {
 		earlier = r.failures.match(p, r.cluster.Clock().Now().UnixMilli())
 	}
 	for i := range p.groups {
@@ -116,6 +117,9 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		}
 	}
 	out.addFailing(p, earlier)
+	for i := 0; confined && i < len(out.encoded); i++ { // The servers see only the gateway's token.
+		batch.Confine(out.encoded[i])
+	}
 	return out, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/query"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
 )
 
 func TestOnlyWhatHasPassedTheGuardIsForwardedAsAMember(t *testing.T) {
@@ -54,4 +55,16 @@ func TestOnlyWhatHasPassedTheGuardIsForwardedAsAMember(t *testing.T) {
 	}
 	f(access.Read, http.StatusForbidden, 1)
 	f(access.Admin, http.StatusServiceUnavailable, 3) // The second hop is let in, and is still starting.
+}
+
+func TestAHostsPushReachesTheLogConfined(t *testing.T) {
+	for role, want := range map[access.Role]bool{access.Host: true, access.Write: false} {
+		for _, replica := range []batch.HAReplica{0, 300} {
+			b := batch.Batch{Producer: "a", HAReplica: replica}
+			permitted, _ := permit(access.Grant{Role: role, Producer: "a"}, [][]byte{b.AppendTo(nil)})
+			if err := b.Decode(permitted[0]); err != nil || b.Confined() != want || b.HAReplica != replica {
+				t.Errorf("with a %s token it is %+v, %v", role, b, err)
+			}
+		}
+	}
 }

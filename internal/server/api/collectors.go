@@ -111,12 +111,7 @@ func tellFormat(c *call, cluster int) { c.w.Header()[format.Header] = []string{s
 // submitPermitted refuses a request whole if its sender may submit none of it, so that a collector
 // with the wrong token keeps its spool. Otherwise one foreign batch must not hold up the rest.
 func submitPermitted(ctx context.Context, b *Backend, encoded [][]byte, promptly bool) ([]batch.Verdict, error) {
-	grant, permitted, refused := access.GrantOf(ctx), make([][]byte, 0, len(encoded)), make([]error, len(encoded))
-	for i, one := range encoded {
-		if refused[i] = maySubmit(grant, one); refused[i] == nil {
-			permitted = append(permitted, one)
-		}
-	}
+	permitted, refused := permit(access.GrantOf(ctx), encoded)
 	if len(permitted) == 0 && len(encoded) > 0 {
 		return nil, denied(http.StatusForbidden, refused[0])
 	}
@@ -137,6 +132,20 @@ func submitPermitted(ctx context.Context, b *Backend, encoded [][]byte, promptly
 		}
 	}
 	return verdicts, nil
+}
+
+// permit returns the batches that a sender may submit, as the log is to have them, and for each of all why it may not.
+func permit(grant access.Grant, encoded [][]byte) (permitted [][]byte, refused []error) {
+	permitted, refused = make([][]byte, 0, len(encoded)), make([]error, len(encoded))
+	for i, one := range encoded {
+		if refused[i] = maySubmit(grant, one); refused[i] != nil {
+			continue
+		} else if !grant.Has(access.Write) {
+			batch.Confine(one)
+		}
+		permitted = append(permitted, one)
+	}
+	return permitted, refused
 }
 
 func submitFailed(err error, b *Backend) error {

@@ -137,9 +137,13 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	e.PutVarint64(p.droppedFailures.To)
 	for _, f := range p.failures {
 		e.PutVarint64(f.heard)
+		e.PutByte(bit(f.confined))
+	}
+	for _, c := range p.streams {
+		e.PutUvarint64(c.beside)
 	}
 	for _, s := range p.series {
-		e.PutUvarint64((uint64(s.former)*newPaceAfter+uint64(s.alike))<<1 | uint64(bit(s.slow)))
+		e.PutUvarint64((uint64(s.former)*newPaceAfter+uint64(s.alike))<<2 | uint64(bit(s.standbyDown)<<1|bit(s.slow)))
 	}
 	putAbsences(e, p.unexplained, nil)
 }
@@ -148,11 +152,14 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 	p.excusedUntil = d.Varint64()
 	p.droppedFailures = batch.Span{From: d.Varint64(), To: d.Varint64()}
 	for i := range p.failures {
-		p.failures[i].heard = d.Varint64()
+		p.failures[i].heard, p.failures[i].confined = d.Varint64(), d.Byte() != 0
+	}
+	for i := range p.streams {
+		p.streams[i].beside = d.Uvarint64()
 	}
 	for i := range p.series {
-		packed := d.UpTo((maxGap + 1) * newPaceAfter << 1)
-		p.series[i].slow, packed = packed&1 != 0, packed>>1
+		packed := d.UpTo((maxGap + 1) * newPaceAfter << 2)
+		p.series[i].slow, p.series[i].standbyDown, packed = packed&1 != 0, packed&2 != 0, packed>>2
 		p.series[i].former, p.series[i].alike = int32(packed/newPaceAfter), uint8(packed%newPaceAfter)
 	}
 	p.unexplained = readAbsences(d, nil, len(p.series))

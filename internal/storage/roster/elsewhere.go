@@ -29,6 +29,18 @@ func compareEndings(a, b bareEnding) int {
 	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.producer, b.producer))
 }
 
+// speaksOfOthers reports whether a batch may be a part of a scrape that had other producers' series too. Nothing that a
+// host's token sends goes into either list, or it could have others named, or crowd their failures out.
+func (in *Intake) speaksOfOthers() bool {
+	return in.batch.Kind == batch.Push && !in.batch.Imported && !in.batch.Confined()
+}
+
+func (r *Roster) listFailure(in *Intake, began int64) {
+	if in.speaksOfOthers() && len(r.began) < maxElsewhere {
+		r.began = append(r.began, began)
+	}
+}
+
 // noteBareEndings takes a push once its samples have extended their series.
 func (r *Roster) noteBareEndings(in *Intake) {
 	p, noted := in.Producer, batch.Never
@@ -67,7 +79,7 @@ func (r *Roster) unlistEnding(p *Producer, at int64) {
 // relistElsewhere makes both lists anew from a producer in a checkpoint.
 func (r *Roster) relistElsewhere(p *Producer) {
 	for _, f := range p.failures {
-		if up, known := p.Find(f.up); known && p.collectorOf(&p.series[up]) == nil && f.heard+unexplainedLife >= r.clock {
+		if !f.confined && !f.up.IsEmpty() && f.heard+unexplainedLife >= r.clock {
 			r.began = append(r.began, f.from)
 		}
 	}

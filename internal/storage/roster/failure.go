@@ -27,6 +27,7 @@ type failure struct {
 	up       labels.Labels // empty if it is another producer's, and a gateway has told us, or another replica's
 	from, to int64         // the first scrape that failed, and the first that did not, or batch.Forever
 	heard    int64         // the log time of its last news
+	confined bool          // it explains no markers of other producers; see speaksOfOthers
 }
 
 func (f failure) open() bool { return f.to == batch.Forever }
@@ -40,11 +41,11 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 	changed = batch.Span{From: batch.Forever, To: batch.Never}
 	change := func(from, to int64) { changed = batch.Span{From: min(changed.From, from-1), To: max(changed.To, to)} }
 	add := func(up labels.Labels, from, to int64) {
-		p.failures = append(p.failures, failure{up, from, to, r.clock})
+		p.failures = append(p.failures, failure{up, from, to, r.clock, !in.speaksOfOthers()})
 		change(from, to)
 		r.reopenRefused(p, from)
-		if !up.IsEmpty() && in.isLivePush() && len(r.began) < maxElsewhere {
-			r.began = append(r.began, from)
+		if !up.IsEmpty() {
+			r.listFailure(in, from)
 		}
 	}
 	var open map[labels.Labels]int
@@ -97,12 +98,6 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 				add(labels.EmptyLabels(), t, batch.Forever)
 			}
 			r.unlistEnding(p, t)
-		}
-		for _, zero := range in.standby { // Each replica meets a failure at a scrape of its own.
-			n, fails := open[p.name(zero.Series)]
-			if interval := p.series[zero.Series].usual(firstInterval); len(r.began) < maxElsewhere && (!fails || zero.T <= p.failures[n].from+interval+jitter(interval)) {
-				r.began = append(r.began, zero.T)
-			}
 		}
 	}
 	if unordered {

@@ -17,8 +17,8 @@ import (
 //
 //  1. A series was in one scrape of its target, and is not in the next. That is kept in Producer.unexplained, as
 //     Overdue from the one to the other, with the number of the collector that made the second in place of an interval.
-//  2. The collector has sealed a whole interval past that scrape, so no other batch or target of its own has the series.
-//     It gets a stale marker at the time of that scrape, whose up then says whether it has ended or is failing.
+//  2. The collector has sealed a whole interval past that scrape, and a scrape of the target in its present epoch, so no other batch
+//     or target of its own has the series. It gets a stale marker at the time of the first, whose up then says whether it has ended or is failing.
 
 // A scrapeLog is the times of the scrapes that have had each of a producer's series, from its newest saved one on.
 type scrapeLog struct {
@@ -85,13 +85,29 @@ func (r *Roster) markForgotten(in *Intake) {
 	}
 	silent := func(c *stream) bool { return r.clock > max(c.heard, r.listening)+p.times.Overdue.Milliseconds() }
 	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
+	// An earlier epoch may have lost a part of a scrape, so only one of this epoch that has been sealed is known to be whole.
+	whole := func(w int32) bool {
+		s := &p.series[w]
+		return s.stream == in.number && !s.has(unsealed) && s.last <= b.Seal
+	}
+	// A series with no up does not show its target, so that takes all that were in the scrape or have come since.
+	newestInDoubt := sync.OnceValue(func() (newest int64) {
+		for w := range p.series {
+			s := &p.series[w]
+			if c := p.collectorOf(s); c != nil && (c == in.stream || silent(c)) && s.status < failing && !s.has(stamped|stale) && !whole(int32(w)) {
+				newest = max(newest, s.last)
+			}
+		}
+		return newest
+	})
 	// The collector that made the scrape speaks for it, or else the one that has taken over the target from that.
 	speaks := func(a *Absence, i int32) bool {
-		if n := a.interval; n == int64(in.number) || n < 1 || n > int64(len(p.streams)) || !silent(&p.streams[n-1]) {
-			return n == int64(in.number)
+		if n := a.interval; n != int64(in.number) && (n < 1 || n > int64(len(p.streams)) || !silent(&p.streams[n-1])) {
+			return false
+		} else if own := targets().of(i); own != nil {
+			return slices.ContainsFunc(own, whole)
 		}
-		own := targets().of(i)
-		return own == nil || slices.ContainsFunc(own, func(up int32) bool { return p.series[up].stream == in.number })
+		return newestInDoubt() < a.To
 	}
 	for _, a := range p.unexplained {
 		if !lacked(a) {
@@ -104,7 +120,7 @@ func (r *Roster) markForgotten(in *Intake) {
 			case c == nil || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
 			case b.Kind != batch.Sequenced || min(b.Seal, r.clock) < a.To+interval+jitter(interval)+2*s.slack():
 				continue
-			case c != in.stream && !silent(c), !speaks(a, i):
+			case c != in.stream && (!silent(c) || in.stream.beside&streamBit(s.stream) != 0), !speaks(a, i):
 				continue // Another collector may yet have it.
 			default:
 				in.mark(i, a.To)

@@ -78,6 +78,12 @@ func (r *Roster) elect(in *Intake) {
 			if state.has(isUp) && s.isZero() {
 				in.standby = append(in.standby, s)
 			}
+			if state.has(isUp) && r.mended() { // Each replica meets a failure at a scrape of its own, and only that leaves markers.
+				if s.isZero() && !state.standbyDown {
+					r.listFailure(in, s.T)
+				}
+				state.standbyDown = s.isZero()
+			}
 			return true
 		}
 		if r.mended() || s.T > state.last || p.fill(s) {

@@ -345,13 +345,11 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	r.extendAll(in, isUp, 0)
 	r.clearMarkers(in, ups)
 	r.clearGaps(in)
-	if in.isLivePush() {
+	if in.speaksOfOthers() {
 		r.noteBareEndings(in)
 	}
 	in.failed = failed.From < failed.To
 }
-
-func (in *Intake) isLivePush() bool { return in.batch.Kind == batch.Push && !in.batch.Imported }
 
 // extendAll takes the saved samples of the series that have, among some flags, just those wanted.
 func (r *Roster) extendAll(in *Intake, among, wanted seriesFlags) {

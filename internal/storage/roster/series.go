@@ -44,6 +44,8 @@ type series struct {
 	alike  uint8 // its latest gaps that are alike, while it has a former interval
 	pushes uint8 // of its samples in a row that others have sent in place of its collector, or onlyImported
 	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
+
+	standbyDown bool // it is an up, and the last of it from a replica that it does not follow was 0
 }
 
 // centis is a short time in hundredths of a second.

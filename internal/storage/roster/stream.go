@@ -19,10 +19,13 @@ type stream struct {
 	sealed            int64   // what the collector has promised
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
+	beside            uint64  // the streams that it has run side by side with, and so never speaks for; see streamBit
 
 	exports bool // it is an OTLP resource, and no collector
 	splits  bool // its requests have proved not to be whole exports
 }
+
+func streamBit(number uint8) uint64 { return 1 << (number - 1) }
 
 // findStream returns the number by which series refer to a batch's stream, or 0 and nil. A collector draws its
 // ID and a resource's is a hash, so the two may have the same.
@@ -43,6 +46,9 @@ func (p *Producer) addStream(b *batch.Batch, clock int64) (uint8, *stream) {
 		quietest := slices.MinFunc(p.streams, func(a, b stream) int { return int(a.heard - b.heard) })
 		i = slices.IndexFunc(p.streams, func(c stream) bool { return c.heard == quietest.heard })
 		p.eachOf(uint8(i+1), func(_ int32, s *series) { s.stream, s.flags = 0, s.flags|unsealed })
+		for n := range p.streams {
+			p.streams[n].beside &^= streamBit(uint8(i + 1))
+		}
 	}
 	p.streams[i] = stream{id: b.Stream, heard: clock, sealed: batch.Never, exports: b.Kind == batch.Push}
 	return uint8(i + 1), &p.streams[i]
@@ -89,6 +95,11 @@ func (r *Roster) join(in *Intake) {
 	}
 	if p.lastCollector != b.Stream { // This collector's partials lack what another has sent.
 		p.lastCollector, p.foreign = b.Stream, max(p.foreign, p.through)
+		for n := range p.streams {
+			if r.mended() && b.Seq > 1 && p.streams[n].heard >= in.stream.heard {
+				in.stream.beside |= streamBit(uint8(n + 1))
+			}
+		}
 	}
 }
 

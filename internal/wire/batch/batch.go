@@ -43,7 +43,7 @@ const (
 type Batch struct {
 	Producer string
 	Kind     Kind
-	Epoch    uint64 // Sequenced and sign-off: as granted by Open
+	Epoch    uint64 // Sequenced and sign-off: as granted by Open. Push: see Confined
 	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch
 
 	Stream    Stream    // the collector or, for a Push that is a whole OTLP export, the resource
@@ -64,6 +64,10 @@ type Batch struct {
 	Since    int64      // the partials saw every sample of this epoch that they read after this time
 	Partials []Partials // in order, for steps after the previous batch's seal, up to this one's
 }
+
+// Confined reports whether a Push is from a sender that may write only one host, and so says nothing about other producers.
+// Its epoch tells, which a Push has no other use for, and which earlier versions ignore.
+func (b *Batch) Confined() bool { return b.Kind == Push && b.Epoch != 0 }
 
 // A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
 type Stream uint32

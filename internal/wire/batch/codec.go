@@ -159,6 +159,14 @@ func HeaderOf(encoded []byte) (Header, error) {
 	return h, r.Err()
 }
 
+// Confine makes an encoded Push one that is Confined, in place. It leaves any other batch as it is.
+func Confine(encoded []byte) {
+	r := codec.NewDecoder(encoded)
+	if h := readHeader(&r); r.Err() == nil && h.Kind == Push && h.Epoch == 0 {
+		encoded[len(encoded)-r.Len()-1] = 1 // The header ends with the epoch.
+	}
+}
+
 func readHeader(r *codec.Decoder) Header {
 	readVersion(r)
 	h := Header{Producer: r.Text(), Kind: Kind(r.Byte())}

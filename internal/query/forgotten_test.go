@@ -1,0 +1,77 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+)
+
+// scraped sends a collector's batch that states its series' interval, as at a first scrape. A seal of 0 makes it one from a spool.
+func (s *scene) scraped(by *sender, at, seal int, text string) {
+	b := batch.Batch{Producer: "a", Kind: batch.Resend, Stream: by.stream}
+	for i, series := range querytest.Series(s.t, fromStart(at), 0, text) {
+		b.Samples.Add(series.Metric, series.Floats, nil)
+		b.Samples.Notes = append(b.Samples.Notes, batch.Note{T: fromStart(at), Series: uint32(i), Kind: batch.Scraped, Interval: uint32(by.every) * 1000})
+	}
+	if seal != 0 && by.epoch == 0 {
+		by.epoch = s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: by.stream, Seq: uint64(s.Now())}).Epoch
+	}
+	if seal != 0 {
+		by.seq++
+		b.Kind, b.Epoch, b.Seq, b.Seal = batch.Sequenced, by.epoch, by.seq, fromStart(seal)
+	}
+	if v := s.Send(&b); v.Outcome != batch.Saved {
+		s.t.Fatalf("%s at %d: %+v", text, at, v)
+	}
+}
+
+// A scrape that is too large for one batch can lose a part with its collector, and a spool that is re-dated loses the series that
+// their targets have dated. The next run then seals before its first scrape, which has the series as ever.
+func TestTheShardMarksNoSeriesThatAnEarlierRunHasOnlyLost(t *testing.T) {
+	for _, witness := range []string{"up", "y"} { // Under honor_labels, there is no up.
+		for _, spooled := range []bool{false, true} {
+			t.Run(fmt.Sprint(witness, spooled), func(t *testing.T) {
+				s, part := newScene(t, `sum(x)`), witness+"{instance='a',job='j'} 1"
+				c := &sender{series: part + "\nx{instance='a',job='j'} 1", every: 30, scrapes: true, stream: 1}
+				s.senders["c"], s.senders["b"] = c, &sender{series: "x{instance='b'} 1", every: 5}
+				s.until(149)
+				delete(s.senders, "c")
+				s.until(150)
+				if !spooled {
+					s.scraped(c, 150, 145, part)
+				}
+				s.until(250)
+				for at := 150; spooled && at < 250; at += 30 {
+					s.scraped(c, at, 0, part)
+				}
+				s.senders["c"], c.epoch, c.seq = c, 0, 0
+				s.until(400)
+				s.wantNamed(`sum(x)`, 200, true)
+				s.want(`sum(x)`, 400, "2")
+			})
+		}
+	}
+}
+
+// The second does not keep x. It restarts just as the first is cut off.
+func TestACollectorThatRestartsDoesNotEndTheSeriesOfItsTwin(t *testing.T) {
+	s, up := newScene(t, `sum(x)`), "up{instance='a',job='j'} 1"
+	second := &sender{series: up, every: 10, delay: 3, scrapes: true, stream: 2}
+	s.senders["first"] = &sender{series: up + "\nx{instance='a',job='j'} 1", every: 10, scrapes: true, stream: 1}
+	s.senders["second"], s.senders["b"] = second, &sender{series: "x{instance='b'} 1", every: 5}
+	s.until(95)
+	delete(s.senders, "second")
+	s.until(100)
+	delete(s.senders, "first")
+	s.Restart()
+	s.Backfill()
+	s.until(107)
+	second.epoch, second.seq = 0, 0
+	s.scraped(second, 107, 107, up)
+	s.until(111)
+	s.senders["second"] = second
+	s.until(200)
+	s.wantNamed(`sum(x)`, 180, true)
+}
