@@ -90,16 +90,18 @@ func (d *dating) redate(encoded []byte, by int64, format int) []byte {
 }
 
 // A loneRun is one that began without the cluster, and has spooled scrapes by a clock that nobody has checked since.
-// The machine's uptime tells a later run whether that was right, unless it has rebooted.
+// The machine's uptime tells a later run whether that was right. After a reboot, any sign of a wrong clock must do.
 type loneRun struct {
 	Boot    string
 	Booted  int64  // when that was by its clock, in Unix milliseconds
 	Segment uint64 // its first in the spool
+	Suspect bool   // the machine's clock has differed from its own, or from the cluster's
 }
 
 func thisRun(c *clock.Clock, segment uint64) loneRun {
 	uptime := clock.ReadUptime()
-	return loneRun{uptime.Boot, c.Now().Add(-uptime.Elapsed).UnixMilli(), segment}
+	suspect := c.Misdated() > 0 || time.Since(c.Now()).Abs() > clock.Misdating
+	return loneRun{uptime.Boot, c.Now().Add(-uptime.Elapsed).UnixMilli(), segment, suspect}
 }
 
 func readLoneRuns(dir string) (runs []loneRun) {
@@ -113,7 +115,7 @@ func readLoneRuns(dir string) (runs []loneRun) {
 func saveLoneRuns(dir string, runs []loneRun) {
 	path := filepath.Join(dir, loneRunsFile)
 	text, _ := json.Marshal(runs)
-	if len(runs) == 0 || os.WriteFile(path+".new", text, 0o600) != nil || os.Rename(path+".new", path) != nil {
+	if len(runs) == 0 || keep(path, string(text)) != nil {
 		_ = os.Remove(path) // Their scrapes are then sent as they are.
 	}
 }
@@ -122,7 +124,12 @@ func saveLoneRuns(dir string, runs []loneRun) {
 func misdatedRuns(earlier []loneRun, right loneRun) (segments [][2]uint64) {
 	for i, run := range earlier {
 		next := slices.Concat(earlier[i+1:], []loneRun{right})[0]
-		if off := time.Duration(run.Booted-right.Booted) * time.Millisecond; run.Boot != "" && run.Boot == right.Boot && off.Abs() > clock.Misdating {
+		off := time.Duration(run.Booted-right.Booted) * time.Millisecond
+		wrong := off.Abs() > clock.Misdating
+		if run.Boot == "" || run.Boot != right.Boot {
+			wrong = run.Boot != "" && off > clock.Misdating || right.Suspect || slices.ContainsFunc(earlier[i:], func(r loneRun) bool { return r.Suspect })
+		}
+		if wrong {
 			segments = append(segments, [2]uint64{run.Segment, next.Segment})
 		}
 	}

@@ -156,6 +156,12 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 	defer cancel()
 	wg.Go(func() {
 		defer cancel()
+		for link.ProducerLabel() == "" && pause.Until(ctx, link.Connected(), time.Second) {
+			if run := thisRun(link.Clock(), sp.FirstOfThisRun()); run.Suspect && link.Clock().Misdated() == link.misdated { // The wall clock has jumped.
+				saveLoneRuns(cfg.Dir, append(slices.Clip(link.earlier), run))
+				break
+			}
+		}
 		if link.confirm(ctx) == nil {
 			saveLoneRuns(cfg.Dir, nil)
 		}

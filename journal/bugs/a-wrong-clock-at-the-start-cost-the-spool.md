@@ -9,4 +9,4 @@ Some are still dropped, since nothing says how far off they are: the series that
 
 **Test.** `TestAHostThatStartsWrongAndAloneSavesNothingMisdated`, `TestRedatingMovesAllButWhatTargetsHaveDated` and `TestRedatingThisRunsBatchesLeavesThoseOfTheRunBefore`.
 
-**Cost.** A pause of over 10 s in which all of a machine's clocks stood still, before its collector has ever reached the cluster, looks like a clock that was behind. The scrapes from before it are then dated too late.
+**Cost.** A pause of over 10 s in which all of a machine's clocks stood still, before its collector has ever reached the cluster, looks like a clock that was behind. The scrapes from before it are then [dated too late](scrapes-before-the-first-contact.md).

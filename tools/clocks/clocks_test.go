@@ -295,3 +295,23 @@ func TestTheSpoolOfAnEarlierRunThatWasWrongAndAloneIsNotSaved(t *testing.T) {
 	s.startCollector(dir)
 	s.scrapes()
 }
+
+// Should the machine reboot before the cluster is back, that note is all that speaks against the spool.
+func TestARunThatIsAloneNotesAJumpOfItsClock(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "host")
+	harness.SetClock(t, dir, -5*time.Minute)
+	harness.Start(t, harness.Vouch(), "collector", "--servers", "http://"+testkit.Address(testkit.Ports(t)), "--dir", dir,
+		"--config", harness.File(t, "prometheus.yml", "scrape_configs: []"))
+	await := func(want string) {
+		harness.Eventually(t, func() error {
+			if text, _ := os.ReadFile(filepath.Join(dir, "lone-runs")); !strings.Contains(string(text), want) {
+				return fmt.Errorf("it has noted %q", text)
+			}
+			return nil
+		})
+	}
+	await(`"Suspect":false`)
+	harness.SetClock(t, dir, 0)
+	await(`"Suspect":true`)
+}
