@@ -113,6 +113,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [promise-check-2](promise-check-2.md): the same check repeated after those fixes, with a second reading of the breaches that were put down to the recorder
 - [promise-check-3](promise-check-3.md): the check before the last fixes, which also covers PromQL against Prometheus, overload, many rules and retention by size
 - [changed-checks](changed-checks.md): a second reading of the checks that changed in 0.3.0, and which of them are weaker than they should be
+- [changed-checks-2](changed-checks-2.md): the same for the checks that were changed after that reading
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
 - [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents
 - [ci](ci.md): tests that pass on a busy machine

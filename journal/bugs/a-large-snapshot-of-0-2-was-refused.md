@@ -6,6 +6,6 @@
 
 **Fix.** A snapshot is loaded, and restored, whatever its size. The next record trims the ended alerts to their bound, and a rule's runs expire in 15 minutes.
 
-**Test.** `TestASnapshotThatAnOlderVersionWroteIsNotRefusedForItsSize` in `internal/log/statelog`.
+**Test.** `TestASnapshotThatAnOlderVersionWroteIsNotRefusedForItsSize` in `internal/log/statelog`. A backup whose ledger was padded to 1.1 GiB was also restored once onto three real servers, in 7 s.
 
 **Cost.** Loading such a snapshot takes a few times its size in memory, outside `--memory`.

@@ -1,0 +1,13 @@
+# Checks that were changed, second reading
+
+Each row is the verdict of somebody who did not write the change.
+
+| check | verdict |
+| --- | --- |
+| The restore among the incidents of `tools/alerts` | Weaker than its first form, which counted `VouchRulesUnknown` as false. That page is true to the letter: the samples are gone, and a rule is held back for it. So it is now judged as in "all samples are lost", while `up == 0` still counts as false. It does wake somebody though all is well, and docs/alerts.md now says so. |
+| The known issues on changing members, on an import just before a restart and on archived namesakes | Stricter. Each is now a plain test that demands the same, in more cases. `withChangingMembers` only gained an optional argument. |
+| `TestSendersSpeakAgainstAJumpOfAllServers` | Sound. Both halves were seen to fail with the servers deaf to witnesses. |
+| The promise check's pair, which now waits for a full window | As strict. The counts that failed were the run's first, of a window that began before the first scrape, and that run found no hole. |
+| The promise check's deploy to another zone, whose producers now have the label of a pod | Narrower, and rightly. A host in another zone replaces none, or a dead one would not page. The script does not check that it does page. |
+| The promise check's oracle for `--retention-bytes`, which compares floats | As strict. The sums pass 2^53, and it demands the correctly rounded one exactly, as the interface does. |
+| The promise check's limits | They hide no bug. A query of 7 MiB is over that server's share of `--memory`, as docs/api.md allows. A push of 17 MiB got its 413 in 200 of 200 tries with Go's client too. The 80,000 points of an export include its metrics, which docs/collectors.md now says. |
