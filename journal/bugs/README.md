@@ -62,6 +62,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A template that looked its host up in a query was cut short when many alerts fired](a-look-up-in-a-template-was-cut-short.md)
 - [Samples that were lost just after a series came back were clean](a-loss-after-a-return-was-clean.md)
 - [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)
+- [A lost scrape was clean in imported history with a short interval](a-loss-in-quick-history-was-clean.md)
 - [A virtual machine that was rolled back with its memory forked the log](a-machine-rolled-back-with-its-memory.md)
 - [A stale marker was an ending if its target's `up` began as 0 just after it](a-marker-before-a-first-zero-was-an-ending.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)

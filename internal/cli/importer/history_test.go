@@ -164,3 +164,22 @@ func TestAnImportWithoutUpEndsASeriesAtATimeForWhichUpWasPushed(t *testing.T) {
 	m := moved(t, all, slices.Concat(querytest.Between(all[:1], began+20*step, began+30*step), all[1:]), labels.MustNewMatcher(labels.MatchEqual, "__name__", "queue"))
 	m.expectWithheld(25, 14, 15, 16)
 }
+
+// At 5 s, a lost scrape is too short a gap to be named whatever its length, and these are no whole number of intervals.
+func TestALossIsNamedInQuickHistoryThatJitters(t *testing.T) {
+	for gap, lost := range map[int64]bool{8000: false, 9400: true, 10_600: true} {
+		s, at := promql.Series{Metric: labels.FromStrings("__name__", "queue", "instance", "h")}, int64(began)
+		for n := range 30 {
+			s.Floats = append(s.Floats, promql.FPoint{T: at, F: 1})
+			if at += 5000; n == 15 {
+				at += gap - 5000
+			}
+		}
+		m := moved(t, []promql.Series{s}, nil)
+		a, err := m.Ask("sum(count_over_time(queue[2m]))", querytest.At(began+125_000))
+		check(t, err)
+		if named := a.Certificate.Producers.AbsentCount > 0; named != lost {
+			t.Errorf("with a gap of %d ms, named is %t", gap, named)
+		}
+	}
+}

@@ -463,6 +463,8 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 	long := p.times.Overdue.Milliseconds()
 	if in.batch.Kind != batch.Push && s.delay == 0 { // A collector does not drift.
 		long = 0
+	} else if stated := int64(sample.stated); stated != 0 && stated == s.interval() { // An import has seen it keep that on both sides of the gap.
+		long = min(long, stated*3/4)
 	}
 	switch {
 	case s.status == ended && s.has(stale) && !s.has(isUp) && r.mended() && r.targetsOf(in).givenUp(r.targetsOf(in).of(i), s.last):
