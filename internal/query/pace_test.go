@@ -611,3 +611,15 @@ func TestEachOutageInABacklogIsNamedUntilItsNextSample(t *testing.T) {
 		s.wantNamed(`sum(count_over_time(x[1s])) or vector(0)`, at, named)
 	}
 }
+
+func TestASeriesThatWasGivenUpWithItsSampleOnTheWayHasAGap(t *testing.T) {
+	s := newScene(t)
+	s.senders["a"] = &sender{series: paced + "\ny{instance='a'} 1", every: 10}
+	s.until(50)
+	s.senders["a"].series = "y{instance='a'} 1"
+	s.until(375)
+	s.wantNamed(`sum(x)`, 375, false)
+	s.senders["late"] = &sender{series: paced, every: 10, delay: 20}
+	s.until(500)
+	s.wantNamed(`sum(count_over_time(x[1h]))`, 470, true)
+}

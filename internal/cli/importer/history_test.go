@@ -171,7 +171,8 @@ func TestALossIsNamedInQuickHistoryThatJitters(t *testing.T) {
 		s, at := promql.Series{Metric: labels.FromStrings("__name__", "queue", "instance", "h")}, int64(began)
 		for n := range 30 {
 			s.Floats = append(s.Floats, promql.FPoint{T: at, F: 1})
-			if at += 5000; n == 15 {
+			at += 5000
+			if n == 15 {
 				at += gap - 5000
 			}
 		}

@@ -473,10 +473,16 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		if s.has(stale) && !s.has(isUp) && r.mended() {
 			r.keepUnexplained(in, i, afterMarker(s.last, sample.T))
 		}
-		for _, a := range p.absences { // It had not ended after all, so later steps' windows lack that time too.
-			if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.series.has(i) {
-				r.noted.add(absenceSpan{Cause: Gap, Span: a.Span, interval: a.interval, untimed: a.untimed}, i)
+		revive := func(all []*Absence) { // It had not ended after all, so later steps' windows lack that time too.
+			for _, a := range all {
+				if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.series.has(i) {
+					r.noted.add(absenceSpan{Cause: Gap, Span: a.Span, interval: a.interval, untimed: a.untimed}, i)
+				}
 			}
+		}
+		revive(p.absences)
+		if r.mended() { // A sample from before it was given up has just cut its absence short.
+			revive(r.noted)
 		}
 	case s.has(stale) && r.mended():
 		if !s.has(isUp) {
