@@ -20,13 +20,15 @@ const (
 	// sideLabel is on the groups of an operand that is joined to other producers' series. Those say nothing of its
 	// own: kube-state-metrics may be complete for a workload of which every pod is dark.
 	sideLabel = "\xfeside"
+	// hiderLabel is the same for the left of an `or`, in the groups of other producers' series that it hides.
+	hiderLabel = "\xfehider"
 	// blindLabel is on a group that stands for several which cannot be told apart. It may lack nobody, since
 	// that producer may be all that one of them has.
 	blindLabel = "\xfeblind"
 )
 
 // unmarked returns the pattern of a group's results.
-var unmarked = drop(sideLabel, blindLabel)
+var unmarked = drop(sideLabel, hiderLabel, blindLabel)
 
 // A hop is one operator on the way from a selector up to its operand's results.
 type hop struct {
@@ -225,6 +227,9 @@ func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
 			if found, known := f.across(t, h, until); known {
 				for _, end := range found {
 					end.during = overlap(end.during, t.during)
+					if h.hides && !h.join.within && until == nil {
+						end.Pattern = end.with(hiderLabel, "")
+					}
 					ends = append(ends, end)
 				}
 				return ends

@@ -237,6 +237,19 @@ func TestASeriesOnTheLeftOfOrFeedsItsOwnGroup(t *testing.T) {
 	f.want(`sum by (depot) (x or on (depot, instance) y)`, 0.9, "big=20 pair=2 well=2 -dark -thin")
 }
 
+// Every host's x hides every other's, and so bears on the dark depot.
+func TestHidingADarkHostsSeriesDoesNotMakeItsGroupComplete(t *testing.T) {
+	f := playing(t, 8, func(at int, say func(string, ...any)) {
+		for i := range 40 {
+			if i > 1 || at < 5 {
+				say(`x{instance="h%d",job="j",depot=%q} 1`, i, map[bool]string{true: "dark", false: "lit"}[i < 2])
+			}
+		}
+	})
+	f.want(`sum by (depot) (x or on (job) x offset 15s)`, 0.9, "lit=38 -dark")
+	f.want(`sum without (instance, job) (x or ignoring (instance, depot) x offset 15s)`, 0.9, "lit=38 -dark")
+}
+
 // The two pods of the team "old" are dark for a while. Then they are handed to another team.
 func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
 	f := playing(t, 120, func(at int, say func(string, ...any)) {

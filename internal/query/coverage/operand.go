@@ -230,7 +230,7 @@ func (o *operand) groupsEver(s *source, l labels.Labels, f *follower, scratch Pa
 	for _, t := range f.follow(s, l, nil) {
 		if t.whole {
 			t.Pattern = t.spelled(o.by)
-		} else if t.blind && (!o.grouped || len(t.Pattern) < len(o.by)) {
+		} else if t.blind && (!o.grouped || len(unmarked(t.Pattern)) < len(o.by)) {
 			t.Pattern = t.with(blindLabel, "")
 		}
 		visit(s.marked(t.Pattern), t.during)
