@@ -4,6 +4,6 @@
 
 **Cause.** A trace showed that query copying 90 MB of points for 163 ms without a break, into one new slice. The runtime cannot interrupt a copy, and a collection spun on the other core until it could. The scan before it and the reply after it had been mended in the same way earlier.
 
-**Fix.** The points are copied a slab at a time.
+**Fix.** The points are copied a slab at a time. The reply to an instant query now grows in pieces too, as that to a range query did.
 
-**Test.** `TestALargeResultIsCopiedInPieces` in `internal/promql/engine`.
+**Test.** `TestALargeResultIsCopiedInPieces` in `internal/promql/engine`, and `TestALargeVectorLeavesNoGrowingToAppend` in `internal/wire/promjson`.

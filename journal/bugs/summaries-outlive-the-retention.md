@@ -6,6 +6,8 @@
 
 **Fix.** Refusing summaries to a query that reads before the horizon was tried. The sources then agree on one replica. But every graph that is longer than the retention, and every rule with such a window, goes to raw samples as a whole,
 which a large fleet cannot afford. And a point that had all its acknowledged samples gives way to one that lacks some.
+Withholding, from both sources, each step that reads before the horizon was tried too. It refuses for ever a window that is longer than the retention, which Prometheus answers. And one small disk then hides what all other servers still have.
+Computing a replica's summaries anew when it drops a file would not do either, since the other replicas copy them, and drop theirs at other times.
 Agreement on all servers takes a horizon that goes through the log and into the cut, and summaries that are computed anew each time it moves. That was not built.
 
 **Test.** `TestBothSourcesAgreeBeyondTheRetention` in `internal/query`, which is expected to fail.

@@ -52,7 +52,7 @@ func AppendArray[T any](dst []byte, items []T, appendItem func([]byte, T) []byte
 }
 
 func appendSample(dst []byte, s promql.Sample) []byte {
-	dst = AppendLabels(append(dst, `{"metric":`...), s.Metric)
+	dst = AppendLabels(append(makeRoom(dst), `{"metric":`...), s.Metric)
 	if s.H != nil {
 		dst = AppendHistogramPoint(append(dst, `,"histogram":`...), s.T, s.H)
 	} else {
