@@ -79,7 +79,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		reads.From = min(reads.From, a.reads(engine.Grid{Start: a.cut.taken, End: a.cut.taken}).From)
 	}
 	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
-	if err := a.lostSent(reads); err != nil {
+	if err := a.lostSent(); err != nil {
 		return err
 	}
 	demand := roster.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.taken), Staleness: a.req.MaxStaleness.Milliseconds(), Taken: a.cut.taken}

@@ -169,6 +169,7 @@ type attempt struct {
 	sent       *sentSeries       // nil unless its recorded names need more than their rules
 	unseenOwn  []string          // the selectors on the cluster's own names that leave out what was sent
 	shadowed   []string          // the selectors on recorded names that its expansion replaced
+	unexpanded string            // the query that has them
 	recorded   *archive.Contents // taken out of req, which the canary may ask again
 	unarchived bool              // it names a rule that has an archive, but reads only later steps
 	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.

@@ -62,7 +62,7 @@ func (a *attempt) findSent(ctx context.Context, expanded string) (*sentSeries, e
 	if len(replaced)+len(unseen) == 0 {
 		return nil, nil
 	}
-	a.shadowed = replaced
+	a.shadowed, a.unexpanded = replaced, a.req.Expr
 	q, err := a.cache.get(ctx, expanded, a.cfg.ProducerLabel, a.now, nil)
 	if err != nil {
 		return nil, err
@@ -82,9 +82,22 @@ func (a *attempt) findSent(ctx context.Context, expanded string) (*sentSeries, e
 
 // lostSent fails at a client's cut if samples under the query's recorded names have been deleted since. The expansion goes
 // by the series that there are now, so it may select none of those, and no read would notice.
-func (a *attempt) lostSent(reads batch.Span) error {
-	for i := 0; a.req.Cut != "" && a.shadowed != nil && i < len(a.shards); i++ {
-		guard := a.shards[i].Roster().Guard(a.cut.positions[i], reads)
+func (a *attempt) lostSent() error {
+	if a.req.Cut == "" || a.shadowed == nil {
+		return nil
+	}
+	asked, err := engine.Parse(a.unexpanded) // Its rules may look less far back than it does.
+	if err == nil {
+		asked, err = engine.Resolve(asked, a.req.Grid)
+	}
+	if err != nil {
+		return Invalid{err}
+	}
+	g := a.req.Grid
+	g.Start = min(g.Start, a.cut.taken) - a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
+	from, to := engine.Span(asked, g, a.req.Lookback)
+	for i, s := range a.shards {
+		guard := s.Roster().Guard(a.cut.positions[i], batch.Span{From: from - 1, To: to})
 		for _, selector := range a.shadowed {
 			if expr, err := engine.Parse(selector); err == nil {
 				guard.Cover(parser.ExtractSelectors(expr)[0])

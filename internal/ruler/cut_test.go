@@ -81,3 +81,18 @@ func TestDeletingWhatWasSentUnderARecordedNameEndsTheCutsThatHadIt(t *testing.T)
 		t.Errorf("it was %v, and is %v, %v", first.Value, again.Value, err)
 	}
 }
+
+// The rule looks back for a minute, and the selector on its name for five.
+func TestADeletionOutsideARulesWindowEndsTheCutsThatHadWhatWasSent(t *testing.T) {
+	d := newDesk(t, epoch-240_000)
+	d.Limits.Late, d.Limits.Retire = time.Minute, time.Minute
+	d.load("f", "groups: [{name: g, rules: [{record: r, expr: 'sum by (depot) (rate(x[1m]))'}]}]")
+	d.Push(querytest.Series(t, d.Now(), 0, `r{instance="edge"} 1`)...)
+	d.Advance(25 * time.Minute)
+	first := must(d.Ask(`r`, querytest.At(epoch)))
+	d.Rig.Delete(`r`, batch.Span{From: batch.Never, To: epoch - 180_000})
+	again, err := d.Ask(`r`, querytest.At(epoch), func(r *query.Request) { r.Cut = first.Certificate.Cut })
+	if len(values(first)) != 1 || again.Certificate.Refused != refusal.CutExpired {
+		t.Errorf("it was %v, and is %v, %v", first.Value, again.Value, err)
+	}
+}
