@@ -11,3 +11,9 @@ Each row is the verdict of somebody who did not write the change.
 | The promise check's deploy to another zone, whose producers now have the label of a pod | Narrower, and rightly. A host in another zone replaces none, or a dead one would not page. The script does not check that it does page. |
 | The promise check's oracle for `--retention-bytes`, which compares floats | As strict. The sums pass 2^53, and it demands the correctly rounded one exactly, as the interface does. |
 | The promise check's limits | They hide no bug. A query of 7 MiB is over that server's share of `--memory`, as docs/api.md allows. A push of 17 MiB got its 413 in 200 of 200 tries with Go's client too. The 80,000 points of an export include its metrics, which docs/collectors.md now says. |
+| The fault suite's `mayForget` | Stricter. A deletion no longer excuses `cut_expired`. |
+| The random world of `internal/query`, and its collector | As strict. Both drop a histogram's empty buckets, as shards and collectors do. Every other value must still be equal. |
+| The naive twin in `internal/query/coverage` | As strict for the counting. It shares the following of joins with the code, as before, so only the scripted tests check partners' lifetimes. |
+| `TestNewcomersWaitWhileWeHaveYetToReadTheOldest` | As strict. A request that has been read and not parsed must now hold newcomers up, and must stop doing so well before its turn would end. |
+| `TestARequestThatAwaitsItsCheckIsNotClosedForANewcomer`, `TestTheRateOfAGaugeHistogramCountsAsInPrometheus`, `TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead` | Stricter. They were expected to fail, and now demand the same or more. |
+| `TestCorpusIsAnsweredFromSummaries` | Stricter. It no longer renames `ALERTS`. |

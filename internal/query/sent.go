@@ -114,10 +114,11 @@ func (a *attempt) lostSent() error {
 func (a *attempt) newSent(ctx context.Context) *sentSeries {
 	g := a.req.Grid
 	g.Start = min(g.Start, a.now)
-	from := g.Start - engine.Lookback.Milliseconds()
+	from := g.Start
 	if len(a.query.selectors) > 0 {
 		from = min(from, a.reads(g).From)
 	}
+	from -= engine.Lookback.Milliseconds() // A rule's window may be shorter than that of a selector on its name.
 	s := &sentSeries{attempt: a, ctx: ctx, span: batch.Span{From: from - a.req.MaxStaleness.Milliseconds(), To: batch.Forever}, asked: a.req.Expr, results: a.req.results}
 	if s.results == nil {
 		s.results = map[string]*knownResults{}

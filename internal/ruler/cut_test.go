@@ -96,3 +96,14 @@ func TestADeletionOutsideARulesWindowEndsTheCutsThatHadWhatWasSent(t *testing.T)
 		t.Errorf("it was %v, and is %v, %v", first.Value, again.Value, err)
 	}
 }
+
+func TestWhatWasSentUnderARecordedNameIsFoundALookbackBeforeItsOffset(t *testing.T) {
+	d := newDesk(t, epoch-240_000)
+	d.Limits.Late, d.Limits.Retire = time.Minute, time.Minute
+	d.load("f", "groups: [{name: g, rules: [{record: r, expr: 'sum by (depot) (rate(x[1m]))'}]}]")
+	d.Push(querytest.Series(t, d.Now(), 0, `r{instance="edge"} 1`)...)
+	d.Advance(25 * time.Minute)
+	if a := must(d.Ask(`r offset 20m`, querytest.At(epoch+1200_000))); len(values(a)) != 1 {
+		t.Errorf("it is %v, with the warnings %q", a.Value, a.Warnings)
+	}
+}

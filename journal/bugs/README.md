@@ -282,6 +282,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector whose servers were of two clusters sent to either](seeds-of-two-clusters.md)
 - [Some simulated runs named or withheld too much](seeds-that-name-too-much.md)
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](sent-alerts-are-hidden.md)
+- [A series that was sent under a recorded name was missed just beyond its rule's window](sent-series-beyond-a-rules-window.md)
 - [A series that went while its collector lost its folder was named for five minutes](series-that-goes-with-a-lost-folder.md)
 - [One refused series with 60,000 labels stopped a shard](series-with-many-labels.md)
 - [A series that had stopped did not end while its shard kept having short outages](short-outages-kept-a-series-from-ending.md)
