@@ -38,9 +38,17 @@ func (a *attempt) lost(yield func(batch.Span) bool) {
 // warnOfLoss is for the series that nobody can be named for, since all word of them was lost too.
 func (a *attempt) warnOfLoss() {
 	read := batch.Span{From: batch.Forever, To: batch.Never}
-	for span := range a.lost {
-		if a.readsAnyOf(span) {
+	note := func(span batch.Span) {
+		if !a.query.onlyAlerts && a.readsAnyOf(span) {
 			read = batch.Span{From: min(read.From, span.From), To: max(read.To, span.To)}
+		}
+	}
+	for span := range a.lost {
+		note(span)
+	}
+	for _, s := range a.shards {
+		for _, span := range s.Roster().Doubted() {
+			note(span)
 		}
 	}
 	if read.From >= read.To {
@@ -51,7 +59,7 @@ func (a *attempt) warnOfLoss() {
 		when = "between " + timeText(read.From) + " and " + timeText(min(read.To, a.now))
 	}
 	a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(
-		"Vouch: a restore or a recovery may have lost samples from %s, which the query reads, so whole series may be missing from those points.", when))
+		"Vouch: a restore, a recovery or a failure of disks may have lost samples from %s, which the query reads, so whole series may be missing from those points.", when))
 }
 
 func (a *attempt) readsAnyOf(span batch.Span) bool {

@@ -109,3 +109,50 @@ func TestTimeThatOnlyTheStoreKnowsToBeLostIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// The second shard is read through a mirror.
+func TestTimeThatIsOnlyDoubtedGivesAWarningAndNoMore(t *testing.T) {
+	for shard := range 2 {
+		t.Run(fmt.Sprint("shard ", shard), func(t *testing.T) {
+			s := newScene(t, `sum(errors)`)
+			s.until(100)
+			s.Shards[shard].Doubt(fromStart(200))
+			s.until(1000)
+			for range 2 {
+				for at, doubted := range map[int]bool{90: false, 150: true, 900: false} {
+					a, err := s.Ask(`sum(errors) or vector(0)`, querytest.At(fromStart(at)))
+					if err != nil || strings.Contains(strings.Join(a.Warnings, " "), "may have lost") != doubted {
+						t.Errorf("the answer at %d has the warnings %q (%v)", at, a.Warnings, err)
+					}
+					for _, rule := range []string{`absent(errors)`, `(sum(errors) or vector(0)) < 1`} {
+						a, err = s.Ask(rule, querytest.At(fromStart(at)), func(r *query.Request) { r.Alerting = true })
+						if err != nil || len(a.Withheld) > 0 {
+							t.Errorf("for a rule, %s at %d withholds %v (%v)", rule, at, a.Withheld, err)
+						}
+					}
+				}
+				s.Restart()
+				s.Backfill()
+			}
+		})
+	}
+}
+
+func TestADoubtNamesOnlyTrueHolesAndGivesNoEpochTwice(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	s.senders["steady"] = &sender{series: `x{instance="a"} 1`, every: 5}
+	s.until(95)
+	young := &sender{series: `y{instance="a"} 1`, stream: 2}
+	s.send(young, 95, young.series)
+	s.ShardOf("a").Doubt(fromStart(108))
+	s.Jump(fromStart(108))
+	s.Restart()
+	young.every, s.senders["young"] = 15, young
+	s.send(young, 105, young.series)
+	s.until(200)
+	s.wantNamed(`sum(count_over_time(x[3m]))`, 190, true)
+	s.wantNamed(`sum(y)`, 100, false)
+	if v := s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: 3, Seq: 1}); v.Epoch <= uint64(fromStart(108)) {
+		t.Errorf("the epoch %d may have been given out in the time that is doubted", v.Epoch)
+	}
+}

@@ -176,7 +176,7 @@ func (r *replica) seekWitness() {
 // markLoss has a new leader begin with an empty entry. To a reader, that stands for any that are missing there.
 func (r *replica) markLoss() {
 	r.node.cfg.Logger.Warn("one server has rebooted and another has lost its disk, so nobody can tell whether the first one's volume was rolled back; "+
-		"answers name the time without a leader as lost; if it was rolled back, repeat the changes of queries and rules since", "stream", r.node.streams[r.stream])
+		"answers warn of the time without a leader; if it was rolled back, repeat the changes of queries and rules since", "stream", r.node.streams[r.stream])
 	_ = r.raft.Propose(header{Append, 1, r.Last.Position + 1}.appendTo(nil)) // A new leader refuses nothing.
 }
 

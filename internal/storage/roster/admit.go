@@ -44,7 +44,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 	switch {
 	case b.Kind == batch.Open:
 		if c.nonce != b.Seq || c.epoch == 0 {
-			c.epoch, c.seq, c.nonce = max(c.epoch, r.epochFloor)+1, 0, b.Seq
+			c.epoch, c.seq, c.nonce = max(c.epoch, r.epochFloor, r.doubtFloor)+1, 0, b.Seq
 			p.foreign = max(p.foreign, p.through) // Another stream's partials may still count a sample that was refused as too far ahead.
 		}
 	case b.Kind == batch.Push || b.Kind == batch.Resend:
@@ -239,7 +239,7 @@ func (p *Producer) slow() bool { return p.state == Live && p.delay.millis() > le
 // LoseUntil is for a roster from a backup. Any producer may have had samples acknowledged since, which
 // it will not send again, so no series is complete from where it had got to until the restore.
 func (r *Roster) LoseUntil(restored int64) {
-	r.noteLost(restored)
+	r.lost.sure = withLost(r.lost.sure, r.lostUntil(restored))
 	// No epoch may be given out twice. A batch of the first use would take a place in the sequence,
 	// and the rightful one then be acknowledged as a replay. None has counted as fast as the clock.
 	r.epochFloor = max(r.epochFloor, uint64(max(restored, 0)))

@@ -53,7 +53,8 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarint64(r.epochFloor)
 	if r.mended() {
 		putOutages(&e.Encbuf, r.outages)
-		putSpans(&e.Encbuf, r.lost)
+		putLosses(&e.Encbuf, r.lost)
+		e.PutUvarint64(r.doubtFloor)
 	}
 	r.encodeMetadata(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
@@ -192,7 +193,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	}
 	if r.mended() {
 		r.outages = readOutages(&d.Decoder)
-		r.lost = readSpans(&d.Decoder)
+		r.lost, r.doubtFloor = readLosses(&d.Decoder), d.Uvarint64()
 	}
 	r.setLimits(limits)
 	r.decodeMetadata(&d.Decoder)

@@ -68,7 +68,7 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 		r.mu.RUnlock()
 		return dst, now.position
 	}
-	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published), outages: r.shownOutages, lost: r.Lost(), began: slices.Clone(r.shownBegan)}
+	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published), outages: r.shownOutages, lost: r.shownLost(), began: slices.Clone(r.shownBegan)}
 	r.mu.RUnlock()
 	return append(dst, b.encode(0, nil)), now.position
 }
@@ -86,7 +86,7 @@ func (b *update) encode(after uint64, has []published) Delta {
 	e.PutVarint64(b.clock)
 	if b.mended {
 		putOutages(&e.Encbuf, b.outages)
-		putSpans(&e.Encbuf, b.lost)
+		putLosses(&e.Encbuf, b.lost)
 		putTimes(&e.Encbuf, b.began, b.clock)
 	}
 	e.PutUvarint(len(b.metadata))

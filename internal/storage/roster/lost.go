@@ -13,13 +13,29 @@ import (
 // A restore or a recovery may lose series, and whole producers, that the roster has never seen. No absence can
 // stand for those, so the shard also keeps the time itself, and it concerns every query that reads it.
 //
+// Where a loss is only possible and seldom real, the time is kept apart as doubted. Answers warn of it, and that is all.
+//
 // Nothing that the roster decides depends on it. So it is noted in any format, and saved and sent from format.Mended on. Until then the store sees to that.
 
 // maxLost bounds the spans. Beyond it the two oldest are merged.
 const maxLost = 32
 
-// noteLost takes the time of the first record after a break. If that has none, Begin ends the span.
-func (r *Roster) noteLost(restored int64) {
+// losses are a shard's spans. The lists are replaced, never changed.
+type losses struct{ sure, doubted []batch.Span }
+
+// Doubt comes before the first record after a point at which the log may have lost some, with that record's time.
+// Nobody is named for it. If samples are gone, their series show that as they show any hole, and a collector's receipt leads to Lose.
+func (r *Roster) Doubt(until int64) {
+	r.lost.doubted = withLost(r.lost.doubted, r.lostUntil(until))
+	r.doubtFloor = max(r.doubtFloor, uint64(max(until, 0)))
+	for _, p := range r.producers {
+		p.foreign = max(p.foreign, until)
+		r.record(p)
+	}
+}
+
+// lostUntil takes the time of the first record after a break. If that has none, Begin ends the span.
+func (r *Roster) lostUntil(restored int64) batch.Span {
 	lost := batch.Span{From: r.clock, To: batch.Forever}
 	for _, p := range r.producers { // What they had yet to send by then may have had new series.
 		if p.state == Live {
@@ -32,36 +48,38 @@ func (r *Roster) noteLost(restored int64) {
 	if restored > r.clock {
 		lost.To = restored + r.nextSamples()
 	}
-	r.addLost(lost)
+	return lost
 }
 
 // Lose notes a loss that has come to light later. The span is the time in which the lost samples were acknowledged.
 func (r *Roster) Lose(span batch.Span) {
-	if slices.ContainsFunc(r.lost, func(known batch.Span) bool { return known.From <= span.From && span.To <= known.To }) {
+	if slices.ContainsFunc(r.lost.sure, func(known batch.Span) bool { return known.From <= span.From && span.To <= known.To }) {
 		return // Several servers may have found it out.
 	}
 	if span.From != batch.Never {
 		span.From -= r.nextSamples()
 	}
 	span.To += r.nextSamples()
-	r.addLost(span)
+	r.lost.sure = withLost(r.lost.sure, span)
 }
 
-func (r *Roster) addLost(lost batch.Span) {
-	all := append(slices.Clone(r.lost), lost) // Readers hold the old list.
+func withLost(spans []batch.Span, lost batch.Span) []batch.Span {
+	all := append(slices.Clone(spans), lost) // Readers hold the old list.
 	if len(all) > maxLost {
 		all[1] = batch.Span{From: min(all[0].From, all[1].From), To: max(all[0].To, all[1].To)}
 		all = all[1:]
 	}
-	r.lost = all
+	return all
 }
 
 // endLost comes with each record that has a time.
 func (r *Roster) endLost() {
-	for i, lost := range r.lost {
-		if lost.To == batch.Forever {
-			r.lost = slices.Clone(r.lost)
-			r.lost[i].To = r.clock + r.nextSamples()
+	for _, spans := range [...]*[]batch.Span{&r.lost.sure, &r.lost.doubted} {
+		for i, lost := range *spans {
+			if lost.To == batch.Forever {
+				*spans = slices.Clone(*spans)
+				(*spans)[i].To = r.clock + r.nextSamples()
+			}
 		}
 	}
 }
@@ -76,18 +94,30 @@ func (r *Roster) nextSamples() int64 {
 }
 
 // Lost lists the times for which a restore or a recovery may have lost samples of any series. The list is shared.
-func (r *Roster) Lost() []batch.Span {
+func (r *Roster) Lost() []batch.Span { return r.shownLost().sure }
+
+// Doubted is Lost for the times of Doubt.
+func (r *Roster) Doubted() []batch.Span { return r.shownLost().doubted }
+
+func (r *Roster) shownLost() losses {
 	if lost := r.publishedLost.Load(); lost != nil {
 		return *lost
 	}
-	return nil
+	return losses{}
 }
 
-func (r *Roster) showLost(lost []batch.Span) {
-	if !slices.Equal(lost, r.Lost()) {
+func (r *Roster) showLost(lost losses) {
+	if !slices.Equal(lost.sure, r.Lost()) || !slices.Equal(lost.doubted, r.Doubted()) {
 		r.publishedLost.Store(new(lost))
 	}
 }
+
+func putLosses(e *encoding.Encbuf, l losses) {
+	putSpans(e, l.sure)
+	putSpans(e, l.doubted)
+}
+
+func readLosses(d *codec.Decoder) losses { return losses{readSpans(d), readSpans(d)} }
 
 func putSpans(e *encoding.Encbuf, spans []batch.Span) {
 	e.PutUvarint(len(spans))

@@ -68,7 +68,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64(), mended: mended}
 	if mended {
 		b.outages = readOutages(&d.Decoder)
-		b.lost = readSpans(&d.Decoder)
+		b.lost = readLosses(&d.Decoder)
 		b.began = readTimes(&d.Decoder, b.clock)
 	}
 	for range d.Count() {

@@ -94,7 +94,7 @@ type update struct {
 	undescribed []batch.Metadata // dropped, before those were added
 	deletions   []deletion
 	outages     []batch.Span // all of them, if they have changed
-	lost        []batch.Span // all of them
+	lost        losses       // all of them
 	began       []int64      // the times at which pushed targets began to fail
 }
 

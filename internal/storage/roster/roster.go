@@ -50,7 +50,8 @@ type Roster struct {
 	listening    int64                       // timers count from here at the earliest
 	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
 	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
-	lost         []batch.Span                // see lost.go; replaced, never changed
+	doubtFloor   uint64                      // likewise of the last Doubt, which is no restore otherwise
+	lost         losses                      // see lost.go
 	producers    []*Producer
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
@@ -66,7 +67,7 @@ type Roster struct {
 	witnessRoom    int // what is left for the producers that have yet to be tidied; see witnesses
 	refusedBytes   int // see maxRefusedBytes
 	refusal        atomic.Pointer[Refusal]
-	publishedLost  atomic.Pointer[[]batch.Span]
+	publishedLost  atomic.Pointer[losses]
 	deletedAt      atomic.Uint64 // the position of the last deletion, published or not
 	deletionsNoted atomic.Uint64 // rises with each deletion, and again when that is published
 	lendsFrom      atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted

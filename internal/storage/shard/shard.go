@@ -125,6 +125,13 @@ func (s *Shard) Restored(logTime int64) {
 	}
 }
 
+// Doubt is Restored for a loss that nothing shows to be real.
+func (s *Shard) Doubt(logTime int64) {
+	if s.Publish() == nil {
+		s.roster.Doubt(logTime)
+	}
+}
+
 // Lose notes that samples which were acknowledged in a span of time are not in the log.
 func (s *Shard) Lose(span batch.Span) { s.roster.Lose(span) }
 

@@ -162,8 +162,10 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if until, blanked := f.blanks[e.Position-1]; blanked {
 		f.core.Restored(until)
 	}
-	if slices.Contains(f.breaks, e.Position-1) || f.afterEmpty && len(e.Data) > 0 {
+	if slices.Contains(f.breaks, e.Position-1) {
 		f.core.Restored(r.time)
+	} else if f.afterEmpty && len(e.Data) > 0 {
+		f.core.Doubt(r.time)
 	}
 	listened := r.time
 	if err != nil || r.has(fromMirror) {

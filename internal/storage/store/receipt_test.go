@@ -102,7 +102,7 @@ func TestASilenceHoldsNoRecord(t *testing.T) {
 	}
 }
 
-func TestAnEmptyEntryOfTheLogIsNamedAsLostTimeThoughTheStoreRestarts(t *testing.T) {
+func TestTheTimeOfAnEmptyEntryOfTheLogIsDoubtedThoughTheStoreRestarts(t *testing.T) {
 	t.Parallel()
 	n := startLone(t)
 	_, at := n.saveForReceipt("host")
@@ -113,8 +113,9 @@ func TestAnEmptyEntryOfTheLogIsNamedAsLostTimeThoughTheStoreRestarts(t *testing.
 	n.start()
 	n.stop()
 	n.start()
-	if !n.namesAsLost(marked) {
-		t.Errorf("the time after %d is not named", at)
+	roster := n.readers()[0].Roster()
+	if doubted := roster.Doubted(); len(doubted) != 1 || doubted[0].From > marked || doubted[0].To < marked || roster.Lost() != nil {
+		t.Errorf("after %d, %v is doubted and %v lost", at, doubted, roster.Lost())
 	}
 }
 
