@@ -4,6 +4,9 @@ Each row is the verdict of somebody who did not write the change.
 
 | check | verdict |
 | --- | --- |
+| The known issue of a rolled-back volume whose witness is emptied | It no longer demands that no position is used twice, which nothing that is left could ensure, but that a mark comes before the first. It still reads every replica from the start, and fails if two differ. It now has 24 seeds and any order of members. |
+| `TestDamageThatACheckpointCoversCostsNothing` | Stricter. It has its two cases, and both again through another server. |
+| The seeded bugs `old-disk-trusted`, `reboot-trusted` and `revoked-lease-used` | They seed the same bugs. The last also lengthens the lease on the rules, which would otherwise hide it. |
 | The restore among the incidents of `tools/alerts` | Weaker than its first form, which counted `VouchRulesUnknown` as false. That page is true to the letter: the samples are gone, and a rule is held back for it. So it is now judged as in "all samples are lost", while `up == 0` still counts as false. It does wake somebody though all is well, and docs/alerts.md now says so. |
 | The known issues on changing members, on an import just before a restart and on archived namesakes | Stricter. Each is now a plain test that demands the same, in more cases. `withChangingMembers` only gained an optional argument. |
 | `TestSendersSpeakAgainstAJumpOfAllServers` | Sound. Both halves were seen to fail with the servers deaf to witnesses. |
