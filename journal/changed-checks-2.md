@@ -20,3 +20,14 @@ Each row is the verdict of somebody who did not write the change.
 | `TestNewcomersWaitWhileWeHaveYetToReadTheOldest` | As strict. A request that has been read and not parsed must now hold newcomers up, and must stop doing so well before its turn would end. |
 | `TestARequestThatAwaitsItsCheckIsNotClosedForANewcomer`, `TestTheRateOfAGaugeHistogramCountsAsInPrometheus`, `TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead` | Stricter. They were expected to fail, and now demand the same or more. |
 | `TestCorpusIsAnsweredFromSummaries` | Stricter. It no longer renames `ALERTS`. |
+| `held` in the oracle | Stricter. The claim is held to the scrape's real length, and lapses with its collector. |
+| The oracle's excuse for refused samples | Stricter. It has the same length as before, but only for the refused series, and no longer joins the producer's lost time. |
+| The oracle's `Marked` | Sound. A marker of the shard's needs a scrape at its time, and fails the run if that scrape had the series. |
+| The ledger's `untimed` and `standing` | Each is looser only where the old check was wrong: two samples that were produced but did not both arrive show no interval, and a producer with one side of a join adds nothing to it. Neither is used to excuse a wrong value. |
+| `addTwin`, `importHistory` and `account` in the untidy fleets | The first and last remove what no real fleet does. The second removes something that one can do: history without a target's own dates, beneath samples with them. That case is no longer tried. |
+| Tests of forgotten series, which leave no room for witnesses | As strict. They expect the same, and forget as they did. |
+| `readsLost` in `tools/scale` | New, so stricter. It passes over a collector's single lost scrape, subqueries and `up`, and its spoiler therefore loses two. |
+| `Unscraped` in `tools/scale` | Looser, and rightly: the exporter makes up for a scrape that the collector really skipped. It allows withholding only, for that pause alone. Its test was seen to fail without either condition. |
+| `tools/absence` on every server | Stricter. Each comparison is made on all three. |
+| Four seeded patches | `old-disk-trusted` and `reboot-trusted` differ in context alone, and `backup-lacks-newest` only fixes which replica is asked. `revoked-lease-used` is weaker: it now seeds two bugs, so no scenario shows that the shards' lease alone is caught. All apply; none was run for this reading. |
+| The naive twin of coverage | As strict: it still demands equal results. It shares `CarriedOn` and `groupsEver` with the code, so it checks the bookkeeping and not those rules, which the fleets' ledger does. |

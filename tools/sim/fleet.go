@@ -310,6 +310,9 @@ func (s *source) scaleDown() bool {
 func (s *source) end(why string) {
 	s.tell("%s %s", s, why)
 	s.gone = true
+	for _, series := range s.live {
+		series.Removed(s.now)
+	}
 }
 
 func (s *source) harmServer() bool {

@@ -88,6 +88,7 @@ type Series struct {
 	samples  []sample // by time
 	ended    *sample  // the complete export that first left it out
 	failures []int64  // the first scrape of each, if the ledger is told
+	removed  int64    // when its target was, likewise
 }
 
 type sample struct {
@@ -158,6 +159,13 @@ func (s *Series) Failed(t int64) {
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
 	s.failures = append(s.failures, t)
+}
+
+// Removed notes when its target was removed. Its stale marker has the time of the next scrape.
+func (s *Series) Removed(t int64) {
+	s.ledger.mu.Lock()
+	defer s.ledger.mu.Unlock()
+	s.removed = cmp.Or(s.removed, t)
 }
 
 // Sent notes that the sample of a time has left its sender.

@@ -50,6 +50,9 @@ func (c *check) lapsed(s *Series, last, t int64) bool {
 func (c *check) endedBy(s *Series, t int64) bool {
 	lapsed := func(s *Series) bool { return c.lapsed(s, c.lastBy(s, t).t, t) }
 	i, _ := s.search(t + 1)
+	if s.removed != 0 && s.removed <= t { // A sign-off has the time of its collector's last seal, which is a little before its scrape's.
+		i, _ = s.search(t + overdue)
+	}
 	signedOff := i > 0 && s.samples[i-1].marker() && s.Scraped && s.samples[i-1].sent == Never
 	return lapsed(s) || signedOff || s.ended != nil && s.ended.t <= t || !slices.ContainsFunc(s.producer.series, func(other *Series) bool {
 		i, _ := other.search(t + 1)
