@@ -19,6 +19,7 @@ func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
 		"federated":          {`{record: r, expr: sum(x)}`, `r{job="federate",region="eu"} 1`, 1, "left out"},
 		"and relabelled":     {`{record: r, expr: sum by (job) (x)}`, `r{job="federate",exported_job="j",instance="p"} 1`, 1, "left out"},
 		"a chain":            {`{record: q, expr: sum by (job) (x)}, {record: r, expr: sum(q)}`, `q{job="j",region="us"} 1` + "\n" + `r{region="us"} 1`, 1, "left out"},
+		"a chain of others":  {`{record: q, expr: sum by (job) (x)}, {record: r, expr: sum(q)}`, `q{job="k",region="us"} 40` + "\n" + `r{region="us"} 40`, 41, "left out"},
 		"absent":             {`{record: r, expr: absent(y)}`, `r{region="eu"} 1`, 1, "left out"},
 		"a union":            {`{record: r, expr: sum by (job) (x) or 0 * y}`, `r{job="j",region="eu"} 1`, 1, "left out"},
 		"namesakes":          {`{record: r, expr: sum by (job) (x)}, {record: r, expr: y}`, `r{job="j",region="eu"} 1`, 1, "left out"},
@@ -74,6 +75,22 @@ func TestARulePagesOnlyForWhatIsTrueWhetherOrNotASeriesIsACopy(t *testing.T) {
 		wantTold(t, told, want...)
 		if held := d.ledger.UnknownRules(d.Now()).Cause != ""; held == strings.Contains(inputs, "old") {
 			t.Errorf("%s: whether a page is held back is %v", inputs, held)
+		}
+	}
+}
+
+// Nobody has had an error yet. The Prometheus that is being moved from sends all else that the rule reads, and an edge sends none of it.
+func TestAnInputWithoutSeriesPutsNoCopyInDoubt(t *testing.T) {
+	t.Parallel()
+	for sent, want := range map[string][]string{
+		"x{instance='h',site='north'} 2\nr{site='north'} 2": {"firing High at -105", "firing Low at -105"},
+		"r{site='edge'} 40": {"firing High at -105"},
+	} {
+		d, told := watchScript(t, 60, func(_ int64, say func(string, ...any)) { say(sent) },
+			`record: r, expr: '(sum(x) or vector(0)) - (sum(errors) or vector(0))'`, `alert: High, expr: r > 1`, `alert: Low, expr: sum(r) < 3`)
+		wantTold(t, told, want...)
+		if held := d.ledger.UnknownRules(d.Now()).Cause != ""; held != strings.Contains(sent, "edge") {
+			t.Errorf("%s: whether a page is held back is %v", sent, held)
 		}
 	}
 }

@@ -54,9 +54,16 @@ func (x *expansion) sortSent(s *parser.VectorSelector, query string) (others boo
 // sendsInputs reports whether whoever has a mark sends all that the rules behind s read. Its results are then surely copies.
 func (x *expansion) sendsInputs(s *parser.VectorSelector, mark labels.Labels) bool {
 	plain := expansion{recordings: &Recordings{byName: x.recordings.byName}}
-	return !slices.ContainsFunc(parser.ExtractSelectors(plain.recording(s, 0)), func(input []*labels.Matcher) bool {
-		return mark.IsEmpty() || !x.anySent(input, mark)
-	})
+	inputs := parser.ExtractSelectors(plain.recording(s, 0))
+	sendsSome := len(inputs) == 0
+	for _, input := range inputs {
+		if !mark.IsEmpty() && x.anySent(input, mark) {
+			sendsSome = true
+		} else if x.anySent(input, labels.EmptyLabels()) { // One that nobody has, like an error that has yet to happen, shows nothing.
+			return false
+		}
+	}
+	return sendsSome
 }
 
 // A resultIndex has the results of some rules, by the names of their labels.
