@@ -31,3 +31,10 @@ Each row is the verdict of somebody who did not write the change.
 | `tools/absence` on every server | Stricter. Each comparison is made on all three. |
 | Four seeded patches | `old-disk-trusted` and `reboot-trusted` differ in context alone, and `backup-lacks-newest` only fixes which replica is asked. `revoked-lease-used` is weaker: it now seeds two bugs, so no scenario shows that the shards' lease alone is caught. All apply; none was run for this reading. |
 | The naive twin of coverage | As strict: it still demands equal results. It shares `CarriedOn` and `groupsEver` with the code, so it checks the bookkeeping and not those rules, which the fleets' ledger does. |
+| `TestTheResultsOfAPrometheusWithTheSameRuleAreNotCountedTwice` | As strict. An edge's series that may be a copy is now left out of the total with a warning, where it was counted. New lines demand that its own label selects it, and that one which can be no copy is counted. |
+| `TestWhatWasSentUnderARecordedNameIsFoundAfterItsSeriesIsForgotten` | As strict. Its rule now keeps `instance`, so that the sent series is no copy. The same series must be found in the raw store. |
+| `TestWhatIsSentUnderABuiltInNameChangesNothing` | As strict. The values are the same, and a warning is demanded as well. |
+| The range over a pattern in `TestARecordedNameHasWhatWasSentUnderItToo`, and its known issue | Stricter. It demands the recorded series and no warning. What is left of the known issue has its own test. |
+| `TestCopiesOfARulesResultsAreKnownWhateverTheRule` | It had lost the chain in which a sent series counts through a second rule. That is back, as "a chain of others". The rest is stricter. |
+| `ALERTS` in `checkCorpusQuery` | Stricter. The queries are no longer rewritten to another name. |
+| `excuse` in the naive twin of coverage | As strict. It shares `rulesOut` with the real code, as it shared `contradicts`. `TestAnErrorThatNoSuccessorHasHadYetWithholdsNothing` was run without that, and fails. |
