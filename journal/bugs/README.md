@@ -308,6 +308,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
 - [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)
+- [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
 - [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)
 - [`vouch verify` passed a sum that was off](verify-passed-a-sum-that-was-off.md)
 - [Planned queries with long windows made a small server refuse new series](window-caches-refused-series.md)

@@ -248,11 +248,11 @@ func (s *source) addTwin() bool {
 		return false
 	}
 	twin := &source{id: s.id, job: s.job, cluster: "west", route: s.route, Habits: s.Habits, unmarked: s.unmarked}
-	if s.cluster == twin.cluster { // It has replaced a twin.
-		twin.cluster = "east"
-	}
 	if s.chance(0.5) {
 		twin = &source{id: s.id, job: "probe", cluster: s.cluster, route: pick(s.world, scraped, remoteWrite), Habits: produced.Habits{Every: 10 * second}}
+	}
+	if twin.job == s.job && twin.cluster == s.cluster { // It has replaced a twin, and the two must not write the same series.
+		twin.cluster = map[string]string{"east": "west", "west": "east"}[s.cluster]
 	}
 	s.start(twin)
 	return true
