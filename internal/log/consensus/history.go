@@ -34,6 +34,10 @@ type clusterMetadata struct {
 type step struct {
 	ID    uint64
 	Forks map[string]fork `json:",omitempty"`
+
+	// These are for repeatRecovery, and no part of the history's name.
+	At      int64    `json:",omitempty"` // Unix ms.
+	Without []string `json:",omitempty"` // The members that were not waited for.
 }
 
 // A fork starts a stream's group anew, from one replica.
@@ -403,7 +407,11 @@ func (n *Node) fork(stream int, r *replica, f fork) {
 	if r != nil {
 		r.lie()
 	}
-	if f.Member != n.cfg.Name || f.Boot != n.run.Boot {
+	if f.Member != n.cfg.Name {
+		return
+	}
+	if f.Boot != n.run.Boot {
+		n.cfg.Logger.Warn("this server restarted before it heard of a recovery; if the log does not go on within a minute, run `vouch recover` again", "stream", n.streams[stream])
 		return
 	}
 	if r == nil || n.streams[stream] == PlacementStream || f.Rebased && f.Base == f.Last {

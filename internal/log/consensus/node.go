@@ -287,6 +287,7 @@ func (n *Node) review() {
 	}
 	n.noteCaughtUp()
 	n.recoverByConsent()
+	n.repeatRecovery()
 }
 
 // place keeps a replica of each stream that this member owns, and drops the others once their groups can spare them.

@@ -8,6 +8,8 @@ import (
 	"hash/fnv"
 	"slices"
 	"strings"
+
+	"vouch/internal/log/placement"
 )
 
 // ErrNothingLost refuses a recovery that is not needed.
@@ -22,6 +24,7 @@ type Loss struct {
 	Through  uint64   // When the survivor got it, in Unix ms, if that is known.
 	Blanked  uint64   // If not zero, the first of some positions before Kept whose entries are damaged, and are lost too.
 	fork     fork
+	without  []string
 }
 
 // PlanRecovery says what Recover would do. Members that are out of touch may come back with their
@@ -45,6 +48,7 @@ func (n *Node) PlanRecovery(without []string) (losses []Loss, err error) {
 		}
 		awaited = append(awaited, slices.DeleteFunc(g.silent, func(name string) bool { return slices.Contains(without, name) })...)
 		loss := n.lossOf(stream, g)
+		loss.without = without
 		losses, early = append(losses, loss), cmp.Or(early, n.checkLoss(stream, loss))
 	}
 	slices.Sort(awaited)
@@ -151,17 +155,53 @@ func (n *Node) checkLoss(stream int, loss Loss) error {
 // they hear of it, in any order. losses must be what PlanRecovery has just returned.
 func (n *Node) Recover(losses []Loss) {
 	next, forks := n.clusterMetadata, map[string]fork{}
+	var without []string
 	for _, loss := range losses {
-		forks[loss.Stream] = loss.fork
+		forks[loss.Stream], without = loss.fork, loss.without
 		n.cfg.Logger.Warn("recovering a log by force, as an operator has asked; samples that only the lost disks had are given up",
 			"stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "blanked", loss.Blanked, "lost", loss.Lost)
 	}
 	// The history is named by its content, so members that decide the same at once begin the same one.
 	// No name comes twice, as each fork has the random Boot of a process that leaves the old history.
 	name := fnv.New64a()
-	_ = json.NewEncoder(name).Encode(step{next.id(), forks}) // Plain values cannot fail.
-	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks})
+	_ = json.NewEncoder(name).Encode(step{ID: next.id(), Forks: forks}) // Plain values cannot fail.
+	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks, n.now, without})
 	n.adopt(next)
+}
+
+const (
+	// repeatTicks leaves every member that is up the time to show a group that has begun.
+	repeatTicks = 5 * joinTicks
+	// repeatWithin is for how long an operator's word holds, in ms.
+	repeatWithin = 3600_000
+)
+
+// repeatRecovery is for a survivor that restarted before it heard of a recovery. It must not begin the new group, since it
+// cannot know that its last process has not. Another history is safe, and needs no new consent if it gives up the very same.
+func (n *Node) repeatRecovery() {
+	last := n.clusterMetadata.Steps[len(n.clusterMetadata.Steps)-1]
+	unbegun := func(name string) bool {
+		stream, generation := slices.Index(n.streams, name), n.clusterMetadata.generation(name)
+		_, forked := last.Forks[name]
+		return forked && stream >= 0 && !slices.ContainsFunc(n.Placement().Members, func(m placement.Member) bool {
+			r := n.reported(m.Name, stream)
+			return r.Generation == generation && len(r.Conf.Voters) > 0
+		})
+	}
+	missed := func(name string) bool {
+		return last.Forks[name].Member == n.cfg.Name && last.Forks[name].Boot != n.run.Boot && unbegun(name)
+	}
+	if n.ticks < repeatTicks || n.now > last.At+repeatWithin || !slices.ContainsFunc(n.streams, missed) {
+		return
+	}
+	losses, err := n.PlanRecovery(last.Without)
+	differs := func(loss Loss) bool {
+		was := last.Forks[loss.Stream]
+		return !unbegun(loss.Stream) || loss.Kept != was.Last || loss.Blanked != 0 && (was.BlankUntil == 0 || loss.fork.Sure < was.Sure)
+	}
+	if err == nil && !slices.ContainsFunc(losses, differs) {
+		n.Recover(losses)
+	}
 }
 
 // recoverByConsent recovers once all who have lost a replica have said so. The first of them acts for all.

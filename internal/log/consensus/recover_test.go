@@ -622,3 +622,45 @@ func TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted(t *testing.
 	w.start(a, b)
 	testkit.KnownIssue(t, "one-bad-disk-can-need-a-recovery", w.stall(a))
 }
+
+func TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears(t *testing.T) {
+	for name, c := range map[string]struct{ gone, wiped bool }{"": {}, "without one": {gone: true}, "but not on an empty disk": {wiped: true}} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(w *world, m []*member) {
+				survivor, asked := m[0], m[1]
+				w.stop(m[1], m[2])
+				w.wipe(m[1], m[2])
+				w.start(asked)
+				var without []string
+				if c.gone {
+					without = []string{m[2].Config.Name}
+				} else {
+					w.start(m[2])
+				}
+				w.run(5 * second)
+				survivor.Freeze()
+				was := asked.Node.History()
+				kept := w.recover(asked, without...)[0].Kept
+				survivor.CutPower()
+				if c.wiped {
+					w.wipe(survivor)
+					w.start(survivor)
+					w.expectNoAcks(asked)
+					return
+				}
+				w.start(survivor)
+				w.run(100)
+				w.stop(survivor)
+				w.start(survivor)
+				if c.gone {
+					w.await("the survivor leads", func() bool { return survivor.Node.Status(0).Replicas[survivor.Config.Name].Leading })
+					w.start(m[2])
+				}
+				w.settle()
+				if !survivor.Node.Inherits(was, streams[0], kept) {
+					w.t.Errorf("less than %d is kept", kept)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,11 @@
+# A recovery came to nothing if its survivor restarted before it heard
+
+**How it showed.** In a recorded run. `vouch recover --yes` succeeds, and the survivor is killed within three seconds. It comes back, and its shards have no majority for good. Nothing says that the command must be run again.
+
+**Cause.** Only the process that was named may begin the new group, or a copy of its disk could do so a second time. Its successor did nothing, in silence.
+
+**Fix.** It logs that, and after 5 s repeats the recovery as another history, without the same servers. It does so only within an hour of the command, if no replica in touch shows that the group has begun, and if exactly the same is kept. Otherwise it is for the operator again.
+
+**Test.** `TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears` in `log/consensus`.
+
+**Cost.** The record of a recovery has two more fields, which an older version ignores.
