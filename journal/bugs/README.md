@@ -302,6 +302,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Two tests passed or failed by the phase of the clock](tests-that-depended-on-the-grid.md)
 - [Five tests could fail though Vouch was right](tests-that-failed-by-luck.md)
 - [The ledger asked for a target half a minute after its removal](the-ledger-asked-for-a-removed-target.md)
+- [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
 - [The shard marked a series stale that its target still had](the-shard-marked-a-series-that-was-alive.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)

@@ -154,7 +154,11 @@ func (f *fleet) acked(b *batch.Batch, v batch.Verdict) {
 
 // marked takes a stale marker that a shard has written. If the application had the series then, its scrape must have failed,
 // and that counts against coverage from then on. The checks of answers find any that did not.
-func (f *fleet) marked(l labels.Labels, t int64) { f.ledger.Series(l, produced.Habits{}).Failed(t) }
+func (f *fleet) marked(l labels.Labels, t int64) {
+	series := f.ledger.Series(l, produced.Habits{})
+	series.Failed(t)
+	series.Marked(t)
+}
 
 // each visits a batch's samples, but for the stale markers of failed scrapes, which no application produced.
 func (f *fleet) each(b *batch.Batch, visit func(*produced.Series, int64)) {

@@ -161,6 +161,16 @@ func (s *Series) Failed(t int64) {
 	s.failures = append(s.failures, t)
 }
 
+// Marked notes a stale marker that a shard has written for a collector. A series that its target dates has none
+// of its own, and so that is its marker, if it had really been left out by then.
+func (s *Series) Marked(t int64) {
+	s.ledger.mu.Lock()
+	defer s.ledger.mu.Unlock()
+	if n := len(s.samples); n > 0 && s.ended != nil && s.ended.t <= t && s.samples[n-1].t < t && !s.samples[n-1].marker() {
+		s.samples = append(s.samples, sample{t: t, v: Stale, sent: Never, acked: Never})
+	}
+}
+
 // Removed notes when its target was removed. Its stale marker has the time of the next scrape.
 func (s *Series) Removed(t int64) {
 	s.ledger.mu.Lock()
