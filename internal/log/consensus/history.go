@@ -34,10 +34,7 @@ type clusterMetadata struct {
 type step struct {
 	ID    uint64
 	Forks map[string]fork `json:",omitempty"`
-
-	// These are for repeatRecovery, and no part of the history's name.
-	At      int64    `json:",omitempty"` // Unix ms.
-	Without []string `json:",omitempty"` // The members that were not waited for.
+	At    int64           `json:",omitempty"` // In Unix ms, for repeatRecovery. It is no part of the history's name.
 }
 
 // A fork starts a stream's group anew, from one replica.

@@ -24,7 +24,6 @@ type Loss struct {
 	Through  uint64   // When the survivor got it, in Unix ms, if that is known.
 	Blanked  uint64   // If not zero, the first of some positions before Kept whose entries are damaged, and are lost too.
 	fork     fork
-	without  []string
 }
 
 // PlanRecovery says what Recover would do. Members that are out of touch may come back with their
@@ -48,7 +47,6 @@ func (n *Node) PlanRecovery(without []string) (losses []Loss, err error) {
 		}
 		awaited = append(awaited, slices.DeleteFunc(g.silent, func(name string) bool { return slices.Contains(without, name) })...)
 		loss := n.lossOf(stream, g)
-		loss.without = without
 		losses, early = append(losses, loss), cmp.Or(early, n.checkLoss(stream, loss))
 	}
 	slices.Sort(awaited)
@@ -155,9 +153,8 @@ func (n *Node) checkLoss(stream int, loss Loss) error {
 // they hear of it, in any order. losses must be what PlanRecovery has just returned.
 func (n *Node) Recover(losses []Loss) {
 	next, forks := n.clusterMetadata, map[string]fork{}
-	var without []string
 	for _, loss := range losses {
-		forks[loss.Stream], without = loss.fork, loss.without
+		forks[loss.Stream] = loss.fork
 		n.cfg.Logger.Warn("recovering a log by force, as an operator has asked; samples that only the lost disks had are given up",
 			"stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "blanked", loss.Blanked, "lost", loss.Lost)
 	}
@@ -165,7 +162,7 @@ func (n *Node) Recover(losses []Loss) {
 	// No name comes twice, as each fork has the random Boot of a process that leaves the old history.
 	name := fnv.New64a()
 	_ = json.NewEncoder(name).Encode(step{ID: next.id(), Forks: forks}) // Plain values cannot fail.
-	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks, n.now, without})
+	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks, n.now})
 	n.adopt(next)
 }
 
@@ -178,6 +175,7 @@ const (
 
 // repeatRecovery is for a survivor that restarted before it heard of a recovery. It must not begin the new group, since it
 // cannot know that its last process has not. Another history is safe, and needs no new consent if it gives up the very same.
+// It waits even for those whom the operator did without: one may have come back since, and be all that is left of a group that did begin.
 func (n *Node) repeatRecovery() {
 	last := n.clusterMetadata.Steps[len(n.clusterMetadata.Steps)-1]
 	unbegun := func(name string) bool {
@@ -194,7 +192,7 @@ func (n *Node) repeatRecovery() {
 	if n.ticks < repeatTicks || n.now > last.At+repeatWithin || !slices.ContainsFunc(n.streams, missed) {
 		return
 	}
-	losses, err := n.PlanRecovery(last.Without)
+	losses, err := n.PlanRecovery(nil)
 	differs := func(loss Loss) bool {
 		was := last.Forks[loss.Stream]
 		return !unbegun(loss.Stream) || loss.Kept != was.Last || loss.Blanked != 0 && (was.BlankUntil == 0 || loss.fork.Sure < was.Sure)
