@@ -314,6 +314,32 @@ func TestAServerThatHasWokenTellsNoTimeUntilItHasAskedTheOthers(t *testing.T) {
 	}
 }
 
+func TestAServerWhoseClocksBothStoodStillMisleadsNoCollector(t *testing.T) {
+	for name, first := range map[string]bool{"with its first reply": true, "that reaches no other": false} {
+		t.Run(name, func(t *testing.T) {
+			c, host := newCluster(t, 3), &machine{}
+			host.Clock = NewCollector(c.source(host))
+			if !first {
+				host.Follow(c.now.Milliseconds(), 0)
+			}
+			m := c.machines[0]
+			c.now, m.started, m.skew = c.now+15*time.Second, m.started+15*time.Second, -15*time.Second
+			for range 40 { // It is still cut off.
+				if now, sure := m.Tell(); sure {
+					host.Follow(now, 0)
+				}
+				c.now += round
+				m.Steer(3)
+			}
+			var symptom error
+			if host.Misdated() > 0 {
+				symptom = fmt.Errorf("its clock was right, and it is now %s ahead", c.errorOf(host))
+			}
+			testkit.KnownIssue(t, "a-frozen-server-misleads-a-collector", symptom)
+		})
+	}
+}
+
 func (c *cluster) skewAll(by time.Duration) {
 	for _, m := range c.machines {
 		m.skew = by

@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // scraped sends a collector's batch that states its series' interval, as at a first scrape. A seal of 0 makes it one from a spool.
@@ -53,6 +54,40 @@ func TestTheShardMarksNoSeriesThatAnEarlierRunHasOnlyLost(t *testing.T) {
 			})
 		}
 	}
+}
+
+// loseAPartAndForget has a collector save its scrape of 150 without x. The next run remembers nothing, and finds up as given, and no x.
+func loseAPartAndForget(t *testing.T, up int) *scene {
+	s, part := newScene(t, `sum(x)`), "up{instance='a',job='j'} "
+	c := &sender{series: part + "1\nx{instance='a',job='j'} 1", every: 30, scrapes: true, stream: 1}
+	s.senders["c"], s.senders["b"] = c, &sender{series: "x{instance='b'} 1", every: 5}
+	s.until(149)
+	delete(s.senders, "c")
+	s.until(150)
+	s.scraped(c, 150, 145, part+"1")
+	s.until(250)
+	s.senders["c"], c.epoch, c.seq, c.series = c, 0, 0, fmt.Sprint(part, up)
+	s.until(400)
+	return s
+}
+
+func TestAFailedScrapeDoesNotShowThatALostSeriesHasGone(t *testing.T) {
+	s := loseAPartAndForget(t, 0)
+	s.until(900)
+	for _, at := range []int{170, 200, 380, 880} {
+		s.wantNamed(`sum(x)`, at, true)
+	}
+}
+
+func TestASeriesThatGoesJustAfterItsSampleWasLostIsNamedForThat(t *testing.T) {
+	s := loseAPartAndForget(t, 1)
+	s.wantNamed(`sum(x)`, 380, false)
+	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(170)))
+	var symptom error
+	if err == nil && a.Certificate.Producers.AbsentCount == 0 {
+		symptom = fmt.Errorf("%v names nobody", a.Value)
+	}
+	testkit.KnownIssue(t, "a-series-that-goes-after-a-lost-sample", symptom)
 }
 
 // The second does not keep x. It restarts just as the first is cut off.

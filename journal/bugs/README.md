@@ -7,6 +7,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [An outage is no longer withheld once the series that it was joined to is forgotten](a-forgotten-partner-withholds-nothing.md)
 - [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
+- [A server whose clocks both stood still can mislead a collector that hears no other](a-frozen-server-misleads-a-collector.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
@@ -14,6 +15,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
+- [A series that goes just after its collector has lost its sample ends too early](a-series-that-goes-after-a-lost-sample.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
@@ -21,6 +23,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
 - [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
+- [Changes of rules and queries that a rollback has lost are only logged](edits-that-a-rollback-lost-are-only-logged.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
 - [One bad disk can stop a log until `vouch recover`, if a sound server has just restarted](one-bad-disk-can-need-a-recovery.md)

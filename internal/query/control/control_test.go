@@ -90,6 +90,19 @@ func TestPutAndDelete(t *testing.T) {
 	}
 }
 
+// An empty entry is all that a rollback has left of an edit.
+func TestAClientCanTellThatAnEditMayHaveBeenLost(t *testing.T) {
+	log := openLog(t)
+	c := startNode(t, log)
+	version := must(c.Put(t.Context(), "a", []plan.Query{sum(1)}))
+	must(log.Append(t.Context(), Stream, nil))
+	var symptom error
+	if late := startNode(t, log); late.Plan().Version == version && sameSets(c, late) {
+		symptom = fmt.Errorf("the plan is still version %d, with %v", version, late.Sets())
+	}
+	testkit.KnownIssue(t, "edits-that-a-rollback-lost-are-only-logged", symptom)
+}
+
 func TestFiftyThousandQueries(t *testing.T) {
 	c := startNode(t, openLog(t))
 	queries := make([]plan.Query, 50_000)

@@ -123,11 +123,22 @@ func (r *Roster) markForgotten(in *Intake) {
 			case c != in.stream && (!silent(c) || in.stream.beside&streamBit(s.stream) != 0), !speaks(a, i):
 				continue // Another collector may yet have it.
 			default:
-				in.mark(i, a.To)
+				in.mark(i, p.markerTime(targets().of(i), a.To))
 			}
 			a.series.remove(i)
 		}
 	}
+}
+
+// markerTime is that of the first scrape that lacked a series, unless its target has begun to fail since. That scrape may have
+// been saved in part, and a failed one does not show that the series has gone. So it then fails with the target.
+func (p *Producer) markerTime(ups []int32, lacked int64) int64 {
+	for _, f := range p.failures {
+		if f.open() && f.from > lacked && slices.ContainsFunc(ups, func(up int32) bool { return labels.Equal(p.name(up), f.up) }) {
+			return f.from
+		}
+	}
+	return lacked
 }
 
 // mark adds a stale marker to the batch. A stamped series is judged by notes, so it gets one of those too.
