@@ -1,6 +1,7 @@
 package coverage_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,11 +26,16 @@ func TestEachValueThatIsCountedHasItsOwnCoverage(t *testing.T) {
 	want := func(expr string, least float64, want string) {
 		t.Helper()
 		f.Declare(plan.Query{Expr: expr, Step: step, Range: 30 * time.Minute})
+		var named [][]certificate.Absent
 		for _, source := range []certificate.Source{certificate.Auto, certificate.Exact} {
 			a, err := f.Ask(expr, querytest.At(f.Now()), querytest.MinCoverage(least), querytest.From(source))
+			named = append(named, a.Certificate.Producers.Absent)
 			if got := describe(a, err); got != want || err == nil && (a.Certificate.Source == certificate.Summary) != (source == certificate.Auto) {
 				t.Errorf("%s with min_coverage %g, from %s:\n got %s\nwant %s", expr, least, a.Certificate.Source, got, want)
 			}
+		}
+		if !slices.Equal(named[0], named[1]) {
+			t.Errorf("%s names %v from summaries, and %v from exact data", expr, named[0], named[1])
 		}
 	}
 	want(`count_values("v", version)`, 0.9, "0=184 3=4 -1 -2")
