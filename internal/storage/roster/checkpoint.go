@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	checkpointFormat         = 9
+	checkpointFormat         = 10 // 9 was in no release, and is refused
 	unmendedCheckpointFormat = 8
 )
 

@@ -17,7 +17,7 @@ import (
 type Delta []byte
 
 const (
-	deltaFormat         = 6
+	deltaFormat         = 7 // 6 was in no release, and is refused
 	unmendedDeltaFormat = 5
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
