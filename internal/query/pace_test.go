@@ -623,3 +623,15 @@ func TestASeriesThatWasGivenUpWithItsSampleOnTheWayHasAGap(t *testing.T) {
 	s.until(500)
 	s.wantNamed(`sum(count_over_time(x[1h]))`, 470, true)
 }
+
+// As with honor_labels, the series has another job than its up.
+func TestALossJustAfterAFirstScrapeIsNamedWhateverTheSeriesLabels(t *testing.T) {
+	for offset, named := range map[int]bool{0: true, 7: false} { // Off the target's turns it is somebody else's, who may have paused.
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			s := newScene(t)
+			s.senders["a"] = &sender{series: "up{instance='a',job='j'} 1", every: 15}
+			s.pushAt("x{instance='a',job='own'} 1", 15+offset, 60+offset, 75+offset, 90+offset)
+			s.wantNamed(`sum(x)`, 45, named)
+		})
+	}
+}

@@ -52,6 +52,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
+- [A loss just after a first scrape was clean if the series had other labels than its up](a-first-gap-under-honor-labels-was-clean.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)

@@ -142,9 +142,25 @@ func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
 	if r.mended() && in.isRemoteWrite() && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
-		!s.has(stale|inherited) && (s.has(isUp) || r.targetsOf(in).of(i) != nil) {
+		!s.has(stale|inherited) && (s.has(isUp) || r.targetsOf(in).of(i) != nil || r.targetsOf(in).hasTurns(s.last-first, gap)) {
 		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, interval: gap}, i)
 	}
+}
+
+// hasTurns reports whether a target is scraped at an interval, and was at just some time. That shows a series to be
+// scraped though its labels are not its up's. It tries only the first few targets, as each series of a batch may ask.
+func (t *targetIndex) hasTurns(at, interval int64) bool {
+	tries := 16
+	for i := range t.ups.all {
+		if up := &t.series[i]; up.first <= at && up.turnAt(at) && similar(up.interval(), interval) {
+			return true
+		}
+		tries--
+		if tries == 0 {
+			break
+		}
+	}
+	return false
 }
 
 // divideFirstGaps is for late samples that land in a pushed series' only gap. They are its second and third, or more, so
