@@ -22,6 +22,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
 - [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
+- [An outage just after a reload is named a little late](an-outage-just-after-a-reload.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [Changes of rules and queries that a rollback has lost are only logged](edits-that-a-rollback-lost-are-only-logged.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
