@@ -44,4 +44,4 @@ Each row is the verdict of somebody who did not write the change.
 | The store's test of an empty entry, which expects doubted time | As strict about the span and the restarts, and it now also demands that nothing is named as lost. The promise is weaker on purpose: answers still warn, but [rules are decided](bugs/a-doubt-was-taken-for-a-loss.md). |
 | `old-disk-trusted`, a third time | Only a line of context differs, and it applies. |
 | `TestALongQueueOfConfirmationsHoldsNoPageUp` | It was seen to fail without its fix. |
-| The case of a missing server in `TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears` | Changed by its reader, and not yet read again. It demanded that the survivor lead without that server, which [could lose entries](bugs/a-survivor-that-restarted-missed-its-recovery.md). It now demands no acknowledgement until that is back, and then the same recovery. |
+| The case of a missing server in `TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears` | Changed by its reader, and not yet read again. It demanded that a rebooted survivor lead without that server, which [could lose entries](bugs/a-survivor-that-restarted-missed-its-recovery.md). It now demands no acknowledgement until that is back, and then the same recovery. The old demand stays for a survivor that was only killed. |

@@ -34,7 +34,10 @@ type clusterMetadata struct {
 type step struct {
 	ID    uint64
 	Forks map[string]fork `json:",omitempty"`
-	At    int64           `json:",omitempty"` // In Unix ms, for repeatRecovery. It is no part of the history's name.
+
+	// These are for repeatRecovery, and no part of the history's name.
+	At      int64    `json:",omitempty"` // Unix ms.
+	Without []string `json:",omitempty"` // The members that were not waited for.
 }
 
 // A fork starts a stream's group anew, from one replica.
@@ -362,6 +365,13 @@ func (n *Node) adopt(next clusterMetadata) {
 	}
 	if related && !rival && next.generation(PlacementStream) == was.generation(PlacementStream) && was.Placement.Version > next.Placement.Version {
 		next.Placement = was.Placement
+	}
+	next.Steps = slices.Clone(next.Steps)
+	last := &next.Steps[len(next.Steps)-1]
+	for _, f := range last.Forks {
+		if f.Member == n.cfg.Name && f.Boot != n.run.Boot { // Its replica is about to forget that it is unverified.
+			last.Without = n.mayDoWithout(*last)
+		}
 	}
 	n.setClusterMetadata(next)
 	n.adoptions++

@@ -24,6 +24,7 @@ type Loss struct {
 	Through  uint64   // When the survivor got it, in Unix ms, if that is known.
 	Blanked  uint64   // If not zero, the first of some positions before Kept whose entries are damaged, and are lost too.
 	fork     fork
+	without  []string
 }
 
 // PlanRecovery says what Recover would do. Members that are out of touch may come back with their
@@ -47,6 +48,7 @@ func (n *Node) PlanRecovery(without []string) (losses []Loss, err error) {
 		}
 		awaited = append(awaited, slices.DeleteFunc(g.silent, func(name string) bool { return slices.Contains(without, name) })...)
 		loss := n.lossOf(stream, g)
+		loss.without = without
 		losses, early = append(losses, loss), cmp.Or(early, n.checkLoss(stream, loss))
 	}
 	slices.Sort(awaited)
@@ -153,8 +155,9 @@ func (n *Node) checkLoss(stream int, loss Loss) error {
 // they hear of it, in any order. losses must be what PlanRecovery has just returned.
 func (n *Node) Recover(losses []Loss) {
 	next, forks := n.clusterMetadata, map[string]fork{}
+	var without []string
 	for _, loss := range losses {
-		forks[loss.Stream] = loss.fork
+		forks[loss.Stream], without = loss.fork, loss.without
 		n.cfg.Logger.Warn("recovering a log by force, as an operator has asked; samples that only the lost disks had are given up",
 			"stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "blanked", loss.Blanked, "lost", loss.Lost)
 	}
@@ -162,7 +165,7 @@ func (n *Node) Recover(losses []Loss) {
 	// No name comes twice, as each fork has the random Boot of a process that leaves the old history.
 	name := fnv.New64a()
 	_ = json.NewEncoder(name).Encode(step{ID: next.id(), Forks: forks}) // Plain values cannot fail.
-	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks, n.now})
+	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks, n.now, without})
 	n.adopt(next)
 }
 
@@ -175,7 +178,6 @@ const (
 
 // repeatRecovery is for a survivor that restarted before it heard of a recovery. It must not begin the new group, since it
 // cannot know that its last process has not. Another history is safe, and needs no new consent if it gives up the very same.
-// It waits even for those whom the operator did without: one may have come back since, and be all that is left of a group that did begin.
 func (n *Node) repeatRecovery() {
 	last := n.clusterMetadata.Steps[len(n.clusterMetadata.Steps)-1]
 	unbegun := func(name string) bool {
@@ -192,7 +194,7 @@ func (n *Node) repeatRecovery() {
 	if n.ticks < repeatTicks || n.now > last.At+repeatWithin || !slices.ContainsFunc(n.streams, missed) {
 		return
 	}
-	losses, err := n.PlanRecovery(nil)
+	losses, err := n.PlanRecovery(n.mayDoWithout(last))
 	differs := func(loss Loss) bool {
 		was := last.Forks[loss.Stream]
 		return !unbegun(loss.Stream) || loss.Kept != was.Last || loss.Blanked != 0 && (was.BlankUntil == 0 || loss.fork.Sure < was.Sure)
@@ -200,6 +202,15 @@ func (n *Node) repeatRecovery() {
 	if err == nil && !slices.ContainsFunc(losses, differs) {
 		n.Recover(losses)
 	}
+}
+
+// mayDoWithout returns those whom a step did not wait for, unless this member's disk may be old. It might then have begun
+// the new group and forgotten it, and one of them might have come back and be all that is left of that group.
+func (n *Node) mayDoWithout(s step) []string {
+	if slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && (r.unverified || !r.votes() || r.Floor != Point{}) }) {
+		return nil
+	}
+	return s.Without
 }
 
 // recoverByConsent recovers once all who have lost a replica have said so. The first of them acts for all.

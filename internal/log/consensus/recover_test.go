@@ -624,7 +624,9 @@ func TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted(t *testing.
 }
 
 func TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears(t *testing.T) {
-	for name, c := range map[string]struct{ gone, wiped bool }{"": {}, "once all are back": {gone: true}, "but not on an empty disk": {wiped: true}} {
+	for name, c := range map[string]struct{ gone, rebooted, wiped bool }{
+		"": {rebooted: true}, "without one": {gone: true}, "after a reboot, once all are back": {gone: true, rebooted: true}, "but not on an empty disk": {wiped: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 3, func(w *world, m []*member) {
 				survivor, asked := m[0], m[1]
@@ -641,7 +643,11 @@ func TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears(t *testing.T) {
 				survivor.Freeze()
 				was := asked.Node.History()
 				kept := w.recover(asked, without...)[0].Kept
-				survivor.CutPower()
+				if c.rebooted {
+					survivor.CutPower()
+				} else {
+					w.stop(survivor)
+				}
 				if c.wiped {
 					w.wipe(survivor)
 					w.start(survivor)
@@ -652,8 +658,14 @@ func TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears(t *testing.T) {
 				w.run(100)
 				w.stop(survivor)
 				w.start(survivor)
-				if c.gone {
+				if c.gone && c.rebooted {
 					w.expectNoAcks(survivor)
+					w.stop(survivor) // The next process must know as much.
+					w.start(survivor)
+					w.expectNoAcks(survivor)
+					w.start(m[2])
+				} else if c.gone {
+					w.await("the survivor leads", func() bool { return survivor.Node.Status(0).Replicas[survivor.Config.Name].Leading })
 					w.start(m[2])
 				}
 				w.settle()
@@ -667,34 +679,41 @@ func TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears(t *testing.T) {
 
 // The survivor's volume goes back to before the recovery, so it seems to have missed that. Only the member that was not waited for knows better.
 func TestARecoveryIsNotRepeatedWithoutAMemberThatMayHaveComeBack(t *testing.T) {
-	eachSeed(t, 3, func(w *world, m []*member) {
-		survivor, asked, back := m[0], m[1], m[2]
-		w.stop(asked, back)
-		w.wipe(asked, back)
-		w.start(asked)
-		w.run(5 * second)
-		restore := oldSnapshotAndReboot(survivor)
-		w.recover(asked, back.Config.Name)
-		w.start(back)
-		w.settle()
-		history, last := back.Node.History(), replicaOfX(back).Position
-		w.stop(survivor, asked)
-		w.wipe(asked)
-		w.run(5 * second)
-		w.start(asked)
-		w.run(3 * second)
-		w.stop(back)
-		restore()
-		w.start(survivor)
-		w.idle(20 * second)
-		w.start(back)
-		w.idle(10 * second)
-		if !back.Node.Inherits(history, streams[0], last) {
-			w.t.Fatalf("with no operator, the log has given up what was acknowledged up to %d", last)
-		}
-		if loss := w.recover(asked)[0]; loss.Kept < last {
-			w.t.Errorf("an operator's recovery keeps %d of %d", loss.Kept, last)
-		}
-		w.settle()
-	})
+	for name, keep := range map[string]func(*member) func(){"a snapshot": oldSnapshotAndReboot, "in place": oldSnapshot, "a copy": oldCopy} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(w *world, m []*member) {
+				survivor, asked, back := m[0], m[1], m[2]
+				w.stop(asked, back)
+				w.wipe(asked, back)
+				w.start(asked)
+				w.run(5 * second)
+				restore := keep(survivor)
+				w.recover(asked, back.Config.Name)
+				w.start(back)
+				w.settle()
+				history, last := back.Node.History(), replicaOfX(back).Position
+				w.stop(survivor, asked)
+				w.wipe(asked)
+				w.run(5 * second)
+				w.start(asked)
+				w.run(3 * second)
+				w.stop(back)
+				restore()
+				w.start(survivor)
+				w.idle(20 * second)
+				w.stop(survivor)
+				w.start(survivor)
+				w.idle(20 * second)
+				w.start(back)
+				w.idle(10 * second)
+				if !back.Node.Inherits(history, streams[0], last) {
+					w.t.Fatalf("with no operator, the log has given up what was acknowledged up to %d", last)
+				}
+				if loss := w.recover(asked)[0]; loss.Kept < last {
+					w.t.Errorf("an operator's recovery keeps %d of %d", loss.Kept, last)
+				}
+				w.settle()
+			})
+		})
+	}
 }
