@@ -19,6 +19,7 @@ import (
 	"vouch/internal/sched/memory"
 	"vouch/internal/sched/meter"
 	"vouch/internal/sched/share"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
@@ -91,6 +92,7 @@ func New(cfg Config) *Engine {
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
+	ctx = lease.AskedAt(ctx, time.Now())
 	answer, err := e.answerOrSalvage(ctx, req)
 	if err == nil && req.Alerting && len(answer.doubted) > 0 {
 		return e.weighDoubted(ctx, req, answer)
@@ -159,7 +161,6 @@ type attempt struct {
 	*Engine
 	req        Request
 	now        int64
-	began      time.Time // by this machine's clock
 	answer     *Answer
 	metered    meter.Context
 	query      *prepared
@@ -191,7 +192,7 @@ type attempt struct {
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {
-	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), began: time.Now(), plan: e.cfg.Plan(), answer: new(Answer)}
+	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
 	a.recorded, a.req.record = req.record, nil
 	if req.Alerting {
 		a.alerting, a.req.Alerting, a.req.MinCoverage = new(req.Options), false, 0
@@ -224,9 +225,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if len(a.query.selectors) == 0 {
 		return a.constant(ctx)
 	}
-	need := a.query.need
-	need.Began = a.began
-	if a.shards, err = a.shardsFor(ctx, need); err != nil {
+	if a.shards, err = a.shardsFor(ctx, a.query.need); err != nil {
 		return err
 	}
 	if a.doubt.reason() != "" {

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/query/archive"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
@@ -39,8 +40,8 @@ func (*slowRules) Archived(expr string, _ query.Sent) (string, archive.Set, erro
 func TestAFloodWaitsForNoPeerAndOtherQueriesForOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rules, budget := new(slowRules), exact.NewBudget(exact.Config{Slots: 1, Queue: 1})
-		e := query.New(query.Config{Budget: budget, Now: time.Now, Plan: func() *plan.Plan { return new(plan.Plan) }, ShardsFor: func(_ context.Context, need shard.Need) ([]shard.Reader, string, error) {
-			if need.Began.IsZero() || need.Began.After(rules.asked[len(rules.asked)-1]) {
+		e := query.New(query.Config{Budget: budget, Now: time.Now, Plan: func() *plan.Plan { return new(plan.Plan) }, ShardsFor: func(ctx context.Context, _ shard.Need) ([]shard.Reader, string, error) {
+			if lease.Asked(ctx).After(rules.asked[len(rules.asked)-1]) {
 				t.Fatal("the echo that confirmed the rules will not do for the shards")
 			}
 			return nil, "", refusal.New(refusal.Unavailable, "there are none")

@@ -149,9 +149,9 @@ func (r *Ruler) leased(began, awake time.Time) bool {
 	return r.holdsLeases() && since.After(awake) && max(began.Sub(*since), began.Round(0).Sub(since.Round(0))) < rulesTerm
 }
 
-// awaitLease reports whether the rules now have every edit that was acknowledged before the call.
+// awaitLease reports whether the rules now have every edit that was acknowledged before the request came.
 func (r *Ruler) awaitLease(ctx context.Context) bool {
-	began, awake := time.Now(), time.Time{}
+	began, awake := lease.Asked(ctx), time.Time{}
 	if r.cfg.Awake != nil {
 		awake = r.cfg.Awake(ctx, rulesTerm)
 	}

@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vouch/internal/certificate"
+	"vouch/internal/clock"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
@@ -23,6 +25,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
 	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
@@ -361,5 +364,25 @@ func peersAmong(members func(of string) []string) func(*Config) {
 		cfg.Peers = func() []string {
 			return slices.DeleteFunc(slices.Clone(members(name)), func(other string) bool { return other == name })
 		}
+	}
+}
+
+func TestRulesThatAreReadyTogetherWaitForOneEcho(t *testing.T) {
+	d, _ := watchPods(t, six("p", func(int, *pod) {}), 75, `alert: Drop, expr: 'sum(rate(requests_total[1m])) < 57'`)
+	r, state := d.named("Drop")
+	earlier := *state
+	earlier.Last -= r.Group.Interval // So that the last step is decided again.
+	d.ledger.States[r.ID] = &earlier
+	d.cfg.Clock = clock.NewCollector(func() (_, _ time.Duration) { return millis(d.Now()), 0 })
+	s := d.slot(r)
+	s.dispatched = time.Now().Add(-time.Second)
+	var asked []time.Time
+	d.cfg.Awake = func(ctx context.Context, _ time.Duration) time.Time {
+		asked = append(asked, lease.Asked(ctx))
+		return time.Time{}
+	}
+	d.evaluate(t.Context(), s, certificate.Summary)
+	if len(asked) == 0 || slices.ContainsFunc(asked, s.dispatched.Before) {
+		t.Errorf("it was ready at %v, and wants echoes from after %v", s.dispatched, asked)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 )
 
@@ -47,6 +48,7 @@ type slot struct {
 	due        int64     // there is no need to look before this
 	incomplete int64     // the last time at which its step was seen not to be complete
 	stride     int64     // while it catches up
+	dispatched time.Time // when it was last found ready
 	queued     time.Time // when summaries were last tried, and so since when it has waited for the exact path
 	decisions  []alert.Decision
 	before     map[rule.ID]progress // of the rules that it has waited for; see inTurn
@@ -117,6 +119,7 @@ func (r *Ruler) dispatch(shards []shard.Reader) time.Duration {
 		}
 		if s.due <= now && (s.watch.Load() == nil || r.ready(s, shards, now)) {
 			s.busy.Store(true)
+			s.dispatched = time.Now()
 			r.hand(r.fast, s)
 		} else {
 			next = min(next, s.due)
@@ -229,6 +232,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	evaluator := r.evaluator
 	if source == certificate.Summary {
 		s.queued = time.Now()
+		ctx = lease.AskedAt(ctx, s.dispatched) // Thousands are ready at once, and a few workers cannot wait for an echo for each.
 	}
 	evaluator.hurried = time.Since(s.queued) > confirmUntil
 	if _, builtin := watch.Builtin(); builtin {

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"math"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
@@ -20,8 +19,6 @@ type Need struct {
 	All       bool
 	Producers []string // if not All: the read can match no others
 
-	// Began is when the request came, if that was before now. Whatever has confirmed this node since then will do.
-	Began time.Time
 	// Timely wants the samples after the watermark too. They are acknowledged without waiting for the holders of leases.
 	Timely bool
 	// Unconfirmed takes the needed shards as they are, rather than fail.

@@ -42,12 +42,12 @@ func (s *Store) needsEchoes() bool {
 }
 
 // Awake is for other leases than the shards'. It returns a time from which on this machine's clock has not missed so much
-// in a pause that a lease of that term could be over. That is the time of the call if no other server answers.
+// in a pause that a lease of that term could be over. That is the time of the request if no other server answers.
 func (s *Store) Awake(ctx context.Context, term time.Duration) time.Time {
 	if !s.needsEchoes() {
 		return time.Time{}
 	}
-	began := now()
+	began := lease.Asked(ctx).Sub(started)
 	s.awaitEcho(ctx, began)
 	return started.Add(s.contacts.spans.Load().Within(term, began))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
@@ -51,10 +52,7 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 }
 
 func (s *Store) confirmedShards(ctx context.Context, need shard.Need) (_ []shard.Reader, doubt string, _ error) {
-	began := now()
-	if !need.Began.IsZero() {
-		began = need.Began.Sub(started)
-	}
+	began := lease.Asked(ctx).Sub(started)
 	if !need.Timely && s.needsEchoes() {
 		s.awaitEcho(ctx, began)
 	}

@@ -124,13 +124,14 @@ func TestOneEchoDoesForAllOfAQuery(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3, nil)
 	s := nodes[0].store.Load()
-	var need shard.Need
+	var request context.Context
+	need := shard.Need{All: true}
 	testkit.Within(time.Minute)(t, "the shards are confirmed", func() bool {
-		need = shard.Need{All: true, Began: time.Now()}
-		_, _, err := s.ShardsFor(t.Context(), need)
+		request = lease.AskedAt(t.Context(), time.Now())
+		_, _, err := s.ShardsFor(request, need)
 		return err == nil
 	})
-	hurried, cancel := context.WithCancel(t.Context())
+	hurried, cancel := context.WithCancel(request)
 	cancel()
 	if _, _, err := s.ShardsFor(hurried, need); err != nil {
 		t.Errorf("it would wait for another echo: %v", err)
