@@ -45,3 +45,8 @@ Each row is the verdict of somebody who did not write the change.
 | `old-disk-trusted`, a third time | Only a line of context differs, and it applies. |
 | `TestALongQueueOfConfirmationsHoldsNoPageUp` | It was seen to fail without its fix. |
 | The case of a missing server in `TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears` | Changed by its reader, and not yet read again. It demanded that a rebooted survivor lead without that server, which [could lose entries](bugs/a-survivor-that-restarted-missed-its-recovery.md). It now demands no acknowledgement until that is back, and then the same recovery. The old demand stays for a survivor that was only killed. |
+| `TestWhatAKilledCollectorMissedStaysNamed` | As strict. The series that went is now named for the downtime and absent from the first scrape that lacked it, where the test used to pin five minutes of naming. |
+| `TestATargetThatFailsAcrossARestartEndsNothing` and `TestAFailureIsNamedThoughItsCollectorHasLostItsFolderAndItsSeriesHaveAnotherJob` | As strict. Only the state has changed, from `absent` to `failing`, which is the truer word. |
+| Both of the simulator's oracles, on markers that a shard writes | As strict. With a shard that marks a live series at a scrape that was missed, one says "marked stale without cause" and the other "missing and not named". Neither makes a scrape that is saved in part, so [that](bugs/the-shard-marked-a-series-that-was-alive.md) has tests of its own. |
+| The known issues of a failure through two gateways, and of seeds of two clusters | Stricter. Each is now a plain test of more cases, and was seen to fail without its fix. |
+| `TestAHostThatStartsWrongAndAloneSavesNothingMisdated` | Stricter, as the scrapes must now be saved. That left a collector about 2 s to spare for its first scrape, so the test now also waits until it has made three. |

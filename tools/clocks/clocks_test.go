@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ type site struct {
 	*harness.Cluster
 	t            *testing.T
 	alertmanager string
+	scraped      atomic.Int64 // how often its target has been
 }
 
 func newSite(t *testing.T, flags ...string) *site {
@@ -36,7 +38,7 @@ func newSite(t *testing.T, flags ...string) *site {
 	address := testkit.Address(testkit.Ports(t))
 	harness.Start(t, harness.Installed(t, "prometheus-alertmanager"), "--web.listen-address", address, "--cluster.listen-address", "", "--storage.path", t.TempDir(),
 		"--config.file", harness.File(t, "alertmanager.yml", "{route: {receiver: nobody}, receivers: [{name: nobody}]}"))
-	return &site{harness.Up(t, append(flags, "--shards", "2", "--alertmanager", "http://"+address)...), t, "http://" + address}
+	return &site{Cluster: harness.Up(t, append(flags, "--shards", "2", "--alertmanager", "http://"+address)...), t: t, alertmanager: "http://" + address}
 }
 
 func (s *site) setClock(server string, ahead time.Duration) {
@@ -186,10 +188,22 @@ func (s *site) startCollector(dir string) *harness.Program {
 	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
 		fmt.Fprintln(w, "true_time", float64(time.Now().UnixMilli())/1000)
+		s.scraped.Add(1)
 	}))
 	s.t.Cleanup(target.Close)
 	config := fmt.Sprintf("scrape_configs: [{job_name: j, scrape_interval: 1s, static_configs: [{targets: [%q], labels: {instance: h}}]}]", target.Listener.Addr())
 	return harness.Start(s.t, harness.Vouch(), "collector", "--servers", strings.Join(s.Query, ","), "--dir", dir, "--config", harness.File(s.t, "prometheus.yml", config))
+}
+
+// scrapeAlone gives a collector the time to give up waiting for the cluster, and to scrape. On a busy machine that takes longer.
+func (s *site) scrapeAlone() {
+	time.Sleep(9 * time.Second)
+	harness.Eventually(s.t, func() error {
+		if n := s.scraped.Load(); n < 3 {
+			return fmt.Errorf("there have been %d scrapes", n)
+		}
+		return nil
+	})
 }
 
 // scrapes waits until the host is complete up to now, and returns the times of all its samples, which must be true.
@@ -275,7 +289,7 @@ func TestAHostThatStartsWrongAndAloneSavesNothingMisdated(t *testing.T) {
 	s.Kill("server-0")
 	harness.SetClock(t, dir, -5*time.Minute)
 	s.startCollector(dir)
-	time.Sleep(9 * time.Second) // It gives up waiting for the cluster, and scrapes.
+	s.scrapeAlone()
 	back := float64(time.Now().Unix())
 	s.Restart("server-0")
 	if times := s.scrapes(); times[0] > back {
@@ -288,7 +302,7 @@ func TestTheSpoolOfAnEarlierRunThatWasWrongAndAloneIsNotSaved(t *testing.T) {
 	s.Kill("server-0")
 	harness.SetClock(t, dir, -5*time.Minute)
 	wrong := s.startCollector(dir)
-	time.Sleep(9 * time.Second)
+	s.scrapeAlone()
 	wrong.Stop(syscall.SIGTERM)
 	harness.SetClock(t, dir, 0)
 	s.Restart("server-0")

@@ -91,7 +91,7 @@ type foreignError struct{ cluster string }
 
 func (e foreignError) Error() string { return "it is of another cluster, " + e.cluster }
 
-// clusterOf returns "" for a server that is starting. One of version 0.2 names its cluster only when it describes it.
+// clusterOf returns "" for a server that is starting, or is of version 0.2. A reply has the header only if its request had.
 func clusterOf(header http.Header, path string, reply []byte) string {
 	if cluster := header.Get(batch.ClusterHeader); cluster != "" || path != clusterPath {
 		return cluster
