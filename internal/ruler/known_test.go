@@ -1,13 +1,20 @@
 package ruler
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/notifier"
+
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
@@ -82,4 +89,59 @@ func TestARuleSeesTheResultsOfAnEdgeThatSharesItsLabels(t *testing.T) {
 		say("x{instance='h',region='eu',site='hq'} 1\nr{region='eu'} 40")
 	}, `record: r, expr: sum(x)`, `alert: High, expr: r > 10`)
 	testkit.KnownIssue(t, "an-edge-that-looks-like-a-copy", differs(told, "firing High at -105"))
+}
+
+func TestTimeThatAnotherShardHasLostHoldsBackNoAlert(t *testing.T) {
+	t.Parallel()
+	watch := func(expr string, lost bool) []string {
+		s := &story{desk: newDesk(t, epoch)}
+		s.load("f", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: '`+expr+`'}]}]`)
+		s.until(30, 5, `x{instance="h"} 1`)
+		if lost {
+			s.Shards[1-batch.ShardOf("h", 2)].Lose(batch.Span{From: epoch + 30_000, To: epoch + 90_000})
+		}
+		s.until(450, 5, `x{instance="h"} 0`)
+		return s.heard
+	}
+	for _, expr := range []string{`x > 0`, `avg_over_time(x[5m]) < 0.5`} {
+		got, want := watch(expr, true), watch(expr, false)
+		if len(got) != len(want) {
+			t.Errorf("%s told %q, and without the loss %q", expr, got, want)
+		}
+		testkit.KnownIssue(t, "lost-time-holds-the-alerts-of-other-shards", differs(got, want...))
+	}
+}
+
+func TestBothEpisodesOfAnAlertInOneCatchUpAreSent(t *testing.T) {
+	posted := make(chan []notifier.Alert, 100)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []notifier.Alert
+		must(0, json.NewDecoder(r.Body).Decode(&alerts))
+		posted <- alerts
+	}))
+	defer endpoint.Close()
+	d := newDesk(t, epoch)
+	d.cfg.Name, d.opened, d.alerting = "a", time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
+	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
+	defer s.sender.close()
+	d.load("f", `groups: [{name: g, rules: [{alert: High, expr: x > 0}]}]`)
+	for _, x := range []int{1, 0, 1, 0} {
+		d.Advance(15 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprint(`x{instance="h"} `, x))...)
+	}
+	d.catchUp()
+	if len(d.ledger.Ended) != 2 {
+		t.Fatalf("the history has %v", d.ledger.Ended)
+	}
+	d.record(alert.Record{Server: "a"})
+	d.confirmed.Store(int64(time.Since(d.opened) + time.Hour)) // However slow this machine is.
+	s.round(t.Context(), time.UnixMilli(d.Now()))
+	var starts []int64
+	for _, a := range <-posted {
+		starts = append(starts, (a.StartsAt.UnixMilli()-epoch)/1000)
+	}
+	if !slices.Contains(starts, 45) {
+		t.Errorf("the last episode is not among %v", starts)
+	}
+	testkit.KnownIssue(t, "two-episodes-in-one-catch-up", differs(starts, 15, 45))
 }

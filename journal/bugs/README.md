@@ -27,6 +27,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Changes of rules and queries that a rollback has lost are only logged](edits-that-a-rollback-lost-are-only-logged.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
+- [Time that one shard has lost holds back the alerts of hosts in the others](lost-time-holds-the-alerts-of-other-shards.md)
 - [One bad disk can stop a log until `vouch recover`, if a sound server has just restarted](one-bad-disk-can-need-a-recovery.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
@@ -39,6 +40,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
+- [Of two episodes of one alert in one catch-up, only the last is sent](two-episodes-in-one-catch-up.md)
 - [Two servers that are paused together, with all their clocks, vouch for each other's leases](two-machines-paused-together.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
