@@ -5,6 +5,8 @@ This is that reading, of the changes since `e4d012a`. It changed no check. A ver
 
 ## Weaker than they should be
 
+All of these but `tools/hostile` have since been restored; see [the later reading](changed-checks-2.md).
+
 | check | verdict |
 | --- | --- |
 | `held` in the simulation's oracle | The old check was wrong, as a slow scrape is now waited for. But the new one believes the collector's own `Held`, for as long as that is its stream's last batch, and grants 330 s where the roster ignores a larger claim. It would miss a watermark that is up to 330 s too old because a collector overstates `Held`, or because a dead one's is not forgotten. |

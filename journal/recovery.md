@@ -103,6 +103,16 @@ Each machine ran 6,667 collectors on eight cores. In the smaller run it had no i
 The larger was gone before we could ask it. Neither lost an acknowledged sample or gave a wrong value. In the smaller, three answers withheld a host's group that the checker did not expect them to.
 Two of those hosts had just failed a scrape, and the third had only scraped late.
 
+## Looking for the whole fleet's collapse
+
+On version 0.2, 40,000 hosts that pushed through gateways [had not recovered](../docs/scale.md#an-outage-of-the-whole-cluster) four minutes after an outage. We looked for that on one machine, on `c75fbf4f`, and **did not find it**.
+
+Six servers had a core each, for 3,200 hosts that pushed through a gateway, 240 dashboards in the corpus's shapes, and 1,600 rules. In calm they used 37% of those cores. From half a minute before the outage,
+a busy loop on each left a server about three fifths, so that the calm load took 60% of what it could get. All six were killed for three minutes.
+They were ready within 70 s of their restart, and the dashboards that failed add up to the outage and 59 s more. No checked answer was wrong, and the audit of 24 million samples found nothing.
+
+That is one run, with 20 minutes of history and no TLS. No rush had left its views in the plan, as one had in the whole fleet, and a server of one core with five peers is not one of five cores with eleven. So the issue stays open.
+
 ## What is left
 
 - After an outage of everything, no fleet-wide query is answered until the last host is back **and** the summaries are rebuilt. The second takes longer.
