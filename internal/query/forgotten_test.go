@@ -90,6 +90,31 @@ func TestASeriesThatGoesJustAfterItsSampleWasLostIsNamedForThat(t *testing.T) {
 	testkit.KnownIssue(t, "a-series-that-goes-after-a-lost-sample", symptom)
 }
 
+// The collector's last request is held up in the network, and has the only sample of a new series. The next run has lost its folder.
+func TestASeriesThatOnlyADelayedRequestHasIsEnded(t *testing.T) {
+	s, kept := newScene(t, `sum(x)`), "up{instance='a',job='j'} 1\nx{instance='a',job='j',pod='kept'} 1"
+	old := &sender{series: kept, every: 5, scrapes: true, stream: 1}
+	s.senders["c"] = old
+	s.until(60)
+	delete(s.senders, "c")
+	s.until(69)
+	s.senders["c"] = &sender{series: kept, every: 5, scrapes: true, stream: 2}
+	s.until(90)
+	s.send(old, 65, kept+"\nx{instance='a',job='j',pod='gone'} 1")
+	s.until(200)
+	a, err := s.Ask(`sum(x)`, querytest.At(s.Now()))
+	if err != nil {
+		t.Fatal(err)
+	} else if a.Certificate.Producers.AbsentCount > 0 {
+		err = fmt.Errorf("%v names a healthy host", a.Value)
+	} else {
+		s.want(`sum(x)`, 200, "1")
+	}
+	testkit.KnownIssue(t, "a-series-in-a-delayed-request", err)
+	s.until(420)
+	s.want(`sum(x)`, 420, "1")
+}
+
 // The second does not keep x. It restarts just as the first is cut off.
 func TestACollectorThatRestartsDoesNotEndTheSeriesOfItsTwin(t *testing.T) {
 	s, up := newScene(t, `sum(x)`), "up{instance='a',job='j'} 1"

@@ -15,6 +15,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
+- [A series that only a collector's delayed request has is named for five minutes](a-series-in-a-delayed-request.md)
 - [A series that goes just after its collector has lost its sample ends too early](a-series-that-goes-after-a-lost-sample.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)
@@ -245,6 +246,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pair whose interval was raised was counted twice from then on](pair-doubled-by-a-longer-interval.md)
 - [A sample that was held for a failover was dropped if nothing followed it](pair-drops-held-samples.md)
 - [Scrapes of one replica got a 2xx, though the cluster had them from neither](pair-drops-scrapes.md)
+- [A pair's first scrape after a hole was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart-after-a-hole.md)
 - [A pair's first scrape was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart.md)
 - [Importing one of a pair doubled the time in which both had pushed](pair-import-doubles.md)
 - [The advice for a pair of Prometheus servers doubled every page](pair-pages-twice.md)

@@ -8,3 +8,5 @@
 For the rest no fix is possible. A series with an extra sample that then loses the next has the very same timestamps, and a clean answer there is short. Naming is the safe mistake.
 
 **Test.** `TestAJobThatIsQuickForOnceLacksNothing` and seed 9900058. `TestAPusherThatIsOnceVeryEarlyIsNotNamed` is expected to fail.
+
+**Cost.** Healthy pushers with heavy jitter are named, which they were not before a loss beside a late sample was. At 15 s, with a jitter of about 40% of the interval, 11 of 40 were.

@@ -452,6 +452,21 @@ func TestAPairHasNoTwoSamplesWithinHalfAnInterval(t *testing.T) {
 	})
 }
 
+// The same after a hole that both have. Replica 1 comes back just under half an interval before replica 2, but sends that scrape last.
+func TestAPairHasNoTwoSamplesWithinHalfAnIntervalAfterAHole(t *testing.T) {
+	const interval, phase, hole = time.Second, 488 * time.Millisecond, 20 * time.Second
+	for _, length := range []time.Duration{2 * interval, 3 * interval, 10 * interval} {
+		synctest.Test(t, func(t *testing.T) {
+			g, back, end := newGateway(t), hole+length, 2*hole+length
+			g.play(4*end, func(time.Duration) {}, g.scrapes("x", 2, phase, hole, interval, 0), g.scrapes("x", 2, back+phase, end, interval, 0),
+				g.scrapes("x", 1, 0, hole, interval, 2*interval), g.scrapes("x", 1, back, end, interval, end))
+			if got, want := g.times("x"), int(2*hole/interval); len(got) != want {
+				t.Errorf("after a hole of %v, %d samples are saved for %d scrapes: %v", length, len(got), want, got)
+			}
+		})
+	}
+}
+
 // The followed replica is cut off some scrapes after the change, and the other takes over. Its last samples come late.
 func TestAPairsBacklogIsCountedOnceAfterItsIntervalIsRaised(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

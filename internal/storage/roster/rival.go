@@ -92,9 +92,9 @@ func (p *Producer) hasScrape(s *Sample, saved *scrapeTimes, d *doubts) bool {
 		after = saved.all[next]
 	}
 	// The two sides differ a little. Or a replica that is half an interval from the other could, by jitter, miss a hole on both.
-	// Before the first sample there is only one side.
+	// Before the first sample there is only one side, and so there is for a sample that is far from the start of its hole.
 	interval, slack := int64(s.rival), int64(s.rival)/50
-	if before == batch.Never {
+	if s.T > before+2*interval {
 		slack = 0
 	}
 	if s.T <= before+interval/2 || after <= s.T+interval/2-slack || after < before+interval*3/2 {
