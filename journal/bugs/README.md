@@ -9,6 +9,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
 - [A server whose clocks both stood still can mislead a collector that hears no other](a-frozen-server-misleads-a-collector.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
+- [After a crash, a plan full of hostile queries slows honest dashboards](a-hostile-plan-slows-a-restart.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
@@ -155,7 +156,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](disks-that-fail-together-said-nothing.md)
 - [A series whose samples had been dropped for room paged as absent](dropped-samples-paged-as-absent.md)
-- [The wait for a peer's echo slowed a server that was flooded](echoes-slowed-a-flooded-server.md)
+- [The wait for a peer's echo slowed a server that was flooded, or had many rules](echoes-slowed-a-flooded-server.md)
 - [The emptied source of a move said that it was ready, so the next disk was replaced too soon](emptied-source-of-a-move-was-ready.md)
 - [A histogram times infinity had other buckets from a collector than from its shard](empty-buckets-times-infinity.md)
 - [A collector could forget the producer label, and then delete its spool](empty-producer-label-cost-the-spool.md)
