@@ -8,6 +8,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An outage is no longer withheld once the series that it was joined to is forgotten](a-forgotten-partner-withholds-nothing.md)
 - [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
 - [A server whose clocks both stood still can mislead a collector that hears no other](a-frozen-server-misleads-a-collector.md)
+- [A hole behind late samples is clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [After a crash, a plan full of hostile queries slows honest dashboards](a-hostile-plan-slows-a-restart.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
