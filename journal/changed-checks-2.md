@@ -44,7 +44,7 @@ Each row is the verdict of somebody who did not write the change.
 | The store's test of an empty entry, which expects doubted time | As strict about the span and the restarts, and it now also demands that nothing is named as lost. The promise is weaker on purpose: answers still warn, but [rules are decided](bugs/a-doubt-was-taken-for-a-loss.md). |
 | `old-disk-trusted`, a third time | Only a line of context differs, and it applies. |
 | `TestALongQueueOfConfirmationsHoldsNoPageUp` | It was seen to fail without its fix. |
-| The case of a missing server in `TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears` | Changed by its reader, and not yet read again. It demanded that a rebooted survivor lead without that server, which [could lose entries](bugs/a-survivor-that-restarted-missed-its-recovery.md). It now demands no acknowledgement until that is back, and then the same recovery. The old demand stays for a survivor that was only killed. |
+| The case of a missing server in `TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears` | Changed by its reader, and read again by another, who found it as strict and with one case more. It demanded that a rebooted survivor lead without that server, which [could lose entries](bugs/a-survivor-that-restarted-missed-its-recovery.md). It now demands no acknowledgement until that is back, and then the same recovery. The old demand stays for a survivor that was only killed. |
 | `TestWhatAKilledCollectorMissedStaysNamed` | As strict. The series that went is now named for the downtime and absent from the first scrape that lacked it, where the test used to pin five minutes of naming. |
 | `TestATargetThatFailsAcrossARestartEndsNothing` and `TestAFailureIsNamedThoughItsCollectorHasLostItsFolderAndItsSeriesHaveAnotherJob` | As strict. Only the state has changed, from `absent` to `failing`, which is the truer word. |
 | Both of the simulator's oracles, on markers that a shard writes | As strict. With a shard that marks a live series at a scrape that was missed, one says "marked stale without cause" and the other "missing and not named". Neither makes a scrape that is saved in part, so [that](bugs/the-shard-marked-a-series-that-was-alive.md) has tests of its own. |
