@@ -36,6 +36,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
+- [When a shard loses its majority, pushes for the others can wait long enough to be named](pushes-wait-when-another-shard-is-lost.md)
 - [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
