@@ -56,6 +56,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)
 - [One flipped bit in a collector's label file deleted its whole spool](a-damaged-label-file-cost-the-spool.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
+- [A drain never ended if the server that was to take over left first](a-drain-lost-its-only-heir.md)
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)

@@ -188,7 +188,7 @@ func (l *Map) Leave(name string) error {
 		return refuse("there is no server %q; there are %s", name, strings.Join(l.Names(), ", "))
 	}
 	others := slices.DeleteFunc(slices.Clone(l.Members), func(o Member) bool { return o.Name == name || o.Leaving })
-	if len(others) < Replicas && !m.Leaving && l.Uses(name) {
+	if len(others) < Replicas && !m.Leaving { // One that has no replica yet may be where a leaving member's must go.
 		return refuse("without %s, %d servers would be left for %d replicas; join another first", name, len(others), Replicas)
 	}
 	m.Leaving = true

@@ -238,3 +238,16 @@ func TestFoundersAreCalledOnceNoneIsAMember(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOnlyHeirOfALeavingMemberCannotLeave(t *testing.T) {
+	l := founded(3, 8)
+	if err := errors.Join(l.Join("heir", "3"), l.Leave("m2")); err != nil {
+		t.Fatal(err)
+	}
+	if err := l.Leave("heir"); !errors.Is(err, ErrRefused) {
+		t.Fatalf("m2 has nowhere to go, and the error is %v", err)
+	}
+	if err := errors.Join(l.Join("another", "4"), l.Leave("heir")); err != nil {
+		t.Fatal(err)
+	}
+}
