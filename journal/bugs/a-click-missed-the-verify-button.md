@@ -2,8 +2,8 @@
 
 **How it showed.** `TestBreakingTheDemo` failed once in CI. The button had been clicked, and showed no sign of it.
 
-**Cause.** Most likely, the line that describes the query's metric arrived between finding the button and clicking at its place, and moved it. That was not reproduced.
+**Cause.** Most likely, the line that describes the query's metric arrived between finding the button and clicking at its place, and moved it. Every other click in those tests had the same race.
 
-**Fix.** The tests press that button with the keyboard, as they do other controls that may move. They expect the same of it.
+**Fix.** A click that lands beside its element is kept from the page, and aimed again. It is still the mouse's, so a button that is covered fails the test.
 
-**Test.** `TestBreakingTheDemo` in `tools/browser`.
+**Test.** `TestAClickFollowsAButtonThatMoves` in `tools/browser`.

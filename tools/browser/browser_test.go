@@ -118,22 +118,33 @@ func (b tab) texts(selector string) ([]string, error) {
 		.map(e => e.matches('textarea') ? e.value : (e.innerText ?? e.textContent).replace(/\s+/g, ' '))`, selector)
 }
 
-// click presses the mouse on the first element that matches a selector and has a text.
+// click presses the mouse on the first element that matches a selector and has a text. What the page
+// loads meanwhile may move that element, so a click that misses it is kept from the page and aimed again.
 func (b tab) click(selector, text string) {
 	b.t.Helper()
-	var at [2]float64
-	harness.Eventually(b.t, func() (err error) {
-		at, err = eval[[2]float64](b, `{
-			const e = [...document.querySelectorAll(%q)].find(e => e.textContent.includes(%q) && !e.disabled);
-			e.scrollIntoView({block: 'nearest'});
-			const box = e.getBoundingClientRect();
+	harness.Eventually(b.t, func() error {
+		at, err := eval[[2]float64](b, `{
+			const find = () => [...document.querySelectorAll(%q)].find(e => e.textContent.includes(%q) && !e.disabled);
+			find().scrollIntoView({block: 'nearest'});
+			window.aim?.abort();
+			window.aim = new AbortController();
+			addEventListener('click', event => {
+				if (find()?.contains(event.target)) return aim.abort();
+				event.preventDefault();
+				event.stopImmediatePropagation();
+			}, {capture: true, signal: aim.signal});
+			const box = find().getBoundingClientRect();
 			[box.x + box.width / 2, box.y + box.height / 2] }`, selector, text)
 		if err != nil {
 			return fmt.Errorf("cannot click %s %q: %w", selector, text, err)
 		}
+		b.do(chromedp.MouseClickXY(at[0], at[1]))
+		// A click that has hit may have loaded another page, in which nothing is aimed at.
+		if missed, _ := eval[bool](b, `window.aim?.signal.aborted === false`); missed {
+			return fmt.Errorf("the click missed %s %q", selector, text)
+		}
 		return nil
 	})
-	b.do(chromedp.MouseClickXY(at[0], at[1]))
 }
 
 // press is for a control that may move between being found and being clicked.
@@ -170,4 +181,13 @@ func (b tab) screenshot(name string) {
 		harness.Must(b.t, err)
 		harness.Must(b.t, os.WriteFile(filepath.Join(dir, name+"-"+scheme+".png"), picture, 0o644))
 	}
+}
+
+func TestAClickFollowsAButtonThatMoves(t *testing.T) {
+	b := newTab(t)
+	b.open(`data:text/html,<main><p hidden><button onclick="said.textContent += 'wrong'">Another button</button></p>` +
+		`<p><button onclick="said.textContent += 'right'">Verify</button></p><p id=said>clicked:</p></main>` +
+		`<script>onmousedown = () => { document.querySelector('p').hidden = false }</script>`)
+	b.click("button", "Verify")
+	harness.Must(t, b.shows("#said", "clicked:right"))
 }

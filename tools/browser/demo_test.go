@@ -61,7 +61,7 @@ func TestBreakingTheDemo(t *testing.T) {
 	b.screenshot("demo-cut")
 	b.click(".panel a", "Requests by depot")
 	b.expect(".certificate", "1 missing, and 2 complete", "host-1 absent", `depot="saltmarsh"`, "none of its producers")
-	b.press(".verification button")
+	b.click("button", "Verify")
 	b.expect(".verification", "Verified", "no difference")
 	b.screenshot("query-withheld")
 	b.click("button", "Table")

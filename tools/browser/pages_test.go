@@ -134,7 +134,7 @@ func graphs(b tab, ask func(expr, more string)) {
 	ask(sketched, "&range=900")
 	b.expectCount("path.band", 1)
 	b.expect(".certificate", "Estimated. Every value is within 0.5")
-	b.press(".verification button")
+	b.click("button", "Verify")
 	b.expect(".verification", "Verified", "The largest error is")
 	b.screenshot("query-sketch")
 

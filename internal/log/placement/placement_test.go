@@ -186,8 +186,8 @@ func FuzzMovesAreSafeAndEndInBalance(f *testing.F) {
 			h, before := l.allWell(), l.Clone()
 			down := h.Up[rng.IntN(len(h.Up))]
 			h.Up = slices.DeleteFunc(h.Up, func(name string) bool { return name == down })
-			for name, whole := range h.Whole {
-				h.Whole[name] = slices.DeleteFunc(slices.Clone(whole), func(name string) bool { return name == down || rng.IntN(10) == 0 })
+			for _, name := range slices.Sorted(maps.Keys(h.Whole)) { // A map's own order would undo the seed.
+				h.Whole[name] = slices.DeleteFunc(slices.Clone(h.Whole[name]), func(name string) bool { return name == down || rng.IntN(10) == 0 })
 			}
 			l.Plan(h)
 			started := 0
