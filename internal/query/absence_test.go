@@ -433,3 +433,25 @@ func TestManyGapsAreMergedAndNoneIsLost(t *testing.T) {
 	}
 	s.want(`x`, 25*198+5, "1") // The newest keep their edges.
 }
+
+func TestAnExportThatALimitCutsStillEndsWhatItLeavesOut(t *testing.T) {
+	s := newScene(t, `sum(gone)`, `sum(early)`)
+	s.Limits.MaxSeries = 3
+	export := &sender{series: "x{instance='a'} 1\ngone{instance='a'} 1\nearly{instance='a'} 1", every: 10, stream: 1}
+	s.senders["a"] = export
+	s.until(60)
+	clear(s.senders)
+	s.until(70)
+	// The export lacks one series, has one too many, and dates a third too far ahead.
+	b := &batch.Batch{Producer: "a", Stream: export.stream}
+	for _, series := range slices.Concat(querytest.Series(t, s.Now(), 0, "x{instance='a'} 1\nnew{instance='a'} 1"), querytest.Series(t, fromStart(700), 0, "early{instance='a'} 1")) {
+		b.Samples.Add(series.Metric, series.Floats, nil)
+	}
+	if v := s.Send(b); v.Refused != 2 {
+		t.Fatalf("the verdict is %+v", v)
+	}
+	export.series, s.senders["a"] = "x{instance='a'} 1\nearly{instance='a'} 1\nnew{instance='a'} 1\nnewer{instance='a'} 1", export
+	s.until(100)
+	s.wantNamed(`sum(gone)`, 75, false)
+	s.wantNamed(`sum(early)`, 75, true)
+}

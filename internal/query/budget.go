@@ -42,9 +42,9 @@ func (a *attempt) Wait(ctx context.Context, work int64) (release func(), err err
 	return a.cfg.Budget.Acquire(ctx, a.req.Class, a.firstTime(), work)
 }
 
-// screen is nil for a request that is looked at whatever the load.
+// screen is nil for a request that is looked at whatever the load. The plan's texts are too few to make a flood.
 func (a *attempt) screen() *exact.Budget {
-	if a.req.Class != exact.Person {
+	if a.req.Class != exact.Person || a.plan.Has(a.req.Expr) {
 		return nil
 	}
 	return a.cfg.Budget

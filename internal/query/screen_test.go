@@ -68,8 +68,8 @@ func TestSummariesAnswerANewTextInAFlood(t *testing.T) {
 		r.Jump(epoch)
 		r.Push(querytest.Series(t, epoch-minute, time.Minute, `x{instance="a"} 1 1`)...)
 		r.Advance(time.Second)
-		ask := func() error {
-			_, err := r.Ask("sum (x)", querytest.At(epoch), func(req *query.Request) { req.Source = certificate.Summary })
+		ask := func(text string) error {
+			_, err := r.Ask(text, querytest.At(epoch), func(req *query.Request) { req.Source = certificate.Summary })
 			return err
 		}
 		for {
@@ -81,9 +81,12 @@ func TestSummariesAnswerANewTextInAFlood(t *testing.T) {
 		}
 		for r.Budget.Screen() == nil {
 		}
-		symptom := ask()
+		if err := ask("sum(x)"); err != nil {
+			t.Errorf("a text that the plan has: %v", err)
+		}
+		symptom := ask("sum (x)")
 		time.Sleep(2 * time.Second)
-		if err := ask(); err != nil {
+		if err := ask("sum (x)"); err != nil {
 			t.Fatalf("after the flood: %v", err)
 		}
 		testkit.KnownIssue(t, "a-new-text-is-refused-in-a-flood", symptom)

@@ -4,6 +4,7 @@
 
 **Cause.** Only parsing a text shows that summaries can answer it, and a flood that is parsed takes the cores from all the dashboards that are open. So a server looks at 250 new texts a second for each exact slot.
 
-**Fix.** None. Any bound on that work refuses some new texts unread, and no bound lets one reader stop a server. Texts that are in the plan word for word could be let through, which was not built. A text that has been looked at once always is.
+**Fix.** In part. A text that the plan has word for word, declared or learned, is let through, as is one that the server has looked at once. What is left is another spelling of a planned query.
+Until it is parsed, that cannot be told from a text of the flood. Looking at both lets one reader take the server's cores, and so does ignoring spaces, since a flood can vary those without end.
 
-**Test.** `TestSummariesAnswerANewTextInAFlood` in `internal/query`, which is expected to fail.
+**Test.** `TestSummariesAnswerANewTextInAFlood` in `internal/query`, of which the part about another spelling is expected to fail.

@@ -51,6 +51,7 @@ type Plan struct {
 	shapes        map[ID]bool
 	byPart        map[ID][]Entry // finest grid first
 	needs         map[Query][]need
+	texts         map[string]bool
 	index         func() *Index
 }
 
@@ -64,7 +65,7 @@ type need struct {
 // previous, which may be nil, the work already done for the others.
 func Build(version uint64, queries []Query, producerLabel string, previous *Plan) *Plan {
 	p := &Plan{Version: version, producerLabel: producerLabel, definitions: map[ID]*Definition{},
-		shapes: map[ID]bool{}, byPart: map[ID][]Entry{}, needs: make(map[Query][]need, len(queries))}
+		shapes: map[ID]bool{}, byPart: map[ID][]Entry{}, needs: make(map[Query][]need, len(queries)), texts: make(map[string]bool, len(queries))}
 	if previous == nil {
 		previous = &Plan{}
 	}
@@ -77,7 +78,7 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 		if !ok {
 			needs = needsOf(q, producerLabel, shared)
 		}
-		p.needs[q] = needs
+		p.needs[q], p.texts[q.Expr] = needs, p.texts[q.Expr] || len(needs) > 0
 		for _, n := range needs {
 			n.Learned = learned
 			if !learned {
@@ -107,6 +108,9 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 	})
 	return p
 }
+
+// Has reports whether the plan keeps summaries for a query with exactly this text. It parses nothing.
+func (p *Plan) Has(text string) bool { return p.texts[text] }
 
 func (p *Plan) add(n need) {
 	p.definitions[n.Def.ID], p.shapes[n.shape] = n.Def, true

@@ -110,7 +110,7 @@ func (r *Roster) leaveOut(in *Intake) {
 	for i := 0; p.interval == 0 && i < len(in.Samples); i++ { // This may be the export that shows it.
 		p.interval = p.series[in.Samples[i].Series].usual(0)
 	}
-	if !in.news || !in.stream.exports || in.stream.splits || in.refused > 0 || in.unsure || p.interval == 0 {
+	if !in.news || !in.stream.exports || in.stream.splits || in.refused > 0 && !r.mended() || in.unsure || p.interval == 0 {
 		return
 	}
 	oldest := in.Span(func(*Sample) bool { return true }).From
@@ -118,8 +118,14 @@ func (r *Roster) leaveOut(in *Intake) {
 	if quickest := in.quickest(); r.mended() && quickest != 0 {
 		every, first = quickest, max(first, min(quickest, maxInterval))
 	}
+	var had seriesSet // A series whose sample was refused has not been left out.
+	for place := 0; in.refused > 0 && place < len(in.series); place++ {
+		if from, to := in.batch.Samples.Bounds(place); in.series[place] >= 0 && from < to {
+			had.add(in.series[place])
+		}
+	}
 	p.eachOf(in.number, func(i int32, s *series) {
-		if s.last > oldest || s.status == ended || s.has(leftOut) {
+		if s.last > oldest || had.has(i) || s.status == ended || s.has(leftOut) {
 			return
 		} else if usual := s.usual(0); usual*2/3 > every && oldest < shortOf(s.last, usual) { // It is slower, and not due yet.
 			return
