@@ -62,7 +62,7 @@ Unless the table says otherwise, there were three founders and three minutes of 
 3. **Healthy series were named and withheld after one server had rebooted and another had lost its disk** (P46, P48). [It is fixed](bugs/a-doubt-was-taken-for-a-loss.md), and did not come again from `171e0a02` on.
 4. **A shard waited for a server that was gone for good, and `vouch status` did not say so** (P70). Another owner had rebooted just as the shard began to move. [That it waits](bugs/one-bad-disk-can-need-a-recovery.md) is known, but all three servers said only "catching up", and only the rebooted one's log named the cause.
    The recorder recovers when the status speaks of a reboot, so it did not. That was done by hand after three and a half minutes, and only so did P57 hold. There is no script for it.
-5. **Alerts went on firing at steps at which their series was there and had fallen** (P85), in time that a recovery had declared as possibly lost. The third check put this down to the recorder. But it also holds for hosts whose shard lost nothing, so [it is a known issue](bugs/lost-time-holds-the-alerts-of-other-shards.md).
+5. **Alerts went on firing at steps at which their series was there and had fallen** (P85), in time that a recovery had declared as possibly lost. The third check put this down to the recorder. But it also holds for hosts whose shard lost nothing, which [has since been fixed](bugs/lost-time-holds-the-alerts-of-other-shards.md).
 6. **Pushed series whose stale markers a restore had lost stayed absent** (P57), in every run with a restore. [It is a known issue](bugs/a-restore-loses-a-pushed-marker.md).
 7. **A pair's scrape was saved twice, 488 ms apart, after a hole** (P9). [It is fixed](bugs/pair-half-an-interval-apart-after-a-hole.md). A script fails on `40d70907`, and passes on `74c626cf`.
 8. **A healthy host was still absent after over two minutes** (P57). The network delivered a request of a killed collector after those of its successor, with a series that had gone since. A script repeats this, last on `47030ca0`, and [it is a known issue](bugs/a-series-in-a-delayed-request.md).

@@ -16,8 +16,8 @@ import (
 // lostWeighs is how long after its end lost time can keep a question about presence from being decided, however long the rule's window.
 const lostWeighs = 15 * 60_000
 
-// lost yields the times that a restore or a recovery may have taken from the shards that the query reads.
-func (a *attempt) lost(yield func(batch.Span) bool) {
+// lost yields the shards that the query reads, each with the times that a restore or a recovery may have taken from it.
+func (a *attempt) lost(yield func(int, batch.Span) bool) {
 	for i, s := range a.shards {
 		spans := s.Roster().Lost()
 		if a.cfg.Lost != nil && s != shard.Omitted {
@@ -28,7 +28,7 @@ func (a *attempt) lost(yield func(batch.Span) bool) {
 			}
 		}
 		for _, span := range spans {
-			if a.query.onlyAlerts || !yield(span) {
+			if a.query.onlyAlerts || !yield(i, span) {
 				return
 			}
 		}
@@ -43,7 +43,7 @@ func (a *attempt) warnOfLoss() {
 			read = batch.Span{From: min(read.From, span.From), To: max(read.To, span.To)}
 		}
 	}
-	for span := range a.lost {
+	for _, span := range a.lost {
 		note(span)
 	}
 	for _, s := range a.shards {
@@ -74,9 +74,10 @@ func (a *attempt) readsAnyOf(span batch.Span) bool {
 
 // lostHoles gives an alerting rule the lost time that it reads. What is too high without those samples may still page.
 func (a *attempt) lostHoles() (holes []coverage.Withheld) {
-	for span := range a.lost {
-		if a.alerting.MinCoverage > 0 && a.readsAnyOf(span) {
-			holes = append(holes, coverage.Withheld{From: max(span.From, 0) + 1, To: span.To})
+	for i, span := range a.lost {
+		if a.alerting.MinCoverage > 0 && a.query.need.Includes(i, len(a.shards)) && a.readsAnyOf(span) {
+			from := coverage.Shard{ProducerLabel: a.cfg.ProducerLabel, Index: i, Of: len(a.shards)}
+			holes = append(holes, coverage.Withheld{From: max(span.From, 0) + 1, To: span.To, Shard: from})
 		}
 	}
 	return holes
@@ -95,8 +96,10 @@ func (a *attempt) assessLoss() {
 			a.answer.Assessment = coverage.Assessment{Missing: a.answer.Assessment.Missing, True: coverage.Unsure, False: coverage.Unsure}
 		}
 	}
-	for span := range a.lost {
-		doubt(span, lostWeighs)
+	for i, span := range a.lost {
+		if a.query.need.Includes(i, len(a.shards)) {
+			doubt(span, lostWeighs)
+		}
 	}
 	for _, hole := range a.droppedEarly() {
 		if !a.foundPresent() {

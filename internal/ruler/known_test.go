@@ -14,7 +14,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
@@ -89,27 +88,6 @@ func TestARuleSeesTheResultsOfAnEdgeThatSharesItsLabels(t *testing.T) {
 		say("x{instance='h',region='eu',site='hq'} 1\nr{region='eu'} 40")
 	}, `record: r, expr: sum(x)`, `alert: High, expr: r > 10`)
 	testkit.KnownIssue(t, "an-edge-that-looks-like-a-copy", differs(told, "firing High at -105"))
-}
-
-func TestTimeThatAnotherShardHasLostHoldsBackNoAlert(t *testing.T) {
-	t.Parallel()
-	watch := func(expr string, lost bool) []string {
-		s := &story{desk: newDesk(t, epoch)}
-		s.load("f", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: '`+expr+`'}]}]`)
-		s.until(30, 5, `x{instance="h"} 1`)
-		if lost {
-			s.Shards[1-batch.ShardOf("h", 2)].Lose(batch.Span{From: epoch + 30_000, To: epoch + 90_000})
-		}
-		s.until(450, 5, `x{instance="h"} 0`)
-		return s.heard
-	}
-	for _, expr := range []string{`x > 0`, `avg_over_time(x[5m]) < 0.5`} {
-		got, want := watch(expr, true), watch(expr, false)
-		if len(got) != len(want) {
-			t.Errorf("%s told %q, and without the loss %q", expr, got, want)
-		}
-		testkit.KnownIssue(t, "lost-time-holds-the-alerts-of-other-shards", differs(got, want...))
-	}
 }
 
 func TestBothEpisodesOfAnAlertInOneCatchUpAreSent(t *testing.T) {

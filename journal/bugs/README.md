@@ -30,7 +30,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Changes of rules and queries that a rollback has lost are only logged](edits-that-a-rollback-lost-are-only-logged.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
-- [Time that one shard has lost holds back the alerts of hosts in the others](lost-time-holds-the-alerts-of-other-shards.md)
 - [One bad disk can stop a log until `vouch recover`, if a sound server has just restarted](one-bad-disk-can-need-a-recovery.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
@@ -217,6 +216,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [One lost span kept a shard from ever moving](lost-samples-blocked-moves.md)
 - [A file that had lost samples kept deleted ones on the disk](lost-span-kept-deleted-samples.md)
 - [One batch with a million lost spans stopped a shard for good](lost-spans-wedge-a-shard.md)
+- [Time that one shard has lost held back the alerts of hosts in the others](lost-time-holds-the-alerts-of-other-shards.md)
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
 - [Many failing targets of one producer stopped its shard](many-failing-targets.md)

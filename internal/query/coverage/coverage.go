@@ -22,6 +22,7 @@ type Withheld struct {
 	Bare bool
 
 	// The rest is for alerting rules.
+	Shard   Shard // narrows the pattern to the results of its producers
 	Since   int64 // the group has been withheld from this time on
 	Changed int64 // and none of its producers has gone after this one
 	Back    bool  // some of its producers are sending again, and lack only an earlier part of the window
@@ -32,7 +33,7 @@ func (w Withheld) Covers(l labels.Labels) bool {
 	if w.Bare {
 		return l.IsEmpty()
 	}
-	return !slices.ContainsFunc(w.Pattern, func(p labels.Label) bool { return l.Get(p.Name) != p.Value })
+	return w.Shard.has(l) && !slices.ContainsFunc(w.Pattern, func(p labels.Label) bool { return l.Get(p.Name) != p.Value })
 }
 
 // A Rule is the part of the decision that depends only on the query. It is safe for concurrent use.
@@ -186,7 +187,7 @@ func (c climber) climb(e parser.Expr, g engine.Grid) (found []Withheld) {
 				found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true, Back: w.Back})
 				continue
 			}
-			w.Pattern, w.Bare = up(w.Pattern), w.Bare && keepsBare(e)
+			w.Pattern, w.Bare, w.Shard = up(w.Pattern), w.Bare && keepsBare(e), w.Shard.upward(e, child)
 			found = append(found, w)
 		}
 	}

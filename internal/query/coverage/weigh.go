@@ -109,7 +109,10 @@ func byGroup(a, b Withheld) int {
 		}
 		return 0
 	}
-	return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(bare(a), bare(b)), cmp.Compare(a.From, b.From))
+	return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(bare(a), bare(b)),
+		cmp.Compare(a.Shard.Of, b.Shard.Of), cmp.Compare(a.Shard.Index, b.Shard.Index), cmp.Compare(a.From, b.From))
 }
 
-func sameGroup(a, b Withheld) bool { return a.Bare == b.Bare && a.Pattern.compare(b.Pattern) == 0 }
+func sameGroup(a, b Withheld) bool {
+	return a.Bare == b.Bare && a.Shard == b.Shard && a.Pattern.compare(b.Pattern) == 0
+}

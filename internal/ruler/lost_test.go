@@ -1,0 +1,104 @@
+package ruler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+)
+
+func TestTimeThatAnotherShardHasLostHoldsBackNoAlert(t *testing.T) {
+	t.Parallel()
+	watch := func(expr string, lost ...int) []string {
+		s := &story{desk: newDesk(t, epoch)}
+		s.load("f", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: '`+expr+`'}]}]`)
+		s.until(30, 5, `x{instance="h"} 1`)
+		for _, i := range lost {
+			s.Shards[i].Lose(batch.Span{From: epoch + 30_000, To: epoch + 90_000})
+		}
+		s.until(450, 5, `x{instance="h"} 0`)
+		return s.heard
+	}
+	own := batch.ShardOf("h", 2)
+	for expr, isOwn := range map[string]bool{
+		`x > 0`: true, `avg_over_time(x[5m]) < 0.5`: true, `max by (instance) (max_over_time(x[20s:5s])) > 0`: true,
+		`sum(x{instance="h"}) > 0`: true, `absent(x{instance="h"} == 1)`: true, `label_replace(x, "host", "$1", "instance", "(.*)") > 0`: true,
+		`sum(x) > 0`: false, `x + on () group_left avg(x) > 0`: false, `label_replace(x, "instance", "h", "instance", "other") > 0`: false,
+	} {
+		whole := watch(expr)
+		if got := watch(expr, 1-own); slices.Equal(got, whole) != isOwn || len(got) != len(whole) {
+			t.Errorf("%s told %q, and without the other shard's loss %q", expr, got, whole)
+		}
+		if got := watch(expr, own); slices.Equal(got, whole) {
+			t.Errorf("%s told %q, as if its own shard had lost nothing", expr, got)
+		}
+	}
+}
+
+// One cluster has everything. The other has lost all word of one shard's hosts. A result that is not withheld there is the same in both.
+func TestLostTimeHoldsBackWhateverItCouldChange(t *testing.T) {
+	t.Parallel()
+	rng := rand.New(rand.NewPCG(1, 0))
+	whole, damaged := newDesk(t, epoch), newDesk(t, epoch)
+	damaged.Shards[0].Lose(batch.Span{From: 0, To: epoch + 120_000})
+	for step := range 8 {
+		for _, d := range []*desk{whole, damaged} {
+			d.Advance(15 * time.Second)
+			for i := range 8 {
+				if id := fmt.Sprint("h", i); d == whole || batch.ShardOf(id, 2) != 0 {
+					d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf("x{instance=%q,depot='d%d',peer='h%d'} %d", id, i%2, (i+3)%8, (i*5%8+1)*step))...)
+				}
+			}
+		}
+	}
+	forms := []string{
+		`sum by (instance) (%s)`, `sum without (depot) (%s)`, `max by (depot) (%s)`, `sum without (instance) (%s)`, `topk(1, %s)`, `bottomk by (instance) (1, %s)`,
+		`count_values("instance", %s)`, `(%s > 20)`, `abs(%s)`, `max_over_time((%s)[30s:15s])`, `(%s + scalar(sum(x)))`, `(%s or on () vector(0))`,
+		`label_replace(%s, "instance", "$1", "peer", "(.+)")`, `label_replace(%s, "instance", "h$1", "instance", "h.(.*)")`, `label_join(%s, "peer", "", "instance")`,
+		`label_replace(label_replace(%s, "instance", "g$1", "instance", "h(.*)"), "a", "b", "", "")`, `label_join(%s, "instance", "", "instance", "depot")`,
+		`(%s + %s)`, `(%s or %s)`, `(%s unless on (depot) %s)`, `(%s and on (instance) %s)`, `(%s or on (depot) %s)`, `(%s unless ignoring (instance, peer) %s)`,
+		`(%s * on (depot) group_left max by (depot) (%s))`, `(%s * on (peer) group_left (instance) %s)`, `(%s * on (instance) group_right (depot) %s)`,
+	}
+	var random func(depth int) string
+	random = func(depth int) string {
+		if depth == 0 {
+			return []string{`x`, `rate(x[1m])`}[rng.IntN(2)]
+		}
+		form := forms[rng.IntN(len(forms))]
+		if strings.Count(form, "%s") == 2 {
+			return fmt.Sprintf(form, random(depth-1), random(rng.IntN(depth)))
+		}
+		return fmt.Sprintf(form, random(depth-1))
+	}
+	shown := 0
+	for range 600 {
+		expr, g := random(1+rng.IntN(3)), querytest.At(whole.Now())
+		want, err := whole.Ask(expr, g)
+		got, damagedErr := damaged.Ask(expr, g, func(r *query.Request) { r.Alerting = true })
+		if err != nil || damagedErr != nil { // Series have met.
+			continue
+		}
+		open := func(a *query.Answer) (all []string) {
+			for _, s := range engine.ToMatrix(a.Value) {
+				if !slices.ContainsFunc(got.Withheld, func(w coverage.Withheld) bool { return w.Covers(s.Metric) }) {
+					all = append(all, s.String())
+				}
+			}
+			return slices.Sorted(slices.Values(all))
+		}
+		if shown += len(open(got)); !slices.Equal(open(got), open(want)) {
+			t.Errorf("%s leaves %q to be decided, and the truth is %q", expr, open(got), open(want))
+		}
+	}
+	if shown < 200 {
+		t.Errorf("only %d results were not withheld", shown)
+	}
+}
