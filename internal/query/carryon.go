@@ -39,18 +39,20 @@ var errTooMuchMissing = errors.New("too many samples are missing")
 
 // A filling is the series that a query lacks samples of, with those made up.
 type filling struct {
-	reads     batch.Span
+	from      int64      // the query reads only later samples
+	reads     batch.Span // with those that show a trend
 	selectors [][]*labels.Matcher
 	gaps      map[string][]batch.Span // by the labels' bytes
 	counters  map[string]bool         // those of them whose rate is asked for
 	producers map[string]bool
 	ongoing   bool // some gap is not over
 	series    map[string]promql.Series
+	theirs    storage.Queryable // the saved samples of those producers alone
 }
 
 // newFilling finds the gaps in what an expression reads.
 func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
-	f := &filling{reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
+	f := &filling{from: reads.From, reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
 	completeness := a.excused()
 	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
 		s, ok := n.(*parser.VectorSelector)
@@ -70,7 +72,7 @@ func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
 				}
 				selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
 					key := string(l.Bytes(nil))
-					f.gaps[key], f.producers[regexp.QuoteMeta(p.ID)] = append(f.gaps[key], gap), true
+					f.gaps[key], f.producers[p.ID] = append(f.gaps[key], gap), true
 					f.counters[key] = f.counters[key] || counts
 					f.reads.From, f.ongoing = min(f.reads.From, max(gap.From, 0)-trendWithin), f.ongoing || open
 				})
@@ -86,20 +88,33 @@ func takesCounters(n parser.Node) bool {
 	return ok && (call.Func.Name == "rate" || call.Func.Name == "irate" || call.Func.Name == "increase")
 }
 
+// cost estimates the samples that it has to read, at the usual interval.
+func (f *filling) cost() int64 {
+	return int64(len(f.gaps)) * min((f.reads.To-f.reads.From)/15_000, maxFilled)
+}
+
 // read gets the saved samples of the series that have gaps, and fills those.
 func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel string) error {
-	theirs, err := labels.NewMatcher(labels.MatchRegexp, producerLabel, strings.Join(slices.Sorted(maps.Keys(f.producers)), "|"))
+	var quoted []string
+	for _, id := range slices.Sorted(maps.Keys(f.producers)) {
+		quoted = append(quoted, regexp.QuoteMeta(id))
+	}
+	theirs, err := labels.NewMatcher(labels.MatchRegexp, producerLabel, strings.Join(quoted, "|"))
 	if err != nil {
 		return err
 	}
-	q, err := raw.Querier(f.reads.From, f.reads.To)
+	f.theirs = storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		q, err := raw.Querier(mint, maxt)
+		return narrowedQuerier{q, theirs}, err
+	})
+	q, err := f.theirs.Querier(f.reads.From, f.reads.To)
 	if err != nil {
 		return err
 	}
 	defer q.Close()
 	room := maxFilled
 	for _, matchers := range f.selectors {
-		set := q.Select(ctx, false, &storage.SelectHints{Start: f.reads.From, End: f.reads.To}, append(slices.Clip(matchers), theirs)...)
+		set := q.Select(ctx, false, &storage.SelectHints{Start: f.reads.From, End: f.reads.To}, matchers...)
 		for set.Next() {
 			l := set.At().Labels()
 			key := string(l.Bytes(nil))
@@ -111,9 +126,11 @@ func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel
 				return err
 			}
 			filled := carryOn(saved, f.counters[key], f.gaps[key], f.reads.To, room)
-			if room -= len(filled); room <= 0 {
+			if len(filled) >= room {
 				return errTooMuchMissing
 			}
+			filled = slices.DeleteFunc(filled, func(s promql.Sample) bool { return s.T <= f.from })
+			room -= 1 + len(filled)
 			series := promql.Series{Metric: l}
 			for _, s := range filled {
 				appendSample(&series, s)
@@ -125,6 +142,16 @@ func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel
 		}
 	}
 	return nil
+}
+
+// A narrowedQuerier adds a matcher to each selector.
+type narrowedQuerier struct {
+	storage.Querier
+	by *labels.Matcher
+}
+
+func (q narrowedQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	return q.Querier.Select(ctx, sorted, hints, append(slices.Clip(matchers), q.by)...)
 }
 
 func allSamples(series storage.Series) (all []promql.Sample, _ error) {

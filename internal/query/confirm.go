@@ -7,11 +7,13 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -23,8 +25,10 @@ import (
 const (
 	// confirmWithin bounds the wait for that. The outcome then stands as it is, since a busy cluster must still page.
 	confirmWithin = 10 * time.Second
-	// confirmPause is how long a rule then goes without, so that it neither falls behind nor holds up the others.
+	// confirmPause is how long a rule is then hurried, so that it neither falls behind nor holds up the others.
 	confirmPause = 60_000
+	// confirmQuickly is the most that a hurried rule may take. If one takes longer, none is confirmed during such a pause.
+	confirmQuickly = 500 * time.Millisecond
 )
 
 // An Alert is one that a rule has.
@@ -38,7 +42,11 @@ type Alert struct {
 
 // confirm leaves undecided the changes to a rule's alerts that missing samples explain.
 func (a *attempt) confirm(ctx context.Context) error {
-	if !a.req.Confirm || a.alerting.MinCoverage == 0 || a.evidence.Missing == 0 || a.grid.Len() == 0 || a.now < a.query.confirmFrom.Load() {
+	if !a.req.Confirm || a.alerting.MinCoverage == 0 || a.evidence.Missing == 0 || a.grid.Len() == 0 {
+		return nil
+	}
+	hurried := a.req.Hurried || a.now < a.query.confirmFrom.Load()
+	if hurried && (a.answer.Certificate.Source != certificate.Summary || a.now < a.hurriedFrom.Load()) {
 		return nil
 	}
 	results := samplesOf(a.answer.Value)
@@ -50,11 +58,15 @@ func (a *attempt) confirm(ctx context.Context) error {
 	}
 	soon, cancel := context.WithTimeout(ctx, confirmWithin)
 	defer cancel()
-	whole, over, err := a.evaluateFilled(soon)
-	if err != nil {
-		if soon.Err() != nil && ctx.Err() == nil {
-			a.query.confirmFrom.Store(a.Now() + confirmPause)
-		}
+	began := time.Now()
+	whole, over, err := a.resultsIfWhole(soon, hurried)
+	if soon.Err() != nil && ctx.Err() == nil {
+		a.query.confirmFrom.Store(a.Now() + confirmPause)
+	}
+	if hurried && time.Since(began) > confirmQuickly {
+		a.hurriedFrom.Store(a.Now() + confirmPause)
+	}
+	if err != nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	unfounded := except(raising, whole)
@@ -157,23 +169,53 @@ func (a *attempt) swayable(raising, ending promql.Vector) (_, _ promql.Vector) {
 	return slices.DeleteFunc(raising, isWhole), slices.DeleteFunc(ending, isWhole)
 }
 
-// evaluateFilled returns the results that there would be if the missing series had carried on, and whether all are back.
-func (a *attempt) evaluateFilled(ctx context.Context) (_ promql.Vector, over bool, _ error) {
+// resultsIfWhole returns the results that there would be if the missing series had carried on, and whether those are
+// all back and the results exact.
+func (a *attempt) resultsIfWhole(ctx context.Context, hurried bool) (_ promql.Vector, over bool, _ error) {
 	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
 	if err != nil {
 		return nil, false, err
 	}
 	from, to := engine.Span(expr, a.grid, a.req.Lookback)
-	f := a.newFilling(expr, batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
-	sources := a.sources(f.reads)
+	reads := batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)}
+	f := a.newFilling(expr, reads)
+	if err := a.metered.Meter.Admit(ctx, f.cost()); err != nil {
+		return nil, false, err
+	}
+	holding := a.holding(f)
+	few := exact.WithClaim(ctx, a.claim(f.cost()/int64(max(1, len(holding)))))
+	if err := f.read(few, a.rawAtCut(holding), a.cfg.ProducerLabel); err != nil {
+		return nil, false, err
+	}
+	summarized, rough, err := promql.Vector(nil), false, errNoExchange
+	if a.answer.Certificate.Source == certificate.Summary {
+		summarized, rough, err = a.summarizeFilled(few, expr, f)
+	}
+	if (err != nil || rough) && !hurried {
+		if whole, err := a.evaluateFilled(ctx, expr, reads, f); err == nil {
+			return whole, !f.ongoing, nil
+		}
+	}
+	return summarized, !f.ongoing && !rough, err
+}
+
+// holding returns the sources that have the producers of a filling.
+func (a *attempt) holding(f *filling) sources {
+	has := map[shard.Reader]bool{}
+	for id := range f.producers {
+		has[a.shards[batch.ShardOf(id, len(a.shards))]] = true
+	}
+	return slices.DeleteFunc(a.sources(f.reads), func(s source) bool { return !has[s.Reader] })
+}
+
+// evaluateFilled evaluates an expression on all the raw samples that it reads, and the made-up ones.
+func (a *attempt) evaluateFilled(ctx context.Context, expr parser.Expr, reads batch.Span, f *filling) (promql.Vector, error) {
+	sources := a.sources(reads)
 	a.refine(sources, expr)
 	if err := a.metered.Meter.Admit(ctx, sources.cost()); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	ctx = exact.WithClaim(ctx, a.claim(sources.cost()/int64(max(1, len(sources)))))
-	if err := f.read(ctx, a.rawAtCut(sources), a.cfg.ProducerLabel); err != nil {
-		return nil, false, err
-	}
 	value, _, err := a.evaluateOn(ctx, expr, sources, f)
-	return samplesOf(value), !f.ongoing, err
+	return samplesOf(value), err
 }

@@ -35,8 +35,8 @@ type placeholderValue struct {
 
 const pointBytes = 16
 
-// fill merges the blocks of a placeholder and its siblings, step by step.
-func (a *attempt) fill(first, end int) (placeholderValue, error) {
+// fill merges the blocks of a placeholder and its siblings, step by step. x is nil unless an alert is being confirmed.
+func (a *attempt) fill(first, end int, x *exchange) (placeholderValue, error) {
 	h, part, g := a.variant.Placeholders[first], &a.evidence.Parts[first], a.scratch.requests[first].Grid
 	f, m, n := placeholderValue{name: h.Name}, &a.scratch.merger, g.Len()
 	if kind := h.Part.Merge.Kind; kind == summary.Quantile || kind == summary.Ranks || kind == summary.Distinct {
@@ -44,6 +44,9 @@ func (a *attempt) fill(first, end int) (placeholderValue, error) {
 	}
 	if !a.addBlocks(first, end) {
 		return f, errCheck
+	}
+	for key := range x.groups {
+		m.Group(key)
 	}
 	series := make([]int32, m.Len()) // for each of the merger's groups once it has a point: its position, plus one
 	var grown int64                  // bytes, at the last step
@@ -53,6 +56,9 @@ func (a *attempt) fill(first, end int) (placeholderValue, error) {
 			return f, errCheck
 		}
 		if err := a.charge(meter.Cost{Bytes: grown, Work: int64(m.Len())}); err != nil {
+			return f, err
+		}
+		if err := x.apply(step, func(key string) *summary.State { return &states[m.Group(key)] }); err != nil {
 			return f, err
 		}
 		losing := losers(h, states)

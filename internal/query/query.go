@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -72,6 +73,7 @@ type Engine struct {
 
 	fallbacks    exact.FallbackTracker
 	replacements fleetReplacements
+	hurriedFrom  atomic.Int64 // see confirmQuickly
 	prefetcher   prefetcher
 	firstLoads   chan struct{} // holds one for each that is under way
 

@@ -29,6 +29,8 @@ type Request struct {
 	// Confirm asks, with Alerting, that Answer.Undecided have the changes to the rule's Alerts that missing samples explain.
 	Confirm bool
 	Alerts  []Alert
+	// Hurried says that other rules are waiting, so that it may confirm only from summaries.
+	Hurried bool
 
 	prefetch      bool              // only the results cache is wanted
 	record        *archive.Contents // to be filled in for Engine.Record

@@ -225,7 +225,7 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 	g := a.grid
 	var unkept annotations.Annotations
 	if a.fresh.Len() > 0 {
-		r, err := a.evaluate(ctx, true)
+		r, err := a.evaluate(ctx, true, nil)
 		if err != nil {
 			return err
 		}

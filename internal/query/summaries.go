@@ -109,7 +109,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 	if m != nil {
 		return a.refresh(ctx, m)
 	}
-	r, err := a.evaluate(ctx, false)
+	r, err := a.evaluate(ctx, false, nil)
 	if err == nil {
 		a.annotate(r.annos)
 		a.bound(r.bounds)
@@ -119,7 +119,8 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 }
 
 // evaluate fills the placeholders from the read responses, and runs the rest of the query on the fresh steps.
-func (a *attempt) evaluate(ctx context.Context, forCache bool) (r result, err error) {
+// It makes the exchanges, which are by the placeholders' names.
+func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[string]*exchange) (r result, err error) {
 	split, g := a.variant.Split, a.fresh
 	var sketch *placeholderValue
 	in := engine.Input{Placeholders: make(map[string]promql.Matrix, len(split.Placeholders))}
@@ -127,7 +128,7 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool) (r result, err er
 		for end < len(split.Placeholders) && split.Placeholders[end].Sibling {
 			end++
 		}
-		f, err := a.fill(first, end)
+		f, err := a.fill(first, end, exchanges[split.Placeholders[first].Name])
 		if err != nil {
 			return r, err
 		}

@@ -233,16 +233,16 @@ func TestACounterThatHadJustBeenResetIsTakenToGoOn(t *testing.T) {
 }
 
 // afterWaiting returns whether a step that one missing host sways is taken for true, once it has waited so long for a worker.
-func afterWaiting(t *testing.T, wait time.Duration) bool {
+func afterWaiting(t *testing.T, wait time.Duration, expr string) bool {
 	pods := six("p", func(i int, p *pod) {
 		if i == 0 {
 			p.dark = span{0, 1000}
 		}
 	})
-	d, _ := watchPods(t, pods, 75, `alert: Drop, expr: 'sum(rate(requests_total[1m])) < 57'`)
+	d, _ := watchPods(t, pods, 30, `alert: Drop, expr: '`+expr+`', for: 1h`)
 	r, state := d.named("Drop")
 	earlier := *state
-	earlier.Last -= r.Group.Interval // So that the last step is decided again.
+	earlier.Last, earlier.Alerts = state.Last-r.Group.Interval, nil // So that the last step is decided again.
 	d.ledger.States[r.ID] = &earlier
 	d.cfg.Clock = clock.NewCollector(func() (_, _ time.Duration) { return millis(d.Now()), 0 })
 	s := d.slot(r)
@@ -255,9 +255,29 @@ func afterWaiting(t *testing.T, wait time.Duration) bool {
 	return len(s.decisions[0].True) > 0
 }
 
+func TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy(t *testing.T) {
+	t.Parallel()
+	for expr, isTrue := range map[string]bool{
+		`sum(rate(requests_total[1m])) < 57`:                 false,
+		`sum(rate(requests_total[1m])) < 61`:                 true,
+		`sum by (job) (increase(requests_total[1m])) < 3500`: false,
+		`min(rate(requests_total[1m])) < 9`:                  false,
+		`min(rate(requests_total[1m])) < 11`:                 true,
+		`stddev(rate(requests_total[1m])) > 1`:               false,
+		`count(rate(requests_total[1m]) > 9) * 2 < 12`:       false,
+	} {
+		if afterWaiting(t, time.Minute, expr) != isTrue {
+			t.Errorf("%s is not taken to be %t", expr, isTrue)
+		}
+	}
+}
+
+// dropFromRawSamples cannot be answered from summaries.
+const dropFromRawSamples = `sum(rate(requests_total[1m] @ end())) < 57`
+
 func TestALongQueueOfConfirmationsHoldsNoPageUp(t *testing.T) {
 	t.Parallel()
-	if afterWaiting(t, 0) || !afterWaiting(t, time.Minute) {
+	if afterWaiting(t, 0, dropFromRawSamples) || !afterWaiting(t, time.Minute, dropFromRawSamples) {
 		t.Error("it is not the long wait that ends confirming")
 	}
 }

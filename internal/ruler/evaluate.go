@@ -48,7 +48,7 @@ type evaluator struct {
 	options        query.Options
 	externalLabels map[string]string
 	externalURL    *url.URL
-	hurried        bool // it has no time to confirm an alert
+	hurried        bool // it has no time to confirm an alert from all the raw samples
 }
 
 func newEvaluator(cfg Config, external labels.Labels) evaluator {
@@ -70,7 +70,7 @@ func (e *evaluator) request(expr string, g engine.Grid, source certificate.Sourc
 // askRule asks a rule's own query, for the steps that follow a state.
 func (e *evaluator) askRule(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
 	req := e.request(r.Expr, g, source, maxStaleness)
-	req.Confirm = r.WhenPartial() != rule.Fire && !e.hurried
+	req.Confirm, req.Hurried = r.WhenPartial() != rule.Fire, e.hurried
 	for i := range s.Alerts {
 		a := &s.Alerts[i]
 		waits := a.TrueSince != 0 && g.End-a.ActiveAt-a.Paused < r.For

@@ -76,9 +76,9 @@ func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T)
 	testkit.KnownIssue(t, "dead-pushed-targets-page-late", differs([]int{len(s.heard)}, 1))
 }
 
-func TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy(t *testing.T) {
+func TestOneMissingHostRaisesNoAlertThatNeedsRawSamplesThoughTheyAreBusy(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "alerts-that-cannot-be-confirmed", differs([]bool{afterWaiting(t, time.Minute)}, false))
+	testkit.KnownIssue(t, "alerts-that-cannot-be-confirmed", differs([]bool{afterWaiting(t, time.Minute, dropFromRawSamples)}, false))
 }
 
 // The edge's only external label is one that the hosts here have too.

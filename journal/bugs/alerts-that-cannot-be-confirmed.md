@@ -1,9 +1,9 @@
 # A few missing hosts sway an alert that cannot be confirmed in time (open)
 
-**How it showed.** One host of six was cut off while the exact path was busy, and a rule on a drop of 5% paged.
+**How it showed.** One host of six was cut off while the exact path was busy, and a rule on a drop of 5% paged. It had `@ end()` in it, so that summaries could not answer it.
 
-**Cause.** [Confirming an alert](one-hosts-gap-sways-a-minimum.md) reads raw samples. If that is refused, takes 10 s, has waited 30 s for a worker or needs over 2 million samples of the missing series, the step is decided on the samples that there are. A fleet-wide rule on 40,000 hosts may always be beyond that, which has not been measured.
+**Cause.** [Confirming](one-hosts-gap-sways-a-minimum.md) such a rule reads all its raw samples again, which takes about 6 s for a million series. That also goes for a rule that uses `up` while targets are silent, or an archive. If that is refused, takes 10 s or has waited 30 s for a worker, the step is decided on the samples that there are. So is that of any rule if the missing hosts' own samples are refused, take 10 s or are over 2 million. In a queue of over 30 s, half a second is enough to end confirming for a minute.
 
-**Fix.** None yet. Leaving such a step unknown is worse: a large fleet always lacks a host, so its largest rules could never page for a true drop. A fix must work out the missing hosts' share from summaries.
+**Fix.** In part: [rules that summaries answer now need only the missing hosts' samples](confirming-read-the-whole-fleet.md). For the rest, a drop that the missing hosts explain and a true one give the same result, and only the samples that cannot be read tell them apart. The number of hosts that are missing does not, since one host may have half the traffic. Leaving such a step unknown is worse: a large fleet always lacks a host, and an incident is when the exact path is busy, so just then these rules could not page.
 
-**Test.** `TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy` in `internal/ruler`, which is expected to fail.
+**Test.** `TestOneMissingHostRaisesNoAlertThatNeedsRawSamplesThoughTheyAreBusy` in `internal/ruler`, which is expected to fail.

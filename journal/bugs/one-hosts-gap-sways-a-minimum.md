@@ -8,4 +8,4 @@
 
 **Test.** `TestOneHostsGapRaisesNoRuleOnAMinimum`, `TestNoGapRaisesOrEndsAnAlert`, `TestAnAlertDoesNotResolveBecauseItsOneCauseWentDark`, `TestAFailingTargetRaisesNoRuleOnTheOthersTotals`, `TestWhatOneMissingHostCannotExplainPagesAtOnce`, `TestAPendingAlertIsConfirmedOnlyAsItBeginsAndFires` and `TestStepsThatAreCaughtUpAreWeighedLikeLiveOnes` in `internal/ruler`.
 
-**Cost.** Each step at which such an alert would begin, fire or end is a query over raw samples. If that is refused, takes 10 s or needs over 2 million samples of the missing series, the step is [decided as before](alerts-that-cannot-be-confirmed.md), since a busy cluster must still page. After a timeout, so are the next minute's. A true drop that is no larger than the missing hosts' share waits until they are back or down, and `VouchRulesUnknown` says so.
+**Cost.** Each step at which such an alert would begin, fire or end is a query over raw samples, [now mostly those of the missing hosts alone](confirming-read-the-whole-fleet.md). If that is refused, takes 10 s or needs over 2 million samples of the missing series, the step is [decided as before](alerts-that-cannot-be-confirmed.md), since a busy cluster must still page. A true drop that is no larger than the missing hosts' share waits until they are back or down, and `VouchRulesUnknown` says so.

@@ -64,6 +64,9 @@ func (m *Merger) Add(b Block, regroup func(key string) (string, bool)) error {
 // Len is the number of groups in all the blocks.
 func (m *Merger) Len() int { return len(m.keys) }
 
+// Group returns the number of the group with a key, and adds it if no block has it.
+func (m *Merger) Group(key string) int { return int(m.number(key)) }
+
 // Key returns a group's labels, encoded.
 func (m *Merger) Key(group int) string { return m.keys[group] }
 
