@@ -75,7 +75,11 @@ func (a *attempt) sifted() (parser.Expr, map[string]promql.Matrix) {
 // holes returns what an alerting rule lacks besides its producers' samples, or nil if that is nothing: steps of
 // an archive, samples that were dropped for room or lost in a restore, and the series of a recording rule that fails.
 func (a *attempt) holes() coverage.Holes {
-	dropped := append(a.droppedEarly(), a.lostHoles()...)
+	lost := a.lostHoles()
+	for _, hole := range lost {
+		a.answer.LostUntil = max(a.answer.LostUntil, min(hole.To, a.now))
+	}
+	dropped := append(a.droppedEarly(), lost...)
 	if a.past == nil && dropped == nil && !a.req.salvaged {
 		return nil
 	}

@@ -79,6 +79,8 @@ type Answer struct {
 	// Undecided has, for an alerting rule, the results that may or may not be there, each with all its labels and at one step.
 	// Those that are in Value too may be pages that are held back.
 	Undecided []coverage.Withheld
+	// LostUntil is, for an alerting rule, the end of the last time that it reads and that a restore or a recovery has lost.
+	LostUntil int64
 
 	doubted []labels.Labels // the marks of the sent series that may be copies
 }

@@ -132,7 +132,7 @@ func (e *evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 		result, partial, taken := at.weigh(result)
 		paging := func(a alert.Alert) bool { return a.FiredAt != 0 && labels.Equal(a.Series, result.Metric) }
 		if !taken {
-			d.HeldBack = d.HeldBack || !slices.ContainsFunc(s.Alerts, paging)
+			d.HeldBack = d.HeldBack || !slices.ContainsFunc(s.Alerts, paging) && (s.HeldBack || !at.recovering)
 			continue
 		} else if at.tooSoon(result.Metric, partial) && !slices.ContainsFunc(s.Alerts, paging) {
 			continue

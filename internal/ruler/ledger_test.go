@@ -184,6 +184,23 @@ func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
 	}
 }
 
+// Alertmanager looks at a group that it has notified of only every few minutes, so it could miss the last episode alone.
+func TestAShortEpisodeInACatchUpDoesNotHideALongOneBeforeIt(t *testing.T) {
+	d := newDesk(t, epoch)
+	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(epoch+300_000)
+	episode := func(from, to int64) []*alert.Occurrence {
+		a := alert.Alert{FiredAt: epoch + from}
+		return []*alert.Occurrence{{Alert: a, RaisedAt: now.UnixMilli()}, {Alert: a, EndedAt: epoch + to}}
+	}
+	for _, last := range [][]*alert.Occurrence{episode(255_000, 270_000), episode(290_000, 300_000)} { // The second is in time.
+		s.lateAt = nil
+		s.noteLate(append(episode(0, 240_000), last...), now)
+		if a := s.notification(last[1], now); !a.EndsAt.Equal(now.Add(4 * time.Minute)) {
+			t.Errorf("at %s, it ends at %s", now, a.EndsAt)
+		}
+	}
+}
+
 // decideOn decides the next step of a rule as if it had some results.
 func (d *desk) decideOn(name string, results []labels.Labels) *alert.State {
 	r, s := d.named(name)

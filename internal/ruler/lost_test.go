@@ -102,3 +102,36 @@ func TestLostTimeHoldsBackWhateverItCouldChange(t *testing.T) {
 		t.Errorf("only %d results were not withheld", shown)
 	}
 }
+
+// The host goes on as ever, but 90 s of its samples are lost. Or it stops serving then, which a long window cannot tell for a while.
+func TestLostTimePagesOnlyIfItHoldsAnAlertBackForLong(t *testing.T) {
+	t.Parallel()
+	for window, want := range map[string]int64{"1m": 0, "10m": 825} {
+		d, first := newDesk(t, epoch), int64(0)
+		for second := int64(15); second <= 900 && first == 0; second += 15 {
+			d.Advance(15 * time.Second)
+			if second == 585 {
+				d.load("f", `groups: [{name: g, rules: [{alert: Drop, expr: 'sum(rate(x[`+window+`])) < 0.9'}]}]`)
+			} else if second == 690 {
+				d.ShardOf("h").Lose(batch.Span{From: epoch + 600_000, To: d.Now()})
+			} else if 600 < second && second < 690 {
+				continue
+			}
+			served := second
+			if want != 0 {
+				served = min(second, 600)
+			}
+			d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprint(`x{instance="h"} `, served))...)
+			if second < 585 {
+				continue
+			}
+			d.catchUp()
+			if unknown := d.ledger.UnknownRules(d.Now()); unknown.Cause != "" && unknown.Alert("").Labels.Get("severity") == "page" {
+				first = second
+			}
+		}
+		if wantTold(t, d.told); first != want {
+			t.Errorf("with a window of %s, it paged at %d, and not at %d", window, first, want)
+		}
+	}
+}

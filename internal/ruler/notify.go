@@ -49,6 +49,7 @@ type notifyLoop struct {
 	plainAt     time.Time            // when plain notifications were last looked through
 	plainSentAt map[string]time.Time // by alert
 	lateAt      map[firing]time.Time // when each was committed, of those that have lately fired for a step long past
+	replayUntil map[string]time.Time // by alert: how long it is to be shown for those of them that were over by then
 	longUnknown *notifier.Alert
 	unknownAt   time.Time // when that was sent
 
@@ -224,28 +225,32 @@ type firing struct {
 	at  int64
 }
 
+// noteLate lets an alert that was over before anybody could hear of it, as while rules catch up, last for as long as
+// it would have. Alertmanager pages nobody for one that it has known only as resolved, or only between two flushes of its group.
+// It keeps one alert for a set of labels, so the longest of several episodes counts.
 func (s *notifyLoop) noteLate(news []*alert.Occurrence, now time.Time) {
+	if s.lateAt == nil {
+		s.lateAt, s.replayUntil = map[firing]time.Time{}, map[string]time.Time{}
+	}
 	maps.DeleteFunc(s.lateAt, func(_ firing, at time.Time) bool { return now.Sub(at) > longestReplay })
+	maps.DeleteFunc(s.replayUntil, func(_ string, until time.Time) bool { return !until.After(now) })
 	for _, e := range news {
 		if millis(e.RaisedAt-e.FiredAt) > lateAfter {
-			if s.lateAt == nil {
-				s.lateAt = map[firing]time.Time{}
-			}
 			s.lateAt[firing{e.Key(), e.FiredAt}] = time.UnixMilli(e.RaisedAt)
+		}
+		if at, late := s.lateAt[firing{e.Key(), e.FiredAt}]; late && e.EndedAt != 0 && e.EndedAt <= at.UnixMilli() {
+			if until := at.Add(min(millis(e.EndedAt-e.FiredAt), longestReplay)); until.After(s.replayUntil[e.Key()]) {
+				s.replayUntil[e.Key()] = until
+			}
 		}
 	}
 }
 
-// endOf lets an alert that was over before anybody could hear of it, as while rules catch up, last for as long as
-// it would have. Alertmanager pages nobody for one that it has known only as resolved.
 func (s *notifyLoop) endOf(e *alert.Occurrence, now time.Time) time.Time {
-	ended := time.UnixMilli(e.EndedAt)
-	if at, late := s.lateAt[firing{e.Key(), e.FiredAt}]; late && !ended.After(at) {
-		if until := at.Add(min(millis(e.EndedAt-e.FiredAt), longestReplay)); until.After(now) {
-			return until
-		}
+	if until := s.replayUntil[e.Key()]; until.After(now) {
+		return until
 	}
-	return ended
+	return time.UnixMilli(e.EndedAt)
 }
 
 // reportUnknownRules goes past the log, which may be the trouble. Every server works it out alike, so

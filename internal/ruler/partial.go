@@ -32,6 +32,9 @@ type observation struct {
 	confirmed   bool          // and could be had
 	certificate *certificate.Certificate
 	undecided   map[string]bool // the series that may or may not be results
+	// recovering says that the step is in time that was lost, or soon after. Most rules then hold something back
+	// until their windows have filled again, and nobody can do anything about that.
+	recovering bool
 
 	shed map[string]bool // the series of the results that are left out as a flood; nil if none is
 	full bool            // the rule has room for no further alert
@@ -102,6 +105,7 @@ func observations(answer *query.Answer, g engine.Grid) []observation {
 	all := make([]observation, g.Len())
 	for i := range all {
 		all[i].step, all[i].certificate, all[i].assessment = g.At(i), &answer.Certificate, answer.Assessment
+		all[i].recovering = g.At(i) < answer.LostUntil+alert.UnknownAfter
 		for _, w := range answer.Withheld {
 			if w.From <= g.At(i) && g.At(i) <= w.To {
 				all[i].withheld = append(all[i].withheld, w)

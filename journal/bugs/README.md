@@ -92,11 +92,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
+- [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)
 - [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
 - [An outage was clean if its series was given up while its next sample was on the way](a-series-that-was-given-up-too-soon-was-clean.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
 - [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)
+- [A short last episode in a catch-up could lose the page of a long one before it](a-short-episode-hid-a-long-one.md)
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
 - [A sign-off just after a restart hid the scrape that the restart had missed](a-sign-off-hid-a-missed-scrape.md)
 - [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)

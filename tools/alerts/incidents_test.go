@@ -105,7 +105,7 @@ var incidents = []incident{
 	{name: "all are 30 s late, and one gets busy", old: lateAndBusy(30 * time.Second), pages: []string{"Peak", "Busy p9"}},
 	{name: "all are 3 minutes late, and one gets busy", old: lateAndBusy(3 * time.Minute), pages: []string{"Peak", "Busy p9"}},
 	{name: "the collector restarts, and is later killed", old: func(int, *pod) {}, scraped: true, collected: true, befalls: (*systems).restartScrapers},
-	{name: "a restore loses 90 s", old: func(int, *pod) {}, befalls: (*systems).restore, outage: true},
+	{name: "a restore loses 90 s", old: func(int, *pod) {}, befalls: (*systems).restore},
 }
 
 func (in incident) pods() (all []pod) {
@@ -131,8 +131,7 @@ func (in incident) judge(p *pager, start time.Time) outcome {
 	o := outcome{heard: map[string]page{}, start: start}
 	for _, each := range p.all() {
 		name := strings.TrimSpace(each.Labels["alertname"] + " " + each.Labels["instance"])
-		// What befalls a system is no pod's downtime.
-		namesMissing := each.Labels["alertname"] == "Down" && in.befalls == nil || strings.Contains(each.Annotations["summary"], "Missing: p0")
+		namesMissing := each.Labels["alertname"] == "Down" || strings.Contains(each.Annotations["summary"], "Missing: p0")
 		switch _, repeated := o.heard[name]; {
 		case each.heard.Before(start), each.Labels["severity"] == "ticket":
 		case !slices.Contains(in.pages, name) && each.Status == "resolved": // Its firing has been counted.
@@ -258,9 +257,9 @@ func (in incident) run(t *testing.T) (vouch, prometheus outcome) {
 	return in.judge(ours, start), in.judge(theirs, start)
 }
 
-// check holds Vouch to no more false pages than Prometheus, and to a timely page for each that is true.
+// check holds Vouch to no false page that Prometheus does not send, and to a timely page for each that is true.
 func (in incident) check(t *testing.T, vouch, prometheus outcome) {
-	if len(vouch.wrong) > len(prometheus.wrong) {
+	if slices.ContainsFunc(vouch.wrong, func(name string) bool { return !slices.Contains(prometheus.wrong, name) }) {
 		t.Errorf("the false pages are %q, and those of Prometheus %q", vouch.wrong, prometheus.wrong)
 	}
 	for _, name := range in.pages {
