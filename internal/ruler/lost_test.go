@@ -94,7 +94,8 @@ func TestLostTimeHoldsBackWhateverItCouldChange(t *testing.T) {
 			}
 			return slices.Sorted(slices.Values(all))
 		}
-		if shown += len(open(got)); !slices.Equal(open(got), open(want)) {
+		shown += len(open(got))
+		if !slices.Equal(open(got), open(want)) {
 			t.Errorf("%s leaves %q to be decided, and the truth is %q", expr, open(got), open(want))
 		}
 	}
@@ -130,7 +131,8 @@ func TestLostTimePagesOnlyIfItHoldsAnAlertBackForLong(t *testing.T) {
 				first = second
 			}
 		}
-		if wantTold(t, d.told); first != want {
+		wantTold(t, d.told)
+		if first != want {
 			t.Errorf("with a window of %s, it paged at %d, and not at %d", window, first, want)
 		}
 	}
