@@ -70,22 +70,34 @@ func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid)
 // only narrows an expression to some producers, if that leaves their results as they are.
 func only(producers []string, expr parser.Expr, producerLabel string) parser.Expr {
 	const most = 1000 // A longer list would be refused as a regular expression.
-	if producers == nil || len(producers) > most || !plan.Local(expr, producerLabel) {
+	among := oneOf(producerLabel, producers, most)
+	if among == nil || !plan.Local(expr, producerLabel) {
 		return expr
 	}
-	var quoted []string
-	for _, id := range producers {
-		quoted = append(quoted, regexp.QuoteMeta(id))
-	}
-	among, err := labels.NewMatcher(labels.MatchRegexp, producerLabel, strings.Join(quoted, "|"))
 	expr = engine.Clone(expr)
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
-		if s, ok := n.(*parser.VectorSelector); ok && err == nil {
-			s.LabelMatchers = append(s.LabelMatchers, among)
+		if s, ok := n.(*parser.VectorSelector); ok {
+			s.LabelMatchers = append(s.LabelMatchers, among...)
 		}
 		return nil
 	})
 	return expr
+}
+
+// oneOf returns a matcher for some values of a label, or none if they are too many.
+func oneOf(name string, values []string, most int) []*labels.Matcher {
+	if values == nil || len(values) > most {
+		return nil
+	}
+	var quoted []string
+	for _, value := range values {
+		quoted = append(quoted, regexp.QuoteMeta(value))
+	}
+	among, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(quoted, "|"))
+	if err != nil {
+		return nil
+	}
+	return []*labels.Matcher{among}
 }
 
 // assessValues holds an alerting rule back from those groups.

@@ -216,6 +216,9 @@ func (a *attempt) narrow() {
 		}
 	}
 	a.narrowed, a.evidence.Missing = true, a.completeness.Count()
+	if a.evidence.Missing > 0 && a.completeness.Forgotten > 0 && a.alerting == nil { // No page waits for a lookup.
+		a.completeness.Recall = a.recallForgotten
+	}
 }
 
 // certify fills in the certificate from the evidence, and returns the first check that failed.

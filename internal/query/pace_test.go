@@ -12,7 +12,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 const paced = `x{instance="a"} 1`
@@ -300,10 +299,7 @@ func TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten(t *testing.T) {
 				t.Fatal(err)
 			}
 			s.until(1500)
-			_, err := s.Ask(`sum(x)`, querytest.At(fromStart(40)))
-			if others > 0 {
-				testkit.KnownIssue(t, "a-forgotten-producer-is-not-complete", err)
-			} else if err != nil {
+			if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(40))); err != nil {
 				t.Error(err)
 			}
 		})

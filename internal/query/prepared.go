@@ -48,6 +48,8 @@ type prepared struct {
 
 	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 
+	slices knownSlices // of forgotten series
+
 	adHocPlan   atomic.Pointer[adHocPlan]
 	confirmFrom atomic.Int64              // see confirmPause
 	emptyLook   atomic.Pointer[emptyLook] // the last, if it is a selector

@@ -126,7 +126,7 @@ func (a *attempt) resultsCache() *resultsCache {
 	}
 	if q.caches == nil || len(q.caches) == maxResultsCaches {
 		q.caches = map[cacheKey]*resultsCache{}
-		q.bytes.Store(q.ownBytes + q.scopeBytes.Load())
+		q.bytes.Store(q.ownBytes + q.scopeBytes.Load() + q.slices.size())
 	}
 	q.caches[key] = new(resultsCache)
 	return q.caches[key]

@@ -5,8 +5,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ## Open
 
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
-- [An outage is no longer withheld once the series that it was joined to is forgotten](a-forgotten-partner-withholds-nothing.md)
-- [An old step can be withheld once many producers have come and gone](a-forgotten-producer-is-not-complete.md)
 - [A server whose clocks both stood still can mislead a collector that hears no other](a-frozen-server-misleads-a-collector.md)
 - [A hole behind late samples is clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
@@ -43,6 +41,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
+- [A large graph, or an alerting rule, judges old steps without the series that are forgotten](too-much-is-forgotten-to-look-up.md)
 - [Of two episodes of one alert in one catch-up, only the last is sent](two-episodes-in-one-catch-up.md)
 - [Two servers that are paused together, with all their clocks, vouch for each other's leases](two-machines-paused-together.md)
 - [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
@@ -61,6 +60,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A loss just after a first scrape was clean if the series had other labels than its up](a-first-gap-under-honor-labels-was-clean.md)
+- [An outage was no longer withheld once the series that it was joined to was forgotten](a-forgotten-partner-withholds-nothing.md)
+- [An old step could be withheld once many producers had come and gone](a-forgotten-producer-is-not-complete.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
@@ -93,6 +94,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
+- [A retired host made good an outage in a group that it had left before](a-retired-host-made-good-a-group-that-it-had-left.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)
 - [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
 - [An outage was clean if its series was given up while its next sample was on the way](a-series-that-was-given-up-too-soon-was-clean.md)

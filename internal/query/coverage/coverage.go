@@ -116,6 +116,11 @@ func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least f
 	// Pairing takes a pass over all the producers, and is needed only once a group falls short.
 	replacements := sync.OnceValue(func() *pairing { return cache.pairing(completeness, r.producerLabel) })
 	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
+		if completeness.Recall != nil && !r.alerting {
+			if found, blank, ok := o.strictly().withholdRecalling(cache, completeness, least, g); ok {
+				return found, blank
+			}
+		}
 		return cache.producerCount(o).withhold(completeness, replacements, least, g, r.alerting)
 	})
 }

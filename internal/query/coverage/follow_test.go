@@ -13,7 +13,6 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // playing returns a fleet that has pushed, at each of some steps, the series that a script gives for it.
@@ -250,9 +249,9 @@ func TestHidingADarkHostsSeriesDoesNotMakeItsGroupComplete(t *testing.T) {
 	f.want(`sum without (instance, job) (x or ignoring (instance, depot) x offset 15s)`, 0.9, "lit=38 -dark")
 }
 
-// The two pods of the team "old" are dark for a while. Then they are handed to another team.
-func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
-	f := playing(t, 120, func(at int, say func(string, ...any)) {
+// handedOver returns a fleet in which the two pods of the team "old" are dark for a while. Then they are handed to another team.
+func handedOver(t *testing.T) *fleet {
+	return playing(t, 120, func(at int, say func(string, ...any)) {
 		for i := range 40 {
 			if i > 1 || at < 5 || at > 8 {
 				say(`x{instance="h%d",pod="p%[1]d"} 1`, i)
@@ -267,6 +266,10 @@ func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
+	f := handedOver(t)
 	const expr = `sum by (team) (x * on (pod) group_left (team) owner)`
 	then := querytest.At(epoch + 7*step.Milliseconds())
 	if got := describe(f.Ask(expr, then)); got != "big=38 -old" {
@@ -278,9 +281,7 @@ func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
 	if err != nil || a.Certificate.Producers.AbsentCount < 2 {
 		t.Fatalf("it names %v (%v)", a.Certificate.Producers.Absent, err)
 	}
-	var symptom error
-	if got := describe(a, err); got != "big=38 -old" {
-		symptom = fmt.Errorf("it is %s", got)
+	if got, _ := f.ask(expr, then); got != "big=38 -old" {
+		t.Errorf("it is %s", got)
 	}
-	testkit.KnownIssue(t, "a-forgotten-partner-withholds-nothing", symptom)
 }

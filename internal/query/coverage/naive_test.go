@@ -323,6 +323,19 @@ func (o twin) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
 			i, d.absentees = len(d.absentees), append(d.absentees, &absence{of: &a})
 		}
 		d.absentees[i].born, d.absentees[i].gone = o.born(g, a.Catalog, group), o.after(g, a.Through-1)
+		var lasts []int64
+		for _, s := range o.sources {
+			s.selector.Lifetimes(a.Catalog, func(l labels.Labels, life batch.Span) {
+				o.groupsEver(&s, l, o.fleet.of(a.Catalog), nil, func(p Pattern, during batch.Span) {
+					if p.hash() == group {
+						lasts = append(lasts, min(o.lastStep(life.To), during.To))
+					}
+				})
+			})
+		}
+		if lasts != nil && slices.Max(lasts) < o.lastStep(a.Through-endingTogether) {
+			d.absentees[i].gone = stepAfter(g, slices.Max(lasts))
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/common/model"
@@ -22,12 +23,15 @@ import (
 type operand struct {
 	producerLabel string
 	sources       []source
+	selected      []source // those, and the ones that select `up`
 	merges        bool     // it is an aggregation,
 	grouped       bool     // whose results have
 	by            []string // just these labels
 	// relabels says that a result may have the producer label with some other producer's value.
 	relabels bool
-	joins    bool // some series feed a group only while others are there
+	joins    bool            // some series feed a group only while others are there
+	strict   bool            // see [roster.Selector.Strict]
+	strictly func() *operand // the same, but strict
 	expr     parser.Expr
 	key      atomic.Pointer[string] // worked out when first asked for
 }
@@ -75,6 +79,14 @@ type source struct {
 
 func newOperand(e parser.Expr, producerLabel string, alerting bool) *operand {
 	o := &operand{producerLabel: producerLabel, expr: e}
+	o.strictly = sync.OnceValue(func() *operand {
+		return (&operand{producerLabel: producerLabel, expr: e, strict: true}).analyse(alerting)
+	})
+	return o.analyse(alerting)
+}
+
+func (o *operand) analyse(alerting bool) *operand {
+	e := o.expr
 	a, merges := e.(*parser.AggregateExpr)
 	if o.merges, o.grouped = merges, merges && !a.Without; o.grouped {
 		_, named := engine.Unwrap(a.Expr).(*parser.VectorSelector) // Otherwise the name may have been dropped or changed.
@@ -83,14 +95,18 @@ func newOperand(e parser.Expr, producerLabel string, alerting bool) *operand {
 		})
 	}
 	o.descend(e, source{})
-	o.sources = slices.DeleteFunc(slices.Clone(o.sources), func(s source) bool { return s.presence })
-	for i := range o.sources {
-		s := &o.sources[i]
+	o.selected, o.sources = slices.Clone(o.sources), nil
+	for i := range o.selected {
+		s := &o.selected[i]
 		if o.grouped && s.plain() {
 			s.by = picks(s.group, o.by)
 		}
-		if !alerting {
-			s.window = 0
+		if !s.presence {
+			own := *s
+			if !alerting {
+				own.window = 0
+			}
+			o.sources = append(o.sources, own)
 		}
 	}
 	return o
@@ -106,7 +122,7 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 		s.window += n.Range.Milliseconds()
 	case *parser.VectorSelector:
 		s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
-		s.selector, s.presence = roster.NewSelector(n.LabelMatchers), engine.MetricName(n.LabelMatchers) == "up"
+		s.selector, s.presence = roster.NewSelector(n.LabelMatchers).Strict(o.strict), engine.MetricName(n.LabelMatchers) == "up"
 		o.sources = append(o.sources, s)
 	}
 	own = true
@@ -250,7 +266,7 @@ func (o *operand) identity() string {
 	}
 	var b strings.Builder
 	for _, s := range o.sources {
-		fmt.Fprintf(&b, "%s %q %d %d %t %q %t;", s.selector, s.by, s.lag, s.window, s.pinned, s.side, o.merges)
+		fmt.Fprintf(&b, "%s %q %d %d %t %q %t %t;", s.selector, s.by, s.lag, s.window, s.pinned, s.side, o.merges, o.strict)
 	}
 	if slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
 		b.WriteString(o.expr.String())
@@ -270,8 +286,8 @@ func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 	series := func(l labels.Labels) { o.groupsEver(s, l, f, scratch, met) }
 	if p.ended {
 		s.selector.All(p.catalog, series)
-		for _, a := range p.catalog.Absences() { // Of its forgotten series, only those that missed something are known.
-			if a.HasUnlisted() && a.Cause != roster.Limited {
+		for _, a := range p.catalog.Absences() { // Of its forgotten series, only those that missed something are known, and not for how long.
+			if a.HasUnlisted() && a.Cause != roster.Limited && !o.strict {
 				o.each(s, part{catalog: p.catalog, absence: a}, f, visit)
 			}
 		}

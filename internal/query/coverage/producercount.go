@@ -225,6 +225,32 @@ func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]in
 	return fed
 }
 
+// endingTogether is how far apart the last samples of a producer's series may be when it stops, as their intervals differ.
+const endingTogether = 2 * 60_000
+
+// left is former for a retired producer, of the groups that it had left before it stopped.
+func (t *producerCount) left(a *roster.Absentee) (fed map[*group]int64) {
+	stopped := a.Through - endingTogether
+	if !t.joins && !slices.ContainsFunc(t.sources, func(s source) bool { return s.selector.EndedBefore(a.Catalog, stopped) }) {
+		return nil
+	}
+	fed = map[*group]int64{}
+	f := t.fleet.of(a.Catalog)
+	for i := range t.sources {
+		s := &t.sources[i]
+		s.selector.Lifetimes(a.Catalog, func(l labels.Labels, life batch.Span) {
+			t.groupsEver(s, l, f, nil, func(pattern Pattern, during batch.Span) {
+				g, to := t.group(pattern), min(t.lastStep(life.To), during.To)
+				if was, known := fed[g]; !known || was < to {
+					fed[g] = to
+				}
+			})
+		})
+	}
+	maps.DeleteFunc(fed, func(_ *group, to int64) bool { return to >= t.lastStep(stopped) })
+	return fed
+}
+
 // countLifetime corrects the count of a member, which its class takes for complete at every step.
 func (t *producerCount) countLifetime(l lifetime, own *class, sign int) {
 	if l.born >= t.horizon {
@@ -343,16 +369,18 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 	life := t.lifetimeOf(a.Base(), own)
 	t.countLifetime(life, own, -sign)
 	feeds := batch.Span{From: life.born, To: t.lastStep(a.Gone)}
+	var left map[*group]int64
 	if a.State != roster.Retired {
 		own.timeline.add(batch.Span{From: batch.Never, To: feeds.To}, stepCount{present: 1}, sign)
 	} else if len(lacks) > 0 || t.reaches(a.Through) {
 		// It was complete while it lasted, or else a scale-down would take steps out of a graph that had been shown.
 		own, feeds.To = t.remember(part{catalog: a.Catalog, ended: true}), t.lastStep(a.Through-1)
+		left = t.left(a)
 	} else {
 		return
 	}
 	carried := t.carried(a, lacks)
-	if replaced.By == nil && len(life.former)+len(life.joined)+len(carried) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+	if replaced.By == nil && len(life.former)+len(life.joined)+len(left)+len(carried) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
 		t.trace(own, lacks, t.untilDown(feeds, lacks, batch.Forever), batch.Forever, a.StandsFor(), sign)
 		return
 	}
@@ -367,6 +395,9 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 	}
 	for _, g := range own.groups {
 		groups[g] = batch.Span{From: life.from(g), To: feeds.To}
+	}
+	for g, to := range left {
+		groups[g] = batch.Span{From: life.from(g), To: to}
 	}
 	for g, feeds := range groups {
 		excused := batch.Forever

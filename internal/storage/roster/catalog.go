@@ -27,6 +27,7 @@ type Catalog struct {
 	absences   []*Absence
 	times      times
 	renumbered uint64
+	forgotten  int64    // see [Producer.Forgotten]
 	base       *Catalog // nil if it is its own
 
 	jobs atomic.Pointer[[]labels.Labels] // worked out when first asked for
@@ -39,7 +40,7 @@ type catalogEntry struct {
 	added  uint64
 	metric uint32 // a hash of its name, to pass over most series without reading their labels
 	ended  uint32 // the time of its last sample, in seconds rounded up; 0 while more are expected
-	began  uint32 // likewise of its first; 0 if it may have been there for as long as its producer
+	began  uint32 // likewise of its first; 0 if it began with its producer
 }
 
 func (e catalogEntry) active() bool { return e.ended == 0 }
@@ -104,7 +105,7 @@ func (c *Catalog) Jobs() []labels.Labels {
 // catalog reuses what it can of the last one, which may be nil.
 func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.names.List, entries: make([]catalogEntry, len(p.series)),
-		absences: slices.Concat(p.absences, p.openAbsences(mended)), times: p.times, renumbered: p.renumbered}
+		absences: slices.Concat(p.absences, p.openAbsences(mended)), times: p.times, renumbered: p.renumbered, forgotten: p.forgotten}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
 	kept := 0
 	if old != nil && old.renumbered == c.renumbered {
@@ -121,8 +122,7 @@ func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
 			c.Common = intersect(c.Common, l)
 		}
 		c.entries[i].ended, c.entries[i].began = 0, 0
-		// One that began about when a forgotten series ended may have taken over from that.
-		if first := p.series[i].first; mended && first != batch.Forever && first > max(p.earliest, p.forgotten)+startingTogether {
+		if first := p.series[i].first; mended && first != batch.Forever && first > p.earliest+startingTogether {
 			c.entries[i].began = uint32((first + 999) / 1000)
 		}
 		if s := &p.series[i]; s.status == ended {

@@ -21,6 +21,11 @@ type Completeness struct {
 	Err error
 	// Pay, if not nil, is told of costly work that has been done on the report, and says whether there may be more. It may wait.
 	Pay func(meter.Cost) bool
+	// Forgotten is the time of the newest sample in any series that the rosters have dropped, or 0.
+	Forgotten int64
+	// Recall, if not nil, looks such series up, and gives what [Completeness.Recalling] makes of them. That is this report
+	// if there are none, and nil if there are too many. It may wait.
+	Recall func([]Question) *Completeness
 
 	sources []source // by producer list
 	window  window

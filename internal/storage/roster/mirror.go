@@ -105,7 +105,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 			packed := d.Uvarint64()
 			item.excuse = excuse{until: uint32(packed >> 1), fresh: packed&1 != 0}
 		}
-		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.catalog, mended); !d.Require(item.State < Down && item.catalog != nil) {
+		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.forgotten, item.catalog, mended); !d.Require(item.State < Down && item.catalog != nil) {
 			return b
 		}
 		b.items = append(b.items, item)
@@ -122,13 +122,13 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 }
 
 // catalog returns nil for one that does not fit the old.
-func (d *labelDecoder) catalog(id string, born int64, old *Catalog, mended bool) *Catalog {
+func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog, mended bool) *Catalog {
 	how := d.Byte()
 	if how == sameCatalog {
 		return old
 	}
 	old = cmp.Or(old, &Catalog{})
-	c := &Catalog{ID: id, Born: born, Common: old.Common, renumbered: old.renumbered + uint64(bit(how == renumberedCatalog))}
+	c := &Catalog{ID: id, Born: born, forgotten: forgotten, Common: old.Common, renumbered: old.renumbered + uint64(bit(how == renumberedCatalog))}
 	kept := d.Uvarint64()
 	if kept > uint64(len(old.entries)) {
 		return nil

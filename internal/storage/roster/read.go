@@ -68,7 +68,7 @@ func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Completeness) (mat
 		edit.replace(nil, g.judge(s, &r.published[producer], position, false, d))
 	}
 	g.Lists, g.sources = append(g.Lists, edit.done()), append(g.sources, source{r, publication{position: position, clock: clock}})
-	g.Watermark = min(g.Watermark, r.forgottenSeal(position, d.Reads.From))
+	g.Watermark, g.Forgotten = min(g.Watermark, r.forgottenSeal(position, d.Reads.From)), max(g.Forgotten, r.forgotten)
 	return s.sharedScope != nil || members.sharedScope != nil || r.forgotten > d.Reads.From, nil
 }
 

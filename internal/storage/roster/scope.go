@@ -23,7 +23,8 @@ type Selector struct {
 	matchers []*labels.Matcher
 	metric   uint32
 	named    bool
-	slow     bool         // its regular expressions may be
+	slow     bool // its regular expressions may be
+	strict   bool
 	timer    *meter.Timer // or nil
 }
 
@@ -39,6 +40,21 @@ func (s Selector) Timed(t *meter.Timer) Selector {
 		s.timer = t
 	}
 	return s
+}
+
+// Strict says how to take a series that began before a forgotten one had ended. It may have taken over from that, so usually it counts
+// as having been there for as long as its producer. One who looks the forgotten ones up can be strict, and go by its first sample.
+func (s Selector) Strict(strict bool) Selector {
+	s.strict = strict
+	return s
+}
+
+// began returns the time of a series' first sample, or 0 if it counts as having begun with its producer.
+func (s Selector) began(c *Catalog, e catalogEntry) int64 {
+	if first := int64(e.began) * 1000; s.strict || first > c.forgotten+startingTogether {
+		return first
+	}
+	return 0
 }
 
 // String is the same for selectors that have the same matchers in the same order.
@@ -180,7 +196,7 @@ func (s Selector) Ended(c *Catalog, since int64, visit func(l labels.Labels, las
 
 // Began visits the selected series with the times of their first samples, or of their producer's if they began with it.
 func (s Selector) Began(c *Catalog, visit func(l labels.Labels, first int64)) {
-	s.each(c, nil, func(i int) bool { visit(c.names.At(i), max(c.Born, int64(c.entries[i].began)*1000)); return true })
+	s.each(c, nil, func(i int) bool { visit(c.names.At(i), max(c.Born, s.began(c, c.entries[i]))); return true })
 }
 
 // CarriedOn is Began for the active series that are neither overdue nor failing.
@@ -193,7 +209,7 @@ func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)
 	}
 	s.each(c, nil, func(i int) bool {
 		if e := c.entries[i]; e.active() && !stopped.has(int32(i)) {
-			visit(c.names.At(i), max(c.Born, int64(e.began)*1000))
+			visit(c.names.At(i), max(c.Born, s.began(c, e)))
 		}
 		return true
 	})
@@ -203,8 +219,8 @@ func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)
 func (s Selector) Lifetimes(c *Catalog, visit func(labels.Labels, batch.Span)) {
 	s.each(c, nil, func(i int) bool {
 		e, life := c.entries[i], batch.Span{From: batch.Never, To: batch.Forever}
-		if e.began != 0 {
-			life.From = int64(e.began)*1000 - 1
+		if first := s.began(c, e); first != 0 {
+			life.From = first - 1
 		}
 		if !e.active() {
 			life.To = int64(e.ended) * 1000
@@ -216,9 +232,18 @@ func (s Selector) Lifetimes(c *Catalog, visit func(labels.Labels, batch.Span)) {
 
 // BeganSince reports whether a selected series began after its producer, and not before a time.
 func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
-	lately := func(e catalogEntry) bool { return e.began != 0 && int64(e.began)*1000 >= since }
+	lately := func(e catalogEntry) bool { return s.began(c, e) >= max(since, 1) }
 	if slices.ContainsFunc(c.entries, lately) {
 		s.each(c, nil, func(i int) bool { found = lately(c.entries[i]); return !found })
+	}
+	return found
+}
+
+// EndedBefore reports whether a selected series had its last sample before a time.
+func (s Selector) EndedBefore(c *Catalog, t int64) (found bool) {
+	early := func(e catalogEntry) bool { return !e.active() && int64(e.ended)*1000 < t }
+	if slices.ContainsFunc(c.entries, early) {
+		s.each(c, nil, func(i int) bool { found = early(c.entries[i]); return !found })
 	}
 	return found
 }

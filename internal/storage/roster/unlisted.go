@@ -110,6 +110,19 @@ func (u *unlistedSeries) hasMetric(hash uint32) bool {
 	return has || u.metrics == nil
 }
 
+// mayHave reports whether a series fits the description.
+func (u *unlistedSeries) mayHave(l labels.Labels) bool {
+	fits := u.hasMetric(metricHash(l.Get(model.MetricNameLabel)))
+	for name, values := range u.values {
+		fits = fits && (values == nil || slices.Contains(values, abridge(l.Get(name))))
+	}
+	l.Range(func(l labels.Label) {
+		_, known := u.values[l.Name]
+		fits = fits && (known || u.more)
+	})
+	return fits
+}
+
 // include adds a series by its abridged labels. Nobody else may have seen u yet.
 func (u *unlistedSeries) include(l labels.Labels) *unlistedSeries {
 	l = cut(l, formerlyEndlessLabels, math.MaxInt) // Format 4 has left longer ones in checkpoints.

@@ -1,0 +1,127 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// Of a series that it has forgotten, a roster knows at most that something like it was missing. An old step is judged as it
+// was before by having such series looked up, and only those that can change the verdict: first the ones that
+// say which groups lacked somebody, and then the ones that may have made those groups complete.
+
+// withholdRecalling takes a strict operand. It reports false if too much would have to be looked up.
+func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank, ok bool) {
+	judge := func(report *roster.Completeness) {
+		own := cache
+		if report != r { // Its catalogs are of no use to the next.
+			own = new(Cache)
+		}
+		withheld, blank = own.producerCount(o).withhold(report, func() *pairing { return own.pairing(report, o.producerLabel) }, least, g, false)
+	}
+	questions := append(o.aboutMissing(r, g), o.aboutPartners(r, g)...)
+	fuller := r.Recall(questions)
+	if fuller == nil {
+		return nil, false, false
+	}
+	judge(fuller)
+	if more := o.aboutGroups(r, withheld, least); len(more) > 0 {
+		if fuller = r.Recall(append(questions, more...)); fuller != nil && fuller != r {
+			judge(fuller)
+		}
+	}
+	return withheld, blank, fuller != nil
+}
+
+// aboutMissing asks for the forgotten series that are missing at a step, unless it is plain which group they feed.
+func (o *operand) aboutMissing(r *roster.Completeness, g engine.Grid) (questions []roster.Question) {
+	r.EachForgotten(func(list int, a *roster.Absentee, m roster.Missing) bool {
+		inDoubt := func(s source) bool {
+			steps := s.steps(m.Span)
+			if first, last := stepsIn(g, steps.From, steps.To); first > last || !s.selector.SelectsRefused(m.Of) {
+				return false
+			} else if !o.merges || s.by == nil {
+				return true
+			}
+			groups, exact := s.refusedGroups(m.Of, true)
+			return !exact || len(groups) > 1
+		}
+		if slices.ContainsFunc(o.sources, inDoubt) {
+			for _, s := range o.sources {
+				questions = append(questions, s.selector.AboutMissing(list, a, m))
+			}
+		}
+		return len(questions) <= roster.MostQuestions
+	})
+	return questions
+}
+
+// aboutPartners asks for all the series of a join at the old steps that lack anybody. A forgotten partner may have put a missing one in any group.
+func (o *operand) aboutPartners(r *roster.Completeness, g engine.Grid) (questions []roster.Question) {
+	old := func(s source) bool { return s.around(batch.Span{From: g.Start, To: g.End}).From < r.Forgotten }
+	if !o.joins || !slices.ContainsFunc(o.selected, old) {
+		return nil
+	}
+	var missing []batch.Span
+	for _, list := range r.Lists {
+		for _, a := range list.Absentees {
+			for _, m := range a.Missing {
+				for i := range o.sources {
+					if steps := o.sources[i].steps(m.Span); steps.From < g.End && steps.To >= g.Start {
+						missing = append(missing, steps)
+					}
+				}
+			}
+		}
+	}
+	for _, steps := range union(missing, batch.Forever) {
+		for i := range o.selected {
+			if first, last := stepsIn(g, steps.From, steps.To); first <= last {
+				questions = o.selected[i].ask(questions, r, Withheld{From: g.At(first), To: g.At(last)})
+			}
+		}
+	}
+	return questions
+}
+
+// aboutGroups asks for the series that feed what is withheld.
+func (o *operand) aboutGroups(r *roster.Completeness, withheld []Withheld, least float64) (questions []roster.Question) {
+	if o.joins || least == 1 { // They are all known already, or can make nothing good.
+		return nil
+	}
+	for _, w := range withheld {
+		for i := 0; i < len(o.sources) && !o.owns(w.Pattern); i++ {
+			questions = o.sources[i].ask(questions, r, w)
+		}
+	}
+	return questions
+}
+
+// ask appends the question for a source's series in a group, unless its steps are too recent for any to be forgotten.
+func (s *source) ask(questions []roster.Question, r *roster.Completeness, w Withheld) []roster.Question {
+	span := s.around(batch.Span{From: w.From, To: w.To})
+	if span.To = min(span.To, r.Forgotten); span.From >= span.To {
+		return questions
+	}
+	q := s.selector.About(span)
+	q.Alike = s.by != nil && len(s.by) == len(w.Pattern)
+	for _, l := range w.Pattern {
+		if kept, _ := s.by.value(l.Name); s.plain() && (s.by == nil || kept != "") {
+			q.Matchers = append(q.Matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+		}
+	}
+	return append(questions, q)
+}
+
+// around returns the times of the samples that show whether a source's series were there at some steps.
+func (s *source) around(steps batch.Span) batch.Span {
+	if s.pinned {
+		steps = batch.Span{}
+	}
+	near := engine.Lookback.Milliseconds()
+	return batch.Span{From: steps.From - s.lag - s.window - near, To: steps.To - s.lag + near}
+}

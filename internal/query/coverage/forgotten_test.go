@@ -1,0 +1,217 @@
+package coverage_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
+)
+
+// A story is of hosts that start, move to another depot or team, are dark for a while and leave.
+type story struct {
+	*fleet
+	hosts []*life
+	at    int
+}
+
+// A life has its times in steps.
+type life struct {
+	born, dark, back, moved, left int
+	depots, teams                 [2]int
+	dies                          bool // it leaves without stale markers
+}
+
+func newStory(t *testing.T, rng *rand.Rand) *story {
+	s := &story{fleet: &fleet{Rig: querytest.New(t, 2, epoch), t: t}}
+	sometimes := func(at, otherwise int) int { return []int{at, otherwise}[rng.IntN(2)] }
+	for range 3 + rng.IntN(8) {
+		h := &life{born: sometimes(1+rng.IntN(20), 1), dark: sometimes(30+rng.IntN(30), 0), moved: sometimes(24+rng.IntN(56), 1e6), left: sometimes(90+rng.IntN(5), 1e6)}
+		if h.dark > 0 {
+			if h.back = h.dark + 2 + rng.IntN(10); h.dark-4 <= h.moved && h.moved <= h.back+4 {
+				h.moved = h.back + 5
+			}
+		}
+		h.dies = rng.IntN(2) == 0
+		h.depots, h.teams = [2]int{rng.IntN(2), 2 + rng.IntN(2)}, [2]int{rng.IntN(2), 2 + rng.IntN(2)}
+		s.hosts = append(s.hosts, h)
+	}
+	s.play(85)
+	return s
+}
+
+func (s *story) play(steps int) {
+	for range steps {
+		s.at++
+		var text strings.Builder
+		for i, h := range s.hosts {
+			say := func(n int, value string) {
+				fmt.Fprintf(&text, "owner{instance='kube',pod='p%d',team='t%d'} %s\n", i, h.teams[n], value)
+				if s.at < h.dark || s.at >= h.back {
+					fmt.Fprintf(&text, "x{instance='h%d',pod='p%[1]d',depot='d%d'} %s\nbuild{instance='h%[1]d',version='v%[4]d'} %[3]s\n", i, h.depots[n], value, h.teams[n])
+				}
+			}
+			if s.at == h.moved {
+				say(0, "stale")
+			}
+			n := min(s.at/h.moved, 1)
+			if s.at == h.left && !h.dies {
+				say(n, "stale")
+			} else if h.born <= s.at && s.at < h.left {
+				say(n, "1")
+			}
+		}
+		s.Advance(step)
+		s.Push(querytest.Series(s.t, s.Now(), step, text.String()+"owner{instance='kube',pod='kube',team='kube'} 1")...)
+	}
+}
+
+var overStories = []string{
+	`sum(x)`, `sum by (depot) (x)`, `sum by (depot) (rate(x[1m] offset 1m))`, `sum without (instance, pod) (x)`, `x`,
+	`sum by (site) (label_replace(x, "site", "s$1", "depot", "d(.*)"))`, `sum by (depot) (x) / count by (depot) (x)`,
+	`sum by (team) (x * on (pod) group_left (team) owner)`, `sum by (version) (x * on (instance) group_left (version) build)`,
+	`sum(x and on (pod) owner{team="t0"})`, `max_over_time(sum by (depot) (x)[1m:15s])`,
+}
+
+// shown lists the points that each query has in the time when hosts were dark.
+func (s *story) shown(least float64) (all []string) {
+	g := engine.Grid{Start: epoch + 25*step.Milliseconds(), End: epoch + 80*step.Milliseconds(), Step: step.Milliseconds()}
+	for _, expr := range overStories {
+		a, err := s.Ask(expr, g, querytest.MinCoverage(least))
+		if err != nil {
+			all = append(all, fmt.Sprint(expr, " ", describe(a, err)))
+			continue
+		}
+		for _, series := range engine.ToMatrix(a.Value) {
+			for _, p := range series.Floats {
+				all = append(all, fmt.Sprint(expr, " ", series.Metric, " at ", (p.T-epoch)/step.Milliseconds()))
+			}
+		}
+	}
+	slices.Sort(all)
+	return all
+}
+
+func TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting(t *testing.T) {
+	for seed := range 3 * *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 0))
+			s, least := newStory(t, rng), []float64{0.9, 0.6, 1}[rng.IntN(3)]
+			want := s.shown(least)
+			same := func(when string) {
+				got := s.shown(least)
+				if more, fewer := without(got, want), without(want, got); len(more)+len(fewer) > 0 {
+					for i, h := range s.hosts {
+						t.Logf("h%d %+v", i, *h)
+					}
+					t.Fatalf("with %g, %s, it also shows %q, and no longer %q", least, when, more[:min(5, len(more))], fewer[:min(5, len(fewer))])
+				}
+			}
+			s.Limits.Down, s.Limits.Retire = 5*time.Minute, 5*time.Minute
+			s.play(40)
+			same("once hosts have retired")
+			s.forget()
+			for range 3 {
+				s.play(25)
+				same("as series are forgotten")
+			}
+			s.Restart()
+			same("after a restart")
+		})
+	}
+}
+
+// forget makes everybody forget ended series after 15 minutes, and leaves no room for a witness.
+func (f *fleet) forget() { f.Limits.MaxLabelBytes = 200 }
+
+// leaving returns a fleet in which one of two hosts was dark from step 5 to 8, and the other has since been forgotten.
+func leaving(t *testing.T) *fleet {
+	f := playing(t, 12, func(at int, say func(string, ...any)) {
+		if at < 5 || at > 8 {
+			say(`x{instance="dark"} %s`, map[bool]string{false: "1", true: "stale"}[at == 12])
+		}
+		say(`x{instance="gone"} %s`, map[bool]string{false: "1", true: "stale"}[at == 12])
+	})
+	f.forget()
+	f.Advance(20 * time.Minute)
+	if f.ShardOf("gone").Roster().Catalog("gone").Names().Len() > 0 {
+		t.Fatal("nothing is forgotten")
+	}
+	return f
+}
+
+func TestWhatWasLookedUpOutlivesNoDeletionOrImport(t *testing.T) {
+	f, then := leaving(t), querytest.At(epoch+7*step.Milliseconds())
+	f.Declare(plan.Query{Expr: `sum(x)`, Step: step, Range: time.Hour})
+	want := func(want string) {
+		t.Helper()
+		for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+			f.Backfill()
+			if got := describe(f.Ask(`sum(x)`, then, querytest.From(source))); got != want {
+				t.Errorf("%s gives %s, want %s", source, got, want)
+			}
+		}
+	}
+	want("all=2")
+	f.Delete(`x{instance="gone"}`, batch.Span{From: batch.Never, To: batch.Forever})
+	want("refused: incomplete")
+
+	f.Limits.MaxLabelBytes = 1 << 20
+	f.Advance(step)
+	f.Push(querytest.Series(t, epoch, step, `x{instance="gone"} 1 1 1 1 1 1 1 1 1 1 stale`)...)
+	f.forget()
+	f.Advance(20 * time.Minute)
+	want("all=2")
+}
+
+// A raw store that is closed fails every read.
+func TestOnlyAnOldStepThatIsInDoubtIsLookedUpAndOnlyOnce(t *testing.T) {
+	f, then := leaving(t), querytest.At(epoch+7*step.Milliseconds())
+	for at := range 8 {
+		f.Advance(step)
+		if at < 3 {
+			f.Push(querytest.Series(t, f.Now(), step, `x{instance="new"} 1`)...)
+		}
+	}
+	f.Declare(plan.Query{Expr: `sum(x)`, Step: step, Range: time.Hour}, plan.Query{Expr: `count(x)`, Step: step, Range: time.Hour})
+	ask := func(expr string, g engine.Grid) string {
+		return describe(f.Ask(expr, g, querytest.From(certificate.Summary)))
+	}
+	ask(`sum(x)`, then)
+	f.Close()
+	if got := ask(`sum(x)`, then); got != "all=2" {
+		t.Errorf("the same again is %s", got)
+	}
+	if got := ask(`count(x)`, querytest.At(f.Now()/step.Milliseconds()*step.Milliseconds()-step.Milliseconds())); got != "refused: incomplete" {
+		t.Errorf("a recent step is %s", got)
+	}
+	if got := ask(`count(x)`, then); got == "all=2" || got == "refused: incomplete" {
+		t.Errorf("a lookup that failed gave a verdict: %s", got)
+	}
+}
+
+// The partner's window is too long to be looked up.
+func TestAnOutageStaysWithheldHoweverMuchIsForgotten(t *testing.T) {
+	f := handedOver(t)
+	f.forget()
+	f.Advance(2 * time.Minute)
+	var symptom error
+	const expr = `sum by (team) (x * on (pod) group_left (team) last_over_time(owner[15d]))`
+	if got := describe(f.Ask(expr, querytest.At(epoch+7*step.Milliseconds()))); got != "big=38 -old" {
+		symptom = fmt.Errorf("it is %s", got)
+	}
+	testkit.KnownIssue(t, "too-much-is-forgotten-to-look-up", symptom)
+}
+
+func without(all, sorted []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { _, found := slices.BinarySearch(sorted, s); return found })
+}

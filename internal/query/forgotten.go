@@ -1,0 +1,230 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// Coverage asks here for the series that the rosters have forgotten, when an old step lacks a producer. They are looked up in
+// the raw stores, whichever source the values come from. A graph asks the same at each refresh, so time is
+// cut into fixed slices, and what each had is kept.
+
+const (
+	// sliceWidth is less than the age at which a series can be forgotten, so only a revision adds to a slice that is asked for.
+	sliceWidth = 10 * 60_000
+	// mostRecalled bounds the work for one operand: a sample counts 1, and so does a byte that is kept. Beyond it the rosters'
+	// verdict stands. Slices that are already known count too, so that all servers decide alike.
+	mostRecalled = 16 << 20
+	sliceCost    = mostRecalled / roster.MostQuestions
+	// fewForgetful is how many of a shard's producers are looked up by name. With more, all are.
+	fewForgetful = 64
+)
+
+// A sliceKey is one lookup in one shard.
+type sliceKey struct {
+	start    int64
+	shard    int
+	matchers string
+	alike    bool
+}
+
+// A slice is what that found.
+type slice struct {
+	position    uint64 // up to which it is known to hold
+	series      []roster.Recalled
+	work, bytes int64
+}
+
+// knownSlices are those of one prepared query.
+type knownSlices struct {
+	mu    sync.Mutex
+	all   map[sliceKey]slice
+	bytes int64
+}
+
+func (k *knownSlices) size() int64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.bytes
+}
+
+// recallForgotten is the completeness report's Recall. Like payForCoverage, it keeps any error for the end.
+func (a *attempt) recallForgotten(questions []roster.Question) (fuller *roster.Completeness) {
+	if len(questions) == 0 {
+		return a.completeness
+	} else if a.unpaid == nil && len(questions) <= roster.MostQuestions {
+		var err error
+		fuller, err = a.answerQuestions(questions)
+		a.unpaid = a.expired(err)
+	}
+	return fuller
+}
+
+func (a *attempt) answerQuestions(questions []roster.Question) (*roster.Completeness, error) {
+	lookups := a.lookupsFor(questions)
+	if lookups == nil {
+		return nil, nil
+	}
+	newestFirst := func(a, b sliceKey) int { // A graph that is over the bound then reads no more as it slides.
+		return cmp.Or(cmp.Compare(b.start, a.start), cmp.Compare(a.shard, b.shard), cmp.Compare(a.matchers, b.matchers))
+	}
+	found, work := make([][]roster.Recalled, len(a.shards)), int64(len(lookups))*sliceCost
+	for _, key := range slices.SortedFunc(maps.Keys(lookups), newestFirst) {
+		s, err := a.slice(key, lookups[key])
+		if work += s.work; err != nil || work > mostRecalled {
+			return nil, err
+		}
+		found[key.shard] = append(found[key.shard], s.series...)
+	}
+	if !slices.ContainsFunc(found, func(series []roster.Recalled) bool { return len(series) > 0 }) {
+		return a.completeness, nil
+	}
+	series := make([]map[string][]roster.Recalled, len(found))
+	for i := range found {
+		series[i] = a.byProducer(found[i])
+	}
+	fuller, cost, err := a.completeness.Recalling(questions, series)
+	if err == nil {
+		err = a.charge(cost)
+	}
+	return fuller, err
+}
+
+// lookupsFor returns the matchers of each, or nil if they are too many.
+func (a *attempt) lookupsFor(questions []roster.Question) map[sliceKey][]*labels.Matcher {
+	lookups, span := map[sliceKey][]*labels.Matcher{}, roster.SpanOf(questions)
+	for shard := range a.shards {
+		producers := a.completeness.Forgetful(shard, span, fewForgetful+1)
+		if len(producers) == 0 {
+			continue
+		}
+		slices.Sort(producers)
+		among := oneOf(a.cfg.ProducerLabel, producers, fewForgetful)
+		for _, q := range questions {
+			matchers := slices.Concat(q.Matchers, among)
+			if q.Of != nil && q.List != shard {
+				continue
+			} else if q.Of != nil {
+				matchers = append(q.Matchers, labels.MustNewMatcher(labels.MatchEqual, a.cfg.ProducerLabel, q.Producer))
+			}
+			key := sliceKey{max(q.From, 0) / sliceWidth * sliceWidth, shard, digest(fmt.Sprint(matchers)), q.Alike}
+			for ; key.start < min(q.To, a.completeness.Forgotten); key.start += sliceWidth {
+				lookups[key] = matchers
+				if len(lookups) > roster.MostQuestions {
+					return nil
+				}
+			}
+		}
+	}
+	return lookups
+}
+
+// byProducer has each series once, with the time of all its slices.
+func (a *attempt) byProducer(series []roster.Recalled) map[string][]roster.Recalled {
+	slices.SortFunc(series, func(a, b roster.Recalled) int { return labels.Compare(a.Labels, b.Labels) })
+	all := map[string][]roster.Recalled{}
+	for i, s := range series {
+		id := s.Labels.Get(a.cfg.ProducerLabel)
+		own := all[id]
+		if i > 0 && labels.Equal(series[i-1].Labels, s.Labels) {
+			own[len(own)-1] = together(own[len(own)-1], s)
+		} else {
+			all[id] = append(own, s)
+		}
+	}
+	return all
+}
+
+// together is the same in any order.
+func together(a, b roster.Recalled) roster.Recalled {
+	if labels.Compare(b.Labels, a.Labels) < 0 {
+		a.Labels = b.Labels
+	}
+	return roster.Recalled{Labels: a.Labels, First: min(a.First, b.First), Last: max(a.Last, b.Last)}
+}
+
+// slice reads one from the raw store, unless it is known and has not been revised since.
+func (a *attempt) slice(key sliceKey, matchers []*labels.Matcher) (_ slice, err error) {
+	known, position := &a.query.slices, a.cut.positions[key.shard]
+	known.mu.Lock()
+	s, holds := known.all[key]
+	known.mu.Unlock()
+	scope := a.query.scopesFor(len(a.shards))[key.shard]
+	if !holds || s.position > position || a.shards[key.shard].Roster().FirstRevised(scope, s.position) <= key.start+sliceWidth {
+		if s, err = a.readSlice(key, matchers); err != nil {
+			return s, err
+		}
+	}
+	s.position = position
+	known.mu.Lock()
+	defer known.mu.Unlock()
+	more := s.bytes - known.all[key].bytes
+	if known.all == nil {
+		known.all = map[sliceKey]slice{}
+	}
+	known.all[key], known.bytes = s, known.bytes+more
+	if fits := a.cache.grow(a.query, more); more > 0 && (!fits || known.bytes > 3*mostRecalled) {
+		a.cache.grow(a.query, -known.bytes)
+		known.all, known.bytes = nil, 0
+	}
+	return s, nil
+}
+
+// readSlice goes by samples, since the index of one replica may list a series for longer than that of another.
+func (a *attempt) readSlice(key sliceKey, matchers []*labels.Matcher) (s slice, _ error) {
+	const entryBytes = 128
+	defer a.metered.Meter.RefundTo(a.metered.Meter.Held())
+	if err := a.charge(meter.Cost{Work: sliceCost}); err != nil {
+		return s, err
+	}
+	hints := &storage.SelectHints{Start: key.start + 1, End: key.start + sliceWidth}
+	querier, err := a.shards[key.shard].At(a.cut.positions[key.shard], hints.End).Querier(hints.Start, hints.End)
+	if err != nil {
+		return s, err
+	}
+	defer querier.Close()
+	set := querier.Select(exact.WithClaim(&a.metered, a.claim(sliceCost)), false, hints, slices.Clone(matchers)...)
+	var it chunkenc.Iterator
+	places := map[string]int{} // by producer, if its series are alike
+	for s.work <= mostRecalled && set.Next() {
+		one, samples := roster.Recalled{First: batch.Forever}, int64(0)
+		for it = set.At().Iterator(it); it.Next() != chunkenc.ValNone; {
+			if t := it.AtT(); hints.Start <= t && t <= hints.End {
+				one.First, one.Last, samples = min(one.First, t), t, samples+1
+			}
+		}
+		if err := cmp.Or(it.Err(), a.charge(meter.Cost{Work: seriesCost + samples})); err != nil {
+			return s, err
+		} else if samples == 0 {
+			continue
+		}
+		one.Labels, s.work = set.At().Labels().Copy(), s.work+seriesCost+samples
+		id, size := one.Labels.Get(a.cfg.ProducerLabel), entryBytes+int64(one.Labels.ByteSize())
+		if i, seen := places[id]; seen {
+			s.series[i] = together(s.series[i], one)
+			continue
+		} else if key.alike { // Which of them comes first must not bear on the bound.
+			places[id], s.work = len(s.series), s.work+2*entryBytes
+		} else {
+			s.work += size
+		}
+		s.series, s.bytes = append(s.series, one), s.bytes+size
+	}
+	if s.work > mostRecalled {
+		s.series, s.bytes = nil, 0
+	}
+	s.bytes += 2 * entryBytes
+	return s, set.Err()
+}

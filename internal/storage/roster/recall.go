@@ -1,0 +1,222 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/shape"
+	"vouch/internal/sched/meter"
+	"vouch/internal/wire/batch"
+)
+
+// A roster forgets series that have ended, or it would keep every label of every pod. With them goes what it knew of
+// the groups that their producers fed at old steps. The raw store still has them, so a reader can put them back, for itself.
+
+// A Question is for the series that have samples in a span.
+type Question struct {
+	Matchers []*labels.Matcher
+	batch.Span
+	// Alike says that one series of each producer will do, with the time of them all.
+	Alike bool
+
+	// If Of is not nil, it is for the series of that absence, which is of this producer in this list.
+	Of       *Absence
+	Producer string
+	List     int
+}
+
+// MostQuestions is as many as are ever answered at once.
+const MostQuestions = 2048
+
+// About returns the question for the selected series.
+func (s Selector) About(span batch.Span) Question {
+	return Question{Matchers: slices.Clip(s.matchers), Span: span}
+}
+
+// AboutMissing returns the question for the selected series among those that EachForgotten has visited.
+func (s Selector) AboutMissing(list int, a *Absentee, m Missing) Question {
+	return Question{Matchers: slices.Clip(s.matchers), Span: m.around(), Of: m.Of, Producer: a.ID, List: list}
+}
+
+// around returns the times in which each of an absence's series has a sample: its last before, or its first.
+func (m Missing) around() batch.Span {
+	return batch.Span{From: m.From - m.Of.interval - lookback, To: m.To + lookback}
+}
+
+// EachForgotten visits the absences that are about forgotten series, until told to stop.
+func (g *Completeness) EachForgotten(visit func(list int, a *Absentee, m Missing) (more bool)) {
+	for i, list := range g.Lists {
+		for _, a := range list.partial {
+			for _, m := range a.Missing {
+				if m.Of.HasUnlisted() && m.Of.Cause != Limited && !visit(i, a, m) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A Recalled is a series from the raw store, with the times of the first and the last of its samples that were looked at.
+type Recalled struct {
+	Labels      labels.Labels
+	First, Last int64
+}
+
+// SpanOf covers the times of some questions.
+func SpanOf(questions []Question) batch.Span {
+	span := batch.Span{From: batch.Forever, To: batch.Never}
+	for _, q := range questions {
+		span = batch.Span{From: min(span.From, q.From), To: max(span.To, q.To)}
+	}
+	return span
+}
+
+func (p *published) hasForgotten(position uint64, span batch.Span) bool {
+	if p.forgotten <= span.From || p.earliest > span.To {
+		return false
+	}
+	progress, known := p.at(position)
+	return known && progress.forgotten > span.From
+}
+
+// Forgetful returns the first few producers of a list's shard that may have samples in a span in series that are forgotten.
+func (g *Completeness) Forgetful(list int, span batch.Span, most int) (ids []string) {
+	r := g.sources[list].roster
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i := 0; r.forgotten > span.From && i < len(r.published) && len(ids) < most; i++ {
+		if p := &r.published[i]; p.hasForgotten(g.sources[list].position, span) {
+			ids = append(ids, p.producer.ID)
+		}
+	}
+	return ids
+}
+
+// Recalling returns a report in which those producers have some ended series again, and what it took to make. The series
+// are by list, and then by producer. One that is not forgotten after all changes nothing. The report is only fit for judging coverage.
+func (g *Completeness) Recalling(questions []Question, series []map[string][]Recalled) (_ *Completeness, cost meter.Cost, _ error) {
+	span, answered := SpanOf(questions), map[*Absence]bool{}
+	for _, q := range questions {
+		answered[q.Of] = q.Of != nil
+	}
+	fuller := *g
+	fuller.Lists, fuller.Recall = slices.Clone(g.Lists), nil
+	for i, list := range g.Lists {
+		if len(series[i]) == 0 {
+			continue
+		}
+		found, err := g.sources[i].forgetful(span, series[i])
+		if err != nil {
+			return nil, cost, err
+		}
+		for n := range found {
+			m := &found[n]
+			m.recall(list, series[i][m.catalog.ID], answered)
+			cost.Bytes += int64(512 + 48*len(m.catalog.entries))
+		}
+		fuller.Lists[i] = list.with(found)
+	}
+	cost.Work = cost.Bytes / 16
+	return &fuller, cost, nil
+}
+
+// A recalling is a producer that gets series back.
+type recalling struct {
+	producer    int32
+	catalog     *Catalog
+	was, absent *Absentee // in the old list and in the new; either may be nil
+}
+
+// forgetful returns, in order, those of some producers that have forgotten series.
+func (s source) forgetful(span batch.Span, producers map[string][]Recalled) (found []recalling, _ error) {
+	r := s.roster
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if s.position < r.oldest {
+		return nil, ErrExpired
+	}
+	for id := range producers {
+		p := r.byID[id]
+		if p == nil || !isPublished(r.published, p) || !r.published[p.Index].hasForgotten(s.position, span) {
+			continue
+		}
+		_, catalog, absentee := r.published[p.Index].absenteeAt(s.position)
+		m := recalling{producer: int32(p.Index), catalog: catalog}
+		if absentee != nil && absentee.State == Retired { // Whatever it lacks that is selected, the list has.
+			m.absent = absentee.keeping(func(Missing) bool { return false })
+		}
+		found = append(found, m)
+	}
+	slices.SortFunc(found, func(a, b recalling) int { return cmp.Compare(a.producer, b.producer) })
+	return found, nil
+}
+
+func (m *recalling) recall(list *ProducerList, series []Recalled, answered map[*Absence]bool) {
+	if i, listed := slices.BinarySearchFunc(list.Absentees, &Absentee{Catalog: m.catalog, head: headOf(m.catalog.ID)}, byID); listed {
+		m.was, m.absent = list.Absentees[i], list.Absentees[i]
+	}
+	if m.absent == nil {
+		m.catalog = m.catalog.with(series)
+		return
+	}
+	m.catalog, m.absent = m.absent.Catalog.with(series), new(*m.absent)
+	m.absent.Catalog, m.absent.OnlyUnlisted = m.catalog, false
+	m.absent.Missing = slices.Clone(m.absent.Missing)
+	for i, missing := range m.absent.Missing {
+		if answered[missing.Of] {
+			m.absent.Missing[i].Of = missing.listing(series, len(m.catalog.entries)-len(series))
+		}
+	}
+}
+
+// listing returns the absence with those that fit, of some series from a place in its catalog on, instead of its unlisted ones.
+func (m Missing) listing(series []Recalled, first int) *Absence {
+	listed, around := &Absence{absenceSpan: m.Of.absenceSpan}, m.around()
+	for i, s := range series {
+		if s.First <= around.To && s.Last > around.From && m.Of.unlisted.mayHave(s.Labels) {
+			listed.series.add(int32(first + i))
+		}
+	}
+	if listed.series == nil { // Their samples may be gone, and yet in summaries.
+		return m.Of
+	}
+	listed.series = listed.series.union(m.Of.series)
+	return listed
+}
+
+// with adds ended series after the catalog's own, which keep the places that its absences know them by.
+func (c *Catalog) with(series []Recalled) *Catalog {
+	fuller := &Catalog{ID: c.ID, Common: c.Common, Born: c.Born, entries: slices.Clip(c.entries), absences: c.absences, times: c.times}
+	if len(c.entries) == 0 {
+		fuller.Common = series[0].Labels
+	}
+	names := make([]labels.Labels, len(series))
+	for i, s := range series {
+		e := catalogEntry{metric: metricHash(s.Labels.Get(model.MetricNameLabel)), ended: uint32(max(1, (s.Last+999)/1000))}
+		if s.First > c.Born+startingTogether {
+			e.began = uint32((s.First + 999) / 1000)
+		}
+		names[i], fuller.entries, fuller.Common = s.Labels, append(fuller.entries, e), intersect(fuller.Common, s.Labels)
+	}
+	all := c.names.After(names)
+	fuller.names = shape.NewList(all.Common(), slices.Concat(all.Shapes()[len(names):], all.Shapes()[:len(names)]))
+	return fuller
+}
+
+// with returns a producer list of which some producers, in order, are members as they are now.
+func (o *ProducerList) with(some []recalling) *ProducerList {
+	members, edit, next := &ProducerList{Newest: o.Newest, Absentees: o.Absentees}, listEdit{}, 0
+	for _, m := range some {
+		place, listed := slices.BinarySearch(o.Producers, m.producer)
+		members.Producers = append(append(members.Producers, o.Producers[next:place]...), m.producer)
+		members.Catalogs = append(append(members.Catalogs, o.Catalogs[next:place]...), m.catalog)
+		members.Newest, next = max(members.Newest, m.catalog.Born), place+int(bit(listed))
+		edit.replace(m.was, m.absent)
+	}
+	members.Producers, members.Catalogs = append(members.Producers, o.Producers[next:]...), append(members.Catalogs, o.Catalogs[next:]...)
+	edit.from = members
+	return edit.done()
+}
