@@ -1,11 +1,11 @@
 package query_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 // A series ends at 25 s, begins again at 50 s, and loses its samples of 70 to 85 s.
@@ -29,12 +29,33 @@ func TestAHoleBehindLateSamplesOfASeriesThatHadEndedIsNamed(t *testing.T) {
 		for at := 50; at <= 65; at += 5 {
 			s.send(&sender{}, at, paced)
 		}
-		a, err := s.Ask(expr, querytest.At(fromStart(90)))
-		if err != nil {
-			t.Fatal(err)
-		} else if a.Certificate.Producers.AbsentCount == 0 {
-			err = fmt.Errorf("9 samples were due, and the answer is clean: %v", a.Value)
-		}
-		testkit.KnownIssue(t, "a-hole-behind-late-samples-after-an-ending", err)
+		s.wantNamed(expr, 90, true)
 	})
+}
+
+// A series' queue stalls at 20 s, for long enough to end it. Its backlog has 100 s, 200 s, and all from 225 s on.
+func TestAHoleInTheBacklogOfASeriesThatWasGivenUpIsNamedInLaterWindows(t *testing.T) {
+	s := newScene(t)
+	s.senders["y"] = &sender{series: `y{instance="a"} 1`, every: 5}
+	s.pushAt(paced, 5, 10, 15, 20)
+	s.until(400)
+	x := querytest.Series(t, fromStart(0), 5*time.Second, `x{instance="a"} 1x80`)[0]
+	x.Floats = slices.Concat(x.Floats[20:21], x.Floats[40:41], x.Floats[45:])
+	s.Push(x)
+	s.wantNamed(`sum(count_over_time(x[30s]))`, 232, true)
+	s.wantNamed(`sum(count_over_time(x[30s]))`, 300, false)
+}
+
+// A target is back at 45 s. One of its series has its next sample at 65 s.
+func TestASeriesThatIsBackLaterThanItsTargetStaysNamedUntilThen(t *testing.T) {
+	const up = `up{instance="a"} `
+	s := newScene(t)
+	s.pushAt(up+"1\n"+paced, 5, 10, 15, 20, 25, 30)
+	s.pushAt(up+"0\nx{instance='a'} stale", 35)
+	s.pushAt(up+"0", 40)
+	s.pushAt(up+"1", 45, 50, 55, 60)
+	s.wantNamed(`sum(x)`, 50, true)
+	s.pushAt(up+"1\n"+paced, 65, 70, 75)
+	s.wantNamed(`sum(x)`, 50, true)
+	s.wantNamed(`sum(x)`, 75, false)
 }

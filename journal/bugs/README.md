@@ -6,7 +6,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [A server whose clocks both stood still can mislead a collector that hears no other](a-frozen-server-misleads-a-collector.md)
-- [A hole behind late samples is clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [After a crash, a plan full of hostile queries slows honest dashboards](a-hostile-plan-slows-a-restart.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
@@ -64,6 +63,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An old step could be withheld once many producers had come and gone](a-forgotten-producer-is-not-complete.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
+- [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
 - [A server that was joining could answer by rules that an acknowledged edit had replaced](a-joiner-answered-by-old-rules.md)
@@ -78,6 +78,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Samples that were lost just after a series came back were clean](a-loss-after-a-return-was-clean.md)
 - [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)
 - [A lost scrape was clean in imported history with a short interval](a-loss-in-quick-history-was-clean.md)
+- [A pushed series' losses just after its target had recovered were clean](a-loss-just-after-a-failure-was-clean.md)
 - [A virtual machine that was rolled back with its memory forked the log](a-machine-rolled-back-with-its-memory.md)
 - [A stale marker was an ending if its target's `up` began as 0 just after it](a-marker-before-a-first-zero-was-an-ending.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)

@@ -37,6 +37,7 @@ type Absence struct {
 	series   seriesSet
 	unlisted *unlistedSeries
 	episode  bool          // only until it is recorded; see noteEpisode
+	several  bool          // likewise; it has taken in another that began at another turn
 	included labels.Labels // likewise; the last series that was added to unlisted
 
 	common atomic.Pointer[labels.Labels] // worked out when first asked for
@@ -147,6 +148,7 @@ func (n *absenceBuilder) findAmong(e absenceSpan, fits func(*Absence) bool) *Abs
 		*n = append(*n, &Absence{absenceSpan: e})
 		return (*n)[len(*n)-1]
 	}
+	nearest.several = nearest.several || max(e.From-nearest.From, nearest.From-e.From) > e.interval/2
 	nearest.absenceSpan = nearest.hull(e)
 	return nearest
 }
@@ -207,7 +209,7 @@ func (r *Roster) record(p *Producer) {
 	}
 	all := slices.Clone(p.absences) // Readers hold the old list.
 	for _, a := range r.noted {
-		a.included = labels.EmptyLabels()
+		a.included, a.merged = labels.EmptyLabels(), a.merged || a.several && a.Cause == Gap && r.mended()
 		i := slices.IndexFunc(all, func(o *Absence) bool {
 			apart := r.mended() && a.unlisted != nil && !o.mayJoin(a.unlisted.valuesOf(model.JobLabel))
 			return o.absenceSpan == a.absenceSpan && !apart || a.episode && o.Cause == Limited && o.overlaps(a.Span)
@@ -320,6 +322,9 @@ func (r *Roster) revisit(in *Intake, concerns func(absenceSpan) bool, judge func
 func (r *Roster) timed(p *Producer, e absenceSpan, i int32) absenceSpan {
 	if !e.untimed || e.Cause != Gap {
 		return e
+	} else if e.interval != 0 { // It followed a failure.
+		e.untimed = false
+		return e
 	}
 	e.interval = p.series[i].interval()
 	if p.series[i].gaps[1] == 0 { // Its one gap is this one, so what is left stands only until its next.
@@ -331,9 +336,9 @@ func (r *Roster) timed(p *Producer, e absenceSpan, i int32) absenceSpan {
 
 // addRest notes what one series' samples leave of an extent, if any of them is in it.
 func (n *absenceBuilder) addRest(e absenceSpan, samples []Sample) (touched bool) {
-	if e.untimed { // The sample may simply be the second.
+	if e.untimed { // Without an interval, the sample may simply be the second.
 		i := slices.IndexFunc(samples, func(s Sample) bool { return s.T > e.From && s.T <= e.To })
-		if i >= 0 && samples[i].T-e.From > firstInterval*3/2 {
+		if i >= 0 && samples[i].T-e.From > cmp.Or(e.interval/2, firstInterval*3/2) {
 			e.To = samples[i].T - 1
 			n.add(e, samples[0].Series)
 		}

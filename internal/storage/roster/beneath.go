@@ -24,10 +24,26 @@ func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
 			}
 			// History may have been scraped at another interval than the series is now.
 			interval := cmp.Or(int64(oldest.stated), medianGap(samples[from:to]), s.usual(firstInterval))
+			if own := s.scrapeInterval(); r.mended() && oldest.stated == 0 && hasRoom(interval, own) && !isSlower(samples[from:to], interval, own) {
+				interval = own
+			}
 			r.shrink(p, absenceSpan{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
 		}
 		s.first, p.recatalog = oldest.T, p.recatalog || r.mended()
 	}
+}
+
+// isSlower reports whether some samples keep to their median gap, and never to their series' interval. Otherwise that gap may be a hole.
+func isSlower(samples []Sample, median, interval int64) bool {
+	alike := 0
+	for i := 1; i < len(samples); i++ {
+		gap := samples[i].T - samples[i-1].T
+		if similar(gap, interval) {
+			return false
+		}
+		alike += int(bit(similar(gap, median) && !samples[i-1].isMarker()))
+	}
+	return alike >= 2
 }
 
 // medianGap is 0 if there are too few samples to tell an interval from a hole.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	checkpointFormat         = 10 // 9 was in no release, and is refused
+	checkpointFormat         = 11 // 9 and 10 were in no release, and are refused
 	unmendedCheckpointFormat = 8
 )
 
@@ -147,6 +147,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 		e.PutUvarint64((uint64(s.former)*newPaceAfter+uint64(s.alike))<<2 | uint64(bit(s.standbyDown)<<1|bit(s.slow)))
 	}
 	putAbsences(e, p.unexplained, nil)
+	p.encodeAway(e)
 }
 
 func (p *Producer) decodeDoubts(d *codec.Decoder) {
@@ -164,6 +165,7 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 		p.series[i].former, p.series[i].alike = int32(packed/newPaceAfter), uint8(packed%newPaceAfter)
 	}
 	p.unexplained = readAbsences(d, nil, len(p.series))
+	p.decodeAway(d)
 }
 
 var errDamaged = errors.New("the checkpoint is damaged")

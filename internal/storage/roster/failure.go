@@ -232,13 +232,17 @@ func (r *Roster) markFinal(in *Intake) {
 
 // noteLateMarker is for one that its series has gone past. It has filled a part of a gap, though its scrape may have failed.
 func (r *Roster) noteLateMarker(in *Intake, marker Sample) {
-	if s := &in.Producer.series[marker.Series]; !marker.final && !s.has(isUp) {
-		r.noteMarker(in, marker.Series, marker.T, min(marker.T+cmp.Or(int64(marker.stated), s.usual(firstInterval)), s.last))
+	i, s := marker.Series, &in.Producer.series[marker.Series]
+	if marker.final {
+		return
+	}
+	if s.has(isUp) || r.noteMarker(in, i, marker.T, min(marker.T+cmp.Or(int64(marker.stated), s.usual(firstInterval)), s.last)) {
+		r.noteLateEnding(in, i, marker.T)
 	}
 }
 
 // noteMarker notes the time from a stale marker until its series' next sample, unless the marker's scrape has succeeded.
-func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) {
+func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) (succeeded bool) {
 	t := r.targetsOf(in)
 	outcome, _ := t.scrapeAt(i, marked)
 	e := afterMarker(marked, next)
@@ -249,6 +253,7 @@ func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) {
 		r.keepUnexplained(in, i, e)
 	}
 	t.resumed(marked, next, r.clock)
+	return outcome == scrapeSucceeded
 }
 
 // resumed is for a series that is back after a marker. No up of this producer will tell when another's target has recovered, but its series do.
@@ -273,6 +278,7 @@ func (r *Roster) clearMarkers(in *Intake, span batch.Span) {
 				break
 			}
 			r.keepUnexplained(in, i, e)
+			r.noteLateEnding(in, i, e.From+1)
 			e.To = e.From
 		case scrapeFailed:
 			e.unproven = false

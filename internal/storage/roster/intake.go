@@ -57,6 +57,7 @@ type Intake struct {
 	reopened bool                 // late samples have changed how a series is judged, as when one that had ended is failing
 	targets  *targetIndex         // nil until needed
 	proven   map[int32]provenPace // by series
+	endings  map[lateEnding]bool
 	// exportPace is the interval of an OTLP export's series. It is 0 until it is needed, and -1 if they have none.
 	exportPace int64
 	standby    []Sample // the zeros of ups that follow another replica
@@ -334,17 +335,24 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	r.markFinal(in)
 	in.learnStated()
 	r.divideFirstGaps(in)
-	in.filled = r.fill(p, saved)
-	r.resumeGaps(in)
+	opened := r.resumeGaps(in)
+	in.filled = r.fill(p, saved) || opened
 	r.noteBeneath(p, saved)
 	if ups.From < ups.To {
 		r.extendAll(in, isUp, isUp) // First, since they say what the others' stale markers mean.
+		if in.batch.Kind == batch.Push && !in.batch.Imported {
+			r.doubtMarkers(in, failed)
+		}
 	}
 	r.reopen(in, failed)
 	r.explain(in, failed)
 	r.extendAll(in, isUp, 0)
 	r.clearMarkers(in, ups)
 	r.clearGaps(in)
+	r.endGaps(in)
+	if len(p.away) > 2*(leastAway+len(p.series)) {
+		r.trimAway(p)
+	}
 	if in.speaksOfOthers() {
 		r.noteBareEndings(in)
 	}
@@ -383,6 +391,9 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
 	if s.last != batch.Never {
 		young := s.gaps[1] == 0
+		if r.mended() && b.Kind == batch.Push && !b.Imported && (s.status == ended || s.has(stale)) {
+			r.noteReturn(in, sample)
+		}
 		if !r.holdToPace(in, sample) && (s.status > overdue || s.has(stale|leftOut) || young || gap > s.interval()*3/2) {
 			r.resume(in, sample)
 		}

@@ -58,8 +58,10 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	former := cmp.Or(int64(s.former), s.interval())
 	long := hasRoom(gap+s.lateness(former), former)
 	p.recatalog = p.recatalog || long || hasRoom(s.interval(), former) // See slowed.
-	if in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil || s.status == ended {
+	if in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil || s.status == ended && !s.has(stale) {
 		s.former, s.alike = 0, 0
+		return false
+	} else if s.status == ended { // Its last gaps are no less in doubt for its having been away.
 		return false
 	}
 	s.former = int32(former)

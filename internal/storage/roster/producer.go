@@ -46,6 +46,7 @@ type Producer struct {
 	failures        []failure      // each target's in order
 	droppedFailures batch.Span     // covers those that were too many to keep
 	unexplained     absenceBuilder // see unexplained.go
+	away            []awayTime     // see away.go
 	absences        []*Absence     // the closed ones; replaced, never changed
 	haState
 	refused []refusedSeries // in order
@@ -175,6 +176,7 @@ func (r *Roster) tidy(p *Producer) {
 	p.expireMissed(r.clock)
 	r.expireFailures(p)
 	r.expireUnexplained(p)
+	r.trimAway(p)
 	r.expireRefused(p)
 	expired := func(a *Absence) bool { return a.To < r.clock-r.limits.Keep.Milliseconds()-maxGap }
 	if r.limits.Keep > 0 && slices.ContainsFunc(p.absences, expired) {
@@ -223,6 +225,7 @@ func (r *Roster) forget(p *Producer) {
 	for i, a := range p.unexplained {
 		p.unexplained[i] = &Absence{absenceSpan: a.absenceSpan, series: a.renumber(places, names).series}
 	}
+	p.renumberAway(places)
 	p.override = len(r.overrides) - 1
 	r.classify(p, p.names.List)
 	p.generation++

@@ -217,7 +217,11 @@ func (v *review) readMarker(i int32) bool {
 		e.unproven = outcome == scrapeUnknown
 		v.noted.add(e, i)
 		if queued { // Its queue may have stalled. But most have ended with a restart, so it is only named.
-			v.noted.add(absenceSpan{Cause: Overdue, Span: batch.Span{From: recovered - 1, To: recovered + endAfter}, untimed: true}, i)
+			e = absenceSpan{Cause: Overdue, Span: batch.Span{From: recovered - 1, To: recovered + endAfter}, untimed: true}
+			if v.mended() {
+				e.interval = s.scrapeInterval()
+			}
+			v.noted.add(e, i)
 		}
 	}
 	v.setStatus(s, ended)

@@ -33,6 +33,7 @@ type targetIndex struct {
 	failuresOf map[int32][]failure  // by up, in order
 	withLabel  map[jobLabel][]int32 // the ups; nil until needed
 	namesOfUps map[int32]labels.Labels
+	awayUps    map[int32][]awayTime // nil until needed
 }
 
 // recoveries are the first and the last end of some failures.
@@ -226,8 +227,13 @@ func (t *targetIndex) allSucceeded(i int32, span batch.Span) bool {
 	if n, _ := slices.BinarySearch(t.beginnings, span.From); t.beginnings[n] <= span.To {
 		return false
 	}
-	hole := func(a *Absence) bool { return a.Cause != Failing && a.overlaps(span) && t.isOf(a, own) }
-	return !slices.ContainsFunc(t.absences, hole) && !slices.ContainsFunc(*t.noted, hole)
+	return !t.lacks(own, span)
+}
+
+// lacks reports whether one of some ups, or any if they are nil, has a hole in a span.
+func (t *targetIndex) lacks(ups []int32, span batch.Span) bool {
+	hole := func(a *Absence) bool { return a.Cause != Failing && a.overlaps(span) && t.isOf(a, ups) }
+	return slices.ContainsFunc(t.absences, hole) || slices.ContainsFunc(*t.noted, hole)
 }
 
 // isOf reports whether an absence is of one of some ups, or of any if they are nil.

@@ -16,14 +16,60 @@ const unexplainedLife = 2 * 3600_000
 
 // keepUnexplained takes the time from a marker that was read as an ending until its series' next sample.
 func (r *Roster) keepUnexplained(in *Intake, i int32, e absenceSpan) {
-	p, t, marked := in.Producer, r.targetsOf(in), e.From+1
-	if in.batch.Kind != batch.Push || in.batch.Imported || slices.ContainsFunc(t.of(i), func(j int32) bool {
-		up := &p.series[j]
-		return up.first <= marked && marked <= up.last && p.isFrom(up, &p.series[i], marked)
-	}) {
+	if in.batch.Kind == batch.Push && !in.batch.Imported && !r.targetsOf(in).speaksFor(i, e.Span) {
+		in.Producer.unexplained.add(e, i)
+	}
+}
+
+// speaksFor reports whether a series' own up has come for the scrape that left a marker, and lacks nothing in the time after it.
+func (t *targetIndex) speaksFor(i int32, after batch.Span) bool {
+	own, marked := t.of(i), after.From+1
+	return slices.ContainsFunc(own, func(j int32) bool {
+		up := &t.series[j]
+		return up.first <= marked && marked <= up.last && t.isFrom(up, &t.series[i], marked)
+	}) && !t.lacks(own, after) && !t.wasAway(own, after)
+}
+
+// doubtMarkers is for pushed ups that have shown a hole, or a failure just after one. A marker in
+// the hole may have been read before anybody knew of that.
+func (r *Roster) doubtMarkers(in *Intake, failed batch.Span) {
+	p, holes := in.Producer, batch.Span{From: batch.Forever, To: batch.Never}
+	for n, a := range slices.Concat(r.noted, p.absences) {
+		if isNew := n < len(r.noted); a.Cause == Gap && (isNew || failed.From <= a.To && a.To < failed.To) && a.series.meets(r.targetsOf(in).ups) {
+			holes = batch.Span{From: min(holes.From, a.From), To: max(holes.To, a.To)}
+		}
+	}
+	if holes.From >= holes.To {
 		return
 	}
-	p.unexplained.add(e, i)
+	t, work := r.targetsOf(in), 2*len(p.series) // One sample must not cost a pass for each.
+	doubtedUntil := func(i int32, marked int64) int64 {
+		if marked <= holes.From || marked > holes.To {
+			return batch.Never
+		} else if work--; work < 0 {
+			return holes.To + 1
+		} else if outcome, until := t.scrapeAt(i, marked); outcome == scrapeUnknown {
+			return until
+		}
+		return batch.Never
+	}
+	for i := range p.series {
+		if s := &p.series[i]; s.status != ended || !s.has(stale) || s.has(isUp) {
+			continue
+		} else if until := doubtedUntil(int32(i), s.last); until == batch.Forever {
+			p.setStatus(s, failing)
+			in.reopened, in.filled = true, true
+		} else {
+			r.noted.add(afterMarker(s.last, until), int32(i))
+		}
+	}
+	for _, a := range p.unexplained {
+		if a.Cause == Failing && !a.merged && a.mayHaveMarkerIn(holes) {
+			for i := range a.series.all {
+				r.noted.add(afterMarker(a.From+1, min(a.To+1, doubtedUntil(i, a.From+1))), i)
+			}
+		}
+	}
 }
 
 // explain names those of the times whose markers, in a span, have turned out to be those of a failure.
@@ -48,16 +94,6 @@ func (r *Roster) explain(in *Intake, span batch.Span) {
 	}
 }
 
-// shrink notes what one series' late samples leave of an absence, if any of them is in it. A marker that ends the series in the
-// middle of a gap closes that. Unless it is known when the series is back, that may be in a later batch, so the rest is kept here too.
-func (r *Roster) shrink(p *Producer, e absenceSpan, late []Sample) (touched bool) {
-	last := late[len(late)-1]
-	if r.mended() && last.final && last.resumes == 0 && last.stated == 0 && e.Cause == Gap && e.interval > 0 && e.From-e.interval/2 < last.T {
-		p.unexplained.add(absenceSpan{Cause: Gap, Span: batch.Span{From: last.T, To: e.To}, interval: e.interval}, last.Series)
-	}
-	return r.noted.addRest(e, late)
-}
-
 // proveSplit is for an OTLP sender that turns out to split its exports over requests. It may have begun to do so with one
 // of which a request was lost. So the time for which exports have left out series that are just back is kept here too, as Delayed.
 func (r *Roster) proveSplit(in *Intake) {
@@ -77,34 +113,9 @@ func (r *Roster) proveSplit(in *Intake) {
 	})
 }
 
-// resumeGaps names the rest of such a gap again once its series has a value in it.
-func (r *Roster) resumeGaps(in *Intake) {
-	for _, a := range in.Producer.unexplained {
-		if a.Cause != Gap {
-			continue
-		}
-		for samples := range bySeries(in.Samples) {
-			i := samples[0].Series
-			back := slices.IndexFunc(samples, func(s Sample) bool { return a.From < s.T && s.T <= a.To && !s.isMarker() })
-			if back < 0 || !a.series.has(i) {
-				continue
-			}
-			if last := samples[len(samples)-1]; !last.final || last.T > a.To { // Or it has ended once more.
-				a.series.remove(i)
-			}
-			rest := a.absenceSpan
-			rest.From, in.filled = samples[back].T-1, true
-			r.noted.addRest(rest, samples[back:])
-		}
-	}
-}
-
 func (r *Roster) expireUnexplained(p *Producer) {
 	clock := r.clock
 	p.unexplained = slices.DeleteFunc(p.unexplained, func(a *Absence) bool {
-		if a.Cause == Gap && len(a.series) > 0 && a.To+r.limits.Late.Milliseconds() >= clock { // A backlog is taken for that long.
-			return false
-		}
 		return len(a.series) == 0 || a.To+unexplainedLife < min(clock, p.through) || a.Cause == Delayed && a.To+3*a.interval < p.through
 	})
 }
