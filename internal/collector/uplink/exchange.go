@@ -73,7 +73,8 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 		again    <-chan time.Time
 	)
 	defer hedge.Stop()
-	if r.failing.Load() {
+	// Exchanges also fail while the servers answer, if one shard has lost two of them. Those two may come first.
+	if r.failing.Load() && !slices.ContainsFunc(order, func(s *server) bool { return s.silence() < stuckAfter }) {
 		tries--
 	}
 	tryNext := func() {

@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -128,7 +129,7 @@ func (l *lane) withdraw(o *order) bool {
 	return l.queue.Len() < before
 }
 
-type deliverFunc func(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration, promptly bool) ([]batch.Verdict, error)
+type deliverFunc func(ctx context.Context, p *pendingBatch, hedgeDelay time.Duration, promptly bool) ([]batch.Verdict, error)
 
 func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 	var wg sync.WaitGroup
@@ -147,7 +148,9 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, max(crowdedSpacing, l.spacing))
 		earliest = time.Now().Add(gap + time.Duration(len(slots)-1)*spacingPerRequest)
 		wg.Go(func() {
-			p.finish(deliver(ctx, p.body, p.batches, l.hedgeDelay, l.prompt && len(p.orders) > 1))
+			for p != nil {
+				p = p.finish(deliver(ctx, p, l.hedgeDelay, l.prompt && len(p.orders) > 1))
+			}
 			<-slots
 		})
 	}
@@ -157,15 +160,46 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 type pendingBatch struct {
 	orders  []*order
 	body    []byte
+	ends    []int // of each order in the body
 	batches int
 }
 
-func (p *pendingBatch) finish(verdicts []batch.Verdict, err error) {
+// add is for an order whose batches have just been appended to the body.
+func (p *pendingBatch) add(o *order) {
+	p.orders, p.ends, p.batches = append(p.orders, o), append(p.ends, len(p.body)), p.batches+len(o.encoded)
+}
+
+func isUnknown(v batch.Verdict) bool { return v.Outcome == batch.Unknown }
+
+// decidesAny reports whether some order has a verdict for each of its batches.
+func (p *pendingBatch) decidesAny(verdicts []batch.Verdict) bool {
 	for _, o := range p.orders {
-		n := min(len(o.encoded), len(verdicts))
-		o.finish(verdicts[:n], err)
-		verdicts = verdicts[n:]
+		if !slices.ContainsFunc(verdicts[:len(o.encoded)], isUnknown) {
+			return true
+		}
+		verdicts = verdicts[len(o.encoded):]
 	}
+	return false
+}
+
+// finish answers the orders. If only some are decided, it returns the others to be sent again, or else nil.
+// Their shard may have lost its majority, and the rest must not wait while one server after another is tried.
+func (p *pendingBatch) finish(verdicts []batch.Verdict, err error) *pendingBatch {
+	rest, start, some := &pendingBatch{}, 0, err == nil && p.decidesAny(verdicts)
+	for i, o := range p.orders {
+		n := min(len(o.encoded), len(verdicts))
+		if some && slices.ContainsFunc(verdicts[:n], isUnknown) {
+			rest.body = append(rest.body, p.body[start:p.ends[i]]...) // Its caller may have left, and reused its batches.
+			rest.add(o)
+		} else {
+			o.finish(verdicts[:n], err)
+		}
+		verdicts, start = verdicts[n:], p.ends[i]
+	}
+	if rest.orders == nil {
+		return nil
+	}
+	return rest
 }
 
 // await waits for a request that is full, or for any once earliest has passed. It is nil if ctx ends.
@@ -196,7 +230,8 @@ func (l *lane) pack(due bool) *pendingBatch {
 	p := &pendingBatch{}
 	for l.queue.Len() > 0 && (p.batches == 0 || len(p.body)+l.queue.First().bytes <= l.requestBytes) {
 		o := l.queue.Pop()
-		p.orders, p.body, p.batches = append(p.orders, o), batch.AppendRequest(p.body, o.encoded), p.batches+len(o.encoded)
+		p.body = batch.AppendRequest(p.body, o.encoded)
+		p.add(o)
 	}
 	return p
 }

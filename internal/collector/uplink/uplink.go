@@ -197,7 +197,7 @@ func (u *Uplink) Run(ctx context.Context) {
 
 var errUndecided = errors.New("some batches got no verdict in time")
 
-func (r *route) deliver(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration, promptly bool) (verdicts []batch.Verdict, err error) {
+func (r *route) deliver(ctx context.Context, p *pendingBatch, hedgeDelay time.Duration, promptly bool) (verdicts []batch.Verdict, err error) {
 	if _, err := r.allegiance.get(); err != nil {
 		pause.Nudge(r.outdated)
 		return nil, err
@@ -207,19 +207,16 @@ func (r *route) deliver(ctx context.Context, body []byte, batches int, hedgeDela
 	if r.failing.Load() {
 		order = r.servers.fromPreferred()
 	}
-	err = r.exchange(ctx, order, request{r.batchesPath(promptly), body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
+	err = r.exchange(ctx, order, request{r.batchesPath(promptly), p.body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err
 		}
-		if len(decoded) != batches {
-			return fmt.Errorf("%d verdicts came for %d batches", len(decoded), batches)
+		if len(decoded) != p.batches {
+			return fmt.Errorf("%d verdicts came for %d batches", len(decoded), p.batches)
 		}
-		verdicts = decoded
-		for _, v := range verdicts {
-			if v.Outcome == batch.Unknown {
-				return errUndecided // The server may be cut off from the rest, so try another.
-			}
+		if verdicts = decoded; !p.decidesAny(verdicts) {
+			return errUndecided // The server may be cut off from the rest, so try another.
 		}
 		return nil
 	})

@@ -42,6 +42,7 @@ type condition struct {
 	outcome    batch.Outcome
 	starting   bool   // it describes the cluster, but is not serving yet
 	revision   uint64 // the batch with this number waits five seconds for a lease, unless it is 0
+	lost       uint64 // the batch with this number waits as long for a shard with no majority, and gets no verdict, unless it is 0
 }
 
 var (
@@ -107,6 +108,10 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 			if waits := b.Seq == c.revision && b.Seq > 0; waits && req.URL.Query().Has("promptly") {
 				outcome = batch.Held
 			} else if waits {
+				pause.For(req.Context(), 5*time.Second)
+			}
+			if b.Seq == c.lost && b.Seq > 0 {
+				outcome = batch.Unknown
 				pause.For(req.Context(), 5*time.Second)
 			}
 			verdicts = append(verdicts, batch.Verdict{Outcome: outcome, Seq: b.Seq})
@@ -365,6 +370,43 @@ func TestAfterAnOutageAHostGoesBackToItsOwnServer(t *testing.T) {
 		mustSave(t, u, 2)
 		if n.take()[0] != own {
 			t.Error("it stays with the first that answered")
+		}
+	})
+}
+
+func TestBatchesDoNotWaitWhileEveryServerIsTriedForAnothersShard(t *testing.T) {
+	for _, elsewhere := range []condition{{lost: 2}, paused, {}} {
+		run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
+			n.set(elsewhere, "a", "b", "c")
+			mustWait := func(seq uint64) {
+				if took := mustSave(t, u, seq); took > 6*time.Second {
+					t.Errorf("batch %d waited %s", seq, took)
+				}
+			}
+			n.set(condition{lost: 2}, preferred)
+			mustSave(t, u, 0) // The next three share a request.
+			var wg sync.WaitGroup
+			wg.Go(func() { mustWait(1) })
+			wg.Go(func() { mustWait(3) })
+			v, err := u.Send(t.Context(), [][]byte{numbered(4), numbered(2)})
+			wg.Wait()
+			if saved := err == nil && v[0].Seq == 4 && v[1].Seq == 2 && v[1].Outcome == batch.Saved; saved != (elsewhere == condition{}) {
+				t.Errorf("with the other servers at %+v, the shard's batch got %v, %v", elsewhere, v, err)
+			}
+		})
+	}
+}
+
+func TestTwoSilentServersDoNotHideOneThatAnswers(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		n.set(partitioned, "a", "b", "c")
+		_, _ = u.Send(t.Context(), [][]byte{numbered(1)}) // Its shard is lost.
+		n.set(condition{}, "a", "b", "c")
+		for _, s := range u.servers.fromPreferred()[:2] {
+			n.set(paused, s.url[len("http://"):])
+		}
+		if took := mustSave(t, u, 2); took > stuckAfter {
+			t.Errorf("it took %s", took)
 		}
 	})
 }

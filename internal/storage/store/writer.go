@@ -68,6 +68,7 @@ type writer struct {
 
 	mu              sync.Mutex        // guards the rest
 	active          bool              // a follower is there to apply what we append
+	failed          bool              // an append has, and no record has come back since. Batches would wait in vain, and their whole requests with them
 	base            uint64            // the position at which it was opened
 	writeQueue      writeQueue        // not yet sent
 	recordsInFlight []*recordInFlight // sent and not yet applied, oldest first
@@ -93,7 +94,7 @@ func (w *writer) enqueue(batches []*pendingBatch) bool {
 	defer w.mu.Unlock()
 	t := now()
 	w.writeQueue.expire(t)
-	if !w.active || w.lagging() || w.writeQueue.stalled(t) {
+	if !w.active || w.failed || w.lagging() || w.writeQueue.stalled(t) {
 		w.writeQueue.turnedAway = t
 		return false
 	}
@@ -310,7 +311,7 @@ func (w *writer) giveUp(p *recordInFlight) bool {
 		return false
 	}
 	w.abandon(p)
-	w.recordsInFlight = slices.Delete(w.recordsInFlight, i, i+1)
+	w.recordsInFlight, w.failed = slices.Delete(w.recordsInFlight, i, i+1), true
 	return true
 }
 
@@ -331,7 +332,7 @@ func (w *writer) abandon(parcels ...*recordInFlight) {
 func (w *writer) start(base uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.active, w.base, w.writeQueue.settled = true, base, never
+	w.active, w.failed, w.base, w.writeQueue.settled = true, false, base, never
 	pause.Nudge(w.wake)
 }
 
@@ -355,7 +356,7 @@ func (w *writer) settle(a applied, hold lease.Hold) *recordInFlight {
 	p := w.recordsInFlight[i]
 	w.recordsInFlight = slices.Delete(w.recordsInFlight, i, i+1)
 	p.decisions, p.position, p.hold = a.decisions, a.position, hold
-	w.writeQueue.settled = now()
+	w.writeQueue.settled, w.failed = now(), false
 	if p.batches > 0 {
 		w.writeQueue.moved = p.sent
 	}

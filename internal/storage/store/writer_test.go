@@ -177,6 +177,21 @@ func TestFailedAppendCannotBeOvertaken(t *testing.T) {
 	})
 }
 
+func TestAShardWhoseLogHasStoppedKeepsNoRequestWaiting(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		time.Sleep(tickEvery)
+		w.giveUp(wantSent(t, w, isTick|claimsLease, 0))
+		tick := wantSent(t, w, isTick|claimsLease, 0)
+		if _, taken := offer(w, []byte("1")); taken {
+			t.Error("a batch waits for the next append to fail")
+		}
+		settle(w, tick)
+		if _, taken := offer(w, []byte("2")); !taken {
+			t.Error("a batch is refused though the log is back")
+		}
+	})
+}
+
 func TestAWriterThatWasAwayCatchesUpBeforeItClaimsALease(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		time.Sleep(time.Minute)
