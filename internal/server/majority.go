@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/log/consensus"
 	"vouch/internal/log/placement"
 	"vouch/internal/wire/apiv1"
 )
@@ -56,24 +57,33 @@ func (s *server) lacksMajority(name string) bool {
 }
 
 // outageOf needs nobody if the log has its majority. A peer that is still starting when this server has started is being held back.
-func (s *server) outageOf(log placement.Stream) (o apiv1.Outage) {
-	b := s.Backend()
+func (s *server) outageOf(log placement.Stream) apiv1.Outage {
+	b, stream := s.Backend(), consensus.Status{Majority: true} // Until the log is open, only the probes can tell.
 	if b != nil {
-		if stream := b.Log.Stream(log.Name); !stream.Majority {
-			o.Emptied, o.Rebooted = slices.Sorted(slices.Values(stream.Emptied)), slices.Sorted(slices.Values(stream.Rebooted))
-		}
+		stream = b.Log.Stream(log.Name)
 	}
-	for _, name := range log.Owners {
+	return judgeOutage(log, stream, func(name string) bool {
 		state := apiv1.Ready
 		if p := s.members.peer(name); p != nil {
 			state = p.seen.Load().state
 		}
-		if state == apiv1.Unreachable || state == apiv1.Starting && b != nil || slices.Contains(o.Emptied, name) {
+		return state == apiv1.Unreachable || state == apiv1.Starting && b != nil
+	})
+}
+
+func judgeOutage(log placement.Stream, stream consensus.Status, away func(server string) bool) (o apiv1.Outage) {
+	concerned := log.Owners
+	if !stream.Majority {
+		concerned = log.Group() // The server that a replica is leaving may still have its vote.
+		o.Emptied, o.Rebooted = slices.Sorted(slices.Values(stream.Emptied)), slices.Sorted(slices.Values(stream.Rebooted))
+	}
+	for _, name := range concerned {
+		if away(name) || slices.Contains(o.Emptied, name) {
 			o.Missing = append(o.Missing, name)
 		}
 	}
 	slices.Sort(o.Missing)
-	o.Needed = len(log.Owners)/2 + 1 - (len(log.Owners) - len(o.Missing))
+	o.Needed = len(concerned)/2 + 1 - (len(concerned) - len(o.Missing))
 	if o.Rebooted != nil {
 		o.Needed = len(o.Missing)
 	}

@@ -389,7 +389,7 @@ var scenarios = map[string]struct {
 // TestRandomFaults harms the network and the processes without limit. Only one disk is spoiled at a time,
 // but others may be down meanwhile, so that the spoiled one is at times all that a majority could be made with.
 func TestRandomFaults(t *testing.T) {
-	run := []uint64{107, 144, 2239, 7100832, 7100971, 22001200, 22001378} // These once failed.
+	run := []uint64{107, 144, 2239, 7100832, 7100971, 22001200, 22001378, 22010860} // These once failed.
 	for i := range *seeds {
 		run = append(run, *firstSeed+i)
 	}

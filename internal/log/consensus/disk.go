@@ -9,7 +9,7 @@ import (
 // The disk holds writes one after another. Each is its entries' records, and then a trailer that makes them count:
 //
 //	entry   1  stream index term position type data
-//	trailer 2  count entries  [stream State]...  whole  [disk seen clusterMetadata]
+//	trailer 2  count entries  [stream State]...  whole  [disk seen clusterMetadata spared]
 //
 // A whole trailer restates everything but the entries, so that damage to earlier ones takes nothing else.
 const (
@@ -88,6 +88,7 @@ type trailer struct {
 	disk            uint64
 	seen            []diskProgress
 	clusterMetadata []byte
+	spared          []ID // See replica.spared. A build of format 4 neither writes these nor looks so far.
 }
 
 type streamState struct {
@@ -107,6 +108,9 @@ func (s *trailer) code(c *coder) {
 		c.numbers(&s.disk)
 		list(c, &s.seen, (*diskProgress).code)
 		c.bytes(&s.clusterMetadata)
+		if len(s.spared) > 0 || c.decoding && c.in.Len() > 0 {
+			list(c, &s.spared, func(id *ID, c *coder) { c.numbers(id) })
+		}
 	}
 }
 
@@ -160,6 +164,9 @@ func (n *Node) NextWrite() *Write {
 			s.states, r.changed = append(s.states, streamState{stream, r.State}), false
 		} else if s.whole {
 			s.states = append(s.states, streamState{stream: stream})
+		}
+		if r != nil && r.spared && r.Former != 0 {
+			s.spared = append(s.spared, r.ID)
 		}
 	}
 	c := coder{buf: append(n.scratch[:0], trailerRecord)}

@@ -59,6 +59,19 @@ func (n *Node) noteCaughtUp() {
 	}
 }
 
+// isSuperseded reports whether the disk has no vote left, since another has stood in for it. The peers have then forgotten
+// its writes, and cannot show that it is old. Were it to keep its name, one that returns on an old disk could do so at any later time.
+func (n *Node) isSuperseded() (so bool) {
+	for r := range n.running {
+		conf := n.group(r.stream).conf
+		if conf.votes(r.ID) || conf.votes(r.Former) {
+			return false
+		}
+		so = so || r.votes() && slices.ContainsFunc(conf.Voters, func(id ID) bool { return belongsTo(id, n.cfg.Name) })
+	}
+	return so
+}
+
 // doubtDisk is for files that are a copy. They may be all that they were, or may be old.
 func (n *Node) doubtDisk() {
 	n.cfg.Logger.Warn("the log's files are a copy, and may be old; this server will catch up before it votes")
@@ -103,6 +116,10 @@ func (r *replica) verify() {
 		r.doubt()
 		r.spared = true
 		n.restateAndQuiet()
+		return
+	}
+	if len(group.silent) == 0 && r.mustReach == nil && n.isSuperseded() {
+		n.distrustDisk("a later disk of this server's has been given its votes")
 		return
 	}
 	if len(group.silent) == 0 {

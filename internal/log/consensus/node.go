@@ -299,7 +299,7 @@ func (n *Node) place() {
 			n.restate()
 			n.advance(stream)
 		}
-		if r == nil && owned {
+		if r == nil && (owned || n.isMissedBy(stream)) {
 			r = n.newReplica(stream, State{ID: n.newID(), Generation: generation})
 			r.promise()
 			n.reportDue = true
@@ -308,6 +308,15 @@ func (n *Node) place() {
 			r.start()
 		}
 	}
+}
+
+// isMissedBy reports whether a group has stopped that counts on a replica which was lost here as it moved away. A new one may resume.
+func (n *Node) isMissedBy(stream int) bool {
+	if n.Placement().Streams[stream].From != n.cfg.Name {
+		return false
+	}
+	g := n.group(stream)
+	return !g.led && !g.hasMajority() && slices.ContainsFunc(g.conf.allVoters(), func(id ID) bool { return belongsTo(id, n.cfg.Name) })
 }
 
 func (n *Node) hasGoneOnWithout(r *replica) bool {

@@ -129,7 +129,7 @@ func (n *Node) Status(stream int) Status {
 	g := n.group(stream)
 	s := Status{Leader: n.leadership(stream).member, Missing: g.silent, Replicas: g.replicas}
 	s.Majority, s.Thin = g.hasMajority(), n.isThin(stream, g.conf)
-	for _, name := range n.owners(stream) {
+	for _, name := range n.Placement().Streams[stream].Group() {
 		replaced := func(id ID) bool { return belongsTo(id, name) && id != g.replicas[name].ID }
 		if !slices.Contains(g.silent, name) && !g.conf.votes(g.replicas[name].ID) && (len(g.conf.Voters) == 0 || slices.ContainsFunc(g.conf.Voters, replaced)) {
 			s.Emptied = append(s.Emptied, name)

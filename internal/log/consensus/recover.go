@@ -197,6 +197,9 @@ func (n *Node) repeatRecovery() {
 	losses, err := n.PlanRecovery(n.mayDoWithout(last))
 	differs := func(loss Loss) bool {
 		was := last.Forks[loss.Stream]
+		if was.Member != n.cfg.Name && len(n.group(slices.Index(n.streams, loss.Stream)).silent) > 0 {
+			return true // Only that survivor can tell that its disk is not old.
+		}
 		return !unbegun(loss.Stream) || loss.Kept != was.Last || loss.Blanked != 0 && (was.BlankUntil == 0 || loss.fork.Sure < was.Sure)
 	}
 	if err == nil && !slices.ContainsFunc(losses, differs) {

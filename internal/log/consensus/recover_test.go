@@ -597,11 +597,20 @@ func (w *world) stall(m *member) error {
 }
 
 func TestAReplicaThatWasSparedVotesAgainThoughItRestarts(t *testing.T) {
-	w, spared := spareAndLoseADisk(t, 0)
-	w.run(second)
-	w.stop(spared)
-	w.start(w.Members...)
-	testkit.KnownIssue(t, "one-bad-disk-can-need-a-recovery", w.stall(spared))
+	for seed := range uint64(8) {
+		w, spared := spareAndLoseADisk(t, seed)
+		w.run(second)
+		if seed%2 == 0 {
+			w.stop(spared)
+		} else {
+			spared.CutPower()
+		}
+		w.start(w.Members...)
+		if err := w.stall(spared); err != nil {
+			t.Fatal(err)
+		}
+		w.settle()
+	}
 }
 
 func TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted(t *testing.T) {
@@ -620,7 +629,10 @@ func TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted(t *testing.
 	w.stop(a, b)
 	restoreB()
 	w.start(a, b)
-	testkit.KnownIssue(t, "one-bad-disk-can-need-a-recovery", w.stall(a))
+	if err := w.stall(a); err != nil {
+		t.Fatal(err)
+	}
+	w.settle()
 }
 
 func TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears(t *testing.T) {
@@ -716,4 +728,57 @@ func TestARecoveryIsNotRepeatedWithoutAMemberThatMayHaveComeBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The survivor of x has really missed the recovery. That of y has not, and only seems to since its volume was rolled back.
+func TestASurvivorDoesNotRepeatAnothersRecoveryWithoutAMember(t *testing.T) {
+	eachSeed(t, 6, func(w *world, m []*member) {
+		ofX, ofY, asked, back := m[0], m[3], m[4], m[5]
+		w.wipe(m[1], m[2], asked, back)
+		w.start(m[1], m[2], asked)
+		w.run(5 * second)
+		restore := oldSnapshotAndReboot(ofY)
+		ofX.Freeze()
+		w.recover(asked, back.Config.Name)
+		w.stop(ofX)
+		w.start(back)
+		w.run(10 * second)
+		history, last := back.Node.History(), back.Node.Status(1).Replicas[back.Config.Name].Position
+		w.stop(ofY, back)
+		w.wipe(asked)
+		restore()
+		w.start(ofX, ofY, asked)
+		w.idle(20 * second)
+		w.start(back)
+		w.idle(10 * second)
+		if !back.Node.Inherits(history, streams[1], last) {
+			w.t.Fatalf("with no operator, the log has given up what was acknowledged up to %d", last)
+		}
+		if loss := w.recover(asked)[1]; loss.Kept < last {
+			w.t.Errorf("an operator's recovery keeps %d of %d", loss.Kept, last)
+		}
+		w.settle()
+	})
+}
+
+func TestTheSourceOfAMoveIsNamedIfItsRebootStopsTheLog(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		late := w.join(m[0])
+		w.await("the new member is counted", func() bool { return !m[0].Node.Placement().Member(late.Config.Name).Joining })
+		w.leave(m[0], m[1])
+		for !m[0].Node.Placement().Streams[0].Moving() {
+			w.run(1)
+		}
+		late.Freeze()
+		w.run(second)
+		source := m[slices.IndexFunc(m, func(each *member) bool { return each.Config.Name == m[0].Node.Placement().Streams[0].From })]
+		others := slices.DeleteFunc(m, func(each *member) bool { return each == source })
+		w.stop(others[1])
+		source.CutPower()
+		w.start(source)
+		w.run(5 * second)
+		if s := others[0].Node.Status(0); s.Majority || !slices.Equal(s.Rebooted, []string{source.Config.Name}) {
+			w.t.Errorf("the majority is %v, and %v have rebooted", s.Majority, s.Rebooted)
+		}
+	})
 }

@@ -135,7 +135,7 @@ func (n *Node) load(saved *Replay) error {
 			}
 			lost = lost || !complete
 			r.unverified = !remembered && !n.cfg.TrustVolume && !n.cfg.Trusting
-			r.rebooted = r.unverified
+			r.rebooted, r.spared = r.unverified, slices.Contains(saved.last.spared, r.ID)
 			damagedEntries += r.damagedEntries
 		}
 	}
