@@ -49,6 +49,7 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.ledger.Doubt.Note(raw.Data, e.Time)
 	effects := r.ledger.Apply(raw.Position, e.Time, &e.Record)
 	r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10)
 	if e.Part != nil {
@@ -58,6 +59,13 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 		r.report(effects)
 	}
 	r.publish()
+}
+
+// Doubt says until when edits may have been lost with a disk.
+func (r *Ruler) Doubt() statelog.Doubt {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.ledger.Doubt
 }
 
 // report passes on what a record did, unless it is being replayed.

@@ -192,7 +192,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	cfg.Exact.FirstTimers, cfg.Exact.Busy = max(1, runtime.GOMAXPROCS(0)-1), cores.Busy
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
-		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
+		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, OtherStreams: []string{control.Stream, ruler.Stream},
 		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Rival: b.Log.Rival, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
 		Budget: cfg.planBudget(len(s.members.all())), Format: s.Format, Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),

@@ -24,15 +24,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An archive misses an import if all servers crash within a second of it, and cannot replay it in time](an-import-that-no-archive-saw.md)
 - [An outage just after a reload is named a little late](an-outage-just-after-a-reload.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
-- [Changes of rules and queries that a rollback has lost are only logged](edits-that-a-rollback-lost-are-only-logged.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
-- [One bad disk can stop a log until `vouch recover`, if a sound server has just restarted](one-bad-disk-can-need-a-recovery.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
-- [When a shard loses its majority, pushes for the others can wait long enough to be named](pushes-wait-when-another-shard-is-lost.md)
 - [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
@@ -167,6 +164,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](disks-that-fail-together-said-nothing.md)
 - [A series whose samples had been dropped for room paged as absent](dropped-samples-paged-as-absent.md)
 - [The wait for a peer's echo slowed a server that was flooded, or had many rules](echoes-slowed-a-flooded-server.md)
+- [Changes of rules and queries that a rollback had lost were only logged](edits-that-a-rollback-lost-are-only-logged.md)
 - [The emptied source of a move said that it was ready, so the next disk was replaced too soon](emptied-source-of-a-move-was-ready.md)
 - [A histogram times infinity had other buckets from a collector than from its shard](empty-buckets-times-infinity.md)
 - [A collector could forget the producer label, and then delete its spool](empty-producer-label-cost-the-spool.md)
@@ -239,6 +237,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [If the first server could not reach Alertmanager, nobody paged](notifier-cut-off.md)
 - [A panic in the notifier was swallowed, and no rule paged again](notifier-panic-swallowed.md)
 - [An outage was no longer withheld once it was forgotten or merged](old-outages-shown-as-zero.md)
+- [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](one-bad-disk-can-need-a-recovery.md)
 - [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
 - [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
@@ -268,6 +267,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Samples that were sent under one of Vouch's own names got into its answers](pushed-samples-under-own-names.md)
 - [New and removed targets of a Prometheus paged as dead](pushed-targets-page-as-dead.md)
 - [Many replicas, resources or attributes in one push cost by their square](pushes-that-cost-by-the-square.md)
+- [When a shard lost its majority, pushes for the others could wait long enough to be named](pushes-wait-when-another-shard-is-lost.md)
 - [A Pushgateway's failure was clean if its up and its markers went through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A failed scrape of a Pushgateway was clean](pushgateway-failure.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
@@ -313,6 +313,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)
 - [One push of histograms with no bucket in common stalled a shard](sparse-histograms-stalled-shard.md)
+- [`vouch status` said only "catching up" of a shard that waited for a dead server](status-hid-the-source-of-a-move.md)
 - [A server passed queries to whoever answered at a peer's address](stranger-at-a-peers-address.md)
 - [Any newcomer could be taken for the successor of a dead host](stranger-replaces-a-dead-host.md)
 - [After a restart, summaries lacked dropped samples and no longer warned of the retention](summaries-lost-retention-warning.md)

@@ -4,6 +4,6 @@
 
 **Cause.** [So as not to wait for the silent one](removal-stuck-after-a-reboot.md), the rebooted replica takes a new ID. Until that has a vote it counts as a second lost disk.
 
-**Fix.** It remembers why it gave up its ID, and takes it back once all are in touch and there is no majority without it. That is where it would be had it waited, so it [marks the log](rolled-back-volume-and-emptied-witness.md) in the same cases. It forgets that [if it restarts again](one-bad-disk-can-need-a-recovery.md).
+**Fix.** It remembers why it gave up its ID, and takes it back once all are in touch and there is no majority without it. That is where it would be had it waited, so it [marks the log](rolled-back-volume-and-emptied-witness.md) in the same cases. At first it forgot that [if it restarted again](one-bad-disk-can-need-a-recovery.md).
 
 **Test.** `TestAReplicaThatWasSparedAfterARebootVotesAgainIfAnotherDiskIsLost`, and the seeds 22001200 and 22001378 of `TestRandomFaults`, in `log/consensus`.

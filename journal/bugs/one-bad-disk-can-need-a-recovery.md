@@ -1,9 +1,15 @@
-# One bad disk can stop a log until `vouch recover`, if a sound server has just restarted (open)
+# One bad disk could stop a log until `vouch recover`, if a sound server had just restarted
 
-**How it showed.** In simulation, in two ways. A server [has given up its vote](a-vote-given-up-after-a-reboot.md) after a reboot in mid-move, and restarts again before it has a new one, just as another disk is lost. It is the same without that restart if the group is just then changing over to its new ID, and so needs both: seed 22010860 of `TestRandomFaults`, the only one of 7,200. Or a server was once emptied and then rolled back, and restarts just as a peer returns on a disk [that remembers its first one](an-old-disk-condemned-a-sound-one.md). **This is still open.** No answer is wrong.
+**How it showed.** In simulation, in three ways. No answer was wrong.
+A server [has given up its vote](a-vote-given-up-after-a-reboot.md) after a reboot in mid-move, and restarts again before it has a new one, just as another disk is lost.
+Or the group is just then changing over to its new ID, and the lost disk is that of the server that the replica is leaving.
+Or a server was once emptied and then rolled back, and restarts just as a peer returns on a disk [that remembers its first one](an-old-disk-condemned-a-sound-one.md).
 
-**Cause.** What shows that the restarted server is sound was only in its memory. To the next process it looks like a second bad disk, and two are too many to go on by itself.
+**Cause.** In the first and the last, what showed that the restarted server was sound was only in its memory, so its next process looked like a second bad disk. In the second, the lost disk could safely have taken its old ID, but a server that no longer owns a log made no replica of it.
 
-**Fix.** None yet. Both facts would have to be written to the log's files, whose records an older version must still read. `vouch recover` goes on from the best log.
+**Fix.** The log's files say which replicas gave up their votes only so as not to wait. The source of a move makes an empty replica while the group has no majority without it.
+A rebooted server that finds all its votes given to a later disk of its own knows that it was rolled back. It takes new IDs and a new name for its disk at once, when that costs nothing, so no old peer can accuse it later.
 
-**Test.** `TestAReplicaThatWasSparedVotesAgainThoughItRestarts` and `TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted` in `log/consensus`, which are expected to fail.
+**Test.** `TestAReplicaThatWasSparedVotesAgainThoughItRestarts`, the seed 22010860 of `TestRandomFaults`, and `TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted`, in `log/consensus`.
+
+**Cost.** While a replica is spared, the trailers in the log's files have one more field at their end, where an older version does not look.

@@ -44,8 +44,8 @@ func Status(w io.Writer, s apiv1.Status) {
 	if s.Format < s.Newest {
 		t.row("The cluster is in format %d, and not yet in %d.%s", s.Format, s.Newest, formatAwaits(s))
 	}
-	for _, mute := range s.MuteServers {
-		t.row("Warning: %s.", mute)
+	for _, warning := range slices.Concat(s.LostEdits, s.MuteServers) {
+		t.row("Warning: %s.", warning)
 	}
 	for _, f := range s.WrongClocks {
 		t.row("Warning: %s.", f)

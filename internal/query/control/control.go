@@ -134,6 +134,13 @@ func (c *Control) Sets() map[string][]plan.Query {
 	return sets
 }
 
+// Doubt says until when edits may have been lost with a disk.
+func (c *Control) Doubt() statelog.Doubt {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state.Doubt
+}
+
 // Saw notes that q was asked, so that it is planned if it recurs. Queries with the same key need
 // the same views on the same grid. Saw never waits for the log.
 func (c *Control) Saw(key string, q plan.Query) {

@@ -94,13 +94,24 @@ func TestPutAndDelete(t *testing.T) {
 func TestAClientCanTellThatAnEditMayHaveBeenLost(t *testing.T) {
 	log := openLog(t)
 	c := startNode(t, log)
-	version := must(c.Put(t.Context(), "a", []plan.Query{sum(1)}))
-	must(log.Append(t.Context(), Stream, nil))
-	var symptom error
-	if late := startNode(t, log); late.Plan().Version == version && sameSets(c, late) {
-		symptom = fmt.Errorf("the plan is still version %d, with %v", version, late.Sets())
+	must(c.Put(t.Context(), "a", []plan.Query{sum(1)}))
+	if c.Doubt() != 0 {
+		t.Error("a sound log is doubted")
 	}
-	testkit.KnownIssue(t, "edits-that-a-rollback-lost-are-only-logged", symptom)
+	from := time.Now().UnixMilli()
+	must(log.Append(t.Context(), Stream, nil))
+	late := startNode(t, log)
+	doubt := late.Doubt()
+	if int64(doubt) < from || int64(doubt) > time.Now().UnixMilli() {
+		t.Errorf("the doubt is until %d, and the entry came at %d", doubt, from)
+	}
+	must(c.Put(t.Context(), "b", []plan.Query{sum(2)})) // That need not be the edit that was lost.
+	if err := log.Trim(t.Context(), Stream, must(c.snapshot(t.Context()))+1); err != nil {
+		t.Fatal(err)
+	}
+	if got := startNode(t, log).Doubt(); got != doubt {
+		t.Errorf("from a snapshot, the doubt is until %d and not %d", got, doubt)
+	}
 }
 
 func TestFiftyThousandQueries(t *testing.T) {

@@ -36,6 +36,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 			r = record{}
 		}
 		c.mu.Lock()
+		c.state.Doubt.Note(entry.Data, r.Time)
 		edited := c.state.apply(entry.Position, r.Time, r)
 		c.backlog.note(r, len(entry.Data))
 		if r.Edit != nil && c.waiters[r.Edit.ID] != nil {

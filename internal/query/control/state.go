@@ -14,6 +14,7 @@ type state struct {
 	Now      int64  // log time, which here never goes back
 	Swept    int64  // when learned queries were last checked for expiry
 	Version  uint64
+	Doubt    statelog.Doubt `json:",omitempty"`
 
 	Sets    map[string]set
 	Deleted uint64 // the position of the last delete, which counts as a write to every set not in Sets
@@ -57,7 +58,7 @@ func restore(snapshot []byte) (*state, error) {
 // clone copies the fields of a snapshot.
 func (s *state) clone() *state {
 	return &state{
-		Position: s.Position, Now: s.Now, Swept: s.Swept, Version: s.Version,
+		Position: s.Position, Now: s.Now, Swept: s.Swept, Version: s.Version, Doubt: s.Doubt,
 		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned),
 	}
 }

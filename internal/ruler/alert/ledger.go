@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/clock"
+	"vouch/internal/log/statelog"
 	"vouch/internal/query/archive"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/format"
@@ -94,6 +95,8 @@ type Ledger struct {
 	Disks    map[string]uint64 `json:",omitempty"`
 
 	Members Members `json:",omitzero"`
+
+	Doubt statelog.Doubt `json:",omitempty"` // The follower notes this, as it has no record.
 
 	rules      *rule.Set
 	endedBytes int

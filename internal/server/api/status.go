@@ -1,8 +1,12 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
+	"time"
 
+	"vouch/internal/log/statelog"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
@@ -15,12 +19,27 @@ func (a *API) status(c *call) error {
 		status.Placement, status.History = placementOf(b, status), b.Log.History().String()
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
 		status.Exact, status.MuteServers = new(b.Engine.ExactUsage()), b.Ruler.MuteServers()
+		status.LostEdits = slices.Concat(a.lostEdits("rules", b.Ruler.Doubt()), a.lostEdits("declared queries", b.Control.Doubt()))
 	}
 	status.WrongClocks = a.Clock.Faults()
 	if doubt := a.Clock.Doubt(); doubt != nil {
 		status.TimeUnknown = doubt.Error()
 	}
 	return c.sendData(status)
+}
+
+// doubtShownFor outlasts a holiday weekend. The next edit cannot end it, since that need not be the one that was lost.
+const doubtShownFor = 7 * 24 * time.Hour
+
+// lostEdits returns a warning, or none.
+func (a *API) lostEdits(of string, doubt statelog.Doubt) []string {
+	now := a.Clock.Now()
+	until := time.UnixMilli(doubt.Until(now.UnixMilli()))
+	if now.Sub(until) > doubtShownFor {
+		return nil
+	}
+	return []string{fmt.Sprintf("the last changes of %s before %s may have been lost with a disk; apply them again if a volume was rolled back or damaged",
+		of, until.UTC().Format(time.RFC3339))}
 }
 
 func (a *API) describe() apiv1.Directory {

@@ -154,12 +154,16 @@ func (s *Store) recordLosses(ctx context.Context) {
 			r := record{mended: true, flags: isLoss | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), lost: lost} // It must not move the producers' timers.
 			data := r.appendHeader(nil)
 			var appends sync.WaitGroup
+			insist := func(stream string, data []byte) {
+				for _, err := s.cfg.Log.Append(ctx, stream, data); err != nil && pause.For(ctx, appendBackoff); {
+					_, err = s.cfg.Log.Append(ctx, stream, data)
+				}
+			}
 			for _, t := range s.handles {
-				appends.Go(func() {
-					for _, err := s.cfg.Log.Append(ctx, t.stream, data); err != nil && pause.For(ctx, appendBackoff); {
-						_, err = s.cfg.Log.Append(ctx, t.stream, data)
-					}
-				})
+				appends.Go(func() { insist(t.stream, data) })
+			}
+			for _, stream := range s.cfg.OtherStreams {
+				appends.Go(func() { insist(stream, nil) })
 			}
 			appends.Wait()
 		case <-ctx.Done():

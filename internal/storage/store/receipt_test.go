@@ -74,6 +74,7 @@ func TestAReceiptShowsThatAllFoundersHaveLostTheirDisks(t *testing.T) {
 	n.close()
 	time.Sleep(10 * time.Millisecond)
 	n.log.Dir, n.cfg.Dir = t.TempDir(), t.TempDir()
+	n.log.Streams, n.cfg.OtherStreams = append(n.log.Streams, "rules"), []string{"rules"}
 	n.open()
 
 	n.readers()
@@ -89,6 +90,11 @@ func TestAReceiptShowsThatAllFoundersHaveLostTheirDisks(t *testing.T) {
 	n.showUntilDone(lost)
 	if !n.namesAsLost(at) || !n.namesAsLost(0) {
 		t.Error("the time before the founding is not named")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if entries, err := n.cfg.Log.Read(ctx, "rules", 1); err != nil || len(entries[0].Data) > 0 {
+		t.Errorf("the rules' log has no mark: %v", err)
 	}
 }
 

@@ -56,6 +56,8 @@ type Config struct {
 	Peers func() map[string]string // each store's base URL by name, this node's included
 	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.
 	Answering func(name string) context.Context
+	// OtherStreams are not the store's. Each gets an empty entry when a receipt shows a loss, as it may have lost as much.
+	OtherStreams []string
 	// LacksMajority, if not nil, says whether most of a stream's owners seem to be gone.
 	LacksMajority func(stream string) bool
 	// Dispensable, if not nil, says whether the cluster is working without this node.

@@ -45,6 +45,7 @@ type Status struct {
 	WrongClocks []clock.Fault `json:"wrong_clocks,omitempty"` // that Self knows of
 	TimeUnknown string        `json:"time_unknown,omitempty"` // why Self is in doubt, if it is
 	MuteServers []string      `json:"mute_servers,omitempty"` // a sentence for each that cannot notify Alertmanager
+	LostEdits   []string      `json:"lost_edits,omitempty"`   // a sentence if changes of rules may have been lost, and one for declared queries
 
 	// The rest is about Self, once it has started.
 	Store *StoreStatus `json:"store,omitempty"`
