@@ -3,6 +3,7 @@ package receive
 import (
 	"context"
 	"hash/maphash"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -42,7 +43,7 @@ type backlogs struct {
 	senders map[uint64]delay // by their first producers
 	sending int
 	waiting share.Queue[chan struct{}]
-	since   time.Time // the line was last empty
+	since   time.Time // the turns have been doubling
 }
 
 // A delay is how late a sender's pushes usually are, as of a time.
@@ -59,7 +60,7 @@ func (b *backlogs) await(ctx context.Context, producer string, now, newest int64
 		return ctx, func() {}
 	}
 	if b.waiting.Len() == 0 {
-		b.since = time.Now()
+		b.narrow()
 	}
 	turn := make(chan struct{})
 	b.waiting.Push(turn, share.Rank{Bytes: -float64(newest)}, bytes)
@@ -111,6 +112,15 @@ func (b *backlogs) sent(took time.Duration, failed bool) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.senders = nil
+	}
+}
+
+// narrow takes back the doublings that are not in use. Taking back the others would put the senders that have just
+// emptied the line into it again, and they would fall behind for as long as the turns took to widen once more.
+func (b *backlogs) narrow() {
+	inUse := time.Duration(bits.Len(uint(max(b.sending-1, 0) / backlogTurns)))
+	if since := time.Now().Add(-inUse * widenEvery); since.After(b.since) {
+		b.since = since
 	}
 }
 

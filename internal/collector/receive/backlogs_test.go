@@ -58,7 +58,7 @@ func TestAFleetCatchesUpThoughItsUsualPushesNeedMoreThanTheTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		returning(t, &backlogs{maxBytes: 1 << 20}, 600, time.Second, 0, time.Minute)
-		if took := time.Since(began) - time.Minute; took > 6*widenEvery { // The turns must double four times before they suffice.
+		if took := time.Since(began) - time.Minute; took > 2*time.Minute {
 			t.Errorf("it took %s", took)
 		}
 	})
