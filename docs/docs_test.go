@@ -1,6 +1,7 @@
 package docs
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -60,6 +61,34 @@ func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
 		title, _, _ := strings.Cut(read(t, entry), "\n")
 		if open, listed := strings.HasSuffix(title, "(open)"), strings.Contains(readme, entry[len("../"):]); open != listed {
 			t.Errorf("%s: its title says open: %t; the README lists it: %t", entry, open, listed)
+		}
+	}
+}
+
+// A promise or a fix that names a test which has gone only seems to be checked.
+func TestEveryTestThatIsNamedExists(t *testing.T) {
+	name, declared := regexp.MustCompile(`\b(?:Test|Fuzz)[A-Z]\w*`), map[string]bool{}
+	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, "_test.go") {
+			for line := range strings.Lines(read(t, path)) {
+				if strings.HasPrefix(line, "func ") {
+					declared[name.FindString(line)] = true
+				}
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, pattern := range []string{"../*.md", "*.md", "../journal/bugs/*.md"} {
+		pages, _ := filepath.Glob(pattern)
+		for _, page := range pages {
+			for _, test := range name.FindAllString(read(t, page), -1) {
+				if !declared[test] {
+					t.Errorf("%s names %s, which does not exist", page, test)
+				}
+			}
 		}
 	}
 }

@@ -4,3 +4,9 @@ Each row is the verdict of somebody who did not write the change.
 
 | check | verdict |
 | --- | --- |
+| The ledger's `Removed` | Looser, and rightly. It moves a sign-off by at most 10 s, only once its target has really gone, and excuses only samples that were never acknowledged. |
+| The ledger's `Marked` | The marker is sound: it is taken only for a series that its target had left out. But every marker of a shard also counted as a failure, which allowed withholding for 15 minutes from then, even if the series had ended. Now only that of a live series does. That change of its reader's passed the usual seeds and 300 more. |
+| `addTwin` | As strict. It draws the same random numbers, and changes only a twin that would have written its sibling's very series. Two senders of one series are left to the tests of pairs. |
+| The client of `tools/scale` | Stricter. Every query now reaches a server, where one beyond 4,096 in flight was failed unsent. A failure counts as before. |
+| `click` in `tools/browser` | As strict about the page. A click that hits is never repeated, and a button that stays covered fails. It passes one that is covered only for a moment, which the old one caught by luck alone. Verify is pressed with the mouse again. |
+| The order in `FuzzMovesAreSafeAndEndInBalance` | As strict in each run, and it hides nothing: [the failure that the map's order found](bugs/a-drain-lost-its-only-heir.md) was fixed first, and has a test of its own. CI now tries the same 30 runs each time. A minute of fuzzing, 1,195 runs, found nothing. |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,5 +48,23 @@ func TestALookupTakesATurnThatFitsItsSize(t *testing.T) {
 	release()
 	if _, refused := lookup("1"); refused != nil {
 		t.Fatal(refused)
+	}
+}
+
+// The store's tests show what such a read gets.
+func TestAReadWithoutAWatermarkAsksForTheTimelySamplesToo(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	var timely []bool
+	e := query.New(query.Config{Budget: r.Budget, ShardsFor: func(_ context.Context, need shard.Need) ([]shard.Reader, string, error) {
+		timely = append(timely, need.Timely)
+		return r.Readers(), "", nil
+	}})
+	ctx, release := e.Metered(t.Context())
+	defer release()
+	x := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")}}
+	_, lookedUp := e.Lookup(ctx, x, 0, 1)
+	_, read := e.Stored(ctx, x)
+	if err := errors.Join(lookedUp, read); err != nil || !slices.Equal(timely, []bool{true, true}) {
+		t.Errorf("a look-up and a remote read ask for them: %v (%v)", timely, err)
 	}
 }

@@ -137,6 +137,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [History that came after its steps were archived never got into the archive](archive-hides-later-history.md)
 - [A jump of the clocks expired the archives of recording rules](archives-expired-by-a-jump.md)
 - [An archive missed an import after a restart, and had one interval for all the rules of its name](archives-miss-some-steps.md)
+- [A fleet that was catching up lost its turns just as they sufficed](backlogs-lost-their-turns-as-they-caught-up.md)
 - [After a visit to an empty cluster, a collector's batches were acknowledged and dropped](batches-were-acknowledged-as-replays-of-another-epoch.md)
 - [A host that seemed replaced was complete nowhere after its last sample](being-replaced-withheld-more-than-being-missed.md)
 - [A recovery that blanked one batch of a collector gave up all its later ones](blanked-batch-took-later-ones.md)
@@ -182,6 +183,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A failed scrape was clean if its series' labels differed from those of `up`](failure-under-honor-labels.md)
 - [Failures beyond the 64th were forgotten](failures-beyond-64.md)
 - [A series' first gap was judged by the pace of other series](first-gap.md)
+- [Three fixes could be taken out without a test failing](fixes-had-no-test-that-failed.md)
 - [Lowering the retention did not free full disks](full-disks-not-freed.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)

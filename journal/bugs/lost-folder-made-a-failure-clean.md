@@ -6,4 +6,4 @@
 
 **Fix.** A scraped series is kept by any failure of its producer that began after its last sample.
 
-**Test.** `TestAFailureIsNamedThoughItsCollectorHasLostItsFolderAndItsSeriesHaveAnotherJob`, `TestAnUntidyFleet`.
+**Test.** `TestASeriesOfAnotherJobFailsWithATargetThatItsCollectorNoLongerKnows`, `TestAFailureIsNamedThoughItsCollectorHasLostItsFolderAndItsSeriesHaveAnotherJob`, `TestAnUntidyFleet`.

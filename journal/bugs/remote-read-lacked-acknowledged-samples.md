@@ -6,6 +6,6 @@
 
 **Fix.** They wait for a tick that was sent after they began, and ask for one at once.
 
-**Test.** `TestAReadWithoutAWatermarkHasTheTimelySamplesToo`.
+**Test.** `TestAReadWithoutAWatermarkAsksForTheTimelySamplesToo` in `query`, and `TestAReadWithoutAWatermarkHasTheTimelySamplesToo` in `storage/store`.
 
 **Cost.** Each takes a round trip through the log, and up to 25 ms more if they come in quick succession. A server that is cut off refuses them at once, and not only when its lease ends.

@@ -15,7 +15,6 @@ import (
 	"vouch/tools/harness"
 )
 
-// The survivor is a restored server whose backup is gone, which the new history must not ask for.
 func TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--shards", "2")
@@ -43,6 +42,7 @@ func TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost(t *testing.T) {
 	})
 }
 
+// The survivor is a restored server whose backup is gone, which the new history must not ask for.
 func TestTwoDeadMachinesAreReplacedAfterARecovery(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--shards", "2")

@@ -152,13 +152,8 @@ func (f *fleet) acked(b *batch.Batch, v batch.Verdict) {
 	f.each(b, func(s *produced.Series, t int64) { s.Acked(t, f.now, v.Refused > 0) })
 }
 
-// marked takes a stale marker that a shard has written. If the application had the series then, its scrape must have failed,
-// and that counts against coverage from then on. The checks of answers find any that did not.
-func (f *fleet) marked(l labels.Labels, t int64) {
-	series := f.ledger.Series(l, produced.Habits{})
-	series.Failed(t)
-	series.Marked(t)
-}
+// marked takes a stale marker that a shard has written.
+func (f *fleet) marked(l labels.Labels, t int64) { f.ledger.Series(l, produced.Habits{}).Marked(t) }
 
 // each visits a batch's samples, but for the stale markers of failed scrapes, which no application produced.
 func (f *fleet) each(b *batch.Batch, visit func(*produced.Series, int64)) {

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/format"
 	"vouch/tools/testkit"
 )
 
@@ -26,16 +27,17 @@ func (s *suspensions) gain(by time.Duration) {
 	}
 }
 
+// This is in format 4, where no query waits for an echo, which would hide the lack of this check.
 func TestANodeThatWasSuspendedNeedsANewTick(t *testing.T) {
 	t.Parallel()
-	nodes := startCluster(t, 3, nil)
+	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Format = func() int { return format.Mended - 1 } })
+	nodes[0].readers()
 	for _, n := range nodes[1:] { // The lease of the first has seconds to run, and no later tick can come back.
 		n.stop()
 		must(t, n.cfg.Log.Close())
 	}
-	s := nodes[0].store.Load()
+	s, woke := nodes[0].store.Load(), now()
 	s.suspensions.gain(10 * time.Second)
-	woke := now()
 	if after := s.tickAfter(now()); after < woke {
 		t.Errorf("a tick from %v before it woke gives a lease", woke-after)
 	}

@@ -89,6 +89,7 @@ type Series struct {
 	ended    *sample  // the complete export that first left it out
 	failures []int64  // the first scrape of each, if the ledger is told
 	removed  int64    // when its target was, likewise
+	marked   int64    // the last stale marker that a failure or a shard has added
 }
 
 type sample struct {
@@ -158,16 +159,23 @@ func (s *Series) LeftOut(t int64) {
 func (s *Series) Failed(t int64) {
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
-	s.failures = append(s.failures, t)
+	s.failures, s.marked = append(s.failures, t), t
 }
 
 // Marked notes a stale marker that a shard has written for a collector. A series that its target dates has none
-// of its own, and so that is its marker, if it had really been left out by then.
+// of its own, and so that is its marker, if it had really been left out by then. If the series had not ended, its
+// scrape must have failed, which counts against coverage from then on. The checks of answers find any that did not.
 func (s *Series) Marked(t int64) {
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
-	if n := len(s.samples); n > 0 && s.ended != nil && s.ended.t <= t && s.samples[n-1].t < t && !s.samples[n-1].marker() {
+	s.marked = t
+	i, _ := s.search(t + 1)
+	switch n := len(s.samples); {
+	case i > 0 && s.samples[i-1].marker():
+	case n > 0 && s.ended != nil && s.ended.t <= t && s.samples[n-1].t < t:
 		s.samples = append(s.samples, sample{t: t, v: Stale, sent: Never, acked: Never})
+	default:
+		s.failures = append(s.failures, t)
 	}
 }
 

@@ -29,7 +29,7 @@ func (c *check) owed(s *Series, hopeful, ended bool) (points []promql.FPoint) {
 		}
 		// The end of a scraped series needs no interval to be known: the next scrape that succeeds shows it.
 		expected := timed || s.Scraped && x.marker()
-		marked := x.marker() && len(s.failures) > 0 && s.failures[len(s.failures)-1] > last.t // The failure in which it ended has left a marker.
+		marked := x.marker() && s.marked > last.t // The failure in which it ended has left a marker.
 		if marked || there && !(ended && x.refused && !hopeful) || hopeful && x.sent <= c.Returned || expected && !ended && !c.lapsed(s, last.t, x.t) {
 			points = append(points, promql.FPoint{T: x.t, F: x.v})
 		}
