@@ -41,7 +41,10 @@ func rulesCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var loaded []string
 			var errs []error
-			before, _ := r.Rules(cmd.Context()) // If that fails, so do the changes.
+			before, err := r.Rules(cmd.Context())
+			if err != nil && !replace {
+				return fmt.Errorf("cannot see which rules the files would replace: %w", err)
+			}
 			defer func() {
 				if len(loaded) == 0 {
 					return
@@ -51,8 +54,11 @@ func rulesCommand() *cobra.Command {
 				}
 			}()
 			for _, path := range paths {
-				name := ruleFileName(path, paths, before)
 				content, err := os.ReadFile(path)
+				name := ruleFileName(path, paths, before)
+				if base := filepath.Base(path); !slices.Contains(loaded, base) && isNewVersion(path, content, paths, before) {
+					name = base
+				}
 				if err == nil && !replace {
 					err = checkSuccessor(path, content, ruleNames(before, name))
 				}
@@ -185,6 +191,15 @@ func (pathFlag) Type() string     { return "path" }
 func (p pathFlag) Set(text string) (err error) {
 	*p.value, err = filepath.Abs(text)
 	return err
+}
+
+// isNewVersion reports whether a file follows the one that is loaded under its base name. It then keeps that name
+// though a namesake comes with it, or its old rules would run on beside the new.
+func isNewVersion(path string, content []byte, all []string, loaded []apiv1.RuleGroup) bool {
+	base := filepath.Base(path)
+	had := ruleNames(loaded, base)
+	return len(had) > 0 && len(ruleNames(loaded, filepath.Clean(path))) == 0 && checkSuccessor(path, content, had) == nil &&
+		!slices.ContainsFunc(all, func(other string) bool { return filepath.Clean(other) == base })
 }
 
 // ruleFileName keeps teamA/alerts.yml from being replaced by teamB/alerts.yml, and from being loaded twice if it later comes alone.

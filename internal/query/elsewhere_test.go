@@ -174,3 +174,23 @@ func TestAnEndingThatCoincidesWithAnothersFailureIsNotNamed(t *testing.T) {
 	_, symptom := s.Ask(`sum(x)`, querytest.At(fromStart(100)), querytest.MinCoverage(1))
 	testkit.KnownIssue(t, "an-ending-in-the-millisecond-of-a-failure", symptom)
 }
+
+// The markers have the time at which the third replica first failed, which was just after the second had.
+func TestEachStandbysFirstZeroExplainsMarkers(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	s.senders["b"] = &sender{series: "x{instance='b'} 1\nx{instance='ended'} 1", every: 5}
+	for at := 5; at <= 100; at += 5 {
+		if at == 60 {
+			ending(s, at)
+		}
+		s.until(at)
+		up := map[bool]string{false: "1", true: "0"}[at >= 60]
+		s.pushUp(batch.Batch{HAReplica: 1}, at-2, "1")
+		s.pushUp(batch.Batch{HAReplica: 2}, at-1, up)
+		s.Restart()
+		s.pushUp(batch.Batch{HAReplica: 3}, at, up)
+		s.MatchFailures()
+	}
+	s.Backfill()
+	s.want(`sum(x)`, 100, "incomplete; ended absent")
+}

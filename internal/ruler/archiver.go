@@ -110,7 +110,7 @@ type archiving struct {
 // archive adds the steps that are too old for late samples to the archives, on whichever server comes first.
 func (r *Ruler) archive(ctx context.Context) {
 	all := map[string]*archiving{}
-	defer func() { // A server that starts knows nothing of the revisions before its checkpoints.
+	defer func() { // A server that starts knows little of the revisions before its checkpoints.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 		defer cancel()
 		for _, a := range all {

@@ -21,6 +21,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
@@ -428,6 +429,51 @@ func TestArchivedNamesakesMayNotHaveMoreStepsThanAnyRule(t *testing.T) {
 		}
 		if err := check(rule.NewSet(files)); refused != (err != nil) {
 			t.Errorf("beside a namesake at %s, the error is %v", interval, err)
+		}
+	}
+}
+
+// The servers die just after some samples have come, and then are long down or start from a checkpoint. Shard 1 is read through a mirror.
+func TestAnArchiveTakesInAnImportThatNoServerLivedToSee(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		shard      int
+		minute     int64 // of the samples
+		checkpoint bool
+	}{{0, 5, false}, {1, 5, true}, {0, 5, true}, {1, 55, true}, {0, 55, false}} {
+		d, id := newArchiveDesk(t), "imported"
+		for batch.ShardOf(id, 2) != c.shard {
+			id += "0"
+		}
+		push := func(at int64, values string) {
+			d.Push(querytest.Series(t, at, time.Minute, fmt.Sprintf(`load{instance=%q,depot="d9"} %s`, id, values))...)
+		}
+		d.archiveAll()
+		watched := &alert.Revision{Name: "r", From: d.Now(), Watched: []uint64{d.Shards[0].Position(), d.Shards[1].Position()}}
+		d.record(alert.Record{Revision: watched}) // As a server's last block would have said.
+		push(epoch+c.minute*archiveMinute, "42x3 stale")
+		if c.checkpoint {
+			d.Restart()
+		} else {
+			d.Advance(20 * time.Minute)
+			push(d.Now()-archiveMinute, "1") // A shard always keeps its last revision.
+		}
+		a := &archiving{Ruler: d.Ruler, name: "r"}
+		a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+		isImport := c.minute == 5 // The others are a backlog, for steps that are yet to be archived.
+		if redone := a.revised != 0 && a.revised <= d.ledger.Archives["r"].Through(); redone != isImport || isImport && a.revised > epoch+c.minute*archiveMinute {
+			t.Fatalf("%+v: the steps from %d on are to be done again", c, a.revised)
+		}
+		d.record(alert.Record{Revision: &alert.Revision{Name: "r", From: a.unsaid, Watched: a.positions}})
+		must(0, a.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
+		if isImport {
+			d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
+		}
+		d.Restart()
+		next := &archiving{Ruler: d.Ruler, name: "r"}
+		next.noteRevisions(t.Context(), d.rules.Load().Recordings)
+		if next.unsaid != 0 {
+			t.Errorf("%+v: after the next restart, the steps from %d on are news again", c, next.unsaid)
 		}
 	}
 }

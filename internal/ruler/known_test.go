@@ -43,17 +43,6 @@ func TestABareRangeOfARecordedNameHasWhatWasSent(t *testing.T) {
 	testkit.KnownIssue(t, "ranges-of-recorded-and-sent-series", differs([]int{len(engine.ToMatrix(a.Value))}, 2))
 }
 
-func TestAnArchiveTakesInAnImportThatNoServerLivedToSee(t *testing.T) {
-	d := newArchiveDesk(t)
-	d.archiveAll()
-	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="imported",depot="d9"} 42x5 stale`)...)
-	d.Advance(20 * time.Minute)
-	d.Push(querytest.Series(t, d.Now()-archiveMinute, 0, `load{instance="imported",depot="d9"} 1`)...) // A shard always keeps its last revision.
-	a := &archiving{Ruler: d.Ruler, name: "r"}
-	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-	testkit.KnownIssue(t, "an-import-that-no-archive-saw", differs([]bool{0 < a.revised && a.revised <= epoch+5*archiveMinute}, true))
-}
-
 func TestAServerThatIsCutOffKeepsQuietThoughNoAlertFires(t *testing.T) {
 	testkit.KnownIssue(t, "a-cut-off-server-pages-for-the-others", differs([]bool{pagesWhenCutOff(t, "vector(1) > 1", false)}, false))
 }

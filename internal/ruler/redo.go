@@ -43,12 +43,17 @@ func (a *archiving) noteRevisions(ctx context.Context, rules *rule.Recordings) {
 	}
 	copy(after, a.positions)
 	a.positions = make([]uint64, len(shards))
+	unlisted := batch.Forever // It has been down, or has started from a later checkpoint.
 	for i, s := range shards {
-		a.positions[i], after[i] = s.Position(), max(after[i], s.Roster().LastUnlisted())
+		listedAfter := s.Roster().LastUnlisted() // In this order, a revision that leaves the list meanwhile is still found.
+		if len(known.Blocks) > 0 {
+			unlisted = min(unlisted, s.Roster().FirstUnlisted(after[i]))
+		}
+		a.positions[i], after[i] = s.Position(), max(after[i], listedAfter)
 	}
 	_, ahead, _ := reachOf(text, now)
 	final := max(known.Through(), now-a.cfg.Late.Milliseconds()-inFlight) // Some server may be evaluating the steps up to there.
-	if from := watch.FirstAdded(shards, after); from != batch.Forever && from-ahead <= final {
+	if from := min(unlisted, watch.FirstAdded(shards, after)); from != batch.Forever && from-ahead <= final {
 		from = max(1, from-ahead)
 		a.unsaid = min(cmp.Or(a.unsaid, from), from)
 		revise(from)

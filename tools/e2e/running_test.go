@@ -145,6 +145,12 @@ func TestAnotherFoldersRuleFileOfTheSameNameReplacesNoneUnasked(t *testing.T) {
 	}
 	succeeds(t, c, []string{"rules", "apply", "--replace", theirs}, "no longer has these rules: ours.")
 
+	// A file that is known by its base name stays so beside a namesake, or its old rules would run on.
+	for range 2 {
+		succeeds(t, c, []string{"rules", "apply", ours, theirs}, "Loaded "+ours, "Loaded alerts.yml")
+	}
+	succeeds(t, c, []string{"rules", "delete", ours})
+
 	// A file that is known by its path stays so, or its old rules would run beside the new.
 	succeeds(t, c, []string{"rules", "delete", "alerts.yml"})
 	succeeds(t, c, []string{"rules", "apply", ours, theirs}, "Loaded "+ours)

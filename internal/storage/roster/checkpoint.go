@@ -52,6 +52,7 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutVarint64(r.pressedUntil[PressureCritical])
 	e.PutUvarint64(r.epochFloor)
 	if r.mended() {
+		putRevisedMinutes(&e.Encbuf, r.minutes)
 		putOutages(&e.Encbuf, r.outages)
 		putLosses(&e.Encbuf, r.lost)
 		e.PutUvarint64(r.doubtFloor)
@@ -144,7 +145,10 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 		e.PutUvarint64(c.beside)
 	}
 	for _, s := range p.series {
-		e.PutUvarint64((uint64(s.former)*newPaceAfter+uint64(s.alike))<<2 | uint64(bit(s.standbyDown)<<1|bit(s.slow)))
+		e.PutUvarint64((uint64(s.former)*newPaceAfter+uint64(s.alike))<<1 | uint64(bit(s.slow)))
+		if s.has(isUp) {
+			e.PutByte(s.standbyDown)
+		}
 	}
 	putAbsences(e, p.unexplained, nil)
 	p.encodeAway(e)
@@ -160,9 +164,12 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 		p.streams[i].beside = d.Uvarint64()
 	}
 	for i := range p.series {
-		packed := d.UpTo((maxGap + 1) * newPaceAfter << 2)
-		p.series[i].slow, p.series[i].standbyDown, packed = packed&1 != 0, packed&2 != 0, packed>>2
+		packed := d.UpTo((maxGap + 1) * newPaceAfter << 1)
+		p.series[i].slow, packed = packed&1 != 0, packed>>1
 		p.series[i].former, p.series[i].alike = int32(packed/newPaceAfter), uint8(packed%newPaceAfter)
+		if p.series[i].has(isUp) {
+			p.series[i].standbyDown = d.Byte()
+		}
 	}
 	p.unexplained = readAbsences(d, nil, len(p.series))
 	p.decodeAway(d)
@@ -194,6 +201,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.epochFloor, readNames, decode = d.Uvarint64(), d.names, r.decodeProducer
 	}
 	if r.mended() {
+		r.minutes = readRevisedMinutes(&d.Decoder)
 		r.outages = readOutages(&d.Decoder)
 		r.lost, r.doubtFloor = readLosses(&d.Decoder), d.Uvarint64()
 	}

@@ -11,13 +11,13 @@ import (
 // A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas
 // publish alike, so a mirror may take each delta from a different one.
 //
-//	format  after  position clock  outages...  lost...  failures...  metadata...  dropped metadata...  producers...  revisions...  deletions, to the end
+//	format  after  position clock  outages...  lost...  failures...  revised minutes...  metadata...  dropped metadata...  producers...  revisions...  deletions, to the end
 //
 // A snapshot is the delta from nothing, and has 0 for after.
 type Delta []byte
 
 const (
-	deltaFormat         = 7 // 6 was in no release, and is refused
+	deltaFormat         = 8 // 6 and 7 were in no release, and are refused
 	unmendedDeltaFormat = 5
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
@@ -68,7 +68,7 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 		r.mu.RUnlock()
 		return dst, now.position
 	}
-	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published), outages: r.shownOutages, lost: r.shownLost(), began: slices.Clone(r.shownBegan)}
+	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published), outages: r.shownOutages, lost: r.shownLost(), began: slices.Clone(r.shownBegan), minutes: r.shownMinutes}
 	r.mu.RUnlock()
 	return append(dst, b.encode(0, nil)), now.position
 }
@@ -88,6 +88,7 @@ func (b *update) encode(after uint64, has []published) Delta {
 		putOutages(&e.Encbuf, b.outages)
 		putLosses(&e.Encbuf, b.lost)
 		putTimes(&e.Encbuf, b.began, b.clock)
+		putRevisedMinutes(&e.Encbuf, b.minutes)
 	}
 	e.PutUvarint(len(b.metadata))
 	for _, m := range b.metadata {

@@ -71,18 +71,21 @@ func (r *Roster) elect(in *Intake) {
 		}
 		p.pairedFrom, p.missed = min(p.pairedFrom, in.Span(func(*Sample) bool { return true }).From), nil
 	}
+	tag := uint8(replica%255) + 1 // A series has room for no more.
 	in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool {
 		state := &p.series[s.Series]
+		if state.standbyDown == tag && !s.isZero() {
+			state.standbyDown = 0
+		}
 		if state.last != batch.Never && state.replica != replica {
 			p.held = append(p.held, heldSample{s, replica})
 			if state.has(isUp) && s.isZero() {
 				in.standby = append(in.standby, s)
 			}
-			if state.has(isUp) && r.mended() { // Each replica meets a failure at a scrape of its own, and only that leaves markers.
-				if s.isZero() && !state.standbyDown {
-					r.listFailure(in, s.T)
-				}
-				state.standbyDown = s.isZero()
+			// Each replica meets a failure at a scrape of its own, and only that leaves markers.
+			if state.has(isUp) && s.isZero() && state.standbyDown != tag && r.mended() {
+				r.listFailure(in, s.T)
+				state.standbyDown = tag
 			}
 			return true
 		}

@@ -70,6 +70,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 		b.outages = readOutages(&d.Decoder)
 		b.lost = readLosses(&d.Decoder)
 		b.began = readTimes(&d.Decoder, b.clock)
+		b.minutes = readRevisedMinutes(&d.Decoder)
 	}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))

@@ -93,17 +93,21 @@ type update struct {
 	metadata    []batch.Metadata
 	undescribed []batch.Metadata // dropped, before those were added
 	deletions   []deletion
-	outages     []batch.Span // all of them, if they have changed
-	lost        losses       // all of them
-	began       []int64      // the times at which pushed targets began to fail
+	outages     []batch.Span    // all of them, if they have changed
+	lost        losses          // all of them
+	began       []int64         // the times at which pushed targets began to fail
+	minutes     []revisedMinute // all of them, if they have changed
 }
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.began}
+	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.began, nil}
 	r.began = nil
 	if !slices.Equal(r.outages, r.shownOutages) {
 		b.outages = r.outages
+	}
+	if !slices.Equal(r.minutes, r.shownMinutes) {
+		b.minutes = slices.Clone(r.minutes)
 	}
 	for _, p := range r.touched {
 		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
@@ -149,6 +153,9 @@ func (r *Roster) show(b *update) {
 	r.showBegan(b.began)
 	if b.outages != nil {
 		r.shownOutages = b.outages
+	}
+	if b.minutes != nil {
+		r.shownMinutes = b.minutes
 	}
 	r.publications = append(r.publications, b.publication)
 	r.expirePublications(b.clock - CutLife.Milliseconds() - tidyEvery)

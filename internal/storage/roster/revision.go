@@ -26,6 +26,7 @@ type Revision struct {
 func (r *Roster) revise(p *Producer, from int64) {
 	p.revisedAt = r.position
 	r.revised = append(r.revised, Revision{r.position, int32(p.Index), from})
+	r.noteRevisedMinute(from)
 	r.touch(p)
 }
 

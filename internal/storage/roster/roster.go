@@ -49,6 +49,7 @@ type Roster struct {
 	pressedUntil [PressureCritical + 1]int64 // by pressure
 	listening    int64                       // timers count from here at the earliest
 	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
+	minutes      []revisedMinute             // see revisedminutes.go
 	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
 	doubtFloor   uint64                      // likewise of the last Doubt, which is no restore otherwise
 	lost         losses                      // see lost.go
@@ -101,6 +102,7 @@ type Roster struct {
 	unlisted     uint64     // the last position whose revisions may be missing there
 	deletions    []deletion // never empty once there is a publication
 	shownOutages []batch.Span
+	shownMinutes []revisedMinute
 	shownBegan   []int64 // in order, like the next
 	bareEndings  []bareEnding
 	deltas       deltaLog

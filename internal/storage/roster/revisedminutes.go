@@ -1,0 +1,68 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/wire/codec"
+)
+
+// The list of revisions is short-lived, and is in no checkpoint. A cache that is too old for it starts afresh, but an
+// archive cannot. So the shard also keeps how far back revisions have reached, a minute of them at a time, and without
+// their producers. Nothing that the roster decides depends on that.
+
+// maxRevisedMinutes counts only those that had a revision, so an outage of any length takes none.
+const maxRevisedMinutes = 64
+
+// A revisedMinute sums up the revisions of one minute of log time.
+type revisedMinute struct {
+	minute      int64
+	first, last uint64 // their positions
+	from        int64  // the earliest
+}
+
+func (r *Roster) noteRevisedMinute(from int64) {
+	if !r.mended() || from == unrevised {
+		return
+	}
+	all, minute := r.minutes, r.clock/60_000
+	if n := len(all) - 1; n >= 0 && all[n].minute == minute {
+		all[n].last, all[n].from = r.position, min(all[n].from, from)
+		return
+	}
+	r.minutes = append(slices.Delete(all, 0, max(0, len(all)-maxRevisedMinutes+1)), revisedMinute{minute, r.position, r.position, from})
+}
+
+// FirstUnlisted returns the earliest time of the revisions after a position that are no longer listed, whoever's they
+// were, or batch.Forever. It may take in others of the same minutes.
+func (r *Roster) FirstUnlisted(after uint64) int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	first := unrevised
+	for _, m := range r.shownMinutes {
+		if after < min(m.last, r.unlisted) && m.first <= r.unlisted {
+			first = min(first, m.from)
+		}
+	}
+	return first
+}
+
+func putRevisedMinutes(e *encoding.Encbuf, all []revisedMinute) {
+	e.PutUvarint(len(all))
+	for _, m := range all {
+		e.PutVarint64(m.minute)
+		e.PutUvarint64(m.first)
+		e.PutUvarint64(m.last - m.first)
+		e.PutVarint64(m.minute*60_000 - m.from)
+	}
+}
+
+func readRevisedMinutes(d *codec.Decoder) (all []revisedMinute) {
+	for range d.UpTo(maxRevisedMinutes) {
+		m := revisedMinute{minute: d.Varint64(), first: d.Uvarint64()}
+		m.last, m.from = m.first+d.Uvarint64(), m.minute*60_000-d.Varint64()
+		all = append(all, m)
+	}
+	return all
+}
