@@ -27,7 +27,7 @@ func TestRedatingMovesAllButWhatTargetsHaveDated(t *testing.T) {
 	}
 	names, _ := b.Samples.SeriesList.Decode()
 	got := fmt.Sprint(names, b.Samples.Times, b.Samples.Floats, b.Samples.Notes, b.Failing)
-	if want := `[{__name__="plain"}] [1010 1020] [2 3] [{1010 0 10 0 0}] [1020]`; got != want {
+	if want := `[{__name__="plain"}] [1010 1020] [2 3] [{1010 0 10 0 0 0}] [1020]`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -21,7 +21,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
 - [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
-- [An outage just after a reload is named a little late](an-outage-just-after-a-reload.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
@@ -131,6 +130,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An archive missed an import if all servers crashed within a second of it, and could not replay it in time](an-import-that-no-archive-saw.md)
 - [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
+- [An outage just after a reload was named late](an-outage-just-after-a-reload.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
 - [An upgrade of the chart that left out its rules removed them all](an-upgrade-of-the-chart-removed-every-rule.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)

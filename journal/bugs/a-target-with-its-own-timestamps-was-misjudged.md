@@ -8,4 +8,4 @@
 
 **Test.** `TestAHealthyTargetWithTimestampsOfItsOwnIsNeverNamedOrSealedTooSoon`, `TestScrapesThatAStampedSeriesHasMissedAreAGap`, `TestASeriesThatIsDatedTooFarAheadIsFailing`, `TestAFederatedTargetThatFailsHasNotEnded`, and the stamped cases of `TestAFailedScrapeIsNamedThroughReloadsRestartsAndOutages`.
 
-**Cost.** Version 4 of a batch, in format 5. Such a target keeps the watermark behind by up to its interval or 30 s, whichever is less, or by its lag if that is more.
+**Cost.** A new version of a batch, in format 5. Such a target keeps the watermark behind by up to its interval or 30 s, whichever is less, or by its lag if that is more.

@@ -4,6 +4,6 @@
 
 **Cause.** The library derives a target's turn from these, so its first scrape may come up to two intervals after its last. The shard takes over an interval and a half for a gap.
 
-**Fix.** If a loop's first scrape comes before the old and the new interval together have passed, the collector states a longer interval for that one scrape. Seals do not wait for the old turn, unless the target dates its own samples.
+**Fix.** If a loop's first scrape comes before the old and the new interval together have passed, the collector states a longer interval for that one wait. Seals do not wait for the old turn, unless the target dates its own samples.
 
 **Test.** `TestAReloadThatMovesATargetsTurnLeavesNoGap`.

@@ -44,6 +44,12 @@ func TestFleets(t *testing.T) { testFleets(t, "Fleets", false) }
 
 func TestAnUntidyFleet(t *testing.T) { testFleets(t, "Untidy", true) }
 
+func TestAnOutageJustAfterAReloadIsNamedFromItsFirstScrape(t *testing.T) {
+	if _, err := runFleet(t, 11700244, true); err != nil {
+		t.Error(err)
+	}
+}
+
 func testFleets(t *testing.T, name string, untidy bool) {
 	var mu sync.Mutex
 	reached := produced.Tally{}

@@ -69,6 +69,37 @@ func TestAReloadThatMovesATargetsTurnLeavesNoGap(t *testing.T) {
 	}
 }
 
+// The collector is stopped after one scrape of the new turn, and misses just the next.
+func TestTheScrapeAfterATargetsTurnHasMovedIsDueAtItsUsualInterval(t *testing.T) {
+	for pause := 8 * time.Second; pause < 15*time.Second; pause += 1700 * time.Millisecond {
+		withSite(t, func(s *site) {
+			all := func() []exposed { return append(page("x"), stamped(time.Second, "y@dated")...) }
+			l := s.discover("15s", "/")
+			for range 5 {
+				l.scrape(1, all())
+			}
+			l = s.discover("15s", "/other")
+			time.Sleep(pause)
+			l.interval = 6 * time.Second
+			missed := time.Now().Add(15 * time.Second)
+			l.scrape(1, all())
+			s.stop()
+			time.Sleep(time.Until(missed.Add(14 * time.Second)))
+			s.start()
+			l = s.discover("15s", "/other")
+			time.Sleep(time.Second)
+			for range 5 {
+				l.scrape(1, all())
+			}
+			for _, producer := range []string{"h", "dated"} {
+				if got := s.cluster.NamedIn(producer, batch.Span{From: missed.UnixMilli() - 1, To: missed.UnixMilli()}); got != "gap" {
+					t.Errorf("after a move of %s, %s is named as %q for the scrape that it has missed", pause, producer, got)
+				}
+			}
+		})
+	}
+}
+
 // With honor_labels, an exporter's series stay the same when its own address changes.
 func TestARemovedTargetLeavesAloneTheSeriesThatAnotherHasTaken(t *testing.T) {
 	for _, restart := range []bool{false, true} {

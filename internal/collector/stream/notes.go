@@ -41,38 +41,40 @@ func (l lag) allowed(interval int64) int64 {
 	return (max(l.millis, min(interval, leastLag))/1000 + 2) * 1000
 }
 
-// intervalBefore is the interval to state for a scrape. If its target's turn has moved, and no scrape
-// was left out, that is one by which the wait was no gap: the shard allows an interval and a half.
+// intervalBefore is 0 unless a scrape comes late because its target's turn has moved, and none was left out. It is
+// then an interval by which the wait was no gap: the shard allows an interval and a half.
 func (s *seriesState) intervalBefore(scrape *Scrape) int64 {
-	if gap := scrape.At - s.scraped; scrape.First && gap < s.every+scrape.Interval-holdMargin.Milliseconds() {
-		return max(scrape.Interval, gap*2/3+1)
+	gap := scrape.At - s.scraped
+	if before := gap*2/3 + 1; scrape.First && before > scrape.Interval && gap < s.every+scrape.Interval-holdMargin.Milliseconds() {
+		return before
 	}
-	return scrape.Interval
+	return 0
 }
 
 // noteSample tells the shard what it could not infer from a sample that is about to be added.
 func (w *window) noteSample(i int, sample Sample, scrape *Scrape) {
 	state := &w.states[i]
-	interval := state.intervalBefore(scrape)
-	if scrape.Interval == 0 || sample.isMarker() && interval == scrape.Interval {
+	interval, moved := scrape.Interval, state.intervalBefore(scrape) != 0
+	if interval == 0 || sample.isMarker() && !moved {
 		return
 	}
-	state.scraped, state.every = scrape.At, scrape.Interval
 	switch off := sample.T - state.newest - interval; {
 	case sample.Stamped:
 		state.lag.follow(scrape.At-sample.T, sample.T > state.newest, state.newest == batch.Never)
 		state.interval, state.stale = 0, false
-		w.note(i, batch.Stamped, scrape.At, interval, state.lag.allowed(scrape.Interval)+interval-scrape.Interval)
+		w.note(i, batch.Stamped, scrape, state.lag.allowed(interval))
 	case sample.T < state.newest:
-	case state.interval != interval || max(off, -off) > interval/10:
+	case moved || state.interval != interval || max(off, -off) > interval/10:
 		state.interval = interval
-		w.note(i, batch.Scraped, scrape.At, interval, 0)
+		w.note(i, batch.Scraped, scrape, 0)
 	}
+	state.scraped, state.every = scrape.At, interval
 }
 
-func (w *window) note(i int, kind batch.NoteKind, at, interval, lag int64) {
+func (w *window) note(i int, kind batch.NoteKind, scrape *Scrape, lag int64) {
+	capped := func(millis int64) uint32 { return uint32(min(millis, math.MaxUint32)) }
 	w.states[i].noted = true
 	w.notes = append(w.notes, batch.Note{
-		T: at, Series: uint32(i), Kind: kind, Interval: uint32(min(interval, math.MaxUint32)), Lag: uint32(min(lag, math.MaxUint32)),
+		T: scrape.At, Series: uint32(i), Kind: kind, Interval: capped(scrape.Interval), Lag: capped(lag), Before: capped(w.states[i].intervalBefore(scrape)),
 	})
 }

@@ -86,7 +86,7 @@ func (w *window) add(scrape Scrape, now time.Time) {
 	for _, lack := range scrape.Lacking {
 		i, _ := w.find(lack.Labels, true)
 		w.states[i].seen, w.states[i].stale = now, lack.Why != batch.Failed
-		w.note(i, lack.Why, scrape.At, w.states[i].intervalBefore(&scrape), 0)
+		w.note(i, lack.Why, &scrape, 0)
 	}
 	for _, m := range scrape.Metadata {
 		if !w.described[m] {

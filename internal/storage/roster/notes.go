@@ -16,6 +16,7 @@ import (
 const rounding = 500
 
 // readNotes keeps those of a batch's notes that can be used, with their series' places in the producer, and in order.
+// Each one's Before is then the interval that led to its scrape, whether or not the target's turn has moved.
 func (r *Roster) readNotes(in *Intake) {
 	if r.mended() && in.batch.Kind == batch.Push && !in.batch.Imported {
 		in.dropStrayMarkers()
@@ -25,7 +26,7 @@ func (r *Roster) readNotes(in *Intake) {
 	}
 	for _, n := range in.batch.Samples.Notes {
 		if i := in.series[n.Series]; i >= 0 && n.T > 0 && n.T <= r.clock+r.limits.Ahead.Milliseconds() {
-			n.Series, n.Interval = uint32(i), min(n.Interval, maxGap)
+			n.Series, n.Interval, n.Before = uint32(i), min(n.Interval, maxGap), min(max(n.Before, n.Interval), maxGap)
 			in.notes = append(in.notes, n)
 		}
 	}
@@ -114,7 +115,7 @@ func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
 	}
 	n, stated := in.noteOn(sample, batch.Scraped)
 	if stated { // If the interval has changed, either may have led to this sample.
-		s.setInterval(max(int64(n.Interval), s.usual(0)))
+		s.setInterval(max(int64(n.Before), s.usual(0)))
 	}
 	r.extend(in, sample, first)
 	if stated {
@@ -146,7 +147,7 @@ func (r *Roster) followScrapes(in *Intake) {
 		case !s.has(stamped):
 			s.flags, s.replica, s.pushes = s.flags&isUp|unsealed|stamped, 0, 0
 			// Until now it was heard when its samples arrived, which for an import or a backlog is long after their scrapes.
-			if s.last != batch.Never && s.last < n.T-int64(n.Interval)-int64(max(n.Lag, n.Interval/2)) {
+			if s.last != batch.Never && s.last < n.T-int64(n.Before)-int64(max(n.Lag, n.Interval/2)) {
 				s.hear(s.last)
 			} else if s.heard == 0 || s.heardAt() > n.T {
 				s.hear(n.T)
@@ -163,7 +164,7 @@ func (r *Roster) followScrapes(in *Intake) {
 				}
 			}
 		}
-		missed := n.T-s.heardAt() > max(int64(n.Interval), s.interval())*3/2+rounding
+		missed := n.T-s.heardAt() > max(int64(n.Before), s.interval())*3/2+rounding
 		switch {
 		case n.Kind == batch.Failed || s.status == ended:
 		case s.status == failing:

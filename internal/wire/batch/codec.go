@@ -14,11 +14,11 @@ const MaxBytes = 4 << 20
 
 // version leads every batch. Batches outlive the program that wrote them, in logs and spools, so
 // any change of format needs a new one.
-const version = 4
+const version = 5
 
-// Earlier versions are still read, so that an upgraded collector can send its spool, and all but the first are still
+// Earlier versions are still read, so that an upgraded collector can send its spool, and the second and third are still
 // written. The first had no streams. It and the second had one block of partials, which is left empty and passed over.
-// The third lacks what format.Mended added.
+// The third lacks what format.Mended added. The fourth was in no release, and is the fifth without Note.Before.
 const firstVersion, secondVersion, thirdVersion = 1, 2, 3
 
 // verdictsVersion leads every list of verdicts.
@@ -79,7 +79,7 @@ func (b *Batch) appendIn(dst []byte, f int) []byte {
 	return dst
 }
 
-// appendMended writes what the fourth version added.
+// appendMended writes what format.Mended added.
 func (b *Batch) appendMended(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.Held), b.Nonce)
 	return appendNotes(dst, b.Samples.Notes)

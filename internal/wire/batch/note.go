@@ -14,7 +14,9 @@ type Note struct {
 	Series   uint32 // its place in the series list. It need have no sample in the batch
 	Interval uint32 // of its target's scrapes
 	Lag      uint32 // for Stamped: how far before a scrape its new samples may be dated
-	Kind     NoteKind
+	// Before is 0 unless a reload has just moved the target's turn. It is then the longer interval by which the wait for this scrape was no gap.
+	Before uint32
+	Kind   NoteKind
 }
 
 // A NoteKind says what a scrape had for a series.
@@ -40,6 +42,9 @@ const (
 // NoteBytes is what a note counts for against MaxBytes. That is more than its encoding takes, and so bounds what decoding allocates.
 const NoteBytes = 32
 
+// hasBefore is a bit of a note's kind, as it is encoded.
+const hasBefore = 0x80
+
 // appendNotes gives each note's series as its difference from the one before, and the rest only where that differs.
 func appendNotes(dst []byte, notes []Note) []byte {
 	var (
@@ -55,6 +60,10 @@ func appendNotes(dst []byte, notes []Note) []byte {
 		}
 		block = binary.AppendVarint(binary.AppendUvarint(block, step|1), n.T-previous.T)
 		block = append(binary.AppendUvarint(binary.AppendUvarint(block, uint64(n.Interval)), uint64(n.Lag)), byte(n.Kind))
+		if n.Before != 0 {
+			block[len(block)-1] |= hasBefore
+			block = binary.AppendUvarint(block, uint64(n.Before))
+		}
 		previous = n
 	}
 	return appendBlock(dst, block)
@@ -69,6 +78,9 @@ func readNotes(r *codec.Decoder, series int) (notes []Note) {
 		place := int64(n.Series) + unzigzag(step>>1)
 		if step&1 != 0 {
 			n = Note{T: n.T + block.Varint64(), Interval: uint32(block.UpTo(math.MaxUint32)), Lag: uint32(block.UpTo(math.MaxUint32)), Kind: NoteKind(block.Byte())}
+			if n.Kind&hasBefore != 0 {
+				n.Kind, n.Before = n.Kind&^hasBefore, uint32(block.UpTo(math.MaxUint32))
+			}
 		}
 		if !r.Require(block.Err() == nil && 0 <= place && place < int64(series) && n.Kind <= Gone && len(notes) < MaxBytes/NoteBytes) {
 			return nil

@@ -15,7 +15,7 @@ import (
 func noted(samples int, names ...byte) (s Samples) {
 	for i, name := range names {
 		s.Add(labels.FromStrings("__name__", string(name)), make([]promql.FPoint, samples), nil)
-		s.Notes = append(s.Notes, Note{T: 5000, Series: uint32(i), Interval: uint32(name), Lag: 7, Kind: Stamped})
+		s.Notes = append(s.Notes, Note{T: 5000, Series: uint32(i), Interval: uint32(name), Lag: 7, Before: uint32(i%2) * 300, Kind: Stamped})
 	}
 	return s
 }
