@@ -85,6 +85,9 @@ func (d *dating) redate(encoded []byte, by int64, format int) []byte {
 	if len(b.Samples.Ends) == 0 {
 		return nil
 	}
+	if len(b.Samples.Ends) < len(names) {
+		b.MarkPartial()
+	}
 	b.Samples.Digest = b.Samples.SeriesList.Digest()
 	return batch.Rewrite(b.AppendTo(nil), format)
 }

@@ -26,8 +26,8 @@ func TestRedatingMovesAllButWhatTargetsHaveDated(t *testing.T) {
 		t.Fatal(err)
 	}
 	names, _ := b.Samples.SeriesList.Decode()
-	got := fmt.Sprint(names, b.Samples.Times, b.Samples.Floats, b.Samples.Notes, b.Failing)
-	if want := `[{__name__="plain"}] [1010 1020] [2 3] [{1010 0 10 0 0 0}] [1020]`; got != want {
+	got := fmt.Sprint(names, b.Samples.Times, b.Samples.Floats, b.Samples.Notes, b.Failing, b.Partial())
+	if want := `[{__name__="plain"}] [1010 1020] [2 3] [{1010 0 10 0 0 0}] [1020] true`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

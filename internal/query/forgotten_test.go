@@ -3,6 +3,7 @@ package query_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
@@ -82,12 +83,38 @@ func TestAFailedScrapeDoesNotShowThatALostSeriesHasGone(t *testing.T) {
 func TestASeriesThatGoesJustAfterItsSampleWasLostIsNamedForThat(t *testing.T) {
 	s := loseAPartAndForget(t, 1)
 	s.wantNamed(`sum(x)`, 380, false)
-	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(170)))
-	var symptom error
-	if err == nil && a.Certificate.Producers.AbsentCount == 0 {
-		symptom = fmt.Errorf("%v names nobody", a.Value)
+	s.wantNamed(`sum(x)`, 170, true)
+}
+
+// A spool that has been re-dated lacks the series that their targets date, and all notes on them. So x may have gone at any time in it.
+func TestAPartialSpoolDoesNotShowWhenASeriesWent(t *testing.T) {
+	for _, witness := range []string{"up", "y"} { // Under honor_labels, there is no up.
+		for _, partial := range []bool{false, true} {
+			t.Run(fmt.Sprint(witness, partial), func(t *testing.T) {
+				s, rest := newScene(t, `sum(x)`), witness+"{instance='a',job='j'} 1"
+				c := &sender{series: rest + "\nx{instance='a',job='j'} 1", every: 30, scrapes: true, stream: 1}
+				s.senders["c"], s.senders["b"] = c, &sender{series: "x{instance='b'} 1", every: 5}
+				s.until(149)
+				delete(s.senders, "c")
+				s.until(250)
+				spooled := &batch.Batch{Producer: "a", Kind: batch.Resend, Stream: 1}
+				for _, series := range querytest.Series(t, fromStart(150), 30*time.Second, rest+" 1 1 1") {
+					spooled.Samples.Add(series.Metric, series.Floats, nil)
+				}
+				if partial {
+					spooled.MarkPartial()
+				}
+				s.Send(spooled)
+				s.Restart()
+				s.Backfill()
+				s.senders["c"], c.epoch, c.seq, c.series = c, 0, 0, rest
+				s.until(400)
+				s.wantNamed(`sum(x)`, 160, partial)
+				s.wantNamed(`sum(x)`, 245, partial)
+				s.want(`sum(x)`, 400, "1")
+			})
+		}
 	}
-	testkit.KnownIssue(t, "a-series-that-goes-after-a-lost-sample", symptom)
 }
 
 // The collector's last request is held up in the network, and has the only sample of a new series. The next run has lost its folder.

@@ -1,9 +1,14 @@
-# A series that goes just after its collector has lost its sample ends too early (open)
+# A series that went just after its collector had lost its sample ended too early
 
 **How it showed.** In simulated time. A collector was killed between two batches of one large scrape, and came back without its folder. A series of the second batch had gone meanwhile. A sum over the downtime lacked it, and named nobody.
+So it did if a series that its target dates had gone during a spool that was then [re-dated](a-wrong-clock-at-the-start-cost-the-spool.md).
 
-**Cause.** [The shard's marker](the-shard-marked-a-series-that-was-alive.md) is at the first scrape that lacked the series. A batch does not say that it has only a part of a scrape.
+**Cause.** [The shard's marker](the-shard-marked-a-series-that-was-alive.md) was at the first scrape that lacked the series, and nothing said whether all of that scrape had been saved.
 
-**Fix.** None yet. The shard gets the same if that scrape was whole and the series had gone. A marker at the first scrape of the new epoch would be safe in both, but would name every series that has really ended for all of a spool that follows. A full fix has the collector say which scrapes it has divided.
+**Fix.** A scrape counts as whole once a later batch of its epoch has moved the seal past it, which only the last of a divided batch does. A spooled batch has no seal, so it says if it was divided or has lost series to re-dating.
+If the scrape is not known to be whole, the marker is at one of the present epoch, and the time before it is a gap.
 
-**Test.** `TestASeriesThatGoesJustAfterItsSampleWasLostIsNamedForThat` in `internal/query`, which is expected to fail.
+**Test.** `TestASeriesThatGoesJustAfterItsSampleWasLostIsNamedForThat`, `TestAPartialSpoolDoesNotShowWhenASeriesWent` and `TestASeriesInTheLostHalfOfAScrapeIsNotTakenToHaveGone`.
+
+**Cost.** It is part of format 5. A spooled batch says so by its sequence number, which version 0.2 ignores, and which its collectors do not set. A forgotten series that had really gone is named for a gap if its collector's
+epoch ends before that scrape is sealed, or if the scrape was divided and came from the spool. The gap ends within two intervals of the next epoch's first scrape.

@@ -5,7 +5,7 @@
 **Cause.** [The shard's marker](series-that-goes-with-a-lost-folder.md) waited only for a seal an interval past the scrape that lacked the series. But that scrape may have been saved in part, and the next run seals before it has scraped anything. And a restarted twin looked like a collector that had taken the other's place.
 
 **Fix.** The marker also waits until the collector has sealed a scrape of the target in its present epoch, which is sure to be whole. A stream remembers which others it has run side by side with, and never ends their series.
-A scrape that failed is whole too, but shows nothing, and at first the series then seemed to have ended for all of the failure. Now its marker is at the failure's start. [One case is left](a-series-that-goes-after-a-lost-sample.md).
+A scrape that failed is whole too, but shows nothing, and at first the series then seemed to have ended for all of the failure. Now its marker is at the failure's start. If the series has really gone since, [its marker is later too](a-series-that-goes-after-a-lost-sample.md).
 
 **Test.** `TestTheShardMarksNoSeriesThatAnEarlierRunHasOnlyLost`, `TestAFailedScrapeDoesNotShowThatALostSeriesHasGone` and `TestACollectorThatRestartsDoesNotEndTheSeriesOfItsTwin`.
 

@@ -54,11 +54,15 @@ func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined
 		parts   []*batch.Samples
 		bytes   int
 		failing []int64
+		partial bool
 	)
 	flush := func() {
 		if len(parts) > 0 {
 			b := batch.Batch{Producer: producer, Kind: batch.Resend, Stream: stream, Samples: batch.Join(parts...), Failing: failing}
-			joined, parts, bytes, failing = append(joined, b.AppendTo(nil)), nil, 0, nil
+			if partial {
+				b.MarkPartial()
+			}
+			joined, parts, bytes, failing, partial = append(joined, b.AppendTo(nil)), nil, 0, nil, false
 		}
 	}
 	var seriesList batch.Digest
@@ -78,7 +82,7 @@ func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined
 			size -= len(b.Samples.SeriesList)
 		}
 		parts, bytes, seriesList = append(parts, &b.Samples), bytes+size, b.Samples.Digest
-		failing = union(failing, b.Failing)
+		failing, partial = union(failing, b.Failing), partial || b.Partial()
 	}
 	flush()
 	return joined

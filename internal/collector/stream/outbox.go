@@ -73,6 +73,7 @@ type queued struct {
 	cutAt   time.Time
 	bytes   int
 	spooled bool
+	divided bool // it is one of several that were cut together
 }
 
 // A Request is batches of one kind, to be sent together.
@@ -106,7 +107,7 @@ func (o *outbox) add(batches []batch.Batch, now time.Time) {
 		batches[0].Lost = o.spool.Lost()
 	}
 	for _, b := range batches {
-		o.queue = append(o.queue, queued{batch: b, cutAt: now, bytes: memoryBytes(&b)})
+		o.queue = append(o.queue, queued{batch: b, cutAt: now, bytes: memoryBytes(&b), divided: len(batches) > 1})
 	}
 	switch waited := now.Sub(o.queue[0].cutAt); {
 	case o.diverting(now):
@@ -125,6 +126,9 @@ func (o *outbox) persist() {
 		q := &o.queue[i]
 		if span := spanOf(&q.batch.Samples); !q.spooled && span.From < span.To {
 			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Stream: o.spool.Stream(), Samples: q.batch.Samples, Failing: q.batch.Failing}
+			if q.divided {
+				plain.MarkPartial()
+			}
 			o.spool.Append(batch.Rewrite(plain.AppendTo(nil), o.format), span)
 		}
 		q.spooled = true

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -19,6 +20,11 @@ import (
 //     Overdue from the one to the other, with the number of the collector that made the second in place of an interval.
 //  2. The collector has sealed a whole interval past that scrape, and a scrape of the target in its present epoch, so no other batch
 //     or target of its own has the series. It gets a stale marker at the time of the first, whose up then says whether it has ended or is failing.
+//
+// The first of those scrapes may have been saved only in part: a large one takes several batches, and its collector can die between
+// them. The series may then have been in it, and have gone at any time since. Such an entry is merged, since it stands for
+// all of those times. Its marker is dated at a scrape of the present epoch, which leaves a gap before it. While the
+// rest of the scrape may yet come, the entry is unproven too.
 
 // A scrapeLog is the times of the scrapes that have had each of a producer's series, from its newest saved one on.
 type scrapeLog struct {
@@ -80,6 +86,12 @@ func (r *Roster) markForgotten(in *Intake) {
 		return
 	}
 	scrapes := scrapesIn(in)
+	for _, a := range p.unexplained {
+		if lacked(a) && a.unproven && a.interval == int64(in.number) {
+			a.merged = b.Kind != batch.Sequenced || !in.completes(a.To)
+			a.unproven = a.merged && b.Kind == batch.Sequenced && b.Seq > 1
+		}
+	}
 	if resumes {
 		r.noteLacking(in, scrapes)
 	}
@@ -109,6 +121,16 @@ func (r *Roster) markForgotten(in *Intake) {
 		}
 		return newestInDoubt() < a.To
 	}
+	// This is a time at which a series was surely not there.
+	lacking := func(a *Absence, ups []int32) int64 {
+		if !a.merged {
+			return a.To
+		} else if up := slices.IndexFunc(ups, whole); up >= 0 {
+			return max(a.To, p.series[ups[up]].last)
+		}
+		return min(b.Seal, r.clock)
+	}
+	var marked seriesSet // Each batch of a scrape may have noted a series.
 	for _, a := range p.unexplained {
 		if !lacked(a) {
 			continue
@@ -117,28 +139,40 @@ func (r *Roster) markForgotten(in *Intake) {
 			s := &p.series[i]
 			c, interval := p.collectorOf(s), s.usual(firstInterval)
 			switch {
-			case c == nil || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
+			case c == nil || marked.has(i) || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
 			case b.Kind != batch.Sequenced || min(b.Seal, r.clock) < a.To+interval+jitter(interval)+2*s.slack():
 				continue
 			case c != in.stream && (!silent(c) || in.stream.beside&streamBit(s.stream) != 0), !speaks(a, i):
 				continue // Another collector may yet have it.
 			default:
-				in.mark(i, p.markerTime(targets().of(i), a.To))
+				ups := targets().of(i)
+				in.mark(i, cmp.Or(p.failingSince(ups, a.To), lacking(a, ups)))
+				marked.add(i)
 			}
 			a.series.remove(i)
 		}
 	}
 }
 
-// markerTime is that of the first scrape that lacked a series, unless its target has begun to fail since. That scrape may have
-// been saved in part, and a failed one does not show that the series has gone. So it then fails with the target.
-func (p *Producer) markerTime(ups []int32, lacked int64) int64 {
+// completes reports whether the shard has all of a scrape once it has this batch, given that it has had a part in this batch
+// or in its epoch. Of the batches that were cut together, only the last moves the seal. The first of an epoch does not show that.
+func (in *Intake) completes(scrape int64) bool {
+	b := in.batch
+	if b.Kind == batch.Resend {
+		return !b.Partial()
+	}
+	return b.Seq > 1 && b.Seal > in.stream.sealed && b.Seal >= scrape
+}
+
+// failingSince returns when a target began to fail, if it still does and that was after the first scrape that lacked a series, and
+// else 0. A failed scrape does not show that the series has gone, so it then fails with the target.
+func (p *Producer) failingSince(ups []int32, lacked int64) int64 {
 	for _, f := range p.failures {
 		if f.open() && f.from > lacked && slices.ContainsFunc(ups, func(up int32) bool { return labels.Equal(p.name(up), f.up) }) {
 			return f.from
 		}
 	}
-	return lacked
+	return 0
 }
 
 // mark adds a stale marker to the batch. A stamped series is judged by notes, so it gets one of those too.
@@ -215,7 +249,9 @@ func (r *Roster) noteLacking(in *Intake, scrapes scrapeLog) {
 			answers[q] = at
 		}
 		if at != 0 && at <= r.clock+r.limits.Ahead.Milliseconds() {
-			p.unexplained.add(absenceSpan{Cause: Overdue, Span: batch.Span{From: q.last, To: at}, interval: int64(in.number)}, i)
+			e := absenceSpan{Cause: Overdue, Span: batch.Span{From: q.last, To: at}, interval: int64(in.number), merged: !in.completes(at)}
+			e.unproven = e.merged && in.batch.Kind == batch.Sequenced
+			p.unexplained.add(e, i)
 		}
 	}
 }

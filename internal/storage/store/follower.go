@@ -225,7 +225,9 @@ func (f *follower) admit(encoded []byte) (d decision, err error) {
 	d.verdict, d.after, err = f.core.Admit(&f.batch)
 	if b := &f.batch; d.verdict.Outcome == batch.Gap && b.Kind == batch.Sequenced && f.followsBlanks() {
 		// It was saved at the time, and only the batch before it is lost. Its collector will not send it again.
-		_, _, err = f.core.Admit(&batch.Batch{Producer: b.Producer, Kind: batch.Resend, Stream: b.Stream, Samples: b.Samples, Failing: b.Failing})
+		plain := batch.Batch{Producer: b.Producer, Kind: batch.Resend, Stream: b.Stream, Samples: b.Samples, Failing: b.Failing}
+		plain.MarkPartial() // The lost one may have had a part of its scrapes.
+		_, _, err = f.core.Admit(&plain)
 	}
 	if d.verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.
 		f.samples.Add(uint64(max(0, len(f.batch.Samples.Times)-d.verdict.Refused)))

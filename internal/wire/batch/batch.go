@@ -44,7 +44,7 @@ type Batch struct {
 	Producer string
 	Kind     Kind
 	Epoch    uint64 // Sequenced and sign-off: as granted by Open. Push: see Confined
-	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch
+	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch. Resend: see Partial
 
 	Stream    Stream    // the collector or, for a Push that is a whole OTLP export, the resource
 	HAReplica HAReplica // Push: which of several senders of the same series it came from
@@ -68,6 +68,13 @@ type Batch struct {
 // Confined reports whether a Push is from a sender that may write only one host, and so says nothing about other producers.
 // Its epoch tells, which a Push has no other use for, and which earlier versions ignore.
 func (b *Batch) Confined() bool { return b.Kind == Push && b.Epoch != 0 }
+
+// Partial reports whether a Resend may lack some series of its scrapes, as one that was divided does.
+// Its sequence number tells, which a Resend has no other use for, and which earlier versions ignore.
+func (b *Batch) Partial() bool { return b.Kind == Resend && b.Seq != 0 }
+
+// MarkPartial makes a Resend one that is Partial.
+func (b *Batch) MarkPartial() { b.Seq = 1 }
 
 // A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
 type Stream uint32
