@@ -1,13 +1,16 @@
 package query_test
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // scraped sends a collector's batch that states its series' interval, as at a first scrape. A seal of 0 makes it one from a spool.
@@ -117,8 +120,49 @@ func TestAPartialSpoolDoesNotShowWhenASeriesWent(t *testing.T) {
 	}
 }
 
-// The collector's last request is held up in the network, and has the only sample of a new series. The next run has lost its folder.
+// The collector's last request is held up in the network, and has the last sample of a series, or its only one. The next run has lost its folder.
 func TestASeriesThatOnlyADelayedRequestHasIsEnded(t *testing.T) {
+	const gone = "\nx{instance='a',job='j',pod='gone'} 1"
+	for _, witness := range []string{"up", "y"} { // Under honor_labels, there is no up.
+		for _, known := range []string{"", gone} {
+			for lands := 69; lands < 100; lands += 3 {
+				for _, how := range []string{"sequenced", "spooled", "spooled by the same stream"} {
+					t.Run(fmt.Sprint(witness, len(known), " ", lands, " ", how), func(t *testing.T) {
+						s, kept := newScene(t, `sum(x)`), witness+"{instance='a',job='j'} 1\nx{instance='a',job='j',pod='kept'} 1"
+						old := &sender{series: kept + known, every: 5, scrapes: true, stream: 1}
+						s.senders["c"] = old
+						s.until(60)
+						next, seal := &sender{series: kept, every: 5, scrapes: true, stream: 2}, 0
+						switch how {
+						case "sequenced":
+							seal = 65
+						case "spooled by the same stream": // The folder is an old copy.
+							next.stream = 1
+						}
+						delete(s.senders, "c")
+						s.until(69)
+						s.senders["c"] = next
+						s.until(lands)
+						s.scraped(old, 65, seal, kept+gone)
+						s.Restart()
+						s.Backfill()
+						s.until(140)
+						s.want(`sum(x)`, 135, "1")
+						s.wantNamed(`sum(x)`, 135, false)
+						for at := 70; at < 135; at += 5 { // No clean answer has its last value.
+							if a, err := s.Ask(`sum(x)`, querytest.At(fromStart(at))); err == nil && a.Certificate.Producers.AbsentCount == 0 {
+								s.want(`sum(x)`, at, "1")
+							}
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
+// Its seal shows that the first collector was still running when the second had begun, so it may only be cut off.
+func TestASeriesOfACollectorThatOutlivedTheStartOfAnotherIsNotEnded(t *testing.T) {
 	s, kept := newScene(t, `sum(x)`), "up{instance='a',job='j'} 1\nx{instance='a',job='j',pod='kept'} 1"
 	old := &sender{series: kept, every: 5, scrapes: true, stream: 1}
 	s.senders["c"] = old
@@ -129,15 +173,7 @@ func TestASeriesThatOnlyADelayedRequestHasIsEnded(t *testing.T) {
 	s.until(90)
 	s.send(old, 65, kept+"\nx{instance='a',job='j',pod='gone'} 1")
 	s.until(200)
-	a, err := s.Ask(`sum(x)`, querytest.At(s.Now()))
-	if err != nil {
-		t.Fatal(err)
-	} else if a.Certificate.Producers.AbsentCount > 0 {
-		err = fmt.Errorf("%v names a healthy host", a.Value)
-	} else {
-		s.want(`sum(x)`, 200, "1")
-	}
-	testkit.KnownIssue(t, "a-series-in-a-delayed-request", err)
+	s.wantNamed(`sum(x)`, 200, true)
 	s.until(420)
 	s.want(`sum(x)`, 420, "1")
 }
@@ -161,4 +197,140 @@ func TestACollectorThatRestartsDoesNotEndTheSeriesOfItsTwin(t *testing.T) {
 	s.senders["second"] = second
 	s.until(200)
 	s.wantNamed(`sum(x)`, 180, true)
+}
+
+// A forgetfulCollector scrapes a target whose pods come and go. It remembers nothing of them from one run to the next.
+type forgetfulCollector struct {
+	*scene
+	rng     *rand.Rand
+	witness string
+	divides bool
+	stream  batch.Stream
+
+	epoch, seq uint64
+	seal       int
+	spools     bool
+	known      []int // the pods of this run's last scrape
+}
+
+func podSeries(pod int) string { return fmt.Sprintf("x{instance='a',job='j',pod='%d'}", pod) }
+
+// cut returns the batches of one scrape, or one without samples if there are no pods.
+func (c *forgetfulCollector) cut(at, every int, pods []int) (parts []batch.Batch) {
+	var lines []string
+	for _, pod := range pods {
+		lines = append(lines, podSeries(pod)+" 1")
+	}
+	for _, pod := range c.known {
+		if pods != nil && !slices.Contains(pods, pod) {
+			lines = append(lines, podSeries(pod)+" stale")
+		}
+	}
+	if pods != nil {
+		lines = slices.Insert(lines, c.rng.IntN(len(lines)+1), c.witness+"{instance='a',job='j'} 1")
+	}
+	size := len(lines) + 1
+	if c.divides {
+		size = 1 + c.rng.IntN(size)
+	}
+	parts = []batch.Batch{{}}
+	for n, line := range lines {
+		if n > 0 && n%size == 0 {
+			parts = append(parts, batch.Batch{})
+		}
+		samples, series := &parts[len(parts)-1].Samples, querytest.Series(c.t, fromStart(at), 0, line)[0]
+		if pod, err := strconv.Atoi(series.Metric.Get("pod")); c.known == nil || err == nil && !slices.Contains(c.known, pod) {
+			samples.Notes = append(samples.Notes, batch.Note{T: fromStart(at), Series: uint32(len(samples.Ends)), Interval: uint32(every) * 1000})
+		}
+		samples.Add(series.Metric, series.Floats, nil)
+	}
+	if pods != nil {
+		c.known = pods
+	}
+	for i := range parts {
+		b := &parts[i]
+		if b.Producer, b.Stream, b.Kind = "a", c.stream, batch.Resend; c.spools && len(parts) > 1 {
+			b.MarkPartial()
+		} else if !c.spools {
+			if c.seq++; i == len(parts)-1 {
+				c.seal = at - c.rng.IntN(2)
+			}
+			b.Kind, b.Epoch, b.Seq, b.Seal = batch.Sequenced, c.epoch, c.seq, fromStart(c.seal)
+		}
+	}
+	return parts
+}
+
+// The collector is killed at any batch, and that and the rest of its scrape are lost or held up. A run may begin with a spool.
+func FuzzAForgetfulCollectorLeavesNoCleanAnswerShort(f *testing.F) {
+	for seed := range uint64(100) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		s, every := newScene(t, `sum(x)`), 5*(1+rng.IntN(3))
+		s.senders["b"] = &sender{series: "y{instance='b'} 1", every: 5}
+		c := &forgetfulCollector{scene: s, rng: rng, witness: []string{"up", "z"}[seed%2], divides: seed%4 < 2}
+		pods, had, held, firstSaved := []int{0, 1, 2}, map[int][]int{}, map[int][]batch.Batch{}, map[string]int64{}
+		send := func(b *batch.Batch) {
+			if names, _ := b.Samples.SeriesList.Decode(); s.Send(b).Outcome == batch.Saved {
+				for i, l := range names {
+					firstSaved[l.Get("pod")] = min(cmp.Or(firstSaved[l.Get("pod")], batch.Forever), b.Samples.Times[i])
+				}
+			}
+		}
+		const calm, end = 300, 450
+		starts, seals := 5, 5
+		for at := 5; at <= end; at += 5 {
+			s.until(at)
+			if at < calm && at%every == 0 && rng.IntN(3) == 0 {
+				pods = append(slices.Delete(slices.Clone(pods), 1+at%2, 2+at%2), at)
+			}
+			if at == starts {
+				c.stream, c.seq, c.seal, c.known = max(1, c.stream+batch.Stream(rng.IntN(2))), 0, at-5, nil
+				c.epoch = s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: c.stream, Seq: uint64(at)}).Epoch
+			}
+			c.spools = at < seals
+			for i := range held[at] {
+				send(&held[at][i])
+			}
+			if at%every == 0 {
+				had[at] = pods
+			}
+			if at < starts {
+				continue
+			}
+			parts := c.cut(at, every, had[at])
+			if at > 3*every && at < calm && rng.IntN(8) == 0 {
+				sent, lands := rng.IntN(len(parts)), at+5+5*rng.IntN(8)
+				if rng.IntN(2) == 0 {
+					held[lands] = append(held[lands], parts[sent:]...)
+				}
+				starts = at + 5 + 5*rng.IntN(4)
+				parts, seals = parts[:sent], starts+15*rng.IntN(2)
+			}
+			for i := range parts {
+				send(&parts[i])
+			}
+			if rng.IntN(20) == 0 {
+				s.Restart()
+				s.Backfill()
+			}
+		}
+		for at, pods := range had {
+			for _, pod := range pods {
+				if first := firstSaved[strconv.Itoa(pod)]; first == 0 || first > fromStart(at) || at > end-10 {
+					continue
+				}
+				expr := fmt.Sprintf("count_over_time(%s[1s])", podSeries(pod))
+				if a, err := s.Ask(expr, querytest.At(fromStart(at)), querytest.MinCoverage(0)); err != nil || a.Certificate.Producers.AbsentCount == 0 && a.Value.String() == "" {
+					t.Errorf("seed %d: pod %d was there at %d, and a clean answer lacks it (%v)", seed, pod, at, err)
+				}
+			}
+		}
+		if !c.divides {
+			s.wantNamed(`sum(x)`, end-10, false)
+			s.want(`sum(x)`, end-10, "3")
+		}
+	})
 }

@@ -46,6 +46,9 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		if c.nonce != b.Seq || c.epoch == 0 {
 			c.epoch, c.seq, c.nonce = max(c.epoch, r.epochFloor, r.doubtFloor)+1, 0, b.Seq
 			p.foreign = max(p.foreign, p.through) // Another stream's partials may still count a sample that was refused as too far ahead.
+			if r.mended() {
+				c.opened = r.clock
+			}
 		}
 	case b.Kind == batch.Push || b.Kind == batch.Resend:
 		take = p

@@ -143,6 +143,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	}
 	for _, c := range p.streams {
 		e.PutUvarint64(c.beside)
+		e.PutVarint64(c.opened)
 	}
 	for _, s := range p.series {
 		e.PutUvarint64((uint64(s.former)*newPaceAfter+uint64(s.alike))<<1 | uint64(bit(s.slow)))
@@ -161,7 +162,7 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 		p.failures[i].heard, p.failures[i].confined = d.Varint64(), d.Byte() != 0
 	}
 	for i := range p.streams {
-		p.streams[i].beside = d.Uvarint64()
+		p.streams[i].beside, p.streams[i].opened = d.Uvarint64(), d.Varint64()
 	}
 	for i := range p.series {
 		packed := d.UpTo((maxGap + 1) * newPaceAfter << 1)

@@ -82,7 +82,8 @@ func (r *Roster) markForgotten(in *Intake) {
 	// A collector states the interval at a target's first scrape, so the batches of one that carries on cost nothing here.
 	resumes := b.Kind == batch.Resend || b.Seq == 1 || slices.ContainsFunc(in.notes, func(n batch.Note) bool { return n.Kind == batch.Scraped })
 	lacked := func(a *Absence) bool { return a.Cause == Overdue && len(a.series) > 0 }
-	if !resumes && !slices.ContainsFunc(p.unexplained, lacked) {
+	overtaken := slices.ContainsFunc(p.streams, func(c stream) bool { return c.opened > b.Seal })
+	if !resumes && !overtaken && !slices.ContainsFunc(p.unexplained, lacked) {
 		return
 	}
 	scrapes := scrapesIn(in)
@@ -94,6 +95,9 @@ func (r *Roster) markForgotten(in *Intake) {
 	}
 	if resumes {
 		r.noteLacking(in, scrapes)
+	}
+	if overtaken {
+		r.noteOvertaken(in, scrapes)
 	}
 	silent := func(c *stream) bool { return r.clock > max(c.heard, r.listening)+p.times.Overdue.Milliseconds() }
 	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
@@ -139,6 +143,8 @@ func (r *Roster) markForgotten(in *Intake) {
 			s := &p.series[i]
 			c, interval := p.collectorOf(s), s.usual(firstInterval)
 			switch {
+			case a.From > s.lastScrape() && a.From == scrapes.newest(i):
+				continue // Its last sample is in this batch, and has yet to be taken.
 			case c == nil || marked.has(i) || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
 			case b.Kind != batch.Sequenced || min(b.Seal, r.clock) < a.To+interval+jitter(interval)+2*s.slack():
 				continue
@@ -254,4 +260,46 @@ func (r *Roster) noteLacking(in *Intake, scrapes scrapeLog) {
 			p.unexplained.add(e, i)
 		}
 	}
+}
+
+// noteOvertaken is noteLacking for a batch that was held up until a later epoch had saved scrapes of its own. Those
+// lack any series whose newest sample comes only now. Nothing says any more which was the first of them, nor that it was whole.
+func (r *Roster) noteOvertaken(in *Intake, scrapes scrapeLog) {
+	p, newest := in.Producer, batch.Never
+	overtook := func(w int32, scrape int64) bool {
+		s := &p.series[w]
+		c := p.collectorOf(s)
+		return c != nil && !s.has(stamped) && scrape < min(c.opened, s.last)
+	}
+	witnesses := map[int64][]int32{} // one for each scrape that has been overtaken
+	for w := range int32(len(p.series)) {
+		for _, at := range scrapes.inBatch[w] {
+			if overtook(w, at) && witnesses[at] == nil {
+				witnesses[at], newest = []int32{w}, max(newest, at)
+			}
+		}
+	}
+	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
+	for i := range int32(len(p.series)) {
+		s, last := &p.series[i], scrapes.newest(i)
+		if s.has(isUp) || last <= s.lastScrape() || last > newest+rounding {
+			continue
+		}
+		own, slack := targets().of(i), rounding*int64(bit(in.hasStamps(i)))
+		if own == nil && slack == 0 {
+			own = witnesses[last]
+		}
+		for _, w := range own {
+			times := scrapes.inBatch[w]
+			if n, _ := slices.BinarySearch(times, last-slack); n < len(times) && times[n] <= last+slack && overtook(w, last+slack) {
+				p.unexplained.add(absenceSpan{Cause: Overdue, Span: batch.Span{From: last, To: p.series[w].last}, interval: int64(p.series[w].stream), merged: true}, i)
+			}
+		}
+	}
+}
+
+// hasStamps reports whether the batch says that a series' target dates its samples.
+func (in *Intake) hasStamps(i int32) bool {
+	n, _ := slices.BinarySearchFunc(in.notes, batch.Note{Series: uint32(i)}, compareNotes)
+	return n < len(in.notes) && in.notes[n].Series == uint32(i) && in.notes[n].Kind == batch.Stamped
 }

@@ -16,6 +16,7 @@ type stream struct {
 	heard int64 // the log time of its last news
 
 	epoch, seq, nonce uint64  // of a collector
+	opened            int64   // the log time at which its epoch began, or 0 if that was before format.Mended
 	sealed            int64   // what the collector has promised
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
@@ -95,8 +96,8 @@ func (r *Roster) join(in *Intake) {
 	}
 	if p.lastCollector != b.Stream { // This collector's partials lack what another has sent.
 		p.lastCollector, p.foreign = b.Stream, max(p.foreign, p.through)
-		for n := range p.streams {
-			if r.mended() && b.Seq > 1 && p.streams[n].heard >= in.stream.heard {
+		for n, other := range p.streams { // The last request of one that has died may have been held up, and its seal shows that.
+			if r.mended() && b.Seq > 1 && other.heard >= in.stream.heard && other.sealed+other.held > in.stream.opened {
 				in.stream.beside |= streamBit(uint8(n + 1))
 			}
 		}
