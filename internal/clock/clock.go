@@ -45,6 +45,7 @@ type Clock struct {
 	doubt  error
 
 	// A server's.
+	servers     int // at the last Steer
 	peers       map[string]peer
 	steered     bool          // Steer has been called
 	outvoted    bool          // most wall clocks are far from our estimate,
@@ -62,9 +63,11 @@ type Clock struct {
 	// A collector's.
 	followed       bool
 	misdated       int
-	contradicted   bool          // every reply has been behind our estimate,
-	contradictedAt time.Duration // since this monotonic time
-	startedOff     time.Duration // see StartedOff
+	contradicted   bool             // every reply has been behind our estimate,
+	contradictedAt time.Duration    // since this monotonic time
+	startedOff     time.Duration    // see StartedOff
+	claims         map[uint32]claim // by Teller.ID, since the last reply that was believed
+	unconfirmed    bool             // the last reply was one of those, and nothing has confirmed it
 	// Until these monotonic times, a push has lately been dated at our estimate, or well ahead of it.
 	timelyUntil, earlyUntil time.Duration
 }

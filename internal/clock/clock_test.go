@@ -3,6 +3,7 @@ package clock
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -314,6 +315,21 @@ func TestAServerThatHasWokenTellsNoTimeUntilItHasAskedTheOthers(t *testing.T) {
 	}
 }
 
+// ask has a collector take the time from a server.
+func (m *machine) ask(server *machine) {
+	if now, sure := server.Tell(); sure {
+		m.FollowTeller(ParseTeller(server.Teller().String()), now, 0)
+	}
+}
+
+// pause has both clocks of some machines stand still.
+func (c *cluster) pause(d time.Duration, machines ...*machine) {
+	c.now += d
+	for _, m := range machines {
+		m.started, m.skew = m.started+d, m.skew-d
+	}
+}
+
 func TestAServerWhoseClocksBothStoodStillMisleadsNoCollector(t *testing.T) {
 	for name, first := range map[string]bool{"with its first reply": true, "that reaches no other": false} {
 		t.Run(name, func(t *testing.T) {
@@ -323,20 +339,71 @@ func TestAServerWhoseClocksBothStoodStillMisleadsNoCollector(t *testing.T) {
 				host.Follow(c.now.Milliseconds(), 0)
 			}
 			m := c.machines[0]
-			c.now, m.started, m.skew = c.now+15*time.Second, m.started+15*time.Second, -15*time.Second
+			c.pause(15*time.Second, m)
 			for range 40 { // It is still cut off.
-				if now, sure := m.Tell(); sure {
-					host.Follow(now, 0)
-				}
+				host.ask(m)
 				c.now += round
 				m.Steer(3)
 			}
-			var symptom error
-			if host.Misdated() > 0 {
-				symptom = fmt.Errorf("its clock was right, and it is now %s ahead", c.errorOf(host))
+			if host.Misdated() > 0 || c.errorOf(host) != 0 || !host.Unconfirmed() {
+				t.Errorf("its clock was right, and it is now %s ahead", c.errorOf(host))
 			}
-			testkit.KnownIssue(t, "a-frozen-server-misleads-a-collector", symptom)
 		})
+	}
+}
+
+// Under half of the servers have just been paused together, and are cut off for a while. The collector reaches only some, in any order.
+func TestACollectorTakesNoTimeButTheRightOne(t *testing.T) {
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		offs := []time.Duration{0, 0, 3 * time.Second, 15 * time.Second, time.Hour}
+		c, host := newCluster(t, 3+rng.IntN(5)), &machine{skew: offs[rng.IntN(len(offs))] * time.Duration(1-2*rng.IntN(2))}
+		host.Clock = NewCollector(c.source(host))
+		for _, m := range c.machines[:len(c.machines)*rng.IntN(2)] {
+			host.ask(m)
+		}
+		paused, reached := c.machines[:1+rng.IntN((len(c.machines)-1)/2)], c.machines[rng.IntN(2):]
+		reached = reached[:1+rng.IntN(len(reached))]
+		c.pause(time.Duration(20+rng.IntN(60))*time.Second, paused...) // No host is off by that much, which would look right.
+		cutOff := rng.IntN(80)
+		for n := range 160 {
+			if rng.IntN(3) == 0 || n > 80 {
+				host.ask(reached[rng.IntN(len(reached))])
+			}
+			if off := host.skew - host.Skew(); off.Abs() > slack && (host.followed || off != host.skew) {
+				t.Fatalf("seed %d: it was %s ahead, and has been told a time that is %s ahead", seed, host.skew, off)
+			}
+			c.now += round
+			for _, m := range c.machines {
+				for _, other := range c.machines {
+					if other != m && (n >= cutOff || slices.Contains(paused, m) == slices.Contains(paused, other)) {
+						m.Hear(other.name, other.Read(), 0)
+					}
+				}
+				m.Steer(len(c.machines))
+			}
+		}
+		if host.Unconfirmed() || host.Misdated() != int(min(1, host.skew.Abs()/Misdating)) {
+			t.Fatalf("seed %d: it was %s ahead, has been misdated %d times, and is unconfirmed: %v", seed, host.skew, host.Misdated(), host.Unconfirmed())
+		}
+	}
+}
+
+func TestACollectorWithAWrongClockLearnsTheTimeWhileHalfOfTheServersAreDown(t *testing.T) {
+	c, host := newCluster(t, 6), &machine{skew: time.Hour}
+	for _, m := range c.machines[3:] {
+		c.stop(m)
+	}
+	c.run(time.Minute)
+	host.Clock = NewCollector(c.source(host))
+	for range 2 {
+		c.run(backAfter)
+		for _, m := range c.up() {
+			host.ask(m)
+		}
+	}
+	if host.Unconfirmed() || c.errorOf(host) != 0 {
+		t.Errorf("it is %s ahead", c.errorOf(host))
 	}
 }
 

@@ -18,7 +18,7 @@
 //	next month, on all three   likewise, but for twelve hours: see trialOf
 //	  and collectors: 12:00    stays in doubt, and goes on from where it was once the clocks have come back
 //
-// A collector has no vote. It takes the time from the servers' replies, through Follow, and is only a witness
+// A collector has no vote. It takes the time from the servers' replies, through FollowTeller, and is only a witness
 // against a jump, through Testify.
 //
 // These hold:

@@ -13,15 +13,20 @@ const (
 	backAfter = 5 * time.Second
 )
 
-// NewCollector returns a clock that starts from the wall clock, and from then on heeds only Follow.
+// NewCollector returns a clock that starts from the wall clock, and from then on heeds only the servers.
 func NewCollector(source Source) *Clock {
 	wall, monotonic := source()
-	return &Clock{source: source, origin: wall - monotonic}
+	return &Clock{source: source, origin: wall - monotonic, claims: map[uint32]claim{}}
 }
 
-// Follow takes the cluster's time, in Unix milliseconds, from the reply to a request that took roundTrip.
-// A slow reply says less, but nothing false: the time now is between that and roundTrip later.
+// Follow is FollowTeller for a server that is believed at once.
 func (c *Clock) Follow(serverTime int64, roundTrip time.Duration) {
+	c.FollowTeller(Teller{}, serverTime, roundTrip)
+}
+
+// FollowTeller takes the cluster's time, in Unix milliseconds, from the reply to a request that took roundTrip.
+// A slow reply says less, but nothing false: the time now is between that and roundTrip later.
+func (c *Clock) FollowTeller(by Teller, serverTime int64, roundTrip time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
@@ -30,16 +35,21 @@ func (c *Clock) Follow(serverTime int64, roundTrip time.Duration) {
 		return min(max(origin, earliest), earliest+roundTrip) - origin
 	}
 	jump, first := correction(c.origin), !c.followed
-	c.followed = true
 	if first || jump >= -slack {
 		c.contradicted = false
 	} else if !c.contradicted {
 		c.contradicted, c.contradictedAt = true, monotonic
 	}
-	if jump.Abs() <= slack || c.contradicted && monotonic-c.contradictedAt < backAfter {
+	// One that has been right may go forward on any server's word, since none is ever ahead.
+	c.unconfirmed = (jump < -slack || jump > slack && first) && !c.confirms(by, earliest+roundTrip, monotonic)
+	if c.unconfirmed || c.contradicted && monotonic-c.contradictedAt < backAfter {
 		return
 	}
-	c.contradicted = false
+	c.followed, c.contradicted = true, false
+	clear(c.claims)
+	if jump.Abs() <= slack {
+		return
+	}
 	was := c.origin
 	c.origin += jump
 	if own := wall - monotonic; correction(own).Abs() <= noise {

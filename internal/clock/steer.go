@@ -102,7 +102,7 @@ func (c *Clock) Steer(servers int) {
 	if c.doubt == errJumped && c.contested() {
 		c.doubt = errContested
 	}
-	c.steered = true
+	c.steered, c.servers = true, servers
 	c.noteFaults(walls[0], monotonic)
 }
 

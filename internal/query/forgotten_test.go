@@ -239,7 +239,8 @@ func (c *forgetfulCollector) cut(at, every int, pods []int) (parts []batch.Batch
 			parts = append(parts, batch.Batch{})
 		}
 		samples, series := &parts[len(parts)-1].Samples, querytest.Series(c.t, fromStart(at), 0, line)[0]
-		if pod, err := strconv.Atoi(series.Metric.Get("pod")); c.known == nil || err == nil && !slices.Contains(c.known, pod) {
+		pod, err := strconv.Atoi(series.Metric.Get("pod"))
+		if c.known == nil || err == nil && !slices.Contains(c.known, pod) {
 			samples.Notes = append(samples.Notes, batch.Note{T: fromStart(at), Series: uint32(len(samples.Ends)), Interval: uint32(every) * 1000})
 		}
 		samples.Add(series.Metric, series.Floats, nil)
@@ -249,10 +250,12 @@ func (c *forgetfulCollector) cut(at, every int, pods []int) (parts []batch.Batch
 	}
 	for i := range parts {
 		b := &parts[i]
-		if b.Producer, b.Stream, b.Kind = "a", c.stream, batch.Resend; c.spools && len(parts) > 1 {
+		b.Producer, b.Stream, b.Kind = "a", c.stream, batch.Resend
+		if c.spools && len(parts) > 1 {
 			b.MarkPartial()
 		} else if !c.spools {
-			if c.seq++; i == len(parts)-1 {
+			c.seq++
+			if i == len(parts)-1 {
 				c.seal = at - c.rng.IntN(2)
 			}
 			b.Kind, b.Epoch, b.Seq, b.Seal = batch.Sequenced, c.epoch, c.seq, fromStart(c.seal)
@@ -273,7 +276,8 @@ func FuzzAForgetfulCollectorLeavesNoCleanAnswerShort(f *testing.F) {
 		c := &forgetfulCollector{scene: s, rng: rng, witness: []string{"up", "z"}[seed%2], divides: seed%4 < 2}
 		pods, had, held, firstSaved := []int{0, 1, 2}, map[int][]int{}, map[int][]batch.Batch{}, map[string]int64{}
 		send := func(b *batch.Batch) {
-			if names, _ := b.Samples.SeriesList.Decode(); s.Send(b).Outcome == batch.Saved {
+			if s.Send(b).Outcome == batch.Saved {
+				names, _ := b.Samples.SeriesList.Decode()
 				for i, l := range names {
 					firstSaved[l.Get("pod")] = min(cmp.Or(firstSaved[l.Get("pod")], batch.Forever), b.Samples.Times[i])
 				}

@@ -5,7 +5,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ## Open
 
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
-- [A server whose clocks both stood still can mislead a collector that hears no other](a-frozen-server-misleads-a-collector.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [After a crash, a plan full of hostile queries slows honest dashboards](a-hostile-plan-slows-a-restart.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
@@ -55,6 +54,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An outage was no longer withheld once the series that it was joined to was forgotten](a-forgotten-partner-withholds-nothing.md)
 - [An old step could be withheld once many producers had come and gone](a-forgotten-producer-is-not-complete.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
+- [A server whose clocks both stood still misled a collector that heard no other](a-frozen-server-misleads-a-collector.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
@@ -103,6 +103,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)
 - [A step of all clocks stopped a cluster for as long as one server was dead](a-step-of-all-clocks-waited-for-a-dead-server.md)
+- [A collector that was stopped just after an outage left its spool unsent](a-stopping-collector-waited-out-its-retry.md)
 - [A recovery came to nothing if its survivor restarted before it heard](a-survivor-that-restarted-missed-its-recovery.md)
 - [A target whose timestamps had caught up was withheld for a time that it had samples for](a-target-that-caught-up-was-withheld.md)
 - [A target that dates its own samples was named while healthy, and clean while failing](a-target-with-its-own-timestamps-was-misjudged.md)

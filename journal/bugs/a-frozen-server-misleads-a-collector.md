@@ -1,11 +1,15 @@
-# A server whose clocks both stood still can mislead a collector that hears no other (open)
+# A server whose clocks both stood still misled a collector that heard no other
 
 **How it showed.** In simulated time. One of three servers was paused for 15 s with both its clocks, and then told its old time. A collector that had just started took that for the truth, and so did one that reached no other server for 5 s.
-Both count their timestamps as wrong. The first moves those of its spool back by the pause, and the second drops its spool, which is named. Both date their scrapes too early until they hear the right time.
+The first moved the timestamps of its spool back by the pause, and the second dropped its spool. Both dated their scrapes too early until they heard the right time.
+And a collector whose first server had been suspended, and told no time at all, began to send by a clock that nobody had checked.
 
-**Cause.** Nothing on that server shows [the pause](a-woken-server-made-collectors-drop-their-spools.md) until it has heard from another, and a collector trusts the cluster over its own clock.
+**Cause.** Nothing on that server shows [the pause](a-woken-server-made-collectors-drop-their-spools.md) until it has heard from another, and a collector trusted any one server over its own clock.
 
-**Fix.** None yet. A server could tell no time unless most servers have answered it within 3 s. But a collector waits to be told the time, so none could then start while half of the servers are down, and a first reply within those seconds would still mislead.
-A full fix has a collector ask a second server before it gives up its own time.
+**Fix.** A reply says which server gave it, how many there are, and whether most have had the same time within 3 s. A collector moves its time at the first contact, or back at any other, only once most servers put it no later.
+It asks them all at once. If it cannot reach so many, it waits for 5 s. Then one will do that has most others with it, and so will half of the servers. It sends nothing before it has been told the time.
 
-**Test.** `TestAServerWhoseClocksBothStoodStillMisleadsNoCollector` in `internal/clock`, which is expected to fail.
+**Test.** `TestAServerWhoseClocksBothStoodStillMisleadsNoCollector` and `TestACollectorTakesNoTimeButTheRightOne` in `internal/clock`, and `TestACollectorAsksOtherServersBeforeItGivesUpItsOwnTime`.
+
+**Cost.** The header `Vouch-Teller`, which version 0.2 ignores. Its servers send none, and are believed as before. A collector or gateway whose clock is over a second off asks every server once as it starts.
+If it reaches no more than half of them, it begins to send 5 to 10 s later, and not at all while under half are up. A pause that half of the servers share is, to whoever reaches only those, the cluster's time.

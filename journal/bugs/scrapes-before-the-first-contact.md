@@ -5,5 +5,6 @@
 **Cause.** The cluster's first reply says only how far off the collector is now. A pause looks like [a clock that was behind](a-wrong-clock-at-the-start-cost-the-spool.md), and a reboot takes away [the uptime that would check an earlier run](a-misdated-spool-was-sent-by-the-next-run.md).
 
 **Fix.** None is possible, since in each pair of histories the collector has read the same from every clock. Dropping the scrapes in both would lose those of every host that boots with a slow clock during an outage, or that reboots twice in one, and either is far commoner.
+The cluster knows no more, since it has heard nothing from the collector in that time, and a second server's word is the same as the first's. Naming the time in both would leave the misdated samples in place, and name those same hosts.
 
 **Test.** `TestNoScrapeFromBeforeTheFirstContactIsSavedMisdated`, which is expected to fail.

@@ -80,11 +80,14 @@ func (s *stream) run() {
 		case <-s.inbox.wake:
 		case <-stopping:
 			stopping = nil
+			if retry != nil { // The wait may be longer than the time that is left, and the cluster back by now.
+				s.busy, retry = false, nil
+			}
 		case <-ctx.Done():
 		case r := <-s.replies:
 			retry = s.settle(ctx, r)
 		case <-retry:
-			s.busy = false
+			s.busy, retry = false, nil
 		case p := <-s.plans:
 			s.adopt(p)
 		}

@@ -126,6 +126,18 @@ func TestAShortOutageKeepsTheEpoch(t *testing.T) {
 	}
 }
 
+func TestACollectorThatIsStoppedJustAfterAnOutageDeliversItsSpool(t *testing.T) {
+	for n := range 20 { // Its retries come at random.
+		withHost(t, func(h *host) {
+			h.cluster.SetFault(shardtest.Away)
+			h.run(time.Minute + time.Duration(n)*time.Second)
+			h.cluster.SetFault(shardtest.None)
+			h.stop()
+			h.expectAllSaved()
+		})
+	}
+}
+
 func TestARestartDuringAnOutageLosesNothing(t *testing.T) {
 	withHost(t, func(h *host) {
 		h.run(12 * time.Second)

@@ -1,9 +1,12 @@
 package uplink
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"vouch/internal/clock"
@@ -20,11 +23,30 @@ func (u *Uplink) Misdated() <-chan struct{} { return u.misdated }
 func (u *Uplink) hearTime(reply http.Header, roundTrip time.Duration) {
 	if serverTime, err := strconv.ParseInt(reply.Get(batch.TimeHeader), 10, 64); err == nil {
 		before := u.clock.Misdated()
-		u.clock.Follow(serverTime, roundTrip)
+		u.clock.FollowTeller(clock.ParseTeller(reply.Get(batch.TellerHeader)), serverTime, roundTrip)
 		if u.clock.Misdated() != before {
 			pause.Nudge(u.misdated)
 		}
 	}
+}
+
+var errUnconfirmed = errors.New("it has told no time, or one that differs from this host's and that too few servers have confirmed")
+
+// pollTime asks every server at once, and reports whether that has confirmed the time.
+func (r *route) pollTime(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, s := range r.servers.fromOwn() {
+		wg.Go(func() {
+			_, _ = r.call(ctx, s, clusterPath, nil) // Its reply's header is all that counts.
+			if !r.clock.Unconfirmed() {
+				cancel()
+			}
+		})
+	}
+	wg.Wait()
+	return errors.Is(ctx.Err(), context.Canceled)
 }
 
 // witnessName tells this process from the other collectors.

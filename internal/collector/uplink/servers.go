@@ -234,11 +234,13 @@ func (r *route) discover(ctx context.Context) {
 	forOwners := Backoff{First: ownersEvery, Limit: refreshEvery / 4}
 	for backoff := (Backoff{First: 100 * time.Millisecond, Limit: 2 * time.Second}); ctx.Err() == nil; {
 		own := r.servers.own()
-		var described atomic.Bool
+		var described, unconfirmed atomic.Bool
 		describe := func() error {
 			return r.exchange(ctx, r.servers.fromOwn(), request{path: clusterPath, hedgeDelay: silentAfter}, func(reply []byte) error {
 				described.Store(true)
-				return r.learn(reply)
+				err := r.learn(reply)
+				unconfirmed.Store(errors.Is(err, errUnconfirmed))
+				return err
 			})
 		}
 		_, err := r.allegiance.get()
@@ -248,6 +250,9 @@ func (r *route) discover(ctx context.Context) {
 			lost = err != nil && r.allegiance.inDoubt()
 		}
 		if lost && r.callRoll(ctx) {
+			err = describe()
+		}
+		if unconfirmed.Load() && r.pollTime(ctx) {
 			err = describe()
 		}
 		if newOwn := r.servers.own(); newOwn != own {
@@ -321,6 +326,8 @@ func (r *route) learn(reply []byte) error {
 	r.history.Store(cluster.History)
 	if cluster.Clock.Doubt { // Nothing may be sent before its timestamps have been checked.
 		return errors.New("it does not know the time")
+	} else if cluster.Clock.Wall != 0 && r.clock.Unconfirmed() {
+		return errUnconfirmed
 	}
 	if r.ProducerLabel() == "" {
 		r.label.name = cluster.ProducerLabel

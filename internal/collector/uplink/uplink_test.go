@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
@@ -40,6 +41,7 @@ type condition struct {
 	largeDelay time.Duration // in its place, for a large request
 	status     int
 	outcome    batch.Outcome
+	clock      *told  // nil if it says nothing of the time
 	starting   bool   // it describes the cluster, but is not serving yet
 	revision   uint64 // the batch with this number waits five seconds for a lease, unless it is 0
 	lost       uint64 // the batch with this number waits as long for a shard with no majority, and gets no verdict, unless it is 0
@@ -81,12 +83,15 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.Context().Err() != nil {
 		return nil, req.Context().Err()
 	}
-	w := httptest.NewRecorder()
+	w, reading := httptest.NewRecorder(), clock.Reading{}
+	if c.clock != nil {
+		reading.Wall = c.clock.tell(w.Header(), req.URL.Host)
+	}
 	switch {
 	case c.status != 0:
 		w.WriteHeader(c.status)
 	case req.Method == http.MethodGet:
-		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": !c.starting, "servers": servers, "turnover": len(servers), "owners": owners})
+		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": !c.starting, "servers": servers, "turnover": len(servers), "owners": owners, "clock": reading})
 	default:
 		body, _ := io.ReadAll(req.Body)
 		encoded, err := batch.SplitRequest(body)

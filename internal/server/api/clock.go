@@ -15,6 +15,7 @@ import (
 func (a *API) tellTime(c *call) {
 	if now, sure := a.Clock.Tell(); sure {
 		c.w.Header()[batch.TimeHeader] = []string{strconv.FormatInt(now, 10)}
+		c.w.Header()[batch.TellerHeader] = []string{a.Clock.Teller().String()}
 	}
 }
 

@@ -43,11 +43,12 @@ const ReceiptHeader = "Vouch-Receipt"
 // In the reply it names the server's.
 const ClusterHeader = "Vouch-Cluster"
 
-// A server's replies to a collector give the cluster's time, in Unix milliseconds. A collector whose wall
+// A server's replies to a collector give the cluster's time, in Unix milliseconds, and its clock.Teller. A collector whose wall
 // clock is far from that says in its requests how far it is ahead, as a Go duration. Any collector gives
 // a name for its process and, after a space, the time that clock.Testify returns.
 const (
 	TimeHeader    = "Vouch-Time"
+	TellerHeader  = "Vouch-Teller"
 	SkewHeader    = "Vouch-Skew"
 	WitnessHeader = "Vouch-Witness"
 )
