@@ -44,7 +44,7 @@ func TestACollectorAsksOtherServersBeforeItGivesUpItsOwnTime(t *testing.T) {
 		"a was suspended, and says so":     {tells(told{unsure: true}), tells(told{ahead: time.Hour}), time.Hour, 0},
 		"the host is wrong":                {tells(told{ahead: -time.Hour}), tells(told{ahead: -time.Hour}), -time.Hour, 0},
 		"the host is wrong, and a too":     {tells(told{ahead: time.Hour + paused}), tells(told{ahead: time.Hour}), time.Hour, 0},
-		"the host is wrong, and reaches a": {tells(told{ahead: -time.Hour}), down, -time.Hour, 8 * time.Second},
+		"the host is wrong, and reaches a": {tells(told{ahead: -time.Hour}), down, -time.Hour, 20 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n := &network{conditions: map[string]condition{"a": c.a, "b": c.others, "c": c.others}}

@@ -125,14 +125,24 @@ func (r *Roster) markForgotten(in *Intake) {
 		}
 		return newestInDoubt() < a.To
 	}
-	// This is a time at which a series was surely not there.
-	lacking := func(a *Absence, ups []int32) int64 {
+	newestWhole := sync.OnceValue(func() (newest int64) {
+		for w := range int32(len(p.series)) {
+			if whole(w) {
+				newest = max(newest, p.series[w].last)
+			}
+		}
+		return newest
+	})
+	// This is the time of a scrape that surely lacked a series. It is before a.To while there is none.
+	lacking := func(a *Absence, i int32) int64 {
 		if !a.merged {
 			return a.To
-		} else if up := slices.IndexFunc(ups, whole); up >= 0 {
-			return max(a.To, p.series[ups[up]].last)
 		}
-		return min(b.Seal, r.clock)
+		ups := targets().of(i)
+		if up := slices.IndexFunc(ups, whole); up >= 0 {
+			return p.series[ups[up]].last
+		}
+		return newestWhole()
 	}
 	var marked seriesSet // Each batch of a scrape may have noted a series.
 	for _, a := range p.unexplained {
@@ -148,11 +158,10 @@ func (r *Roster) markForgotten(in *Intake) {
 			case c == nil || marked.has(i) || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
 			case b.Kind != batch.Sequenced || min(b.Seal, r.clock) < a.To+interval+jitter(interval)+2*s.slack():
 				continue
-			case c != in.stream && (!silent(c) || in.stream.beside&streamBit(s.stream) != 0), !speaks(a, i):
+			case c != in.stream && (!silent(c) || in.stream.beside&streamBit(s.stream) != 0), !speaks(a, i), lacking(a, i) < a.To:
 				continue // Another collector may yet have it.
 			default:
-				ups := targets().of(i)
-				in.mark(i, cmp.Or(p.failingSince(ups, a.To), lacking(a, ups)))
+				in.mark(i, cmp.Or(p.failingSince(targets().of(i), a.To), lacking(a, i)))
 				marked.add(i)
 			}
 			a.series.remove(i)
