@@ -96,9 +96,6 @@ func (r *Roster) markForgotten(in *Intake) {
 	if resumes {
 		r.noteLacking(in, scrapes)
 	}
-	if overtaken {
-		r.noteOvertaken(in, scrapes)
-	}
 	silent := func(c *stream) bool { return r.clock > max(c.heard, r.listening)+p.times.Overdue.Milliseconds() }
 	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
 	// An earlier epoch may have lost a part of a scrape, so only one of this epoch that has been sealed is known to be whole.
@@ -153,8 +150,6 @@ func (r *Roster) markForgotten(in *Intake) {
 			s := &p.series[i]
 			c, interval := p.collectorOf(s), s.usual(firstInterval)
 			switch {
-			case a.From > s.lastScrape() && a.From == scrapes.newest(i):
-				continue // Its last sample is in this batch, and has yet to be taken.
 			case c == nil || marked.has(i) || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
 			case b.Kind != batch.Sequenced || min(b.Seal, r.clock) < a.To+interval+jitter(interval)+2*s.slack():
 				continue
@@ -166,6 +161,9 @@ func (r *Roster) markForgotten(in *Intake) {
 			}
 			a.series.remove(i)
 		}
+	}
+	if overtaken { // Only now, since these series are judged once the batch's samples have been taken.
+		r.noteOvertaken(in, scrapes)
 	}
 }
 
