@@ -71,6 +71,7 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 		failure  error
 		failed   []*server
 		again    <-chan time.Time
+		answers  = r.answers.Load()
 	)
 	defer hedge.Stop()
 	// Exchanges also fail while the servers answer, if one shard has lost two of them. Those two may come first.
@@ -119,7 +120,8 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 			}
 		}
 	}
-	if !errors.Is(failure, ErrOverloaded) {
+	// If other requests were answered meanwhile, the trouble is with this one's shard, and they should stay where they are.
+	if !errors.Is(failure, ErrOverloaded) && r.answers.Load() == answers {
 		r.failing.Store(true)
 		if len(order) > 0 {
 			r.servers.prefer(order[0])
@@ -129,6 +131,7 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 }
 
 func (r *route) answered(s *server) {
+	r.answers.Add(1)
 	if r.failing.Swap(false) {
 		s = r.servers.own() // After an outage it is chance who answers first, and most would have to relay.
 	}

@@ -23,6 +23,7 @@ type route struct {
 	turnover  atomic.Int64  // of the cluster, when it listed its servers
 	outdated  chan struct{} // it has grown since
 	failing   atomic.Bool   // the last exchange found no server that answered
+	answers   atomic.Uint64 // how many exchanges have found one
 	allowance atomic.Int64  // how long verdicts have lately taken
 	receipt   atomic.Value  // a string
 }

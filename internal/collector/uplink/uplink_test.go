@@ -416,6 +416,28 @@ func TestTwoSilentServersDoNotHideOneThatAnswers(t *testing.T) {
 	})
 }
 
+func TestALostShardDoesNotDriveTheOthersFromTheirServer(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		n.mu.Lock()
+		n.joined = []string{"http://d", "http://e", "http://f"}
+		n.mu.Unlock()
+		mustSave(t, u, 1)
+		time.Sleep(time.Minute) // It learns of them.
+		mustSave(t, u, 1)
+		n.set(paused, "a", "b", "c", "d", "e", "f")
+		n.set(condition{lost: 2}, u.servers.fromPreferred()[0].url[len("http://"):])
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		wg.Go(func() { _, _ = u.Send(t.Context(), [][]byte{numbered(2)}) })
+		for range 2 * giveUpAfter / time.Second {
+			time.Sleep(time.Second)
+			if took := mustSave(t, u, 1); took >= silentAfter {
+				t.Fatalf("a batch took %s", took)
+			}
+		}
+	})
+}
+
 func TestBusyIsNotPassedOn(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
 		n.set(condition{outcome: batch.Busy}, preferred)
