@@ -58,6 +58,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
+- [A pusher that jitters had losses that were clean, and gaps where it had lost nothing](a-jittery-pusher-was-misjudged.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
 - [A server that was joining could answer by rules that an acknowledged edit had replaced](a-joiner-answered-by-old-rules.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)

@@ -5,7 +5,7 @@
 | the samples | what was lost | the healthy twin |
 | --- | --- | --- |
 | 25, 31.5, 35 | the one of 30, and 31.5 is an extra one | the scrape of 30 was late |
-| 14, 21.3, 28.7, 36 | one of four, with a jitter of over a quarter of the interval | a sender that sleeps after its work has slowed for a while |
+| 14, 21.3, 28.7, 36 | one of four, with a jitter of over a quarter of the interval, or of over a tenth within its first twelve samples | a sender that sleeps after its work has slowed for a while |
 | 25, 33, 38 | the one of 30, in a restart | a reload has moved the target's turn, as Prometheus's do |
 | 25, 35, 45, and ten more | every other | the interval is now 10 s |
 
@@ -13,6 +13,6 @@
 
 **Fix.** None is possible for these. Naming both twins would leave a gap for good after every late scrape, every reload and every change of interval, and withhold a healthy fleet's groups there.
 The last is named for its first ten gaps, but for a series that was never regular only the first two make the interval. Where the turns can be counted, [they now are](a-loss-beside-a-late-sample-was-clean.md).
-A jitter of a tenth to a quarter of the interval could be told from a loss by a mean over many gaps. The roster keeps two, and there names only gaps of 10 s more than both, or whole numbers of intervals. That was not built. A collector states its intervals, and has none of this.
+A jitter of up to a quarter of the interval [is now told from a loss](a-jittery-pusher-was-misjudged.md), once there are enough samples to fit a schedule to. A collector states its intervals, and has none of this.
 
 **Test.** `TestLossesThatLookLikeAHealthySender`, which is expected to fail for each.

@@ -5,6 +5,7 @@
 **Cause.** A sample that was over 2 s early was taken for an extra one, and its turn for [lost](a-loss-beside-a-late-sample-was-clean.md). But a job that dates its samples when it is done is early whenever it is quick.
 
 **Fix.** In part. The sample must now also be early by over a quarter of its interval. Of such jobs, at intervals from 5 s to 5 minutes, none is named whose time varies by no more than that.
+Nor is a series named for a sample that is within its usual jitter, if that is up to a quarter of the interval on either side and [its schedule is known](a-jittery-pusher-was-misjudged.md).
 For the rest no fix is possible. A series with an extra sample that then loses the next has the very same timestamps, and a clean answer there is short. Naming is the safe mistake.
 
 **Test.** `TestAJobThatIsQuickForOnceLacksNothing` and seed 9900058. `TestAPusherThatIsOnceVeryEarlyIsNotNamed` is expected to fail.

@@ -53,6 +53,7 @@ type absenceSpan struct {
 	imported   bool  // it is open, and its series have come only by an import
 	merged     bool  // it stands for several, so a new outage may begin anywhere in it
 	ahead      bool  // it is the gap that its series will leave at their new pace; see slowed
+	tentative  bool  // its series' next samples will confirm it or take it back; see rhythm.go
 	followed   bool  // its refused series have each had a stale marker just after it, or a sample that was taken
 }
 
@@ -82,7 +83,7 @@ func (e absenceSpan) overlaps(s batch.Span) bool { return e.From < s.To && e.To 
 func (e absenceSpan) hull(o absenceSpan) absenceSpan {
 	markers := e != o && e.awaitsUp() && o.awaitsUp() // They can still be taken back, but only all together.
 	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval),
-		e.untimed && o.untimed, e.unproven && e == o || markers, e.imported && o.imported, e.merged || o.merged || markers, e.ahead && o.ahead, e.followed && o.followed}
+		e.untimed && o.untimed, e.unproven && e == o || markers, e.imported && o.imported, e.merged || o.merged || markers, e.ahead && o.ahead, e.tentative && o.tentative, e.followed && o.followed}
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.

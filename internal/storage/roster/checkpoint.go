@@ -153,6 +153,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	}
 	putAbsences(e, p.unexplained, nil)
 	p.encodeAway(e)
+	p.encodeRhythms(e)
 }
 
 func (p *Producer) decodeDoubts(d *codec.Decoder) {
@@ -174,6 +175,7 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 	}
 	p.unexplained = readAbsences(d, nil, len(p.series))
 	p.decodeAway(d)
+	p.decodeRhythms(d)
 }
 
 var errDamaged = errors.New("the checkpoint is damaged")

@@ -106,8 +106,8 @@ func putAbsences(e *encoding.Encbuf, all, known []*Absence) {
 		if place > 0 {
 			continue
 		}
-		// No bit is left, so these take numbers that no cause has. Only a Gap can lie ahead, and only Limited is followed.
-		cause := byte(a.Cause) + bit(a.ahead) + 3*bit(a.followed)
+		// No bit is left, so these take numbers that no cause has. Only a Gap can lie ahead or be tentative, and only Limited is followed.
+		cause := byte(a.Cause) + bit(a.ahead) + 3*bit(a.followed || a.tentative)
 		e.PutByte(bit(a.unproven)<<7 | bit(a.imported)<<6 | bit(a.merged)<<5 | cause<<2 | bit(a.untimed)<<1 | bit(a.unlisted != nil))
 		for _, t := range []int64{a.From, a.To, a.interval} {
 			e.PutVarint64(t)
@@ -180,10 +180,12 @@ func readAbsences(d *codec.Decoder, known []*Absence, series int) (all []*Absenc
 
 func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 	head := d.Byte()
-	a := &Absence{absenceSpan: absenceSpan{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0, false, false}}
+	a := &Absence{absenceSpan: absenceSpan{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0, false, false, false}}
 	switch a.Cause {
 	case Gap + 1:
 		a.Cause, a.ahead = Gap, true
+	case Gap + 3:
+		a.Cause, a.tentative = Gap, true
 	case Limited + 3:
 		a.Cause, a.followed = Limited, true
 	}

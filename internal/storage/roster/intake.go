@@ -57,6 +57,7 @@ type Intake struct {
 	reopened bool                 // late samples have changed how a series is judged, as when one that had ended is failing
 	targets  *targetIndex         // nil until needed
 	proven   map[int32]provenPace // by series
+	verdicts map[int32][]verdict  // by series, in order
 	endings  map[lateEnding]bool
 	// exportPace is the interval of an OTLP export's series. It is 0 until it is needed, and -1 if they have none.
 	exportPace int64
@@ -350,6 +351,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	r.clearMarkers(in, ups)
 	r.clearGaps(in)
 	r.endGaps(in)
+	r.applyVerdicts(in)
 	if len(p.away) > 2*(leastAway+len(p.series)) {
 		r.trimAway(p)
 	}
@@ -394,7 +396,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		if r.mended() && b.Kind == batch.Push && !b.Imported && (s.status == ended || s.has(stale)) {
 			r.noteReturn(in, sample)
 		}
-		if !r.holdToPace(in, sample) && (s.status > overdue || s.has(stale|leftOut) || young || gap > s.interval()*3/2) {
+		if !r.hasNextTurn(in, sample) && !r.holdToPace(in, sample) && (s.status > overdue || s.has(stale|leftOut) || young || gap > s.interval()*3/2) {
 			r.resume(in, sample)
 		}
 		// A collector that has changed its schedule around a restore may have taken the lost samples at any time.

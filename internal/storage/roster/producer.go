@@ -48,6 +48,7 @@ type Producer struct {
 	unexplained     absenceBuilder // see unexplained.go
 	away            []awayTime     // see away.go
 	absences        []*Absence     // the closed ones; replaced, never changed
+	rhythms         []rhythm       // by series; nil until a pushed one has jittered
 	haState
 	refused []refusedSeries // in order
 
@@ -226,6 +227,7 @@ func (r *Roster) forget(p *Producer) {
 		p.unexplained[i] = &Absence{absenceSpan: a.absenceSpan, series: a.renumber(places, names).series}
 	}
 	p.renumberAway(places)
+	p.renumberRhythms(places)
 	p.override = len(r.overrides) - 1
 	r.classify(p, p.names.List)
 	p.generation++

@@ -1,0 +1,83 @@
+package roster
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/wire/batch"
+)
+
+// pushJittered pushes a series at some turns, each off by up to a share of the interval, and returns the times of them all.
+// A second roster starts from a checkpoint now and then, and must end up the same.
+func pushJittered(t *testing.T, rng *rand.Rand, turns []int64, jitter int64, lost func(n int) bool) (s *pushedShard, times []int64) {
+	s, restarted := newPushedShard(t), newPushedShard(t)
+	for n, turn := range turns {
+		times = append(times, turn+rng.Int64N(2*jitter+1)-jitter)
+		if lost(n) {
+			continue
+		}
+		for _, one := range []*pushedShard{s, restarted} {
+			b := batch.Batch{Producer: "a", Kind: batch.Push}
+			b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), []promql.FPoint{{T: times[n], F: 1}}, nil)
+			one.until(times[n])
+			one.admit(&b)
+		}
+		if rng.IntN(4) == 0 {
+			restarted.restart()
+		}
+	}
+	if !bytes.Equal(s.Checkpoint(), restarted.Checkpoint()) {
+		t.Error("a roster that has restarted differs from one that has not")
+	}
+	return s, times
+}
+
+func evenTurns(from, interval int64, n int) (turns []int64) {
+	for i := range int64(n) {
+		turns = append(turns, from+(i+1)*interval)
+	}
+	return turns
+}
+
+// namedBetween reports whether the mirror has a gap between two samples.
+func (s *pushedShard) namedBetween(before, after int64) bool {
+	return slices.ContainsFunc(s.mirror.Roster().published[0].catalog.absences, func(a *Absence) bool {
+		return a.overlaps(batch.Span{From: before, To: after - 1})
+	})
+}
+
+func TestAPusherThatJittersIsNamedForItsLossesAndNothingElse(t *testing.T) {
+	const settled = 30 // samples
+	for _, interval := range []int64{1000, 5000, 15_000, 60_000} {
+		for _, percent := range []int64{10, 15, 20, 24} {
+			t.Run(fmt.Sprint(interval, " ms, ", percent, "%"), func(t *testing.T) {
+				for seed := range uint64(3) {
+					lost := func(n int) bool { return n > settled && n%17 == 0 || n == 52 }
+					s, times := pushJittered(t, rand.New(rand.NewPCG(seed, 0)), evenTurns(start, interval, 130), interval*percent/100, lost)
+					for n := settled; n < len(times)-1; n++ {
+						if want := lost(n) || lost(n+1); lost(n) && !s.namedBetween(times[n-1], times[n+1]) || !want && s.namedBetween(times[n], times[n+1]) {
+							t.Errorf("seed %d: sample %d is judged wrongly; lost is %v", seed, n, lost(n))
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAPusherThatJittersAndSlowsDownIsNotNamedForGood(t *testing.T) {
+	for _, slower := range []int64{7500, 10_000, 15_000} {
+		turns := evenTurns(start, 5000, 50)
+		turns = append(turns, evenTurns(turns[49], slower, 50)...)
+		s, times := pushJittered(t, rand.New(rand.NewPCG(1, 0)), turns, 600, func(int) bool { return false })
+		if s.namedBetween(times[0], times[len(times)-1]) {
+			t.Errorf("a new interval of %d ms has left a gap", slower)
+		}
+	}
+}
