@@ -21,6 +21,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
+- [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
@@ -35,7 +36,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A large graph, or an alerting rule, judges old steps without the series that are forgotten](too-much-is-forgotten-to-look-up.md)
 - [Of two episodes of one alert in one catch-up, only the last is sent](two-episodes-in-one-catch-up.md)
 - [Two servers that are paused together, with all their clocks, vouch for each other's leases](two-machines-paused-together.md)
-- [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
 
 ## Fixed
 
@@ -196,6 +196,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
 - [A series with one live sample learned no interval from its imported history](history-gave-a-young-series-no-interval.md)
 - [The two sources could differ with nothing wrong, and the canary would page](honest-sources-differed.md)
+- [Two hosts could make up a receipt, and one host's true receipt was not believed](hosts-made-up-receipts.md)
 - [Nothing warned that the hosts' tokens were about to expire](hosts-tokens-expired-unannounced.md)
 - [Connections that declared a body and sent none kept out every writer](idle-uploads-keep-out-writers.md)
 - [Most of a slow job's imported history was withheld for good](import-guesses-intervals.md)
@@ -337,6 +338,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
 - [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)
+- [Two senders could keep a dead host from being named](two-senders-pause-absence.md)
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
 - [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)
 - [`vouch verify` passed a sum that was off](verify-passed-a-sum-that-was-off.md)

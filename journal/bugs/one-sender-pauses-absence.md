@@ -8,4 +8,4 @@
 
 **Test.** The tests in `internal/storage/store/writequeue_test.go`, `TestAStormByOneHostsTokenIsNotReported` in `internal/collector/uplink`, and `TestAHostsRefusedPushDoesNotPauseAbsence` and `TestIdleUploadsNeitherKeepOutAPushNorPauseAbsence` in `internal/collector/receive`.
 
-**Cost.** A host that alone is turned away for more than about 15 s is declared absent until it gets through. So is one whose own token a full gateway refuses, if nobody else is refused there. Two hosts' tokens together, or a write token, can still pause absence for as long as they flood a shard.
+**Cost.** A host that alone is turned away for more than about 15 s is declared absent until it gets through. So is one whose own token a full gateway refuses, if nobody else is refused there. The same was later done for [a few hosts together](two-senders-pause-absence.md).

@@ -1,10 +1,11 @@
-# Two senders can keep a dead host from being named (open)
+# Two senders could keep a dead host from being named
 
-**How it showed.** In a review of [the bound on one sender](one-sender-pauses-absence.md). While two hosts are refused in turn, their shard declares nobody absent, however long that lasts. A write token can pose as two hosts. The same tokens can make up [a receipt](disks-that-fail-together-said-nothing.md), and so have an outage named as lost, or the time before the founding, or any time since a restore or a recovery. Rules that read it are then unknown.
+**How it showed.** In a review of [the bound on one sender](one-sender-pauses-absence.md). While two hosts were refused in turn, their shard declared nobody absent, however long that lasted. Two hosts that had made a flood their usual share also had the shard refuse everybody else.
 
-**Cause.** A shard cannot tell two hostile senders from the start of an overload, in which hosts that it has not heard from may be waiting too.
+**Cause.** Any two senders passed for an overload, in which hosts that the shard has not heard from may be waiting too.
 
-**Fix.** None. Any larger number of hosts would leave the write token as it is, and would name healthy hosts in a small overload. A receipt has no secret to prove it, since the servers share none, and the one that gave it may be gone for good.
-Against a write token no fix is possible, since it may send the dead host's samples itself. In a large overload a gateway refuses pushes unread, so nobody knows whose they were, and to name all that are silent would page for healthy hosts. For a few hosts that the shard has refused by name, it could list them in its ticks as it does one. That was not built.
+**Fix.** A lasting overload takes more than eight senders, in a shard, a gateway or a relay. Two to eight pass for one for 20 s, which is how a true one begins and ends, and again only after a calm minute. Meanwhile the shard lists them in its ticks, as it did one alone, so they are then named but not paged for. Each host has its part of that list, whatever its ports. Their waiting batches stall no queue while the log moves. [More senders than that](many-senders-pause-absence.md) are still taken at their word.
 
-**Test.** `TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood` and `TestAReceiptThatWasMadeUpNamesNothing` in `internal/storage/store`, which are expected to fail.
+**Test.** `TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood`, `TestEveryTickListsAHostThatIsRefusedBesideAFewWithManyPorts` and `TestAFewHostsUsualFloodsKeepOutNobodyWhileTheLogMoves` in `storage/store`, and `TestOnlyManySendersPassForAnOverloadForLong` in `sched/share`.
+
+**Cost.** If a shard turns up to eight hosts away for over half a minute, answers name them as absent, where they used to wait and then be refused as `stale`. So are hosts whose samples wait behind theirs in one sender's queue, and a few whose own tokens a full gateway refuses, and for those a rule on `up` may page.

@@ -1,17 +1,23 @@
 package e2e_test
 
 import (
+	"bytes"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
 	"vouch/tools/harness"
 )
 
@@ -40,6 +46,66 @@ func TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost(t *testing.T) {
 		}
 		return lacks(strings.Join(reply.Warnings, " "), "may have lost samples")
 	})
+}
+
+func TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--secure", "--shards", "2")
+	certs(t, c.Credentials, "--hosts", "a,b")
+	// show saves a sample. The server gives a new receipt once it has done with the one that it is shown.
+	show := func(host, receipt string) (next string) {
+		credentials, err := access.Load(filepath.Join(c.Credentials, "hosts", host))
+		harness.Must(t, err)
+		harness.Eventually(t, func() error {
+			b := batch.Batch{Producer: host}
+			b.Samples.Add(labels.FromStrings("__name__", "parcels", "instance", host), []promql.FPoint{{T: time.Now().UnixMilli()}}, nil)
+			req, err := http.NewRequestWithContext(t.Context(), "POST", c.Query[0]+"/internal/v1/batches", bytes.NewReader(batch.AppendRequest(nil, [][]byte{b.AppendTo(nil)})))
+			harness.Must(t, err)
+			req.Header.Set(batch.ReceiptHeader, receipt)
+			req.Close = true
+			resp, err := credentials.Client().Do(req)
+			if err != nil {
+				return err
+			}
+			if next = resp.Header.Get(batch.ReceiptHeader); next == "" {
+				err = errors.New("there is no receipt")
+			}
+			return errors.Join(err, resp.Body.Close())
+		})
+		return next
+	}
+	named := func() (warnings string) {
+		harness.Eventually(t, func() error {
+			reply, err := c.Ask(0, "sum(count_over_time(parcels[1h])) or vector(0)", "source", "exact", "min_coverage", "0")
+			if err == nil {
+				warnings = strings.Join(reply.Warnings, " ")
+			}
+			return err
+		})
+		return warnings
+	}
+	signed := show("a", "")
+	servers := []string{"server-0", "server-1", "server-2"}
+	for _, name := range servers {
+		c.Kill(name)
+	}
+	for _, name := range servers {
+		harness.Must(t, os.RemoveAll(c.Process(name).Dir))
+		c.Restart(name)
+	}
+	text, _, _ := strings.Cut(signed, ".")
+	_, another, _ := strings.Cut(show("a", ""), ".")
+	for _, forged := range []string{text, text + "." + another} {
+		var hosts sync.WaitGroup
+		hosts.Go(func() { show("a", forged) })
+		hosts.Go(func() { show("b", forged) })
+		hosts.Wait()
+	}
+	if warnings := named(); strings.Contains(warnings, "may have lost samples") {
+		t.Fatal("two hosts have made up a loss: ", warnings)
+	}
+	show("a", signed)
+	harness.Eventually(t, func() error { return lacks(named(), "may have lost samples") })
 }
 
 // The survivor is a restored server whose backup is gone, which the new history must not ask for.

@@ -184,7 +184,7 @@ func readBody(w http.ResponseWriter, req *http.Request, held *reservation) ([]by
 }
 
 // crowdedOut reports whether a push for which there was no room shows that others are being refused too. The cluster then declares
-// nobody absent. So one host alone does not count, nor a push that has only made way among uploads that stall.
+// nobody absent. So a few hosts do not count for long, nor at all a push that has only made way among uploads that stall.
 func (r *receiver) crowdedOut(req *http.Request, arrived bool) bool {
 	grant, full := access.GrantOf(req.Context()), arrived || r.memory.Used()-r.memory.Arriving() > r.memory.Bytes/4
 	return full && (grant.Has(access.Write) || r.crowd.Refuse(grant.Producer, time.Since(r.started)))

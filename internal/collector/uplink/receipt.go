@@ -2,9 +2,9 @@ package uplink
 
 import (
 	"context"
-	"encoding/hex"
 	"net/http"
 	"os"
+	"regexp"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -15,6 +15,9 @@ import (
 // whose disks were all emptied or rolled back have no other way to learn of that.
 
 const saveReceiptEvery = 5 * time.Second
+
+// plainReceipt keeps a damaged file out of the headers, where it would fail every request.
+var plainReceipt = regexp.MustCompile(`^[\w.-]+$`)
 
 func (r *route) keepReceipt(receipt string) {
 	if receipt != "" {
@@ -31,7 +34,7 @@ func (r *route) showReceipt(request http.Header) {
 // LoadReceipt takes that of an earlier process, if the file has one.
 func (u *Uplink) LoadReceipt(file string) {
 	data, _ := os.ReadFile(file) // It is missing at the first start.
-	if _, err := hex.DecodeString(string(data)); err == nil {
+	if plainReceipt.Match(data) {
 		u.first.keepReceipt(string(data))
 	}
 }

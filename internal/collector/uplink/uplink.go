@@ -115,7 +115,7 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 		if slices.ContainsFunc(got, func(v batch.Verdict) bool { return v.Outcome == batch.Held }) {
 			got, err = r.held.send(ctx, newOrder(o.encoded), rank, r.stopped)
 		}
-		// One host may not keep the others from being declared absent.
+		// A few hosts may not keep the others from being declared absent.
 		if g := access.GrantOf(ctx); errors.Is(err, errNoRoom) && (g.Has(access.Write) || r.crowd.Refuse(g.Producer, time.Since(r.started))) {
 			r.TurnedAway()
 		}

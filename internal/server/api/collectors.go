@@ -42,10 +42,8 @@ func (a *API) batches(c *call) error {
 	if in := b.Log.Placement(); in.Version > 0 {
 		c.w.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(in.Turnover())}
 	}
-	if judgeReceipt(c, b) {
-		if receipt := b.Store.Receipt(encoded, verdicts, asked); receipt != "" {
-			c.w.Header()[batch.ReceiptHeader] = []string{receipt}
-		}
+	if a.judgeReceipt(c.r, b) {
+		a.giveReceipt(c, b.Store.Receipt(encoded, verdicts, asked))
 	}
 	a.noteSkew(c, encoded, verdicts)
 	a.tellTime(c)
@@ -54,13 +52,24 @@ func (a *API) batches(c *call) error {
 	return nil
 }
 
-// judgeReceipt reports whether the collector's last receipt has served its purpose.
-func judgeReceipt(c *call, b *Backend) bool {
-	receipt, host := c.r.Header.Get(batch.ReceiptHeader), ""
-	if grant := access.GrantOf(c.r.Context()); !grant.Has(access.Write) {
-		host = batch.HostOf(grant.Producer)
+// giveReceipt signs that of a host, which could otherwise make one up and have time named as lost for everybody.
+// Whoever may write anything is believed without.
+func (a *API) giveReceipt(c *call, receipt string) {
+	if receipt == "" {
+		return
 	}
-	return receipt == "" || b.Store.JudgeReceipt(receipt, host)
+	if !access.GrantOf(c.r.Context()).Has(access.Write) {
+		receipt += "." + a.Port.Credentials.Sign(receipt)
+	}
+	c.w.Header()[batch.ReceiptHeader] = []string{receipt}
+}
+
+// judgeReceipt reports whether the collector's last receipt has served its purpose.
+func (a *API) judgeReceipt(r *http.Request, b *Backend) bool {
+	receipt, signature, _ := strings.Cut(r.Header.Get(batch.ReceiptHeader), ".")
+	return receipt == "" || b.Store.JudgeReceipt(receipt, func() bool {
+		return access.GrantOf(r.Context()).Has(access.Write) || a.Port.Credentials.MemberSigned(receipt, signature)
+	})
 }
 
 // forOwnCluster refuses what a collector means for another cluster, whose server may have had this address.
@@ -76,7 +85,7 @@ func (a *API) forOwnCluster(next http.Handler) http.Handler {
 			own = b.Log.History().Cluster
 			w.Header()[batch.ClusterHeader] = []string{own}
 			if own != meant && r.URL.Path == "/internal/v1/batches" { // This cluster may have been founded on the other's emptied disks.
-				judgeReceipt(&call{w: w, r: r}, b)
+				a.judgeReceipt(r, b)
 			}
 		}
 		if own == meant {

@@ -78,7 +78,7 @@ func (a *API) directory(c *call) error {
 		d.Clock.Hosts = a.Clock.OwnHosts()
 	}
 	if b := a.Node.Backend(); b != nil { // A collector sends no batches to another cluster than its own.
-		judgeReceipt(c, b)
+		a.judgeReceipt(c.r, b)
 	}
 	a.tellTime(c)
 	tellFormat(c, d.Format)

@@ -73,9 +73,9 @@ func (s *Store) Receipt(encoded [][]byte, verdicts []batch.Verdict, began int64)
 	return ""
 }
 
-// JudgeReceipt has the loss named that a receipt shows, and reports whether the collector may forget it. host is
-// for a sender whose token is for one host. That alone is not believed, since it could make up a receipt.
-func (s *Store) JudgeReceipt(text, host string) (done bool) {
+// JudgeReceipt has the loss named that a receipt shows, and reports whether the collector may forget it.
+// Only if it shows one is genuine asked, since that may take a while. Nil is for a sender who is believed.
+func (s *Store) JudgeReceipt(text string, genuine func() bool) (done bool) {
 	r, ok := parseReceipt(text)
 	if !ok {
 		return true
@@ -88,7 +88,10 @@ func (s *Store) JudgeReceipt(text, host string) (done bool) {
 	if reader != nil && slices.ContainsFunc(reader.Roster().Lost(), func(named batch.Span) bool { return named.From <= r.span.From && r.span.To <= named.To }) {
 		return true
 	}
-	if s.cfg.mended() && (host == "" || s.accusers.Refuse(host, now())) {
+	if genuine != nil && !genuine() {
+		return true
+	}
+	if s.cfg.mended() {
 		select {
 		case s.losses <- lost:
 		default: // The receipt will come again.

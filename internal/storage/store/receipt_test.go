@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // saveForReceipt has a sample acknowledged, as a collector would.
@@ -32,7 +30,7 @@ func (n *node) namesAsLost(at int64) bool {
 }
 
 func (n *node) showUntilDone(receipt string) {
-	eventually(n.t, "the receipt has been judged", func() bool { return n.store.Load().JudgeReceipt(receipt, "") })
+	eventually(n.t, "the receipt has been judged", func() bool { return n.store.Load().JudgeReceipt(receipt, nil) })
 }
 
 func TestAReceiptShowsThatTheOnlyVolumeWasRolledBack(t *testing.T) {
@@ -54,15 +52,15 @@ func TestAReceiptShowsThatTheOnlyVolumeWasRolledBack(t *testing.T) {
 	n.readers()
 	n.showUntilDone(kept)
 	for range 2 {
-		if n.store.Load().JudgeReceipt(lost, "liar") {
-			t.Error("one host's receipt was dismissed")
+		if !n.store.Load().JudgeReceipt(lost, func() bool { return false }) {
+			t.Error("a receipt that was made up is to be shown again")
 		}
 	}
 	n.saveForReceipt("now")
 	if n.namesAsLost(keptAt) || n.namesAsLost(lostAt) {
-		t.Fatal("time is named as lost, on a sound receipt or on one host's word")
+		t.Fatal("time is named as lost, on a sound receipt or on one that was made up")
 	}
-	n.store.Load().JudgeReceipt(lost, "another")
+	n.store.Load().JudgeReceipt(lost, func() bool { return true })
 	eventually(t, "the time is named", func() bool { return n.namesAsLost(lostAt) })
 	n.showUntilDone(lost)
 }
@@ -83,7 +81,7 @@ func TestAReceiptShowsThatAllFoundersHaveLostTheirDisks(t *testing.T) {
 	elsewhere.server++
 	later.span.To = time.Now().UnixMilli()
 	for _, harmless := range []string{elsewhere.String(), later.String(), "", "junk"} {
-		if !n.store.Load().JudgeReceipt(harmless, "") {
+		if !n.store.Load().JudgeReceipt(harmless, nil) {
 			t.Errorf("%q is held against the cluster", harmless)
 		}
 	}
@@ -161,7 +159,7 @@ func TestAReceiptFromTheFutureIsNotKeptUntilItsTimeComes(t *testing.T) {
 
 	early, _ := parseReceipt(kept)
 	early.span.From, early.span.To = early.span.From+86_400_000, early.span.To+86_400_000
-	eventually(t, "the collector may forget it", func() bool { return n.store.Load().JudgeReceipt(early.String(), "") })
+	eventually(t, "the collector may forget it", func() bool { return n.store.Load().JudgeReceipt(early.String(), nil) })
 }
 
 // A checkpoint between the two would know nothing of the empty one.
@@ -185,20 +183,4 @@ func TestAnEmptyEntryIsHeldBackUntilTheNext(t *testing.T) {
 		t.Errorf("the follower gets %v", entries)
 	}
 	n.start()
-}
-
-func TestAReceiptThatWasMadeUpNamesNothing(t *testing.T) {
-	t.Parallel()
-	n := startLone(t)
-	kept, _ := n.saveForReceipt("host")
-	n.saveAndLoseTheLogsEnd()
-	n.forceJoin()
-	named := n.readers()[0].Roster().Lost()
-	forged, _ := parseReceipt(kept)
-	forged.span = batch.Span{From: named[0].To + 60_000, To: named[0].To + 60_010}
-	var symptom error
-	if lost := n.replicaOf("host").lossAfterRecovery(named, forged); lost != (batch.Span{}) {
-		symptom = fmt.Errorf("%v is taken for lost", lost)
-	}
-	testkit.KnownIssue(t, "two-senders-pause-absence", symptom)
 }

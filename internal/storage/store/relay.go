@@ -51,7 +51,7 @@ func (r *relay) pass(ctx context.Context, chosen []int, tried []string) (taken b
 func (r *relay) send(ctx context.Context, name string, group []int) bool {
 	defer r.relays.Add(-1)
 	if r.relays.Add(1) > maxRelays {
-		if g := access.GrantOf(ctx); g.Has(access.Write) || r.unrelayed.Refuse(g.Producer, now()) { // One host may not pause every shard.
+		if g := access.GrantOf(ctx); g.Has(access.Write) || r.unrelayed.Refuse(g.Producer, now()) { // A few hosts may not pause every shard.
 			r.TurnedAway()
 		}
 		for _, i := range group {

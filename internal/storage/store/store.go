@@ -117,7 +117,6 @@ type Store struct {
 	unsavedLosses unsavedLosses
 	letterhead    receipt
 	losses        chan batch.Span // that are yet to be put in the logs
-	accusers      share.Crowd     // the hosts whose receipts show one
 
 	retention       retention
 	loggedRetention time.Duration // belongs to the compactions

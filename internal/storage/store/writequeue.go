@@ -31,8 +31,8 @@ const (
 
 	// A host that alone is being refused keeps its shard from declaring anybody absent for excuseFor, once in excuseEvery.
 	excuseFor, excuseEvery = 2500 * time.Millisecond, 10 * time.Minute
-	// Ticks list at most maxAlone of its producers, each for aloneFor after its last refusal, by when it has tried again.
-	maxAlone, aloneFor = 128, 15 * time.Second
+	// While few hosts are refused, ticks list their producers, each for listFor after its last refusal, by when it has tried again.
+	maxListedHosts, maxListedOfHost, listFor = 4 * share.Few, 128, 15 * time.Second
 )
 
 // A pendingBatch is one submitted batch. Once it has left the write queue, it says where its verdict will be.
@@ -74,9 +74,9 @@ type writeQueue struct {
 	settled    time.Duration // when a record of ours last came back from the log
 	moved      time.Duration // when the last of those that had batches was sent
 
-	crowd   share.Crowd              // of the hosts that could be declared absent
-	excused map[string]time.Duration // since when each host's refusals have counted by themselves
-	alone   map[string]time.Duration // when each producer was last refused, if that began while no other host was
+	crowd   share.Crowd                         // of the hosts that could be declared absent
+	excused map[string]time.Duration            // since when each host's refusals have counted by themselves
+	listed  map[string]map[string]time.Duration // by host, when each producer was last refused, if that began while few hosts were
 }
 
 // refusing reports whether some producer's silence may be our own doing.
@@ -86,8 +86,8 @@ func (l *writeQueue) refusing(t time.Duration) bool { return t < l.turnedAway+re
 // and another server should be tried.
 func (l *writeQueue) refuse(k *pendingBatch, t time.Duration) {
 	k.busy, l.crowded = t-l.settled < maxLag, t
-	if _, already := l.alone[k.producer]; already {
-		l.alone[k.producer] = t
+	if _, already := l.listed[k.host()][k.producer]; already {
+		l.listed[k.host()][k.producer] = t
 	}
 	if k.kind == batch.Push || !l.absent(k.producer) {
 		l.excuse(k, t)
@@ -95,20 +95,18 @@ func (l *writeQueue) refuse(k *pendingBatch, t time.Duration) {
 }
 
 // excuse notes that a host's silence may be our own doing, which keeps the whole shard from declaring anybody absent. That
-// lasts as long as several hosts are being refused. One alone gets only a moment, since it can be refused at will: to name
+// lasts as long as an overload does. Otherwise a host gets only a moment, since it can be refused at will: to name
 // it as absent is true, and better than having every query that a dead host could match refused as stale. To page for it
 // would be false, so the ticks list it.
 func (l *writeQueue) excuse(k *pendingBatch, t time.Duration) {
 	host := k.host()
-	if l.crowd.Refuse(host, t) {
+	overload := l.crowd.Refuse(host, t)
+	if !l.crowd.Many(t) {
+		l.list(host, k.producer, t)
+	}
+	if overload {
 		l.turnedAway = t
 		return
-	}
-	if l.alone == nil {
-		l.alone = map[string]time.Duration{}
-	}
-	if len(l.alone) < maxAlone {
-		l.alone[k.producer] = t
 	}
 	since, known := l.excused[host]
 	if !known || t > since+excuseEvery {
@@ -122,14 +120,32 @@ func (l *writeQueue) excuse(k *pendingBatch, t time.Duration) {
 	}
 }
 
-// listAlone returns some of the producers that are being refused alone. If they are many, each tick has others.
-func (l *writeQueue) listAlone(t time.Duration) (list roster.TurnedAway) {
-	n := 0
-	for producer, refused := range l.alone {
-		if t > refused+aloneFor {
-			delete(l.alone, producer)
-		} else if n < len(list) {
-			list[n], n = xxhash.Sum64String(producer), n+1
+func (l *writeQueue) list(host, producer string, t time.Duration) {
+	if l.listed == nil {
+		l.listed = map[string]map[string]time.Duration{}
+	}
+	if l.listed[host] == nil && len(l.listed) < maxListedHosts {
+		l.listed[host] = map[string]time.Duration{}
+	}
+	if ports := l.listed[host]; ports != nil && len(ports) < maxListedOfHost {
+		ports[producer] = t
+	}
+}
+
+// someListed returns the producers for a tick. If they are too many, each tick has others, and no host's ports crowd out another host.
+func (l *writeQueue) someListed(t time.Duration) (list roster.TurnedAway) {
+	n, each := 0, max(1, len(list)/max(1, len(l.listed)))
+	for host, ports := range l.listed {
+		end := min(n+each, len(list))
+		for producer, refused := range ports {
+			if t > refused+listFor {
+				delete(ports, producer)
+			} else if n < end {
+				list[n], n = xxhash.Sum64String(producer), n+1
+			}
+		}
+		if len(ports) == 0 {
+			delete(l.listed, host)
 		}
 	}
 	return list
@@ -171,9 +187,9 @@ func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 }
 
 // stalled reports whether even the first in line has waited too long, so that the log must be away or too slow.
-// One host's batches show neither while the log moves: it may have made a flood its usual share, and others pass it.
+// A few hosts' batches show neither while the log moves: they may have made a flood their usual share, and others pass them.
 func (l *writeQueue) stalled(t time.Duration) bool {
-	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > maxLag && (t-l.moved > maxLag || l.crowd.Several(t))
+	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > maxLag && (t-l.moved > maxLag || l.crowd.Many(t))
 }
 
 // expire turns away the over-quota data that has waited too long. The rest may wait out an election.

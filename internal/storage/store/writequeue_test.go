@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"vouch/internal/sched/share"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
@@ -32,21 +33,22 @@ func TestOneHostThatIsRefusedAllTheTimeDoesNotPauseAbsenceForLong(t *testing.T) 
 		t.Helper()
 		l, paused := writeQueue{turnedAway: never}, 0
 		for at := time.Duration(0); at < 5*time.Minute; at += time.Second {
-			if at%every == 0 {
-				n := int(at / every)
-				l.refuse(&pendingBatch{producer: fmt.Sprintf("h%d:%d", n%hosts, n)}, at)
+			for host := 0; at%every == 0 && host < hosts; host++ {
+				l.refuse(&pendingBatch{producer: fmt.Sprintf("h%d:%d", host, at/every)}, at)
 			}
 			if l.refusing(at) {
 				paused++
 			}
 		}
 		if paused < least || paused > most {
-			t.Errorf("refusing one of %d hosts every %v paused it for %d s", hosts, every, paused)
+			t.Errorf("refusing %d hosts every %v paused it for %d s", hosts, every, paused)
 		}
 	}
 	f(time.Second, 1, 3, 6)
 	f(10*time.Second, 1, 3, 6)
-	f(time.Second, 2, 300, 300)
+	f(time.Second, 2, 20, 26)
+	f(5*time.Second, share.Few, 12, 26)
+	f(time.Second, share.Few+1, 300, 300)
 }
 
 func TestEmptyBatchesOfALargeProducerCannotMakeARecordTakeLong(t *testing.T) {
@@ -137,9 +139,53 @@ func TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood(t *testing.T) 
 	for second := range 3600 {
 		l.refuse(&pendingBatch{producer: fmt.Sprint(second % 2)}, time.Duration(second)*time.Second)
 	}
+	if l.refusing(time.Hour) {
+		t.Error("after an hour, the shard still declares nobody absent")
+	}
+}
+
+func TestEveryTickListsAHostThatIsRefusedBesideAFewWithManyPorts(t *testing.T) {
+	l := writeQueue{turnedAway: never}
+	for at := time.Duration(0); at < time.Minute; at += time.Second {
+		for port := range 2 * maxListedOfHost * (share.Few - 1) {
+			l.refuse(&pendingBatch{producer: fmt.Sprintf("h%d:%d", port%(share.Few-1), port)}, at)
+		}
+		l.refuse(&pendingBatch{producer: "honest"}, at)
+		if list := l.someListed(at); !slices.Contains(list[:], xxhash.Sum64String("honest")) {
+			t.Fatalf("after %v it could be paged for", at)
+		}
+	}
+	l.someListed(2 * time.Minute)
+	if len(l.listed) > 0 {
+		t.Error("they are kept for good")
+	}
+}
+
+func TestAFewHostsUsualFloodsKeepOutNobodyWhileTheLogMoves(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		for _, host := range []string{"heavy", "as heavy"} {
+			w.writeQueue.meter.Charge(host, 100*maxQueuedBytes, now()-2*time.Minute, false)
+			offerAs(w, host, slices.Repeat([][]byte{make([]byte, recordBytes)}, 25)...)
+		}
+		for range 20 {
+			time.Sleep(250 * time.Millisecond)
+			p, _ := w.next()
+			settle(w, p)
+		}
+		if _, taken := offerAs(w, "light", []byte("x")); !taken {
+			t.Error("a light host was refused")
+		}
+	})
+}
+
+func TestManyHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood(t *testing.T) {
+	l := writeQueue{turnedAway: never}
+	for tenth := range 36000 {
+		l.refuse(&pendingBatch{producer: fmt.Sprint(tenth % (share.Few + 1))}, time.Duration(tenth)*time.Second/10)
+	}
 	var symptom error
 	if l.refusing(time.Hour) {
 		symptom = errors.New("after an hour, the shard still declares nobody absent")
 	}
-	testkit.KnownIssue(t, "two-senders-pause-absence", symptom)
+	testkit.KnownIssue(t, "many-senders-pause-absence", symptom)
 }

@@ -220,7 +220,7 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 		if w.keep != nil {
 			p.header.limits.Keep = w.keep()
 		}
-		p.header.limits.TurnedAway = w.writeQueue.listAlone(t)
+		p.header.limits.TurnedAway = w.writeQueue.someListed(t)
 		if w.fullHosts != nil {
 			p.header.limits.FullHosts = w.fullHosts()
 		}

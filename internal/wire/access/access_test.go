@@ -199,3 +199,20 @@ func TestAServerReportsWhenTheTokensOfItsHostsExpire(t *testing.T) {
 		f(late, late) // The other has been renewed.
 	})
 }
+
+func TestOnlyAServerOfTheAuthorityCanSign(t *testing.T) {
+	dir := t.TempDir()
+	a, b := issued(t, dir, ForServer("a", "127.0.0.1")), issued(t, dir, ForServer("b", "127.0.0.1"))
+	gateway, stranger := issued(t, dir, ForGateway("g", "127.0.0.1")), issued(t, t.TempDir(), ForServer("a", "127.0.0.1"))
+	signature := a.Sign("text")
+	if !b.MemberSigned("text", signature) || b.MemberSigned("other", signature) {
+		t.Error("a server's signature does not hold for its text alone")
+	}
+	proof, _, _ := strings.Cut(gateway.Sign("text"), ".")
+	_, cert, _ := strings.Cut(signature, ".")
+	for _, forged := range []string{"", ".", "junk.junk", "." + cert, proof + "." + cert, gateway.Sign("text"), stranger.Sign("text")} {
+		if b.MemberSigned("text", forged) {
+			t.Errorf("%q is believed", forged)
+		}
+	}
+}
