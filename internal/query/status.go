@@ -5,17 +5,25 @@ import (
 	"slices"
 	"strings"
 
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
+
+// copiedBytes is what a description or a producer takes in a list that grows. Its texts are shared.
+const copiedBytes = 96
 
 // Metadata returns the distinct descriptions of metric variant sets, sorted.
 func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
 	shards, err := e.Shards(ctx)
 	var all []batch.Metadata
 	for _, s := range shards {
-		all = append(all, s.Roster().Metadata()...)
+		some := s.Roster().Metadata()
+		if err := meter.Charge(ctx, meter.Cost{Bytes: copiedBytes * int64(len(some))}); err != nil {
+			return nil, err
+		}
+		all = append(all, some...)
 	}
 	slices.SortFunc(all, func(a, b batch.Metadata) int {
 		return slices.Compare([]string{a.Metric, a.Type, a.Unit, a.Help}, []string{b.Metric, b.Type, b.Unit, b.Help})
@@ -28,7 +36,11 @@ func (e *Engine) Fleet(ctx context.Context) ([]roster.Member, error) {
 	shards, err := e.Shards(ctx)
 	var all []roster.Member
 	for _, s := range shards {
+		had := len(all)
 		all = s.Roster().Members(all)
+		if err := meter.Charge(ctx, meter.Cost{Bytes: copiedBytes * int64(len(all)-had)}); err != nil {
+			return nil, err
+		}
 	}
 	slices.SortFunc(all, func(a, b roster.Member) int { return strings.Compare(a.ID, b.ID) })
 	return all, err

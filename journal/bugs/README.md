@@ -192,6 +192,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
 - [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
 - [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
+- [URLs and headers that never ended took a server to four times its memory](heads-outside-memory.md)
 - [A histogram could have buckets that no float falls into](histogram-indexes.md)
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
 - [A series with one live sample learned no interval from its imported history](history-gave-a-young-series-no-interval.md)
@@ -302,6 +303,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Deleted samples stayed on a replica that had repaired their file](repair-kept-deleted-samples.md)
 - [Replicas diverged after one had dropped an old file](replicas-diverge-after-retention.md)
 - [Three requests that Prometheus takes got a 400](requests-that-prometheus-takes-were-refused.md)
+- [Small requests swelled a hundredfold as they were decoded, and lists as they were encoded](requests-that-swelled.md)
 - [A server that restarted with old rule files took the cluster's rules back](restart-reverts-rules.md)
 - [A server that started without a majority told nobody](restarted-survivor-silent.md)
 - [A forgotten flag, a restore or a server that had joined earlier shortened the retention](retention-shortened-by-nobody.md)
@@ -335,6 +337,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The shard marked a series stale that its target still had](the-shard-marked-a-series-that-was-alive.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
+- [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
 - [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)

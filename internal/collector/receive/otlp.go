@@ -109,8 +109,8 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 
 // translate adds a resource's series, and leaves it empty.
 func (p *push) translate(resource pmetric.ResourceMetrics) error {
-	if resource.Resource().Attributes().Len() > maxOTLPAttributes {
-		p.refusals.add("all metrics of a resource: it has more than %d attributes", maxOTLPAttributes)
+	if why := overBounds(resource.Resource().Attributes()); why != "" {
+		p.refusals.add("all metrics of a resource: %s", why)
 		return nil
 	}
 	p.refuseDeltas(resource)

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 )
 
 // exportOf is a request in JSON with the metrics of one resource.
@@ -100,5 +103,34 @@ func TestAPushThatWaitsGoesBeforeSmallerOnesThatComeLater(t *testing.T) {
 		if len(large) == 0 {
 			t.Error("it has had no turn in a second")
 		}
+	})
+}
+
+func TestAnOTLPPointThatSwellsInTranslationIsRefused(t *testing.T) {
+	f := func(status int, text string, swell func(pmetric.ResourceMetrics, pmetric.ExponentialHistogramDataPoint)) {
+		t.Helper()
+		g, all := newGateway(t), pmetric.NewMetrics()
+		resource := all.ResourceMetrics().AppendEmpty()
+		m := resource.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+		m.SetName("h")
+		m.SetEmptyExponentialHistogram().SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
+		point := m.ExponentialHistogram().DataPoints().AppendEmpty()
+		point.SetTimestamp(pcommon.Timestamp(g.now * 1e6))
+		swell(resource, point)
+		body, _ := new(pmetric.ProtoMarshaler).MarshalMetrics(all)
+		g.post("/v1/metrics", body, status, text, "Content-Type", protobuf)
+	}
+	escapes := func(in pcommon.Map) { in.PutEmptySlice("a").AppendEmpty().SetStr(strings.Repeat("\x01", 3<<20)) }
+	f(http.StatusBadRequest, "its attributes take more", func(_ pmetric.ResourceMetrics, p pmetric.ExponentialHistogramDataPoint) { escapes(p.Attributes()) })
+	f(http.StatusBadRequest, "its attributes take more", func(r pmetric.ResourceMetrics, _ pmetric.ExponentialHistogramDataPoint) {
+		escapes(r.Resource().Attributes())
+	})
+	f(http.StatusOK, "", func(_ pmetric.ResourceMetrics, p pmetric.ExponentialHistogramDataPoint) {
+		e := p.Exemplars().AppendEmpty()
+		e.SetIntValue(1)
+		escapes(e.FilteredAttributes())
+	})
+	f(http.StatusBadRequest, "more than 1048576 buckets", func(_ pmetric.ResourceMetrics, p pmetric.ExponentialHistogramDataPoint) {
+		p.Positive().BucketCounts().FromRaw(make([]uint64, maxHistogramBytes+1))
 	})
 }

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -47,7 +48,7 @@ func (p *push) screen(resource pmetric.ResourceMetrics) []pcommon.Timestamp {
 }
 
 func (s *screening) refusesNumber(point pmetric.NumberDataPoint) bool {
-	point.Exemplars().RemoveIf(lacksValue)
+	point.Exemplars().RemoveIf(unstorable)
 	if point.ValueType() == pmetric.NumberDataPointValueTypeEmpty && !point.Flags().NoRecordedValue() {
 		return s.refuses(point, "it has no value")
 	}
@@ -55,26 +56,47 @@ func (s *screening) refusesNumber(point pmetric.NumberDataPoint) bool {
 }
 
 func (s *screening) refusesHistogram(point pmetric.HistogramDataPoint) bool {
-	point.Exemplars().RemoveIf(lacksValue)
+	point.Exemplars().RemoveIf(unstorable)
 	return s.refuses(point, "")
 }
 
 func (s *screening) refusesExponential(point pmetric.ExponentialHistogramDataPoint) bool {
-	point.Exemplars().RemoveIf(lacksValue)
+	point.Exemplars().RemoveIf(unstorable)
 	if point.Scale() < histogram.ExponentialSchemaMin {
 		return s.refuses(point, fmt.Sprintf("its scale is under %d", histogram.ExponentialSchemaMin))
+	}
+	if point.Positive().BucketCounts().Len()+point.Negative().BucketCounts().Len() > maxHistogramBytes { // Each may be one byte on the wire, and a hundred in translation.
+		return s.refuses(point, fmt.Sprintf("it has more than %d buckets", maxHistogramBytes))
 	}
 	return s.refuses(point, "")
 }
 
-// lacksValue is no reason to refuse the exemplar's point, as for any other exemplar that cannot be stored.
-func lacksValue(e pmetric.Exemplar) bool { return e.ValueType() == pmetric.ExemplarValueTypeEmpty }
+// unstorable is no reason to refuse the exemplar's point, as in remote write.
+func unstorable(e pmetric.Exemplar) bool {
+	return e.ValueType() == pmetric.ExemplarValueTypeEmpty || overBounds(e.FilteredAttributes()) != ""
+}
+
+// overBounds says why some attributes cannot be made labels, if so. A list or a map becomes JSON, which may be
+// six times as long as it was sent, and Prometheus panics at a label of 16 MiB.
+func overBounds(attributes pcommon.Map) (why string) {
+	if attributes.Len() > maxOTLPAttributes {
+		return fmt.Sprintf("it has more than %d attributes", maxOTLPAttributes)
+	}
+	nested := 0
+	for _, value := range attributes.All() {
+		if value.Type() == pcommon.ValueTypeSlice || value.Type() == pcommon.ValueTypeMap {
+			nested += len(value.AsString())
+		}
+	}
+	if nested > maxLabelBytes {
+		return fmt.Sprintf("its attributes take more than %d bytes", maxLabelBytes)
+	}
+	return ""
+}
 
 // refuses takes what is wrong with a point of its type, if anything is.
 func (s *screening) refuses(point otlpPoint, why string) bool {
-	if point.Attributes().Len() > maxOTLPAttributes {
-		why = fmt.Sprintf("it has more than %d attributes", maxOTLPAttributes)
-	}
+	why = cmp.Or(overBounds(point.Attributes()), why)
 	for key := range point.Attributes().All() {
 		if why == "" && !strings.ContainsFunc(key, isLetterOrDigit) {
 			why = fmt.Sprintf("its attribute %.200q has no Latin letter or digit, and so makes no label name", key)

@@ -19,7 +19,7 @@ const (
 
 	// The limits on all sets together. Edits that race may pass them a little.
 	maxSets          = 10_000
-	maxDeclared      = 500_000
+	MaxDeclared      = 500_000   // queries
 	maxDeclaredBytes = 256 << 20 // of expressions
 )
 
@@ -83,9 +83,9 @@ func (c *Control) checkRoom(name string, queries []plan.Query) error {
 			size += len(q.Expr)
 		}
 	}
-	if len(sets) > maxSets || count > maxDeclared || size > maxDeclaredBytes {
+	if len(sets) > maxSets || count > MaxDeclared || size > maxDeclaredBytes {
 		return invalid("that would make %d sets with %d queries of %d MiB, and the limits are %d, %d and %d MiB; delete sets that are no longer used",
-			len(sets), count, size>>20, maxSets, maxDeclared, maxDeclaredBytes>>20)
+			len(sets), count, size>>20, maxSets, MaxDeclared, maxDeclaredBytes>>20)
 	}
 	return nil
 }

@@ -119,6 +119,25 @@ func (c *call) decode(into any) error {
 	return nil
 }
 
+// An itemCount stands for a list of objects in JSON. It adds up, since a field may be given twice.
+type itemCount int
+
+func (n *itemCount) UnmarshalJSON(list []byte) error {
+	var items []struct{} // They take no memory.
+	err := json.Unmarshal(list, &items)
+	*n += itemCount(len(items))
+	return err
+}
+
+// count comes before decode for a body with a list, whose items may take three bytes there and hundreds in memory.
+// It is given an itemCount in the list's place.
+func (c *call) count(into any) error {
+	if err := json.Unmarshal(c.body, into); err != nil {
+		return badRequest("cannot read the request's JSON: %v", err)
+	}
+	return nil
+}
+
 // sendJSON replies with v as it is.
 func (c *call) sendJSON(v any) error {
 	body, err := json.Marshal(v)

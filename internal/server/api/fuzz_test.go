@@ -60,7 +60,7 @@ func FuzzPlanSet(f *testing.F) {
 		if err := c.readBody(); err != nil {
 			t.Fatal(err)
 		}
-		queries, err := readQueries(c)
+		queries, err := readQueries(t.Context(), c)
 		if err != nil {
 			return
 		}

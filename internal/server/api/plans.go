@@ -34,7 +34,18 @@ func declared(q plan.Query) apiv1.Declared {
 	return d
 }
 
-func readQueries(c *call) ([]plan.Query, error) {
+// queryBytes is about what a query takes, besides its text, from the request to the reply.
+const queryBytes = 512
+
+func readQueries(ctx context.Context, c *call) ([]plan.Query, error) {
+	var counted struct{ Queries itemCount }
+	if err := c.count(&counted); err != nil {
+		return nil, err
+	} else if counted.Queries > control.MaxDeclared {
+		return nil, badRequest("a set may have %d queries; give fewer", control.MaxDeclared)
+	} else if err := meter.Charge(ctx, meter.Cost{Bytes: queryBytes * int64(counted.Queries)}); err != nil {
+		return nil, err
+	}
 	var set apiv1.Set
 	if err := c.decode(&set); err != nil {
 		return nil, err
@@ -57,7 +68,7 @@ func readQueries(c *call) ([]plan.Query, error) {
 }
 
 func putSet(ctx context.Context, c *call, b *Backend) error {
-	queries, err := readQueries(c)
+	queries, err := readQueries(ctx, c)
 	if err = cmp.Or(checkSetName(c), err); err != nil {
 		return err
 	}
@@ -175,7 +186,7 @@ func rollout(ctx context.Context, c *call, b *Backend) error {
 }
 
 func explain(ctx context.Context, c *call, b *Backend) error {
-	queries, err := readQueries(c)
+	queries, err := readQueries(ctx, c)
 	if err != nil {
 		return err
 	}

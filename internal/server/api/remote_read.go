@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
@@ -20,8 +21,10 @@ import (
 )
 
 const (
-	// maxReadRequest is inflated. Decoding it can take a hundred times as much.
+	// maxReadRequest is inflated.
 	maxReadRequest = 1 << 20
+	// maxReadFields bounds its queries, matchers and texts, each of which may take two bytes there and a hundred decoded.
+	maxReadFields = 10_000
 	// readSampleBytes is what a sample takes as a struct, encoded and compressed, all at once.
 	readSampleBytes = 128
 )
@@ -30,6 +33,10 @@ var protobufType = []string{"application/x-protobuf"}
 
 // remoteRead gives every acknowledged sample, stale markers included. The protocol has no room for a certificate.
 func remoteRead(ctx context.Context, c *call, b *Backend) error {
+	size, _ := snappy.DecodedLen(c.body)
+	if err := meter.Charge(ctx, meter.Cost{Bytes: 8 * int64(min(size, maxReadRequest))}); err != nil {
+		return err
+	}
 	request, err := decodeRead(c.body)
 	if err != nil {
 		return badRequest("cannot read the request as remote read: %v", err)
@@ -62,11 +69,32 @@ func decodeRead(body []byte) (request prompb.ReadRequest, err error) {
 	if body, err = snappy.Decode(nil, body); err != nil {
 		return request, err
 	}
+	if countFields(body, 2) > maxReadFields {
+		return request, fmt.Errorf("it has over %d fields", maxReadFields)
+	}
 	err = request.Unmarshal(body)
 	if len(request.Queries) > maxSelectors {
 		return request, fmt.Errorf("it has over %d queries", maxSelectors)
 	}
 	return request, err
+}
+
+// countFields counts those of a message, and of the messages so many levels inside it.
+// Where it cannot go on, a more lenient decoder might, so each byte of the rest counts.
+func countFields(message []byte, levels int) (fields int) {
+	for len(message) > 0 {
+		number, kind, tag := protowire.ConsumeTag(message)
+		size := protowire.ConsumeFieldValue(number, kind, message[max(0, tag):])
+		if tag < 0 || size < 0 {
+			return fields + len(message)
+		}
+		if kind == protowire.BytesType && levels > 0 {
+			inner, _ := protowire.ConsumeBytes(message[tag:])
+			fields += countFields(inner, levels-1)
+		}
+		fields, message = fields+1, message[tag+size:]
+	}
+	return fields
 }
 
 // matchersOf goes by way of PromQL, so that regular expressions have the same limits as in a query.

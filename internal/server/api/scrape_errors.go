@@ -21,7 +21,7 @@ const (
 
 	// These bound a server's memory to some 60 MB, and keep one host from taking all of it.
 	maxScrapeErrors, maxScrapeErrorsOfHost, maxErrorText = 50_000, 1000, 400
-	maxReportBytes                                       = 2 << 20
+	maxReportBytes, maxReportTargets                     = 2 << 20, 10_000
 )
 
 // A scrapeError is why one target fails.
@@ -102,6 +102,12 @@ func (s *scrapeErrors) find(keys []string, now time.Time) map[string]scrapeError
 func (a *API) hearScrapeErrors(c *call) error {
 	if len(c.body) > maxReportBytes {
 		return badRequest("a report may have %d bytes; list fewer targets", maxReportBytes)
+	}
+	var counted itemCount
+	if err := c.count(&counted); err != nil {
+		return err
+	} else if counted > maxReportTargets {
+		return badRequest("a report may have %d targets; list fewer", maxReportTargets)
 	}
 	var failing []apiv1.Target
 	if err := c.decode(&failing); err != nil {

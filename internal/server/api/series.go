@@ -2,13 +2,13 @@ package api
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -32,6 +32,24 @@ const (
 
 // listedBytes is the memory that a byte of labels takes on its way into JSON.
 const listedBytes = 4
+
+// listedCost is the memory that some texts take on their way into JSON, whose escapes can make them six times as long.
+func listedCost(texts ...string) (bytes int64) {
+	for _, text := range texts {
+		bytes += int64(len(text)) + 4
+		for _, r := range text {
+			if r < ' ' || r == '"' || r == '\\' || r == '<' || r == '>' || r == '&' || r == '\u2028' || r == '\u2029' || r == utf8.RuneError {
+				bytes += 5
+			}
+		}
+	}
+	return listedBytes * bytes
+}
+
+func labelsCost(set labels.Labels) (bytes int64) {
+	set.Range(func(l labels.Label) { bytes += listedCost(l.Name, l.Value) })
+	return bytes
+}
 
 // A lookup is a question about which series there are.
 type lookup struct {
@@ -134,7 +152,7 @@ func series(ctx context.Context, c *call, b *Backend) error {
 	found, all := []labels.Labels{}, storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
 	for len(found) <= l.limit && all.Next() {
 		found = append(found, all.At().Labels())
-		if err := meter.Charge(ctx, meter.Cost{Bytes: listedBytes * int64(found[len(found)-1].ByteSize())}); err != nil {
+		if err := meter.Charge(ctx, meter.Cost{Bytes: labelsCost(found[len(found)-1])}); err != nil {
 			return err
 		}
 	}
@@ -184,6 +202,9 @@ func sendUnion(ctx context.Context, c *call, b *Backend, list func(storage.Queri
 		all = slices.Compact(all)
 		all = all[:min(len(all), l.limit+1)]
 	}
+	if err := meter.Charge(ctx, meter.Cost{Bytes: listedCost(all...)}); err != nil {
+		return err
+	}
 	return sendListed(c, l, all)
 }
 
@@ -209,16 +230,18 @@ func metadata(ctx context.Context, c *call, b *Backend) error {
 		Help string `json:"help"`
 		Unit string `json:"unit"`
 	}
-	found, seen := map[string][]entry{}, map[batch.Metadata]bool{}
-	for _, m := range all {
-		if !seen[m] && (only == "" || only == m.Metric) && (perMetric <= 0 || len(found[m.Metric]) < perMetric) {
-			found[m.Metric], seen[m] = append(found[m.Metric], entry{m.Type, m.Help, m.Unit}), true
+	const entryBytes = 256
+	found := map[string][]entry{}
+	for _, m := range all { // They are in order, and distinct.
+		listed := len(found[m.Metric])
+		if only != "" && only != m.Metric || perMetric > 0 && listed >= perMetric {
+			continue
+		} else if limit > 0 && listed == 0 && len(found) == limit {
+			break
+		} else if err := meter.Charge(ctx, meter.Cost{Bytes: entryBytes + listedCost(m.Metric, m.Type, m.Help, m.Unit)}); err != nil {
+			return err
 		}
-	}
-	if limit > 0 && len(found) > limit {
-		for _, name := range slices.Sorted(maps.Keys(found))[limit:] {
-			delete(found, name)
-		}
+		found[m.Metric] = append(found[m.Metric], entry{m.Type, m.Help, m.Unit})
 	}
 	return c.sendData(found)
 }

@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
 	"vouch/internal/wire/batch"
 )
 
@@ -43,14 +45,14 @@ func (x *Exemplars) All() []batch.Exemplar {
 }
 
 // Select returns up to so many of those in a span that any selector matches, the last to come first.
-func (x *Exemplars) Select(selectors [][]*labels.Matcher, span batch.Span, most int) (found []batch.Exemplar) {
-	all := x.All()
-	for i := len(all) - 1; i >= 0 && len(found) < most; i-- {
-		if slices.ContainsFunc(selectors, func(m []*labels.Matcher) bool { return selects(m, span, all[i]) }) {
+func (x *Exemplars) Select(ctx context.Context, selectors [][]*labels.Matcher, span batch.Span, most int) (found []batch.Exemplar, _ error) {
+	all, timer := x.All(), meter.NewTimer(ctx)
+	for i := len(all) - 1; i >= 0 && len(found) < most && timer.Err() == nil; i-- {
+		if slices.ContainsFunc(selectors, func(m []*labels.Matcher) bool { return timer.Tick() && selects(m, span, all[i]) }) {
 			found = append(found, all[i])
 		}
 	}
-	return found
+	return found, timer.Err()
 }
 
 func selects(matchers []*labels.Matcher, span batch.Span, e batch.Exemplar) bool {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -35,7 +36,9 @@ func (s *Store) Exemplars(ctx context.Context, of Selection) (all []batch.Exempl
 	var remote errgroup.Group
 	for i, t := range s.handles {
 		if core := t.replica.core.Load(); core != nil && t.replica.serving() {
-			found[i] = core.Exemplars.Select(selectors, of.Span, s.exemplarsOfShard())
+			if err == nil {
+				found[i], err = core.Exemplars.Select(ctx, selectors, of.Span, s.exemplarsOfShard())
+			}
 			continue
 		}
 		remote.Go(func() error {
@@ -49,14 +52,14 @@ func (s *Store) Exemplars(ctx context.Context, of Selection) (all []batch.Exempl
 			return refusal.New(refusal.Unavailable, "no server that holds shard %d answers; retry shortly", i)
 		})
 	}
-	err = remote.Wait()
+	err = cmp.Or(err, remote.Wait())
 	return slices.Concat(found...), slices.ContainsFunc(found, func(some []batch.Exemplar) bool { return len(some) == s.exemplarsOfShard() }), err
 }
 
 func (s *Store) exemplarsOfShard() int { return MaxExemplars / len(s.handles) }
 
 func serveExemplars(w http.ResponseWriter, req *http.Request, r *replica) {
-	exchanges(func(_ context.Context, request []byte) ([]byte, error) {
+	exchanges(func(ctx context.Context, request []byte) ([]byte, error) {
 		var of Selection
 		core := r.core.Load()
 		if core == nil || !r.serving() {
@@ -65,7 +68,11 @@ func serveExemplars(w http.ResponseWriter, req *http.Request, r *replica) {
 			return nil, err
 		}
 		selectors, err := of.matchers()
-		return batch.AppendExemplars(nil, core.Exemplars.Select(selectors, of.Span, r.store.exemplarsOfShard())), err
+		if err != nil {
+			return nil, err
+		}
+		found, err := core.Exemplars.Select(ctx, selectors, of.Span, r.store.exemplarsOfShard())
+		return batch.AppendExemplars(nil, found), err
 	})(w, req)
 }
 

@@ -34,6 +34,7 @@ type connections struct {
 	maxKnown          int
 	maxAnonymousBytes int
 	leastIdle         time.Duration
+	heads             arrivingHeads
 
 	mu             sync.Mutex // guards the rest, and the same in each connection
 	anonymous      list.List  // the oldest first
@@ -50,6 +51,7 @@ type connection struct {
 	// parsing is set from the arrival of an anonymous connection's bytes until more are asked for.
 	parsing atomic.Bool
 	writing atomic.Bool // during a write, which lasts as long as the client likes
+	head    head
 
 	place    *list.Element // in anonymous or idle, or nil
 	bytes    int           // its part of anonymousBytes
@@ -112,8 +114,15 @@ func peek(fd uintptr) (int, error) {
 	return n, err
 }
 
-// Read charges an anonymous connection for what it sends, since headers are held until they end.
 func (c *connection) Read(p []byte) (int, error) {
+	c.of.heads.makeRoom(c)
+	n, err := c.read(p)
+	c.head.read.Add(int64(n))
+	return n, err
+}
+
+// read charges an anonymous connection for what it sends, since headers are held until they end.
+func (c *connection) read(p []byte) (int, error) {
 	if c.known.Load() {
 		return c.TCPConn.Read(p)
 	}
@@ -224,6 +233,7 @@ func (c *connection) note(state http.ConnState) {
 		return
 	}
 	cs := c.of
+	cs.heads.note(c, state)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	c.active = state == http.StateActive

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -69,7 +70,16 @@ func (p Port) withTLS(listener net.Listener) net.Listener {
 // needs. Otherwise refuse replies with a status and a reason. Only a sender with credentials has a body.
 func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse func(http.ResponseWriter, *http.Request, int, error)) http.Handler {
 	identify := p.identifier()
+	var servedHeads atomic.Int64
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if bytes := unusualBytes(r); bytes > 0 {
+			defer servedHeads.Add(-bytes)
+			if servedHeads.Add(bytes) > maxServedHeads {
+				w.Header().Set("Retry-After", "1")
+				refuse(w, withoutBody(w, r), http.StatusTooManyRequests, errLargeHeads)
+				return
+			}
+		}
 		grant, err := identify(r)
 		need := needs(r)
 		administers := need == Admin || need == Member || p.Secure() && grant.Has(Admin)

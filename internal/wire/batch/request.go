@@ -15,6 +15,9 @@ func AppendRequest(dst []byte, encoded [][]byte) []byte {
 	return dst
 }
 
+// maxBatches bounds those of a request, each of which takes some hundred bytes while it waits. A collector sends a megabyte at a time, which cannot hold as many.
+const maxBatches = 1 << 16
+
 // SplitRequest undoes AppendRequest. The batches alias body.
 func SplitRequest(body []byte) ([][]byte, error) {
 	const minBytes = len(Digest{}) // keeps the list from being much larger than the body
@@ -26,6 +29,9 @@ func SplitRequest(body []byte) ([][]byte, error) {
 		}
 		if len(b) > MaxBytes {
 			return nil, fmt.Errorf("batch %d of the request has %d bytes, the limit is %d; split it", len(encoded), len(b), MaxBytes)
+		}
+		if len(encoded) == maxBatches {
+			return nil, fmt.Errorf("the request has more than %d batches; split it", maxBatches)
 		}
 		encoded = append(encoded, b)
 	}
