@@ -109,6 +109,8 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 	value, annos, err := f.evalWithin(t, g, f.queryable(t))
 	if err != nil {
 		return err
+	} else if err := f.checkLabels(t, value.(promql.Matrix)); err != nil {
+		return err
 	}
 	for _, note := range annos {
 		if errors.Is(note, annotations.PossibleNonCounterInfo) || errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {

@@ -22,6 +22,11 @@ import (
 const (
 	maxSamples = 10_000_000
 	maxBytes   = 512 << 20
+	// Every shard evaluates several views at once, so one that has few series gets far less.
+	baseBytes, seriesBytes = 64 << 20, 1 << 20
+	// A result's labels are copied into every block of steps, and sent to the other replicas. So they may be only
+	// labelGrowth times those of the largest series that the view reads, and spareLabelBytes more.
+	labelGrowth, spareLabelBytes = 4, 2 << 10
 
 	// An evaluation has baseTime, and at each step many times what a plain function of its input takes.
 	baseTime, seriesTime, sampleTime = 500 * time.Millisecond, 3 * time.Microsecond, 5 * time.Nanosecond
@@ -59,6 +64,21 @@ func (f *Frame) allowance(t *Task, g engine.Grid) time.Duration {
 	return min(baseTime+step*time.Duration(g.Len()), cmp.Or(f.maxTime, longestTime))
 }
 
+// checkLabels gives up a view whose results have labels out of all proportion to its series'.
+func (f *Frame) checkLabels(t *Task, results promql.Matrix) error {
+	var longest, read uint64
+	for _, s := range results {
+		longest = max(longest, s.Metric.ByteSize())
+	}
+	for i := 0; i < len(t.Series) && longest > labelGrowth*read+spareLabelBytes; i++ {
+		read = max(read, f.names.At(int(t.Series[i])).ByteSize())
+	}
+	if longest > labelGrowth*read+spareLabelBytes {
+		return overrun(fmt.Sprintf("it makes labels of %d bytes from series that have %d", longest, read))
+	}
+	return nil
+}
+
 // A stopwatch times a kernel. Nearly all end before its first look at the clock.
 type stopwatch struct {
 	task    *Task
@@ -90,7 +110,7 @@ func (f *Frame) checkTime() {
 func (f *Frame) evalWithin(t *Task, g engine.Grid, raw storage.Queryable) (v parser.Value, annos annotations.Annotations, err error) {
 	allowed := f.allowance(t, g)
 	for range 2 {
-		limit := meter.Cost{Bytes: min(cmp.Or(f.MaxBytes, maxBytes), maxBytes), Work: 2 * allowed.Nanoseconds() / 30}
+		limit := meter.Cost{Bytes: min(cmp.Or(f.MaxBytes, maxBytes), maxBytes, baseBytes+seriesBytes*int64(len(t.Series))), Work: 2 * allowed.Nanoseconds() / 30}
 		metered := &meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit, Room: &Working}}
 		ctx, cancel := context.WithTimeout(metered, allowed)
 		v, annos, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples, Apart: true})

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
 )
 
 // Sorting each of these windows takes many times the allowance, in a kernel or in the engine.
@@ -96,4 +97,28 @@ func TestAPanicInBindingLeavesTheViewToTheEngine(t *testing.T) {
 	if b.Program == nil || b.kernel != nil || Panics.Load() == before {
 		t.Errorf("the binding is %+v, or the panic was not counted", b)
 	}
+}
+
+func TestAViewMayTakeOnlyWhatItsSeriesExplain(t *testing.T) {
+	f := func(expr, why string, series []promql.Series) {
+		t.Helper()
+		var all []labels.Labels
+		match := plan.Match{View: viewsOf(expr)[0]}
+		for i, s := range series {
+			all, match.Series = append(all, s.Metric), append(match.Series, int32(i))
+		}
+		var frame Frame
+		frame.Load(shape.Of(all...), series)
+		err := frame.Evaluate(&Task{View: match.View, Binding: new(Binder).Bind(match, all)}, Steps(0, 15_000, 15_000)).Err
+		if errors.Is(err, ErrOverrun) != (why != "") || !strings.Contains(fmt.Sprint(err), why) {
+			t.Errorf("%.60s: %v", expr, err)
+		}
+	}
+	replace := func(with string) string { return `label_replace(x, "copy", "` + with + `", "n", "(.*)")` }
+	long := seriesNamedX(2)
+	long[1].Metric = labels.FromStrings("__name__", "x", "instance", "a", "n", strings.Repeat("n", 10_000))
+	f(replace("$1 $1"), "", long)
+	f(replace(strings.Repeat("-", 1000)), "", seriesNamedX(2))
+	f(replace(strings.Repeat("-", 10_000)), "makes labels", seriesNamedX(2))
+	f(`count(label_join(x, "big", "`+strings.Repeat("-", 4000)+`"`+strings.Repeat(`, "n"`, 500)+`))`, "MiB", seriesNamedX(100))
 }
