@@ -64,7 +64,8 @@ func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid)
 		return nil, err
 	}
 	m := engine.ToMatrix(answer.Value)
-	return m, a.charge(meter.Cost{Bytes: 4 * engine.Size(m), Work: 16 * int64(m.TotalSamples())}) // It is yet to be sorted into groups.
+	points := int64(m.TotalSamples())
+	return m, a.charge(meter.Cost{Bytes: 4*engine.Size(m) + 128*points, Work: 32 * points}) // It is yet to be sorted into groups.
 }
 
 // only narrows an expression to some producers, if that leaves their results as they are.

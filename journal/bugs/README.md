@@ -155,6 +155,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Some results of a Prometheus with the same rules were counted twice](copies-of-recorded-series-count-twice.md)
 - [Copying a large result stalled every other query](copying-a-large-result-stalled-the-others.md)
 - [`count_values` judged the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
+- [One count_values took nine gigabytes while hosts were missing](counting-values-copied-a-label-for-each-point.md)
 - [The coverage of a join was worked out outside the request's budget](coverage-outside-the-budget.md)
 - [`vouch backup --check` passed a backup that could not be restored](damaged-backup-called-whole.md)
 - [One damaged small file kept a server down](damaged-identity-kept-a-server-down.md)
@@ -345,6 +346,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
 - [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)
 - [`vouch verify` passed a sum that was off](verify-passed-a-sum-that-was-off.md)
+- [Views that make long labels took gigabytes together](views-that-grow-labels-took-gigabytes.md)
 - [Planned queries with long windows made a small server refuse new series](window-caches-refused-series.md)
 - [What many operands withheld took memory outside the request's budget](withholding-was-outside-the-budget.md)
 - [A server that had been suspended called a stale answer fresh](woken-server-went-by-the-old-time.md)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -56,10 +57,13 @@ func isCountValues(e parser.Expr) bool {
 	return ok && a.Op == parser.COUNT_VALUES
 }
 
-// A valueStep is one group of count_values at one step.
+// A valueGroup is one group of count_values. Each text is kept once, since it may be long and have any number of points.
+type valueGroup struct{ rest, value unique.Handle[string] }
+
+// A valueStep is such a group at one step.
 type valueStep struct {
-	group string
-	at    int64
+	valueGroup
+	at int64
 }
 
 // A contribution is what missing producers give to one.
@@ -80,7 +84,8 @@ func (r *Rule) byValue(agg *parser.AggregateExpr, missing []Withheld, least floa
 	}
 	counts, err := evaluate(agg, g, nil)
 	for _, s := range counts {
-		group := s.Metric.String()
+		group := valueGroup{unique.Make(otherLabels(agg, s.Metric).String()), unique.Make(s.Metric.Get(text(agg.Param)))}
+		var pattern Pattern
 		for _, p := range s.Floats {
 			t, found := given[valueStep{group, p.T}]
 			if !found {
@@ -89,9 +94,10 @@ func (r *Rule) byValue(agg *parser.AggregateExpr, missing []Withheld, least floa
 			// The complete producers are taken to have as many members each as the missing ones.
 			complete := (max(0, int(p.F)-t.members)*t.producers + t.members - 1) / t.members
 			if !covered(complete, t.producers, least) {
-				pattern := patternOf(s.Metric)
-				if !agg.Without {
-					pattern = pattern.spelled(agg.Grouping)
+				if pattern == nil && agg.Without {
+					pattern = patternOf(s.Metric)
+				} else if pattern == nil {
+					pattern = patternOf(s.Metric).spelled(agg.Grouping)
 				}
 				withheld = append(withheld, Withheld{Pattern: pattern, From: p.T, To: p.T, Coverage: share(complete, t.producers), Since: p.T, Changed: p.T})
 			}
@@ -117,15 +123,23 @@ func producersOf(groups []Withheld, producerLabel string) (all []string) {
 func (r *Rule) sortOut(agg *parser.AggregateExpr, members promql.Matrix, missing Index) map[valueStep]contribution {
 	producer := func(s promql.Series) string { return s.Metric.Get(r.producerLabel) }
 	slices.SortFunc(members, func(a, b promql.Series) int { return strings.Compare(producer(a), producer(b)) })
-	given := map[valueStep]contribution{}
+	given, name := map[valueStep]contribution{}, text(agg.Param)
+	keepsValue := !agg.Without || !slices.Contains(agg.Grouping, name) && !schema.IsMetadataLabel(name)
 	for _, s := range members {
 		var spans []Withheld
 		missing.Covering(s.Metric, func(w Withheld) { spans = append(spans, w) })
+		if spans == nil {
+			continue
+		}
+		rest := unique.Make(otherLabels(agg, s.Metric).String())
 		add := func(at int64, value string) {
 			if !slices.ContainsFunc(spans, func(w Withheld) bool { return w.From <= at && at <= w.To }) {
 				return
 			}
-			key := valueStep{valueGroup(agg, s.Metric, value).String(), at}
+			if !keepsValue {
+				value = ""
+			}
+			key := valueStep{valueGroup{rest, unique.Make(value)}, at}
 			t := given[key]
 			if id := producer(s); id == "" || id != t.last { // A member without one stands for many.
 				t.producers, t.last = t.producers+1, id
@@ -133,22 +147,22 @@ func (r *Rule) sortOut(agg *parser.AggregateExpr, members promql.Matrix, missing
 			t.members++
 			given[key] = t
 		}
-		for i := 0; spans != nil && i < len(s.Floats); i++ {
-			add(s.Floats[i].T, strconv.FormatFloat(s.Floats[i].F, 'f', -1, 64))
+		for _, p := range s.Floats {
+			add(p.T, strconv.FormatFloat(p.F, 'f', -1, 64))
 		}
-		for i := 0; spans != nil && i < len(s.Histograms); i++ {
-			add(s.Histograms[i].T, s.Histograms[i].H.String())
+		for _, p := range s.Histograms {
+			add(p.T, p.H.String())
 		}
 	}
 	return given
 }
 
-// valueGroup returns the labels of the result that counts a member.
-func valueGroup(agg *parser.AggregateExpr, member labels.Labels, value string) labels.Labels {
-	b := labels.NewBuilder(labels.NewBuilder(member).Set(text(agg.Param), value).Labels())
+// otherLabels returns those of the result that counts a member, but for the value. A result is its own member.
+func otherLabels(agg *parser.AggregateExpr, member labels.Labels) labels.Labels {
+	b := labels.NewBuilder(member).Del(text(agg.Param))
 	if agg.Without {
 		schema.Metadata{}.SetToLabels(b.Del(agg.Grouping...))
 		return b.Labels()
 	}
-	return b.Keep(append(slices.Clip(agg.Grouping), text(agg.Param))...).Labels()
+	return b.Keep(agg.Grouping...).Labels()
 }

@@ -1,6 +1,7 @@
 package coverage_test
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -75,5 +76,31 @@ func TestCountingValuesFromSummariesAloneReadsNoRawSamples(t *testing.T) {
 		if got := describe(f.Ask(expr, querytest.At(f.Now()), querytest.From(certificate.Summary))); got != want {
 			t.Errorf("%s: got %s, want %s", expr, got, want)
 		}
+	}
+}
+
+func TestJudgingCountsCopiesNoLabelForEachPoint(t *testing.T) {
+	f := playing(t, 10, func(at int, say func(string, ...any)) {
+		for i := range 4 {
+			if i > 1 || at < 5 {
+				say(`version{instance="h.%d"} %d`, i, i/2)
+			}
+		}
+	})
+	const steps, nameBytes = 500, 40_000
+	expr, g := `count_values("`+strings.Repeat("v", nameBytes)+`", version)`, engine.Grid{Start: f.Now() - steps, End: f.Now(), Step: 1}
+	allocated := func(least float64) (bytes int64, withheld int) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		a, err := f.Ask(expr, g, querytest.From(certificate.Exact), querytest.MinCoverage(least))
+		runtime.ReadMemStats(&after)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return int64(after.TotalAlloc - before.TotalAlloc), len(a.Withheld)
+	}
+	unjudged, _ := allocated(0)
+	if judged, withheld := allocated(0.5); withheld == 0 || judged > unjudged*5/2 {
+		t.Errorf("it withholds %d groups, and takes %d MiB against %d", withheld, judged>>20, unjudged>>20)
 	}
 }
