@@ -200,6 +200,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The two sources could differ with nothing wrong, and the canary would page](honest-sources-differed.md)
 - [Two hosts could make up a receipt, and one host's true receipt was not believed](hosts-made-up-receipts.md)
 - [Nothing warned that the hosts' tokens were about to expire](hosts-tokens-expired-unannounced.md)
+- [Hosts that had only one operand of a join made its group look complete](hosts-with-one-operand-made-a-group-complete.md)
 - [Connections that declared a body and sent none kept out every writer](idle-uploads-keep-out-writers.md)
 - [Most of a slow job's imported history was withheld for good](import-guesses-intervals.md)
 - [An import paged for targets that had left days ago](import-pages-for-the-past.md)

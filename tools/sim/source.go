@@ -138,7 +138,11 @@ func (s *source) produce() bool {
 		}
 		sample := stream.Sample{Labels: series.Labels, T: s.now, F: v, Stamped: s.stamped(series)}
 		if sample.Stamped {
-			sample.T -= s.between(1, s.Every/3)
+			early := s.between(1, s.Every/3)
+			// Until a scrape has shown that the target dates its samples, one that is missed is due at its scrape.
+			if s.dated || !s.failing && s.owner().collector != nil {
+				sample.T -= early
+			}
 		}
 		series.Add(sample.T, v)
 		r.samples = append(r.samples, sample)

@@ -32,6 +32,7 @@ type quirks struct {
 
 	began    int64 // the time of its first samples
 	imported bool
+	dated    bool       // a scrape has had its own timestamps
 	reloaded bool       // its next scrape has another turn
 	turning  bool       // and that has yet to come
 	loop     *collector // that made its last scrape in this turn
@@ -88,6 +89,7 @@ func (s *source) account(samples []stream.Sample) {
 			scrape.Samples = append(scrape.Samples, stream.Sample{Labels: series.Labels, T: s.now, F: produced.Stale})
 		}
 	}
+	s.dated = s.dated || !failed
 	if !failed || len(s.scraped) == 0 {
 		s.scraped = has
 	}
@@ -149,7 +151,7 @@ func (s *source) importHistory() bool {
 	for i, series := range s.read()[:3] {
 		var points []promql.FPoint
 		end := s.began
-		if s.stamped(series) { // Prometheus kept the target's timestamps too. Nothing else would show that the next may come before its scrape.
+		if s.stamped(series) && s.began%2 == 0 { // Prometheus may have kept the target's timestamps too.
 			end -= s.Every / 3
 		}
 		for t := end - 10*minute; t < end; t += s.Every {

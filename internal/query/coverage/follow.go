@@ -50,6 +50,7 @@ type join struct {
 	other    *hop      // the other operand's
 	partners []source  // its selectors
 	within   bool      // a series matches only those of its own producer
+	personal bool      // it matches on a label such as pod, so a total by that is of few producers
 }
 
 func newHop(parent, child parser.Expr, next *hop) *hop {
@@ -74,14 +75,18 @@ func newHop(parent, child parser.Expr, next *hop) *hop {
 // joinOf returns nil if an operand's own labels say all that can be known of its results.
 func joinOf(b *parser.BinaryExpr, left bool, other parser.Expr) *join {
 	m := b.VectorMatching
-	switch {
-	case b.Op == parser.LOR && !left, b.Op == parser.LUNLESS && left, fills(b), !listed(other):
-		return nil
-	case len(m.MatchingLabels)+len(m.Include) == 0:
+	if !needs(b, left, other) || len(m.MatchingLabels)+len(m.Include) == 0 {
 		return nil
 	}
 	matched := project(m.On, m.MatchingLabels...)
-	return &join{key: func(p Pattern) Pattern { return matched(drop(m.Include...)(p)) }}
+	return &join{key: func(p Pattern) Pattern { return matched(drop(m.Include...)(p)) },
+		personal: m.On && slices.ContainsFunc(m.MatchingLabels, personal.MatchString)}
+}
+
+// needs reports whether what an operand's series do depends on series of the other, which the catalogs have.
+func needs(b *parser.BinaryExpr, left bool, other parser.Expr) bool {
+	feedsAlone := b.Op == parser.LOR && !left || b.Op == parser.LUNLESS && left || fills(b)
+	return !feedsAlone && listed(other)
 }
 
 func fills(b *parser.BinaryExpr) bool {
@@ -215,7 +220,7 @@ func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
 		}
 		// A total over many producers bears alike on all that it is joined to, unless it takes labels from them.
 		_, named := t.find(f.producerLabel)
-		joined := h.join != nil && t.whole && (named || h.adds) && f.index(h) != nil
+		joined := h.join != nil && t.whole && (named || h.adds || h.join.personal) && f.index(h) != nil
 		// It is a result itself. Passing the hop says as much, if that leaves it all its labels, but its partners do not.
 		if h.hides && (joined || len(h.up(t.Pattern)) < len(t.Pattern)) {
 			if f.credit--; f.credit < 0 {

@@ -45,6 +45,8 @@ func TestADarkGroupIsWithheldHoweverItGetsItsLabel(t *testing.T) {
 		`sum by (team) (x * on (pod) group_left (team) max by (pod, team) (owner))`,
 		`sum by (team) (x * ignoring (instance, depot, team) group_left (team) owner)`,
 		`sum by (team) (owner and on (pod) x)`,
+		`sum by (team) (owner and on (pod) sum by (pod) (x))`,
+		`sum by (team) (owner * on (pod) group_left sum by (pod) (x))`,
 		`sum without (instance, pod, depot) (x * on (pod) group_left (team) owner)`,
 		`sum by (site) (label_join(x, "site", "", "unset", "depot"))`,
 		`sum by (site) (label_replace(x{depot="dark"}, "site", "dark", "", "") or label_replace(x{depot="lit"}, "site", "lit", "unset", ""))`,
@@ -81,6 +83,9 @@ func TestAHostThatLacksOneSideOfAJoinIsOneHostOfItsGroup(t *testing.T) {
 	}
 	// The hosts that have only the other side feed nothing.
 	f.want(`sum(rare * on (instance) group_left info)`, 0.9, "refused: incomplete")
+	for _, expr := range []string{`avg(rare / x)`, `sum(x and rare)`, `sum(x - x - rare)`, `sum(rare unless x offset 1h)`} {
+		f.want(expr, 0.9, "refused: incomplete")
+	}
 }
 
 func TestAScalarOfAWithheldGroupIsWithheld(t *testing.T) {

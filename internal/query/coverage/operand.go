@@ -148,6 +148,8 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 			if j := joinOf(b, i == 0, other); j != nil {
 				j.other, j.partners, j.within = hops[1-i], sides[1-i], own
 				hops[i].join, o.joins, o.relabels = j, true, o.relabels || !own
+			} else if own && b.Op != parser.LOR && needs(b, i == 0, other) {
+				setBeside(sides[i], sides[1-i])
 			}
 		}
 		if !own && b.VectorMatching.Card == parser.CardOneToMany {
@@ -157,6 +159,20 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 		}
 	}
 	return own
+}
+
+// setBeside is for operands that match on all their labels. Following each series to its partner would make the commonest
+// queries slow, but a producer that has only one of the two is no part of any group.
+func setBeside(sources, others []source) {
+	var selectors []roster.Selector
+	for _, s := range others {
+		selectors = append(selectors, s.selector)
+	}
+	for i, s := range sources {
+		if s.side == "" {
+			sources[i].selector = s.selector.Beside(selectors)
+		}
+	}
 }
 
 // setApart gives groups of their own to the sources before some place, unless they have them already.
@@ -295,7 +311,7 @@ func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 	}
 	s.selector.Missing(p.catalog, p.absence, series)
 	// With no aggregation, a refused series has no result to leave out, and must not take its namesakes' along.
-	if !s.selector.SelectsRefused(p.absence) || !o.merges && s.selector.Selects(p.catalog, nil) {
+	if !s.selector.SelectsRefused(p.absence) || !s.selector.Accompanied(p.catalog, p.absence) || !o.merges && s.selector.Selects(p.catalog, nil) {
 		return
 	}
 	groups, exact := s.refusedGroups(p.absence, o.merges)

@@ -63,6 +63,7 @@ var twinned = []string{
 	`sum by (instance) (label_replace(x, "instance", "$1", "instance", "(h.).*"))`, `max_over_time(sum by (depot) (y)[1m:10s])`,
 	`sum by (depot) (x) or on () vector(0)`, `sum(up)`, `sum(x{depot="d0"} or y @ 1800000200)`,
 	`sum by (instance) (x * on (depot) group_left max by (depot) (y))`, `sum by (code) (x and on (depot) y)`, `sum by (depot) (y or on (instance) x)`,
+	`sum by (depot) (x / y)`, `sum(z unless x)`,
 	`sum by (name) (label_replace(x, "name", "$1", "__name__", "(.*)"))`,
 }
 

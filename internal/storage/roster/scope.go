@@ -25,6 +25,7 @@ type Selector struct {
 	named    bool
 	slow     bool // its regular expressions may be
 	strict   bool
+	beside   [][]Selector // see Beside
 	timer    *meter.Timer // or nil
 }
 
@@ -57,8 +58,37 @@ func (s Selector) began(c *Catalog, e catalogEntry) int64 {
 	return 0
 }
 
+// Beside returns the selector as one that selects a catalog's series only if one of some others does too.
+func (s Selector) Beside(others []Selector) Selector {
+	const most = 4 // Each is a pass over the catalog. Without it, the selector only selects more.
+	if len(others) > most || len(s.beside) == most {
+		return s
+	}
+	others = slices.Clone(others)
+	for i := range others {
+		others[i].beside = nil
+	}
+	s.beside = append(slices.Clip(s.beside), others)
+	return s
+}
+
+// Accompanied reports whether what Beside asks for is in a catalog, or may be among the unlisted series of an absence, which may be nil.
+func (s Selector) Accompanied(c *Catalog, a *Absence) bool {
+	for _, others := range s.beside {
+		if !slices.ContainsFunc(others, func(o Selector) bool { return o.Has(c) || o.SelectsRefused(a) }) {
+			return false
+		}
+	}
+	return true
+}
+
 // String is the same for selectors that have the same matchers in the same order.
-func (s Selector) String() string { return fmt.Sprint(s.matchers) }
+func (s Selector) String() string {
+	if s.beside != nil {
+		return fmt.Sprint(s.matchers, s.beside)
+	}
+	return fmt.Sprint(s.matchers)
+}
 
 // each visits the series that the selector selects, until told to stop. Most producers fail on their common labels.
 func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)) {
@@ -69,6 +99,9 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 		} else if !s.timer.Tick() || !m.Matches(v) {
 			return
 		}
+	}
+	if !s.Accompanied(c, among) {
+		return
 	}
 	shapes := c.names.Shapes()
 	for i, e := range c.entries {
