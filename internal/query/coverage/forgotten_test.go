@@ -78,7 +78,7 @@ var overStories = []string{
 	`sum(x)`, `sum by (depot) (x)`, `sum by (depot) (rate(x[1m] offset 1m))`, `sum without (instance, pod) (x)`, `x`,
 	`sum by (site) (label_replace(x, "site", "s$1", "depot", "d(.*)"))`, `sum by (depot) (x) / count by (depot) (x)`,
 	`sum by (team) (x * on (pod) group_left (team) owner)`, `sum by (version) (x * on (instance) group_left (version) build)`,
-	`sum(x and on (pod) owner{team="t0"})`, `sum by (depot) (x / x offset 15s)`, `sum(x{depot="d0"} * x)`, `sum by (team) (owner and on (pod) sum by (pod) (x))`,
+	`sum(x and on (pod) owner{team="t0"})`, `sum by (depot) (x / x offset 15s)`, `sum(x{pod=~"p[0-2]"} * x)`, `sum by (team) (owner and on (pod) sum by (pod) (x))`,
 	`max_over_time(sum by (depot) (x)[1m:15s])`,
 }
 
