@@ -86,6 +86,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
+- [A failure seemed to be over when its collector restarted](a-restart-ended-a-failure.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)

@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -352,6 +353,59 @@ func TestASeriesEndsThoughItsCollectorLosesItsFolderTwice(t *testing.T) {
 		}
 		s.expectNamed("h", "")
 		s.expectMarkers("goes", 1)
+	})
+}
+
+// Each run marks a failing series anew, and remembers only that marker. The second run's dies with it.
+func TestAFailureGoesOnThoughItsCollectorsLastMarkerWasLost(t *testing.T) {
+	withSite(t, func(s *site) {
+		l := s.discover("15s", "/")
+		l.run(3, "x@pod", "goes@pod")
+		l.fail(2)
+		s.stop()
+		s.cluster.SetFault(shardtest.Away)
+		s.start()
+		l = s.discover("15s", "/")
+		l.interval = time.Second
+		l.fail(1)
+		s.stop()
+		segments, _ := filepath.Glob(filepath.Join(s.dir, "spool", "*", "*"))
+		for _, segment := range segments {
+			if err := os.Remove(segment); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.cluster.SetFault(shardtest.None)
+		s.start()
+		l = s.discover("15s", "/")
+		time.Sleep(14 * time.Second)
+		s.expectNamed("pod", "failing")
+		l.fail(2)
+		s.expectNamed("pod", "failing")
+		l.run(2, "x@pod")
+		s.expectNamed("pod", "")
+	})
+}
+
+// The targets' files are not synced, so a power cut can leave them as they were before the failure.
+func TestAFailureGoesOnThoughItsCollectorHasForgottenIt(t *testing.T) {
+	withSite(t, func(s *site) {
+		l, files, old := s.discover("15s", "/"), filepath.Join(s.dir, "targets"), t.TempDir()
+		l.run(3, "x@pod", "goes@pod")
+		err := os.CopyFS(old, os.DirFS(files))
+		l.fail(2)
+		s.stop()
+		if err = errors.Join(err, os.RemoveAll(files), os.Rename(old, files)); err != nil {
+			t.Fatal(err)
+		}
+		s.start()
+		l = s.discover("15s", "/")
+		time.Sleep(19 * time.Second)
+		s.expectNamed("pod", "failing")
+		l.fail(2)
+		s.expectNamed("pod", "failing")
+		l.run(2, "x@pod")
+		s.expectNamed("pod", "")
 	})
 }
 

@@ -268,7 +268,7 @@ func (r *Roster) hearFailing(in *Intake) {
 	case !r.mended() && in.batch.Kind == batch.Sequenced:
 		c.failing = append(c.failing[:0], told[:min(len(told), maxFailures)]...)
 	case r.mended():
-		if in.batch.Kind == batch.Sequenced {
+		if in.batch.Kind == batch.Sequenced && in.knowsFailures() {
 			c.failing = c.failing[:0]
 		}
 		c.failing = append(c.failing, told...)
@@ -276,6 +276,30 @@ func (r *Roster) hearFailing(in *Intake) {
 		c.failing = slices.Compact(c.failing)
 		c.failing = slices.Clone(c.failing[max(0, len(c.failing)-r.limits.MaxSeries):]) // Each has a series at least.
 	}
+}
+
+// knowsFailures reports whether the failures that a batch leaves out are over. A collector that has restarted may have forgotten
+// one, until it has had time to scrape. And each run marks a failing series anew, and knows the failure only by
+// that marker, which can be lost or re-dated. So a failure whose markers the shard lacks may stand for any that it has.
+func (in *Intake) knowsFailures() bool {
+	p, b, c := in.Producer, in.batch, in.stream
+	if len(c.failing) == 0 || slices.Equal(b.Failing, c.failing) {
+		return true
+	}
+	unseen, forgotten := map[int64]bool{}, false
+	for _, at := range b.Failing {
+		unseen[at] = true
+	}
+	for _, at := range b.Samples.Times {
+		delete(unseen, at)
+	}
+	p.eachOf(in.number, func(_ int32, s *series) {
+		if s.has(stale) {
+			delete(unseen, s.last)
+			forgotten = forgotten || s.status == failing && s.last < c.opened && b.Seal < c.opened+s.usual(firstInterval)+p.times.Overdue.Milliseconds()
+		}
+	})
+	return len(unseen) == 0 && !forgotten
 }
 
 // fails reports whether a collector has said that the stale markers at a time are those of a failure.
