@@ -169,9 +169,10 @@ func TestAnEndingThatCoincidesWithAnothersFailureIsNotNamed(t *testing.T) {
 	s.pushUp(batch.Batch{}, 60, "0")
 	s.MatchFailures()
 	s.until(65)
-	s.pushUp(batch.Batch{}, 65, "1")
-	s.until(100)
-	_, symptom := s.Ask(`sum(x)`, querytest.At(fromStart(100)), querytest.MinCoverage(1))
+	s.pushUp(batch.Batch{}, 65, "0")
+	s.until(70)
+	s.MatchFailures()
+	_, symptom := s.Ask(`sum(x)`, querytest.At(fromStart(65)), querytest.MinCoverage(1))
 	testkit.KnownIssue(t, "an-ending-in-the-millisecond-of-a-failure", symptom)
 }
 
@@ -193,4 +194,64 @@ func TestEachStandbysFirstZeroExplainsMarkers(t *testing.T) {
 	}
 	s.Backfill()
 	s.want(`sum(x)`, 100, "incomplete; ended absent")
+}
+
+// Two targets, in two shards, begin to fail as a series ends. Either may be its Pushgateway.
+func TestAnothersFailureIsHeldAgainstAMarkerUntilAllOfItsTimeHaveRecovered(t *testing.T) {
+	ids := map[byte]string{'a': "pushgateway", 'b': "pushgateway"}
+	for shard, target := range []byte("ab") {
+		for batch.ShardOf(ids[target], 2) != shard {
+			ids[target] += "0"
+		}
+	}
+	for story, failing := range map[string]bool{
+		"a0": true, "a0 a1": false, "b0 b1": false, "a0 as": false, "a0 restart a1": false, "b0 b1 restart": false,
+		"a0 b0 a1": true, "a0 b0 b1": true, "a0 b0 a1 restart": true, "a0 b0 a1 b1": false, "a0 b0 b1 restart a1": false,
+		"a0 a1 b0": true, "a0 a1 restart b0": true, "a0 a1 b0 b1": false, "a0 a1 wait b0": true, "a0 wait a1": false,
+	} {
+		t.Run(story, func(t *testing.T) {
+			s := newScene(t, `sum(x)`)
+			ending(s, 60)
+			s.until(65)
+			for step := range strings.FieldsSeq(story) {
+				switch up := "up{instance='" + ids[step[0]] + "'} "; {
+				case step == "restart":
+					s.Restart()
+					s.Backfill()
+				case step == "wait":
+					s.until(125)
+				case step[1] == '0':
+					s.send(&sender{}, 60, up+"0")
+				default:
+					s.send(&sender{}, 65, up+map[byte]string{'1': "1", 's': "stale"}[step[1]])
+				}
+				s.MatchFailures()
+			}
+			if sent := s.MatchFailures(); sent > 0 {
+				t.Errorf("the shards are told %d times more", sent)
+			}
+			s.until(190)
+			s.wantNamed(`sum(x)`, 62, true)
+			if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(190)), querytest.MinCoverage(1)); err != nil != failing {
+				t.Errorf("a strict sum gives %v", err)
+			}
+			s.until(400)
+			s.wantNamed(`sum(x)`, 400, failing)
+		})
+	}
+}
+
+// A scrape that fails marks all of its series.
+func TestAMarkerBesideValuesOfItsJobIsNoFailureOfAnother(t *testing.T) {
+	for job, want := range map[string]int{"same": 0, "other": 1} {
+		t.Run(job, func(t *testing.T) {
+			s, stays := newScene(t), "y{instance='a',job='"+job+"'} 1\n"
+			s.pushAt(stays+"x{instance='a',job='same'} 1", 45, 50, 55)
+			s.pushAt(stays+"x{instance='a',job='same'} stale", 60)
+			s.pushUp(batch.Batch{}, 60, "0")
+			if sent := s.MatchFailures(); sent != want {
+				t.Errorf("the shards were told %d times", sent)
+			}
+		})
+	}
 }

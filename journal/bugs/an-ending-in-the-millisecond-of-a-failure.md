@@ -5,6 +5,10 @@ If scrapes are spread evenly, that befalls one such ending in 1,000 for each tar
 
 **Cause.** The time is [all that connects](pushgateway-failure-through-two-gateways.md) a Pushgateway's `up` with its series.
 
-**Fix.** None is possible while the failure lasts: a Pushgateway that fails sends the same, and a sum without its series would be clean. The naming could end when the target recovers, but shards publish only when failures begin.
+**Fix.** In part. Shards now also publish when their targets recover. Once all that began to fail at that time have, a server tells the marker's shard, and the series ends as one with an `up` of its own does: it is named for 5 more minutes, and counts against no group. Another failure of that time that turns up later undoes this.
+Servers also no longer connect a marker that comes beside a value of the same producer, job and time, since a scrape that fails marks all of its series.
+No fix is possible while the failure lasts: a Pushgateway that fails sends the same, and a sum without its series would be clean. Labels cannot narrow it, as `honor_labels` and relabeling may replace any. The naming still lasts until retirement if the failure lasts over two hours, or its zeros came late or from a standby.
 
-**Test.** `TestAnEndingThatCoincidesWithAnothersFailureIsNotNamed`, which is expected to fail.
+**Test.** `TestAnothersFailureIsHeldAgainstAMarkerUntilAllOfItsTimeHaveRecovered` and `TestAMarkerBesideValuesOfItsJobIsNoFailureOfAnother`. `TestAnEndingThatCoincidesWithAnothersFailureIsNotNamed` is expected to fail.
+
+**Cost.** It takes format 5, in which a server's push may say how long such a failure has lasted.

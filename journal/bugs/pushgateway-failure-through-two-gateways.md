@@ -8,4 +8,4 @@
 
 **Test.** `TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway` and `TestAPushgatewaysFailureIsNamedThroughTwoGateways`.
 
-**Cost.** It takes format 5, and a shard keeps 16,384 of each. A pushed series with no `up` of its own that ends in the very millisecond in which any pushed target begins to fail is [named as failing](an-ending-in-the-millisecond-of-a-failure.md) until it is retired. That held only within one gateway, and now holds across the fleet.
+**Cost.** It takes format 5, and a shard keeps 16,384 of each. A pushed series with no `up` of its own that ends in the very millisecond in which any pushed target begins to fail is [named as failing](an-ending-in-the-millisecond-of-a-failure.md) until that target recovers. That held only within one gateway, and now holds across the fleet.

@@ -87,7 +87,7 @@ func (b *update) encode(after uint64, has []published) Delta {
 	if b.mended {
 		putOutages(&e.Encbuf, b.outages)
 		putLosses(&e.Encbuf, b.lost)
-		putTimes(&e.Encbuf, b.began, b.clock)
+		putListed(&e.Encbuf, b.began, b.clock)
 		putRevisedMinutes(&e.Encbuf, b.minutes)
 	}
 	e.PutUvarint(len(b.metadata))

@@ -44,8 +44,10 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 		p.failures = append(p.failures, failure{up, from, to, r.clock, !in.speaksOfOthers()})
 		change(from, to)
 		r.reopenRefused(p, from)
-		if !up.IsEmpty() {
-			r.listFailure(in, from)
+		if !up.IsEmpty() && to == batch.Forever {
+			r.listFailure(in, listedFailure{from, to, up.Hash()})
+		} else if !up.IsEmpty() { // Other late zeros may prolong it.
+			r.listFailure(in, listedFailure{from: from, to: batch.Forever})
 		}
 	}
 	var open map[labels.Labels]int
@@ -78,6 +80,7 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			case sample.T <= s.last:
 			case fails && !sample.isZero():
 				p.failures[current].to, p.failures[current].heard, fails = sample.T, r.clock, false
+				r.listFailure(in, listedFailure{p.failures[current].from, sample.T, up.Hash()})
 			case fails && s.status == ended: // It was given up too soon, and so were its series.
 				change(p.failures[current].from, batch.Forever)
 			case !fails && sample.isZero():
@@ -92,12 +95,18 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 		}
 	}
 	if in.batch.Kind == batch.Push {
-		for _, t := range slices.Concat(in.batch.Failing[:min(len(in.batch.Failing), maxFailures)], in.standbyFailures(open)) {
+		word := in.batch.Failing[:min(len(in.batch.Failing), maxFailures)]
+		for n, t := range slices.Concat(word, in.standbyFailures(open)) {
 			told := func(f failure) bool { return f.up.IsEmpty() && f.from == t }
 			if batch.Never < t && t <= r.clock+r.limits.Ahead.Milliseconds() && !slices.ContainsFunc(p.failures, told) {
 				add(labels.EmptyLabels(), t, batch.Forever)
 			}
-			r.unlistEnding(p, t)
+			if n < len(word) && in.speaksOfOthers() {
+				r.listEnding(bareEnding{t, p.ID, r.clock, batch.Forever})
+			}
+		}
+		for _, t := range r.hearRecoveries(in) {
+			change(t, batch.Forever)
 		}
 	}
 	if unordered {

@@ -84,7 +84,7 @@ func (r *Roster) elect(in *Intake) {
 			}
 			// Each replica meets a failure at a scrape of its own, and only that leaves markers.
 			if state.has(isUp) && s.isZero() && state.standbyDown != tag && r.mended() {
-				r.listFailure(in, s.T)
+				r.listFailure(in, listedFailure{from: s.T, to: batch.Forever})
 				state.standbyDown = tag
 			}
 			return true

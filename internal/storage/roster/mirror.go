@@ -69,7 +69,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 	if mended {
 		b.outages = readOutages(&d.Decoder)
 		b.lost = readLosses(&d.Decoder)
-		b.began = readTimes(&d.Decoder, b.clock)
+		b.began = readListed(&d.Decoder, b.clock)
 		b.minutes = readRevisedMinutes(&d.Decoder)
 	}
 	for range d.Count() {

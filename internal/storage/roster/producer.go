@@ -169,7 +169,8 @@ func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.
 func (r *Roster) tidy(p *Producer) {
-	if p.state == Absent && slices.ContainsFunc(p.series, func(s series) bool { return s.status == overdue }) {
+	recovered := r.mended() && p.hasOthersRecovered()
+	if p.state == Absent && slices.ContainsFunc(p.series, func(s series) bool { return s.status == overdue || s.status == failing && recovered }) {
 		r.review(p, false)
 	}
 	r.forget(p)

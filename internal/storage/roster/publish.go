@@ -95,7 +95,7 @@ type update struct {
 	deletions   []deletion
 	outages     []batch.Span    // all of them, if they have changed
 	lost        losses          // all of them
-	began       []int64         // the times at which pushed targets began to fail
+	began       []listedFailure // the failures of pushed targets that have begun or ended
 	minutes     []revisedMinute // all of them, if they have changed
 }
 

@@ -71,7 +71,11 @@ func (r *Roster) review(p *Producer, news bool) {
 	}
 	switch {
 	case p.active == 0 && len(p.series) > 0:
-		r.retire(p, p.through)
+		at := p.through
+		if r.mended() && p.hasOthersRecovered() { // It has sent nothing since its markers, and yet is missing for as long as that failure lasted.
+			at = max(at, lastMissing(r.noted))
+		}
+		r.retire(p, at)
 		return
 	case p.state == Retired:
 		r.setState(p, Absent)

@@ -80,8 +80,8 @@ type Roster struct {
 	described   []batch.Metadata
 	undescribed []batch.Metadata
 	deleting    []deletion
-	began       []int64     // see elsewhere.go
-	items       []published // its memory, for the next
+	began       []listedFailure // see elsewhere.go
+	items       []published     // its memory, for the next
 
 	mu           sync.RWMutex   // guards what follows, and the published fields of each Producer
 	largeHosts   map[string]int // their bytes, for FindFullHosts
@@ -103,7 +103,7 @@ type Roster struct {
 	deletions    []deletion // never empty once there is a publication
 	shownOutages []batch.Span
 	shownMinutes []revisedMinute
-	shownBegan   []int64 // in order, like the next
+	shownBegan   []listedFailure // in order, like the next
 	bareEndings  []bareEnding
 	deltas       deltaLog
 	index        index

@@ -18,12 +18,12 @@ const (
 // matchFailures tells this server's shards of the stale markers that a failure in any shard explains. Each replica's
 // server may do so, since a shard takes the news once.
 func (s *Store) matchFailures(ctx context.Context) {
-	var rosters []*roster.Roster
+	rosters := make([]*roster.Roster, len(s.handles))
 	for round := 0; pause.For(ctx, matchEvery); round++ {
-		rosters = rosters[:0]
-		for _, r := range *s.readers.Load() {
+		clear(rosters)
+		for i, r := range *s.readers.Load() {
 			if r != nil {
-				rosters = append(rosters, r.Roster())
+				rosters[i] = r.Roster()
 			}
 		}
 		since := s.cfg.Clock.Now().Add(-recentEndings).UnixMilli()
@@ -32,6 +32,9 @@ func (s *Store) matchFailures(ctx context.Context) {
 		}
 		var encoded [][]byte
 		for _, r := range rosters {
+			if r == nil {
+				continue
+			}
 			for _, b := range r.FailedElsewhere(rosters, since) {
 				encoded = append(encoded, b.AppendTo(nil))
 			}

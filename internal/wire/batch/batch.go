@@ -58,7 +58,7 @@ type Batch struct {
 	Seal     int64      // this epoch will send no further sample at or before this time
 	Held     int64      // how far a scrape that is due or in flight holds the seal back
 	Nonce    uint64     // that opened the epoch, or 0. Another cluster may have given out the same epoch
-	Lost     []Span     // times whose samples the collector dropped unsent
+	Lost     []Span     // times whose samples the collector dropped unsent. In a server's Push, how long the failures that it told of have lasted
 	Failing  []int64    // the times of the stale markers that scrapes left which are still failing. A Resend has them too. A gateway may say so in a Push
 	Plan     uint64     // the plan version that the collector runs
 	Since    int64      // the partials saw every sample of this epoch that they read after this time
