@@ -112,6 +112,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A template's loops could hold up its rule for ever](a-template-could-run-for-ever.md)
 - [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)
 - [A failed scrape of a third replica passed for an ending](a-third-replicas-failure-was-an-ending.md)
+- [A token with more connections than its share kept a port from taking new ones](a-token-over-its-share-held-up-newcomers.md)
 - [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
 - [A reboot in mid-move and one lost disk stopped a log until `vouch recover`](a-vote-given-up-after-a-reboot.md)
 - [A server that woke from a suspension made a collector drop its spool](a-woken-server-made-collectors-drop-their-spools.md)

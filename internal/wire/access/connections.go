@@ -94,6 +94,17 @@ func (cs *connections) behind() bool {
 	return cs.anonymousBytes > cs.maxAnonymousBytes/4*3 && cs.anonymous.Front().Value.(*connection).awaitsReply()
 }
 
+// inTheWay reports whether an anonymous connection had better end with its reply. Newcomers wait for those whose token has
+// no place among the known, and so would wait for ever if those could go on asking.
+func (c *connection) inTheWay() bool {
+	if c == nil || c.known.Load() {
+		return false
+	}
+	c.of.mu.Lock()
+	defer c.of.mu.Unlock()
+	return c.holder != Grant{} && c.of.anonymousBytes > c.of.maxAnonymousBytes/4*3
+}
+
 // awaitsReply follows a request from the kernel to its handler, in that order, so that one that moves on is not missed.
 // A stranger has only one turn, or its requests could follow one another for ever. The caller holds the lock.
 func (c *connection) awaitsReply() bool {

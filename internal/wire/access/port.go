@@ -88,13 +88,17 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 			holder = Grant{Role: Member}
 		}
 		conn, _ := r.Context().Value(connectionKey{}).(*connection)
+		known := err == nil && grant.Has(need) && conn.recognize(holder, administers)
+		if !known && conn.inTheWay() {
+			w.Header().Set("Connection", "close")
+		}
 		switch {
 		case err != nil && need != Anyone:
 			w.Header()["Www-Authenticate"] = challenges(r)
 			refuse(w, withoutBody(w, r), http.StatusUnauthorized, err)
 		case !grant.Has(need):
 			refuse(w, withoutBody(w, r), http.StatusForbidden, fmt.Errorf("this is a %s token, and the request needs %s", grant.Role, credentialFor[need]))
-		case err == nil && conn.recognize(holder, administers):
+		case known:
 			next.ServeHTTP(w, WithGrant(r, grant))
 		case need == Anyone:
 			next.ServeHTTP(w, WithGrant(withoutBody(w, r), grant))

@@ -224,3 +224,21 @@ func TestNoTokenTakesAllConnections(t *testing.T) {
 	f(Grant{Role: Read}, 60)
 	f(Grant{Role: Host, Producer: "b"}, 9)
 }
+
+// Otherwise it could keep a request under way for ever, and the port would take no newcomers.
+func TestATokenWithoutAPlaceIsSentAwayOnceNewcomersWouldWaitForIt(t *testing.T) {
+	p := newSmallPort(t)
+	token := p.read.current().token
+	for range 2 {
+		p.send(p.dial(), "/hold", token, "")
+		<-p.holding
+	}
+	for i := range 6 { // With its request, the last takes the pool past three quarters.
+		conn := p.dial()
+		p.send(conn, "/", token, "")
+		resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil || resp.StatusCode != http.StatusTooManyRequests || resp.Close != (i == 5) {
+			t.Fatalf("connection %d gets %+v, %v", i, resp, err)
+		}
+	}
+}
