@@ -43,6 +43,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
+- [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
 - [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)
 - [One flipped bit in a collector's label file deleted its whole spool](a-damaged-label-file-cost-the-spool.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)

@@ -149,7 +149,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	}
 	req.Header["Idempotency-Key"] = nil // lets the transport retry when an idle connection proves dead
 	r.tellTime(req.Header)
-	r.showReceipt(req.Header)
+	r.showReceipts(s, req.Header)
 	if cluster, _ := r.allegiance.get(); cluster != "" {
 		req.Header[batch.ClusterHeader] = []string{cluster}
 	}
@@ -177,7 +177,10 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 		return nil, fmt.Errorf("%s: %.200s", resp.Status, bytes.TrimSpace(reply))
 	}
 	s.heard()
-	r.keepReceipt(resp.Header.Get(batch.ReceiptHeader))
+	if receipt := resp.Header.Get(batch.ReceiptHeader); receipt != "" {
+		r.keepReceipt(receipt)
+		s.receipt.Store(receipt)
+	}
 	r.hearTime(resp.Header, time.Since(sent))
 	r.hearTurnover(resp.Header.Get(batch.TurnoverHeader))
 	return reply, nil

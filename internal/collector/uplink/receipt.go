@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -25,9 +26,13 @@ func (r *route) keepReceipt(receipt string) {
 	}
 }
 
-func (r *route) showReceipt(request http.Header) {
-	if receipt, ok := r.receipt.Load().(string); ok {
-		request[batch.ReceiptHeader] = []string{receipt}
+// showReceipts adds a server's own last one to the newest. Only a shard's owners can judge a receipt,
+// and a server of other shards may have come back first and given a newer one.
+func (r *route) showReceipts(s *server, request http.Header) {
+	for _, kept := range []*atomic.Value{&r.receipt, &s.receipt} {
+		if receipt, ok := kept.Load().(string); ok && receipt != request.Get(batch.ReceiptHeader) {
+			request.Add(batch.ReceiptHeader, receipt)
+		}
 	}
 }
 

@@ -24,6 +24,7 @@ const refreshEvery, ownersEvery = 2 * time.Minute, 5 * time.Second
 type server struct {
 	url       string
 	lastReply atomic.Pointer[time.Time]
+	receipt   atomic.Value // the last string that it gave
 }
 
 func (s *server) heard() { s.lastReply.Store(new(time.Now())) }

@@ -31,6 +31,7 @@ type network struct {
 	joined     []string // URLs, besides those of a, b and c
 	owners     [][]int  // by shard, if the cluster names them
 	relayed    int      // batches that came to a host which does not own their shard
+	shown      []string // the receipts of the last such request. Each is the name of the host that gave it
 	refusing   bool     // one of them said that senders had been turned away
 }
 
@@ -74,6 +75,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	c, owners, servers := n.conditions[req.URL.Host], n.owners, append([]string{"http://a", "http://b", "http://c"}, n.joined...)
 	if req.Method == http.MethodPost {
 		n.requests, n.refusing = append(n.requests, req.URL.Host), n.refusing || req.URL.Query().Has("refusing")
+		n.shown = req.Header.Values(batch.ReceiptHeader)
 	}
 	n.mu.Unlock()
 	if c.largeDelay > 0 && req.ContentLength > largeRequest {
@@ -121,6 +123,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 			}
 			verdicts = append(verdicts, batch.Verdict{Outcome: outcome, Seq: b.Seq})
 		}
+		w.Header().Set(batch.ReceiptHeader, req.URL.Host)
 		w.Header().Set(batch.TurnoverHeader, fmt.Sprint(len(servers)))
 		_, _ = w.Write(batch.AppendVerdicts(nil, verdicts))
 	}
@@ -433,6 +436,21 @@ func TestALostShardDoesNotDriveTheOthersFromTheirServer(t *testing.T) {
 			time.Sleep(time.Second)
 			if took := mustSave(t, u, 1); took >= silentAfter {
 				t.Fatalf("a batch took %s", took)
+			}
+		}
+	})
+}
+
+func TestAServerIsShownItsOwnReceiptThoughAnotherHasGivenANewer(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, own string) {
+		n.set(unready, own)
+		mustSave(t, u, 1)
+		other := n.take()[1]
+		n.set(unready, "a", "b", "c")
+		n.set(condition{}, own)
+		for seq, want := range [][]string{{other, own}, {own}} {
+			if mustSave(t, u, uint64(seq)); !slices.Equal(n.shown, want) {
+				t.Errorf("%s is shown %v, want %v", own, n.shown, want)
 			}
 		}
 	})

@@ -64,12 +64,17 @@ func (a *API) giveReceipt(c *call, receipt string) {
 	c.w.Header()[batch.ReceiptHeader] = []string{receipt}
 }
 
-// judgeReceipt reports whether the collector's last receipt has served its purpose.
+// judgeReceipt reports whether the collector's last receipts have served their purpose.
 func (a *API) judgeReceipt(r *http.Request, b *Backend) bool {
-	receipt, signature, _ := strings.Cut(r.Header.Get(batch.ReceiptHeader), ".")
-	return receipt == "" || b.Store.JudgeReceipt(receipt, func() bool {
-		return access.GrantOf(r.Context()).Has(access.Write) || a.Port.Credentials.MemberSigned(receipt, signature)
-	})
+	done, shown := true, r.Header.Values(batch.ReceiptHeader)
+	for _, signed := range shown[:min(len(shown), 2)] {
+		receipt, signature, _ := strings.Cut(signed, ".")
+		believed := func() bool {
+			return access.GrantOf(r.Context()).Has(access.Write) || a.Port.Credentials.MemberSigned(receipt, signature)
+		}
+		done = b.Store.JudgeReceipt(receipt, believed) && done
+	}
+	return done
 }
 
 // forOwnCluster refuses what a collector means for another cluster, whose server may have had this address.

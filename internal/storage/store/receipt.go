@@ -26,7 +26,7 @@ import (
 
 // A receipt says that a shard's log took a record between two times, by the cluster's clock.
 type receipt struct {
-	cluster, server uint64 // hashes of the cluster's name and of the server's URL
+	cluster, server uint64 // hashes of the cluster's name and of a URL at which it could be founded again
 	history         uint64 // the ID within the cluster
 	founded         int64  // tells apart the clusters that were restored from one another, which have one name
 	shard           uint64
@@ -38,7 +38,16 @@ func letterheadOf(cfg *Config) receipt {
 	h := cfg.Log.History()
 	id, _ := strconv.ParseUint(h.ID, 16, 64) // The log has written it so.
 	founded, _ := cfg.Log.Founded()
-	return receipt{cluster: xxhash.Sum64String(h.Cluster), server: xxhash.Sum64String(cfg.Peers()[cfg.Name]), history: id, founded: founded}
+	return receipt{cluster: xxhash.Sum64String(h.Cluster), server: xxhash.Sum64String(cfg.Peers()[founderFor(cfg.Name, cfg.Log.Members())]), history: id, founded: founded}
+}
+
+// founderFor returns a founder in place of a server that has joined, if one is left. Emptied founders know only their own addresses.
+func founderFor(name string, members []shardlog.Member) string {
+	founders := slices.DeleteFunc(slices.Clone(members), func(m shardlog.Member) bool { return m.Late })
+	if len(founders) == 0 || slices.ContainsFunc(founders, func(m shardlog.Member) bool { return m.Name == name }) {
+		return name
+	}
+	return founders[0].Name
 }
 
 func (r receipt) String() string {

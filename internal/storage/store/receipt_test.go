@@ -96,6 +96,13 @@ func TestAReceiptShowsThatAllFoundersHaveLostTheirDisks(t *testing.T) {
 	}
 }
 
+func TestAServerThatHasJoinedGivesReceiptsAtAFoundersAddress(t *testing.T) {
+	members := []shardlog.Member{{Name: "a", Late: true}, {Name: "b"}, {Name: "c"}}
+	if got := []string{founderFor("a", members), founderFor("c", members), founderFor("a", members[:1])}; !slices.Equal(got, []string{"b", "c", "a"}) {
+		t.Errorf("they are at those of %v", got)
+	}
+}
+
 func TestASilenceHoldsNoRecord(t *testing.T) {
 	var s silences
 	s.resume(1000)

@@ -42,7 +42,8 @@ func SplitRequest(body []byte) ([][]byte, error) {
 // each change, so that a collector learns of new servers before the last one that it knows has gone.
 const TurnoverHeader = "Vouch-Turnover"
 
-// ReceiptHeader comes with verdicts, and a collector sends the newest back with its requests. Only servers read it.
+// ReceiptHeader comes with verdicts, and a collector sends the newest back with its requests, and that server's own last as a second value.
+// Only servers read it.
 const ReceiptHeader = "Vouch-Receipt"
 
 // ClusterHeader names the cluster for which a collector means a request, which a server of any other refuses.
