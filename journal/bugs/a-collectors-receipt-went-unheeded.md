@@ -6,8 +6,7 @@ Or all disks are emptied, and the founders begin again, while the gateway was wr
 **Cause.** Only the owners of a shard can judge a receipt for it. Any other server passed over it and gave a new one, and the collector kept only the newest.
 And a new cluster knows a receipt of the old one by its giver's address, which for a server that had joined is none of the founders'.
 
-**Fix.** A collector also keeps each server's last receipt, and shows it to that server beside the newest. A server that has joined gives its receipts at a founder's address.
-Only the newest outlasts a restart of the collector.
+**Fix.** A collector also keeps each server's last receipt, and shows it to that server beside the newest. One that has given none is shown the receipt in `--dir`. A server that has joined gives its receipts at a founder's address.
 
 **Test.** `TestAServerIsShownItsOwnReceiptThoughAnotherHasGivenANewer` in `collector/uplink`, and `TestAServerThatHasJoinedGivesReceiptsAtAFoundersAddress` in `storage/store`.
 

@@ -1,11 +1,11 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"os"
 	"regexp"
-	"sync/atomic"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -26,11 +26,11 @@ func (r *route) keepReceipt(receipt string) {
 	}
 }
 
-// showReceipts adds a server's own last one to the newest. Only a shard's owners can judge a receipt,
-// and a server of other shards may have come back first and given a newer one.
+// showReceipts adds a server's own last one to the newest, or else the earlier process's. Only a shard's owners can judge
+// a receipt, and a server of other shards may have come back first and given a newer one.
 func (r *route) showReceipts(s *server, request http.Header) {
-	for _, kept := range []*atomic.Value{&r.receipt, &s.receipt} {
-		if receipt, ok := kept.Load().(string); ok && receipt != request.Get(batch.ReceiptHeader) {
+	for _, kept := range []any{r.receipt.Load(), cmp.Or(s.receipt.Load(), r.loadedReceipt.Load())} {
+		if receipt, ok := kept.(string); ok && receipt != request.Get(batch.ReceiptHeader) {
 			request.Add(batch.ReceiptHeader, receipt)
 		}
 	}
@@ -41,6 +41,7 @@ func (u *Uplink) LoadReceipt(file string) {
 	data, _ := os.ReadFile(file) // It is missing at the first start.
 	if plainReceipt.Match(data) {
 		u.first.keepReceipt(string(data))
+		u.loadedReceipt.Store(string(data))
 	}
 }
 

@@ -51,6 +51,7 @@ type Uplink struct {
 
 	retention          atomic.Int64
 	history            atomic.Value // a string
+	loadedReceipt      atomic.Value // likewise
 	authFailure        atomic.Pointer[authFailure]
 	counters           counters
 	producersPerServer atomic.Int64

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -443,9 +445,18 @@ func TestALostShardDoesNotDriveTheOthersFromTheirServer(t *testing.T) {
 
 func TestAServerIsShownItsOwnReceiptThoughAnotherHasGivenANewer(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, own string) {
+		file := filepath.Join(t.TempDir(), "receipt")
+		if err := os.WriteFile(file, []byte("earlier"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		u.LoadReceipt(file)
+		mustSave(t, u, 1)
 		n.set(unready, own)
 		mustSave(t, u, 1)
-		other := n.take()[1]
+		other := n.take()[2]
+		if want := []string{own, "earlier"}; !slices.Equal(n.shown, want) {
+			t.Errorf("%s, which has given none, is shown %v, want %v", other, n.shown, want)
+		}
 		n.set(unready, "a", "b", "c")
 		n.set(condition{}, own)
 		for seq, want := range [][]string{{other, own}, {own}} {
