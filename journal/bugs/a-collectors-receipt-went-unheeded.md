@@ -8,6 +8,6 @@ And a new cluster knows a receipt of the old one by its giver's address, which f
 
 **Fix.** A collector also keeps each server's last receipt, and shows it to that server beside the newest. One that has given none is shown the receipt in `--dir`. A server that has joined gives its receipts at a founder's address.
 
-**Test.** `TestAServerIsShownItsOwnReceiptThoughAnotherHasGivenANewer` in `collector/uplink`, and `TestAServerThatHasJoinedGivesReceiptsAtAFoundersAddress` in `storage/store`.
+**Test.** `TestAServerIsShownItsOwnReceiptThoughAnotherHasGivenANewer` in `collector/uplink`, `TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature` in `tools/e2e`, and `TestAServerThatHasJoinedGivesReceiptsAtAFoundersAddress` in `storage/store`.
 
 **Cost.** `Vouch-Receipt` has a second value in the first request after a change of server.

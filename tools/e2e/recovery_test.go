@@ -53,7 +53,7 @@ func TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature(t *test
 	c := harness.Up(t, "--secure", "--shards", "2")
 	certs(t, c.Credentials, "--hosts", "a,b")
 	// show saves a sample. The server gives a new receipt once it has done with the one that it is shown.
-	show := func(host, receipt string) (next string) {
+	show := func(host string, receipts ...string) (next string) {
 		credentials, err := access.Load(filepath.Join(c.Credentials, "hosts", host))
 		harness.Must(t, err)
 		harness.Eventually(t, func() error {
@@ -61,7 +61,7 @@ func TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature(t *test
 			b.Samples.Add(labels.FromStrings("__name__", "parcels", "instance", host), []promql.FPoint{{T: time.Now().UnixMilli()}}, nil)
 			req, err := http.NewRequestWithContext(t.Context(), "POST", c.Query[0]+"/internal/v1/batches", bytes.NewReader(batch.AppendRequest(nil, [][]byte{b.AppendTo(nil)})))
 			harness.Must(t, err)
-			req.Header.Set(batch.ReceiptHeader, receipt)
+			req.Header[batch.ReceiptHeader] = receipts
 			req.Close = true
 			resp, err := credentials.Client().Do(req)
 			if err != nil {
@@ -104,7 +104,7 @@ func TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature(t *test
 	if warnings := named(); strings.Contains(warnings, "may have lost samples") {
 		t.Fatal("two hosts have made up a loss: ", warnings)
 	}
-	show("a", signed)
+	show("a", show("a"), signed) // A newer one does not hide it.
 	harness.Eventually(t, func() error { return lacks(named(), "may have lost samples") })
 }
 

@@ -460,7 +460,8 @@ func TestAServerIsShownItsOwnReceiptThoughAnotherHasGivenANewer(t *testing.T) {
 		n.set(unready, "a", "b", "c")
 		n.set(condition{}, own)
 		for seq, want := range [][]string{{other, own}, {own}} {
-			if mustSave(t, u, uint64(seq)); !slices.Equal(n.shown, want) {
+			mustSave(t, u, uint64(seq))
+			if !slices.Equal(n.shown, want) {
 				t.Errorf("%s is shown %v, want %v", own, n.shown, want)
 			}
 		}
