@@ -31,7 +31,7 @@ var (
 	seed      = flag.Uint64("seed", 1, "of the queries")
 	memoryMiB = flag.Int("memory", 6<<10, "the MiB that one process may take")
 	limited   = flag.Bool("limited", false, "give the servers that bound as their --memory")
-	timed     = flag.Bool("timed", true, "fail if honest clients are slowed, which takes a quiet machine to judge")
+	timed     = flag.Bool("timed", true, "fail if honest clients are slowed even a little, which takes a quiet machine to judge")
 	planned   = flag.Bool("planned", true, "have hostile queries learned and declared too")
 )
 
@@ -44,6 +44,8 @@ const (
 	peace = 45 * time.Second
 	// Under attack, the median and the 99th percentile may be slowdown times those in peace, and leeway more.
 	slowdown, leeway = 3, 100 * time.Millisecond
+	// slowestMedian holds even on a busy machine.
+	slowestMedian = time.Second
 )
 
 var dashboard = []string{"sum by (code) (rate(load_total[1m]))", "max by (path) (load_total)", `rate(load_total{instance="host-3"}[1m])`}
@@ -191,6 +193,9 @@ func (p *report) compare(t *testing.T, usual *report) {
 	for what, pair := range map[string][2]*timings{"acks": {&p.acks, &usual.acks}, "refreshes": {&p.refreshes, &usual.refreshes}} {
 		if got := pair[0]; got.failed > 0 {
 			t.Errorf("%s, %d %s failed, the first with: %v", p.name, got.failed, what, got.first)
+		}
+		if got := pair[0].quantile(0.5); got > slowestMedian {
+			t.Errorf("%s, half of the %s took %s or more", p.name, what, got)
 		}
 		for _, share := range []float64{0.5, 0.99} {
 			if got, most := pair[0].quantile(share), slowdown*pair[1].quantile(share)+leeway; *timed && got > most {
