@@ -13,6 +13,7 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // playing returns a fleet that has pushed, at each of some steps, the series that a script gives for it.
@@ -288,5 +289,33 @@ func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
 	}
 	if got, _ := f.ask(expr, then); got != "big=38 -old" {
 		t.Errorf("it is %s", got)
+	}
+}
+
+func TestAHostThatComesBackMakesNoOutageGood(t *testing.T) {
+	for _, pod := range []string{"another", "first"} {
+		f := playing(t, 40, func(at int, say func(string, ...any)) {
+			if at < 15 || at > 19 {
+				say(`x{instance="dark"} 1`)
+			}
+			say(`y{instance="back"} 1`)
+			switch {
+			case at < 5:
+				say(`x{instance="back",pod="first"} 1`)
+			case at == 5:
+				say(`x{instance="back",pod="first"} stale`)
+			case at > 30:
+				say(`x{instance="back",pod=%q} 1`, pod)
+			}
+		})
+		var symptom error
+		if got, _ := f.ask(`sum(count_over_time(x[15s])) or vector(0)`, querytest.At(epoch+17*step.Milliseconds())); got != "refused: incomplete" {
+			symptom = fmt.Errorf("with the pod %s it is %s", pod, got)
+		}
+		if pod == "first" {
+			testkit.KnownIssue(t, "a-series-that-comes-back-makes-an-outage-good", symptom)
+		} else if symptom != nil {
+			t.Error(symptom)
+		}
 	}
 }

@@ -27,6 +27,7 @@ type story struct {
 type life struct {
 	born, dark, back, moved, left int
 	depots, teams                 [2]int
+	returns                       int  // to its first depot, with another series
 	dies                          bool // it leaves without stale markers
 }
 
@@ -34,12 +35,13 @@ func newStory(t *testing.T, rng *rand.Rand) *story {
 	s := &story{fleet: &fleet{Rig: querytest.New(t, 2, epoch), t: t}}
 	sometimes := func(at, otherwise int) int { return []int{at, otherwise}[rng.IntN(2)] }
 	for range 3 + rng.IntN(8) {
-		h := &life{born: sometimes(1+rng.IntN(20), 1), dark: sometimes(30+rng.IntN(30), 0), moved: sometimes(24+rng.IntN(56), 1e6), left: sometimes(90+rng.IntN(5), 1e6)}
+		h := &life{born: sometimes(1+rng.IntN(20), 1), dark: sometimes(30+rng.IntN(30), 0), moved: sometimes(24+rng.IntN(52), 1e6), left: sometimes(90+rng.IntN(5), 1e6)}
 		if h.dark > 0 {
 			if h.back = h.dark + 2 + rng.IntN(10); h.dark-4 <= h.moved && h.moved <= h.back+4 {
 				h.moved = h.back + 5
 			}
 		}
+		h.returns = sometimes(87, 1e6)
 		h.dies = rng.IntN(2) == 0
 		h.depots, h.teams = [2]int{rng.IntN(2), 2 + rng.IntN(2)}, [2]int{rng.IntN(2), 2 + rng.IntN(2)}
 		s.hosts = append(s.hosts, h)
@@ -58,6 +60,9 @@ func (s *story) play(steps int) {
 				if s.at < h.dark || s.at >= h.back {
 					fmt.Fprintf(&text, "x{instance='h%d',pod='p%[1]d',depot='d%d'} %s\nbuild{instance='h%[1]d',version='v%[4]d'} %[3]s\n", i, h.depots[n], value, h.teams[n])
 				}
+			}
+			if h.returns <= s.at && s.at < h.left {
+				fmt.Fprintf(&text, "x{instance='h%d',pod='again%[1]d',depot='d%d'} 1\n", i, h.depots[0])
 			}
 			if s.at == h.moved {
 				say(0, "stale")

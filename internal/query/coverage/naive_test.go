@@ -72,7 +72,8 @@ func (o twin) runs(g engine.Grid, span batch.Span) (runs [][2]int) {
 type doubt struct {
 	pattern   Pattern
 	absentees []*absence
-	complete  []int // where the other producers that feed it begin
+	complete  []int    // where the other producers that feed it begin
+	away      [][2]int // where one of those is not there after all
 }
 
 // An absence is an absentee's part in one group, as positions in the grid.
@@ -80,6 +81,7 @@ type absence struct {
 	of      *roster.Absentee
 	missing [][2]int
 	excused [][2]int // where it is missing after all if nobody is complete
+	away    [][2]int // where it is not complete in between
 	born    int      // before here it is not complete
 	gone    int      // from here on it is not complete, even where it is not missing
 }
@@ -97,9 +99,9 @@ func (o twin) after(g engine.Grid, t int64) int {
 func (o twin) born(g engine.Grid, c *roster.Catalog, group uint64) int {
 	first := -1
 	for _, s := range o.sources {
-		s.selector.Began(c, func(l labels.Labels, began int64) {
+		s.selector.Lifetimes(c, func(l labels.Labels, life batch.Span) {
 			o.groupsEver(&s, l, o.fleet.of(c), nil, func(p Pattern, during batch.Span) {
-				if at := max(o.after(g, began-1), stepAfter(g, during.From)); p.hash() == group && (first < 0 || at < first) {
+				if at := max(o.after(g, max(life.From, c.Born-1)), stepAfter(g, during.From)); p.hash() == group && (first < 0 || at < first) {
 					first = at
 				}
 			})
@@ -109,6 +111,22 @@ func (o twin) born(g engine.Grid, c *roster.Catalog, group uint64) int {
 		return o.after(g, c.Born-1)
 	}
 	return first
+}
+
+// away returns the stretches of g in which a producer had left a group that it came back to.
+func (o twin) away(g engine.Grid, c *roster.Catalog, group uint64) (runs [][2]int) {
+	var stays []batch.Span
+	o.eachStay(c, o.fleet.of(c), func(p Pattern, steps batch.Span) {
+		if p.hash() == group && !o.owns(p) {
+			stays = append(stays, steps)
+		}
+	})
+	for _, pause := range o.between(c, stays) {
+		if first, last := stepsIn(g, pause.From, pause.To); first <= last {
+			runs = append(runs, [2]int{first, last})
+		}
+	}
+	return runs
 }
 
 func stepAfter(g engine.Grid, t int64) int {
@@ -149,6 +167,9 @@ func (o twin) naiveWithhold(r *listing, replacements func() map[string]Replaceme
 		o.former(r, group, d, g)
 		o.excuse(d, replacements, g)
 		o.retired(r, group, d, g)
+		for _, a := range d.absentees {
+			a.away = o.away(g, a.of.Catalog, group)
+		}
 		before := len(withheld)
 		if withheld = d.judge(withheld, least, g); len(withheld) == before+1 {
 			results := unmarked(d.pattern).hash()
@@ -233,6 +254,7 @@ func (o twin) count(doubts map[uint64]*doubt, complete []*roster.Catalog, g engi
 		for _, group := range o.fed(c) {
 			if d := doubts[group]; d != nil {
 				d.complete = append(d.complete, o.born(g, c, group))
+				d.away = append(d.away, o.away(g, c, group)...)
 			}
 		}
 	}
@@ -246,7 +268,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 	edges := append([]int{g.Len()}, d.complete...)
 	for _, a := range d.absentees {
 		edges = append(edges, a.born, a.gone)
-		for _, m := range slices.Concat(a.missing, a.excused) {
+		for _, m := range slices.Concat(a.missing, a.excused, a.away, d.away) {
 			edges = append(edges, m[0], m[1]+1)
 		}
 	}
@@ -255,10 +277,12 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 	running := false
 	for i, at := range edges[:len(edges)-1] {
 		complete, missing := len(slices.DeleteFunc(slices.Clone(d.complete), func(born int) bool { return born > at })), 0
+		elsewhere := func(m [2]int) bool { return at < m[0] || m[1] < at }
+		complete -= len(slices.DeleteFunc(slices.Clone(d.away), elsewhere))
 		for _, a := range d.absentees {
 			if slices.ContainsFunc(a.missing, func(m [2]int) bool { return m[0] <= at && at <= m[1] }) {
 				missing++
-			} else if a.born <= at && at < a.gone {
+			} else if a.born <= at && at < a.gone && len(slices.DeleteFunc(slices.Clone(a.away), elsewhere)) == 0 {
 				complete++
 			}
 		}

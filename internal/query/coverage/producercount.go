@@ -144,18 +144,24 @@ func (t *producerCount) count(c *roster.Catalog, sign int) {
 	for g := range l.joined {
 		t.classOf(g).young += sign
 	}
+	for g := range l.away {
+		t.classOf(g).young += sign
+	}
 }
 
 // A lifetime says when a member was there. It is complete in a group only from its first sample there on, or else
 // a new host, or a new job on an old one, would make good an outage that was over before it started.
 type lifetime struct {
-	born   int64            // the last step before its first sample
-	joined map[*group]int64 // likewise, for the groups that it came to feed later
-	former map[*group]int64 // the last step at which it fed those that it has left
+	born   int64                   // the last step before its first sample
+	joined map[*group]int64        // likewise, for the groups that it came to feed later
+	former map[*group]int64        // the last step at which it fed those that it has left
+	away   map[*group][]batch.Span // the steps between leaving a group and feeding it again
 }
 
 func (t *producerCount) lifetimeOf(c *roster.Catalog, own *class) lifetime {
-	return lifetime{t.lastStep(c.Born - 1), t.joined(c), t.former(c, own)}
+	l := lifetime{born: t.lastStep(c.Born - 1), former: t.former(c, own)}
+	l.joined, l.away = t.joined(c)
+	return l
 }
 
 // from returns the step after which it feeds a group.
@@ -166,28 +172,52 @@ func (l lifetime) from(g *group) int64 {
 	return l.born
 }
 
-func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64) {
+func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64, away map[*group][]batch.Span) {
 	if !t.joins && !slices.ContainsFunc(t.sources, func(s source) bool { return s.selector.BeganSince(c, t.since(&s)) }) {
-		return nil
+		return nil, nil
 	}
-	joined = map[*group]int64{}
-	f := t.fleet.of(c)
-	for i := range t.sources {
-		s := &t.sources[i]
-		s.selector.Began(c, func(l labels.Labels, first int64) {
-			t.groupsEver(s, l, f, nil, func(pattern Pattern, during batch.Span) {
-				if t.owns(pattern) {
-					return
-				}
-				g, from := t.group(pattern), max(t.lastStep(first-1), during.From)
-				if was, known := joined[g]; !known || from < was {
-					joined[g] = from
-				}
-			})
+	fed := map[*group][]batch.Span{}
+	t.eachStay(c, t.fleet.of(c), func(pattern Pattern, steps batch.Span) {
+		if !t.owns(pattern) {
+			g := t.group(pattern)
+			fed[g] = append(fed[g], steps)
+		}
+	})
+	joined, away = map[*group]int64{}, map[*group][]batch.Span{}
+	for g, stays := range fed {
+		from := slices.MinFunc(stays, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) }).From
+		if from >= t.horizon && from != t.lastStep(c.Born-1) {
+			joined[g] = from
+		}
+		if pauses := t.between(c, stays); len(pauses) > 0 && pauses[len(pauses)-1].To >= t.horizon {
+			away[g] = pauses
+		}
+	}
+	return joined, away
+}
+
+// eachStay visits, for each of a producer's series, the groups that it has fed, and at which steps.
+func (o *operand) eachStay(c *roster.Catalog, f *follower, visit func(Pattern, batch.Span)) {
+	for i := range o.sources {
+		s := &o.sources[i]
+		s.selector.Lifetimes(c, func(l labels.Labels, life batch.Span) {
+			steps := batch.Span{From: o.lastStep(max(life.From, c.Born-1)), To: o.lastStep(life.To)}
+			o.groupsEver(s, l, f, nil, func(pattern Pattern, during batch.Span) { visit(pattern, overlap(steps, during)) })
 		})
 	}
-	maps.DeleteFunc(joined, func(_ *group, from int64) bool { return from < t.horizon || from == t.lastStep(c.Born-1) })
-	return joined
+}
+
+// between returns the steps at which a producer had left a group that it came back to, as a machine does that is
+// given a pod of the same namespace again. A series that soon follows another has taken over from that.
+func (o *operand) between(c *roster.Catalog, stays []batch.Span) (pauses []batch.Span) {
+	stays = union(stays, batch.Forever)
+	known := o.lastStep(o.sources[0].selector.KnownAfter(c))
+	for i := 1; i < len(stays); i++ {
+		if pause := (batch.Span{From: max(stays[i-1].To, known), To: stays[i].From}); pause.From+endingTogether < pause.To {
+			pauses = append(pauses, pause)
+		}
+	}
+	return pauses
 }
 
 // since returns the earliest time that a source reads at the steps from the horizon on.
@@ -235,18 +265,12 @@ func (t *producerCount) left(a *roster.Absentee) (fed map[*group]int64) {
 		return nil
 	}
 	fed = map[*group]int64{}
-	f := t.fleet.of(a.Catalog)
-	for i := range t.sources {
-		s := &t.sources[i]
-		s.selector.Lifetimes(a.Catalog, func(l labels.Labels, life batch.Span) {
-			t.groupsEver(s, l, f, nil, func(pattern Pattern, during batch.Span) {
-				g, to := t.group(pattern), min(t.lastStep(life.To), during.To)
-				if was, known := fed[g]; !known || was < to {
-					fed[g] = to
-				}
-			})
-		})
-	}
+	t.eachStay(a.Catalog, t.fleet.of(a.Catalog), func(pattern Pattern, steps batch.Span) {
+		g := t.group(pattern)
+		if was, known := fed[g]; !known || was < steps.To {
+			fed[g] = steps.To
+		}
+	})
 	maps.DeleteFunc(fed, func(_ *group, to int64) bool { return to >= t.lastStep(stopped) })
 	return fed
 }
@@ -263,6 +287,12 @@ func (t *producerCount) countLifetime(l lifetime, own *class, sign int) {
 	}
 	for g, to := range l.former {
 		t.classOf(g).timeline.add(batch.Span{From: l.from(g), To: to}, stepCount{complete: 1}, sign)
+	}
+	for g, pauses := range l.away {
+		_, former := l.former[g]
+		for i := 0; i < len(pauses) && (former || own.has(g)); i++ {
+			t.classOf(g).timeline.add(pauses[i], stepCount{complete: -1}, sign)
+		}
 	}
 }
 
@@ -380,8 +410,8 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 		return
 	}
 	carried := t.carried(a, lacks)
-	if replaced.By == nil && len(life.former)+len(life.joined)+len(left)+len(carried) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
-		t.trace(own, lacks, t.untilDown(feeds, lacks, batch.Forever), batch.Forever, a.StandsFor(), sign)
+	if replaced.By == nil && len(life.former)+len(life.joined)+len(life.away)+len(left)+len(carried) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+		t.trace(own, lacks, t.untilDown(feeds, lacks, batch.Forever), nil, batch.Forever, a.StandsFor(), sign)
 		return
 	}
 	groups := map[*group]batch.Span{} // with the steps at which it feeds them
@@ -409,7 +439,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 		if !carries {
 			since = batch.Forever
 		}
-		t.trace(t.classOf(g), here, t.untilDown(feeds, here, since), excused, a.StandsFor(), sign)
+		t.trace(t.classOf(g), here, t.untilDown(feeds, here, since), life.away[g], excused, a.StandsFor(), sign)
 		if excused != batch.Forever && len(here) > 0 && !t.remember(part{catalog: replaced.By}).has(g) && g.pattern.setsApart(a.Catalog, replaced.By) {
 			for _, m := range union(t.missing(here), batch.Forever) {
 				t.classOf(g).timeline.add(batch.Span{From: max(m.From, excused), To: m.To}, stepCount{replaced: 1}, sign)
@@ -460,8 +490,8 @@ func (c *class) has(g *group) bool {
 }
 
 // trace adds to a class's timeline the steps at which an absentee is missing, and the others of those that it
-// feeds, at which it is complete. After the step excused it is neither.
-func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused int64, producers, sign int) {
+// feeds and is not away at, at which it is complete. After the step excused it is neither.
+func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, away []batch.Span, excused int64, producers, sign int) {
 	gone := min(feeds.To, excused)
 	if len(lacks) > 0 {
 		c.lacking += sign * producers
@@ -476,10 +506,12 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused 
 			c.timeline.add(m, stepCount{back: 1}, sign)
 		}
 	}
-	done := batch.Never
 	for _, m := range missing {
-		c.timeline.add(batch.Span{From: max(done, feeds.From), To: min(m.From, gone)}, stepCount{complete: 1}, sign)
 		c.timeline.add(m, stepCount{missing: int32(producers)}, sign)
+	}
+	done := batch.Never
+	for _, m := range union(append(missing, away...), batch.Forever) {
+		c.timeline.add(batch.Span{From: max(done, feeds.From), To: min(m.From, gone)}, stepCount{complete: 1}, sign)
 		done = m.To
 	}
 	c.timeline.add(batch.Span{From: max(done, feeds.From), To: gone}, stepCount{complete: 1}, sign)

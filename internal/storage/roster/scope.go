@@ -50,6 +50,14 @@ func (s Selector) Strict(strict bool) Selector {
 	return s
 }
 
+// KnownAfter returns the time after which a producer has had only the series that its catalog has. A strict reader takes it to have them all.
+func (s Selector) KnownAfter(c *Catalog) int64 {
+	if s.strict {
+		return batch.Never
+	}
+	return c.forgotten
+}
+
 // began returns the time of a series' first sample, or 0 if it counts as having begun with its producer.
 func (s Selector) began(c *Catalog, e catalogEntry) int64 {
 	if first := int64(e.began) * 1000; s.strict || first > c.forgotten+startingTogether {
@@ -227,12 +235,7 @@ func (s Selector) Ended(c *Catalog, since int64, visit func(l labels.Labels, las
 	})
 }
 
-// Began visits the selected series with the times of their first samples, or of their producer's if they began with it.
-func (s Selector) Began(c *Catalog, visit func(l labels.Labels, first int64)) {
-	s.each(c, nil, func(i int) bool { visit(c.names.At(i), max(c.Born, s.began(c, c.entries[i]))); return true })
-}
-
-// CarriedOn is Began for the active series that are neither overdue nor failing.
+// CarriedOn visits the selected active series that are neither overdue nor failing, with the times at which they began.
 func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)) {
 	var stopped seriesSet
 	for _, a := range c.absences {
