@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // scraped sends a collector's batch that states its series' interval, as at a first scrape. A seal of 0 makes it one from a spool.
@@ -87,6 +88,28 @@ func TestASeriesThatGoesJustAfterItsSampleWasLostIsNamedForThat(t *testing.T) {
 	s := loseAPartAndForget(t, 1)
 	s.wantNamed(`sum(x)`, 380, false)
 	s.wantNamed(`sum(x)`, 170, true)
+}
+
+// The part of the scrape that was saved has a new series, and no up. The next run remembers nothing, and the series has gone.
+func TestASeriesThatOnlyAPartOfAScrapeHasIsEnded(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	c := &sender{series: "up{instance='a',job='j'} 1\nx{instance='a',job='j',pod='kept'} 1", every: 5, scrapes: true, stream: 1}
+	s.senders["c"] = c
+	s.until(60)
+	delete(s.senders, "c")
+	s.until(65)
+	s.scraped(c, 65, 60, "x{instance='a',job='j',pod='gone'} 1")
+	s.senders["c"] = &sender{series: c.series, every: 5, scrapes: true, stream: 2}
+	s.until(200)
+	a, err := s.Ask(`sum(x)`, querytest.At(s.Now()), querytest.MinCoverage(0))
+	if err != nil {
+		t.Fatal(err)
+	} else if a.Certificate.Producers.AbsentCount > 0 {
+		err = fmt.Errorf("%v names a healthy host", a.Value)
+	}
+	testkit.KnownIssue(t, "a-series-in-a-part-of-a-scrape", err)
+	s.until(420)
+	s.want(`sum(x)`, 420, "1")
 }
 
 // A spool that has been re-dated lacks the series that their targets date, and all notes on them. So x may have gone at any time in it.
@@ -332,7 +355,7 @@ func FuzzAForgetfulCollectorLeavesNoCleanAnswerShort(f *testing.F) {
 				}
 			}
 		}
-		if !c.divides {
+		if !c.divides { // Else a series may be named for five minutes, which is a known issue.
 			s.wantNamed(`sum(x)`, end-10, false)
 			s.want(`sum(x)`, end-10, "3")
 		}

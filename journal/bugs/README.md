@@ -13,6 +13,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
+- [A series that goes just after a scrape was saved in part can be named for five minutes](a-series-in-a-part-of-a-scrape.md)
 - [A series that comes back makes good an outage from the time when it was away](a-series-that-comes-back-makes-an-outage-good.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)
