@@ -59,3 +59,35 @@ func TestASeriesThatIsBackLaterThanItsTargetStaysNamedUntilThen(t *testing.T) {
 	s.wantNamed(`sum(x)`, 50, true)
 	s.wantNamed(`sum(x)`, 75, false)
 }
+
+// An export is held up until the next has come, which is the first without x. Later y ends too.
+func TestAnExportThatIsOvertakenDoesNotShowThatItsSenderSplitsThem(t *testing.T) {
+	const x, y, z = "x{instance='a'} 1\n", "y{instance='a'} 1\n", "z{instance='a'} 1"
+	s, exports := newScene(t), &sender{series: x + y + z, every: 10, stream: 1}
+	s.senders["a"] = exports
+	s.until(60)
+	clear(s.senders)
+	s.until(79)
+	s.senders["a"], exports.series = exports, y+z
+	s.until(80)
+	s.send(exports, 70, x+y+z)
+	s.until(150)
+	exports.series = z
+	s.until(200)
+	s.wantNamed(`sum(y)`, 200, false)
+}
+
+// Exports leave x out twice for equally long. But it was in two in a row between, so that is not its interval.
+func TestALostExportIsNamedJustAfterASeriesIsBack(t *testing.T) {
+	const x, z = "x{instance='a'} 1\n", "z{instance='a'} 1"
+	s := newScene(t)
+	for at := 10; at <= 280; at += 10 {
+		s.until(at)
+		if 50 < at && at < 130 || 140 < at && at < 220 {
+			s.send(&sender{stream: 1}, at, z)
+		} else if at != 230 {
+			s.send(&sender{stream: 1}, at, x+z)
+		}
+	}
+	s.wantNamed(`sum(x)`, 230, true)
+}

@@ -97,6 +97,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)
 - [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
 - [A series that only a collector's delayed request had was named for five minutes](a-series-in-a-delayed-request.md)
+- [A series that OTLP exports had in bursts passed for a slow one, and its losses were clean](a-series-that-came-in-bursts-passed-for-a-slow-one.md)
 - [A series that went just after its collector had lost its sample ended too early](a-series-that-goes-after-a-lost-sample.md)
 - [An outage was clean if its series was given up while its next sample was on the way](a-series-that-was-given-up-too-soon-was-clean.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
@@ -138,6 +139,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
 - [An outage just after a reload was named late](an-outage-just-after-a-reload.md)
+- [An OTLP export that was overtaken made its sender pass for one that splits them](an-overtaken-export-passed-for-a-split-one.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
 - [An upgrade of the chart that left out its rules removed them all](an-upgrade-of-the-chart-removed-every-rule.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)

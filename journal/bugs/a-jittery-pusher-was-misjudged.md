@@ -12,8 +12,9 @@
 
 **Cause.** Each gap was judged by the two before it, and at such a jitter one healthy gap can be twice as long as another.
 
-**Fix.** The roster fits a schedule to about the last 32 samples of such a series, and goes by that from the twelfth. A sample at the next turn lacks nothing before it. One at a later turn leaves a gap, which is taken back unless the next four keep to their turns. A series that is punctual, or jitters by a third or more, is judged as before.
+**Fix.** The roster fits a schedule to about the last 32 samples of such a series, and goes by that from the twelfth. A sample at the next turn lacks nothing before it. One at a later turn leaves a gap, which is taken back unless the next four keep to their turns. A series that is punctual, or jitters by a third or more, is judged as before, and so is one that never has twelve samples in a row.
+A first version took losses among those twelve for jitter, and then overlooked later ones of a punctual sender. Now they start the count again, and a gap that fits a punctual series' interval is never overruled.
 
-**Test.** `TestAPusherThatJittersIsNamedForItsLossesAndNothingElse` and `TestAPusherThatJittersAndSlowsDownIsNotNamedForGood`.
+**Test.** `TestAPusherThatJittersIsNamedForItsLossesAndNothingElse`, `TestAPunctualPusherThatLosesMuchIsNotTakenToJitter` and `TestAPusherThatJittersAndSlowsDownIsNotNamedForGood`.
 
 **Cost.** It takes format 5, and 20 bytes for each series of a pushed producer that has ever been off its schedule. A jittery sender that is once late by over half its interval is named until its next sample, and one that slows down by half or more for ten samples.

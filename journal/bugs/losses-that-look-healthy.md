@@ -5,7 +5,7 @@
 | the samples | what was lost | the healthy twin |
 | --- | --- | --- |
 | 25, 31.5, 35 | the one of 30, and 31.5 is an extra one | the scrape of 30 was late |
-| 14, 21.3, 28.7, 36 | one of four, with a jitter of over a quarter of the interval, or of over a tenth within its first twelve samples | a sender that sleeps after its work has slowed for a while |
+| 14, 21.3, 28.7, 36 | one of four, with a jitter of over a quarter of the interval, or of over a tenth before it has had twelve samples in a row | a sender that sleeps after its work has slowed for a while |
 | 25, 33, 38 | the one of 30, in a restart | a reload has moved the target's turn, as Prometheus's do |
 | 25, 35, 45, and ten more | every other | the interval is now 10 s |
 

@@ -468,8 +468,12 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 	if r.mended() { // One that is slower than the exports may simply have waited for the next.
 		onTime = min(onTime, s.usual(p.interval)+p.interval/2)
 	}
+	// An export that was held up says nothing of the next, which has overtaken it, and may rightly have left the series out.
+	heldUp := r.mended() && centisOf(r.clock-sample.T-p.interval/2) > s.lastDelay
 	if s.has(leftOut) && in.stream != nil && s.stream == in.number && gap <= onTime {
-		r.proveSplit(in) // It came on time after all.
+		if !heldUp {
+			r.proveSplit(in) // It came on time after all.
+		}
 	} else if s.has(leftOut) && s.status == ended && r.mended() && in.stream != nil && s.stream == in.number && !in.stream.splits {
 		p.unexplained.add(absenceSpan{Cause: Delayed, Span: s.missing(Gap, sample.T-1).Span, interval: s.interval()}, i)
 	}

@@ -49,7 +49,8 @@ func hasRoom(gap, interval int64) bool { return interval > 0 && gap >= 2*interva
 func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	p, s := in.Producer, &in.Producer.series[sample.Series]
 	gap := sample.T - s.last
-	if s.gaps[0] == 0 && !s.has(leftOut) { // It was only borrowed.
+	// It was only borrowed, or is the time for which exports left out a series that is no slow one after all.
+	if !s.has(leftOut) && (s.gaps[0] == 0 || in.stream != nil && s.alike == 0 && hasRoom(int64(s.former), s.interval())) {
 		s.former = 0
 	}
 	if s.former == 0 && !s.leavesPace(gap) || !r.mended() || s.has(leftOut) {

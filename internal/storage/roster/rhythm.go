@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"math/bits"
 	"sort"
 
@@ -45,7 +46,8 @@ func (y *rhythm) believed() bool {
 func (y *rhythm) follow(gap int64) (turns int64) {
 	interval, n := int64(y.interval), int64(y.samples)
 	gap = min(gap, maxGap) * fine
-	if n == 0 || n < believedAfter && (gap > 3*interval || gap < interval/3) || y.strays >= newPaceAfter {
+	// A loss among the first samples would pass for jitter, and make the interval too long.
+	if n == 0 || n < believedAfter && (4*gap > 7*interval || 9*gap < 4*interval) || y.strays >= newPaceAfter {
 		*y = rhythm{interval: int32(min(gap, maxSteadyInterval*fine)), samples: 2, tentative: y.tentative}
 		return 0
 	}
@@ -93,7 +95,8 @@ func (r *Roster) hasNextTurn(in *Intake, sample *Sample) bool {
 			y.strays = 0
 			r.settleTentative(in, i, true)
 		}
-		if !was.believed() || was.inTurn == 0 && !was.tentative { // The sample before must have been at a turn too.
+		atTurn := was.inTurn > 0 || was.tentative // The sample before must have been at one too.
+		if !was.believed() || !atTurn || s.isPunctualWith(gap) {
 			return false
 		}
 		p.recatalog = p.recatalog || s.slowed().ahead
@@ -111,6 +114,12 @@ func (r *Roster) hasNextTurn(in *Intake, sample *Sample) bool {
 		y.tentative = true
 	}
 	return false
+}
+
+// isPunctualWith reports whether a gap fits an interval that a series has kept closely, which says more than any rhythm.
+func (s *series) isPunctualWith(gap int64) bool {
+	interval := cmp.Or(int64(s.former), s.interval())
+	return (s.former != 0 || s.has(regular)) && interval > 0 && (gap+jitter(interval))%interval <= 2*jitter(interval)
 }
 
 func (r *Roster) settleTentative(in *Intake, i int32, confirmed bool) {

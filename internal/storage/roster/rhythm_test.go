@@ -81,3 +81,20 @@ func TestAPusherThatJittersAndSlowsDownIsNotNamedForGood(t *testing.T) {
 		}
 	}
 }
+
+func TestAPunctualPusherThatLosesMuchIsNotTakenToJitter(t *testing.T) {
+	for seed := range uint64(120) {
+		rng, turns := rand.New(rand.NewPCG(seed, 0)), evenTurns(start, 5000, 100)
+		turns[1] += 1000 // It gets a rhythm.
+		lost := make([]bool, len(turns))
+		for n := 8; n < len(turns)-1; n++ {
+			lost[n] = !lost[n-1] && rng.IntN(4) == 0
+		}
+		s, times := pushJittered(t, rng, turns, 0, func(n int) bool { return lost[n] })
+		for n := range lost {
+			if lost[n] && !s.namedBetween(times[n-1], times[n+1]) {
+				t.Errorf("seed %d: the loss of sample %d is clean", seed, n)
+			}
+		}
+	}
+}
