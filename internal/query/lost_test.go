@@ -12,6 +12,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
 )
 
@@ -91,7 +92,7 @@ func TestAPushedSeriesWhoseMarkerARestoreHasLostEndsSoon(t *testing.T) {
 	if err == nil && a.Value.(promql.Vector)[0].F != 1 {
 		t.Errorf("a sum has its last value: %v", a.Value)
 	}
-	testkit.KnownIssue(t, "a-restore-loses-a-pushed-marker", err)
+	testkit.KnownIssue(t, "a-restore-loses-a-pushed-marker", onlyRefusedAs(t, refusal.Incomplete, err))
 	s.until(500)
 	s.want(`sum(x)`, 500, "1")
 }

@@ -8,6 +8,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
 )
 
@@ -46,5 +47,5 @@ func TestACutOutlivesTheRestartOfEveryServer(t *testing.T) {
 	if err == nil && string(a.Data) != string(first.Data) {
 		t.Fatalf("got %s, want %s", a.Data, first.Data)
 	}
-	testkit.KnownIssue(t, "restarts-end-cuts", err)
+	testkit.KnownIssue(t, "restarts-end-cuts", onlyRefusedAs(t, refusal.CutExpired, err))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
 )
 
@@ -40,7 +41,16 @@ func TestAPusherThatIsOnceVeryEarlyIsNotNamed(t *testing.T) {
 	s := newScene(t)
 	s.pushAt(paced, 10, 20, 30, 40, 50, 57, 70, 80)
 	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(65)))
-	testkit.KnownIssue(t, "one-early-sample-is-named", err)
+	testkit.KnownIssue(t, "one-early-sample-is-named", onlyRefusedAs(t, refusal.Incomplete, err))
+}
+
+// onlyRefusedAs keeps any other error from passing for the symptom of a known issue.
+func onlyRefusedAs(t *testing.T, reason refusal.Reason, err error) error {
+	t.Helper()
+	if refused, ok := errors.AsType[*refusal.Error](err); err != nil && (!ok || refused.Reason != reason) {
+		t.Fatal(err)
+	}
+	return err
 }
 
 func TestASeriesThatStopsAfterOneSampleIsWithheld(t *testing.T) {
