@@ -47,8 +47,11 @@ func (o *operand) aboutMissing(r *roster.Completeness, g engine.Grid) (questions
 			} else if !o.merges || s.by == nil {
 				return true
 			}
-			groups, exact := s.refusedGroups(m.Of, true)
-			return !exact || len(groups) > 1
+			values, more := s.selector.Refused(m.Of)
+			return slices.ContainsFunc(s.by, func(by labels.Label) bool {
+				of, known := values[by.Name]
+				return by.Value != "" && (known && len(of) != 1 || !known && more)
+			})
 		}
 		if slices.ContainsFunc(o.sources, inDoubt) {
 			for _, s := range o.sources {
@@ -66,21 +69,33 @@ func (o *operand) aboutPartners(r *roster.Completeness, g engine.Grid) (question
 	if !o.joins || !slices.ContainsFunc(o.selected, old) {
 		return nil
 	}
+	read := batch.Span{From: batch.Forever, To: batch.Never}
+	for i := range o.sources {
+		read = hull(read, o.sources[i].around(batch.Span{From: g.Start, To: g.End}))
+	}
 	var missing []batch.Span
 	for _, list := range r.Lists {
 		for _, a := range list.Absentees {
 			for _, m := range a.Missing {
-				for i := range o.sources {
-					if steps := o.sources[i].steps(m.Span); steps.From < g.End && steps.To >= g.Start {
-						missing = append(missing, steps)
-					}
+				if m.From < read.To && m.To > read.From {
+					missing = append(missing, m.Span)
 				}
 			}
 		}
 	}
-	for _, steps := range union(missing, batch.Forever) {
+	var steps []batch.Span
+	for _, span := range union(missing, batch.Forever) {
+		for i := range o.sources {
+			steps = append(steps, o.sources[i].steps(span))
+		}
+		if len(steps) > roster.MostQuestions { // Asking for more time than is needed does no harm.
+			steps = []batch.Span{always}
+			break
+		}
+	}
+	for _, span := range union(steps, batch.Forever) {
 		for i := range o.selected {
-			if first, last := stepsIn(g, steps.From, steps.To); first <= last {
+			if first, last := stepsIn(g, span.From, span.To); first <= last {
 				questions = o.selected[i].ask(questions, r, Withheld{From: g.At(first), To: g.At(last)})
 			}
 		}
@@ -101,10 +116,10 @@ func (o *operand) aboutGroups(r *roster.Completeness, withheld []Withheld, least
 	return questions
 }
 
-// ask appends the question for a source's series in a group, unless its steps are too recent for any to be forgotten.
+// ask appends the question for a source's series in a group, unless its steps are too recent for any to be forgotten, or there are too many already.
 func (s *source) ask(questions []roster.Question, r *roster.Completeness, w Withheld) []roster.Question {
 	span := s.around(batch.Span{From: w.From, To: w.To})
-	if span.To = min(span.To, r.Forgotten); span.From >= span.To {
+	if span.To = min(span.To, r.Forgotten); span.From >= span.To || len(questions) > roster.MostQuestions {
 		return questions
 	}
 	q := s.selector.About(span)
