@@ -54,6 +54,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A loss just after a first scrape was clean if the series had other labels than its up](a-first-gap-under-honor-labels-was-clean.md)
+- [A new producer was absent though its first sample was not yet overdue](a-first-sample-was-overdue-too-soon.md)
 - [An outage was no longer withheld once the series that it was joined to was forgotten](a-forgotten-partner-withholds-nothing.md)
 - [An old step could be withheld once many producers had come and gone](a-forgotten-producer-is-not-complete.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)

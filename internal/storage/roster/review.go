@@ -237,6 +237,9 @@ func (v *review) readMarker(i int32) bool {
 func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool) {
 	if !live || s.status == overdue && s.added != v.position {
 		timely = v.now < due+v.overdue*3/4
+		if v.mended() && s.added == v.position && s.last == v.earliest { // A producer's first sample has no absence to recover from.
+			timely = v.now <= due+v.overdue
+		}
 		return timely, !timely
 	}
 	if v.through < due+v.overdue+v.limits.Wait.Milliseconds() { // Else the rest of its producer has long got through.
