@@ -1,11 +1,13 @@
 package query_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
 )
 
 // A series ends at 25 s, begins again at 50 s, and loses its samples of 70 to 85 s.
@@ -90,4 +92,20 @@ func TestALostExportIsNamedJustAfterASeriesIsBack(t *testing.T) {
 		}
 	}
 	s.wantNamed(`sum(x)`, 230, true)
+}
+
+// The first of a series' samples to arrive is that of 50 s, and those of 55 to 65 s are lost.
+func TestAHoleAmongTheFirstSamplesToArriveIsNamed(t *testing.T) {
+	s := newScene(t)
+	s.pushAt(paced, 50, 70, 75, 80)
+	for at := 30; at < 50; at += 5 {
+		s.send(&sender{}, at, paced)
+	}
+	a, err := s.Ask(`sum(count_over_time(x[30s]))`, querytest.At(fromStart(75)))
+	if err != nil {
+		t.Fatal(err)
+	} else if a.Certificate.Producers.AbsentCount == 0 {
+		err = fmt.Errorf("6 samples were due, and the answer is clean: %v", a.Value)
+	}
+	testkit.KnownIssue(t, "a-hole-among-the-first-samples-to-arrive", err)
 }

@@ -1,0 +1,10 @@
+# A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval (open)
+
+**How it showed.** Random histories with losses were delivered in random orders. If four samples in a row came first, each hole was named as it is in order. Without that, 133 of 4,000 had a hole of at most 90 s that was clean, beside one of the first three samples to arrive.
+
+**Cause.** Those gaps are judged before the series has an interval, as a new series' first gap is, and nothing looks at them again.
+
+**Fix.** Two were tried. Taking the interval from the late samples, and judging the series' two remembered gaps by it, left 115 and named 13 more healthy histories. Keeping a long first gap aside until a late sample comes left 109.
+The rest are gaps that end in a marker, or lie between late samples. To judge them all again, every gap of every new series would have to be kept, and in a producer that churns those would crowd out [the times that it keeps](a-hole-behind-late-samples-after-an-ending.md) for late samples. Prometheus sends each series in order, and never meets this.
+
+**Test.** `TestAHoleAmongTheFirstSamplesToArriveIsNamed`, which is expected to fail.
