@@ -67,7 +67,7 @@ func (a *attempt) recallForgotten(questions []roster.Question) (fuller *roster.C
 	} else if a.unpaid == nil && len(questions) <= roster.MostQuestions {
 		var err error
 		fuller, err = a.answerQuestions(questions)
-		a.unpaid = a.expired(err)
+		a.unpaid = cmp.Or(a.unpaid, a.expired(err))
 	}
 	return fuller
 }
@@ -95,11 +95,7 @@ func (a *attempt) answerQuestions(questions []roster.Question) (*roster.Complete
 	for i := range found {
 		series[i] = a.byProducer(found[i])
 	}
-	fuller, cost, err := a.completeness.Recalling(questions, series)
-	if err == nil {
-		err = a.charge(cost)
-	}
-	return fuller, err
+	return a.completeness.Recalling(questions, series)
 }
 
 // lookupsFor returns the matchers of each, or nil if they are too many.

@@ -2,7 +2,7 @@
 
 **How it showed.** With `last_over_time(owner[15d])` as the partner of a join, an old outage is named but no longer withheld once its `owner` series are forgotten. An old step can also be withheld though it was shown.
 
-**Cause.** [Looking forgotten series up](a-forgotten-partner-withholds-nothing.md) stops at about 16 million samples or 2,048 slices for an operand. Alerting rules look nothing up, which matters only to one that reads old steps by `offset`, `@` or a subquery.
+**Cause.** [Looking forgotten series up](a-forgotten-partner-withholds-nothing.md) stops at about 16 million samples or 2,048 slices for an operand, or at producers with 700,000 series in all. Alerting rules look nothing up, which matters only to one that reads old steps by `offset`, `@` or a subquery.
 The roster's own verdict then stands.
 
 **Fix.** None for what is beyond the bound. With no bound, a week's graph of a large fleet reads as much as its exact answer, which is what summaries are for. Refusing it, or withholding every step in doubt, takes that graph

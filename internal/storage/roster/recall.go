@@ -95,32 +95,41 @@ func (g *Completeness) Forgetful(list int, span batch.Span, most int) (ids []str
 	return ids
 }
 
-// Recalling returns a report in which those producers have some ended series again, and what it took to make. The series
-// are by list, and then by producer. One that is not forgotten after all changes nothing. The report is only fit for judging coverage.
-func (g *Completeness) Recalling(questions []Question, series []map[string][]Recalled) (_ *Completeness, cost meter.Cost, _ error) {
-	span, answered := SpanOf(questions), map[*Absence]bool{}
+// Recalling returns a report in which those producers have some ended series again. The series are by list, and then by producer.
+// One that is not forgotten after all changes nothing. The report is only fit for judging coverage. It is nil if the copies
+// of the catalogs would be too large, or are not paid for.
+func (g *Completeness) Recalling(questions []Question, series []map[string][]Recalled) (_ *Completeness, err error) {
+	const catalogBytes, entryBytes, mostBytes = 512, 48, 32 << 20
+	found, bytes, span := make([][]recalling, len(g.Lists)), int64(0), SpanOf(questions)
+	for i := range found {
+		if len(series[i]) == 0 {
+			continue
+		} else if found[i], err = g.sources[i].forgetful(span, series[i]); err != nil {
+			return nil, err
+		}
+		for _, m := range found[i] {
+			bytes += int64(catalogBytes + entryBytes*(len(m.catalog.entries)+len(series[i][m.catalog.ID])))
+		}
+	}
+	if bytes > mostBytes || g.Pay != nil && !g.Pay(meter.Cost{Bytes: bytes, Work: bytes / 16}) {
+		return nil, nil
+	}
+	answered := map[*Absence]bool{}
 	for _, q := range questions {
 		answered[q.Of] = q.Of != nil
 	}
 	fuller := *g
 	fuller.Lists, fuller.Recall = slices.Clone(g.Lists), nil
 	for i, list := range g.Lists {
-		if len(series[i]) == 0 {
-			continue
-		}
-		found, err := g.sources[i].forgetful(span, series[i])
-		if err != nil {
-			return nil, cost, err
-		}
-		for n := range found {
-			m := &found[n]
+		for n := range found[i] {
+			m := &found[i][n]
 			m.recall(list, series[i][m.catalog.ID], answered)
-			cost.Bytes += int64(512 + 48*len(m.catalog.entries))
 		}
-		fuller.Lists[i] = list.with(found)
+		if len(found[i]) > 0 {
+			fuller.Lists[i] = list.with(found[i])
+		}
 	}
-	cost.Work = cost.Bytes / 16
-	return &fuller, cost, nil
+	return &fuller, nil
 }
 
 // A recalling is a producer that gets series back.
