@@ -74,6 +74,7 @@ type sender struct {
 	*notifier.Manager
 	failed      atomic.Bool
 	undelivered *sync.Map // the ruler's
+	blackouts   sync.Map  // by Alertmanager
 	running     sync.WaitGroup
 }
 
@@ -106,7 +107,8 @@ func (s *sender) start(alerting *config.Config) error {
 }
 
 func (s *sender) do(ctx context.Context, client *http.Client, req *http.Request) (*http.Response, error) {
-	resp, err := client.Do(req.WithContext(ctx))
+	way, _ := s.blackouts.LoadOrStore(req.URL.Redacted(), new(blackout))
+	resp, err := way.(*blackout).post(ctx, client, req)
 	failure := err
 	// A 400 says that some alert is invalid. Alertmanager has taken the rest, and no other server would fare better.
 	if err == nil && resp.StatusCode/100 != 2 && resp.StatusCode != http.StatusBadRequest {

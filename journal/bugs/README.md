@@ -255,6 +255,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [If the first server could not reach Alertmanager, nobody paged](notifier-cut-off.md)
 - [A panic in the notifier was swallowed, and no rule paged again](notifier-panic-swallowed.md)
 - [An outage was no longer withheld once it was forgotten or merged](old-outages-shown-as-zero.md)
+- [An Alertmanager that had been out of reach got old posts after new ones](old-posts-reached-alertmanager-last.md)
 - [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](one-bad-disk-can-need-a-recovery.md)
 - [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
