@@ -45,4 +45,6 @@ Restoring the checks of `tools/scale` found two more: [missed scrapes that went 
 | `prefetch-delete` | Failed queries are recorded, and a deletion no longer excuses `cut_expired` |
 | `power-cut-all` | The two must refuse until the third is back |
 
+The bound of the test of backlogs, and the seeded lease, have [since been restored](bugs/checks-that-could-not-fail.md).
+
 Four could not fail in CI. `tools/hostile` now attacks there, the check of `--memory` runs without the race detector, the trial of an overdue series waits for its end, and a lack of namespaces or of the corpus's file fails.
