@@ -9,7 +9,10 @@ Or a server was once emptied and then rolled back, and restarts just as a peer r
 
 **Fix.** The log's files say which replicas gave up their votes only so as not to wait. The source of a move makes an empty replica while the group has no majority without it.
 A rebooted server that finds all its votes given to a later disk of its own knows that it was rolled back. It takes new IDs and a new name for its disk at once, when that costs nothing, so no old peer can accuse it later.
+A random test of reboots in mid-move then found two more ways. The destination of a move had been given its vote without hearing of it, and now remembers that ID too.
+And a replica that took its vote back would give it only to a log as long as that of the bad disk, which could not stand. `vouch recover` then found nothing to recover. It now goes by the voters' logs, as if it had waited, and so does the count of a majority.
+Of 2,000 runs of that test, 36 stopped before these fixes. Of 6,000, none does now.
 
-**Test.** `TestAReplicaThatWasSparedVotesAgainThoughItRestarts`, the seed 22010860 of `TestRandomFaults`, and `TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted`, in `log/consensus`.
+**Test.** `TestRandomRebootsInMidMove`, `TestAReplicaThatWasSparedVotesAgainThoughItRestarts`, the seed 22010860 of `TestRandomFaults`, and `TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted`, in `log/consensus`.
 
 **Cost.** While a replica is spared, the trailers in the log's files have one more field at their end, where an older version does not look.

@@ -404,6 +404,54 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// TestRandomRebootsInMidMove has a member reboot again and again while replicas move and another is silent, beside one bad disk.
+func TestRandomRebootsInMidMove(t *testing.T) {
+	run := []uint64{1238, 14678} // These once failed.
+	for i := range *seeds {
+		run = append(run, *firstSeed+i)
+	}
+	for _, seed := range run {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := started(t, seed, 3+int(seed%2))
+			members := w.running()
+			pick := func() *member { return members[w.Rand.IntN(len(members))] }
+			victim := pick()
+			spoil := w.spoiler(victim)
+			late := w.join(members[0])
+			w.leave(members[0], members[1+w.Rand.IntN(len(members)-1)])
+			members = append(members, late)
+			w.Loss, w.Delay = 0.2*w.Rand.Float64(), 1+w.Rand.Int64N(150)
+			w.run(w.Rand.Int64N(1500))
+			w.stop(pick())
+			rebooted := pick()
+			w.note("cut power", rebooted)
+			rebooted.CutPower()
+			w.start(rebooted)
+			w.run(1900 + w.Rand.Int64N(2500)) // It gives up its vote after two seconds.
+			for steps, spoilAt := 5, w.Rand.IntN(3)+3; steps > 0; steps-- {
+				if steps == spoilAt {
+					w.stop(victim)
+					spoil()
+				}
+				switch w.Rand.IntN(4) {
+				case 0:
+					w.stop(rebooted)
+					w.start(rebooted)
+				case 1:
+					w.note("cut power", rebooted)
+					rebooted.CutPower()
+					w.start(rebooted)
+				default:
+					w.harm(pick(), pick())
+				}
+				w.run(w.Rand.Int64N(1 + w.Rand.Int64N(2*second)))
+			}
+			w.calm(members)
+		})
+	}
+}
+
 func TestASeedReplaysItsRun(t *testing.T) {
 	var logs [2]string
 	for i := range logs {
@@ -450,6 +498,11 @@ func (w *world) storm() {
 		w.harm(pick(), pick())
 		w.run(w.Rand.Int64N(1 + w.Rand.Int64N(3*second)))
 	}
+	w.calm(members)
+}
+
+// calm ends all faults. The cluster must then settle by itself.
+func (w *world) calm(members []*member) {
 	w.note("calm")
 	w.Blocked, w.Loss, w.Delay = nil, 0, 3
 	for _, m := range members {

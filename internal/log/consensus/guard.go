@@ -113,6 +113,9 @@ func (r *replica) verify() {
 	owner := slices.Contains(n.owners(r.stream), n.cfg.Name)
 	if len(group.silent) > 0 && r.mustReach == nil && owner && n.ticks >= 2*joinTicks && group.led && group.hasMajority() {
 		n.cfg.Logger.Info("this machine has rebooted, and catches up from a majority that does not need it", "stream", n.streams[r.stream])
+		if r.Floor == (Point{}) && (r.Former == 0 || group.conf.votes(r.ID)) { // It may have been given a vote, and not have heard.
+			r.Former = r.ID
+		}
 		r.doubt()
 		r.spared = true
 		n.restateAndQuiet()
@@ -226,6 +229,9 @@ func (r *replica) resume() {
 	}
 	n.cfg.Logger.Info("voting again, as all replicas are here and the best of them will lead", "stream", n.streams[r.stream])
 	term, floor := group.furthest(anyReplica)
+	if spared { // As in verify. A lost disk's log may be the longest, and no candidate could then match it.
+		_, floor = group.furthest(group.mayLead)
+	}
 	r.State.Term, r.Vote = term+1, 0 // Past any in which it may have voted.
 	r.rename(newestFirst[i], r.Former)
 	if floor.compare(r.Last) > 0 {
@@ -280,6 +286,9 @@ func (g group) furthest(chosen func(Replica) bool) (term uint64, best Point) {
 
 func anyReplica(Replica) bool { return true }
 
+// mayLead reports whether a replica votes, or may resume.
+func (g group) mayLead(r Replica) bool { return g.conf.votes(r.ID) || g.conf.votes(r.Former) }
+
 // wentOnWithout reports whether another voter took entries for some seconds after a replica's last, and so was not the one
 // that was away. Had the replica been there meanwhile, that voter would have seen its later writes.
 func (g group) wentOnWithout(r *replica) bool {
@@ -294,7 +303,7 @@ func (g group) wentOnWithout(r *replica) bool {
 func (g group) waits(r Replica) bool { return r.Unverified && len(g.silent) > 0 }
 
 func (g group) hasMajority() bool {
-	_, best := g.furthest(anyReplica)
+	_, best := g.furthest(g.mayLead)
 	return g.conf.hasQuorum(func(id ID) bool { return g.of(id).ID == id && !g.waits(g.of(id)) && best.compare(g.of(id).Floor) >= 0 })
 }
 
