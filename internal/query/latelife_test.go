@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -108,4 +109,20 @@ func TestAHoleAmongTheFirstSamplesToArriveIsNamed(t *testing.T) {
 		err = fmt.Errorf("6 samples were due, and the answer is clean: %v", a.Value)
 	}
 	testkit.KnownIssue(t, "a-hole-among-the-first-samples-to-arrive", err)
+}
+
+// A target under honor_labels fails at 25 s and at 45 s. What shows that it had recovered in between arrives last.
+func TestASecondFailureIsNamedThoughTheRecoveryBeforeItArrivesLate(t *testing.T) {
+	const up, x = "up{instance='a',job='j'} ", "\nx{instance='a',job='other'} "
+	scrapes := map[int]string{25: up + "0" + x + "stale", 30: up + "0", 45: up + "0" + x + "stale", 50: up + "0"}
+	for _, order := range [][]int{{45, 50, 55, 60, 35, 40}, {55, 60, 35, 40, 45, 50}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			s := newScene(t)
+			for _, at := range slices.Concat([]int{5, 10, 15, 20, 25, 30}, order, []int{65, 70}) {
+				s.pushAt(cmp.Or(scrapes[at], up+"1"+x+"1"), at)
+			}
+			s.wantNamed(`sum(x)`, 47, true)
+			s.wantNamed(`sum(x)`, 70, false)
+		})
+	}
 }

@@ -351,6 +351,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
 - [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
+- [Under honor_labels, a second failure was clean if the recovery before it arrived late](two-failures-passed-for-one.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
 - [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)

@@ -63,7 +63,12 @@ func randomPushedHistory(rng *rand.Rand) *pushedHistory {
 			target[n] = state
 		}
 	}
+	honorLabels := rng.IntN(3) == 0
 	add := func(name string, row []byte) {
+		job := "j"
+		if honorLabels {
+			job = name
+		}
 		for n := turns - 1; n > 0; n-- {
 			if before := row[n-1]; row[n] == '.' && (before == '1' || before == '0') {
 				row[n] = 's'
@@ -76,7 +81,7 @@ func randomPushedHistory(rng *rand.Rand) *pushedHistory {
 				row[n] = '?'
 			}
 		}
-		h.names, h.rows = append(h.names, labels.FromStrings("__name__", name, "instance", "a", "job", "j")), append(h.rows, row)
+		h.names, h.rows = append(h.names, labels.FromStrings("__name__", name, "instance", "a", "job", job)), append(h.rows, row)
 	}
 	for i := range []int{1, 1, 2, 2, 2, 3, 3, 3, crowd}[rng.IntN(9)] {
 		row := stretches('1', '.', 25, 12)

@@ -112,7 +112,7 @@ func (r *Roster) noteLateEnding(in *Intake, i int32, at int64) {
 	if in.batch.Kind != batch.Push || in.batch.Imported || p.leader != 0 {
 		return
 	}
-	if t := r.targetsOf(in); p.series[i].has(isUp) || t.speaksFor(i, batch.Span{From: at - 1, To: at}) || (len(t.ups) == 0 || t.of(i) != nil) && at > r.clock-unexplainedLife/2 {
+	if p.series[i].has(isUp) || r.targetsOf(in).speaksFor(i, batch.Span{From: at - 1, To: at}) || at > r.clock-unexplainedLife/2 {
 		if in.endings == nil {
 			in.endings = map[lateEnding]bool{}
 		}

@@ -59,6 +59,10 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			open[f.up] = i
 		}
 	}
+	var known *targetIndex // of the failures before this batch, if it has late zeros
+	if slices.ContainsFunc(in.Samples, func(s Sample) bool { return s.Doubtful && s.isZero() && p.series[s.Series].has(isUp) }) {
+		known = r.indexTargets(p)
+	}
 	unordered := false
 	for samples := range bySeries(in.Samples) {
 		s := &p.series[samples[0].Series]
@@ -69,6 +73,20 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 		interval := cmp.Or(medianGap(samples), s.usual(firstInterval))
 		current, fails := open[up]
 		for i, sample := range samples {
+			// A failure is taken to last through a hole in its up. But the target may have recovered in there, and then
+			// the markers of its next failure have only the time of this zero to be found by.
+			if in.batch.Kind == batch.Push && !in.batch.Imported && sample.isZero() && !s.followsZero(samples[:i], sample.T, interval) {
+				to := sample.T
+				if sample.Doubtful {
+					to = known.recoveryBy([]int32{sample.Series}, sample.T, sample.T-1)
+				} else if fails {
+					to = batch.Forever
+				}
+				if to > sample.T {
+					add(labels.EmptyLabels(), sample.T, to)
+					r.listFailure(in, listedFailure{from: sample.T, to: batch.Forever})
+				}
+			}
 			switch {
 			case sample.T <= s.last && sample.isZero(): // It is late, so it speaks only until the next scrape.
 				to := sample.T + interval + jitter(interval)
@@ -119,6 +137,15 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 		}
 	}
 	return changed
+}
+
+// followsZero reports whether an up's scrape before one at a time is known, and either failed or is its newest.
+// Those that precede it in its batch are given.
+func (s *series) followsZero(earlier []Sample, at, interval int64) bool {
+	if n := len(earlier); n > 0 && earlier[n-1].isZero() && at <= earlier[n-1].T+interval*3/2 {
+		return true
+	}
+	return s.last < at && at <= s.last+interval*3/2
 }
 
 // standbyFailures returns the times at which a batch's replica failed to scrape, where that is news. Such a zero is not
