@@ -109,7 +109,7 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/plan", a.anywhere(rollout))
 	mux.Handle("POST /api/v1/plan/explain", a.anywhere(explain))
 	mux.Handle("GET /api/v1/plan/definitions", a.anywhere(costliest))
-	mux.Handle("GET /api/v1/plan/fallbacks", handle(a.fallbacks))
+	mux.Handle("GET /api/v1/plan/fallbacks", a.here(a.fallbacks))
 	mux.Handle("GET /api/v1/plan/learned", a.anywhere(listLearned))
 	mux.Handle("DELETE /api/v1/plan/learned/{id}", a.once(dropLearned))
 	mux.Handle("GET /api/v1/plan/sets", a.anywhere(listSets))
@@ -127,14 +127,14 @@ func New(cfg Config) *API {
 	mux.Handle("POST /-/reload", handle(a.reloadRules))
 
 	mux.Handle("GET /api/v1/targets", a.anywhere(a.targets))
-	mux.Handle("GET "+ownScrapeErrorsPath, handle(a.ownScrapeErrors))
+	mux.Handle("GET "+ownScrapeErrorsPath, a.here(a.ownScrapeErrors))
 	mux.Handle("POST "+apiv1.ScrapeErrorsPath, handle(a.hearScrapeErrors))
 	mux.Handle("GET /api/v1/fleet", a.anywhere(fleet))
 	mux.Handle("GET /api/v1/fleet/overview", a.anywhere(fleetOverview))
 	mux.Handle("POST /api/v1/producers/retire", a.once(retire))
 	mux.Handle("GET /api/v1/status/cluster", handle(a.status))
 	mux.Handle("GET /api/v1/status/servers", handle(a.serverStatuses))
-	mux.Handle("GET /api/v1/status/fallbacks", handle(a.ownFallbacks))
+	mux.Handle("GET /api/v1/status/fallbacks", a.here(a.ownFallbacks))
 
 	mux.Handle(web.HomeRoute, web.Handler())
 	mux.Handle(web.FilesRoute, web.Handler())
@@ -184,6 +184,17 @@ func handle(serve func(*call) error) http.HandlerFunc {
 	}
 }
 
+// here serves a read that only this server can answer, and whose reply may be large.
+func (a *API) here(serve func(*call) error) http.HandlerFunc {
+	return handle(func(c *call) error {
+		if b := a.Node.Backend(); b != nil {
+			c.metered, c.closeMeter = b.Engine.Metered(c.r.Context())
+			defer c.workDone()
+		}
+		return serve(c)
+	})
+}
+
 // anywhere serves a read. It goes to a peer if this server is not ready, or turns out to be
 // unavailable.
 func (a *API) anywhere(serve func(context.Context, *call, *Backend) error) http.HandlerFunc {
@@ -202,9 +213,9 @@ func (a *API) anywhere(serve func(context.Context, *call, *Backend) error) http.
 		if b == nil {
 			return a.explain(errStarting)
 		}
-		ctx, c.closeMeter = b.Engine.Metered(a.allowing(ctx, c))
+		c.metered, c.closeMeter = b.Engine.Metered(a.allowing(ctx, c))
 		defer c.workDone()
-		err := serve(ctx, c, b)
+		err := serve(c.metered, c, b)
 		if err != nil && !early && classify(err).refused == refusal.Unavailable && a.forward(ctx, c) {
 			return nil
 		}

@@ -2,17 +2,20 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"mime"
 	"mime/multipart"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"vouch/internal/sched/meter"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/codec"
 
@@ -44,8 +47,9 @@ type call struct {
 
 	now, parsed time.Time // when a query was parsed, by the cluster's clock and by this machine's
 
-	cutDenied  bool   // a peer has said that it does not keep the cut either
-	closeMeter func() // nil if it has none
+	cutDenied  bool            // a peer has said that it does not keep the cut either
+	metered    context.Context // has its meter, or is nil
+	closeMeter func()
 
 	unconfirmed bool          // the client allows an answer that is
 	warning     func() string // on that, or ""; nil unless it does
@@ -140,6 +144,11 @@ func (c *call) count(into any) error {
 
 // sendJSON replies with v as it is.
 func (c *call) sendJSON(v any) error {
+	if c.metered != nil {
+		if err := meter.Charge(c.metered, meter.Cost{Bytes: listedBytes * jsonSize(reflect.ValueOf(v))}); err != nil {
+			return err
+		}
+	}
 	body, err := json.Marshal(v)
 	if err == nil {
 		c.send(http.StatusOK, jsonType, body)

@@ -19,9 +19,6 @@ import (
 // exemplarsWork is about that of going through a server's exemplars for one selector, in the exact budget's samples.
 const exemplarsWork = 500_000
 
-// exemplarBytes is what one takes besides its labels, on its way into JSON. Its value may have 300 digits.
-const exemplarBytes = 512
-
 type exemplarsOfSeries struct {
 	Labels    labels.Labels  `json:"seriesLabels"`
 	Exemplars []exemplarJSON `json:"exemplars"`
@@ -60,7 +57,7 @@ func queryExemplars(ctx context.Context, c *call, b *Backend) error {
 	slices.SortFunc(found, order)
 	all := []exemplarsOfSeries{}
 	for _, e := range slices.CompactFunc(found, func(a, b batch.Exemplar) bool { return order(a, b) == 0 }) {
-		if err := meter.Charge(ctx, meter.Cost{Bytes: exemplarBytes + labelsCost(e.Series) + labelsCost(e.Labels)}); err != nil {
+		if err := meter.Charge(ctx, meter.Cost{Bytes: int64(e.Bytes())}); err != nil {
 			return err
 		} else if len(all) == 0 || !labels.Equal(all[len(all)-1].Labels, e.Series) {
 			all = append(all, exemplarsOfSeries{Labels: e.Series})

@@ -6,15 +6,11 @@ import (
 	"slices"
 
 	"vouch/internal/certificate"
-	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
-
-// memberBytes is what a producer takes besides its labels, on its way into JSON.
-const memberBytes = 256
 
 func describeProducer(m *roster.Member, state string) apiv1.Producer {
 	return apiv1.Producer{ID: m.ID, Labels: m.Labels, State: state, Seal: certificate.Seconds(max(m.Seal, 0)), Through: certificate.Seconds(max(m.Through, 0)), Series: m.Series}
@@ -39,9 +35,6 @@ func fleet(ctx context.Context, c *call, b *Backend) error {
 		state := m.State.String()
 		f.States[state]++
 		if (len(states) == 0 || slices.Contains(states, state)) && (limit == 0 || len(f.Producers) < limit) {
-			if err := meter.Charge(ctx, meter.Cost{Bytes: memberBytes + listedCost(m.ID) + labelsCost(m.Labels)}); err != nil {
-				return err
-			}
 			f.Producers = append(f.Producers, describeProducer(&m, state))
 		}
 	}

@@ -195,7 +195,7 @@ func explain(ctx context.Context, c *call, b *Backend) error {
 		if all.Queries[i], err = b.Engine.Explain(ctx, q); err != nil {
 			return err
 		}
-		if err := meter.Charge(ctx, meter.Cost{Bytes: listedBytes * int64(256+len(q.Expr)+len(all.Queries[i].Reason))}); err != nil {
+		if err := meter.Charge(ctx, meter.Cost{Bytes: int64(len(all.Queries[i].Reason))}); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -29,27 +28,6 @@ const (
 	maxListed    = 500_000 // series, names or values
 	maxSelectors = 100
 )
-
-// listedBytes is the memory that a byte of labels takes on its way into JSON.
-const listedBytes = 4
-
-// listedCost is the memory that some texts take on their way into JSON, whose escapes can make them six times as long.
-func listedCost(texts ...string) (bytes int64) {
-	for _, text := range texts {
-		bytes += int64(len(text)) + 4
-		for _, r := range text {
-			if r < ' ' || r == '"' || r == '\\' || r == '<' || r == '>' || r == '&' || r == '\u2028' || r == '\u2029' || r == utf8.RuneError {
-				bytes += 5
-			}
-		}
-	}
-	return listedBytes * bytes
-}
-
-func labelsCost(set labels.Labels) (bytes int64) {
-	set.Range(func(l labels.Label) { bytes += listedCost(l.Name, l.Value) })
-	return bytes
-}
 
 // A lookup is a question about which series there are.
 type lookup struct {
@@ -152,7 +130,7 @@ func series(ctx context.Context, c *call, b *Backend) error {
 	found, all := []labels.Labels{}, storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
 	for len(found) <= l.limit && all.Next() {
 		found = append(found, all.At().Labels())
-		if err := meter.Charge(ctx, meter.Cost{Bytes: labelsCost(found[len(found)-1])}); err != nil {
+		if err := meter.Charge(ctx, meter.Cost{Bytes: int64(found[len(found)-1].ByteSize())}); err != nil {
 			return err
 		}
 	}
@@ -202,9 +180,6 @@ func sendUnion(ctx context.Context, c *call, b *Backend, list func(storage.Queri
 		all = slices.Compact(all)
 		all = all[:min(len(all), l.limit+1)]
 	}
-	if err := meter.Charge(ctx, meter.Cost{Bytes: listedCost(all...)}); err != nil {
-		return err
-	}
 	return sendListed(c, l, all)
 }
 
@@ -230,7 +205,7 @@ func metadata(ctx context.Context, c *call, b *Backend) error {
 		Help string `json:"help"`
 		Unit string `json:"unit"`
 	}
-	const entryBytes = 256
+	const entryBytes = 128
 	found := map[string][]entry{}
 	for _, m := range all { // They are in order, and distinct.
 		listed := len(found[m.Metric])
@@ -238,7 +213,7 @@ func metadata(ctx context.Context, c *call, b *Backend) error {
 			continue
 		} else if limit > 0 && listed == 0 && len(found) == limit {
 			break
-		} else if err := meter.Charge(ctx, meter.Cost{Bytes: entryBytes + listedCost(m.Metric, m.Type, m.Help, m.Unit)}); err != nil {
+		} else if err := meter.Charge(ctx, meter.Cost{Bytes: entryBytes}); err != nil {
 			return err
 		}
 		found[m.Metric] = append(found[m.Metric], entry{m.Type, m.Help, m.Unit})

@@ -55,11 +55,12 @@ func TestAListIsChargedForItsEscapes(t *testing.T) {
 		b.Samples.Add(labels.FromStrings("__name__", "x", "instance", name), []promql.FPoint{{T: r.Now(), F: 1}}, nil)
 		r.Send(b)
 	}
-	for name, serve := range map[string]func(context.Context, *call, *Backend) error{"metadata": metadata, "fleet": fleet, "series": series, "values": labelValues} {
+	for name, serve := range map[string]func(context.Context, *call, *Backend) error{"metadata": metadata, "fleet": fleet, "series": series, "values": labelValues, "overview": fleetOverview} {
 		for _, copies := range []int64{10, 100} {
-			c := &call{w: httptest.NewRecorder(), r: httptest.NewRequest("GET", "/?match[]=x", nil)}
+			c := &call{w: httptest.NewRecorder(), r: httptest.NewRequest("GET", "/?match[]=x&limit=1000", nil)}
 			c.r.SetPathValue("name", "instance")
-			if err := serve(withMemory(t, copies*hosts*length), c, &Backend{Engine: r.Engine}); errors.Is(err, meter.ErrLimit) != (copies == 10) {
+			c.metered = withMemory(t, copies*hosts*length)
+			if err := serve(c.metered, c, &Backend{Engine: r.Engine}); errors.Is(err, meter.ErrLimit) != (copies == 10) {
 				t.Errorf("%s, with room for %d times its texts: %v", name, copies, err)
 			}
 		}
