@@ -2,8 +2,10 @@ package tables
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -128,12 +130,36 @@ func plainCost(n *need) (cost int64) {
 // Each evaluation is within its limits, but anybody can add such views until they fill whatever room there is.
 func (tb *table) costly() bool { return tb.cost.Load() > tb.plainCost }
 
+// A probe learns from its first producers that a table is costly, if that has never been measured. Otherwise each such table
+// would be computed in full once, in the same job as the dashboards' steps. After a restart that is all of them together.
+type probe struct {
+	left  int     // producers; the probe is over once this is negative
+	slow  int     // of those that it has had
+	least float64 // of their times, as a multiple of the plain cost
+}
+
+// A pause of the process makes one producer slow, and not each of probed.
+const probed, slowFactor, leastSlow = 3, 4, 2 * time.Millisecond
+
+var errCostly = errors.New("the piece has to wait until the cores have been shared out")
+
+func (p *probe) note(u unit, took time.Duration) {
+	if p.left < 0 || took < leastSlow || u.piece.err != nil {
+		return
+	}
+	plain := plainCost(&need{table: u.piece.table, grid: u.grid, feeders: []*feeder{u.feeder}})
+	if times := float64(took) / float64(max(1, plain)*int64(u.grid.Len())); times >= slowFactor {
+		p.slow, p.least = p.slow+1, min(times, cmp.Or(p.least, times))
+	}
+	if p.slow == probed && len(u.piece.feeders) > probed {
+		u.piece.err = errCostly
+	}
+}
+
 // costlyShare is what the costly tables get together, of the cores for new steps.
 const costlyShare = 0.1
 
-// review shares out the cores for new steps, by what each table has been measured to cost. Rules are
-// always kept up. Then come declared views and then learned ones, in each class those with the most reads
-// for their cost first. What does not fit is computed only when it is read, within the budget of queries.
+// review does now and then what takes a look at every table.
 func (t *Tables) review(clock int64) {
 	const every = 10_000
 	t.mu.Lock()
@@ -141,31 +167,46 @@ func (t *Tables) review(clock int64) {
 	if clock < t.schedule.reviewAt {
 		return
 	}
+	t.shareCores(clock)
+	earliest := clock
+	for _, tb := range t.inOrder() {
+		tb.reads.Add(-(tb.reads.Load() + 3) / 4)
+		tb.shed = tb.shed && !t.copying.Load() // The replica that computes will say so again.
+		if tb.reach() <= sharedReach {
+			earliest = min(earliest, clock-tb.reach())
+		}
+	}
+	t.schedule.reviewAt = clock + every
+	if earliest-horizonMargin > t.roster.horizon {
+		t.roster.reachBack(earliest - horizonMargin)
+	}
+}
+
+// shareCores shares out those for new steps, by what each table has been measured to cost. Rules are
+// always kept up. Then come declared views and then learned ones, in each class those with the most reads
+// for their cost first. What does not fit is computed only when it is read, within the budget of queries.
+// The caller holds the lock.
+func (t *Tables) shareCores(clock int64) {
+	t.schedule.unshared, t.schedule.shed = false, 0
+	if t.copying.Load() {
+		return
+	}
 	type claim struct {
 		table        *table
 		cores, price float64
 	}
-	claims, total, costly, earliest := make([]claim, 0, len(t.tables)), 0.0, 0.0, clock
+	claims, total, costly := make([]claim, 0, len(t.tables)), 0.0, 0.0
 	for _, tb := range t.inOrder() {
-		reads := tb.reads.Load()
-		tb.reads.Add(-(reads + 3) / 4)
 		tb.shed = false
-		if tb.reach() <= sharedReach {
-			earliest = min(earliest, clock-tb.reach())
-		}
 		cores := float64(tb.cost.Load()) / 1e6 / float64(tb.step())
 		if tb.eager(clock) && !tb.closed {
-			claims, total = append(claims, claim{tb, cores, cores / float64(reads+1)}), total+cores
+			claims, total = append(claims, claim{tb, cores, cores / float64(tb.reads.Load()+1)}), total+cores
 			if tb.costly() {
 				costly += cores
 			}
 		}
 	}
-	t.schedule.reviewAt, t.schedule.shed = clock+every, 0
-	if earliest-horizonMargin > t.roster.horizon {
-		t.roster.reachBack(earliest - horizonMargin)
-	}
-	if t.copying.Load() || t.schedule.cores == 0 || total <= t.schedule.cores && costly <= costlyShare*t.schedule.cores {
+	if t.schedule.cores == 0 || total <= t.schedule.cores && costly <= costlyShare*t.schedule.cores {
 		return
 	}
 	slices.SortFunc(claims, func(a, b claim) int {

@@ -62,6 +62,7 @@ type piece struct {
 	err        error
 	failure    error // of the expression itself, on some producer's samples
 	took       time.Duration
+	probe      probe
 }
 
 // A unit is one producer's part in a piece.
@@ -185,6 +186,9 @@ func (j *Job) Step() (more bool) {
 	j.next += n
 	p, isNew := units[0].feeder.producer, func(u unit) bool { return u.piece.stale == nil }
 	anyNew := slices.ContainsFunc(units[:n], isNew)
+	for _, u := range units[:n] {
+		u.piece.probe.left--
+	}
 	left := j.takeOffers(units[:n])
 	if anyNew {
 		p.helped.Store(!slices.ContainsFunc(left, isNew))
@@ -278,6 +282,7 @@ func (j *Job) evaluateTogether(units []unit) {
 		j.run(u)
 		began, loaded = loaded, elapsed()
 		u.piece.took += share + loaded - began
+		u.piece.probe.note(u, loaded-began)
 	}
 	j.counts.evaluated.Add(uint64(len(units)))
 }
@@ -400,6 +405,9 @@ func (j *Job) finish() (again bool) {
 		for i, p := range pieces {
 			j.keep(p, extents[i])
 		}
+		if j.schedule.unshared {
+			j.shareCores(j.clock())
+		}
 		j.mu.Unlock()
 	}
 	j.counts.rebuilds.Add(uint64(len(redo)))
@@ -450,6 +458,9 @@ func (j *Job) keep(p *piece, r extent) {
 		j.close(tb, fmt.Sprintf("evaluating it fails: %.200s", p.failure))
 	case p.err == errTooWide:
 		tb.groups, j.tooWide = max(4*tb.groups, 4*p.fresh.Groups(), 4*mostStates/p.grid.Len()), append(j.tooWide, p.need)
+	case p.err == errCostly:
+		tb.plainCost, j.schedule.unshared = plainCost(&p.need), true
+		tb.cost.Store(int64(p.probe.least * float64(tb.plainCost)))
 	case p.err != nil:
 		tb.restUntil = j.clock() + restAfterError
 	case r.Data == nil:

@@ -42,7 +42,8 @@ const mostLearnedHistory = 150_000_000
 type schedule struct {
 	cores    float64 // for new steps; 0 sets no limit
 	reviewAt int64
-	unfilled int // tables
+	unshared bool // a probe has found a cost since the cores were shared out
+	unfilled int  // tables
 	shed     int
 
 	late            []int64 // for sealedEnough
@@ -149,14 +150,22 @@ func (w *Work) Split(most int) (parts []*Work) {
 // Start returns a job for as much of the work as one should take. The rest stays in the work, and comes up again if it is dropped.
 func (w *Work) Start() *Job {
 	w.t.mu.RLock()
-	some, rest := takeNeeds(w.needs)
+	some, rest := takeNeeds(slices.DeleteFunc(w.needs, func(n need) bool { return w.purpose != forRead && n.table.shed && n.table.costly() })) // A probe may just have found that.
 	w.needs = rest
 	w.t.mu.RUnlock()
 	var queue *turns.Queue // History goes by the cores that are spare, and must not hold a turn while it rests.
 	if w.purpose == forNewSteps {
 		queue = w.t.queue()
 	}
-	return w.t.newJob(w.now.position, some, queue.Background())
+	j := w.t.newJob(w.now.position, some, queue.Background())
+	w.t.mu.RLock()
+	defer w.t.mu.RUnlock()
+	for _, p := range j.pieces {
+		if w.purpose != forRead && w.t.schedule.cores > 0 && p.table.class != forRule && p.table.cost.Load() == 0 && !p.repairing {
+			p.probe.left = probed
+		}
+	}
+	return j
 }
 
 // NewSteps returns the steps that have become due, and the recent ones that late samples have changed.
@@ -438,7 +447,7 @@ func (w *Work) Overdue() {
 	defer w.t.mu.Unlock()
 	w.needs = slices.DeleteFunc(w.needs, func(n need) bool {
 		if w.purpose == forNewSteps {
-			return n.stale != nil || n.table.shed || w.now.clock < n.table.dueAt+copyFor || w.t.resuming.Load()
+			return n.stale != nil || n.table.shed || n.table.costly() && n.table.class != forRule || w.now.clock < n.table.dueAt+copyFor || w.t.resuming.Load()
 		} else if !w.peerBusy || n.table.popular() && !w.t.resuming.Load() { // The replica that computes may not know that it is.
 			return false
 		}
