@@ -25,8 +25,8 @@ func jsonSize(v reflect.Value) (bytes int64) {
 			return jsonSize(v.Elem())
 		}
 	case reflect.Struct:
-		for i := range v.NumField() {
-			bytes += jsonSize(v.Field(i))
+		for _, field := range v.Fields() {
+			bytes += jsonSize(field)
 		}
 	case reflect.Slice:
 		if v.Type().Elem().Kind() == reflect.Uint8 {
