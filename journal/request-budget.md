@@ -135,3 +135,16 @@ returns 46 to 89 s after a crash of the whole cluster.
 
 The fault scenario `alerts-flood` allows a p99 of 100 ms. Before these changes it had 79, 67 and 22 ms on such a machine, and one earlier run had 120. After them it had 61, 22 and 5, and on `9253a43` 85, 6 and 101, which passed only because the bystander's 3 ms are added to the limit.
 The spread between runs is larger than the gain, so **it may still fail now and then**.
+
+## The runs for 0.3.0
+
+They had eight cores, at a raised priority, of a machine whose load was 60 to 200 on 32 cores. All but the last took profiles.
+
+| build | p99 of acks; of refreshes, ms | largest process, MiB | after the crash | verdict |
+| --- | --- | --- | --- | --- |
+| `9db10ea0` | 77; 87 | 6,159 | | killed at the bound after 273 s, for [one query](bugs/counting-values-copied-a-label-for-each-point.md) |
+| the same, with a bound of 12,000 MiB to find the cause | 70; 74 | 12,010 | | likewise |
+| with that fixed, and [views bounded by their series](bugs/views-that-grow-labels-took-gigabytes.md) | 190; 89 | 3,971 | [not ready in 120 s](bugs/a-hostile-plan-slows-a-restart.md) | failed, also for the acks, which were allowed 132 |
+| with that fixed too | 238; 52 | 4,136 | back in 50 s; p99 11 ms | failed for the acks, which were allowed 203 |
+
+In the fourth, most slow acks came in three spells in which no refresh was slow, the machine's load leapt, and its waits for the disk rose fivefold. Other work on that disk is the likely cause, but that is not shown.

@@ -7,7 +7,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
-- [After a crash, a plan full of hostile queries slows honest dashboards](a-hostile-plan-slows-a-restart.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
@@ -62,6 +61,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server whose clocks both stood still misled a collector that heard no other](a-frozen-server-misleads-a-collector.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
+- [After a crash, a plan full of hostile queries held up the servers and their dashboards](a-hostile-plan-slows-a-restart.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
 - [A pusher that jitters had losses that were clean, and gaps where it had lost nothing](a-jittery-pusher-was-misjudged.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
