@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"vouch/tools/faults/produced"
+	"vouch/tools/testkit"
 )
 
 // defaultFleets is enough to reach every trouble.
@@ -100,4 +101,9 @@ func TestSeedsOfAFleetThatOnceFailed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStepThatAKilledCollectorHasSentIsNotWithheld(t *testing.T) {
+	_, err := runFleet(t, 13100425, true)
+	testkit.KnownIssue(t, "a-killed-collectors-last-steps-are-withheld", err)
 }
