@@ -10,7 +10,6 @@ import (
 	"net/http/httptrace"
 	"reflect"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -28,54 +27,76 @@ const (
 
 var errOutOfDate = errors.New("the alerts have waited while Alertmanager was out of reach, and will be sent afresh")
 
-// A blackout is the state of the way to one Alertmanager.
+// A way leads to one Alertmanager by one configuration. It has a queue of its own, from which one post is sent at a time.
+type way struct {
+	client *http.Client
+	url    string
+}
+
+// A blackout is the state of a way.
 type blackout struct {
-	mu       sync.Mutex // two configurations may name the same one
-	ongoing  bool
-	endedAt  time.Time
-	purgedAt time.Time // when a post was last thrown away
+	ongoing bool
+	endedAt time.Time
+	lostAt  time.Time // when a post last hung or was thrown away. One that comes right after has waited for that
 }
 
 // post sends a request unless it may be out of date.
 func (b *blackout) post(ctx context.Context, client *http.Client, req *http.Request) (*http.Response, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { dropOnClose(c.Conn) }})
+	began := time.Now()
+	waited := began.Sub(b.lostAt) < queueGap
 	if b.ongoing {
 		empty := req.Clone(ctx)
 		empty.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("[]")), nil }
 		empty.Body, _ = empty.GetBody()
 		empty.ContentLength = int64(len("[]"))
-		resp, err := client.Do(empty)
+		resp, err := doOrReset(ctx, client, empty)
 		if err != nil {
+			b.lostAt = time.Now()
 			return nil, err
 		}
 		resp.Body.Close()
-		b.ongoing, b.endedAt, b.purgedAt = false, time.Now(), time.Now()
+		b.ongoing, b.endedAt, waited = false, time.Now(), waited || time.Since(began) > hangsAfter
 	}
-	if time.Since(b.purgedAt) < queueGap && time.Since(b.endedAt) < longestPurge {
-		b.purgedAt = time.Now()
+	if waited && time.Since(b.endedAt) < longestPurge {
+		b.lostAt = time.Now()
 		return nil, errOutOfDate
 	}
-	began := time.Now()
-	resp, err := client.Do(req.WithContext(ctx))
-	b.ongoing = err != nil && time.Since(began) > hangsAfter
+	resp, err := doOrReset(ctx, client, req)
+	if failed := err != nil || resp.StatusCode/100 == 5; failed && time.Since(began) > hangsAfter { // A proxy answers for what hangs.
+		b.ongoing, b.lostAt = true, time.Now()
+	}
 	return resp, err
 }
 
-// dropOnClose keeps the kernel from delivering a post that has been given up, which it would try for minutes.
-func dropOnClose(conn net.Conn) {
+// doOrReset keeps the kernel from delivering a post that has been given up, which it would try for minutes.
+func doOrReset(ctx context.Context, client *http.Client, req *http.Request) (*http.Response, error) {
+	var socket *net.TCPConn
+	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) {
+		if socket = socketOf(c.Conn); socket != nil {
+			_ = socket.SetLinger(0) // It fails only for one that is closed.
+		}
+	}}
+	resp, err := client.Do(req.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	if err != nil && socket != nil {
+		socket.Close() // HTTP/2 would keep it.
+	}
+	return resp, err
+}
+
+// socketOf returns nil if it finds none.
+func socketOf(conn net.Conn) *net.TCPConn {
 	switch c := conn.(type) {
 	case *net.TCPConn:
-		_ = c.SetLinger(0) // It fails only for one that is closed.
+		return c
 	case *tls.Conn:
-		dropOnClose(c.NetConn())
-	default: // Prometheus's client embeds its connections in a type that it does not export.
-		if v := reflect.Indirect(reflect.ValueOf(conn)); v.Kind() == reflect.Struct {
-			if inner := v.FieldByName("Conn"); inner.IsValid() && inner.CanInterface() {
-				conn, _ = inner.Interface().(net.Conn)
-				dropOnClose(conn)
-			}
+		return socketOf(c.NetConn())
+	}
+	// Prometheus's notifier takes no dialer, and its client embeds each connection in a type that it does not export.
+	if v := reflect.Indirect(reflect.ValueOf(conn)); v.Kind() == reflect.Struct {
+		if inner := v.FieldByName("Conn"); inner.IsValid() && inner.CanInterface() {
+			conn, _ = inner.Interface().(net.Conn)
+			return socketOf(conn)
 		}
 	}
+	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,9 +24,17 @@ type transportFunc func(*http.Request) (*http.Response, error)
 
 func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
+func reply(status int) (*http.Response, error) {
+	return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+}
+
 // Alerts are sent every 3 s, each with the time of that. For a minute, a post hangs until the way is open again or it is given up.
+// A proxy gives it up sooner, and answers for that, so the one post that it holds may still arrive.
 func TestAnAlertmanagerThatIsBackHearsNothingOutOfDate(t *testing.T) {
-	for _, count := range []int{1, 1000} {
+	for _, c := range []struct {
+		count              int
+		proxyWaits, oldest time.Duration
+	}{{1, time.Hour, time.Second}, {1000, time.Hour, time.Second}, {1000, 5 * time.Second, 5 * time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
 			from := time.Now().Add(10 * time.Second)
 			var heardAgain atomic.Pointer[time.Time]
@@ -36,17 +44,19 @@ func TestAnAlertmanagerThatIsBackHearsNothingOutOfDate(t *testing.T) {
 					select {
 					case <-r.Context().Done():
 						return nil, r.Context().Err()
+					case <-time.After(c.proxyWaits):
+						return reply(http.StatusGatewayTimeout)
 					case <-time.After(time.Until(until)):
 					}
 				}
 				var alerts []notifier.Alert
 				must(0, json.NewDecoder(r.Body).Decode(&alerts))
-				if len(alerts) > 0 && time.Since(alerts[0].StartsAt) > time.Second {
+				if len(alerts) > 0 && time.Since(alerts[0].StartsAt) > c.oldest {
 					t.Errorf("it hears what was so %s ago", time.Since(alerts[0].StartsAt))
 				} else if len(alerts) > 0 && time.Now().After(from) {
 					heardAgain.CompareAndSwap(nil, new(time.Now()))
 				}
-				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(""))}, nil
+				return reply(http.StatusOK)
 			})}
 			s := &sender{undelivered: new(sync.Map)}
 			s.Manager = notifier.NewManager(&notifier.Options{QueueCapacity: maxOutbox, Do: func(ctx context.Context, _ *http.Client, r *http.Request) (*http.Response, error) {
@@ -55,7 +65,7 @@ func TestAnAlertmanagerThatIsBackHearsNothingOutOfDate(t *testing.T) {
 			must(0, s.start(must(Settings{Alertmanagers: []string{"http://nobody"}}.alertingConfig())))
 			defer s.close()
 			for range 30 {
-				batch := make([]*notifier.Alert, count)
+				batch := make([]*notifier.Alert, c.count)
 				for i := range batch {
 					batch[i] = &notifier.Alert{Labels: labels.FromStrings("alertname", "A"), StartsAt: time.Now()}
 				}
@@ -94,4 +104,49 @@ func TestAPostThatIsGivenUpIsNotLeftToTheKernel(t *testing.T) {
 	if _, err := io.Copy(io.Discard, conn); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the connection ends with the error %v", err)
 	}
+}
+
+// HTTP/2, which Alertmanager speaks over TLS, would keep the connection, with the post in it.
+func TestAPostThatIsGivenUpTakesItsConnectionAlong(t *testing.T) {
+	t.Parallel()
+	ctx, giveUp := context.WithCancel(t.Context())
+	var closed atomic.Bool
+	endpoint := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		giveUp()
+		<-r.Context().Done()
+	}))
+	endpoint.EnableHTTP2, endpoint.Config.ConnState = true, func(_ net.Conn, s http.ConnState) { closed.CompareAndSwap(false, s == http.StateClosed) }
+	endpoint.StartTLS()
+	defer endpoint.Close()
+	s := &sender{undelivered: new(sync.Map)}
+	if _, err := s.do(ctx, endpoint.Client(), must(http.NewRequest(http.MethodPost, endpoint.URL, nil))); err == nil {
+		t.Fatal("it was answered")
+	}
+	eventually(t, "the connection is closed", closed.Load)
+}
+
+// A server without a majority posts only every 30 s, and never tries again sooner. And one URL may be configured twice, as with two proxies.
+func TestAPostThatHasNotWaitedIsDeliveredThoughAnotherHasHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, back := &sender{undelivered: new(sync.Map)}, time.Now().Add(time.Minute)
+		sound := &http.Client{Transport: transportFunc(func(*http.Request) (*http.Response, error) { return reply(http.StatusOK) })}
+		broken := &http.Client{Transport: transportFunc(func(r *http.Request) (*http.Response, error) {
+			if time.Now().Before(back) {
+				<-r.Context().Done()
+				return nil, r.Context().Err()
+			}
+			return reply(http.StatusOK)
+		})}
+		for range 4 {
+			for _, client := range []*http.Client{broken, sound} {
+				due := client == sound || time.Now().After(back)
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				if _, err := s.do(ctx, client, must(http.NewRequest(http.MethodPost, "http://nobody", nil))); due && err != nil {
+					t.Errorf("%s before the way is back: %v", time.Until(back), err)
+				}
+				cancel()
+			}
+			time.Sleep(resendEvery)
+		}
+	})
 }

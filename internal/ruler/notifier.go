@@ -74,7 +74,7 @@ type sender struct {
 	*notifier.Manager
 	failed      atomic.Bool
 	undelivered *sync.Map // the ruler's
-	blackouts   sync.Map  // by Alertmanager
+	blackouts   sync.Map  // by way
 	running     sync.WaitGroup
 }
 
@@ -107,8 +107,8 @@ func (s *sender) start(alerting *config.Config) error {
 }
 
 func (s *sender) do(ctx context.Context, client *http.Client, req *http.Request) (*http.Response, error) {
-	way, _ := s.blackouts.LoadOrStore(req.URL.Redacted(), new(blackout))
-	resp, err := way.(*blackout).post(ctx, client, req)
+	b, _ := s.blackouts.LoadOrStore(way{client, req.URL.String()}, new(blackout))
+	resp, err := b.(*blackout).post(ctx, client, req)
 	failure := err
 	// A 400 says that some alert is invalid. Alertmanager has taken the rest, and no other server would fare better.
 	if err == nil && resp.StatusCode/100 != 2 && resp.StatusCode != http.StatusBadRequest {

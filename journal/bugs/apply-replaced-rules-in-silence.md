@@ -6,6 +6,6 @@
 
 **Fix.** The command refuses a file that lacks most of the rules that are loaded under its name, unless it is given `--replace`. Folders cannot tell a new version from a stranger, as one file is applied from many checkouts. If half or more of the names stay, it is taken for a new version, and the command names the rules that went. A file that is loaded under its path keeps that name. So does one that is loaded under its base name and later comes with a namesake, whose old rules at first ran on beside the new. If the loaded rules cannot be listed, nothing is applied without `--replace`.
 
-**Test.** `TestApplyingARuleFileNamesTheRulesThatItReplaces` and `TestAnotherFoldersRuleFileOfTheSameNameReplacesNoneUnasked` in `tools/e2e`.
+**Test.** `TestApplyingARuleFileNamesTheRulesThatItReplaces` and `TestAnotherFoldersRuleFileOfTheSameNameReplacesNoneUnasked` in `tools/e2e`, and `TestNoRuleFileIsAppliedUnaskedIfTheLoadedOnesCannotBeListed` in `cmd/vouch`.
 
 **Cost.** A script that renames or removes most of a file's rules needs `--replace`. The API is as it was.
