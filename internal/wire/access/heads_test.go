@@ -1,6 +1,8 @@
 package access
 
 import (
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -76,4 +78,17 @@ func TestLargeHeadsThatAreBeingServedAreBounded(t *testing.T) {
 	}
 	p.want(http.StatusTooManyRequests, p.dial(), "/", token, large)
 	p.want(http.StatusOK, p.dial(), "/", token, "")
+}
+
+func TestAHeadThatBeginsInTheRecordOfTheRequestBeforeIsCounted(t *testing.T) {
+	p := roomyPort(t)
+	conn := tls.Client(p.dial().NetConn(), &tls.Config{RootCAs: p.read.roots, ServerName: "127.0.0.1", DynamicRecordSizingDisabled: true})
+	p.want(http.StatusOK, conn, "/", p.read.current().token, "\r\nGET / HTTP/1.1\r\n"+strings.Repeat("a:\r\n", 3*usualHead/4)+"a:")
+	p.awaitIdle(1)
+	time.Sleep(100 * time.Millisecond)
+	var symptom error
+	if n, _ := p.pools.heads.size(); n == 0 {
+		symptom = errors.New("its memory is outside every bound but that on connections")
+	}
+	testkit.KnownIssue(t, "connections-are-outside-memory", symptom)
 }
