@@ -3,10 +3,10 @@ package uplink
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/clock"
@@ -30,23 +30,28 @@ func (u *Uplink) hearTime(reply http.Header, roundTrip time.Duration) {
 	}
 }
 
-var errUnconfirmed = errors.New("it has told no time, or one that differs from this host's and that too few servers have confirmed")
-
-// pollTime asks every server at once, and reports whether that has confirmed the time.
+// pollTime asks every server at once, and reports whether that has confirmed the time. It asks
+// again for a while, since the word of fewer will do once they have stood by it.
 func (r *route) pollTime(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	ctx, cancel := context.WithTimeout(ctx, 2*stuckAfter)
 	defer cancel()
-	var wg sync.WaitGroup
+	var (
+		wg        sync.WaitGroup
+		confirmed atomic.Bool
+	)
 	for _, s := range r.servers.fromOwn() {
 		wg.Go(func() {
-			_, _ = r.call(ctx, s, clusterPath, nil) // Its reply's header is all that counts.
-			if !r.clock.Unconfirmed() {
-				cancel()
+			for asking := true; asking; asking = pause.For(ctx, againAfter) {
+				_, _ = r.call(ctx, s, clusterPath, nil) // Its reply's header is all that counts.
+				if !r.clock.Unconfirmed() {
+					confirmed.Store(true)
+					cancel()
+				}
 			}
 		})
 	}
 	wg.Wait()
-	return errors.Is(ctx.Err(), context.Canceled)
+	return confirmed.Load()
 }
 
 // witnessName tells this process from the other collectors.

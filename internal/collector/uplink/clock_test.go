@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
 )
 
@@ -18,13 +20,14 @@ import (
 type told struct {
 	ahead         time.Duration // of the collector's wall clock
 	alone, unsure bool
+	more          int // servers than three
 }
 
 func (t *told) tell(reply http.Header, server string) (wall int64) {
 	now := time.Now().Add(t.ahead).UnixMilli()
 	if !t.unsure {
 		reply.Set(batch.TimeHeader, strconv.FormatInt(now, 10))
-		reply.Set(batch.TellerHeader, clock.Teller{ID: uint32(server[0]), Servers: 3, Alone: t.alone}.String())
+		reply.Set(batch.TellerHeader, clock.Teller{ID: uint32(server[0]), Servers: 3 + t.more, Alone: t.alone}.String())
 	}
 	return now
 }
@@ -63,5 +66,46 @@ func TestACollectorAsksOtherServersBeforeItGivesUpItsOwnTime(t *testing.T) {
 				t.Errorf("%s: it has moved its time by %s, and is connected: %v", name, ahead, connected)
 			}
 		})
+	}
+}
+
+// A silent server keeps an exchange open for 20 s. A host is overdue after 10 s, and an import waits no longer.
+func TestASilentServerDoesNotKeepTheTimeFromACollector(t *testing.T) {
+	for name, c := range map[string]struct {
+		seeds, silent string
+		alone         bool
+		within        time.Duration
+	}{
+		"one of its seeds":     {"ab", "b", false, 2 * time.Second},
+		"one of all":           {"abcdef", "b", false, 2 * time.Second},
+		"half of all":          {"ab", "bcd", true, 7 * time.Second},
+		"all but its only URL": {"a", "bcdef", false, 6 * time.Second},
+	} {
+		for range 20 { // It tries them in a random order.
+			synctest.Test(t, func(t *testing.T) {
+				n := &network{conditions: map[string]condition{}, joined: []string{"http://d", "http://e", "http://f"}}
+				n.set(condition{clock: &told{ahead: time.Hour, alone: c.alone, more: 3}}, strings.Split("abcdef", "")...)
+				n.set(paused, strings.Split(c.silent, "")...)
+				var seeds []string
+				for _, host := range c.seeds {
+					seeds = append(seeds, "http://"+string(host))
+				}
+				u, err := New(seeds, &http.Client{Transport: n}, slog.New(slog.DiscardHandler))
+				if err != nil {
+					t.Fatal(err)
+				}
+				u.allegiance.obstacle = nil // It remembers its cluster, and calls no roll.
+				var wg sync.WaitGroup
+				defer wg.Wait()
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				wg.Go(func() { u.Run(ctx) })
+				began := time.Now()
+				pause.Until(ctx, u.Connected(), time.Minute)
+				if took, ahead := time.Since(began), -u.Clock().Skew().Round(time.Second); took > c.within || ahead != time.Hour {
+					t.Errorf("%s: after %s, it has moved its time by %s", name, took, ahead)
+				}
+			})
+		}
 	}
 }

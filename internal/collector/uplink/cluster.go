@@ -171,7 +171,7 @@ func (r *route) callRoll(ctx context.Context) bool {
 		} else if one.err != nil {
 			continue
 		} else if clusters[one.server.url] = clusterOf(nil, clusterPath, one.reply); clusters[one.server.url] != "" {
-			_ = r.learn(one.reply) // It is ours, and names the rest, whether or not it is serving.
+			_ = r.learn(ctx, one.reply) // It is ours, and names the rest, whether or not it is serving.
 		}
 		if len(clusters) == 1 { // Some seeds are always down.
 			defer time.AfterFunc(silentAfter, cancel).Stop()

@@ -235,13 +235,11 @@ func (r *route) discover(ctx context.Context) {
 	forOwners := Backoff{First: ownersEvery, Limit: refreshEvery / 4}
 	for backoff := (Backoff{First: 100 * time.Millisecond, Limit: 2 * time.Second}); ctx.Err() == nil; {
 		own := r.servers.own()
-		var described, unconfirmed atomic.Bool
+		var described atomic.Bool
 		describe := func() error {
 			return r.exchange(ctx, r.servers.fromOwn(), request{path: clusterPath, hedgeDelay: silentAfter}, func(reply []byte) error {
 				described.Store(true)
-				err := r.learn(reply)
-				unconfirmed.Store(errors.Is(err, errUnconfirmed))
-				return err
+				return r.learn(ctx, reply)
 			})
 		}
 		_, err := r.allegiance.get()
@@ -251,9 +249,6 @@ func (r *route) discover(ctx context.Context) {
 			lost = err != nil && r.allegiance.inDoubt()
 		}
 		if lost && r.callRoll(ctx) {
-			err = describe()
-		}
-		if unconfirmed.Load() && r.pollTime(ctx) {
 			err = describe()
 		}
 		if newOwn := r.servers.own(); newOwn != own {
@@ -292,7 +287,7 @@ func (r *route) hearTurnover(header string) {
 	}
 }
 
-func (r *route) learn(reply []byte) error {
+func (r *route) learn(ctx context.Context, reply []byte) error {
 	var cluster struct {
 		ProducerLabel string         `json:"producer_label"`
 		Servers       []string       `json:"servers"`
@@ -327,8 +322,8 @@ func (r *route) learn(reply []byte) error {
 	r.history.Store(cluster.History)
 	if cluster.Clock.Doubt { // Nothing may be sent before its timestamps have been checked.
 		return errors.New("it does not know the time")
-	} else if cluster.Clock.Wall != 0 && r.clock.Unconfirmed() {
-		return errUnconfirmed
+	} else if cluster.Clock.Wall != 0 && r.clock.Unconfirmed() && !r.pollTime(ctx) {
+		return errors.New("it has told no time, or one that differs from this host's and that too few servers have confirmed")
 	}
 	if r.ProducerLabel() == "" {
 		r.label.name = cluster.ProducerLabel
