@@ -112,6 +112,42 @@ func TestASeriesThatOnlyAPartOfAScrapeHasIsEnded(t *testing.T) {
 	s.want(`sum(x)`, 420, "1")
 }
 
+// No scrape is lost here, and yet nothing shows which target had x. Its up was last scraped by a second collector, or it has none and dates its samples.
+func TestASeriesWithNoWitnessIsEnded(t *testing.T) {
+	for _, witness := range []string{"up", "y"} {
+		t.Run(witness, func(t *testing.T) {
+			s, kept := newScene(t, `sum(x)`), witness+"{instance='a',job='j'} 1"
+			c := &sender{series: kept, every: 5, scrapes: true, stream: 1}
+			s.senders["c"], s.senders["b"] = c, &sender{series: "x{instance='b'} 1", every: 5}
+			if witness == "up" {
+				s.senders["twin"] = &sender{series: kept, every: 5, delay: 2, scrapes: true, stream: 2}
+			}
+			for at := 5; at <= 60; at += 5 {
+				s.until(at)
+				b, x := batch.Batch{Producer: "a", Kind: batch.Resend, Stream: 1}, querytest.Series(t, fromStart(at), 0, "x{instance='a',job='j'} 1")[0]
+				b.Samples.Add(x.Metric, x.Floats, nil)
+				if witness != "up" {
+					b.Samples.Notes = []batch.Note{{T: fromStart(at), Kind: batch.Stamped, Interval: 5000, Lag: 2000}}
+				}
+				s.Send(&b)
+			}
+			delete(s.senders, "c")
+			s.until(69)
+			s.senders["c"] = &sender{series: kept, every: 5, scrapes: true, stream: 3}
+			s.until(200)
+			a, err := s.Ask(`sum(x)`, querytest.At(fromStart(190)), querytest.MinCoverage(0))
+			if err != nil {
+				t.Fatal(err)
+			} else if a.Certificate.Producers.AbsentCount > 0 {
+				err = fmt.Errorf("%v names a healthy host", a.Value)
+			}
+			testkit.KnownIssue(t, "a-series-in-a-part-of-a-scrape", err)
+			s.until(420)
+			s.want(`sum(x)`, 410, "1")
+		})
+	}
+}
+
 // A spool that has been re-dated lacks the series that their targets date, and all notes on them. So x may have gone at any time in it.
 func TestAPartialSpoolDoesNotShowWhenASeriesWent(t *testing.T) {
 	for _, witness := range []string{"up", "y"} { // Under honor_labels, there is no up.
@@ -220,6 +256,35 @@ func TestACollectorThatRestartsDoesNotEndTheSeriesOfItsTwin(t *testing.T) {
 	s.senders["second"] = second
 	s.until(200)
 	s.wantNamed(`sum(x)`, 180, true)
+}
+
+// Here the one that keeps x is new, or has lost its folder, and is cut off before the other has been heard beside it.
+func TestACollectorThatRestartsDoesNotEndTheSeriesOfANewerOne(t *testing.T) {
+	for _, seal := range []int{0, 100} {
+		for _, lands := range []int{100, 109} {
+			t.Run(fmt.Sprint(seal, lands), func(t *testing.T) {
+				s, up := newScene(t, `sum(x)`), "up{instance='a',job='j'} 1"
+				older := &sender{series: up, every: 10, delay: 3, scrapes: true, stream: 2}
+				s.senders["older"], s.senders["b"] = older, &sender{series: "x{instance='b'} 1", every: 5}
+				s.until(95)
+				delete(s.senders, "older")
+				newer := &sender{every: 10, stream: 1, epoch: s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: 1, Seq: 1}).Epoch}
+				for at := 100; at <= 111; at++ {
+					if s.until(at); at == lands {
+						s.scraped(newer, 100, seal, up+"\nx{instance='a',job='j'} 1")
+						s.Restart()
+						s.Backfill()
+					} else if at == 107 {
+						older.epoch, older.seq = 0, 0
+						s.scraped(older, 107, 107, up)
+					}
+				}
+				s.senders["older"] = older
+				s.until(200)
+				s.wantNamed(`sum(x)`, 180, true)
+			})
+		}
+	}
 }
 
 // A forgetfulCollector scrapes a target whose pods come and go. It remembers nothing of them from one run to the next.

@@ -126,7 +126,8 @@ func (o *outbox) persist() {
 		q := &o.queue[i]
 		if span := spanOf(&q.batch.Samples); !q.spooled && span.From < span.To {
 			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Stream: o.spool.Stream(), Samples: q.batch.Samples, Failing: q.batch.Failing}
-			if q.divided {
+			// An older format has no notes, and only those show a series whose timestamp stands still.
+			if q.divided || o.format < format.Mended && slices.ContainsFunc(plain.Samples.Notes, func(n batch.Note) bool { return n.Kind == batch.Stamped }) {
 				plain.MarkPartial()
 			}
 			o.spool.Append(batch.Rewrite(plain.AppendTo(nil), o.format), span)

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A breakingLine passes batches on until one has had a sample of a certain time.
@@ -109,4 +110,42 @@ func TestASeriesInTheLostHalfOfAScrapeIsNotTakenToHaveGone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A silentCluster has not told its format, as when a collector starts during an outage.
+type silentCluster struct{ *shardtest.Cluster }
+
+func (silentCluster) Format() int { return format.Nearest(0) }
+
+// The timestamp of x stands still, so only notes show that it is there, and a spool in the oldest format has none.
+func TestASpoolWithoutItsNotesDoesNotShowWhenASeriesWent(t *testing.T) {
+	const interval = 10 * time.Second
+	withHost(t, func(h *host) {
+		x := h.sample("x", time.Now().UnixMilli()-1000, 1)
+		x.Stamped = true
+		run := func(cluster Cluster, scrapes int, more ...Sample) {
+			h.set.SignOff = false
+			h.stop()
+			sp, err := spool.Open(h.dir, 1<<30, time.Now().UnixMilli(), h.set.logger)
+			if err != nil {
+				t.Fatal(err)
+			}
+			h.set = Start(cluster, sp, h.set.logger)
+			for range scrapes {
+				at := time.Now().UnixMilli()
+				h.set.Hold([]string{h.name}).Commit(map[string]*Scrape{h.name: {At: at, Interval: interval.Milliseconds(), Samples: append(more, h.sample("up", at, 1))}})
+				time.Sleep(interval)
+			}
+		}
+		run(h.cluster, 3, x)
+		h.cluster.SetFault(shardtest.Away)
+		run(silentCluster{h.cluster}, 5, x)
+		had := time.Now().Add(-interval).UnixMilli()
+		run(silentCluster{h.cluster}, 0)
+		h.cluster.SetFault(shardtest.None)
+		run(h.cluster, 5)
+		if saved := h.cluster.Saved()[x.Labels.String()].Floats; len(saved) != 2 || saved[1].T <= had {
+			t.Errorf("x has %v, and was there at %d", saved, had)
+		}
+	})
 }

@@ -37,7 +37,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 	v.Outcome = batch.Saved
 	number, c := p.findStream(b)
 	if c == nil && b.Kind == batch.Open {
-		number, c = p.addStream(b, r.clock)
+		number, c = r.addStream(p, b)
 	} else if c == nil {
 		c = new(stream)
 	}

@@ -20,7 +20,7 @@ type stream struct {
 	sealed            int64   // what the collector has promised
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
-	beside            uint64  // the streams that it has run side by side with, and so never speaks for; see streamBit
+	beside            uint64  // the streams that came after it or have run side by side with it, which it never speaks for; see streamBit
 
 	exports bool // it is an OTLP resource, and no collector
 	splits  bool // its requests have proved not to be whole exports
@@ -39,7 +39,7 @@ func (p *Producer) findStream(b *batch.Batch) (uint8, *stream) {
 	return 0, nil
 }
 
-func (p *Producer) addStream(b *batch.Batch, clock int64) (uint8, *stream) {
+func (r *Roster) addStream(p *Producer, b *batch.Batch) (uint8, *stream) {
 	i := len(p.streams)
 	if i < maxStreams {
 		p.streams = append(p.streams, stream{})
@@ -51,7 +51,12 @@ func (p *Producer) addStream(b *batch.Batch, clock int64) (uint8, *stream) {
 			p.streams[n].beside &^= streamBit(uint8(i + 1))
 		}
 	}
-	p.streams[i] = stream{id: b.Stream, heard: clock, sealed: batch.Never, exports: b.Kind == batch.Push}
+	if r.mended() { // None that was here before has taken this one's place.
+		for n := range p.streams {
+			p.streams[n].beside |= streamBit(uint8(i + 1))
+		}
+	}
+	p.streams[i] = stream{id: b.Stream, heard: r.clock, sealed: batch.Never, exports: b.Kind == batch.Push}
 	return uint8(i + 1), &p.streams[i]
 }
 
@@ -81,7 +86,7 @@ func (r *Roster) join(in *Intake) {
 		return
 	}
 	if in.number, in.stream = p.findStream(b); in.stream == nil && len(b.Samples.Times) > 0 {
-		in.number, in.stream = p.addStream(b, r.clock)
+		in.number, in.stream = r.addStream(p, b)
 	}
 	r.hearFailing(in)
 	back := b.Kind == batch.Resend || b.Kind == batch.Sequenced && (b.Seq == 1 || r.clock > max(in.stream.heard, r.listening)+p.times.Overdue.Milliseconds())
