@@ -10,3 +10,7 @@ Each row is the verdict of somebody who did not write the change.
 | The client of `tools/scale` | Stricter. Every query now reaches a server, where one beyond 4,096 in flight was failed unsent. A failure counts as before. |
 | `click` in `tools/browser` | As strict about the page. A click that hits is never repeated, and a button that stays covered fails. It passes one that is covered only for a moment, which the old one caught by luck alone. Verify is pressed with the mouse again. |
 | The order in `FuzzMovesAreSafeAndEndInBalance` | As strict in each run, and it hides nothing: [the failure that the map's order found](bugs/a-drain-lost-its-only-heir.md) was fixed first, and has a test of its own. CI now tries the same 30 runs each time. A minute of fuzzing, 1,195 runs, found nothing. |
+| `TestAnOutageJustAfterAReloadIsNamedFromItsFirstScrape` and `TestASeriesThatGoesJustAfterItsSampleWasLostIsNamedForThat` | As strict. Each has its old history, and now fails on what was the known issue's symptom. |
+| `TestASeriesThatOnlyADelayedRequestHasIsEnded` | The history changed, and rightly: the old request was sealed at 90 s, which a collector that died at 69 s cannot send. The old one is kept, and asserts the naming that is right for a collector that was still alive. The new one asks sooner, in 132 variants, and fails without the fix. |
+| `TestAServerWhoseClocksBothStoodStillMisleadsNoCollector` | Stricter. It passes on what a reply now says of its server, and also wants the host's time unmoved. Nothing checked that a real server sends that, without which it is believed at once. `TestAServerThatTellsTheTimeSaysWhoItIs` now does. |
+| `TestRedatingMovesAllButWhatTargetsHaveDated`, `noted` in `internal/wire/batch`, and the fake network of `internal/collector/uplink` | As strict, or stricter: they cover the new fields as well. The network says nothing of the time unless a test asks it to, so the older tests run as before. |

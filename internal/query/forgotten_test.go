@@ -270,7 +270,8 @@ func TestACollectorThatRestartsDoesNotEndTheSeriesOfANewerOne(t *testing.T) {
 				delete(s.senders, "older")
 				newer := &sender{every: 10, stream: 1, epoch: s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: 1, Seq: 1}).Epoch}
 				for at := 100; at <= 111; at++ {
-					if s.until(at); at == lands {
+					s.until(at)
+					if at == lands {
 						s.scraped(newer, 100, seal, up+"\nx{instance='a',job='j'} 1")
 						s.Restart()
 						s.Backfill()

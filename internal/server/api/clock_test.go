@@ -61,3 +61,15 @@ func TestOneSenderDoesNotOutnumberTheOtherWitnessesOfAJump(t *testing.T) {
 		}
 	}
 }
+
+// A collector believes a server at once that does not.
+func TestAServerThatTellsTheTimeSaysWhoItIs(t *testing.T) {
+	a := &API{Config: Config{Clock: clock.NewServer("a", func() (wall, monotonic time.Duration) { return time.Hour, 0 })}}
+	a.Clock.Hear("b", clock.Reading{Wall: time.Hour.Milliseconds()}, 0)
+	a.Clock.Steer(3)
+	w := httptest.NewRecorder()
+	a.tellTime(&call{w: w})
+	if by := clock.ParseTeller(w.Header().Get(batch.TellerHeader)); by.ID == 0 || by.Servers != 3 {
+		t.Errorf("its reply has %v", w.Header())
+	}
+}
