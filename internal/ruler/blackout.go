@@ -35,15 +35,19 @@ type way struct {
 
 // A blackout is the state of a way.
 type blackout struct {
-	ongoing bool
-	endedAt time.Time
-	lostAt  time.Time // when a post last hung or was thrown away. One that comes right after has waited for that
+	ongoing  bool
+	endedAt  time.Time
+	lostAt   time.Time // when a post last hung or was thrown away. One that comes right after has waited for that
+	standIns int64     // the sender's, at the last post
 }
 
 // post sends a request unless it may be out of date.
-func (b *blackout) post(ctx context.Context, client *http.Client, req *http.Request) (*http.Response, error) {
+func (b *blackout) post(ctx context.Context, client *http.Client, req *http.Request, standIns int64) (*http.Response, error) {
 	began := time.Now()
 	waited := began.Sub(b.lostAt) < queueGap
+	if b.standIns != standIns { // What has stopped the server before this one may well stop this one too.
+		b.ongoing, b.standIns = true, standIns
+	}
 	if b.ongoing {
 		empty := req.Clone(ctx)
 		empty.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("[]")), nil }

@@ -18,6 +18,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
+
+	"vouch/internal/ruler/alert"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -149,4 +151,17 @@ func TestAPostThatHasNotWaitedIsDeliveredThoughAnotherHasHung(t *testing.T) {
 			time.Sleep(resendEvery)
 		}
 	})
+}
+
+// The server before it has just failed to get through. A first post that hung for a while would arrive after that one's later words.
+func TestAServerThatBeginsToStandInSendsAnEmptyPostFirst(t *testing.T) {
+	t.Parallel()
+	var b inbox
+	_, round := notifyingDesk(t, "b", &b)
+	cutOff, self := alert.Record{Server: "a", Mute: "no route"}, alert.Record{Server: "b"}
+	round(alert.Record{Server: "a"}, self)
+	eventually(t, "it has notified", func() bool { round(cutOff, self); _, ok := b.names.Load("Always"); return ok })
+	if empty := b.empty.Load(); empty != 1 {
+		t.Errorf("it has sent %d empty posts", empty)
+	}
 }

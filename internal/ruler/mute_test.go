@@ -24,6 +24,7 @@ import (
 type inbox struct {
 	refusal atomic.Int32 // a status
 	names   sync.Map
+	empty   atomic.Int32 // posts
 }
 
 func (b *inbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -31,6 +32,9 @@ func (b *inbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if status := b.refusal.Load(); status != 0 {
 		w.WriteHeader(int(status))
 	} else if json.NewDecoder(r.Body).Decode(&alerts) == nil {
+		if len(alerts) == 0 {
+			b.empty.Add(1)
+		}
 		for _, a := range alerts {
 			b.names.Store(a.Name(), true)
 		}

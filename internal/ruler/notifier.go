@@ -73,8 +73,9 @@ func (r *Ruler) notifies() bool { return len(r.alerting.AlertingConfig.Alertmana
 type sender struct {
 	*notifier.Manager
 	failed      atomic.Bool
-	undelivered *sync.Map // the ruler's
-	blackouts   sync.Map  // by way
+	undelivered *sync.Map    // the ruler's
+	blackouts   sync.Map     // by way
+	standIns    atomic.Int64 // how often the server has begun to stand in
 	running     sync.WaitGroup
 }
 
@@ -108,7 +109,7 @@ func (s *sender) start(alerting *config.Config) error {
 
 func (s *sender) do(ctx context.Context, client *http.Client, req *http.Request) (*http.Response, error) {
 	b, _ := s.blackouts.LoadOrStore(way{client, req.URL.String()}, new(blackout))
-	resp, err := b.(*blackout).post(ctx, client, req)
+	resp, err := b.(*blackout).post(ctx, client, req, s.standIns.Load())
 	failure := err
 	// A 400 says that some alert is invalid. Alertmanager has taken the rest, and no other server would fare better.
 	if err == nil && resp.StatusCode/100 != 2 && resp.StatusCode != http.StatusBadRequest {

@@ -88,7 +88,11 @@ func (r *Ruler) notify(ctx context.Context) {
 }
 
 func (s *notifyLoop) round(ctx context.Context, now time.Time) {
-	current, notifying := s.confirmedLately(), s.notifying() || s.standsIn()
+	standsIn := s.standsIn()
+	if standsIn && s.resentAt.IsZero() {
+		s.sender.standIns.Add(1)
+	}
+	current, notifying := s.confirmedLately(), s.notifying() || standsIn
 	s.mu.Lock()
 	occurrences := s.outbox
 	s.noteLate(occurrences, now)

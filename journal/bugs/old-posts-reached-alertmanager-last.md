@@ -6,8 +6,8 @@
 
 **Fix.** After a post has hung and failed, only empty ones are sent until one is answered. What has queued up is then thrown away, and all alerts are sent afresh from the ledger. A connection is reset when it is closed. The server stays mute until a real post has got through.
 
-At first that had four faults. A proxy that answered 504 for a post that hung did not count, so posts 52 s old still arrived. HTTP/2, which is usual over TLS, kept the connection with the post in it. The first post after a blackout was thrown away even if it had not waited, so a server without a majority paged 30 s later. And two configurations of one URL shared a blackout, so the broken one cost the sound one its posts.
+At first that had five faults. A stand-in's first post could hang for under 10 s and then arrive, so a server now begins to stand in with an empty one. A proxy that answered 504 for a post that hung did not count, so posts 52 s old still arrived. HTTP/2, which is usual over TLS, kept the connection with the post in it. The first post after a blackout was thrown away even if it had not waited, so a server without a majority paged 30 s later. And two configurations of one URL shared a blackout, so the broken one cost the sound one its posts.
 
-**Test.** `TestAnAlertmanagerThatIsBackHearsNothingOutOfDate`, `TestAPostThatIsGivenUpIsNotLeftToTheKernel`, `TestAPostThatIsGivenUpTakesItsConnectionAlong` and `TestAPostThatHasNotWaitedIsDeliveredThoughAnotherHasHung` in `internal/ruler`.
+**Test.** `TestAnAlertmanagerThatIsBackHearsNothingOutOfDate`, `TestAPostThatIsGivenUpIsNotLeftToTheKernel`, `TestAServerThatBeginsToStandInSendsAnEmptyPostFirst`, `TestAPostThatIsGivenUpTakesItsConnectionAlong` and `TestAPostThatHasNotWaitedIsDeliveredThoughAnotherHasHung` in `internal/ruler`.
 
 **Cost.** Such an Alertmanager hears of alerts up to 6 s later than it could. A proxy may still pass on the one post that it holds.
