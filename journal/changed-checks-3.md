@@ -14,3 +14,7 @@ Each row is the verdict of somebody who did not write the change.
 | `TestASeriesThatOnlyADelayedRequestHasIsEnded` | The history changed, and rightly: the old request was sealed at 90 s, which a collector that died at 69 s cannot send. The old one is kept, and asserts the naming that is right for a collector that was still alive. The new one asks sooner, in 132 variants, and fails without the fix. |
 | `TestAServerWhoseClocksBothStoodStillMisleadsNoCollector` | Stricter. It passes on what a reply now says of its server, and also wants the host's time unmoved. Nothing checked that a real server sends that, without which it is believed at once. `TestAServerThatTellsTheTimeSaysWhoItIs` now does. |
 | `TestRedatingMovesAllButWhatTargetsHaveDated`, `noted` in `internal/wire/batch`, and the fake network of `internal/collector/uplink` | As strict, or stricter: they cover the new fields as well. The network says nothing of the time unless a test asks it to, so the older tests run as before. |
+| `TestIncidents` | Stricter: a restore no longer excuses a page, and false pages are compared by name. That alone let a false resolve come more often than Prometheus's, so its reader has put the comparison of their numbers back beside it. |
+| `afterWaiting`, `TestALongQueueOfConfirmationsHoldsNoPageUp` and the known issue on rules that need raw samples | As strict. A rule that summaries answer is now confirmed however long it has waited, so both need one that they do not answer. The first still fails if the wait is ignored. The step is now an earlier one, at which the host's rate is fading; the old step and rule pass too. |
+| The plain tests of a busy exact path, of another shard's lost time, and of an import that no server saw | Stricter than the known issues that they were. Each fails with its fix taken out. The first and the last were rewritten, and their old bodies pass as they were. |
+| `TestAnotherFoldersRuleFileOfTheSameNameReplacesNoneUnasked` | Stricter. It has only gained steps, which leave the cluster as they found it. |

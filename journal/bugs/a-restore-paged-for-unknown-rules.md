@@ -6,6 +6,6 @@
 
 **Fix.** An alert that is held back at a step in lost time, or in the 2 minutes after, does not make `VouchRulesUnknown` a page, unless it already was one. If it is held back for longer, as by a long window, the page comes then.
 
-**Test.** `TestLostTimePagesOnlyIfItHoldsAnAlertBackForLong` in `internal/ruler`. `TestIncidents` in `tools/alerts` no longer excuses the page, and compares the false pages by name and not by number.
+**Test.** `TestLostTimePagesOnlyIfItHoldsAnAlertBackForLong` in `internal/ruler`. `TestIncidents` in `tools/alerts` no longer excuses the page, and compares the false pages by name as well as by number.
 
 **Cost.** Hosts that really go dark just after a restore or a recovery are named by that page up to 2 minutes later. `up == 0` is as quick as ever.

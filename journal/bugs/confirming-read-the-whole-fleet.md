@@ -8,4 +8,4 @@
 
 **Test.** `TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy` in `internal/ruler`. `TestGapsAreFilledAlikeFromSummariesAndFromRawSamples` in `internal/query` holds the two ways together on random queries.
 
-**Cost.** A rule that has waited 30 s can take its worker for up to 10 s more. If one takes over half a second, no such rule is confirmed for a minute.
+**Cost.** A rule that has waited 30 s can take its worker for up to 10 s more. If one takes over half a second, no such rule is confirmed for a minute. While a rough outcome stands, a missing host's fading minimum can hide a host that is truly low. The page is then `VouchRulesUnknown`, until that has faded.

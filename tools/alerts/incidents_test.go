@@ -259,7 +259,8 @@ func (in incident) run(t *testing.T) (vouch, prometheus outcome) {
 
 // check holds Vouch to no false page that Prometheus does not send, and to a timely page for each that is true.
 func (in incident) check(t *testing.T, vouch, prometheus outcome) {
-	if slices.ContainsFunc(vouch.wrong, func(name string) bool { return !slices.Contains(prometheus.wrong, name) }) {
+	isOwn := func(name string) bool { return !slices.Contains(prometheus.wrong, name) }
+	if len(vouch.wrong) > len(prometheus.wrong) || slices.ContainsFunc(vouch.wrong, isOwn) {
 		t.Errorf("the false pages are %q, and those of Prometheus %q", vouch.wrong, prometheus.wrong)
 	}
 	for _, name := range in.pages {
