@@ -138,7 +138,7 @@ The spread between runs is larger than the gain, so **it may still fail now and 
 
 ## The runs for 0.3.0
 
-They had eight cores, at a raised priority, of a machine whose load was 60 to 200 on 32 cores. All but the last took profiles.
+They had eight cores, at a raised priority, of a machine of 32. For all but the last, its load was 60 to 200, and they took profiles.
 
 | build | p99 of acks; of refreshes, ms | largest process, MiB | after the crash | verdict |
 | --- | --- | --- | --- | --- |
@@ -146,5 +146,6 @@ They had eight cores, at a raised priority, of a machine whose load was 60 to 20
 | the same, with a bound of 12,000 MiB to find the cause | 70; 74 | 12,010 | | likewise |
 | with that fixed, and [views bounded by their series](bugs/views-that-grow-labels-took-gigabytes.md) | 190; 89 | 3,971 | [not ready in 120 s](bugs/a-hostile-plan-slows-a-restart.md) | failed, also for the acks, which were allowed 132 |
 | with that fixed too | 238; 52 | 4,136 | back in 50 s; p99 11 ms | failed for the acks, which were allowed 203 |
+| the same with later fixes, at a load of 23 to 57 | 63; 62 | 5,265 | back in 1m11s; p99 31 ms | passed |
 
 In the fourth, most slow acks came in three spells in which no refresh was slow, the machine's load leapt, and its waits for the disk rose fivefold. Other work on that disk is the likely cause, but that is not shown.
