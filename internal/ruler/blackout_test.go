@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/notifier"
 
 	"vouch/internal/ruler/alert"
+	"vouch/tools/testkit"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -164,4 +165,29 @@ func TestAServerThatBeginsToStandInSendsAnEmptyPostFirst(t *testing.T) {
 	if empty := b.empty.Load(); empty != 1 {
 		t.Errorf("it has sent %d empty posts", empty)
 	}
+}
+
+// A stand-in's last post is held up for 5 s. Meanwhile the first server, which can notify again, says that the alert has ended.
+func TestAPostThatIsHeldUpBrieflyIsNotTheLastWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var last atomic.Value
+		say := func(word string, delay time.Duration) {
+			client := &http.Client{Transport: transportFunc(func(r *http.Request) (*http.Response, error) {
+				select {
+				case <-r.Context().Done():
+					return nil, r.Context().Err()
+				case <-time.After(delay):
+					last.Store(word)
+					return reply(http.StatusOK)
+				}
+			})}
+			s := &sender{undelivered: new(sync.Map)}
+			_, _ = s.do(t.Context(), client, must(http.NewRequest(http.MethodPost, "http://nobody", nil))) // Only what arrives counts.
+		}
+		go say("firing", 5*time.Second)
+		time.Sleep(2 * time.Second)
+		say("resolved", 0)
+		time.Sleep(retryEvery + time.Second)
+		testkit.KnownIssue(t, "a-stand-ins-last-post-comes-late", differs([]string{last.Load().(string)}, "resolved"))
+	})
 }

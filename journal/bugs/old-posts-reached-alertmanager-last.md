@@ -10,4 +10,4 @@ At first that had five faults. A stand-in's first post could hang for under 10 s
 
 **Test.** `TestAnAlertmanagerThatIsBackHearsNothingOutOfDate`, `TestAPostThatIsGivenUpIsNotLeftToTheKernel`, `TestAServerThatBeginsToStandInSendsAnEmptyPostFirst`, `TestAPostThatIsGivenUpTakesItsConnectionAlong` and `TestAPostThatHasNotWaitedIsDeliveredThoughAnotherHasHung` in `internal/ruler`.
 
-**Cost.** Such an Alertmanager hears of alerts up to 6 s later than it could. A proxy may still pass on the one post that it holds. And a post that is under way cannot be recalled: if a short outage delays a stand-in's last one, that is Alertmanager's last word until the next resend.
+**Cost.** Such an Alertmanager hears of alerts up to 6 s later than it could. A proxy may still pass on the one post that it holds. [A little is left](a-stand-ins-last-post-comes-late.md).
