@@ -390,3 +390,35 @@ func TestAFirstGapIsNamedThoughItsSeriesEndsJustAfterIt(t *testing.T) {
 	s.wantNamed(`sum(x)`, 25, true)
 	s.wantNamed(`sum(x)`, 45, false)
 }
+
+// Two targets feed the producer under honor_labels. The first fails from 30 s on, and the shard has no marker of that, as
+// when it dates its samples or a second collector reaches it. The second fails from 100 s to 120 s, and comes back without gone.
+func TestAFailureIsOverThoughAnotherOfItsCollectorHasNoMarkers(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	epoch := s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: 1, Seq: 1}).Epoch
+	for at := 5; at <= 200; at += 5 {
+		s.until(at)
+		b := batch.Batch{Producer: "a", Kind: batch.Sequenced, Stream: 1, Epoch: epoch, Seq: uint64(at / 5), Seal: s.Now()}
+		text := "x{instance='a',pod='kept'} 1"
+		switch {
+		case at < 100:
+			text += "\nx{instance='a',pod='gone'} 1"
+		case at == 100:
+			text = "x{instance='a',pod='kept'} stale\nx{instance='a',pod='gone'} stale"
+		case at < 120:
+			text = ""
+		}
+		for _, series := range querytest.Series(t, s.Now(), 0, text) {
+			b.Samples.Add(series.Metric, series.Floats, nil)
+		}
+		if at >= 30 {
+			b.Failing = append(b.Failing, fromStart(30))
+		}
+		if 100 <= at && at <= 120 {
+			b.Failing = append(b.Failing, fromStart(100))
+		}
+		s.Send(&b)
+	}
+	s.wantNamed(`sum(x)`, 110, true)
+	s.want(`sum(x)`, 190, "1")
+}

@@ -270,6 +270,8 @@ func (r *Roster) hearFailing(in *Intake) {
 	case r.mended():
 		if in.batch.Kind == batch.Sequenced && in.knowsFailures() {
 			c.failing = c.failing[:0]
+		} else if in.batch.Kind == batch.Sequenced { // Only those of an earlier run are in doubt, however wrong its clock was.
+			c.failing = slices.DeleteFunc(c.failing, func(at int64) bool { return at > c.opened+r.limits.Ahead.Milliseconds() })
 		}
 		c.failing = append(c.failing, told...)
 		slices.Sort(c.failing)
