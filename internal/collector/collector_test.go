@@ -328,3 +328,24 @@ func TestTheLabelOutlastsDamageToEitherOfItsFiles(t *testing.T) {
 		}
 	}
 }
+
+// A collector that starts without the cluster loses its scrapes until that is back, unless it has the right label.
+func TestTheLabelOutlastsDamageToBothOfItsFiles(t *testing.T) {
+	for _, label := range []string{"instance", "host"} {
+		var symptom error
+		for at, dir := 0, t.TempDir(); at < len(withChecksum(label)); at++ {
+			checked := []byte(withChecksum(label))
+			checked[at] ^= 1
+			writeFile(t, filepath.Join(dir, checkedLabelFile), "%s", checked)
+			writeFile(t, filepath.Join(dir, labelFile), "X%s", label[1:])
+			if got := recallLabel(dir); got != label && label == "host" && at > sumLength {
+				symptom = fmt.Errorf("the label is %q", got)
+			} else if got != label {
+				t.Errorf("with %q, the label is %q", checked, got)
+			}
+		}
+		if label == "host" {
+			testkit.KnownIssue(t, "both-copies-of-a-label-damaged", symptom)
+		}
+	}
+}

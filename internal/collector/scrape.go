@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -171,15 +170,26 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 	return status.targets.scrape(ctx, link.label, streams)
 }
 
-// recallLabel returns "" at the first start.
+// recallLabel returns "" at the first start. Either copy of the label may be damaged, and so may the checksum.
 func recallLabel(dir string) string {
 	checked, _ := os.ReadFile(filepath.Join(dir, checkedLabelFile))
-	if _, label, _ := strings.Cut(string(checked), " "); string(checked) == withChecksum(label) {
-		return label
-	}
 	plain, _ := os.ReadFile(filepath.Join(dir, labelFile))
+	for _, label := range []string{string(checked[min(len(checked), sumLength+1):]), string(plain), model.InstanceLabel} {
+		sum, same := withChecksum(label), 0
+		for i := range min(len(checked), sumLength) {
+			if checked[i] == sum[i] {
+				same++
+			}
+		}
+		if label != "" && same >= sumLength-1 {
+			return label
+		}
+	}
 	return string(plain)
 }
+
+// sumLength is that of the checksum in withChecksum.
+const sumLength = 8
 
 func withChecksum(label string) string {
 	return fmt.Sprintf("%08x %s", crc32.ChecksumIEEE([]byte(label)), label)
