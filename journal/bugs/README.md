@@ -25,12 +25,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector with both copies of its producer label damaged loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
 - [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
+- [Hosts whose samples wait behind one flooding host can page](hosts-behind-one-flooding-host.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
 - [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
+- [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
@@ -211,6 +213,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
 - [A series with one live sample learned no interval from its imported history](history-gave-a-young-series-no-interval.md)
 - [The two sources could differ with nothing wrong, and the canary would page](honest-sources-differed.md)
+- [Hosts whose samples waited behind a few refused ones could page](hosts-behind-a-few-refused-ones-paged.md)
 - [Two hosts could make up a receipt, and one host's true receipt was not believed](hosts-made-up-receipts.md)
 - [Nothing warned that the hosts' tokens were about to expire](hosts-tokens-expired-unannounced.md)
 - [Hosts that had only one operand of a join made its group look complete](hosts-with-one-operand-made-a-group-complete.md)

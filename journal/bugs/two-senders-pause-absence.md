@@ -8,4 +8,4 @@
 
 **Test.** `TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood`, `TestEveryTickListsAHostThatIsRefusedBesideAFewWithManyPorts` and `TestAFewHostsUsualFloodsKeepOutNobodyWhileTheLogMoves` in `storage/store`, and `TestOnlyManySendersPassForAnOverloadForLong` in `sched/share`.
 
-**Cost.** If a shard turns up to eight hosts away for over half a minute, answers name them as absent, where they used to wait and then be refused as `stale`. So are hosts whose samples wait behind theirs in one sender's queue, and a few whose own tokens a full gateway refuses, and for those a rule on `up` may page.
+**Cost.** If a shard turns up to eight hosts away for over half a minute, answers name them as absent, where they used to wait and then be refused as `stale`. So are [a few whose own tokens a full gateway refuses](hosts-behind-one-flooding-host.md), and for those a rule on `up` may page. A gateway speaks for [the hosts that wait behind refused ones](hosts-behind-a-few-refused-ones-paged.md).

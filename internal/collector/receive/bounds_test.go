@@ -2,6 +2,7 @@ package receive
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,12 +12,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestOneTextThatManyProducersShareIsNotCopiedWithoutBound(t *testing.T) {
@@ -86,6 +89,59 @@ func TestAHostsRefusedPushDoesNotPauseAbsence(t *testing.T) {
 			t.Errorf("a %s token got %d, and the cluster was told of %d refusals", role, w.Code, n)
 		}
 	}
+}
+
+// reportsOverload repeats some pushes for five minutes, to a cluster that is too busy for every host called heavy.
+// It reports whether the gateway then says that it is turning senders away.
+func reportsOverload(t *testing.T, role access.Role, pushes ...[]string) bool {
+	cluster := &countingCluster{Cluster: clusterFunc(func(encoded [][]byte) (verdicts []batch.Verdict, _ error) {
+		for _, e := range encoded {
+			outcome := batch.Saved
+			if producer, _ := batch.ProducerOf(e); strings.HasPrefix(producer, "heavy") {
+				outcome = batch.Busy
+			}
+			verdicts = append(verdicts, batch.Verdict{Outcome: outcome})
+		}
+		return verdicts, nil
+	})}
+	synctest.Test(t, func(*testing.T) {
+		gateway := Handler(cluster, DefaultReplicaLabel)
+		for range 100 {
+			cluster.turnedAway.Store(0)
+			for _, producers := range pushes {
+				var push prompb.WriteRequest
+				for _, producer := range producers {
+					push.Timeseries = append(push.Timeseries, sample(1, 1, "__name__", "x", "instance", producer))
+				}
+				r := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(compress(&push)))
+				gateway.ServeHTTP(httptest.NewRecorder(), access.WithGrant(r, access.Grant{Role: role, Producer: producers[0]}))
+			}
+			time.Sleep(3 * time.Second)
+		}
+	})
+	return cluster.turnedAway.Load() > 0
+}
+
+// Prometheus sends nothing else until a push has been taken, so its other hosts fall silent, in whichever shards they are.
+func TestAGatewaySaysThatHostsWaitBehindTheFewThatTheClusterRefuses(t *testing.T) {
+	f := func(want bool, role access.Role, pushes ...[]string) {
+		t.Helper()
+		if got := reportsOverload(t, role, pushes...); got != want {
+			t.Errorf("%v from a %s token pass for an overload: %t", pushes, role, got)
+		}
+	}
+	f(true, access.Write, []string{"heavy-1"}, []string{"heavy-2"})
+	f(true, access.Write, []string{"light", "heavy"})
+	f(false, access.Write, []string{"heavy:1", "heavy:2"}, []string{"light-1", "light-2"})
+	f(false, access.Host, []string{"heavy-1"}, []string{"heavy-2"})
+}
+
+func TestAGatewaySaysThatHostsWaitBehindOneThatFillsEveryRefusedPush(t *testing.T) {
+	var symptom error
+	if !reportsOverload(t, access.Write, []string{"heavy"}) {
+		symptom = errors.New("the shards are left to declare the sender's other hosts absent")
+	}
+	testkit.KnownIssue(t, "hosts-behind-one-flooding-host", symptom)
 }
 
 func TestAGatewayThatRefusesSeveralHostsTokensSaysSo(t *testing.T) {

@@ -140,6 +140,9 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 	if err != nil {
 		return fmt.Errorf("cannot tell whether the push was saved; send it again: %w", err)
 	}
+	if r.othersWait(ctx, out, verdicts) {
+		r.cluster.TurnedAway()
+	}
 	for i, v := range verdicts {
 		switch b := out.batches[i]; {
 		case v.Outcome == batch.Saved:
@@ -161,6 +164,19 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 		}
 	}
 	return err
+}
+
+// othersWait reports whether the cluster's refusals hold up a sender of several hosts. It sends nothing else until
+// it gets through, so all of them fall silent, though their shards may have refused few of them, or none.
+func (r *receiver) othersWait(ctx context.Context, out *outgoing, verdicts []batch.Verdict) bool {
+	if !slices.ContainsFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome == batch.Busy }) || !access.GrantOf(ctx).Has(access.Write) {
+		return false
+	}
+	now := time.Since(r.started)
+	for _, b := range out.batches {
+		r.heldUp.Refuse(batch.HostOf(b.producer), now)
+	}
+	return r.heldUp.Several(now)
 }
 
 func (r *result) countSaved(b pending, v batch.Verdict) {

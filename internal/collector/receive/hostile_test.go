@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // checked is a cluster that demands batches that a shard can read, each of one producer.
@@ -105,8 +106,10 @@ func nestedArrays(depth int) []byte {
 }
 
 // A push that is small on the wire must not be large in memory, whichever way it is amplified.
+// decoderBytes is all that one decoder may allocate for a push, garbage included.
+const decoderBytes = 160 << 20
+
 func TestBombsAreRefusedInBoundedMemory(t *testing.T) {
-	const limit = 160 << 20 // All that one decoder allocates, garbage included.
 	f := func(name, path, contentType, encoding string, body []byte) {
 		t.Run(name, func(t *testing.T) {
 			var before, after runtime.MemStats
@@ -115,8 +118,8 @@ func TestBombsAreRefusedInBoundedMemory(t *testing.T) {
 			runtime.ReadMemStats(&after)
 			took := after.TotalAlloc - before.TotalAlloc + max(after.StackSys, before.StackSys) - before.StackSys
 			t.Logf("%d KiB took %d MiB: %d %.100s", len(body)>>10, took>>20, w.Code, w.Body)
-			if w.Code < 400 || took > limit {
-				t.Errorf("want an error within %d MiB", limit>>20)
+			if w.Code < 400 || took > decoderBytes {
+				t.Errorf("want an error within %d MiB", decoderBytes>>20)
 			}
 		})
 	}
@@ -153,4 +156,25 @@ func TestBombsAreRefusedInBoundedMemory(t *testing.T) {
 	json("empty points", fmt.Sprintf(start, "{}", strings.Repeat(",{}", 2_500_000)))
 	json("null points", fmt.Sprintf(start, "{}", strings.Repeat(",null", 1_500_000)))
 	json("nested values", fmt.Sprintf(start, strings.Repeat(`{"arrayValue":{"values":[`, 290_000)+strings.Repeat("]}}", 290_000), ""))
+}
+
+func TestAnExportWithinEveryBoundIsTranslatedInBoundedMemory(t *testing.T) {
+	all := pmetric.NewMetrics()
+	m := all.ResourceMetrics().AppendEmpty().ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+	m.SetName("h")
+	m.SetEmptyExponentialHistogram().SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
+	for range 4 {
+		m.ExponentialHistogram().DataPoints().AppendEmpty().Positive().BucketCounts().FromRaw(slices.Repeat([]uint64{1}, maxHistogramBytes))
+	}
+	wire, _ := new(pmetric.ProtoMarshaler).MarshalMetrics(all)
+	body := gzipped(wire)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	offer(t, "/v1/metrics", protobuf, "gzip", body)
+	runtime.ReadMemStats(&after)
+	var symptom error
+	if took := after.TotalAlloc - before.TotalAlloc; took > decoderBytes {
+		symptom = fmt.Errorf("%d KiB took %d MiB", len(body)>>10, took>>20)
+	}
+	testkit.KnownIssue(t, "otlp-swells-in-a-gateway", symptom)
 }

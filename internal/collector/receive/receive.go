@@ -70,6 +70,7 @@ type receiver struct {
 	seriesLists *seriesLists
 	backlogs    backlogs
 	crowd       share.Crowd // of the hosts that push with tokens of their own
+	heldUp      share.Crowd // of the hosts in the write token's pushes that the cluster was too busy for
 	started     time.Time
 	failures    failedScrapes
 }

@@ -51,6 +51,13 @@ func (c *Crowd) Refuse(sender string, now time.Duration) (overload bool) {
 	return now < c.graceUntil
 }
 
+// Several reports whether more than one sender has lately been refused.
+func (c *Crowd) Several(now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return now < c.latest[1].until
+}
+
 // Many reports whether more than a Few senders have lately been refused.
 func (c *Crowd) Many(now time.Duration) bool {
 	c.mu.Lock()

@@ -26,7 +26,7 @@ func TestOnlyManySendersPassForAnOverloadForLong(t *testing.T) {
 				}
 			}
 			overload := c.Refuse(sender, now)
-			if c.Many(now) != (lately > Few) || lately > Few && !overload || lately == 1 && overload {
+			if c.Many(now) != (lately > Few) || c.Several(now) != (lately > 1) || lately > Few && !overload || lately == 1 && overload {
 				t.Fatalf("seed %d: at %v, %d senders are taken for many: %t, for an overload: %t", seed, now, lately, c.Many(now), overload)
 			}
 			if overload && now >= ended+calmFor {
