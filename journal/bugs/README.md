@@ -7,7 +7,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
-- [A collector that is killed just after an outage of the servers counts as missing at a step that it has sent](a-killed-collectors-last-steps-are-withheld.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
@@ -73,6 +72,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
 - [A server that was joining could answer by rules that an acknowledged edit had replaced](a-joiner-answered-by-old-rules.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
+- [The simulation wanted a step shown that a killed collector had never sealed](a-killed-collectors-last-steps-are-withheld.md)
 - [A snapshot of the alerts that version 0.2 had written too large could not be loaded](a-large-snapshot-of-0-2-was-refused.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)

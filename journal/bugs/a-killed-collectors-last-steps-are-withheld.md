@@ -1,10 +1,10 @@
-# A collector that is killed just after an outage of the servers counts as missing at a step that it has sent (open)
+# The simulation wanted a step shown that a killed collector had never sealed
 
-**How it showed.** Seed 13100425 of `TestAnUntidyFleet`, one of about 10,000. Both servers crashed, and a collector was killed half a minute later. One step for which its samples were saved was withheld, since another host was limited then.
+**How it showed.** Seed 13100425 of `TestAnUntidyFleet`, one of about 10,000. Both servers crashed, and a collector was killed half a minute later, before it had reached them again. A step for which its samples were saved was withheld.
 
-**Cause.** An absent producer is missing from its seal on. This one's was from the time of the crashes, 14 s before its newest saved sample. The oracle allows for 10 s before a collector falls silent, and for no outage before that.
-Why the seal was not further on was not found out.
+**Cause.** The oracle was wrong. The collector's last seal that was saved is of 35 s. Its next run sent the samples of 39 s and 54 s from the spool, which has no seals, and the query came before that run's first seal.
+So nothing yet said that the host was complete at 45 s. The oracle knows that rule, but took the last seal to be at most 10 s older than the kill.
 
-**Fix.** None was tried. If the collector had sealed no more, then the roster cannot know that the step is complete, and it is the oracle that must allow for the outage. The host is absent and rightly named, and no value is wrong.
+**Fix.** A lost collector's silence begins 10 s after its last saved seal, if that is earlier. The system is unchanged.
 
-**Test.** `TestAStepThatAKilledCollectorHasSentIsNotWithheld` in `tools/sim`, which is expected to fail.
+**Test.** That seed, in `TestSeedsOfAFleetThatOnceFailed` in `tools/sim`.

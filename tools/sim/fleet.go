@@ -23,6 +23,7 @@ type fleet struct {
 	*world
 	ledger  *produced.Ledger
 	lists   map[batch.Digest][]labels.Labels
+	seals   map[string]int64 // the newest of each producer that is saved
 	sources []*source
 	spools  int
 	panels  []panel
@@ -63,7 +64,7 @@ func newFleet(seed uint64, dir string) *fleet {
 	limits := roster.DefaultLimits()
 	limits.MaxSeries, limits.MaxLabelBytes = fleetSeries, fleetLabelBytes
 	f := &fleet{world: newWorld(setup{seed: seed, shards: 1 + int(seed%2), servers: 2, limits: limits, dir: dir}),
-		ledger: produced.New(), lists: map[batch.Digest][]labels.Labels{}}
+		ledger: produced.New(), lists: map[batch.Digest][]labels.Labels{}, seals: map[string]int64{}}
 	f.witness = f
 	return f
 }
@@ -149,6 +150,7 @@ func (f *fleet) sent(b *batch.Batch) {
 }
 
 func (f *fleet) acked(b *batch.Batch, v batch.Verdict) {
+	f.seals[b.Producer] = max(f.seals[b.Producer], b.Seal)
 	f.each(b, func(s *produced.Series, t int64) { s.Acked(t, f.now, v.Refused > 0) })
 }
 
@@ -207,9 +209,13 @@ func (s *source) loseCollector() bool {
 	}
 	fate, cutOff := pick(s.world, "stopped", "killed", "killed with its spool"), pick(s.world, 0, 25*second)
 	away := s.lasting(fmt.Sprintf("is cut off for %s, and then its collector is %s", duration(cutOff), fate))
+	silent := s.now
+	if seal := s.seals[s.id]; seal > 0 { // The servers may have been away since. Later seals die with the collector, as a spool has none.
+		silent = min(silent, seal+overdueAfter)
+	}
 	for _, job := range s.sources {
 		if job.owner() == s {
-			s.ledger.Silent(s.id, s.now, s.now+cutOff+away+job.Every+overdueAfter)
+			s.ledger.Silent(s.id, silent, s.now+cutOff+away+job.Every+overdueAfter)
 		}
 	}
 	s.agent.link.cut = cutOff > 0
