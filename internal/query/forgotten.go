@@ -42,9 +42,9 @@ type sliceKey struct {
 
 // A slice is what that found.
 type slice struct {
-	position    uint64 // up to which it is known to hold
-	series      []roster.Recalled
-	work, bytes int64
+	read, position uint64 // from and up to which it is known to hold
+	series         []roster.Recalled
+	work, bytes    int64
 }
 
 // knownSlices are those of one prepared query.
@@ -158,10 +158,13 @@ func (a *attempt) slice(key sliceKey, matchers []*labels.Matcher) (_ slice, err 
 	s, holds := known.all[key]
 	known.mu.Unlock()
 	scope := a.query.scopesFor(len(a.shards))[key.shard]
-	if !holds || s.position > position || a.shards[key.shard].Roster().FirstRevised(scope, s.position) <= key.start+sliceWidth {
+	if holds && s.read <= position && position <= s.position { // Viewers' cuts come in any order.
+		return s, nil
+	} else if !holds || s.position > position || a.shards[key.shard].Roster().FirstRevised(scope, s.position) <= key.start+sliceWidth {
 		if s, err = a.readSlice(key, matchers); err != nil {
 			return s, err
 		}
+		s.read = position
 	}
 	s.position = position
 	known.mu.Lock()

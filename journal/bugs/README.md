@@ -79,6 +79,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A leap of a collector's clock passed for a slow scrape](a-leap-of-the-clock-passed-for-a-slow-scrape.md)
 - [A limit on other series kept an OTLP export from ending the one that it left out](a-limit-kept-an-export-from-ending-a-series.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
+- [One forgotten series had a panel count the whole fleet at each refresh](a-look-up-counted-the-fleet-at-each-refresh.md)
 - [A template that looked its host up in a query was cut short when many alerts fired](a-look-up-in-a-template-was-cut-short.md)
 - [Samples that were lost just after a series came back were clean](a-loss-after-a-return-was-clean.md)
 - [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)

@@ -12,5 +12,5 @@ A series then counts only from its own first sample. Lookups go by samples at th
 
 **Test.** `TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten`, `TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting` and `TestWhatWasLookedUpOutlivesNoDeletionOrImport` in `internal/query/coverage`.
 
-**Cost.** Such a graph reads up to about 16 million raw samples for an operand, even if its values are from summaries, and is refused if the exact budget has no turn for that. If any series is found, its coverage is counted anew at each refresh.
+**Cost.** Such a graph reads up to about 16 million raw samples for an operand, even if its values are from summaries, and is refused if the exact budget has no turn for that. The producers that get series back are [counted anew at each refresh](a-look-up-counted-the-fleet-at-each-refresh.md).
 Recent steps look nothing up: `TestOnlyAnOldStepThatIsInDoubtIsLookedUpAndOnlyOnce`.

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -17,11 +18,14 @@ import (
 // withholdRecalling takes a strict operand. It reports false if too much would have to be looked up.
 func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank, ok bool) {
 	judge := func(report *roster.Completeness) {
-		own := cache
-		if report != r { // Its catalogs are of no use to the next.
-			own = new(Cache)
+		counts, pairings := cache, cache
+		if report != r { // Its copies of catalogs are of no use to the next.
+			pairings = new(Cache)
 		}
-		withheld, blank = own.producerCount(o).withhold(report, func() *pairing { return own.pairing(report, o.producerLabel) }, least, g, false)
+		if mostlyCopies(report) {
+			counts = pairings
+		}
+		withheld, blank = counts.producerCount(o).withhold(report, func() *pairing { return pairings.pairing(report, o.producerLabel) }, least, g, false)
 	}
 	questions := append(o.aboutMissing(r, g), o.aboutPartners(r, g)...)
 	fuller := r.Recall(questions)
@@ -35,6 +39,26 @@ func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least 
 		}
 	}
 	return withheld, blank, fuller != nil
+}
+
+// mostlyCopies reports whether counting all members anew is less work than exchanging the copies in a count that is kept, and back again.
+func mostlyCopies(r *roster.Completeness) bool {
+	members := 0
+	for _, list := range r.Lists {
+		members += len(list.Catalogs)
+	}
+	return 4*len(r.Copies) > members
+}
+
+// putBack takes a report's copies of catalogs out again, with the pairing that was made of them. No budget has room for keeping them.
+func (t *producerCount) putBack(r *roster.Completeness, start int64, was *pairing) {
+	if t.fleet.used() || t.fleet.effort.overrun() { // Nothing else is kept.
+		t.pairing = was
+		return
+	}
+	t.excuse(was)
+	t.follow(r.Plain, start)
+	maps.DeleteFunc(t.known, func(p part, _ *class) bool { return r.Copies[p.catalog] })
 }
 
 // aboutMissing asks for the forgotten series that are missing at a step, unless it is plain which group they feed.

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
@@ -19,8 +20,9 @@ import (
 // A story is of hosts that start, move to another depot or team, are dark for a while and leave.
 type story struct {
 	*fleet
-	hosts []*life
-	at    int
+	hosts  []*life
+	others int // in a depot of their own, to whom nothing happens
+	at     int
 }
 
 // A life has its times in steps.
@@ -31,8 +33,8 @@ type life struct {
 	dies                          bool // it leaves without stale markers
 }
 
-func newStory(t *testing.T, rng *rand.Rand) *story {
-	s := &story{fleet: &fleet{Rig: querytest.New(t, 2, epoch), t: t}}
+func newStory(t *testing.T, rng *rand.Rand, others int) *story {
+	s := &story{fleet: &fleet{Rig: querytest.New(t, 2, epoch), t: t}, others: others}
 	sometimes := func(at, otherwise int) int { return []int{at, otherwise}[rng.IntN(2)] }
 	for range 3 + rng.IntN(8) {
 		h := &life{born: sometimes(1+rng.IntN(20), 1), dark: sometimes(30+rng.IntN(30), 0), moved: sometimes(24+rng.IntN(52), 1e6), left: sometimes(90+rng.IntN(5), 1e6)}
@@ -74,6 +76,9 @@ func (s *story) play(steps int) {
 				say(n, "1")
 			}
 		}
+		for i := range s.others {
+			fmt.Fprintf(&text, "x{instance='o%d',depot='calm'} 1\n", i)
+		}
 		s.Advance(step)
 		s.Push(querytest.Series(s.t, s.Now(), step, text.String()+"owner{instance='kube',pod='kube',team='kube'} 1")...)
 	}
@@ -107,11 +112,14 @@ func (s *story) shown(least float64) (all []string) {
 }
 
 func TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting(t *testing.T) {
-	for seed := range 3 * *seeds {
+	for seed := range 4 * *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			rng := rand.New(rand.NewPCG(seed, 0))
-			s, least := newStory(t, rng), []float64{0.9, 0.6, 1}[rng.IntN(3)]
+			rng, others := rand.New(rand.NewPCG(seed, 0)), 0
+			if seed >= 3**seeds { // The counts are then kept from one answer to the next.
+				others = 40
+			}
+			s, least := newStory(t, rng, others), []float64{0.9, 0.6, 1}[rng.IntN(3)]
 			want := s.shown(least)
 			same := func(when string) {
 				got := s.shown(least)
@@ -202,6 +210,55 @@ func TestOnlyAnOldStepThatIsInDoubtIsLookedUpAndOnlyOnce(t *testing.T) {
 	}
 	if got := ask(`count(x)`, then); got == "all=2" || got == "refused: incomplete" {
 		t.Errorf("a lookup that failed gave a verdict: %s", got)
+	}
+}
+
+func TestAViewerWithAnOlderCutLooksNothingUpAgain(t *testing.T) {
+	f, then := leaving(t), querytest.At(epoch+7*step.Milliseconds())
+	f.Declare(plan.Query{Expr: `sum(x)`, Step: step, Range: time.Hour})
+	first, err := f.Ask(`sum(x)`, then, querytest.From(certificate.Summary))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Advance(step)
+	f.Close()
+	for _, cut := range []string{"", first.Certificate.Cut} {
+		if got := describe(f.Ask(`sum(x)`, then, querytest.From(certificate.Summary), func(r *query.Request) { r.Cut = cut })); got != "all=2" {
+			t.Errorf("at the cut %q it is %s", cut, got)
+		}
+	}
+}
+
+// One host of a depot was dark, and the other has been forgotten. The rest of the fleet is healthy.
+func TestARefreshThatRecallsOneHostDoesNotCountTheFleetAgain(t *testing.T) {
+	allocations := func(others int) float64 {
+		f := &fleet{Rig: querytest.New(t, 2, epoch), t: t}
+		f.forget()
+		for at := 1; at < 90; at++ {
+			var text strings.Builder
+			value := map[bool]string{false: "1", true: "stale"}[at == 12]
+			if at <= 12 && (at < 5 || at > 8) {
+				fmt.Fprintln(&text, `x{instance="dark",depot="d"}`, value)
+			}
+			if at <= 12 {
+				fmt.Fprintln(&text, `x{instance="gone",depot="d"}`, value)
+			}
+			for i := range others {
+				fmt.Fprintf(&text, "x{instance='h%d',depot='e'} 1\n", i)
+			}
+			f.Advance(step)
+			f.Push(querytest.Series(t, f.Now(), step, text.String())...)
+		}
+		const expr = `sum by (depot) (x)`
+		f.Declare(plan.Query{Expr: expr, Step: step, Range: time.Hour})
+		return testing.AllocsPerRun(3, func() {
+			if got := describe(f.Ask(expr, querytest.At(epoch+7*step.Milliseconds()), querytest.From(certificate.Summary))); got != fmt.Sprint("d=2 e=", others) {
+				t.Errorf("it is %s", got)
+			}
+		})
+	}
+	if few, many := allocations(20), allocations(220); many > few+200 {
+		t.Errorf("it allocates %g times beside 20 hosts, and %g beside 220", few, many)
 	}
 }
 

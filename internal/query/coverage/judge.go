@@ -36,6 +36,9 @@ func (t *producerCount) withholdWithin(e *effort, r *roster.Completeness, replac
 	t.fleet.effort = e
 	t.follow(r, g.Start)
 	defer t.leave()
+	if r.Plain != nil {
+		defer t.putBack(r, g.Start, t.pairing)
+	}
 	doubts := t.doubts(least)
 	if len(doubts) == 0 {
 		return nil, false

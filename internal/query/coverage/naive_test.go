@@ -14,9 +14,10 @@ import (
 
 // NaiveWithhold is the twin of Withhold. It works everything out anew, from just what the certificate names.
 func (r *Rule) NaiveWithhold(completeness *roster.Completeness, least float64, g engine.Grid) ([]Withheld, bool) {
-	l := &listing{slices.Collect(completeness.Absent), slices.Collect(completeness.Complete()), nil}
+	l := &listing{slices.Collect(completeness.Absent), slices.Collect(completeness.Complete()), nil, map[string]*roster.Absentee{}}
 	for _, list := range completeness.Lists {
 		for _, a := range list.Absentees {
+			l.Whole[a.ID] = a
 			if a.State == roster.Retired && !completeness.Names(a) {
 				l.Retired = append(l.Retired, *a)
 			}
@@ -32,6 +33,7 @@ type listing struct {
 	Absent   []roster.Absentee
 	Complete []*roster.Catalog
 	Retired  []roster.Absentee
+	Whole    map[string]*roster.Absentee // with all that they lack, also outside the query's windows
 }
 
 type twin struct {
@@ -135,13 +137,13 @@ func stepAfter(g engine.Grid, t int64) int {
 }
 
 // excuse stops holding against a group the absentees whose successors can feed it.
-func (o twin) excuse(d *doubt, replacements func() map[string]Replacement, g engine.Grid) {
+func (o twin) excuse(l *listing, d *doubt, replacements func() map[string]Replacement, g engine.Grid) {
 	if o.owns(d.pattern) {
 		return
 	}
 	for _, a := range d.absentees {
 		if r, ok := replacements()[a.of.ID]; ok && !unmarked(d.pattern).rulesOut(a.of.Catalog, r.By) {
-			gone := o.after(g, r.excuse(*a.of).Gone)
+			gone := o.after(g, r.excuse(*l.Whole[a.of.ID]).Gone)
 			if !slices.Contains(o.fed(r.By), d.pattern.hash()) && unmarked(d.pattern).setsApart(a.of.Catalog, r.By) {
 				a.excused = slices.Clone(a.missing)
 			}
@@ -165,7 +167,7 @@ func (o twin) naiveWithhold(r *listing, replacements func() map[string]Replaceme
 	dark := map[uint64]bool{}
 	for group, d := range doubts {
 		o.former(r, group, d, g)
-		o.excuse(d, replacements, g)
+		o.excuse(r, d, replacements, g)
 		o.retired(r, group, d, g)
 		for _, a := range d.absentees {
 			a.away = o.away(g, a.of.Catalog, group)

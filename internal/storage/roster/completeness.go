@@ -26,6 +26,9 @@ type Completeness struct {
 	// Recall, if not nil, looks such series up, and gives what [Completeness.Recalling] makes of them. That is this report
 	// if there are none, and nil if there are too many. It may wait.
 	Recall func([]Question) *Completeness
+	// Copies has the catalogs that [Completeness.Recalling] has made for this report, and Plain is the report that it began with.
+	Copies map[*Catalog]bool
+	Plain  *Completeness
 
 	sources []source // by producer list
 	window  window

@@ -119,11 +119,12 @@ func (g *Completeness) Recalling(questions []Question, series []map[string][]Rec
 		answered[q.Of] = q.Of != nil
 	}
 	fuller := *g
-	fuller.Lists, fuller.Recall = slices.Clone(g.Lists), nil
+	fuller.Lists, fuller.Recall, fuller.Copies, fuller.Plain = slices.Clone(g.Lists), nil, map[*Catalog]bool{}, g
 	for i, list := range g.Lists {
 		for n := range found[i] {
 			m := &found[i][n]
 			m.recall(list, series[i][m.catalog.ID], answered)
+			fuller.Copies[m.catalog] = true
 		}
 		if len(found[i]) > 0 {
 			fuller.Lists[i] = list.with(found[i])
