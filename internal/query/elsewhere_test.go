@@ -255,3 +255,20 @@ func TestAMarkerBesideValuesOfItsJobIsNoFailureOfAnother(t *testing.T) {
 		})
 	}
 }
+
+// A failure's first zero comes late, so more may follow. A server that has restarted must not take it to be over.
+func TestAFailureOfLateZerosIsNotOverAfterARestart(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	ending(s, 60)
+	s.until(90)
+	for _, at := range []int{45, 50, 55, 90} {
+		s.pushUp(batch.Batch{}, at, "1")
+	}
+	s.pushUp(batch.Batch{}, 60, "0")
+	s.MatchFailures()
+	s.Restart()
+	s.Backfill()
+	if sent := s.MatchFailures(); sent > 0 {
+		t.Errorf("the shards are told %d times more", sent)
+	}
+}

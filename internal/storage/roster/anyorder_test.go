@@ -33,7 +33,7 @@ type pushedHistory struct {
 	names    []labels.Labels
 	rows     [][]byte
 	healthy  bool
-	givenUp  seriesSet // the rows that were overdue for long enough to end
+	givenUp  seriesSet // the rows that were overdue for long enough to end, twice running
 	misled   seriesSet // those of them that have taken two long gaps in a row for their interval
 }
 
@@ -233,7 +233,7 @@ func (s *pushedShard) named(h *pushedHistory) (rows [][]byte) {
 	return rows
 }
 
-// noteMisled comes before a series' samples are sent. One that has been given up is not held to its former interval.
+// noteMisled comes before a series' samples are sent. One that has been given up twice running is not held to its former interval.
 func (h *pushedHistory) noteMisled(s *pushedShard, row int32, points []promql.FPoint) {
 	for _, p := range s.producers {
 		i, known := p.Find(h.names[row])
@@ -241,7 +241,7 @@ func (h *pushedHistory) noteMisled(s *pushedShard, row int32, points []promql.FP
 			continue
 		}
 		x := p.series[i]
-		if x.status == ended && !x.has(stale) {
+		if x.status == ended && !x.has(stale) && x.gaps[0] > endAfter {
 			h.givenUp.add(row)
 		}
 		last, gap, marked := x.last, int64(x.gaps[0]), x.has(stale)
@@ -291,7 +291,11 @@ func (h *pushedHistory) deliver(t *testing.T, chunks []pushedChunk, restarts boo
 
 // Whatever a history lacks, and is named for if it comes in order, is named in any order. A healthy one is in none.
 func TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives(t *testing.T) {
+	seeds := []uint64{6165, 17175, 33236, 34999} // These once failed.
 	for seed := range *pushedHistories {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		h := randomPushedHistory(rng)
 		chunks, ok := h.steadyStart(rng)

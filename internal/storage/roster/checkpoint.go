@@ -139,7 +139,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	e.PutVarint64(p.droppedFailures.To)
 	for _, f := range p.failures {
 		e.PutVarint64(f.heard)
-		e.PutByte(bit(f.confined))
+		e.PutByte(bit(f.late)<<1 | bit(f.confined))
 	}
 	for _, c := range p.streams {
 		e.PutUvarint64(c.beside)
@@ -160,7 +160,8 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 	p.excusedUntil = d.Varint64()
 	p.droppedFailures = batch.Span{From: d.Varint64(), To: d.Varint64()}
 	for i := range p.failures {
-		p.failures[i].heard, p.failures[i].confined = d.Varint64(), d.Byte() != 0
+		heard, flags := d.Varint64(), d.Byte()
+		p.failures[i].heard, p.failures[i].confined, p.failures[i].late = heard, flags&1 != 0, flags&2 != 0
 	}
 	for i := range p.streams {
 		p.streams[i].beside, p.streams[i].opened = d.Uvarint64(), d.Varint64()

@@ -34,6 +34,14 @@ type listedFailure struct {
 	up       uint64 // a hash of its labels, or 0 if its end will not be known
 }
 
+// listed must give the same after a checkpoint, or servers would contradict each other about a recovery again and again.
+func (f failure) listed() listedFailure {
+	if f.late {
+		return listedFailure{from: f.from, to: batch.Forever}
+	}
+	return listedFailure{f.from, f.to, f.up.Hash()}
+}
+
 func compareListed(a, b listedFailure) int {
 	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.up, b.up))
 }
@@ -148,7 +156,7 @@ func (r *Roster) relistElsewhere(p *Producer) {
 		switch recent := f.heard+unexplainedLife >= r.clock; {
 		case f.confined:
 		case !f.up.IsEmpty() && (recent || f.open()):
-			r.began = append(r.began, listedFailure{f.from, f.to, f.up.Hash()})
+			r.began = append(r.began, f.listed())
 		case f.up.IsEmpty() && recent:
 			r.listEnding(bareEnding{f.from, p.ID, f.heard, f.to})
 		}

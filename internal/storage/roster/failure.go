@@ -28,6 +28,7 @@ type failure struct {
 	from, to int64         // the first scrape that failed, and the first that did not, or batch.Forever
 	heard    int64         // the log time of its last news
 	confined bool          // it explains no markers of other producers; see speaksOfOthers
+	late     bool          // it began with a late zero, so others may yet prolong it
 }
 
 func (f failure) open() bool { return f.to == batch.Forever }
@@ -41,13 +42,12 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 	changed = batch.Span{From: batch.Forever, To: batch.Never}
 	change := func(from, to int64) { changed = batch.Span{From: min(changed.From, from-1), To: max(changed.To, to)} }
 	add := func(up labels.Labels, from, to int64) {
-		p.failures = append(p.failures, failure{up, from, to, r.clock, !in.speaksOfOthers()})
+		f := failure{up, from, to, r.clock, !in.speaksOfOthers(), to != batch.Forever}
+		p.failures = append(p.failures, f)
 		change(from, to)
 		r.reopenRefused(p, from)
-		if !up.IsEmpty() && to == batch.Forever {
-			r.listFailure(in, listedFailure{from, to, up.Hash()})
-		} else if !up.IsEmpty() { // Other late zeros may prolong it.
-			r.listFailure(in, listedFailure{from: from, to: batch.Forever})
+		if !up.IsEmpty() {
+			r.listFailure(in, f.listed())
 		}
 	}
 	var open map[labels.Labels]int
@@ -98,7 +98,7 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			case sample.T <= s.last:
 			case fails && !sample.isZero():
 				p.failures[current].to, p.failures[current].heard, fails = sample.T, r.clock, false
-				r.listFailure(in, listedFailure{p.failures[current].from, sample.T, up.Hash()})
+				r.listFailure(in, p.failures[current].listed())
 			case fails && s.status == ended: // It was given up too soon, and so were its series.
 				change(p.failures[current].from, batch.Forever)
 			case !fails && sample.isZero():
@@ -128,7 +128,11 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 		}
 	}
 	if unordered {
-		p.joinFailures()
+		for _, f := range p.joinFailures() { // The target may have recovered just before one that had a beginning of its own.
+			if _, had := known.began[f.from]; had && known.foreign[f.from] == nil {
+				p.failures = append(p.failures, failure{from: f.from, to: f.to, heard: f.heard, confined: f.confined})
+			}
+		}
 		earliest := changed.From
 		for _, f := range p.failures { // One that now lasts longer has its markers at its start, which may be in an earlier batch.
 			if f.heard == r.clock && f.from <= earliest && earliest < f.to {
@@ -194,8 +198,9 @@ func bySeries(samples []Sample) func(yield func([]Sample) bool) {
 	}
 }
 
-// joinFailures puts each target's failures back in order, and makes one of those that overlap.
-func (p *Producer) joinFailures() {
+// joinFailures puts each target's failures back in order, and makes one of those that overlap. It returns those
+// whose beginnings are now inside another.
+func (p *Producer) joinFailures() (inside []failure) {
 	slices.SortStableFunc(p.failures, func(a, b failure) int {
 		if a.up == b.up { // This is quick however long they are, as a batch's failures of one target share their labels.
 			return cmp.Compare(a.from, b.from)
@@ -206,12 +211,16 @@ func (p *Producer) joinFailures() {
 	for _, f := range p.failures[1:] {
 		if last := &kept[len(kept)-1]; f.from < last.to && labels.Equal(f.up, last.up) && !f.up.IsEmpty() {
 			last.to, last.heard = max(last.to, f.to), max(last.heard, f.heard)
+			if f.from > last.from {
+				inside = append(inside, f)
+			}
 		} else {
 			kept = append(kept, f)
 		}
 	}
 	clear(p.failures[len(kept):])
 	p.failures = kept
+	return inside
 }
 
 // reopen takes back the endings of series whose markers, in a span, have turned out to be those of a failure.

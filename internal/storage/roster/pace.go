@@ -59,14 +59,16 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	former := cmp.Or(int64(s.former), s.interval())
 	long := hasRoom(gap+s.lateness(former), former)
 	p.recatalog = p.recatalog || long || hasRoom(s.interval(), former) // See slowed.
-	if in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil || s.status == ended && !s.has(stale) {
+	// One that was given up is held to its pace, unless that is the second time running, or the pace was another sender's.
+	anew := s.status == ended && !s.has(stale) && (s.gaps[0] > endAfter || s.imported() || s.stream != in.number)
+	if in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil || anew {
 		s.former, s.alike = 0, 0
 		return false
-	} else if s.status == ended { // Its last gaps are no less in doubt for its having been away.
+	} else if s.status == ended && s.has(stale) { // Its last gaps are no less in doubt for its having been away.
 		return false
 	}
 	s.former = int32(former)
-	if s.has(stale) {
+	if s.has(stale) || s.status == ended {
 		return false
 	} else if !long && s.replica == in.batch.HAReplica && !s.has(inherited) {
 		r.noted.add(absenceSpan{Cause: Gap, Span: s.skippedTurn(gap, former, in.stream != nil), interval: former, unproven: true}, sample.Series)

@@ -95,12 +95,12 @@ func (r *Roster) hasNextTurn(in *Intake, sample *Sample) bool {
 			y.strays = 0
 			r.settleTentative(in, i, true)
 		}
-		atTurn := was.inTurn > 0 || was.tentative // The sample before must have been at one too.
-		if !was.believed() || !atTurn || s.isPunctualWith(gap) {
+		// The sample before must have been at a turn too. If it has left a gap, counting turns again would only widen that.
+		if !was.believed() || (was.inTurn == 0 && !was.tentative) || (was.inTurn > 0 && s.isPunctualWith(gap)) {
 			return false
 		}
 		p.recatalog = p.recatalog || s.slowed().ahead
-		s.former, s.alike = 0, 0 // Its pace is in no doubt.
+		s.former, s.alike = y.interval/fine, 0 // A sample that strays is held to that, since two gaps of such a series say little.
 		return true
 	}
 	y.inTurn, y.strays = 0, y.strays+1
@@ -185,5 +185,3 @@ func (p *Producer) decodeRhythms(d *codec.Decoder) {
 		p.rhythms = append(p.rhythms, y)
 	}
 }
-
-var TRUST int64 = 20

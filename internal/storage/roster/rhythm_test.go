@@ -98,3 +98,38 @@ func TestAPunctualPusherThatLosesMuchIsNotTakenToJitter(t *testing.T) {
 		}
 	}
 }
+
+// afterJitter pushes a series that jitters around an interval of 15 s, and then keeps some gaps. It returns the times of those samples.
+func afterJitter(t *testing.T, gaps []int64, beforeEach func(*pushedShard)) (s *pushedShard, times []int64) {
+	turns := evenTurns(start, 15_000, 40)
+	for n := range turns {
+		turns[n] += []int64{0, 900, -700, 400, -900, 700}[n%6]
+	}
+	s, _ = pushJittered(t, rand.New(rand.NewPCG(0, 0)), turns, 0, func(int) bool { return false })
+	at := turns[len(turns)-1]
+	for _, gap := range gaps {
+		at += gap
+		b := batch.Batch{Producer: "a", Kind: batch.Push}
+		b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), []promql.FPoint{{T: at, F: 1}}, nil)
+		s.until(at)
+		beforeEach(s)
+		s.admit(&b)
+		times = append(times, at)
+	}
+	return s, times
+}
+
+func TestAPusherThatJittersIsNotAbsentAfterMakingUpForALateSample(t *testing.T) {
+	afterJitter(t, []int64{14_700, 24_500, 5000, 16_000, 15_000}, func(s *pushedShard) {
+		if state := s.producers[0].state; state != Live {
+			t.Errorf("at %d ms its state is %v", s.clock-start, state)
+		}
+	})
+}
+
+func TestALossJustAfterAJitteryPusherWasLateIsNamed(t *testing.T) {
+	s, times := afterJitter(t, []int64{14_700, 19_500, 26_000, 15_000, 15_600, 14_400, 15_000}, func(*pushedShard) {})
+	if !s.namedBetween(times[1], times[2]) {
+		t.Error("the loss is clean")
+	}
+}

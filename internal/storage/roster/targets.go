@@ -280,6 +280,8 @@ func (t *targetIndex) givenUp(ups []int32, at int64) bool {
 func (t *targetIndex) recovery(ups []int32, at int64) int64 {
 	if ends, ok := t.began[at]; ok && ups == nil {
 		return ends.last
+	} else if ups == nil && t.foreign[at] != nil { // One that seemed to last through a hole may have begun again; see noteFailures.
+		ups = slices.Collect(maps.Keys(t.failuresOf))
 	}
 	return t.recoveryBy(ups, at, at)
 }
