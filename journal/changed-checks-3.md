@@ -18,3 +18,5 @@ Each row is the verdict of somebody who did not write the change.
 | `afterWaiting`, `TestALongQueueOfConfirmationsHoldsNoPageUp` and the known issue on rules that need raw samples | As strict. A rule that summaries answer is now confirmed however long it has waited, so both need one that they do not answer. The first still fails if the wait is ignored. The step is now an earlier one, at which the host's rate is fading; the old step and rule pass too. |
 | The plain tests of a busy exact path, of another shard's lost time, and of an import that no server saw | Stricter than the known issues that they were. Each fails with its fix taken out. The first and the last were rewritten, and their old bodies pass as they were. |
 | `TestAnotherFoldersRuleFileOfTheSameNameReplacesNoneUnasked` | Stricter. It has only gained steps, which leave the cluster as they found it. |
+| `TestAHoleBehindLateSamplesOfASeriesThatHadEndedIsNamed` | As strict. It asks the same of the same samples, and now must pass. |
+| `TestAnEndingThatCoincidesWithAnothersFailureIsNotNamed` | It shows what is left, which is the time while the failure lasts. What it asked before, a strict answer after the recovery, is asserted by `TestAnothersFailureIsHeldAgainstAMarkerUntilAllOfItsTimeHaveRecovered`, though two minutes after it and not 35 s. |

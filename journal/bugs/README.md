@@ -104,10 +104,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
 - [A retired host made good an outage in a group that it had left before](a-retired-host-made-good-a-group-that-it-had-left.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)
+- [A pusher that jitters was absent, or had a clean loss, just after a late sample](a-rhythm-left-a-late-sample-without-an-interval.md)
 - [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
 - [A series that only a collector's delayed request had was named for five minutes](a-series-in-a-delayed-request.md)
 - [A series that OTLP exports had in bursts passed for a slow one, and its losses were clean](a-series-that-came-in-bursts-passed-for-a-slow-one.md)
 - [A series that went just after its collector had lost its sample ended too early](a-series-that-goes-after-a-lost-sample.md)
+- [Losses were clean just after a pushed series had been given up](a-series-that-was-given-up-lost-its-interval.md)
 - [An outage was clean if its series was given up while its next sample was on the way](a-series-that-was-given-up-too-soon-was-clean.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
 - [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)
@@ -336,6 +338,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A series that was sent under a recorded name was missed just beyond its rule's window](sent-series-beyond-a-rules-window.md)
 - [A series that went while its collector lost its folder was named for five minutes](series-that-goes-with-a-lost-folder.md)
 - [One refused series with 60,000 labels stopped a shard](series-with-many-labels.md)
+- [Servers could contradict each other about a recovery for two hours](servers-contradicted-each-other-about-a-recovery.md)
 - [A series that had stopped did not end while its shard kept having short outages](short-outages-kept-a-series-from-ending.md)
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
 - [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)

@@ -13,7 +13,7 @@
 **Cause.** Each gap was judged by the two before it, and at such a jitter one healthy gap can be twice as long as another.
 
 **Fix.** The roster fits a schedule to about the last 32 samples of such a series, and goes by that from the twelfth. A sample at the next turn lacks nothing before it. One at a later turn leaves a gap, which is taken back unless the next four keep to their turns. A series that is punctual, or jitters by a third or more, is judged as before, and so is one that never has twelve samples in a row.
-A first version took losses among those twelve for jitter, and then overlooked later ones of a punctual sender. Now they start the count again, and a gap that fits a punctual series' interval is never overruled.
+A first version took losses among those twelve for jitter, and then overlooked later ones of a punctual sender. Now they start the count again, and a gap that fits a punctual series' interval is never overruled. A sample that strays is [held to the schedule's interval](a-rhythm-left-a-late-sample-without-an-interval.md).
 
 **Test.** `TestAPusherThatJittersIsNamedForItsLossesAndNothingElse`, `TestAPunctualPusherThatLosesMuchIsNotTakenToJitter` and `TestAPusherThatJittersAndSlowsDownIsNotNamedForGood`.
 

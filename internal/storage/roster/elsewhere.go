@@ -20,6 +20,10 @@ import (
 // maxElsewhere bounds both. The oldest go.
 const maxElsewhere = 1 << 14
 
+// maxBehind is how far a roster's clock may lag, and it still show whether a failure is over. A server
+// whose mirror has stalled would otherwise contradict the rest for as long as that lasts.
+const maxBehind = 5000
+
 // A bareEnding is a producer's stale markers at one time, of series that have no up.
 type bareEnding struct {
 	at       int64
@@ -211,14 +215,18 @@ func (r *Roster) FailedElsewhere(all []*Roster, since int64) (batches []batch.Ba
 		}
 	}
 	r.mu.RUnlock()
-	until := make([]int64, len(endings))
+	until, now, unsure := make([]int64, len(endings)), r.Time(), slices.Contains(all, nil)
 	for _, other := range all {
 		if other == nil || len(endings) == 0 {
 			continue
 		}
+		behind := other.Time()+maxBehind < now
+		unsure = unsure || behind
 		other.mu.RLock()
 		for i, e := range endings {
-			until[i] = max(until[i], other.failedUntil(e.at))
+			if !behind || e.until == 0 {
+				until[i] = max(until[i], other.failedUntil(e.at))
+			}
 		}
 		other.mu.RUnlock()
 	}
@@ -229,7 +237,7 @@ func (r *Roster) FailedElsewhere(all []*Roster, since int64) (batches []batch.Ba
 			continue
 		case e.until == 0:
 			b.Failing = []int64{e.at}
-		case over == (e.until != batch.Forever), over && slices.Contains(all, nil):
+		case over == (e.until != batch.Forever), over && unsure:
 			continue
 		default:
 			b.Lost = []batch.Span{{From: e.at, To: until[i]}}
