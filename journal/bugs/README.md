@@ -266,6 +266,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A panic in the notifier was swallowed, and no rule paged again](notifier-panic-swallowed.md)
 - [An outage was no longer withheld once it was forgotten or merged](old-outages-shown-as-zero.md)
 - [An Alertmanager that had been out of reach got old posts after new ones](old-posts-reached-alertmanager-last.md)
+- [The old receipts that a collector keeps could name a loss that was none, or mark one again](old-receipts-named-a-loss-again.md)
 - [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](one-bad-disk-can-need-a-recovery.md)
 - [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
@@ -363,6 +364,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
 - [Under honor_labels, a second failure was clean if the recovery before it arrived late](two-failures-passed-for-one.md)
+- [Two disks that were lost as a log's voters changed forked it in silence](two-lost-disks-forked-a-changing-group.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
 - [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)

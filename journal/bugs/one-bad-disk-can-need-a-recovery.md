@@ -13,6 +13,6 @@ A random test of reboots in mid-move then found two more ways. The destination o
 And a replica that took its vote back would give it only to a log as long as that of the bad disk, which could not stand. `vouch recover` then found nothing to recover. It now goes by the voters' logs, as if it had waited, and so does the count of a majority.
 Of 2,000 runs of that test, 36 stopped before these fixes. Of 6,000, none does now.
 
-**Test.** `TestRandomRebootsInMidMove`, `TestAReplicaThatWasSparedVotesAgainThoughItRestarts`, the seed 22010860 of `TestRandomFaults`, and `TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted`, in `log/consensus`.
+**Test.** `TestRandomRebootsInMidMove`, `TestAReplicaThatWasSparedVotesAgainThoughItRestarts`, the seed 22010860 of `TestRandomFaults`, `TestAnOldDiskDoesNotCondemnASnapshotThatHasCaughtUpAndRestarted` and `TestALogThatWaitsForABadDisksEntriesCanBeRecovered`, in `log/consensus`.
 
 **Cost.** While a replica is spared, the trailers in the log's files have one more field at their end, where an older version does not look.

@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
 )
@@ -20,9 +22,23 @@ const saveReceiptEvery = 5 * time.Second
 // plainReceipt keeps a damaged file out of the headers, where it would fail every request.
 var plainReceipt = regexp.MustCompile(`^[\w.-]+$`)
 
-func (r *route) keepReceipt(receipt string) {
-	if receipt != "" {
-		r.receipt.Store(receipt)
+// keepReceipt also forgets those from the future, as after a restore that has undone a wrong jump of all clocks.
+// Servers dismiss such a one now. If it were shown once its time has passed, they would take all the time up to it for lost.
+func (r *route) keepReceipt(giver *server, receipt string) {
+	giver.receipt.Store(receipt)
+	last, _ := r.receipt.Swap(receipt).(string)
+	latest := batch.ReceiptTime(receipt) + clock.Tolerance.Milliseconds()
+	if batch.ReceiptTime(last) <= latest {
+		return
+	}
+	all := []*atomic.Value{&r.loadedReceipt}
+	for _, s := range r.servers.fromPreferred() {
+		all = append(all, &s.receipt)
+	}
+	for _, kept := range all {
+		if old, _ := kept.Load().(string); batch.ReceiptTime(old) > latest {
+			kept.Store(receipt)
+		}
 	}
 }
 
@@ -40,7 +56,7 @@ func (r *route) showReceipts(s *server, request http.Header) {
 func (u *Uplink) LoadReceipt(file string) {
 	data, _ := os.ReadFile(file) // It is missing at the first start.
 	if plainReceipt.Match(data) {
-		u.first.keepReceipt(string(data))
+		u.first.receipt.Store(string(data))
 		u.loadedReceipt.Store(string(data))
 	}
 }

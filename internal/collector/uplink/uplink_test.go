@@ -1,7 +1,10 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,6 +50,7 @@ type condition struct {
 	clock      *told  // nil if it says nothing of the time
 	starting   bool   // it describes the cluster, but is not serving yet
 	revision   uint64 // the batch with this number waits five seconds for a lease, unless it is 0
+	receipt    string // if it is not the host's name
 	lost       uint64 // the batch with this number waits as long for a shard with no majority, and gets no verdict, unless it is 0
 }
 
@@ -125,7 +129,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 			}
 			verdicts = append(verdicts, batch.Verdict{Outcome: outcome, Seq: b.Seq})
 		}
-		w.Header().Set(batch.ReceiptHeader, req.URL.Host)
+		w.Header().Set(batch.ReceiptHeader, cmp.Or(c.receipt, req.URL.Host))
 		w.Header().Set(batch.TurnoverHeader, fmt.Sprint(len(servers)))
 		_, _ = w.Write(batch.AppendVerdicts(nil, verdicts))
 	}
@@ -463,6 +467,30 @@ func TestAServerIsShownItsOwnReceiptThoughAnotherHasGivenANewer(t *testing.T) {
 			mustSave(t, u, uint64(seq))
 			if !slices.Equal(n.shown, want) {
 				t.Errorf("%s is shown %v, want %v", own, n.shown, want)
+			}
+		}
+	})
+}
+
+// All clocks were an hour ahead, and the cluster has been restored to the time before that.
+func TestAReceiptFromTheFutureIsNotKeptForAnotherServer(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, own string) {
+		dated := func(t uint64) string { return "07" + hex.EncodeToString(binary.AppendUvarint(nil, t)) + ".signed" }
+		file, present := filepath.Join(t.TempDir(), "receipt"), dated(1000)
+		if err := os.WriteFile(file, []byte(dated(3_600_000)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		u.LoadReceipt(file)
+		n.set(condition{receipt: dated(3_601_000)}, own)
+		mustSave(t, u, 1)
+		n.set(condition{receipt: present}, "a", "b", "c")
+		n.set(unready, own)
+		mustSave(t, u, 2)
+		for _, host := range []string{"a", "b", "c"} {
+			n.set(unready, "a", "b", "c")
+			n.set(condition{receipt: present}, host)
+			if mustSave(t, u, 3); !slices.Equal(n.shown, []string{present}) {
+				t.Errorf("%s is shown %v", host, n.shown)
 			}
 		}
 	})

@@ -209,7 +209,7 @@ func (r *replica) mayVoteFor(last Point) bool {
 // lose. All the voters' members must be in touch, and either
 //
 //   - none is known to have lost anything, and too many are copies, as when a cluster is moved to new disks; or
-//   - every majority includes a voter that is still what it was, as in a cluster of two.
+//   - every majority, also after a change that is under way, includes a voter that is still what it was, as in a cluster of two.
 //
 // The best of their logs then has all that was committed, and the replica votes for no worse one.
 // One that was spared has now heard from all, which is all that its reboot asked for. So it counts as still what it was.
@@ -223,8 +223,11 @@ func (r *replica) resume() {
 	stands := func(id ID) bool { return group.of(id).ID == id && group.of(id).Floor == Point{} }
 	lost := func(id ID) bool { return group.of(id).ID != id && group.of(id).Former != id }
 	spared := r.spared && r.Former == newestFirst[i]
-	fallen := func(id ID) bool { return !stands(id) && !(spared && id == r.Former) }
-	if group.conf.hasQuorum(stands) || slices.ContainsFunc(newestFirst, lost) && group.conf.hasQuorum(fallen) {
+	fallen := func(id ID) bool { // In a swap, a member that has resumed may stand under the other of its two IDs.
+		now := group.of(id).ID
+		return !stands(id) && !(group.conf.votes(now) && stands(now)) && !(spared && id == r.Former)
+	}
+	if group.conf.hasQuorum(stands) || slices.ContainsFunc(newestFirst, lost) && group.conf.mayHaveCommitted(fallen) {
 		return
 	}
 	n.cfg.Logger.Info("voting again, as all replicas are here and the best of them will lead", "stream", n.streams[r.stream])

@@ -782,3 +782,76 @@ func TestTheSourceOfAMoveIsNamedIfItsRebootStopsTheLog(t *testing.T) {
 		}
 	})
 }
+
+// The two may have gone on by themselves after a change of voters of which the others know only the beginning.
+func TestTwoDisksThatAreLostAsTheVotersChangeForkNothing(t *testing.T) {
+	for i := range 3 * *seeds {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed, 3)
+			w.start(w.Members...)
+			if seed%3 > 0 { // Otherwise the change is the founding.
+				w.settle()
+			}
+			switch other := w.Members[1+w.Rand.IntN(2)]; seed % 3 {
+			case 1:
+				w.join(w.Members[0])
+				w.leave(w.Members[0], other)
+			case 2:
+				w.moveToNewDisks(other)
+			}
+			w.Delay = 1 + w.Rand.Int64N(40)
+			changes := func(m *member) bool {
+				conf := m.Node.Status(0).Replicas[m.Config.Name].Conf
+				return len(conf.Outgoing) > 0 || seed%3 == 0 && len(conf.Voters) == 3
+			}
+			for end := w.now + 10*second; w.now < end && !slices.ContainsFunc(w.running(), changes); {
+				w.run(1)
+			}
+			m := slices.Clone(w.Members)
+			w.Rand.Shuffle(len(m), func(i, j int) { m[i], m[j] = m[j], m[i] })
+			for _, sound := range m[2:] {
+				w.run(w.Rand.Int64N(2 * w.Delay))
+				w.stop(sound)
+			}
+			w.run(w.Rand.Int64N(2 * second))
+			w.wipe(m[0], m[1])
+			w.start(m...)
+			w.run(5 * second)
+			through := w.running()[0]
+			if _, err := through.Node.PlanRecovery(nil); !errors.Is(err, consensus.ErrNothingLost) {
+				w.recover(through)
+			}
+			w.settle()
+		})
+	}
+}
+
+// A member has resumed, and votes for no worse log than the best. The disk with that is then found to be old, and cannot stand.
+func TestALogThatWaitsForABadDisksEntriesCanBeRecovered(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		own := func(m *member) consensus.Replica { return m.Node.Status(0).Replicas[m.Config.Name] }
+		best := m[slices.IndexFunc(m, func(each *member) bool { return own(each).Leading })]
+		others := slices.DeleteFunc(slices.Clone(m), func(each *member) bool { return each == best })
+		w.stop(others...)
+		best.Propose(0, consensus.Proposal{Kind: consensus.Append, Data: []byte("its own")}, second, func(consensus.Result) {})
+		w.run(second / 2)
+		restore := oldSnapshot(best)
+		w.moveToNewDisks(best, others[0])
+		w.run(second)
+		w.Blocked = func(from, to *member) bool { return from == others[1] && to == best } // So it does not resume too.
+		w.start(others[1])
+		w.await("one has resumed", func() bool { return own(others[0]).Floor != consensus.Point{} })
+		w.stop(best)
+		restore()
+		w.Blocked = nil
+		w.start(best)
+		w.run(5 * second)
+		if others[1].Node.Status(0).Majority {
+			w.t.Error("the log is said to have its majority")
+		}
+		w.recover(others[1])
+		w.settle()
+	})
+}

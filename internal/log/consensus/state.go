@@ -65,6 +65,13 @@ func (c Conf) hasQuorum(chosen func(ID) bool) bool {
 	return majority(c.Voters) && (len(c.Outgoing) == 0 || majority(c.Outgoing))
 }
 
+// mayHaveCommitted reports whether the chosen replicas could have committed entries by themselves. The others need not
+// have heard that a swap has ended or that a learner has got its vote, so the outgoing do not count and each learner does.
+func (c Conf) mayHaveCommitted(chosen func(ID) bool) bool {
+	with := func(learner ID) bool { return Conf{Voters: append(slices.Clip(c.Voters), learner)}.hasQuorum(chosen) }
+	return Conf{Voters: c.Voters}.hasQuorum(chosen) || slices.ContainsFunc(c.Learners, with)
+}
+
 // State is what a replica keeps on disk beside its entries.
 type State struct {
 	ID         ID     // Zero if there is no replica.

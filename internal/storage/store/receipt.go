@@ -50,6 +50,7 @@ func founderFor(name string, members []shardlog.Member) string {
 	return founders[0].Name
 }
 
+// String must end with the time that batch.ReceiptTime reads.
 func (r receipt) String() string {
 	var data []byte
 	for _, n := range []uint64{r.cluster, r.server, r.history, uint64(r.founded), r.shard, uint64(r.span.From), uint64(r.span.To)} {
@@ -94,7 +95,10 @@ func (s *Store) JudgeReceipt(text string, genuine func() bool) (done bool) {
 		return known
 	}
 	reader := (*s.readers.Load())[r.shard%uint64(len(s.handles))]
-	if reader != nil && slices.ContainsFunc(reader.Roster().Lost(), func(named batch.Span) bool { return named.From <= r.span.From && r.span.To <= named.To }) {
+	if reader == nil { // Collectors keep old receipts, so the loss may have been named long ago.
+		return false
+	}
+	if slices.ContainsFunc(reader.Roster().Lost(), func(named batch.Span) bool { return named.From <= r.span.From && r.span.To <= named.To }) {
 		return true
 	}
 	if genuine != nil && !genuine() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/log/shardlog"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
 
@@ -77,6 +78,9 @@ func TestAReceiptShowsThatAllFoundersHaveLostTheirDisks(t *testing.T) {
 
 	n.readers()
 	elsewhere, _ := parseReceipt(lost)
+	if given := batch.ReceiptTime(lost); given != elsewhere.span.To {
+		t.Errorf("a collector reads %d in a receipt from %v", given, elsewhere.span)
+	}
 	later := elsewhere
 	elsewhere.server++
 	later.span.To = time.Now().UnixMilli()
@@ -93,6 +97,12 @@ func TestAReceiptShowsThatAllFoundersHaveLostTheirDisks(t *testing.T) {
 	defer cancel()
 	if entries, err := n.cfg.Log.Read(ctx, "rules", 1); err != nil || len(entries[0].Data) > 0 {
 		t.Errorf("the rules' log has no mark: %v", err)
+	}
+
+	s := n.store.Load()
+	defer s.readers.Store(s.readers.Swap(new(make([]shard.Reader, len(s.handles))))) // As after a restart.
+	if s.JudgeReceipt(lost, func() bool { return false }) {
+		t.Error("the receipt was judged afresh before its shard was open")
 	}
 }
 

@@ -2,7 +2,9 @@ package batch
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"vouch/internal/wire/codec"
 )
@@ -43,8 +45,18 @@ func SplitRequest(body []byte) ([][]byte, error) {
 const TurnoverHeader = "Vouch-Turnover"
 
 // ReceiptHeader comes with verdicts, and a collector sends the newest back with its requests, and that server's own last as a second value.
-// Only servers read it.
+// It is varints in hex, and perhaps a dot and a signature. A collector reads only its time.
 const ReceiptHeader = "Vouch-Receipt"
+
+// ReceiptTime returns when a receipt was given, in Unix ms, which is its last number.
+func ReceiptTime(receipt string) (t int64) {
+	numbers, _, _ := strings.Cut(receipt, ".")
+	data, _ := hex.DecodeString(numbers)
+	for n, size := binary.Uvarint(data); size > 0; n, size = binary.Uvarint(data) {
+		t, data = int64(n), data[size:]
+	}
+	return t
+}
 
 // ClusterHeader names the cluster for which a collector means a request, which a server of any other refuses.
 // In the reply it names the server's.
