@@ -20,3 +20,9 @@ Each row is the verdict of somebody who did not write the change.
 | `TestAnotherFoldersRuleFileOfTheSameNameReplacesNoneUnasked` | Stricter. It has only gained steps, which leave the cluster as they found it. |
 | `TestAHoleBehindLateSamplesOfASeriesThatHadEndedIsNamed` | As strict. It asks the same of the same samples, and now must pass. |
 | `TestAnEndingThatCoincidesWithAnothersFailureIsNotNamed` | It shows what is left, which is the time while the failure lasts. What it asked before, a strict answer after the recovery, is asserted by `TestAnothersFailureIsHeldAgainstAMarkerUntilAllOfItsTimeHaveRecovered`, though two minutes after it and not 35 s. |
+| The two tests of one bad disk in `log/consensus` that were known issues | Stricter. They assert what they showed before, one of them on eight seeds, and the cluster must then settle. `calm` is the end of `storm`, moved as it was. |
+| `TestAClientCanTellThatAnEditMayHaveBeenLost` | It asked for a changed plan, and now asks the package for its doubt, so nothing showed that a client is told. `TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost` now reads that from a server's status. |
+| The test of a made-up receipt, now `TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature` | Stricter for hosts, with real processes and two forgers. A write token can still make one up, which is among the known issues. `TestAReceiptShowsThatAllFoundersHaveLostTheirDisks` only gained a demand. |
+| The second change to the ledger's `Marked` | Stricter. The failures that it notes are a part of those that it noted before, and it owes the same markers. |
+| `tools/hostile` in CI | Stricter, at half the memory and with a limit on the median. The servers are now told the limit, so CI no longer tries them without `--memory`. |
+| `TestANodeThatWasSuspendedNeedsANewTick` | It had lost format 5, which takes another path to its lease. It now runs in both. |

@@ -7,3 +7,5 @@
 **Fix.** Such a probe has failed. A backlog is given up only if it is called invalid twice, with a probe that got through in between.
 
 **Test.** `TestASpoolIsKeptWhileItsTokenIsRefused`.
+
+**Cost.** A collector on a copy of another host's folder keeps that host's backlog too, and is not ready while its token is refused for it. It looks just like one that was given the wrong token. Empty the folder of an image.

@@ -5,6 +5,6 @@
 **Cause.** The test of [a suspended server's lease](suspended-server-outstayed-lease.md) passed by a later fix, the wait for an echo, which format 4 lacks. That of [remote read](remote-read-lacked-acknowledged-samples.md) showed what the store does for such a read, but not that the read asks for it.
 That of [a failure after a lost folder](lost-folder-made-a-failure-clean.md) passed by the marker that shards have since come to write.
 
-**Fix.** The first now runs in format 4. The second has a test in `query` as well, and the third one in which no marker is written. A test in `docs` fails if a page or an entry here names a test that does not exist.
+**Fix.** The first now runs in format 4 too. The second has a test in `query` as well, and the third one in which no marker is written. A test in `docs` fails if a page or an entry here names a test that does not exist.
 
 **Test.** `TestANodeThatWasSuspendedNeedsANewTick`, `TestAReadWithoutAWatermarkAsksForTheTimelySamplesToo`, `TestASeriesOfAnotherJobFailsWithATargetThatItsCollectorNoLongerKnows` and `TestEveryTestThatIsNamedExists`.

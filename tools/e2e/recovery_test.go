@@ -28,6 +28,13 @@ func TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost(t *testing.T) {
 		return harness.Write(t.Context(), c.Push[0], harness.Sample{Labels: labels.FromStrings("__name__", "parcels", "instance", "a"), T: time.Now().UnixMilli(), V: 1})
 	}
 	harness.Eventually(t, write)
+	lostEdits := func() string {
+		status, _ := c.Server(0).Status(t.Context()) // A server that does not answer warns of nothing.
+		return strings.Join(status.LostEdits, " ")
+	}
+	if warning := lostEdits(); warning != "" {
+		t.Error("a sound cluster warns that ", warning)
+	}
 	servers := []string{"server-0", "server-1", "server-2"}
 	for _, name := range servers {
 		c.Kill(name)
@@ -44,7 +51,8 @@ func TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return lacks(strings.Join(reply.Warnings, " "), "may have lost samples")
+		edits := lostEdits()
+		return errors.Join(lacks(strings.Join(reply.Warnings, " "), "may have lost samples"), lacks(edits, "of rules"), lacks(edits, "of declared queries"))
 	})
 }
 
