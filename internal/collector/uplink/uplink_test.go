@@ -489,7 +489,8 @@ func TestAReceiptFromTheFutureIsNotKeptForAnotherServer(t *testing.T) {
 		for _, host := range []string{"a", "b", "c"} {
 			n.set(unready, "a", "b", "c")
 			n.set(condition{receipt: present}, host)
-			if mustSave(t, u, 3); !slices.Equal(n.shown, []string{present}) {
+			mustSave(t, u, 3)
+			if !slices.Equal(n.shown, []string{present}) {
 				t.Errorf("%s is shown %v", host, n.shown)
 			}
 		}
