@@ -26,3 +26,6 @@ Each row is the verdict of somebody who did not write the change.
 | The second change to the ledger's `Marked` | Stricter. The failures that it notes are a part of those that it noted before, and it owes the same markers. |
 | `tools/hostile` in CI | Stricter, at half the memory and with a limit on the median. The servers are now told the limit, so CI no longer tries them without `--memory`. |
 | `TestANodeThatWasSuspendedNeedsANewTick` | It had lost format 5, which takes another path to its lease. It now runs in both. |
+| The promise check's script for `--retention-bytes` | Stricter about samples, which have lost their tenth of slack. The file `reserve` that it now leaves out holds none. |
+| The promise check's script for dark hosts | Its rules load 12 s later, and still over half a minute before the first fault, with the same demands. It no longer covers the steps before a series' first sample, which [are not promised](../docs/guarantees.md). |
+| The promise check's script for rollbacks | It now runs `vouch recover` where the servers notice the rollback themselves, and demands that this succeeds. The wait is the safe outcome, and the demands on answers are the same in all its cases. |
