@@ -32,3 +32,12 @@ we wrote by hand the worst input that fits each cap, and measured all that decod
 
 The worst that is left is 336 MiB allocated for one push (4 million empty samples), and a gateway decodes up to 8 at once. A server
 reads bodies of up to 64 MiB, and nothing limits how many it holds at once. Both were bounded later: see [fairness.md](fairness.md).
+
+## Four suspicions from a later review
+
+| suspicion | outcome |
+| --- | --- |
+| The samples that are held for a replica have no bound in bytes, and ever new replicas cost by their square. | Confirmed, and fixed [for a push](bugs/pushes-that-cost-by-the-square.md) and [for a host's ports](bugs/one-host-multiplied-what-is-kept.md). |
+| Idle uploads at a gateway pause the detection of absence. | Confirmed, and [fixed](bugs/one-sender-pauses-absence.md). |
+| The chart opens a collector's status port to the whole cluster. | Confirmed, and [fixed](bugs/open-status-port.md). |
+| Without TLS, a hello in a peer's name displaces that peer. | True by reading, [as designed](raft.md), and no bug. Such a server listens only on loopback or with `--open`, and whoever reaches it is its admin anyway. With TLS it takes a member's certificate. |

@@ -29,3 +29,6 @@ Each row is the verdict of somebody who did not write the change.
 | The promise check's script for `--retention-bytes` | Stricter about samples, which have lost their tenth of slack. The file `reserve` that it now leaves out holds none. |
 | The promise check's script for dark hosts | Its rules load 12 s later, and still over half a minute before the first fault, with the same demands. It no longer covers the steps before a series' first sample, which [are not promised](../docs/guarantees.md). |
 | The promise check's script for rollbacks | It now runs `vouch recover` where the servers notice the rollback themselves, and demands that this succeeds. The wait is the safe outcome, and the demands on answers are the same in all its cases. |
+| `TestOneHostThatIsRefusedAllTheTimeDoesNotPauseAbsenceForLong` | As strict for one host, and it fails without the bound on a few. But its endless pause for two hosts was all that kept the hosts in their sender's queue from paging, and nothing took its place. [That was a bug](bugs/hosts-behind-a-few-refused-ones-paged.md), which has a test of its own now. |
+| `TestAReceiptShowsThatTheOnlyVolumeWasRolledBack` | Stricter: one true receipt must be enough, and one that was made up names nothing. It fails if the answer about the signature is ignored. |
+| `TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature`, for the known issue on a receipt that was made up | Stricter. The old one only showed the bug. This one has two real hosts forge together, and fails if any signature is believed. It forges a loss before the founding and not after a recovery, but every loss passes the same check. |

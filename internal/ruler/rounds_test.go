@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/tools/testkit"
 )
 
 func expanded(t *testing.T, text string) string {
@@ -29,6 +30,14 @@ func TestATemplateThatWouldTakeForEverIsCutShort(t *testing.T) {
 			t.Errorf("%s gives %q", text, got)
 		}
 	}
+}
+
+func TestATemplateCannotDoubleATextWithoutEnd(t *testing.T) {
+	var symptom error
+	if got := expanded(t, `{{$a := "x"}}{{range 25}}{{$a = print $a $a}}{{end}}{{len $a}}`); got == fmt.Sprint(1<<25) {
+		symptom = fmt.Errorf("it has made a text of %s bytes", got)
+	}
+	testkit.KnownIssue(t, "a-rule-file-made-to-swell", symptom)
 }
 
 func TestCountingItsRoundsChangesNoTemplate(t *testing.T) {
