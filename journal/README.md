@@ -118,6 +118,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [changed-checks](changed-checks.md): a second reading of the checks that changed in 0.3.0, and which of them are weaker than they should be
 - [changed-checks-2](changed-checks-2.md): the same for the checks that were changed after that reading
 - [changed-checks-3](changed-checks-3.md): and for those of the last fixes
+- [suspicions](suspicions.md): what became of the things about answers that were only suspected
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
 - [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents
 - [ci](ci.md): tests that pass on a busy machine

@@ -32,3 +32,8 @@ Each row is the verdict of somebody who did not write the change.
 | `TestOneHostThatIsRefusedAllTheTimeDoesNotPauseAbsenceForLong` | As strict for one host, and it fails without the bound on a few. But its endless pause for two hosts was all that kept the hosts in their sender's queue from paging, and nothing took its place. [That was a bug](bugs/hosts-behind-a-few-refused-ones-paged.md), which has a test of its own now. |
 | `TestAReceiptShowsThatTheOnlyVolumeWasRolledBack` | Stricter: one true receipt must be enough, and one that was made up names nothing. It fails if the answer about the signature is ignored. |
 | `TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature`, for the known issue on a receipt that was made up | Stricter. The old one only showed the bug. This one has two real hosts forge together, and fails if any signature is believed. It forges a loss before the founding and not after a recovery, but every loss passes the same check. |
+| `importHistory` in `tools/sim` | Stricter. Half of the imports of a target with its own timestamps now end at its first scrape, which the oracle had been spared. It draws the same random numbers. |
+| `produce` in `tools/sim` | Looser, and rightly. A sample that was never scraped, of a target that has yet to show that it dates its samples, is due at its scrape and not up to a third of an interval before, since nothing could tell the cluster of that. It is still owed, and the draws are the same. |
+| The naive twin of coverage | As strict as before about what it had. For the times between a producer's stays in a group it shares `eachStay` and `between` with the real code, so there it checks only the counting, and `TestAHostThatComesBackMakesNoOutageGood` checks those two. It excused a replaced producer by only what the query's windows lack, which failed 4 seeds of 300 by its own fault, and is mended. Seed 177 still differs: the real count has one complete producer fewer in a join. |
+| `TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten` and `TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten` | Stricter. They assert what was their symptom, the first from both sources, and both fail without the lookup. |
+| The plan's text in `TestSummariesAnswerANewTextInAFlood`, the new joins in `internal/query/coverage`, and the two tests of the lookup's cache | Only added to. Each fails with its fix taken out. |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/meter"
@@ -318,4 +319,58 @@ func TestAHostThatComesBackMakesNoOutageGood(t *testing.T) {
 			t.Error(symptom)
 		}
 	}
+}
+
+// The other host has one of the operands all along, and the second only long before or after the outage.
+func TestAHostMakesNoOutageGoodWhileItHasOnlyOneOperand(t *testing.T) {
+	for _, when := range []string{"before", "after", "before and after", "always"} {
+		f := playing(t, 40, func(at int, say func(string, ...any)) {
+			if at < 15 || at > 19 {
+				say("x{instance='dark'} 1\ny{instance='dark'} 1")
+			}
+			say(`x{instance="lit"} 1`)
+			switch before := strings.HasPrefix(when, "before"); {
+			case when == "always", before && at < 5:
+				say(`y{instance="lit"} 1`)
+			case before && at == 5:
+				say(`y{instance="lit"} stale`)
+			case strings.HasSuffix(when, "after") && at > 30:
+				say(`y{instance="lit",pod="new"} 1`)
+			}
+		})
+		hasOne, hadOne := "refused: incomplete", "all=2"
+		if when == "always" {
+			hasOne = "all=2"
+		} else if when == "after" {
+			hadOne = hasOne
+		}
+		for expr, want := range map[string]string{`sum(x / y)`: hasOne, `sum(y and x) or vector(0)`: hasOne, `sum(x unless y offset 1h)`: "all=2",
+			`sum(x / max_over_time(y[10m]))`: hadOne, `sum(x / y offset 210s)`: hadOne} {
+			if got, _ := f.ask(expr, querytest.At(epoch+17*step.Milliseconds())); got != want {
+				t.Errorf("with y %s, %s is %s, want %s", when, expr, got, want)
+			}
+		}
+	}
+}
+
+// A host's agent pushes, and dies at step 10. A prober goes on sending under the same instance.
+func TestADeadAgentsUpStaysZeroBesideAProber(t *testing.T) {
+	upAt := func(steps int) string {
+		f := playing(t, steps, func(at int, say func(string, ...any)) {
+			if at <= 10 {
+				say(`up{instance="a",job="node"} 1`)
+			}
+			say(`up{instance="a",job="probe"} 1`)
+		})
+		return describe(f.Ask(`sum by (job) (up)`, querytest.At(f.Now()), func(r *query.Request) { r.Alerting = true }))
+	}
+	const want = "node=0 probe=1"
+	if got := upAt(28); got != want {
+		t.Errorf("after four and a half minutes it is %s", got)
+	}
+	var symptom error
+	if got := upAt(40); got != want {
+		symptom = fmt.Errorf("after seven and a half minutes it is %s", got)
+	}
+	testkit.KnownIssue(t, "a-dead-agent-beside-a-prober", symptom)
 }

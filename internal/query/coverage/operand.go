@@ -68,13 +68,14 @@ func (p part) meets(s *source, during batch.Span) bool {
 // A source is one selector of an operand.
 type source struct {
 	selector roster.Selector
-	first    *hop    // on the way from its series to the operand's results
-	by       Pattern // stands for the hops where they only pick labels: those with a value here, and "" for the rest
-	lag      int64   // at step t, it reads up to t-lag,
-	pinned   bool    // or, under @, always up to -lag
-	window   int64   // for an alerting rule, how far back from there its ranges reach
-	side     string  // see sideLabel; "" for those that give the operand's results
-	presence bool    // it selects `up`, against which nobody counts
+	beside   []source // if not nil, it feeds nothing at steps where its producer has none of these
+	first    *hop     // on the way from its series to the operand's results
+	by       Pattern  // stands for the hops where they only pick labels: those with a value here, and "" for the rest
+	lag      int64    // at step t, it reads up to t-lag,
+	pinned   bool     // or, under @, always up to -lag
+	window   int64    // for an alerting rule, how far back from there its ranges reach
+	side     string   // see sideLabel; "" for those that give the operand's results
+	presence bool     // it selects `up`, against which nobody counts
 }
 
 func newOperand(e parser.Expr, producerLabel string, alerting bool) *operand {
@@ -164,6 +165,7 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 // setBeside is for operands that match on all their labels. Following each series to its partner would make the commonest
 // queries slow, but a producer that has only one of the two is no part of any group.
 func setBeside(sources, others []source) {
+	const fewBeside = 4 // Each is a pass over a catalog.
 	var selectors []roster.Selector
 	for _, s := range others {
 		selectors = append(selectors, s.selector)
@@ -171,6 +173,9 @@ func setBeside(sources, others []source) {
 	for i, s := range sources {
 		if s.side == "" {
 			sources[i].selector = s.selector.Beside(selectors)
+			if s.beside == nil && len(others) <= fewBeside {
+				sources[i].beside = slices.Clone(others)
+			}
 		}
 	}
 }
@@ -283,6 +288,9 @@ func (o *operand) identity() string {
 	var b strings.Builder
 	for _, s := range o.sources {
 		fmt.Fprintf(&b, "%s %q %d %d %t %q %t %t;", s.selector, s.by, s.lag, s.window, s.pinned, s.side, o.merges, o.strict)
+		for _, other := range s.beside {
+			fmt.Fprintf(&b, "%d %d %t,", other.lag, other.window, other.pinned)
+		}
 	}
 	if slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
 		b.WriteString(o.expr.String())

@@ -156,11 +156,22 @@ type lifetime struct {
 	joined map[*group]int64        // likewise, for the groups that it came to feed later
 	former map[*group]int64        // the last step at which it fed those that it has left
 	away   map[*group][]batch.Span // the steps between leaving a group and feeding it again
+	alone  []batch.Span            // see [operand.alone]; away has them for the groups that it feeds or has left
 }
 
 func (t *producerCount) lifetimeOf(c *roster.Catalog, own *class) lifetime {
-	l := lifetime{born: t.lastStep(c.Born - 1), former: t.former(c, own)}
+	l := lifetime{born: t.lastStep(c.Born - 1), former: t.former(c, own), alone: t.alone(c)}
 	l.joined, l.away = t.joined(c)
+	for _, steps := range l.alone {
+		for _, g := range slices.AppendSeq(slices.Clone(own.groups), maps.Keys(l.former)) {
+			if pause := overlap(steps, l.during(g)); !g.own && max(pause.From, t.horizon-1) < pause.To {
+				if l.away == nil {
+					l.away = map[*group][]batch.Span{}
+				}
+				l.away[g] = union(append(l.away[g], pause), batch.Forever)
+			}
+		}
+	}
 	return l
 }
 
@@ -170,6 +181,15 @@ func (l lifetime) from(g *group) int64 {
 		return joined
 	}
 	return l.born
+}
+
+// during returns the steps from its first in a group to its last.
+func (l lifetime) during(g *group) batch.Span {
+	to, left := l.former[g]
+	if !left {
+		to = batch.Forever
+	}
+	return batch.Span{From: l.from(g), To: to}
 }
 
 func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64, away map[*group][]batch.Span) {
@@ -218,6 +238,54 @@ func (o *operand) between(c *roster.Catalog, stays []batch.Span) (pauses []batch
 		}
 	}
 	return pauses
+}
+
+// alone returns the steps at which a producer fed nothing because it had only one of two operands that match on all their labels.
+func (o *operand) alone(c *roster.Catalog) (pauses []batch.Span) {
+	changed := func(s source) bool { return s.selector.BeganSince(c, 0) || s.selector.EndedBefore(c, batch.Forever) }
+	if !slices.ContainsFunc(o.sources, func(s source) bool { return slices.ContainsFunc(s.beside, changed) }) {
+		return nil
+	}
+	var had, fed []batch.Span
+	for i, s := range o.sources {
+		own, others := stepsReading(c, o.sources[i:i+1]), []batch.Span{always}
+		if s.beside != nil {
+			others = stepsReading(c, s.beside)
+		}
+		had, fed = append(had, own...), append(fed, except(own, except(own, others))...)
+	}
+	known := o.lastStep(o.sources[0].selector.KnownAfter(c))
+	for _, pause := range except(union(had, batch.Forever), union(fed, batch.Forever)) {
+		if pause.From = max(pause.From, known); pause.From+endingTogether < pause.To {
+			pauses = append(pauses, pause)
+		}
+	}
+	return pauses
+}
+
+// stepsReading returns, in order, the steps at which some sources read series of a producer.
+func stepsReading(c *roster.Catalog, sources []source) (steps []batch.Span) {
+	for _, s := range sources {
+		s.selector.Lifetimes(c, func(_ labels.Labels, life batch.Span) {
+			steps = append(steps, s.stepsWith(life))
+		})
+	}
+	return union(steps, batch.Forever)
+}
+
+// except returns the times of some spans that are in none of some others. Both are as union gives them.
+func except(spans, others []batch.Span) (rest []batch.Span) {
+	for _, s := range spans {
+		for len(others) > 0 && others[0].From < s.To {
+			rest, s.From = append(rest, batch.Span{From: s.From, To: others[0].From}), max(s.From, others[0].To)
+			if s.From >= s.To {
+				break
+			}
+			others = others[1:]
+		}
+		rest = append(rest, s)
+	}
+	return union(rest, batch.Forever)
 }
 
 // since returns the earliest time that a source reads at the steps from the horizon on.
@@ -410,7 +478,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 		return
 	}
 	carried := t.carried(a, lacks)
-	if replaced.By == nil && len(life.former)+len(life.joined)+len(life.away)+len(left)+len(carried) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+	if replaced.By == nil && len(life.former)+len(life.joined)+len(life.away)+len(life.alone)+len(left)+len(carried) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
 		t.trace(own, lacks, t.untilDown(feeds, lacks, batch.Forever), nil, batch.Forever, a.StandsFor(), sign)
 		return
 	}
@@ -439,7 +507,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 		if !carries {
 			since = batch.Forever
 		}
-		t.trace(t.classOf(g), here, t.untilDown(feeds, here, since), life.away[g], excused, a.StandsFor(), sign)
+		t.trace(t.classOf(g), here, t.untilDown(feeds, here, since), slices.Concat(life.away[g], life.alone), excused, a.StandsFor(), sign)
 		if excused != batch.Forever && len(here) > 0 && !t.remember(part{catalog: replaced.By}).has(g) && g.pattern.setsApart(a.Catalog, replaced.By) {
 			for _, m := range union(t.missing(here), batch.Forever) {
 				t.classOf(g).timeline.add(batch.Span{From: max(m.From, excused), To: m.To}, stepCount{replaced: 1}, sign)
