@@ -37,3 +37,4 @@ Each row is the verdict of somebody who did not write the change.
 | The naive twin of coverage | As strict as before about what it had. For the times between a producer's stays in a group it shares `eachStay` and `between` with the real code, so there it checks only the counting, and `TestAHostThatComesBackMakesNoOutageGood` checks those two. It excused a replaced producer by only what the query's windows lack, which failed 4 seeds of 300 by its own fault, and is mended. Seed 177 still differs: the real count has one complete producer fewer in a join. |
 | `TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten` and `TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten` | Stricter. They assert what was their symptom, the first from both sources, and both fail without the lookup. |
 | The plan's text in `TestSummariesAnswerANewTextInAFlood`, the new joins in `internal/query/coverage`, and the two tests of the lookup's cache | Only added to. Each fails with its fix taken out. |
+| The seeded bug `revoked-lease-used` | Stricter. It changes one lease where it changed two, and `many-no-log` caught it again, by 44 wrong values. |
