@@ -6,6 +6,6 @@
 
 **Fix.** The gateway sees whole pushes. If those of the write token that the cluster is too busy for have had more than one host in the last 7 s, it tells the cluster that it is turning senders away, as it does when it is full. A host's token writes only its host, so nobody waits behind it, and the bound on a few of those stays. [One host that fills every refused push](hosts-behind-one-flooding-host.md) is left.
 
-**Test.** `TestAGatewaySaysThatHostsWaitBehindTheFewThatTheClusterRefuses` in `internal/collector/receive`.
+**Test.** `TestAGatewaySaysThatHostsWaitBehindTheFewThatTheClusterRefuses` in `internal/collector/receive`. On real processes, two hosts of one shard flooded a gateway while 24 others were held back. Without the fix 20 were absent within 20 s, and all within 45. With it none was until the flood had ended.
 
 **Cost.** While such a sender is being refused, no shard declares anybody absent, [as in a large overload](many-senders-pause-absence.md).
