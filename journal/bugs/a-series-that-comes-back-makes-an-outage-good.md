@@ -4,8 +4,11 @@
 
 **Cause.** A producer counted as complete in a group from its first series there to its last.
 
-**Fix.** It no longer counts between two series that are over two minutes apart. What is left is one series that ends and comes back with the same labels, since a catalog has only its first and its last time.
-The roster knows such pauses only for as long as it takes late samples, and does not publish them. Looking them up in the raw store would take a lookup for every step of every graph that lacks anybody, since nothing shows which series has paused.
-A full fix would keep the pauses for the retention, and send them with the catalogs.
+**Fix.** It no longer counts between two series that are over two minutes apart, nor during the latest such pause of one series, which its catalog now has.
+What is left is the earlier pauses of that series, a pause of a partner in a join with `on` or `ignoring`, and any pause once the series has been back for `--max-late` or is forgotten.
+Looking those up in the raw store would take a lookup for every step of every graph that lacks anybody, since nothing shows which series has paused.
+Keeping all pauses for the retention has no bound for a series that comes in bursts, and a list of them would have to be kept for each cut, where one pause rides on the differences that are kept anyway.
 
-**Test.** `TestAHostThatComesBackMakesNoOutageGood` in `internal/query/coverage`, of which the part with the same labels is expected to fail, and `TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting`.
+**Test.** `TestAHostThatComesBackMakesNoOutageGood` in `internal/query/coverage`, of which the part with two pauses is expected to fail, `TestWhatAnOldStepWithholdsOutlastsTheReturnOfASeries` and `TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting`.
+
+**Cost.** A catalog takes 8 bytes more for each series. In format 5 a delta has two more numbers for each series that has ended or come back.

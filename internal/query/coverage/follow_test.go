@@ -294,8 +294,8 @@ func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
 }
 
 func TestAHostThatComesBackMakesNoOutageGood(t *testing.T) {
-	for _, pod := range []string{"another", "first"} {
-		f := playing(t, 40, func(at int, say func(string, ...any)) {
+	for _, how := range []string{"another pod", "the same pod", "twice"} {
+		f := playing(t, 60, func(at int, say func(string, ...any)) {
 			if at < 15 || at > 19 {
 				say(`x{instance="dark"} 1`)
 			}
@@ -303,17 +303,18 @@ func TestAHostThatComesBackMakesNoOutageGood(t *testing.T) {
 			switch {
 			case at < 5:
 				say(`x{instance="back",pod="first"} 1`)
-			case at == 5:
+			case at == 5, how == "twice" && at == 35:
 				say(`x{instance="back",pod="first"} stale`)
+			case how == "twice" && at > 35 && at < 55:
 			case at > 30:
-				say(`x{instance="back",pod=%q} 1`, pod)
+				say(`x{instance="back",pod=%q} 1`, map[bool]string{false: "first", true: "another"}[how == "another pod"])
 			}
 		})
 		var symptom error
 		if got, _ := f.ask(`sum(count_over_time(x[15s])) or vector(0)`, querytest.At(epoch+17*step.Milliseconds())); got != "refused: incomplete" {
-			symptom = fmt.Errorf("with the pod %s it is %s", pod, got)
+			symptom = fmt.Errorf("with %s it is %s", how, got)
 		}
-		if pod == "first" {
+		if how == "twice" {
 			testkit.KnownIssue(t, "a-series-that-comes-back-makes-an-outage-good", symptom)
 		} else if symptom != nil {
 			t.Error(symptom)

@@ -20,9 +20,11 @@ import (
 // A story is of hosts that start, move to another depot or team, are dark for a while and leave.
 type story struct {
 	*fleet
-	hosts  []*life
-	others int // in a depot of their own, to whom nothing happens
-	at     int
+	hosts     []*life
+	others    int  // in a depot of their own, to whom nothing happens
+	sameAgain bool // a host that returns has the labels that it had
+	queries   []string
+	at        int
 }
 
 // A life has its times in steps.
@@ -34,7 +36,7 @@ type life struct {
 }
 
 func newStory(t *testing.T, rng *rand.Rand, others int) *story {
-	s := &story{fleet: &fleet{Rig: querytest.New(t, 2, epoch), t: t}, others: others}
+	s := &story{fleet: &fleet{Rig: querytest.New(t, 2, epoch), t: t}, others: others, queries: overStories}
 	sometimes := func(at, otherwise int) int { return []int{at, otherwise}[rng.IntN(2)] }
 	for range 3 + rng.IntN(8) {
 		h := &life{born: sometimes(1+rng.IntN(20), 1), dark: sometimes(30+rng.IntN(30), 0), moved: sometimes(24+rng.IntN(52), 1e6), left: sometimes(90+rng.IntN(5), 1e6)}
@@ -63,7 +65,9 @@ func (s *story) play(steps int) {
 					fmt.Fprintf(&text, "x{instance='h%d',pod='p%[1]d',depot='d%d'} %s\nbuild{instance='h%[1]d',version='v%[4]d'} %[3]s\n", i, h.depots[n], value, h.teams[n])
 				}
 			}
-			if h.returns <= s.at && s.at < h.left {
+			if s.sameAgain && h.returns <= s.at && h.moved < 70 {
+				fmt.Fprintf(&text, "x{instance='h%d',pod='p%[1]d',depot='d%d'} 1\n", i, h.depots[0])
+			} else if h.returns <= s.at && s.at < h.left {
 				fmt.Fprintf(&text, "x{instance='h%d',pod='again%[1]d',depot='d%d'} 1\n", i, h.depots[0])
 			}
 			if s.at == h.moved {
@@ -95,7 +99,7 @@ var overStories = []string{
 // shown lists the points that each query has in the time when hosts were dark.
 func (s *story) shown(least float64) (all []string) {
 	g := engine.Grid{Start: epoch + 25*step.Milliseconds(), End: epoch + 80*step.Milliseconds(), Step: step.Milliseconds()}
-	for _, expr := range overStories {
+	for _, expr := range s.queries {
 		a, err := s.Ask(expr, g, querytest.MinCoverage(least))
 		if err != nil {
 			all = append(all, fmt.Sprint(expr, " ", describe(a, err)))
@@ -140,6 +144,25 @@ func TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting(t *testing.T) {
 			}
 			s.Restart()
 			same("after a restart")
+		})
+	}
+}
+
+func TestWhatAnOldStepWithholdsOutlastsTheReturnOfASeries(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 1))
+			s, least := newStory(t, rng, 0), []float64{0.9, 0.6}[rng.IntN(2)]
+			s.queries, s.sameAgain = overStories[:7], true // A join's partners are still taken to be there throughout.
+			want := s.shown(least)
+			s.play(4)
+			for _, when := range []string{"once they are back", "after a restart"} {
+				if got := s.shown(least); !slices.Equal(got, want) {
+					t.Fatalf("with %g, %s, it also shows %q, and no longer %q", least, when, without(got, want), without(want, got))
+				}
+				s.Restart()
+			}
 		})
 	}
 }

@@ -220,7 +220,7 @@ func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64, away
 func (o *operand) eachStay(c *roster.Catalog, f *follower, visit func(Pattern, batch.Span)) {
 	for i := range o.sources {
 		s := &o.sources[i]
-		s.selector.Lifetimes(c, func(l labels.Labels, life batch.Span) {
+		s.selector.Stays(c, func(l labels.Labels, life batch.Span) {
 			steps := batch.Span{From: o.lastStep(max(life.From, c.Born-1)), To: o.lastStep(life.To)}
 			o.groupsEver(s, l, f, nil, func(pattern Pattern, during batch.Span) { visit(pattern, overlap(steps, during)) })
 		})
@@ -266,7 +266,7 @@ func (o *operand) alone(c *roster.Catalog) (pauses []batch.Span) {
 // stepsReading returns, in order, the steps at which some sources read series of a producer.
 func stepsReading(c *roster.Catalog, sources []source) (steps []batch.Span) {
 	for _, s := range sources {
-		s.selector.Lifetimes(c, func(_ labels.Labels, life batch.Span) {
+		s.selector.Stays(c, func(_ labels.Labels, life batch.Span) {
 			steps = append(steps, s.stepsWith(life))
 		})
 	}

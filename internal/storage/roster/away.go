@@ -28,6 +28,8 @@ type awayTime struct {
 	last, next       int64
 }
 
+func (a awayTime) isLong() bool { return a.next-a.last > shortestPause }
+
 // A lateEnding is a late stale marker that has turned out to be an ending.
 type lateEnding struct {
 	series int32
@@ -37,6 +39,7 @@ type lateEnding struct {
 func (p *Producer) noteAway(i int32, last, next, interval int64) {
 	if next-last > interval*3/2 {
 		p.away = append(p.away, awayTime{i, int32(min(interval, maxGap)), last, next})
+		p.recatalog = p.recatalog || p.away[len(p.away)-1].isLong()
 	}
 }
 
@@ -88,7 +91,7 @@ func (r *Roster) resumeGaps(in *Intake) (opened bool) {
 		if len(late) == 0 {
 			continue
 		}
-		p.away[n].next, opened = late[0].T, true
+		p.away[n].next, p.recatalog, opened = late[0].T, p.recatalog || a.isLong(), true
 		interval := cmp.Or(int64(a.interval), p.series[a.series].scrapeInterval(), medianGap(late), firstInterval)
 		r.shrink(p, absenceSpan{Cause: Gap, Span: batch.Span{From: late[0].T - 1, To: a.next - 1}, interval: interval}, late)
 	}
@@ -155,12 +158,17 @@ func (t *targetIndex) wasAway(ups []int32, span batch.Span) bool {
 
 // trimAway drops the times for which no sample is taken any more, and then the oldest of those that are too many.
 func (r *Roster) trimAway(p *Producer) {
+	had := len(p.away)
 	p.away = slices.DeleteFunc(p.away, func(a awayTime) bool { return a.next+r.limits.Late.Milliseconds() < r.clock })
 	if extra := len(p.away) - leastAway - len(p.series); extra > 0 {
 		slices.SortStableFunc(p.away, func(a, b awayTime) int { return cmp.Compare(a.next, b.next) })
 		p.away = slices.Clone(p.away[extra:])
 	} else if len(p.away) == 0 {
 		p.away = nil
+	}
+	if len(p.away) < had {
+		p.recatalog = true
+		r.touch(p)
 	}
 }
 

@@ -41,7 +41,15 @@ type catalogEntry struct {
 	metric uint32 // a hash of its name, to pass over most series without reading their labels
 	ended  uint32 // the time of its last sample, in seconds rounded up; 0 while more are expected
 	began  uint32 // likewise of its first; 0 if it began with its producer
+	pause  interlude
 }
+
+// An interlude is the latest long time in which a series had ended, and after which it came back. It has the times of the
+// samples around that, in seconds rounded up, or is zero. It is known only for as long as [Producer.away] has it.
+type interlude struct{ left, back uint32 }
+
+// shortestPause is as short as any that coverage heeds.
+const shortestPause = 2 * 60_000
 
 func (e catalogEntry) active() bool { return e.ended == 0 }
 
@@ -121,12 +129,19 @@ func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
 			}
 			c.Common = intersect(c.Common, l)
 		}
-		c.entries[i].ended, c.entries[i].began = 0, 0
+		c.entries[i].ended, c.entries[i].began, c.entries[i].pause = 0, 0, interlude{}
 		if first := p.series[i].first; mended && first != batch.Forever && first > p.earliest+startingTogether {
 			c.entries[i].began = uint32((first + 999) / 1000)
 		}
 		if s := &p.series[i]; s.status == ended {
 			c.entries[i].ended = uint32(max(1, (s.last+999)/1000))
+		}
+	}
+	for _, a := range p.away {
+		if mended && a.isLong() && a.next <= p.series[a.series].last {
+			if e, this := &c.entries[a.series], (interlude{uint32((a.last + 999) / 1000), uint32((a.next + 999) / 1000)}); this.left >= e.pause.left {
+				e.pause = this
+			}
 		}
 	}
 	return c

@@ -194,6 +194,8 @@ func (e *labelEncoder) putEndings(all []ending, mended bool) {
 		e.PutVarint64(int64(one.ended) - int64(before.ended))
 		if mended {
 			e.PutVarint64(int64(one.began) - int64(before.began))
+			e.PutVarint64(int64(one.pause.left) - int64(before.pause.left))
+			e.PutVarint64(int64(one.pause.back) - int64(before.pause.back))
 		}
 		before = one
 	}

@@ -158,14 +158,16 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog, m
 func (d *labelDecoder) endings(into []catalogEntry, mended bool) (ok bool) {
 	var e ending
 	for range d.Count() {
-		e = ending{e.series + d.Uvarint32(), e.ended + uint32(d.Varint64()), e.began}
+		e = ending{e.series + d.Uvarint32(), e.ended + uint32(d.Varint64()), e.began, e.pause}
 		if mended {
 			e.began += uint32(d.Varint64())
+			e.pause.left += uint32(d.Varint64())
+			e.pause.back += uint32(d.Varint64())
 		}
 		if int(e.series) >= len(into) {
 			return false
 		}
-		into[e.series].ended, into[e.series].began = e.ended, e.began
+		into[e.series].ended, into[e.series].began, into[e.series].pause = e.ended, e.began, e.pause
 	}
 	return true
 }

@@ -253,22 +253,37 @@ func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)
 
 // Lifetimes visits the selected series, each with the time of its samples. That is open at an end that is not known, or not yet.
 func (s Selector) Lifetimes(c *Catalog, visit func(labels.Labels, batch.Span)) {
+	s.each(c, nil, func(i int) bool { visit(c.names.At(i), s.lifetime(c, c.entries[i])); return true })
+}
+
+// Stays is Lifetimes, but visits a series that has paused once for the time before that, and once for the time after.
+func (s Selector) Stays(c *Catalog, visit func(labels.Labels, batch.Span)) {
 	s.each(c, nil, func(i int) bool {
-		e, life := c.entries[i], batch.Span{From: batch.Never, To: batch.Forever}
-		if first := s.began(c, e); first != 0 {
-			life.From = first - 1
+		e, l := c.entries[i], c.names.At(i)
+		life := s.lifetime(c, e)
+		if e.pause != (interlude{}) {
+			visit(l, batch.Span{From: life.From, To: int64(e.pause.left) * 1000})
+			life.From = int64(e.pause.back)*1000 - 1
 		}
-		if !e.active() {
-			life.To = int64(e.ended) * 1000
-		}
-		visit(c.names.At(i), life)
+		visit(l, life)
 		return true
 	})
 }
 
-// BeganSince reports whether a selected series began after its producer, and not before a time.
+func (s Selector) lifetime(c *Catalog, e catalogEntry) batch.Span {
+	life := batch.Span{From: batch.Never, To: batch.Forever}
+	if first := s.began(c, e); first != 0 {
+		life.From = first - 1
+	}
+	if !e.active() {
+		life.To = int64(e.ended) * 1000
+	}
+	return life
+}
+
+// BeganSince reports whether a selected series began after its producer, or came back, and not before a time.
 func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
-	lately := func(e catalogEntry) bool { return s.began(c, e) >= max(since, 1) }
+	lately := func(e catalogEntry) bool { return max(s.began(c, e), int64(e.pause.back)*1000) >= max(since, 1) }
 	if slices.ContainsFunc(c.entries, lately) {
 		s.each(c, nil, func(i int) bool { found = lately(c.entries[i]); return !found })
 	}

@@ -21,8 +21,11 @@ type catalogUndo struct {
 	whole    *Catalog // instead of the rest, if series were forgotten
 }
 
-// An ending is a series' catalogEntry.ended and began.
-type ending struct{ series, ended, began uint32 }
+// An ending is a series' catalogEntry.ended, began and pause.
+type ending struct {
+	series, ended, began uint32
+	pause                interlude
+}
 
 // endings lists those of some entries that differ in others. An entry that the others lack has neither time there.
 func endings(of, others []catalogEntry) (differ []ending) {
@@ -31,8 +34,8 @@ func endings(of, others []catalogEntry) (differ []ending) {
 		if i < len(others) {
 			other = others[i]
 		}
-		if e.ended != other.ended || e.began != other.began {
-			differ = append(differ, ending{uint32(i), e.ended, e.began})
+		if e.ended != other.ended || e.began != other.began || e.pause != other.pause {
+			differ = append(differ, ending{uint32(i), e.ended, e.began, e.pause})
 		}
 	}
 	return differ
@@ -102,7 +105,7 @@ func (p *published) catalogAt(position uint64) *Catalog {
 			c.entries, copied = slices.Clone(c.entries), true
 		}
 		for _, was := range e.endings {
-			c.entries[was.series].ended, c.entries[was.series].began = was.ended, was.began
+			c.entries[was.series].ended, c.entries[was.series].began, c.entries[was.series].pause = was.ended, was.began, was.pause
 		}
 	}
 	p.producer.rebuilt.Store(&rebuiltCatalog{undos[0].replaced, c})
