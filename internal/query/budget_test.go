@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -235,23 +236,25 @@ func TestMatchingIsChargedAndGoesOnWhereItStopped(t *testing.T) {
 
 // Its groups grow with its steps, so its states grow by their square, unless its jobs are cut short.
 func TestAViewWithNewGroupsAtEveryStepIsFilledInPieces(t *testing.T) {
-	r, expr := wideHost(t, 100, 240), `count_values("v", x)`
-	before := allocated()
-	r.Declare(plan.Query{Expr: expr, Step: 15 * time.Second, Range: time.Hour})
-	if took := allocated() - before; took > 600<<20 {
-		t.Errorf("it took %d MiB", took>>20)
-	}
-	var answers []querytest.Numbers
-	for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
-		a, err := r.Ask(expr, engine.Grid{Start: epoch - 3000_000, End: epoch - 2400_000, Step: 15_000}, querytest.From(source))
-		if err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) { // This is about memory. A slow machine must not meet the limit on time.
+		r, expr := wideHost(t, 100, 240), `count_values("v", x)`
+		before := allocated()
+		r.Declare(plan.Query{Expr: expr, Step: 15 * time.Second, Range: time.Hour})
+		if took := allocated() - before; took > 600<<20 {
+			t.Errorf("it took %d MiB", took>>20)
 		}
-		answers = append(answers, querytest.Flatten(a.Value))
-	}
-	if len(answers[0]) != 4100 || !maps.Equal(answers[0], answers[1]) {
-		t.Errorf("summaries give %d points, and samples %d, or other ones", len(answers[0]), len(answers[1]))
-	}
+		var answers []querytest.Numbers
+		for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+			a, err := r.Ask(expr, engine.Grid{Start: epoch - 3000_000, End: epoch - 2400_000, Step: 15_000}, querytest.From(source))
+			if err != nil {
+				t.Fatal(err)
+			}
+			answers = append(answers, querytest.Flatten(a.Value))
+		}
+		if len(answers[0]) != 4100 || !maps.Equal(answers[0], answers[1]) {
+			t.Errorf("summaries give %d points, and samples %d, or other ones", len(answers[0]), len(answers[1]))
+		}
+	})
 }
 
 func TestARetiredProducersLabelsLeaveMemoryAndCanStillBeRead(t *testing.T) {
