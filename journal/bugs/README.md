@@ -12,6 +12,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
+- [A healthy host is named for some seconds if its request hangs in a server that has crashed](a-request-that-hangs-names-its-host.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)

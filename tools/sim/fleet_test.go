@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"vouch/tools/faults/produced"
+	"vouch/tools/testkit"
 )
 
 // defaultFleets is enough to reach every trouble.
@@ -101,4 +102,9 @@ func TestSeedsOfAFleetThatOnceFailed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHostWhoseRequestHangsInACrashedServerIsNotNamed(t *testing.T) {
+	_, err := runFleet(t, 14100147, true)
+	testkit.KnownIssue(t, "a-request-that-hangs-names-its-host", err)
 }
