@@ -374,6 +374,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
 - [Two tests of views failed on a busy machine](two-tests-met-the-limit-on-an-evaluation.md)
+- [A replica of an unreleased build could make something else of the same log](unreleased-builds-could-diverge.md)
 - [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)
 - [`vouch verify` passed a sum that was off](verify-passed-a-sum-that-was-off.md)
 - [Views that make long labels took gigabytes together](views-that-grow-labels-took-gigabytes.md)

@@ -149,7 +149,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 }
 
 // applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
-// What a later build wrote is different: the others apply it, so this replica must stop.
+// What a build with other rules wrote is different: the others apply it, so this replica must stop.
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)

@@ -43,7 +43,8 @@ const (
 )
 
 const (
-	recordVersion         = 3
+	recordVersion         = 4
+	draftRecordVersion    = 3 // of builds from while format.Mended was being made, whose rules for a log were not yet ours
 	unmendedRecordVersion = 2
 	fixedHeader           = 18
 	headerRoom            = 4 << 10 // what a record leaves free for all that precedes its batches
@@ -84,7 +85,7 @@ func (r *record) appendHeader(dst []byte) []byte {
 // decode reuses r's memory. The batches alias src.
 func (r *record) decode(src []byte) error {
 	*r = record{batches: r.batches[:0]}
-	if len(src) > 0 && src[0] == recordVersion+1 {
+	if len(src) > 0 && (src[0] == recordVersion+1 || src[0] == draftRecordVersion) {
 		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
 	}
 	if len(src) < fixedHeader || src[0] != recordVersion && src[0] != unmendedRecordVersion {

@@ -300,12 +300,12 @@ func TestACopyThatWasBeingDeletedIsGoneAfterARestart(t *testing.T) {
 
 func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
 	t.Parallel()
-	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 2 })[0]
-	newerRecord, newerBatch := encodeRecord(record{mended: true}), batch.Probe("a")
+	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 3 })[0]
+	newerRecord, draftRecord, newerBatch := encodeRecord(record{mended: true}), encodeRecord(record{mended: true}), batch.Probe("a")
 	newerRecord[0]++
-	newerBatch[0] = 99
-	for shard, data := range [][]byte{newerRecord, encodeRecord(record{batches: [][]byte{newerBatch}})} {
-		_, err := n.cfg.Log.Append(t.Context(), Streams(2)[shard], data)
+	draftRecord[0], newerBatch[0] = 3, 99
+	for shard, data := range [][]byte{newerRecord, encodeRecord(record{batches: [][]byte{newerBatch}}), draftRecord} {
+		_, err := n.cfg.Log.Append(t.Context(), Streams(3)[shard], data)
 		must(t, err)
 		eventually(t, "the replica says why it has stopped", func() bool {
 			return strings.Contains(n.store.Load().Status().Shards[shard].Error, "upgrade the older side")

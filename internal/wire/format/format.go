@@ -15,7 +15,7 @@ const (
 	// Deletions, which did too, has the record that deletes series.
 	Deletions = Partials
 	// Mended changes what a shard makes of its log, where format 4 lost samples or left missing ones unnamed. It has
-	// version 3 of a shard's record, from the first of which those rules hold. CHANGELOG.md lists the rest.
+	// version 4 of a shard's record, from the first of which those rules hold. CHANGELOG.md lists the rest.
 	Mended = 5
 
 	newest = Mended
