@@ -38,3 +38,6 @@ Each row is the verdict of somebody who did not write the change.
 | `TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten` and `TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten` | Stricter. They assert what was their symptom, the first from both sources, and both fail without the lookup. |
 | The plan's text in `TestSummariesAnswerANewTextInAFlood`, the new joins in `internal/query/coverage`, and the two tests of the lookup's cache | Only added to. Each fails with its fix taken out. |
 | The seeded bug `revoked-lease-used` | Stricter. It changes one lease where it changed two, and `many-no-log` caught it again, by 44 wrong values. |
+| The exemption in `TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives` | Stricter. It excuses only a series that was given up twice running, where once was enough, and four seeds are added. With the roster's change taken out, two of those fail, and four of the first 3,000. Of 12,000 new seeds one fails, 705684: among 31 series, two lost turns just after a failure are named as overdue, where in order they are failing. Neither is clean at its own step. |
+| The silence of a lost collector in `tools/sim` | Looser, and rightly: no shard can know a host complete beyond its last seal. The ledger takes that from the acknowledgements, and not from the roster. It moved 5 of 123 silences in the usual untidy fleets and the seeds that once failed, by at most 63 s. It only allows naming and withholding, and excuses no value. A collector whose seals stalled for no reason just before it was lost would now pass. |
+| The twin's `excuse` in `FuzzWhatIsWithheldIsThatOfTheNaiveTwin` | As strict: it still demands equal results. The old twin saw only the absences inside the query's windows, so its verdict on a step depended on the range around it. Two bugs that were seeded in the count's excuse each fail most of the first ten seeds, and 120 new seeds pass. Both sides call `Replacement.gone`, so it does not check that, and did not before. |

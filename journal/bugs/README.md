@@ -9,9 +9,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A declared query can be refused as `unplanned` just after `backfilling` has turned false](a-declared-query-was-briefly-unplanned.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
+- [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
+- [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
+- [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
 - [A healthy host is named for some seconds if its request hangs in a server that has crashed](a-request-that-hangs-names-its-host.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)

@@ -8,4 +8,4 @@
 
 **Test.** `TestAPusherThatJittersIsNotAbsentAfterMakingUpForALateSample` and `TestALossJustAfterAJitteryPusherWasLateIsNamed`.
 
-**Cost.** It takes format 5. A jittery sender that slows down by just a half keeps a gap of some samples there in 63 of 100 runs, where it did in 29 without a schedule.
+**Cost.** It takes format 5. A jittery sender that slows down by just a half [keeps a gap](a-jittery-pusher-that-slows-by-a-half.md) of some samples there in 63 of 100 runs, where it did in 29 without a schedule.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // pushJittered pushes a series at some turns, each off by up to a share of the interval, and returns the times of them all.
@@ -80,6 +81,22 @@ func TestAPusherThatJittersAndSlowsDownIsNotNamedForGood(t *testing.T) {
 			t.Errorf("a new interval of %d ms has left a gap", slower)
 		}
 	}
+}
+
+func TestAPusherThatJittersAndSlowsDownByAHalfIsNeverNamedForGood(t *testing.T) {
+	const runs = 10
+	named := 0
+	for seed := range uint64(runs) {
+		turns := evenTurns(start, 5000, 50)
+		turns = append(turns, evenTurns(turns[49], 7500, 50)...)
+		s, times := pushJittered(t, rand.New(rand.NewPCG(seed, 0)), turns, 600, func(int) bool { return false })
+		named += int(bit(s.namedBetween(times[0], times[len(times)-1])))
+	}
+	var symptom error
+	if named > 0 {
+		symptom = fmt.Errorf("%d runs of %d have left a gap", named, runs)
+	}
+	testkit.KnownIssue(t, "a-jittery-pusher-that-slows-by-a-half", symptom)
 }
 
 func TestAPunctualPusherThatLosesMuchIsNotTakenToJitter(t *testing.T) {
