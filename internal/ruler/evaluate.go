@@ -201,6 +201,7 @@ func (e *evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}
 		expander := template.NewTemplateExpander(ctx, countRounds(variables+text), r.Name, data, model.Time(step), rounds.query(e), e.externalURL, nil)
 		expander.Funcs(rounds.funcs())
+		expander.Funcs(boundedTexts)
 		text, err := expander.Expand()
 		if rounds.left < 0 {
 			failed, text = true, text+"…"

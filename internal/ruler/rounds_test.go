@@ -2,11 +2,13 @@ package ruler
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/template"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
@@ -33,9 +35,49 @@ func TestATemplateThatWouldTakeForEverIsCutShort(t *testing.T) {
 }
 
 func TestATemplateCannotDoubleATextWithoutEnd(t *testing.T) {
+	for _, longer := range []string{
+		`print $a $a`, `println $a $a`, `printf "%s%[1]s" $a`, `html $a $a`, `js $a $a`, `urlquery $a $a`,
+		`reReplaceAll "^" $a $a`, `print $a $a | safeHtml`,
+	} {
+		if got := expanded(t, `{{$a := "xxxxxxxx"}}{{range 21}}{{$a = `+longer+`}}{{end}}{{len $a}}`); !strings.HasSuffix(got, "more than 4 MiB>") {
+			t.Errorf("%s gives %q", longer, got)
+		}
+	}
+	for _, escape := range []string{"urlQueryEscape", "graphLink", "tableLink"} {
+		if got := expanded(t, `{{$a := "%"}}{{range 21}}{{$a = print $a $a}}{{end}}{{`+escape+` $a | len}}`); !strings.HasSuffix(got, "more than 4 MiB>") {
+			t.Errorf("%s gives %q", escape, got)
+		}
+	}
+}
+
+func TestBoundingItsTextsChangesNoTemplate(t *testing.T) {
+	data := template.AlertTemplateData(map[string]string{"x": "1", "y": "2"}, nil, "", promql.Sample{})
+	for name := range boundedTexts {
+		for _, args := range []string{
+			``, `"a <b> & 'é'"`, `1 2.5`, `nil`, `$labels`, `$labels.none`, `$value`, `(safeHtml "<")`, `(toTime 0)`, `(args 1).none`,
+			`"%5.1f %s %d" $value $labels.x`, `"(a)(b)" "$2$1" "cabab"`, `"(" "" ""`,
+		} {
+			for _, text := range []string{"{{" + name + " " + args + "}}", "{{$labels.y | " + name + " " + args + "}}"} {
+				want, err := template.NewTemplateExpander(t.Context(), variables+text, "A", data, 0, nil, nil, nil).Expand()
+				if err != nil {
+					want = fmt.Sprintf("<error expanding template: %s>", err)
+				}
+				if got := expanded(t, text); got != want {
+					t.Errorf("%s gives %q, and in Prometheus %q", text, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestATemplateCannotWriteALongTextAgainAndAgain(t *testing.T) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	expanded(t, `{{$a := printf "%1000000d" 0}}{{range 40}}{{$a}}{{end}}`)
+	runtime.ReadMemStats(&after)
 	var symptom error
-	if got := expanded(t, `{{$a := "x"}}{{range 25}}{{$a = print $a $a}}{{end}}{{len $a}}`); got == fmt.Sprint(1<<25) {
-		symptom = fmt.Errorf("it has made a text of %s bytes", got)
+	if took := after.TotalAlloc - before.TotalAlloc; took > 8*maxTemplateText {
+		symptom = fmt.Errorf("it took %d MiB", took>>20)
 	}
 	testkit.KnownIssue(t, "a-rule-file-made-to-swell", symptom)
 }

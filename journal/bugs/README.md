@@ -60,6 +60,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
 - [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)
 - [One flipped bit in a collector's label file deleted its whole spool](a-damaged-label-file-cost-the-spool.md)
+- [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
 - [A drain never ended if the server that was to take over left first](a-drain-lost-its-only-heir.md)
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)

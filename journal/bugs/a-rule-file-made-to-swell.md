@@ -1,9 +1,9 @@
 # A rule file that is made to swell can exhaust a server's memory (open)
 
-**How it showed.** In an attack with the admin's token, on a server with `--memory 512MiB`. An annotation that doubles a variable 30 times was taken, and its first step took the server past 2 GiB. So did the upload of a file of 240 KB, in which YAML's aliases repeat a long rule 20,000 times.
+**How it showed.** In an attack on the bounds of [variables and aliases](a-doubled-text-and-aliases-swelled.md). A template can still write a long text in each round of a loop, have one call of `printf` or `reReplaceAll` multiply a text, or print maps that it has nested with `args`. A group's labels are copied for each of its rules.
 
-**Cause.** A template's [rounds](a-template-could-run-for-ever.md) and [result](templates-disturb-alerts.md) are bounded, but not its variables. A file is parsed by Prometheus's code, outside any budget.
+**Cause.** A template's [result](templates-disturb-alerts.md) is cut only once it is whole, and a function's is measured only once it is made.
 
-**Fix.** None. Each of a dozen functions that return text would have to be replaced, and Prometheus does not export its own. Only an admin can load rules, who can as well delete every sample, and neither file is likely by accident.
+**Fix.** A part: the two ways that a slip could take are closed. Prometheus's expander writes to a buffer of its own, so nothing can count the output, and `fmt` makes a whole text before it writes any. The rest would take an expander and a `printf` of our own. Only an admin can load rules, who can as well delete every sample.
 
-**Test.** `TestATemplateCannotDoubleATextWithoutEnd` in `internal/ruler`, which is expected to fail.
+**Test.** `TestATemplateCannotWriteALongTextAgainAndAgain` in `internal/ruler`, which is expected to fail.

@@ -55,6 +55,9 @@ type Spec struct {
 
 // Parse checks a rule file. Its error has a line for each mistake, which starts with where it is.
 func Parse(content []byte) (File, error) {
+	if err := checkAliases(content); err != nil {
+		return File{}, err
+	}
 	parsed, errs := parse(content)
 	if len(errs) > 0 {
 		return File{}, locate(content, errs)

@@ -118,3 +118,24 @@ func TestMatchersReachTheSelectors(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatItsAliasesWouldSwellIsRefused(t *testing.T) {
+	const start = "groups:\n- name: g\n  rules:\n"
+	first := "  - &r {alert: A, expr: up, annotations: &notes {a: &text " + strings.Repeat("x", 100<<10) + "}}\n"
+	nested := "  - &r0 {alert: A, expr: up}\n"
+	for i := range 100 {
+		nested += fmt.Sprintf("  - &r%d {<<: [*r%d, *r%[2]d]}\n", i+1, i)
+	}
+	f := func(rules, want string) {
+		t.Helper()
+		if _, err := Parse([]byte(start + rules)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s\ngot %.200v, want %q", rules[max(0, len(rules)-60):], err, want)
+		}
+	}
+	for _, again := range []string{"*r", "{<<: *r, alert: B}", "{alert: B, expr: up, annotations: *notes}", "{alert: B, expr: up, labels: {a: *text}}"} {
+		f(first+strings.Repeat("  - "+again+"\n", 3), "<nil>")
+		f(first+strings.Repeat("  - "+again+"\n", 200), "the aliases up to here repeat more than 16 MiB")
+	}
+	f(nested, "the aliases up to here")
+	f("  - &r {<<: *r}\n", "contains itself")
+}

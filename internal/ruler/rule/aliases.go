@@ -1,0 +1,46 @@
+package rule
+
+import (
+	"bytes"
+	"fmt"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// maxAliasBytes is what a file's aliases may stand for together. YAML's own limit counts values, however long they are.
+const maxAliasBytes = 16 << 20
+
+// checkAliases refuses a file that would swell as it is read. A tree of nodes has each alias only as a pointer.
+func checkAliases(content []byte) error {
+	var root yaml.Node
+	if !bytes.Contains(content, []byte("&")) || yaml.Unmarshal(content, &root) != nil {
+		return nil // It has no anchor, or Prometheus says what is wrong.
+	}
+	var (
+		anchored = map[*yaml.Node]int{} // An alias within its own anchor finds nothing here, and Prometheus refuses it.
+		repeated int
+		err      error
+		measure  func(*yaml.Node) int
+	)
+	measure = func(n *yaml.Node) int {
+		if err != nil {
+			return 0
+		}
+		if n.Kind == yaml.AliasNode {
+			if repeated += anchored[n.Alias]; repeated > maxAliasBytes {
+				err = fmt.Errorf("%sthe aliases up to here repeat more than %d MiB; split the file", at(n), maxAliasBytes>>20)
+			}
+			return anchored[n.Alias]
+		}
+		size := len(n.Value) + 1
+		for _, child := range n.Content {
+			size += measure(child)
+		}
+		if n.Anchor != "" {
+			anchored[n] = size
+		}
+		return size
+	}
+	measure(&root)
+	return err
+}
