@@ -41,3 +41,8 @@ Each row is the verdict of somebody who did not write the change.
 | The exemption in `TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives` | Stricter. It excuses only a series that was given up twice running, where once was enough, and four seeds are added. With the roster's change taken out, two of those fail, and four of the first 3,000. Of 12,000 new seeds one fails, 705684: among 31 series, two lost turns just after a failure are named as overdue, where in order they are failing. Neither is clean at its own step. |
 | The silence of a lost collector in `tools/sim` | Looser, and rightly: no shard can know a host complete beyond its last seal. The ledger takes that from the acknowledgements, and not from the roster. It moved 5 of 123 silences in the usual untidy fleets and the seeds that once failed, by at most 63 s. It only allows naming and withholding, and excuses no value. A collector whose seals stalled for no reason just before it was lost would now pass. |
 | The twin's `excuse` in `FuzzWhatIsWithheldIsThatOfTheNaiveTwin` | As strict: it still demands equal results. The old twin saw only the absences inside the query's windows, so its verdict on a step depended on the range around it. Two bugs that were seeded in the count's excuse each fail most of the first ten seeds, and 120 new seeds pass. Both sides call `Replacement.gone`, so it does not check that, and did not before. |
+| `TestAViewWithNewGroupsAtEveryStepIsFilledInPieces` | As strict about memory and answers, and it fails without the bound on a job's states, at 731 MiB. In simulated time it no longer shows, as it did in passing, that this view keeps to the limit on one evaluation. |
+| `TestACostlyViewIsShedBeforeItHasBeenComputedInFull` | The same demands, and it fails without the probe, at 20 evaluations. Its view is three times as heavy, which is easier to notice, but the race detector had slowed the old one too. It no longer looks for races. CI names it, so it still runs. |
+| The seeded bug `reboot-trusted` | The same bug: only a line of its context has changed. |
+| `TestIncidents`, with the numbers put back | Stricter than either earlier form, since it demands both. A name counts once and a false resolve each time, so a repeated resolve can still hide behind another false page of Prometheus's, as it always could. This was read, and not run. |
+| `TestOneHostThatIsRefusedAllTheTimeDoesNotPauseAbsenceForLong`, read again | The demands for one host are unchanged. The endless pause has moved from two hosts to nine, as the fix meant, and two and eight are held between bounds. It fails without the bound on one host, and without that on a few. |

@@ -7,6 +7,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
 - [A declared query can be refused as `unplanned` just after `backfilling` has turned false](a-declared-query-was-briefly-unplanned.md)
+- [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)

@@ -855,3 +855,23 @@ func TestALogThatWaitsForABadDisksEntriesCanBeRecovered(t *testing.T) {
 		w.settle()
 	})
 }
+
+// A group of one voter acknowledges nothing, so there is nothing to lose.
+func TestAFoundingGoesOnThoughItsFirstVoterLosesItsDisk(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.start(w.Members...)
+	first, other := w.Members[0], w.Members[1]
+	for end := w.now + 10*second; w.now < end && len(replicaOfX(other).Conf.Voters) == 0; {
+		w.run(1)
+	}
+	w.wipe(first)
+	w.start(first)
+	w.run(20 * second)
+	var symptom error
+	if losses, err := other.Node.PlanRecovery(nil); err == nil {
+		symptom = fmt.Errorf("%d logs wait for a recovery", len(losses))
+		other.Do(func(n *consensus.Node) { n.Recover(losses) })
+	}
+	w.settle()
+	testkit.KnownIssue(t, "a-disk-lost-during-the-founding", symptom)
+}
