@@ -122,9 +122,9 @@ func TestMatchersReachTheSelectors(t *testing.T) {
 func TestAFileThatItsAliasesWouldSwellIsRefused(t *testing.T) {
 	const start = "groups:\n- name: g\n  rules:\n"
 	first := "  - &r {alert: A, expr: up, annotations: &notes {a: &text " + strings.Repeat("x", 100<<10) + "}}\n"
-	nested := "  - &r0 {alert: A, expr: up}\n"
+	nested := []byte("  - &r0 {alert: A, expr: up}\n")
 	for i := range 100 {
-		nested += fmt.Sprintf("  - &r%d {<<: [*r%d, *r%[2]d]}\n", i+1, i)
+		nested = fmt.Appendf(nested, "  - &r%d {<<: [*r%d, *r%[2]d]}\n", i+1, i)
 	}
 	f := func(rules, want string) {
 		t.Helper()
@@ -136,6 +136,6 @@ func TestAFileThatItsAliasesWouldSwellIsRefused(t *testing.T) {
 		f(first+strings.Repeat("  - "+again+"\n", 3), "<nil>")
 		f(first+strings.Repeat("  - "+again+"\n", 200), "the aliases up to here repeat more than 16 MiB")
 	}
-	f(nested, "the aliases up to here")
+	f(string(nested), "the aliases up to here")
 	f("  - &r {<<: *r}\n", "contains itself")
 }
