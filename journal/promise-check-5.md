@@ -78,8 +78,8 @@ Three earlier runs on `1a626c2b` were not recorded before. Their failures were n
 | seed | options | faults | samples acknowledged | answers | result |
 | --- | --- | --- | --- | --- | --- |
 | 12001 | | 40 | 54,511 | 10,199 | passed |
-| 12002 | six founders | 47 | 54,583 | 9,809 | **Failed P57:** a collector's host was still absent as the run ended. |
-| 12003 | a short retention | 69 | 46,100 | 14,511 | **Failed P8:** 12 scrapes were never saved. |
+| 12002 | six founders | 47 | 54,583 | 9,809 | **Failed P57:** a collector's host was still absent as the run ended. A killed run's request had [landed late](bugs/a-series-in-a-delayed-request.md), with a new series. |
+| 12003 | a short retention | 69 | 46,100 | 14,511 | **Failed P8:** 12 scrapes were never saved. They are still in the spool: the collector was stopped while it waited to retry, and now retries at once when it is. |
 
 ## The breaches
 
