@@ -38,6 +38,8 @@ each with --restore DIR.`,
   vouch up --dir new --restore /backups/monday`,
 	}
 	r := newRemote(cmd)
+	// This finds a damaged backup before it is needed. It is off because it then makes none. Use it on a backup that has been copied or has lain
+	// for long. Nothing was measured: journal/bugs/damaged-backup-called-whole.md.
 	check := cmd.Flags().Bool("check", false, "make no backup, but read the one in DIR and fail unless it is whole")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var m backup.Manifest

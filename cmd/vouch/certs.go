@@ -65,6 +65,7 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 	f.StringSliceVar(&renew, "renew", nil, "holders to give new credentials, as `patterns` of their folders, such as read or hosts/*")
 	f.StringSliceVar(&revoke, "revoke", nil, "`files` with a token each, to be listed as revoked in every server's and gateway's folder")
 	durationVar(f, &life, "valid-for", "how long the new certificates and tokens last")
+	// JSON is for scripts, and off because people read the output more often. Nothing was measured, and the journal has no entry on it.
 	f.BoolVar(&asJSON, "json", false, "print the folders that were made as JSON")
 	cmd.MarkFlagRequired("dir")
 	return cmd

@@ -26,6 +26,7 @@ It needs no cluster. It fails if a collector or a server would refuse one of the
 	}
 	var check migration.Check
 	cmd.Flags().StringVar(&check.ProducerLabel, "producer-label", server.Defaults().ProducerLabel, "the `label` that will name a producer")
+	// JSON is for scripts and for finding every place, and off because it is long. Nothing was measured, and the journal has no entry on it.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, with every place of each finding")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		for _, path := range paths {

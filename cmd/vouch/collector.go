@@ -44,8 +44,14 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f.StringVar(&cfg.ReplicaLabel, "replica-label", receive.DefaultReplicaLabel, "`label` that tells apart senders of the same series, which are then counted once; the same on every gateway")
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml; SIGHUP reloads it")
 	f.StringToStringVar(&cfg.ConfigVars, "config-var", nil, "`name=value` to put in place of each ${name} in --config")
+	// With a folder, scrapes outlive a restart during an outage, and series that go meanwhile get their stale markers. How many that saves was
+	// not measured. It is off because a gateway keeps nothing, and no folder suits every host. Give one to every collector that scrapes:
+	// journal/collector-streams.md.
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away, and each target's series are kept")
 	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait in --dir")
+	// A host that signs off is at once no longer named or paged for, where it would be for a day. Nothing was measured. It is off because
+	// a host that is rebooted and never comes back must page. Turn it on where every stop is for good, as on a machine that is made for
+	// one job: journal/bugs/a-newcomer-hides-a-death.md.
 	f.BoolVar(&cfg.SignOff, "sign-off", false, "on stopping, retire what it scrapes, as on a host that is not coming back")
 	portFlags(f, &cfg.Port)
 	logs = newLogging(cmd)

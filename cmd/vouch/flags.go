@@ -26,6 +26,8 @@ func portFlags(f *pflag.FlagSet, port *access.Port) {
 		port.Credentials, err = access.Load(dir)
 		return err
 	})
+	// An open port spares the work of handing out credentials. It saves 0.52 µs a request for the token, and what it saves in TLS was not
+	// measured. It is off because whoever reaches the port is then its admin. Turn it on only if you trust all who can: journal/access.md.
 	f.BoolVar(&port.Open, "open", false, "listen beyond loopback without credentials, for whoever can reach the port")
 	f.StringSliceVar(&port.Hosts, "allowed-hosts", nil, "without credentials: public DNS `names` by which clients reach this node, such as vouch.example.com or *.example.com")
 }
@@ -49,6 +51,7 @@ func newRemote(cmd *cobra.Command) *remote {
 	f := cmd.PersistentFlags()
 	server := f.String("server", cmp.Or(os.Getenv("VOUCH_SERVER"), defaultAddress), "`URL` of any server; also $VOUCH_SERVER")
 	folder := f.String("credentials", os.Getenv("VOUCH_CREDENTIALS"), "the `folder` of a token from vouch certs; also $VOUCH_CREDENTIALS")
+	// JSON is for scripts, and off because people read the output more often. Nothing was measured, and the journal has no entry on it.
 	f.BoolVar(&r.json, "json", false, "print JSON")
 	r.connect = func() error {
 		credentials, err := access.Load(*folder)

@@ -15,6 +15,7 @@ type logging struct {
 func newLogging(cmd *cobra.Command) *logging {
 	l := &logging{}
 	cmd.Flags().TextVar(&l.level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	// JSON is for a log pipeline that wants it, and off because logfmt is easier to read. Nothing was measured, and the journal has no entry on it.
 	cmd.Flags().BoolVar(&l.json, "log-json", false, "log JSON in place of logfmt")
 	return l
 }

@@ -14,6 +14,8 @@ import (
 	"vouch/internal/server"
 )
 
+// Rewriting spares you editing the tables, and is off because the test could then never fail. Turn it on after changing a flag.
+// Nothing was measured, and the journal has no entry on it.
 var rewrite = flag.Bool("rewrite", false, "rewrite the tables of docs/configuration.md")
 
 func walk(cmd *cobra.Command, visit func(*cobra.Command)) {

@@ -76,6 +76,8 @@ func rulesCommand() *cobra.Command {
 			return showFiles(cmd, r, "Loaded", loaded)
 		},
 	}
+	// This lets one command rename or remove most of a file's rules. It is off because another team's file of the same name would
+	// then remove them, and their pages. Turn it on when you mean them to go. Nothing was measured: journal/bugs/apply-replaced-rules-in-silence.md.
 	apply.Flags().BoolVar(&replace, "replace", false, "replace a file of the same name even if most of its rules would go")
 	cmd.AddCommand(apply, &cobra.Command{
 		Use: "delete NAME", Args: arguments(1, 1),
@@ -158,6 +160,9 @@ func alertingFlags(f *pflag.FlagSet, s *ruler.Settings) {
 	f.Var(listFlag{&s.Files, filepath.Abs}, "rules", "Prometheus rule `files`, as patterns; they are reloaded when they change")
 	f.Var(listFlag{&s.Alertmanagers, func(url string) (string, error) { return url, nil }}, "alertmanager", "`URLs` of the Alertmanagers to notify")
 	f.Var(pathFlag{&s.ConfigFile}, "alerting-config", "a Prometheus configuration `file`, for its external_labels and alerting section")
+	// With this and --min-coverage 0, Vouch passes all four groups of Prometheus's suite for alert generators, and with its defaults none.
+	// It is off because an outage of Vouch would then resolve every alert, and pages would not name the missing hosts. Turn it on for that
+	// suite, or for a receiver that takes nothing else: journal/compliance.md.
 	f.BoolVar(&s.Plain, "plain-notifications", false, "notify just as Prometheus does: with no vouch_* annotations, and alerts that resolve 4 minutes after Vouch falls silent")
 	f.StringVar(&s.ExternalURL, "external-url", "", "the `URL` that notifications link to (default: the sending server's)")
 }

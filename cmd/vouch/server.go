@@ -68,9 +68,19 @@ A server that joins a running cluster takes the other flags from it, and then it
 	portFlags(f, &cfg.Port)
 	f.IntVar(&cores, "cores", 0, "the cores to plan its work for, on a machine that is shared; during long queries it runs twice as many threads (default: all)")
 	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
+	// Holding the format lets every server go back to the version before. It is off so that an upgrade has no last step to forget, and
+	// since the fixes that need the new format wait for it. Turn it on while you try out an upgrade. Nothing was measured: journal/upgrades.md.
 	f.BoolVar(&cfg.HoldFormat, "hold-format", false, "keep the cluster in its format even once every server knows the next, so that all can still go back to the version before")
+	// With this, any two servers of three go on after a reboot, where they would wait for the third or for an operator. The time that
+	// saves was not measured. It is off because a volume that was rolled back could then vote acknowledged samples away. Turn it on
+	// if nobody and nothing ever restores the volumes from snapshots: journal/old-snapshots.md.
 	f.BoolVar(&cfg.TrustVolume, "trust-volume", false, "promise that the volume of --dir is never rolled back to a snapshot, so that after a reboot this server votes without first hearing from all the other owners of its logs")
+	// This recovers from lost disks with no operator's command. The time that saves was not measured. It is off because it gives up
+	// data without showing anybody what. Turn it on for one start, from a script or for a single server with a damaged log, and
+	// then take it out: journal/raft.md, under Recovery.
 	f.BoolVar(&cfg.ForceJoin, "force-join", false, "give up what this server has lost, as vouch recover would, once the other owners of its logs are all running and those that lost theirs have this flag too")
+	// This proves that a test of power cuts can see a loss: in one run of 50 s the check of saved samples then failed 567 times. What it
+	// gains in speed was not measured. It is off because it loses acknowledged data. Turn it on only in such a test: journal/real-machines.md.
 	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
 	f.MarkHidden("unsafe-no-sync")
 	logs = newLogging(cmd)
@@ -129,6 +139,8 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.Var(&t.Memory, "memory", "the most memory for one server, such as 4GiB; its caches and budgets follow (default: nine tenths of its control group's, or of the machine's)")
 	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever. A cluster keeps a longer one that it has had, until every founder is given this flag")
 	f.Int64Var(&t.ScrubRate, "scrub-rate", t.ScrubRate, "the most bytes a second that a server reads to check its stored samples for damage")
+	// A limit keeps raw samples from filling the disk. No gain was measured. It is off because it deletes samples that are within
+	// --retention, which only an operator may ask for. Set it if the disk may not hold that much: journal/bugs/full-disks-not-freed.md.
 	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one replica of all raw samples, in equal parts for the shards; 0 for no limit")
 
 	durationVar(f, &t.Limits.Overdue, "overdue", "how late a producer may be before it is absent")
@@ -142,9 +154,16 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 
 	durationVar(f, &t.Defaults.MaxStaleness, "max-staleness", "a query's max_staleness, unless it gives one")
 	f.Float64Var(&t.Defaults.MaxError, "max-error", t.Defaults.MaxError, "a query's max_error, unless it gives one")
+	// Below 1, a count of over 4,096 distinct values may be estimated: 2 million take 262 kB a step in place of 11 bytes each, and the
+	// worst error seen was 0.49%. It is 1 because the bound then holds only with a probability. Lower it if such counts are too large
+	// to plan and nobody is paged on them: journal/distinct-counts.md.
 	f.Float64Var(&t.Defaults.MinConfidence, "min-confidence", t.Defaults.MinConfidence, "a query's min_confidence, unless it gives one")
 	f.Float64Var(&t.Defaults.MinCoverage, "min-coverage", t.Defaults.MinCoverage, "a query's min_coverage, unless it gives one")
 	durationVar(f, &t.QueryTimeout, "query-timeout", "the longest that a query may take")
+	// A barrier makes an answer safe whatever the clocks do, and with a server killed the p99 of acks was 961 ms in place of 1,631.
+	// It is off because the dashboards' p99 went from 15 ms to 109, and from 26 to 1,141 with that server killed, at 5.4 cores in place
+	// of 3.6 (one run each). Turn it on if two of four or more servers can be paused together with all their clocks, as virtual machines
+	// on one host can: journal/leases.md and journal/bugs/two-machines-paused-together.md.
 	f.BoolVar(&t.BarrierReads, "barrier-reads", false, "confirm each query through the log, in place of holding a lease")
 
 	alertingFlags(f, &t.Alerting)

@@ -15,6 +15,8 @@ import (
 	"vouch/tools/harness"
 )
 
+// The long tests wait out the real delays of pages, and are off for the minutes that takes. Turn them on after changing the rules'
+// engine or the notifier. No gain was measured: journal/alerts.md.
 var long = flag.Bool("long", false, "run the tests that take minutes")
 
 const unknownAfter, heldBackAfter = 2 * time.Minute, time.Minute

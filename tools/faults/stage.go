@@ -50,6 +50,7 @@ func play(ctx context.Context, args []string) error {
 	flags.StringVar(&s.vouch, "vouch", "", "")
 	flags.StringVar(&s.dir, "dir", "", "")
 	flags.IntVar(&s.port, "port", 0, "")
+	// The suite passes these two on: its own -long, and whether it could give the scenario a network of its own. Nobody sets them by hand.
 	flags.BoolVar(&s.long, "long", false, "")
 	flags.BoolVar(&s.isolated, "isolated", false, "")
 	_ = flags.Parse(args) // It exits on an error.
@@ -75,6 +76,8 @@ func drive(ctx context.Context, args []string) error {
 	servers := flags.String("servers", "", "the `URLs` of all servers, with commas; they must hold no samples yet")
 	gateways := flags.String("gateways", "", "the `URLs` of the gateways")
 	lasting := flags.Duration("for", 2*time.Minute, "how long to keep the load on; all faults must be over by then")
+	// This adds the demands of 10 s, 95% from summaries and nobody absent. It is off because worse faults rightly miss them. Turn it on
+	// if your faults take at most one server at a time. No gain was measured: journal/real-machines.md.
 	oneLost := flags.Bool("one-lost", false, "demand the progress that is promised with one server of three lost")
 	hosts := flags.Int("hosts", 9, "collectors to run on this machine")
 	pushers := flags.Int("pushers", 6, "producers that push")

@@ -38,8 +38,12 @@ func main() {
 		"each in turn over one preload, and stops after one in which a tenth of the queries fail", numbers(&o.Loads))
 	history := flag.Duration("history", -1, "overrides the workload's history")
 	duration := flag.Duration("duration", -1, "overrides the workload's duration")
+	// This finds a mistake in a workload without a cluster, and is off since nothing is then run. Nothing was measured, and the journal has no entry on it.
 	validate := flag.Bool("validate", false, "check and describe the workload, then exit")
 	flag.StringVar(&o.Cluster, "cluster", "", "the target's cluster.json `file`")
+	// Declaring measures Vouch with its plan ready, and is off so that it must learn the queries, as after a plain install. Turn it on to leave
+	// learning out. A peer, such as Prometheus, has no certificates, so turn that on to measure one; it is off because Vouch must have them.
+	// No gain was measured for either. journal/baseline.md has a run that declares, and docs/performance.md has those of a peer.
 	flag.BoolVar(&o.Declare, "declare", false, "PUT the recurring queries as a plan set, and wait for it")
 	flag.BoolVar(&o.Peer, "peer", false, "do not require certificates (implied by --write)")
 	flag.StringVar(&o.Write, "write", "", "the full remote write `URL`")
@@ -58,6 +62,8 @@ func main() {
 	flag.IntVar(&connections, "connections", connections, "the most connections to each URL")
 	flag.StringVar(&o.KeepWrong, "keep-wrong", "", "save each wrong answer whole in this `folder`")
 	rules := flag.String("recording-rules", "", "write a Prometheus rule `file` for the recurring queries, then exit")
+	// This gives a peer the benefit of recording rules. It is off because they must be loaded first. Turn it on for a fair comparison with a
+	// Prometheus that has them. The journal has no entry on it, and docs/performance.md has the figures.
 	flag.BoolVar(&o.Recorded, "recorded", false, "query those rules' series instead")
 	jsonPath := flag.String("json", "", "also write the report to this `file` (- for only JSON, on stdout)")
 	flag.Parse()

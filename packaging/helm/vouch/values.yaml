@@ -4,6 +4,8 @@ image:
 
 # Without TLS and tokens, for whoever can reach the pods. Otherwise the Secrets RELEASE-server,
 # RELEASE-gateway and RELEASE-collector must exist: see docs/kubernetes.md.
+# It spares you those Secrets, and what it saves in TLS was not measured. It is off because any pod
+# could then write, delete and change rules. Turn it on only if you trust them all: journal/access.md.
 open: false
 
 servers:
