@@ -375,3 +375,27 @@ func TestADeadAgentsUpStaysZeroBesideAProber(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "a-dead-agent-beside-a-prober", symptom)
 }
+
+// One host dies at step 5, and is presumed down from step 65. The group's only other is dark from step 75 to 79.
+func TestADeadHostMakesNoOutageGoodOnceItsPartnerInAJoinHasEnded(t *testing.T) {
+	for _, partner := range []string{"1", "stale"} {
+		f := playing(t, 90, func(at int, say func(string, ...any)) {
+			if at < 5 {
+				say(`x{instance="dead",pod="a"} 1`)
+			}
+			if at < 75 || at > 79 {
+				say(`x{instance="dark",pod="b"} 1`)
+			}
+			if at < 85 || partner == "1" {
+				say(`owner{instance="kube",pod="a"} 1`)
+			} else if at == 85 {
+				say(`owner{instance="kube",pod="a"} stale`)
+			}
+			say(`owner{instance="kube",pod="b"} 1`)
+		})
+		const expr = `sum(count_over_time(x[15s]) * on (pod) group_left owner) or vector(0)`
+		if got, _ := f.ask(expr, querytest.At(epoch+77*step.Milliseconds())); got != "refused: incomplete" {
+			t.Errorf("with a partner that is now %s, it is %s", partner, got)
+		}
+	}
+}

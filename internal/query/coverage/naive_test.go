@@ -332,6 +332,11 @@ func (o twin) former(r *listing, group uint64, d *doubt, g engine.Grid) {
 		if i < 0 {
 			i, d.absentees = len(d.absentees), append(d.absentees, &absence{of: &a})
 		}
+		for _, m := range a.Missing { // Its own series may have stopped long before their partners ended.
+			if (m.Of == nil || m.Of.Open()) && slices.Contains(o.feeding(o.partOf(a.Catalog, m)).groups, group) && !o.carriesOn(a.Catalog, group, m.To) {
+				gone = min(gone, o.after(g, m.To))
+			}
+		}
 		d.absentees[i].born, d.absentees[i].gone = o.born(g, a.Catalog, group), gone
 	}
 }

@@ -488,8 +488,8 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 			groups[g] = batch.Span{}
 		}
 	}
-	for g, to := range life.former {
-		groups[g] = batch.Span{From: life.from(g), To: to}
+	for g, to := range life.former { // It may be their partners that have ended, long after it went silent.
+		groups[g] = batch.Span{From: life.from(g), To: min(to, t.lastStep(a.Gone))}
 	}
 	for _, g := range own.groups {
 		groups[g] = batch.Span{From: life.from(g), To: feeds.To}

@@ -75,6 +75,7 @@ func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 	for _, seed := range []uint64{24, 120, 165, 173} { // A replaced producer has a gap before the query's windows.
 		f.Add(seed)
 	}
+	f.Add(uint64(177)) // A series is presumed down before its partner in a join ends.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		fleet, calm := rostertest.New(rng, 1+rng.IntN(3), 2+rng.IntN(40)), 20+rng.IntN(300)
