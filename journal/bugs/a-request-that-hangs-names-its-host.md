@@ -1,10 +1,15 @@
-# A healthy host is named for some seconds if its request hangs in a server that has crashed (open)
+# A healthy host was named for some seconds if its request hung in a server that had crashed
 
 **How it showed.** Seed 14100147 of `TestAnUntidyFleet`, one of about 5,000. A server crashed while it had a collector's batch, whose seal was 4 s old. The collector got its verdict 9.7 s after it had sent that, and was named as absent before then.
 
-**Cause.** A collector is overdue 10 s after its seal. It sends its next batch only once it has a verdict or has given up, which takes 8 s in the simulation.
+**Found by.** The simulation, in a developer's sweep of seeds.
 
-**Fix.** None was tried. To the shard, the collector is just like one that died after that batch. Waiting longer for both would hold up every answer at each death. The name is the safe mistake, and ends with the next seal.
-The oracle was left as it is, since excusing every collector whose verdict is late would also excuse those that an outage of the servers must not name.
+**Cause.** A collector is overdue 10 s after its seal, and sends its next batch only once it has a verdict or has given up. A batch that was cut between two boundaries was sealed only up to the earlier one, which used up as much as half of those 10 s.
+That is so after a slow scrape, and for the first scrape of a stream that was idle.
 
-**Test.** `TestAHostWhoseRequestHangsInACrashedServerIsNotNamed` in `tools/sim`, which is expected to fail.
+**Fix.** Such a batch is sealed up to when it is cut. The oracle and the simulation's timing are as they were.
+There a sender waits 8 s for a verdict and up to 2 s more, which can still be just too long. A real collector does not: it also asks the next server after 1 to 3 s of silence, as `TestTwoFrozenServersMakeNobodyOverdue` shows.
+
+**Test.** `TestAHostWhoseRequestHangsInACrashedServerIsNotNamed` in `tools/sim`, and `TestAHangingScrapeHoldsBackOnlyItsOwnSeal` in `internal/collector/stream`. That now demands a seal under a second old, where it demanded that of the last boundary.
+
+**Cost.** None.

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"vouch/tools/faults/produced"
-	"vouch/tools/testkit"
 )
 
 // defaultFleets is enough to reach every trouble.
@@ -105,6 +104,7 @@ func TestSeedsOfAFleetThatOnceFailed(t *testing.T) {
 }
 
 func TestAHostWhoseRequestHangsInACrashedServerIsNotNamed(t *testing.T) {
-	_, err := runFleet(t, 14100147, true)
-	testkit.KnownIssue(t, "a-request-that-hangs-names-its-host", err)
+	if _, err := runFleet(t, 14100147, true); err != nil {
+		t.Error(err)
+	}
 }

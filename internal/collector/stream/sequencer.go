@@ -99,6 +99,9 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 		if held < leastHeld.Milliseconds() || boundary.Sub(s.boundary) > period || limit == s.outrun { // After a freeze, it is we who are late.
 			held = 0
 		}
+		if late > scrapeWait { // An old seal would use up the time that a request has to get past a server that hangs.
+			target += (late - holdMargin).Milliseconds()
+		}
 		s.cut(now, min(target, limit), held)
 		s.outbox.scraping = expecting || s.live(now)
 	}

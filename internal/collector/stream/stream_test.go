@@ -101,8 +101,9 @@ func TestAHangingScrapeHoldsBackOnlyItsOwnSeal(t *testing.T) {
 		}
 		h.commit(hold, h.sample("up", started, 0))
 		synctest.Wait()
-		if own, others := h.cluster.Member(h.name).Seal, h.cluster.Member(other.name).Seal; own != others {
-			h.Errorf("once the scrape has ended, its seal is still %d ms behind", others-own)
+		own, others := h.cluster.Member(h.name).Seal, h.cluster.Member(other.name).Seal
+		if age := time.Since(time.UnixMilli(own)); own < others || age < holdMargin || age > time.Second {
+			h.Errorf("once the scrape has ended, its seal is %s old, and %d ms behind", age, others-own)
 		}
 		h.expectHonestSeals()
 	})
