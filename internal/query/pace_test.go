@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/certificate"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 )
@@ -628,6 +629,36 @@ func TestALossJustAfterAFirstScrapeIsNamedWhateverTheSeriesLabels(t *testing.T) 
 			s.senders["a"] = &sender{series: "up{instance='a',job='j'} 1", every: 15}
 			s.pushAt("x{instance='a',job='own'} 1", 15+offset, 60+offset, 75+offset, 90+offset)
 			s.wantNamed(`sum(x)`, 45, named)
+		})
+	}
+}
+
+// The pusher's first two samples look like one out of turn, and one back on the collector's schedule.
+func TestAPusherThatTakesOverIsNotGivenItsCollectorsInterval(t *testing.T) {
+	s := newScene(t)
+	s.senders["collector"] = &sender{series: paced, every: 15, scrapes: true, stream: 1}
+	s.until(60)
+	delete(s.senders, "collector")
+	s.pushAt(paced, 65, 75, 85)
+	s.until(98)
+	if c := s.want(`sum(x)`, 98, "1"); c.Watermark >= certificate.Seconds(fromStart(95)) {
+		t.Errorf("the watermark %v has passed a sample that is due", c.Watermark)
+	}
+}
+
+// A backlog comes after the live samples. Its first part ends with a failed scrape, and the rest is lost or comes later.
+func TestAFailureThatComesLateLastsThroughAHoleInItsUp(t *testing.T) {
+	const up, x = "up{instance='a',job='j'} ", "\nx{instance='a',job='j'} "
+	for rest, want := range map[string]string{"lost": `incomplete; a gap {__name__="x"}`, "late": "1"} {
+		t.Run(rest, func(t *testing.T) {
+			s := newScene(t)
+			s.pushAt(up+"1"+x+"1", 5, 10, 15, 20)
+			s.pushAt(up+"1", 100, 105, 110)
+			s.send(&sender{}, 25, up+"0"+x+"stale")
+			for at := 30; at < 115 && rest == "late"; at += 5 {
+				s.send(&sender{}, at, up+"1"+x+"1")
+			}
+			s.want(`sum(x) or vector(0)`, 60, want)
 		})
 	}
 }

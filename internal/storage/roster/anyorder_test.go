@@ -291,7 +291,7 @@ func (h *pushedHistory) deliver(t *testing.T, chunks []pushedChunk, restarts boo
 
 // Whatever a history lacks, and is named for if it comes in order, is named in any order. A healthy one is in none.
 func TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives(t *testing.T) {
-	seeds := []uint64{6165, 17175, 33236, 34999} // These once failed.
+	seeds := []uint64{6165, 17175, 33236, 34999, 705684} // These once failed.
 	for seed := range *pushedHistories {
 		seeds = append(seeds, seed)
 	}

@@ -417,7 +417,8 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 			s.gaps, s.flags = [2]int32{cmp.Or(s.gaps[0], int32(p.interval)), int32(gap)}, s.flags|early
 		case s.status != ended || !s.has(leftOut):
 			s.slow = r.mended() && s.isSlow(gap)
-			s.learnGap(gap, b.Kind == batch.Push, p.steady(s) && p.missingUntil <= s.last-2*s.interval())
+			takesOver := r.mended() && s.pushes == strayPushes && p.collectorOf(s) != nil // It owes nothing to the collector's schedule.
+			s.learnGap(gap, b.Kind == batch.Push, p.steady(s) && p.missingUntil <= s.last-2*s.interval() && !takesOver)
 			in.early = in.early || s.has(early)
 			if young && s.gaps[1] != 0 {
 				r.judgeFirstGap(in, sample)

@@ -220,6 +220,13 @@ func (v *review) readMarker(i int32) bool {
 		e := s.missing(Failing, recovered-1)
 		e.unproven = outcome == scrapeUnknown
 		v.noted.add(e, i)
+		if queued && v.mended() && v.indexed().unsureUntil(recovered) >= recovered {
+			// Nothing shows that the target was back by then. In order, the failure would have lasted through that hole in its up.
+			// This is a gap, so that the series' samples can take it back.
+			until := min(v.indexed().unsureUntil(recovered), recovered+endAfter)
+			v.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: recovered - 1, To: until}, interval: s.usual(firstInterval)}, i)
+			recovered = until + 1
+		}
 		if queued { // Its queue may have stalled. But most have ended with a restart, so it is only named.
 			e = absenceSpan{Cause: Overdue, Span: batch.Span{From: recovered - 1, To: recovered + endAfter}, untimed: true}
 			if v.mended() {

@@ -34,6 +34,7 @@ type targetIndex struct {
 	withLabel  map[jobLabel][]int32 // the ups; nil until needed
 	namesOfUps map[int32]labels.Labels
 	awayUps    map[int32][]awayTime // nil until needed
+	unsure     map[int64]int64      // likewise; see unsureUntil
 }
 
 // recoveries are the first and the last end of some failures.
@@ -312,6 +313,20 @@ func (t *targetIndex) holeEnd(ups []int32, at int64) int64 {
 		}
 	}
 	return end
+}
+
+// unsureUntil is for the end of a failure. That of one with late zeros is only the time after the last of them,
+// and its up may be missing from there on. It returns up to when, or less than that end if it is not.
+func (t *targetIndex) unsureUntil(end int64) int64 {
+	if t.unsure == nil {
+		t.unsure = map[int64]int64{}
+		for up, failures := range t.failuresOf {
+			for _, f := range failures {
+				t.unsure[f.to] = max(t.unsure[f.to], t.holeEnd([]int32{up}, f.to))
+			}
+		}
+	}
+	return t.unsure[end]
 }
 
 // stillFails reports whether the target of a series that has stopped without a marker is failing. A scraper gives
