@@ -34,11 +34,11 @@ Each row is the verdict of somebody who did not write the change.
 | `TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature`, for the known issue on a receipt that was made up | Stricter. The old one only showed the bug. This one has two real hosts forge together, and fails if any signature is believed. It forges a loss before the founding and not after a recovery, but every loss passes the same check. |
 | `importHistory` in `tools/sim` | Stricter. Half of the imports of a target with its own timestamps now end at its first scrape, which the oracle had been spared. It draws the same random numbers. |
 | `produce` in `tools/sim` | Looser, and rightly. A sample that was never scraped, of a target that has yet to show that it dates its samples, is due at its scrape and not up to a third of an interval before, since nothing could tell the cluster of that. It is still owed, and the draws are the same. |
-| The naive twin of coverage | As strict as before about what it had. For the times between a producer's stays in a group it shares `eachStay` and `between` with the real code, so there it checks only the counting, and `TestAHostThatComesBackMakesNoOutageGood` checks those two. It excused a replaced producer by only what the query's windows lack, which failed 4 seeds of 300 by its own fault, and is mended. Seed 177 still differs: the real count has one complete producer fewer in a join. |
+| The naive twin of coverage | As strict as before about what it had. For the times between a producer's stays in a group it shares `eachStay` and `between` with the real code, so there it checks only the counting, and `TestAHostThatComesBackMakesNoOutageGood` checks those two. It excused a replaced producer by only what the query's windows lack, which failed 4 seeds of 300 by its own fault, and is mended. Seed 177 then still differed, [also by its fault](bugs/a-dead-host-was-complete-in-a-join.md). |
 | `TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten` and `TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten` | Stricter. They assert what was their symptom, the first from both sources, and both fail without the lookup. |
 | The plan's text in `TestSummariesAnswerANewTextInAFlood`, the new joins in `internal/query/coverage`, and the two tests of the lookup's cache | Only added to. Each fails with its fix taken out. |
 | The seeded bug `revoked-lease-used` | Stricter. It changes one lease where it changed two, and `many-no-log` caught it again, by 44 wrong values. |
-| The exemption in `TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives` | Stricter. It excuses only a series that was given up twice running, where once was enough, and four seeds are added. With the roster's change taken out, two of those fail, and four of the first 3,000. Of 12,000 new seeds one fails, 705684: among 31 series, two lost turns just after a failure are named as overdue, where in order they are failing. Neither is clean at its own step. |
+| The exemption in `TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives` | Stricter. It excuses only a series that was given up twice running, where once was enough, and four seeds are added. With the roster's change taken out, two of those fail, and four of the first 3,000. Of 12,000 new seeds one fails, 705684: among 31 series, two lost turns just after a failure are named as overdue, where in order they are failing. That [has since been fixed](bugs/a-late-failure-ended-at-its-last-zero.md). |
 | The silence of a lost collector in `tools/sim` | Looser, and rightly: no shard can know a host complete beyond its last seal. The ledger takes that from the acknowledgements, and not from the roster. It moved 5 of 123 silences in the usual untidy fleets and the seeds that once failed, by at most 63 s. It only allows naming and withholding, and excuses no value. A collector whose seals stalled for no reason just before it was lost would now pass. |
 | The twin's `excuse` in `FuzzWhatIsWithheldIsThatOfTheNaiveTwin` | As strict: it still demands equal results. The old twin saw only the absences inside the query's windows, so its verdict on a step depended on the range around it. Two bugs that were seeded in the count's excuse each fail most of the first ten seeds, and 120 new seeds pass. Both sides call `Replacement.gone`, so it does not check that, and did not before. |
 | `TestAViewWithNewGroupsAtEveryStepIsFilledInPieces` | As strict about memory and answers, and it fails without the bound on a job's states, at 731 MiB. In simulated time it no longer shows, as it did in passing, that this view keeps to the limit on one evaluation. |

@@ -69,10 +69,27 @@ func (v *view) mayLack(group labels.Labels, span batch.Span) bool {
 		}
 	}
 	return overlaps(lost) || slices.ContainsFunc(v.within(group), func(s series) bool {
-		return slices.ContainsFunc(s.holes(), func(hole batch.Span) bool {
+		return slices.ContainsFunc(append(s.holes(), v.dueAtSignOff(s)...), func(hole batch.Span) bool {
 			return overlaps(hole) && v.mayBeReal(hole)
 		})
 	})
+}
+
+// dueAtSignOff returns the times from a turn that a series had missed until its collector signed off.
+// That is judged at once, and so however soon the series then has another sample.
+func (v *view) dueAtSignOff(s series) (all []batch.Span) {
+	sealed := map[batch.Stream]int64{}
+	for _, a := range v.heard {
+		if a.kind == batch.Sequenced {
+			sealed[a.stream] = max(sealed[a.stream], a.seal)
+		} else if i, _ := s.search(sealed[a.stream] + 1); a.kind == batch.Retire && i > 0 && !s.samples[i-1].marker() {
+			turn, jitter := s.samples[i-1].t+s.closest(), min(s.closest()/10, 1000)
+			if sealed[a.stream] > turn+jitter {
+				all = append(all, batch.Span{From: turn - jitter, To: sealed[a.stream]})
+			}
+		}
+	}
+	return all
 }
 
 func (v *view) mayBeReal(hole batch.Span) bool {
