@@ -4,11 +4,12 @@
 
 **Cause.** A producer counted as complete in a group from its first series there to its last.
 
-**Fix.** It no longer counts between two series that are over two minutes apart, nor during the latest such pause of one series, which its catalog now has.
-What is left is the earlier pauses of that series, a pause of a partner in a join with `on` or `ignoring`, and any pause once the series has been back for `--max-late` or is forgotten.
+**Fix.** It no longer counts between two series that are over two minutes apart, nor during such pauses of one series. Its catalog has each series' latest, and the 32 newest of the earlier ones, each once for all the series that share it.
+What is left is the pauses beyond those, a pause of a partner in a join with `on` or `ignoring`, and any pause once the series has been back for `--max-late` or is forgotten.
+A producer also remembers only 256 pauses more than it has series, so of a large pod that is most of its series, it keeps just the last one or two.
 Looking those up in the raw store would take a lookup for every step of every graph that lacks anybody, since nothing shows which series has paused.
-Keeping all pauses for the retention has no bound for a series that comes in bursts, and a list of them would have to be kept for each cut, where one pause rides on the differences that are kept anyway.
+Keeping all pauses for the retention has no bound for a series that comes in bursts. Taking them all for one long pause would withhold the steps in between, wherever such series feed a group that lacks anybody.
 
-**Test.** `TestAHostThatComesBackMakesNoOutageGood` in `internal/query/coverage`, of which the part with two pauses is expected to fail, `TestWhatAnOldStepWithholdsOutlastsTheReturnOfASeries` and `TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting`.
+**Test.** `TestAHostThatComesBackMakesNoOutageGood` in `internal/query/coverage`, of which the part with forty pauses is expected to fail, `TestAHostIsCompleteOnlyBetweenItsPauses`, `TestWhatAnOldStepWithholdsOutlastsTheReturnOfASeries` and `TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting`.
 
-**Cost.** A catalog takes 8 bytes more for each series. In format 5 a delta has two more numbers for each series that has ended or come back.
+**Cost.** A catalog takes 8 bytes more for each series, and a bit for each series in each earlier pause. In format 5 a delta has two more numbers for each series that has ended or come back, and the earlier pauses with each new catalog.

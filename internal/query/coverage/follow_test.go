@@ -294,8 +294,12 @@ func TestAnOutageStaysWithheldOnceTheJoinsPartnerIsForgotten(t *testing.T) {
 }
 
 func TestAHostThatComesBackMakesNoOutageGood(t *testing.T) {
-	for _, how := range []string{"another pod", "the same pod", "twice"} {
-		f := playing(t, 60, func(at int, say func(string, ...any)) {
+	for _, how := range []string{"another pod", "the same pod", "twice", "forty times"} {
+		steps := 60
+		if how == "forty times" {
+			steps = 820
+		}
+		f := playing(t, steps, func(at int, say func(string, ...any)) {
 			if at < 15 || at > 19 {
 				say(`x{instance="dark"} 1`)
 			}
@@ -303,18 +307,24 @@ func TestAHostThatComesBackMakesNoOutageGood(t *testing.T) {
 			switch {
 			case at < 5:
 				say(`x{instance="back",pod="first"} 1`)
-			case at == 5, how == "twice" && at == 35:
+			case at == 5, how == "twice" && at == 35, how == "forty times" && at >= 35 && at%20 == 15:
 				say(`x{instance="back",pod="first"} stale`)
-			case how == "twice" && at > 35 && at < 55:
+			case how == "twice" && at > 35 && at < 55, how == "forty times" && at > 35 && (at%20 > 15 || at%20 < 10):
 			case at > 30:
 				say(`x{instance="back",pod=%q} 1`, map[bool]string{false: "first", true: "another"}[how == "another pod"])
 			}
 		})
 		var symptom error
-		if got, _ := f.ask(`sum(count_over_time(x[15s])) or vector(0)`, querytest.At(epoch+17*step.Milliseconds())); got != "refused: incomplete" {
+		const expr = `sum(count_over_time(x[15s])) or vector(0)`
+		then := querytest.At(epoch + 17*step.Milliseconds())
+		got := describe(f.Ask(expr, then))
+		if steps == 60 { // Else it is too long ago for the summaries.
+			got, _ = f.ask(expr, then)
+		}
+		if got != "refused: incomplete" {
 			symptom = fmt.Errorf("with %s it is %s", how, got)
 		}
-		if how == "twice" {
+		if how == "forty times" {
 			testkit.KnownIssue(t, "a-series-that-comes-back-makes-an-outage-good", symptom)
 		} else if symptom != nil {
 			t.Error(symptom)
@@ -397,5 +407,49 @@ func TestADeadHostMakesNoOutageGoodOnceItsPartnerInAJoinHasEnded(t *testing.T) {
 		if got, _ := f.ask(expr, querytest.At(epoch+77*step.Milliseconds())); got != "refused: incomplete" {
 			t.Errorf("with a partner that is now %s, it is %s", partner, got)
 		}
+	}
+}
+
+// Its pod runs at steps 1 to 4, 20 to 29, 45 to 54, and from 70 on. The group's other host is dark in and between those.
+func TestAHostIsCompleteOnlyBetweenItsPauses(t *testing.T) {
+	const expr = `sum(count_over_time(x[15s])) or vector(0)`
+	outages := map[int]string{12: "refused: incomplete", 25: "all=1", 37: "refused: incomplete", 50: "all=1", 62: "refused: incomplete"}
+	for shard := range 2 { // The second is read through a mirror.
+		host := "back"
+		for batch.ShardOf(host, 2) != shard {
+			host += "k"
+		}
+		f := playing(t, 75, func(at int, say func(string, ...any)) {
+			if outages[at] == "" && outages[at+1] == "" {
+				say(`x{instance="dark"} 1`)
+			}
+			say(`y{instance=%q} 1`, host)
+			if at == 5 || at == 30 || at == 55 {
+				say(`x{instance=%q} stale`, host)
+			} else if at < 5 || at >= 20 && (at-20)%25 < 10 {
+				say(`x{instance=%q} 1`, host)
+			}
+		})
+		check := func(when, cut string) (newest string) {
+			for at, want := range outages {
+				a, err := f.Ask(expr, querytest.At(epoch+int64(at)*step.Milliseconds()), func(r *query.Request) { r.Cut = cut })
+				if got := describe(a, err); got != want {
+					t.Errorf("on shard %d, %s, step %d is %s, want %s", shard, when, at, got, want)
+				}
+				newest = a.Certificate.Cut
+			}
+			return newest
+		}
+		cut := check("at first", "")
+		f.Push(querytest.Series(t, f.Now()+1000, step, fmt.Sprintf(`x{instance=%q} stale`, host))...)
+		for range 36 { // A mirror that falls far behind loses its cuts.
+			f.Advance(5 * time.Second)
+			check("in another pause", "")
+		}
+		f.Push(querytest.Series(t, f.Now(), step, fmt.Sprintf(`x{instance=%q} 1`, host))...)
+		check("after another pause", "")
+		check("at the earlier cut", cut)
+		f.Restart()
+		check("after a restart", "")
 	}
 }

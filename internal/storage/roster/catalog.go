@@ -25,6 +25,7 @@ type Catalog struct {
 	names      shape.List
 	entries    []catalogEntry
 	absences   []*Absence
+	pauses     []*earlierPause // in order
 	times      times
 	renumbered uint64
 	forgotten  int64    // see [Producer.Forgotten]
@@ -38,18 +39,11 @@ const startingTogether = 30_000
 
 type catalogEntry struct {
 	added  uint64
-	metric uint32 // a hash of its name, to pass over most series without reading their labels
-	ended  uint32 // the time of its last sample, in seconds rounded up; 0 while more are expected
-	began  uint32 // likewise of its first; 0 if it began with its producer
-	pause  interlude
+	metric uint32    // a hash of its name, to pass over most series without reading their labels
+	ended  uint32    // the time of its last sample, in seconds rounded up; 0 while more are expected
+	began  uint32    // likewise of its first; 0 if it began with its producer
+	pause  interlude // the latest
 }
-
-// An interlude is the latest long time in which a series had ended, and after which it came back. It has the times of the
-// samples around that, in seconds rounded up, or is zero. It is known only for as long as [Producer.away] has it.
-type interlude struct{ left, back uint32 }
-
-// shortestPause is as short as any that coverage heeds.
-const shortestPause = 2 * 60_000
 
 func (e catalogEntry) active() bool { return e.ended == 0 }
 
@@ -61,10 +55,11 @@ func (c *Catalog) Base() *Catalog { return cmp.Or(c.base, c) }
 
 // follow is for a catalog that no reader has seen yet. It reports whether the same selectors can match as in the old.
 func (c *Catalog) follow(old *Catalog) bool {
-	if old == nil || c.renumbered != old.renumbered || c.Born != old.Born || !slices.Equal(c.entries, old.entries) {
+	if old == nil || c.renumbered != old.renumbered || c.Born != old.Born || !slices.Equal(c.entries, old.entries) ||
+		!slices.EqualFunc(c.pauses, old.pauses, (*earlierPause).equal) {
 		return false
 	}
-	c.base, c.names, c.entries = old.Base(), old.names, old.entries
+	c.base, c.names, c.entries, c.pauses = old.Base(), old.names, old.entries, old.pauses
 	allUnlisted := func(a *Absence) bool { return a.unlisted != nil }
 	return !slices.ContainsFunc(c.absences, allUnlisted) && !slices.ContainsFunc(old.absences, allUnlisted)
 }
@@ -115,9 +110,9 @@ func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.names.List, entries: make([]catalogEntry, len(p.series)),
 		absences: slices.Concat(p.absences, p.openAbsences(mended)), times: p.times, renumbered: p.renumbered, forgotten: p.forgotten}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
-	kept := 0
+	kept, pauses := 0, []*earlierPause(nil)
 	if old != nil && old.renumbered == c.renumbered {
-		kept, c.Common = copy(c.entries, old.entries), old.Common
+		kept, c.Common, pauses = copy(c.entries, old.entries), old.Common, old.pauses
 		c.shareAbsences(old)
 	}
 	for i := range p.series {
@@ -137,12 +132,8 @@ func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
 			c.entries[i].ended = uint32(max(1, (s.last+999)/1000))
 		}
 	}
-	for _, a := range p.away {
-		if mended && a.isLong() && a.next <= p.series[a.series].last {
-			if e, this := &c.entries[a.series], (interlude{uint32((a.last + 999) / 1000), uint32((a.next + 999) / 1000)}); this.left >= e.pause.left {
-				e.pause = this
-			}
-		}
+	if mended {
+		c.addPauses(p, pauses)
 	}
 	return c
 }

@@ -183,6 +183,9 @@ func (e *labelEncoder) putCatalog(old, c *Catalog, mended bool) {
 		e.PutVarint64(d.Milliseconds())
 	}
 	putAbsences(&e.Encbuf, c.absences, old.absences)
+	if mended {
+		putPauses(&e.Encbuf, c.pauses, old.pauses)
+	}
 }
 
 // putEndings gives each as its difference from the one before, since series mostly end together.

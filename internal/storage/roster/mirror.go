@@ -152,6 +152,9 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog, m
 		*field = time.Duration(d.Varint64()) * time.Millisecond
 	}
 	c.absences = readAbsences(&d.Decoder, old.absences, len(c.entries))
+	if mended {
+		c.pauses = readPauses(&d.Decoder, old.pauses)
+	}
 	return c
 }
 

@@ -199,7 +199,7 @@ func (m Missing) listing(series []Recalled, first int) *Absence {
 
 // with adds ended series after the catalog's own, which keep the places that its absences know them by.
 func (c *Catalog) with(series []Recalled) *Catalog {
-	fuller := &Catalog{ID: c.ID, Common: c.Common, Born: c.Born, entries: slices.Clip(c.entries), absences: c.absences, times: c.times}
+	fuller := &Catalog{ID: c.ID, Common: c.Common, Born: c.Born, entries: slices.Clip(c.entries), absences: c.absences, pauses: c.pauses, times: c.times}
 	if len(c.entries) == 0 {
 		fuller.Common = series[0].Labels
 	}

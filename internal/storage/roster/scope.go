@@ -256,14 +256,22 @@ func (s Selector) Lifetimes(c *Catalog, visit func(labels.Labels, batch.Span)) {
 	s.each(c, nil, func(i int) bool { visit(c.names.At(i), s.lifetime(c, c.entries[i])); return true })
 }
 
-// Stays is Lifetimes, but visits a series that has paused once for the time before that, and once for the time after.
+// Stays is Lifetimes, but visits a series that has paused once for each time before, between and after its pauses.
 func (s Selector) Stays(c *Catalog, visit func(labels.Labels, batch.Span)) {
 	s.each(c, nil, func(i int) bool {
 		e, l := c.entries[i], c.names.At(i)
 		life := s.lifetime(c, e)
+		skip := func(pause interlude) {
+			visit(l, batch.Span{From: life.From, To: int64(pause.left) * 1000})
+			life.From = int64(pause.back)*1000 - 1
+		}
+		for _, earlier := range c.pauses {
+			if earlier.series.has(int32(i)) {
+				skip(earlier.interlude)
+			}
+		}
 		if e.pause != (interlude{}) {
-			visit(l, batch.Span{From: life.From, To: int64(e.pause.left) * 1000})
-			life.From = int64(e.pause.back)*1000 - 1
+			skip(e.pause)
 		}
 		visit(l, life)
 		return true

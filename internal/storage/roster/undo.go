@@ -17,6 +17,7 @@ type catalogUndo struct {
 	born     int64
 	endings  []ending // as they were, of the series that have ended, come back or gained older samples
 	absences []*Absence
+	pauses   []*earlierPause
 	times    times
 	whole    *Catalog // instead of the rest, if series were forgotten
 }
@@ -46,7 +47,7 @@ func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
 		return catalogUndo{replaced: position, whole: old}
 	}
 	return catalogUndo{replaced: position, series: len(old.entries), common: old.Common, born: old.Born,
-		endings: endings(old.entries, now.entries), absences: old.absences, times: old.times}
+		endings: endings(old.entries, now.entries), absences: old.absences, pauses: old.pauses, times: old.times}
 }
 
 // A sender that keeps ending and resuming its series makes an ending of each sample. So a shard keeps leastEndings, and
@@ -100,7 +101,8 @@ func (p *published) catalogAt(position uint64) *Catalog {
 			c, copied = e.whole, false
 			continue
 		}
-		c = &Catalog{ID: c.ID, names: c.names.Slice(0, e.series), entries: c.entries[:e.series], absences: e.absences, times: e.times, Common: e.common, Born: e.born, forgotten: c.forgotten}
+		c = &Catalog{ID: c.ID, names: c.names.Slice(0, e.series), entries: c.entries[:e.series], absences: e.absences, pauses: e.pauses,
+			times: e.times, Common: e.common, Born: e.born, forgotten: c.forgotten}
 		if !copied && len(e.endings) > 0 {
 			c.entries, copied = slices.Clone(c.entries), true
 		}

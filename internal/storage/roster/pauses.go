@@ -1,0 +1,113 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/wire/codec"
+)
+
+// A producer is not complete in a group while its series there are away, so a catalog has their long pauses. Each series'
+// latest is in its entry. Few have had more than one, and those mostly pause together, as a pod's do. So the earlier
+// ones are kept as absences are: each once, with its series, and shared by all the catalogs that have it.
+
+const (
+	// shortestPause is as short as any that coverage heeds.
+	shortestPause = 2 * 60_000
+	// maxEarlierPauses is how many a catalog has. The oldest are left out.
+	maxEarlierPauses = 32
+)
+
+// An interlude is a long time in which a series had ended, and after which it came back. It has the times of the
+// samples around that, in seconds rounded up, or is zero. It is known only for as long as [Producer.away] has it.
+type interlude struct{ left, back uint32 }
+
+func (a interlude) compare(b interlude) int {
+	return cmp.Or(cmp.Compare(a.left, b.left), cmp.Compare(a.back, b.back))
+}
+
+// An earlierPause is one that is not the latest of any of its series. It never changes once published.
+type earlierPause struct {
+	interlude
+	series seriesSet
+}
+
+func (a *earlierPause) equal(b *earlierPause) bool {
+	return a == b || a.interlude == b.interlude && slices.Equal(a.series, b.series)
+}
+
+// interludes yields the long pauses of the producer's series.
+func (p *Producer) interludes(yield func(int32, interlude) bool) {
+	for _, a := range p.away {
+		if a.isLong() && a.next <= p.series[a.series].last && !yield(a.series, interlude{uint32((a.last + 999) / 1000), uint32((a.next + 999) / 1000)}) {
+			return
+		}
+	}
+}
+
+// addPauses gives a new catalog its producer's pauses, and uses the old one's where they have not changed.
+func (c *Catalog) addPauses(p *Producer, old []*earlierPause) {
+	for i, pause := range p.interludes {
+		if pause.left >= c.entries[i].pause.left {
+			c.entries[i].pause = pause
+		}
+	}
+	var kept []interlude
+	for i, pause := range p.interludes {
+		if pause.left < c.entries[i].pause.left {
+			kept = append(kept, pause)
+		}
+	}
+	slices.SortFunc(kept, interlude.compare)
+	kept = slices.Compact(kept)
+	kept = kept[max(0, len(kept)-maxEarlierPauses):]
+	for _, pause := range kept {
+		c.pauses = append(c.pauses, &earlierPause{interlude: pause})
+	}
+	for i, pause := range p.interludes {
+		if n, found := slices.BinarySearchFunc(kept, pause, interlude.compare); found && pause.left < c.entries[i].pause.left {
+			c.pauses[n].series.add(i)
+		}
+	}
+	for n, pause := range c.pauses {
+		if same := slices.IndexFunc(old, pause.equal); same >= 0 {
+			c.pauses[n] = old[same]
+		}
+	}
+}
+
+// putPauses refers to a known one if it can.
+func putPauses(e *encoding.Encbuf, all, known []*earlierPause) {
+	e.PutUvarint(len(all))
+	for _, pause := range all {
+		place := slices.IndexFunc(known, pause.equal) + 1
+		e.PutUvarint(place)
+		if place > 0 {
+			continue
+		}
+		e.PutUvarint32(pause.left)
+		e.PutUvarint32(pause.back - pause.left)
+		e.PutUvarint(len(pause.series))
+		for _, word := range pause.series {
+			e.PutUvarint64(word)
+		}
+	}
+}
+
+func readPauses(d *codec.Decoder, known []*earlierPause) (all []*earlierPause) {
+	for range d.UpTo(maxEarlierPauses) {
+		if place := d.UpTo(uint64(len(known))); place > 0 {
+			all = append(all, known[place-1])
+			continue
+		}
+		pause := &earlierPause{interlude: interlude{left: d.Uvarint32()}}
+		pause.back = pause.left + d.Uvarint32()
+		for range d.Count() {
+			pause.series = append(pause.series, d.Uvarint64())
+		}
+		all = append(all, pause)
+	}
+	return all
+}
