@@ -88,7 +88,7 @@ Three earlier runs on `1a626c2b` were not recorded before. Their failures were n
 1. **An Alertmanager that had been out of reach was told that a live alert had resolved, and that an ended one fired** (P86). A script found it, as the recorder has one Alertmanager that never fails. [It is fixed](bugs/old-posts-reached-alertmanager-last.md).
    On `4bb5b2ea`, with the first form of that fix, nine of ten outages of 8 to 29 s were harmless. In the tenth, a stand-in's first post hung for some seconds and then arrived, after another server's newer one. A stand-in now begins with an empty post, and the author of that change saw the same script pass once. **This check did not repeat it.**
 2. **A declared query was refused with `source=summary`, 0.2 s after the same server had said that the backfill was over** (P52). The reason was "the plan is changing", and 1.4 s later it was answered.
-   Two servers' logs were partly cut off, and a third had just rebooted. **The cause was not found, and no test shows it.**
+   Two servers' logs were partly cut off, and a third had just rebooted. Four ways to that were later [found and closed](bugs/a-declared-query-was-briefly-unplanned.md).
 3. **One scrape was dropped, and its gap was named** (P8). A bit had flipped in both of a collector's files of the producer label, and it started while the cluster was away. It then goes by the file that has no checksum, and drops what it has scraped once the cluster corrects it. That is now [fixed in part](bugs/both-copies-of-a-label-damaged.md).
 4. **Pushed series whose stale markers a restore had lost stayed absent** (P57), in all runs with a restore but one. [It was a known issue](bugs/a-restore-loses-a-pushed-marker.md) on both commits.
 5. **Alerts went on firing in time that a recovery had declared as possibly lost** (P85). [It is fixed](bugs/lost-time-holds-the-alerts-of-other-shards.md), and did not come again on `d1f8fdbb`, in runs with eight recoveries.

@@ -78,7 +78,7 @@ func checkPlan(e *Evidence) *refusal.Error {
 		case p.OverBudget != "":
 			return refusal.New(refusal.Unplanned, "the query is over the plan's budget: %s; aggregate further, or use source=auto", p.OverBudget).ForGood()
 		case p.Dropped:
-			return refusal.New(refusal.Unplanned, "the plan is changing for this query; retry shortly")
+			return refusal.New(refusal.Unplanned, "the plan is changing for this query; retry shortly").ForLag()
 		}
 	}
 	return nil
@@ -116,7 +116,7 @@ func checkRange(e *Evidence) *refusal.Error {
 		case p.Shed:
 			return refusal.New(refusal.Unplanned, "the servers have no time to keep this query's summaries up to date, as others are worth more; use source=auto, or add servers")
 		default:
-			return refusal.New(refusal.Unplanned, "the summaries lack the step at %s; wait for the backfill, or declare a longer range", clock(p.Lacking))
+			return refusal.New(refusal.Unplanned, "the summaries lack the step at %s; wait for the backfill, or declare a longer range", clock(p.Lacking)).ForLag()
 		}
 	}
 	return nil

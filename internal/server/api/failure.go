@@ -22,6 +22,7 @@ type failure struct {
 	kind    string // Prometheus's errorType
 	message string
 	refused refusal.Reason // if it is a refusal
+	lagging bool           // as that is
 }
 
 func (f *failure) Error() string { return f.message }
@@ -46,7 +47,7 @@ func classify(err error) *failure {
 	f := &failure{status: http.StatusUnprocessableEntity, kind: "execution", message: err.Error()}
 	r, refused := errors.AsType[*refusal.Error](err)
 	if refused {
-		f.refused = r.Reason
+		f.refused, f.lagging = r.Reason, r.Lagging
 	}
 	switch {
 	case f.refused == refusal.Overloaded && !r.Final:

@@ -82,6 +82,10 @@ func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) 
 		c.cutDenied = true
 		return false
 	}
+	// Each server takes up a plan in its own time. Ours may have said that the query is planned, and a peer must not unsay that.
+	if !needsCut && resp.StatusCode == http.StatusServiceUnavailable && resp.Header.Get(apiv1.RefusedHeader) == string(refusal.Unplanned) {
+		return false
+	}
 	for _, name := range []string{"Retry-After", apiv1.RefusedHeader} {
 		if value, ok := resp.Header[name]; ok {
 			c.w.Header()[name] = value

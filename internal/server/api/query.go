@@ -48,7 +48,10 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		}
 		if err != nil {
 			f := classify(err)
-			passedOn := !early && (f.refused == refusal.Unavailable && a.forward(ctx, c) ||
+			if early && f.lagging { // It may have passed on a peer's word that the backfill is over.
+				f = classify(refusal.New(refusal.Unavailable, "this server is still catching up, and %s", f.message))
+			}
+			passedOn := !early && ((f.refused == refusal.Unavailable || f.lagging && req.Cut == "") && a.forward(ctx, c) ||
 				f.refused == refusal.CutExpired && a.forwardOldCut(ctx, c))
 			if f.refused == refusal.CutExpired && a.peersMayKeepCut(c) {
 				f = classify(refusal.New(refusal.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))

@@ -43,11 +43,12 @@ type read struct {
 	open     []shard.Place // no answer covers them yet
 	waiting  []*call
 	refused  []*peer // gave no answer
+	lagging  []*peer // lacked a view or some steps, which another owner may have
 	done     chan *call
 }
 
 // Read adds the shards, each at its position, to the read response of each ask. It turns to other owners
-// when one fails or falls silent, and takes whichever answer comes first.
+// when one fails, falls silent or lags behind the plan, and takes whichever answer comes first.
 func (c *Client) Read(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -94,8 +95,21 @@ func (r *read) settle(c *call) bool {
 	if !r.useful(c) {
 		return false
 	}
+	if !slices.Contains(r.lagging, c.peer) && lags(c.answer, len(r.requests)) {
+		r.lagging = append(r.lagging, c.peer)
+		if slices.ContainsFunc(c.places, r.hasUntriedOwner) {
+			return false
+		}
+	}
 	r.open = slices.DeleteFunc(r.open, func(p shard.Place) bool { return slices.Contains(c.places, p) })
 	return true
+}
+
+func (r *read) hasUntriedOwner(place shard.Place) bool {
+	return slices.ContainsFunc(r.Owners(place.Shard), func(name string) bool {
+		p := r.peer(name)
+		return !slices.Contains(r.lagging, p) && !slices.Contains(r.refused, p)
+	})
 }
 
 func (r *read) useful(c *call) bool {
@@ -134,10 +148,13 @@ func (r *read) choose(place shard.Place, waiting []*call, retry bool) (best *pee
 			continue
 		}
 		if slices.Contains(r.refused, p) {
-			rank += 2
+			rank += 4
 			if !retry {
 				continue
 			}
+		}
+		if slices.Contains(r.lagging, p) { // If nobody else can answer, it is asked again, and then believed.
+			rank += 2
 		}
 		if p.unhealthy() {
 			rank++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,6 +131,47 @@ func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
 					}
 				} else if sum != 111 || err != nil || time.Since(began) > c.within {
 					t.Errorf("got %g, %v after %s; want 111 within %s", sum, err, time.Since(began), c.within)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOwnerThatLacksAViewIsNotTheLastWord(t *testing.T) {
+	whole, rebooted := newFleet(t), newFleet(t)
+	for _, s := range rebooted.shards {
+		s.Tables().SetPlan(&plan.Plan{})
+	}
+	owners := [][]string{{"a", "b"}, {"a", "b", "c"}, {"a", "c"}}
+	for name, c := range map[string]struct {
+		fleets  map[string]*fleet // of the servers that answer
+		frozen  bool              // the others are, and not dead
+		dropped bool
+	}{
+		"only the first lacks it": {map[string]*fleet{"a": rebooted, "b": whole, "c": whole}, false, false},
+		"all lack it":             {map[string]*fleet{"a": rebooted, "b": rebooted, "c": rebooted}, false, true},
+		"the others are dead":     {map[string]*fleet{"a": rebooted}, false, true},
+		"the others are frozen":   {map[string]*fleet{"a": rebooted}, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var requests atomic.Int64
+				client := &Client{Owners: func(shard int) []string { return owners[shard] }}
+				client.Exchange = func(ctx context.Context, server string, request []byte) ([]byte, error) {
+					requests.Add(1)
+					if f := c.fleets[server]; f != nil {
+						return f.owner().Reply(ctx, nil, request)
+					} else if c.frozen {
+						<-ctx.Done()
+					}
+					return nil, errors.New("no reply")
+				}
+				defer time.Sleep(2 * readWait) // For the requests that are stuck.
+				began, responses := time.Now(), make([]tables.ReadResponse, 1)
+				responses[0].Reset()
+				err := client.Read(t.Context(), whole.places, whole.requests, responses)
+				if x := responses[0]; err != nil || x.Dropped != c.dropped || x.Shards != 3 || requests.Load() > 12 || time.Since(began) > 3*hedgeDelay {
+					t.Errorf("after %d requests and %s, %d shards say that it is dropped: %t (%v)", requests.Load(), time.Since(began), x.Shards, x.Dropped, err)
 				}
 			})
 		})

@@ -159,6 +159,22 @@ func (h *Responder) putResponse(g engine.Grid) error {
 	return err
 }
 
+// lags reports whether an answer lacks a view or some steps, as that of an owner does which has just rebooted or is behind in
+// the plan. What is over its budget or has been shed does not count, since asking the others would only add to their load.
+func lags(answer []byte, requests int) bool {
+	d := codec.NewDecoder(answer)
+	for range requests {
+		flags, _, overBudget, lacking, _, _ := d.Byte(), d.Uvarint(), d.Bytes(), d.Varint64(), d.Varint64(), d.Varint64()
+		if (flags&dropped != 0 || lacking != 0) && flags&shed == 0 && len(overBudget) == 0 {
+			return true
+		}
+		for range d.Count() + 1 { // The notes, and the block.
+			d.Bytes()
+		}
+	}
+	return false
+}
+
 // addAnswer adds to the responses, which then alias the answer. After an error they are of no use.
 func addAnswer(answer []byte, responses []tables.ReadResponse) error {
 	d := codec.NewDecoder(answer)

@@ -23,6 +23,7 @@ type Error struct {
 	Reason  Reason
 	Message string // what happened and what to do
 	Final   bool   // retrying cannot help
+	Lagging bool   // the summaries that were read lack a part of the plan, which other replicas may have
 }
 
 func (r *Error) Error() string { return r.Message }
@@ -30,6 +31,12 @@ func (r *Error) Error() string { return r.Message }
 // New makes a refusal that a retry may overcome.
 func New(reason Reason, format string, args ...any) *Error {
 	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+// ForLag marks a refusal as Lagging.
+func (r *Error) ForLag() *Error {
+	r.Lagging = true
+	return r
 }
 
 // ForGood marks a refusal as one that a retry cannot overcome.

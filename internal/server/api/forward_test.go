@@ -1,0 +1,70 @@
+package api
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/apiv1"
+)
+
+// A member is a server whose state a test sets.
+type member struct {
+	starting
+	backend *Backend
+	ready   bool
+}
+
+func (m *member) Backend() *Backend { return m.backend }
+func (m *member) Ready() bool       { return m.ready }
+
+// A server that said that the backfill is over spoke for the summaries that it knew of. It may then come to read others.
+func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
+	const at = querytest.Epoch
+	declared := plan.Query{Expr: "sum(x)"}
+	backend := func(change func(*querytest.Rig)) *Backend {
+		r := querytest.New(t, 1, at+60_000)
+		r.Push(querytest.Series(t, at, time.Minute, `x{instance="a"} 1 1`)...)
+		change(r)
+		return &Backend{Engine: r.Engine}
+	}
+	backends := map[string]*Backend{
+		"done":      backend(func(r *querytest.Rig) { r.Declare(declared) }),
+		"old plan":  backend(func(*querytest.Rig) {}),
+		"no tables": backend(func(r *querytest.Rig) { r.Declare(declared); r.Shards[0].Tables().SetPlan(&plan.Plan{}) }),
+		"no answer": nil,
+	}
+	f := func(ready bool, own, peers, want string) {
+		t.Helper()
+		serve := func(m *member) *API {
+			return New(Config{Node: m, Defaults: query.Defaults(), Timeout: time.Minute, Registry: prometheus.NewRegistry()})
+		}
+		peer := httptest.NewServer(serve(&member{backend: backends[peers], ready: true}))
+		defer peer.Close()
+		if backends[peers] == nil {
+			peer.Close()
+		}
+		w := httptest.NewRecorder()
+		serve(&member{starting{Peer{URL: peer.URL, Alive: t.Context()}}, backends[own], ready}).
+			ServeHTTP(w, httptest.NewRequest("GET", fmt.Sprint("/api/v1/query?query=sum(x)&source=summary&time=", at/1000), nil))
+		if got := w.Header().Get(apiv1.RefusedHeader); got != want || want == "" && w.Code != 200 {
+			t.Errorf("ready %t with %s, and a peer with %s: refused as %q, want %q: %.200s", ready, own, peers, got, want, w.Body)
+		}
+	}
+	f(true, "no tables", "done", "")
+	f(false, "done", "no tables", "")
+	f(false, "done", "old plan", "")
+	f(true, "no answer", "no tables", "unavailable")
+	f(true, "no answer", "old plan", "unavailable")
+	f(false, "no tables", "no tables", "unavailable")
+	f(false, "no tables", "no answer", "unavailable")
+	f(true, "no tables", "no tables", "unplanned")
+	f(true, "old plan", "old plan", "unplanned")
+	f(false, "old plan", "old plan", "unplanned")
+}
