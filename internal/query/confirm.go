@@ -27,7 +27,7 @@ const (
 	confirmWithin = 10 * time.Second
 	// confirmPause is how long a rule is then hurried, so that it neither falls behind nor holds up the others.
 	confirmPause = 60_000
-	// confirmQuickly is the most that a hurried rule may take. If one takes longer, none is confirmed during such a pause.
+	// confirmQuickly is the most that a hurried rule may take. If one takes longer from summaries, none is confirmed during such a pause.
 	confirmQuickly = 500 * time.Millisecond
 )
 
@@ -45,9 +45,12 @@ func (a *attempt) confirm(ctx context.Context) error {
 	if !a.req.Confirm || a.alerting.MinCoverage == 0 || a.evidence.Missing == 0 || a.grid.Len() == 0 {
 		return nil
 	}
-	hurried := a.req.Hurried || a.now < a.query.confirmFrom.Load()
-	if hurried && (a.answer.Certificate.Source != certificate.Summary || a.now < a.hurriedFrom.Load()) {
+	hurried, summarized := a.req.Hurried || a.now < a.query.confirmFrom.Load(), a.answer.Certificate.Source == certificate.Summary
+	within := confirmWithin
+	if hurried && (a.rawTook > confirmQuickly/2 || a.now < a.hurriedFrom.Load()) {
 		return nil
+	} else if hurried && !summarized { // It has just read all its raw samples, so that tells how long it takes to do so again.
+		hurried, within = false, confirmQuickly
 	}
 	results := samplesOf(a.answer.Value)
 	raising, ending := a.swayable(a.changes(results))
@@ -56,11 +59,11 @@ func (a *attempt) confirm(ctx context.Context) error {
 	} else if a.req.Source == certificate.Summary {
 		return refusal.New(refusal.Unplanned, "only raw samples can show whether the missing producers explain the outcome")
 	}
-	soon, cancel := context.WithTimeout(ctx, confirmWithin)
+	soon, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	began := time.Now()
 	whole, over, err := a.resultsIfWhole(soon, hurried)
-	if soon.Err() != nil && ctx.Err() == nil {
+	if soon.Err() != nil && ctx.Err() == nil && within == confirmWithin {
 		a.query.confirmFrom.Store(a.Now() + confirmPause)
 	}
 	if hurried && time.Since(began) > confirmQuickly {

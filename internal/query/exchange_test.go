@@ -5,12 +5,14 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 )
 
@@ -55,4 +57,34 @@ func TestGapsAreFilledAlikeFromSummariesAndFromRawSamples(t *testing.T) {
 	if changed < 100 {
 		t.Errorf("filling changed only %d answers", changed)
 	}
+}
+
+// One host of six has fallen silent, and the rule has waited long for a worker. Summaries cannot answer it.
+func TestARuleThatReadsItsRawSamplesQuicklyIsConfirmedThoughItHasWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const end = querytest.Epoch + 5*60_000
+		rig := querytest.New(t, 2, querytest.Epoch)
+		for rig.Now() < end {
+			rig.Advance(15 * time.Second)
+			for host := range 6 {
+				if host > 0 || rig.Now() < end-45_000 {
+					rig.Push(querytest.Series(t, rig.Now(), 0, fmt.Sprintf(`x{instance="h%d"} %d`, host, (rig.Now()-querytest.Epoch)/100))...)
+				}
+			}
+		}
+		rig.Advance(4 * time.Second)
+		f := func(threshold int, distance time.Duration, undecided int) {
+			t.Helper()
+			rig.Distance = distance
+			a, err := rig.Ask(fmt.Sprint(`sum(rate(x[1m] @ end())) < `, threshold), querytest.At(end), querytest.MinCoverage(0.5),
+				func(r *query.Request) { r.Alerting, r.Confirm, r.Hurried = true, true, true })
+			if err != nil || len(engine.ToMatrix(a.Value)) != 1 || len(a.Undecided) != undecided {
+				t.Errorf("below %d, at a distance of %s: %v, of which %v is undecided (%v)", threshold, distance, a.Value, a.Undecided, err)
+			}
+		}
+		f(57, 50*time.Millisecond, 1)
+		f(61, 50*time.Millisecond, 0)
+		f(57, 300*time.Millisecond, 0) // It would hold up the others.
+		f(57, 200*time.Millisecond, 1)
+	})
 }

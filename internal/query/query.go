@@ -189,8 +189,9 @@ type attempt struct {
 	every     int64       // between the steps that it can have
 	evidence  certificate.Evidence
 	withheld  withholding
-	unpaid    error       // why the budget did not allow for its coverage
-	byValue   withholding // the part that judgeValues has found
+	unpaid    error         // why the budget did not allow for its coverage
+	byValue   withholding   // the part that judgeValues has found
+	rawTook   time.Duration // to evaluate it from raw samples, once it had its turn
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -69,10 +70,12 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			}
 		}
 		var annos annotations.Annotations
+		began := time.Now()
 		ctx = exact.WithClaim(ctx, a.claim(sources.cost()/int64(max(1, len(sources)))))
 		if value, annos, err = a.evaluateOn(a.withRosters(ctx), expr, sources, nil); err != nil {
 			return err
 		}
+		a.rawTook = time.Since(began)
 		if err := a.chargeReply(value); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ type Request struct {
 	// Confirm asks, with Alerting, that Answer.Undecided have the changes to the rule's Alerts that missing samples explain.
 	Confirm bool
 	Alerts  []Alert
-	// Hurried says that other rules are waiting, so that it may confirm only from summaries.
+	// Hurried says that other rules are waiting, so that it may confirm only from summaries, or if that is quick.
 	Hurried bool
 
 	prefetch      bool              // only the results cache is wanted

@@ -233,7 +233,8 @@ func TestACounterThatHadJustBeenResetIsTakenToGoOn(t *testing.T) {
 }
 
 // afterWaiting returns whether a step that one missing host sways is taken for true, once it has waited so long for a worker.
-func afterWaiting(t *testing.T, wait time.Duration, expr string) bool {
+// Reading raw samples takes at least the time that is given.
+func afterWaiting(t *testing.T, wait, reading time.Duration, expr string) bool {
 	pods := six("p", func(i int, p *pod) {
 		if i == 0 {
 			p.dark = span{0, 1000}
@@ -250,7 +251,7 @@ func afterWaiting(t *testing.T, wait time.Duration, expr string) bool {
 	if s.decisions[0].Took != 0 {
 		t.Fatalf("summaries give %+v", s.decisions)
 	}
-	s.queued = s.queued.Add(-wait)
+	s.queued, d.Distance = s.queued.Add(-wait), reading
 	d.evaluate(t.Context(), s, certificate.Auto)
 	return len(s.decisions[0].True) > 0
 }
@@ -266,7 +267,7 @@ func TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy(t *testing.T) {
 		`stddev(rate(requests_total[1m])) > 1`:               false,
 		`count(rate(requests_total[1m]) > 9) * 2 < 12`:       false,
 	} {
-		if afterWaiting(t, time.Minute, expr) != isTrue {
+		if afterWaiting(t, time.Minute, 0, expr) != isTrue {
 			t.Errorf("%s is not taken to be %t", expr, isTrue)
 		}
 	}
@@ -275,9 +276,12 @@ func TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy(t *testing.T) {
 // dropFromRawSamples cannot be answered from summaries.
 const dropFromRawSamples = `sum(rate(requests_total[1m] @ end())) < 57`
 
+// slowly is too long a reading of raw samples to be repeated while other rules wait.
+const slowly = 260 * time.Millisecond
+
 func TestALongQueueOfConfirmationsHoldsNoPageUp(t *testing.T) {
 	t.Parallel()
-	if afterWaiting(t, 0, dropFromRawSamples) || !afterWaiting(t, time.Minute, dropFromRawSamples) {
+	if afterWaiting(t, 0, slowly, dropFromRawSamples) || !afterWaiting(t, time.Minute, slowly, dropFromRawSamples) {
 		t.Error("it is not the long wait that ends confirming")
 	}
 }

@@ -48,7 +48,7 @@ type evaluator struct {
 	options        query.Options
 	externalLabels map[string]string
 	externalURL    *url.URL
-	hurried        bool // it has no time to confirm an alert from all the raw samples
+	hurried        bool // it has no time to confirm an alert from many raw samples
 }
 
 func newEvaluator(cfg Config, external labels.Labels) evaluator {

@@ -67,7 +67,7 @@ func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T)
 
 func TestOneMissingHostRaisesNoAlertThatNeedsRawSamplesThoughTheyAreBusy(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "alerts-that-cannot-be-confirmed", differs([]bool{afterWaiting(t, time.Minute, dropFromRawSamples)}, false))
+	testkit.KnownIssue(t, "alerts-that-cannot-be-confirmed", differs([]bool{afterWaiting(t, time.Minute, slowly, dropFromRawSamples)}, false))
 }
 
 // The edge's only external label is one that the hosts here have too.

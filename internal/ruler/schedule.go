@@ -32,7 +32,7 @@ const (
 	exactWorkers = 16
 	// catchUpWorkers are so few that a live rule, or a person, is next in that budget's queue.
 	catchUpWorkers = 2
-	// confirmUntil is how long a rule may have waited for such a worker, and still have its alerts confirmed from all its raw samples.
+	// confirmUntil is how long a rule may have waited for such a worker, and still have its alerts confirmed from many raw samples.
 	// An incident changes many rules at once, and neither their pages nor those of dead hosts may wait for all of that.
 	confirmUntil = 30 * time.Second
 )

@@ -46,6 +46,8 @@ type Rig struct {
 	Limits shard.Limits // take effect at the next tick
 	// AfterDistant, if not nil, is called after each read of summaries through a mirror.
 	AfterDistant func()
+	// Distance is how long a mirror takes to reach its shard, for raw samples and the like.
+	Distance time.Duration
 	// Lost has the times that shards have lost in format 4.
 	Lost map[int][]batch.Span
 
@@ -179,7 +181,10 @@ func (r *Rig) mixed(context.Context) ([]shard.Reader, error) {
 	readers := r.Readers()
 	for i := 1; i < len(readers); i++ {
 		if r.mirrors[i] == nil {
-			r.mirrors[i] = mirrortest.New(Label, func() *shard.Shard { return r.Shards[i] })
+			r.mirrors[i] = mirrortest.New(Label, func() *shard.Shard {
+				time.Sleep(r.Distance)
+				return r.Shards[i]
+			})
 		}
 		if err := r.mirrors[i].CatchUp(r.Shards[i]); err != nil {
 			return nil, err
