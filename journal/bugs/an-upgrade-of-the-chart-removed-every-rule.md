@@ -6,4 +6,4 @@
 
 **Fix.** There is no default. An upgrade without the value fails while the installed ConfigMap has rules, and `rules: {}` removes them. A file may be given in either way.
 
-**Test.** `TestAnUpgradeRemovesRulesOnlyWhenAskedTo` in `packaging/helm` renders that part of the chart, with stand-ins for Helm's functions. Helm itself has linted the chart, and rendered it against a stand-in for the API server: with rules, with `{}` and with no value, over a release that has rules, one that has none, and none at all.
+**Test.** `TestAnUpgradeRemovesRulesOnlyWhenAskedTo` in `packaging/helm` renders that part of the chart, with stand-ins for Helm's functions. Its `lookup` finds only the right object, and gives an empty map for any other, as Helm's does. Helm itself has linted the chart, and rendered it against a stand-in for the API server: with rules, with `{}` and with no value, over a release that has rules, one that has none, and none at all.

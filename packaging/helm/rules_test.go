@@ -2,9 +2,9 @@
 package helm_test
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"reflect"
@@ -17,6 +17,32 @@ import (
 )
 
 type dict = map[string]any
+
+// None of these is a default, which a chart could have by mistake.
+const release, namespace, rulesName = "metrics", "watching", release + "-rules"
+
+// lookupIn plays Helm's lookup in a cluster whose only object is the rules' ConfigMap, or that has none if its files are nil.
+// A missing object is an empty map and no error, so a chart that asks for the wrong one sees a first install.
+func lookupIn(files dict) func(apiVersion, kind, space, name string) (dict, error) {
+	return func(apiVersion, kind, space, name string) (dict, error) {
+		if apiVersion != "v1" || kind != "ConfigMap" || name == "" {
+			return nil, fmt.Errorf("only one v1 ConfigMap can be looked up here, not %s %s %q", apiVersion, kind, name)
+		} else if files == nil || space != namespace || name != rulesName {
+			return dict{}, nil
+		} else if len(files) == 0 { // Kubernetes leaves empty data out.
+			return dict{"kind": kind}, nil
+		}
+		return dict{"kind": kind, "data": files}, nil
+	}
+}
+
+// orDefault takes an empty map for no value, as Helm's default does.
+func orDefault(fallback, v any) any {
+	if d, isMap := v.(dict); v == nil || isMap && len(d) == 0 {
+		return fallback
+	}
+	return v
+}
 
 // renderRules returns the files of the rules' ConfigMap, given the user's values and the files that are installed.
 // Helm is no dependency of ours, so the few functions of it that this document calls are played here.
@@ -39,11 +65,11 @@ func renderRules(t *testing.T, values string, installed dict) (dict, error) {
 	document, _, _ = strings.Cut(document, "{{- range $set")
 
 	chart, err := template.New("").Funcs(template.FuncMap{
-		"lookup":  func(...string) dict { return dict{"data": installed} },
+		"lookup":  lookupIn(installed),
 		"fail":    func(why string) (string, error) { return "", errors.New(why) },
 		"kindIs":  func(kind string, v any) bool { return reflect.ValueOf(v).Kind().String() == kind },
 		"ternary": func(yes, no any, which bool) any { return map[bool]any{true: yes, false: no}[which] },
-		"default": func(fallback, v any) any { return cmp.Or(v, fallback) },
+		"default": orDefault,
 		"toYaml":  func(v any) (string, error) { b, err := yaml.Marshal(v); return strings.TrimSpace(string(b)), err },
 		"toJson":  func(v any) (string, error) { b, err := json.Marshal(v); return string(b), err },
 		"set":     func(d dict, key string, v any) dict { d[key] = v; return d },
@@ -58,11 +84,17 @@ func renderRules(t *testing.T, values string, installed dict) (dict, error) {
 	}).Parse(`{{ $labels := "{}" }}` + document)
 	must(err)
 	var text strings.Builder
-	if err := chart.Execute(&text, dict{"Values": merged, "Release": dict{"Name": "vouch", "Namespace": "default"}}); err != nil {
+	if err := chart.Option("missingkey=zero").Execute(&text, dict{"Values": merged, "Release": dict{"Name": release, "Namespace": namespace}}); err != nil {
 		return nil, err
 	}
-	var configMap struct{ Data dict }
+	var configMap struct {
+		Metadata struct{ Name string }
+		Data     dict
+	}
 	must(yaml.Unmarshal([]byte(text.String()), &configMap))
+	if configMap.Metadata.Name != rulesName {
+		t.Fatalf("the chart installs %q, and not %q", configMap.Metadata.Name, rulesName)
+	}
 	return configMap.Data, nil
 }
 
@@ -74,6 +106,8 @@ func TestAnUpgradeRemovesRulesOnlyWhenAskedTo(t *testing.T) {
 		installed, want dict
 	}{
 		{"a first install without rules", "", nil, none},
+		{"a first install with rules", `rules: {a.yml: "groups: []"}`, nil, some},
+		{"an upgrade of a release whose files were deleted by hand", "", dict{}, none},
 		{"an upgrade of a release without rules", "", none, none},
 		{"a file as a string", `rules: {a.yml: "groups: []"}`, none, some},
 		{"a file as YAML", `rules: {a.yml: {groups: []}}`, none, some},
