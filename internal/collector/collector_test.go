@@ -2,6 +2,7 @@ package collector
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -331,21 +332,39 @@ func TestTheLabelOutlastsDamageToEitherOfItsFiles(t *testing.T) {
 
 // A collector that starts without the cluster loses its scrapes until that is back, unless it has the right label.
 func TestTheLabelOutlastsDamageToBothOfItsFiles(t *testing.T) {
+	dir := t.TempDir()
 	for _, label := range []string{"instance", "host"} {
-		var symptom error
-		for at, dir := 0, t.TempDir(); at < len(withChecksum(label)); at++ {
-			checked := []byte(withChecksum(label))
-			checked[at] ^= 1
-			writeFile(t, filepath.Join(dir, checkedLabelFile), "%s", checked)
-			writeFile(t, filepath.Join(dir, labelFile), "X%s", label[1:])
-			if got := recallLabel(dir); got != label && label == "host" && at > sumLength {
-				symptom = fmt.Errorf("the label is %q", got)
-			} else if got != label {
-				t.Errorf("with %q, the label is %q", checked, got)
+		for at := range len(withChecksum(label)) {
+			for _, plain := range []string{"X" + label[1:], ""} {
+				checked := []byte(withChecksum(label))
+				checked[at] ^= 1
+				writeFile(t, filepath.Join(dir, checkedLabelFile), "%s", checked)
+				writeFile(t, filepath.Join(dir, labelFile), "%s", plain)
+				if got := recallLabel(dir); got != label {
+					t.Errorf("with %q and %q, the label is %q", checked, plain, got)
+				}
 			}
 		}
-		if label == "host" {
-			testkit.KnownIssue(t, "both-copies-of-a-label-damaged", symptom)
-		}
 	}
+	writeFile(t, filepath.Join(dir, checkedLabelFile), "%s", withChecksum("host")[:sumLength+2])
+	writeFile(t, filepath.Join(dir, labelFile), "hos\xf4")
+	if got := recallLabel(dir); got != "host" {
+		t.Errorf("with one file cut short and a bit flipped in the other, the label is %q", got)
+	}
+}
+
+func TestTheLabelOutlastsBothOfItsFilesBeingZeroed(t *testing.T) {
+	recalled := func(label string) error {
+		dir := t.TempDir()
+		writeFile(t, filepath.Join(dir, checkedLabelFile), "%s", make([]byte, len(withChecksum(label))))
+		writeFile(t, filepath.Join(dir, labelFile), "%s", make([]byte, len(label)))
+		if got := cmp.Or(recallLabel(dir), "instance"); got != label {
+			return fmt.Errorf("it goes by %q, and not by %q", got, label)
+		}
+		return nil
+	}
+	if err := recalled("instance"); err != nil {
+		t.Error(err)
+	}
+	testkit.KnownIssue(t, "both-copies-of-a-label-damaged", recalled("host"))
 }

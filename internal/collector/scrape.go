@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -174,7 +177,8 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 func recallLabel(dir string) string {
 	checked, _ := os.ReadFile(filepath.Join(dir, checkedLabelFile))
 	plain, _ := os.ReadFile(filepath.Join(dir, labelFile))
-	for _, label := range []string{string(checked[min(len(checked), sumLength+1):]), string(plain), model.InstanceLabel} {
+	first := checked[min(len(checked), sumLength+1):]
+	for _, label := range []string{string(first), string(plain), model.InstanceLabel} {
 		sum, same := withChecksum(label), 0
 		for i := range min(len(checked), sumLength) {
 			if checked[i] == sum[i] {
@@ -185,7 +189,31 @@ func recallLabel(dir string) string {
 			return label
 		}
 	}
+	sum := string(checked[:min(len(checked), sumLength)])
+	if label := cmp.Or(mended(first, sum), mended(plain, sum)); label != "" {
+		return label
+	} else if !utf8.Valid(plain) || bytes.ContainsFunc(plain, unicode.IsControl) { // A guess is better than what is surely wrong.
+		return ""
+	}
 	return string(plain)
+}
+
+// mended returns the label that has a checksum and differs from a copy in one byte, or "" if there is none.
+func mended(damaged []byte, sum string) string {
+	const longest = 256 // A longer text is no label, and would take long to try.
+	if len(damaged) > longest {
+		return ""
+	}
+	for i := range damaged {
+		label := slices.Clone(damaged)
+		for b := range 256 {
+			label[i] = byte(b)
+			if withChecksum(string(label))[:sumLength] == sum {
+				return string(label)
+			}
+		}
+	}
+	return ""
 }
 
 // sumLength is that of the checksum in withChecksum.

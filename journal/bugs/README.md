@@ -28,7 +28,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
 - [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
-- [A collector with both copies of its producer label damaged loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
+- [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
 - [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [Hosts whose samples wait behind one flooding host can page](hosts-behind-one-flooding-host.md)
