@@ -64,7 +64,14 @@ func Parse(content []byte) (File, error) {
 	}
 	var f File
 	places := locationsOf(content).Groups
+	repeated := 0
 	for i, g := range parsed.Groups {
+		for name, value := range g.Labels {
+			repeated += (len(name) + len(value)) * len(g.Rules)
+		}
+		if repeated > maxAliasBytes { // Each rule gets a copy of them, as it would of an alias.
+			return File{}, fmt.Errorf("%sthe groups' labels up to here repeat more than %d MiB in their rules; split the file", at(&places[i].has.Name), maxAliasBytes>>20)
+		}
 		group := Group{Name: g.Name, Interval: cmp.Or(millis(g.Interval), plan.BaseStep.Milliseconds()), Limit: g.Limit}
 		if g.QueryOffset != nil {
 			group.Offset = millis(*g.QueryOffset)

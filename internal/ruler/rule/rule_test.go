@@ -119,6 +119,15 @@ func TestMatchersReachTheSelectors(t *testing.T) {
 	}
 }
 
+func TestAFileThatItsGroupsLabelsWouldSwellIsRefused(t *testing.T) {
+	for rules, want := range map[int]string{3: "<nil>", 100: "repeat more than 16 MiB"} {
+		group := "  labels: {a: " + strings.Repeat("x", 100<<10) + "}\n  rules:\n" + strings.Repeat("  - {alert: A, expr: up}\n", rules)
+		if _, err := Parse([]byte("groups:\n- name: g\n" + group + "- name: h\n" + group)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("two groups of %d rules give %.200v, want %q", rules, err, want)
+		}
+	}
+}
+
 func TestAFileThatItsAliasesWouldSwellIsRefused(t *testing.T) {
 	const start = "groups:\n- name: g\n  rules:\n"
 	first := "  - &r {alert: A, expr: up, annotations: &notes {a: &text " + strings.Repeat("x", 100<<10) + "}}\n"
