@@ -1,9 +1,12 @@
 # Connections are bounded by the limit on open files, and not by --memory (open)
 
-**How it showed.** 7,000 idle connections of one read token took a server with `--memory 512MiB` to 294 MiB. By reading, each can take ten times as much if a head of short lines begins in the TLS record that ends the request before it.
+**How it showed.** 7,000 idle connections of one read token took a server with `--memory 512MiB` to 294 MiB. By reading, each could take ten times as much if a head of short lines began in the TLS record that ended the request before it.
 
-**Cause.** The pools of connections are sized by the descriptors. [The bound on heads](heads-outside-memory.md) sees only bytes on the wire, and cannot tell where in a record a request ends.
+**Cause.** The pools of connections are sized by the descriptors. [The bound on heads](heads-outside-memory.md) saw only bytes on the wire, and could not tell where in a record a request ends.
 
-**Fix.** None was built. Counting above TLS would take the handshake away from `net/http`. A share of connections by memory would let one reader shut out all who have its token with a few hundred.
+**Fix.** The second part is fixed. `net/http` shortens a connection's deadline once a head has begun. If that head then needs another read, it is charged a whole record more, and so comes under the bound on heads.
+What is left is the 30 KB of each idle connection. A share of connections by memory would let one reader shut out all who have its token with a few hundred.
 
-**Test.** `TestAHeadThatBeginsInTheRecordOfTheRequestBeforeIsCounted` in `wire/access`, which is expected to fail.
+**Test.** `TestAHeadThatBeginsInTheRecordOfTheRequestBeforeIsCounted` and `TestAnIdleConnectionIsNoArrivingHead` in `wire/access` show the fix. `TestIdleConnectionsFitTheSmallestMemory` is expected to fail.
+
+**Cost.** A small head that arrives in pieces on a used connection counts as a large one until it ends. In a flood of large heads, one that stalls can be closed.

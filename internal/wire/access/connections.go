@@ -62,11 +62,14 @@ type connection struct {
 	since    time.Time // when it took its place
 }
 
-// newConnections leaves over a quarter of the process's descriptors for files and for calls to peers.
 func newConnections(l *net.TCPListener) *connections {
 	limit := syscall.Rlimit{Cur: 1024}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	files := int(min(limit.Cur, 1<<30))
+	return connectionsFor(l, int(min(limit.Cur, 1<<30)))
+}
+
+// connectionsFor leaves over a quarter of the process's descriptors for files and for calls to peers.
+func connectionsFor(l *net.TCPListener, files int) *connections {
 	return &connections{TCPListener: l, maxKnown: files / 2, leastIdle: leastIdle, maxAnonymousBytes: min(files/8, maxAnonymous) * anonymousCost}
 }
 

@@ -17,6 +17,10 @@ const (
 	maxArrivingHeads    = 6 << 20 // on the wire, since under TLS nothing else is known of them
 	// headWait is how long long heads wait for the oldest to end. A dashboard may send many at once.
 	headWait = 2 * time.Second
+	// headTimeout is how long a head may take to arrive. It must be far less than a connection may be idle.
+	headTimeout = 30 * time.Second
+	// unseenHead is as much of a head as may have come in the TLS record that ended the request before it.
+	unseenHead = 16 << 10
 
 	usualParsedHead, headerCost = 16 << 10, 128
 	maxServedHeads              = 32 << 20
@@ -32,6 +36,7 @@ type arrivingHeads struct {
 // A head is the one that a connection is reading.
 type head struct {
 	read atomic.Int64 // bytes; negative from its end until the next begins
+	idle atomic.Bool  // from the end of a request until the next head has begun
 
 	place   *list.Element
 	charged int64
@@ -77,11 +82,22 @@ func (a *arrivingHeads) note(c *connection, state http.ConnState) {
 	if state == http.StateActive {
 		read = math.MinInt64
 	}
+	c.head.idle.Store(state == http.StateIdle)
 	if c.head.read.Swap(read) > usualHead {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.remove(c)
 	}
+}
+
+// SetReadDeadline is the only sign from net/http that an idle connection has begun a head, which it then gives less time.
+// The wire does not show how much of that it has already. One that is whole is not read any further, and so is never charged.
+func (c *connection) SetReadDeadline(t time.Time) error {
+	if c.head.idle.Load() && time.Until(t) <= headTimeout {
+		c.head.idle.Store(false)
+		c.head.read.Add(unseenHead)
+	}
+	return c.TCPConn.SetReadDeadline(t)
 }
 
 func (a *arrivingHeads) remove(c *connection) {

@@ -2,7 +2,6 @@ package access
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -83,12 +82,32 @@ func TestLargeHeadsThatAreBeingServedAreBounded(t *testing.T) {
 func TestAHeadThatBeginsInTheRecordOfTheRequestBeforeIsCounted(t *testing.T) {
 	p := roomyPort(t)
 	conn := tls.Client(p.dial().NetConn(), &tls.Config{RootCAs: p.read.roots, ServerName: "127.0.0.1", DynamicRecordSizingDisabled: true})
+	conn.SetDeadline(time.Now().Add(5 * time.Minute))
 	p.want(http.StatusOK, conn, "/", p.read.current().token, "\r\nGET / HTTP/1.1\r\n"+strings.Repeat("a:\r\n", 3*usualHead/4)+"a:")
-	p.awaitIdle(1)
-	time.Sleep(100 * time.Millisecond)
+	testkit.Within(20*time.Second)(t, "it is counted", func() bool { _, bytes := p.pools.heads.size(); return bytes >= 3*usualHead })
+	conn.Close()
+	testkit.Within(time.Minute)(t, "it is forgotten", func() bool { n, bytes := p.pools.heads.size(); return n == 0 && bytes == 0 })
+}
+
+func TestAnIdleConnectionIsNoArrivingHead(t *testing.T) {
+	p := roomyPort(t)
+	conn := p.dial()
+	conn.SetDeadline(time.Now().Add(5 * time.Minute))
+	for range 3 {
+		p.want(http.StatusOK, conn, "/", p.read.current().token, "")
+		p.awaitIdle(1)
+		time.Sleep(10 * time.Millisecond)
+		if n, bytes := p.pools.heads.size(); n != 0 {
+			t.Errorf("it is counted with %d bytes", bytes)
+		}
+	}
+}
+
+func TestIdleConnectionsFitTheSmallestMemory(t *testing.T) {
+	const files, eachTakes, memory = 65536, 30 << 10, 512 << 20
 	var symptom error
-	if n, _ := p.pools.heads.size(); n == 0 {
-		symptom = errors.New("its memory is outside every bound but that on connections")
+	if most := connectionsFor(nil, files).maxKnown; most*eachTakes > memory {
+		symptom = fmt.Errorf("with %d open files, there may be %d connections", files, most)
 	}
 	testkit.KnownIssue(t, "connections-are-outside-memory", symptom)
 }
