@@ -14,6 +14,9 @@
 | a service name of 4 MiB | 136 MiB |
 | 8,192 histograms of 15 bounds, which is a usual batch of an OpenTelemetry Collector | 276 MiB |
 
-So a bound on the whole export would refuse honest ones, and a sender drops what gets a 413. It takes a translator that makes less garbage, or fewer exports at once, which would slow every gateway.
+So a bound on the whole export would refuse honest ones, and a sender drops what gets a 413. It takes a translator that makes less garbage.
+
+Two other ways were tried on a real gateway with four decoders, to which eight connections sent the first of those exports. Each is one run on a busy machine. It peaked at 836 MiB as it is, and at 675 MiB if only one export of over 1 MiB was translated at a time, which would slow every gateway for little.
+With `GOMEMLIMIT=400MiB` it peaked at 502 MiB. That is no default, since a gateway that rightly holds more would spend its time collecting garbage.
 
 **Test.** `TestAnExportWithinEveryBoundIsTranslatedInBoundedMemory` in `internal/collector/receive`, which is expected to fail.
