@@ -22,6 +22,7 @@ const firstReleaseFormat = 2
 // An identity is what a folder's data was written under, and can only be read under.
 type identity struct {
 	Format  int    `json:"format"`
+	Final   bool   `json:"final_format,omitempty"` // see format.CheckFinal
 	Name    string `json:"name"`
 	Servers int    `json:"servers"` // when it was last started; only whether it was alone must stay
 	apiv1.Settings
@@ -29,9 +30,9 @@ type identity struct {
 
 func (c Config) identity(f int) identity {
 	if c.Joined != nil {
-		return identity{f, c.Name, len(c.Joined.Members), c.Settings}
+		return identity{f, f >= format.Mended, c.Name, len(c.Joined.Members), c.Settings}
 	}
-	return identity{f, c.Name, len(c.Members), c.Settings}
+	return identity{f, f >= format.Mended, c.Name, len(c.Members), c.Settings}
 }
 
 func (c Config) identityFile() string { return filepath.Join(c.Dir, "server.json") }
@@ -75,7 +76,7 @@ func (c Config) checkIdentity(was *identity, log *slog.Logger) error {
 		return fmt.Errorf("%s was written by Vouch 0.1, which no later version opens; stop the collectors and gateways, take a backup with 0.1, and start on an empty --dir with --restore", c.Dir)
 	}
 	whose := "the data in " + c.Dir
-	return cmp.Or(format.Check(format.Newest(), was.Format, whose), agree(c.Settings, was.Settings, whose))
+	return cmp.Or(format.Check(format.Newest(), was.Format, whose), format.CheckFinal(was.Format, was.Final, whose), agree(c.Settings, was.Settings, whose))
 }
 
 // hasLostIdentity reports whether the folder has data, and nothing that says what that was written under.

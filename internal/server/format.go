@@ -20,7 +20,7 @@ type clusterFormat struct {
 func (s *server) Format() int { return int(s.format.current.Load()) }
 
 func (s *server) support() format.Support {
-	return format.Support{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat}
+	return format.Support{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat, Final: true}
 }
 
 // reviewFormat raises the format if it is time.

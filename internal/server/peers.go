@@ -69,7 +69,7 @@ func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c
 		if p.settled { // The version before begins in an older format if its folder is empty, and rises only once it has served.
 			theirs = max(theirs, min(d.Newest, format.Oldest()))
 		}
-		if err = cmp.Or(format.Check(format.Newest(), theirs, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
+		if err = cmp.Or(format.Check(format.Newest(), theirs, p.Name), format.CheckFinal(d.Newest, d.Final, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
 			if d.History != history {
 				d.RulesEdited = nil

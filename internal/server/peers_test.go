@@ -57,3 +57,24 @@ func TestAnEmptiedServerOfTheVersionBeforeKeepsNoOtherFromStarting(t *testing.T)
 		other.Close()
 	}
 }
+
+func TestAServerGivesWayToAPeerWithADraftOfItsFormat(t *testing.T) {
+	settings := apiv1.Settings{Shards: 1}
+	for support, refused := range map[format.Support]bool{
+		{Format: format.Mended, Newest: format.Mended}:              true,
+		{Format: format.Mended - 1, Newest: format.Mended}:          true, // Both would rise, each to its own rules.
+		{Format: format.Mended - 1, Newest: format.Mended - 1}:      false,
+		{Format: format.Mended, Newest: format.Mended, Final: true}: false,
+	} {
+		other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(apiv1.Directory{Settings: settings, Support: support})
+		}))
+		cfg := Config{Name: "a", Dir: t.TempDir()}
+		p := cfg.newPeer(Member{Name: "b"})
+		p.url, p.client = other.URL, other.Client()
+		if err := p.probe(t.Context(), settings, "", cfg.openClock()); (err != nil) != refused || refused && p.seen.Load().support.Newest != 0 {
+			t.Errorf("%+v gives %v", support, err)
+		}
+		other.Close()
+	}
+}

@@ -286,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](one-odd-gap-unsettled-a-pace.md)
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
+- [One server of this build made the log of an unreleased build useless to both](one-server-ruined-a-drafts-cluster.md)
 - [One collector with a wrong clock kept a large cluster from starting, for good](one-witness-spoke-for-a-whole-fleet.md)
 - [The chart let anybody in the cluster reload a collector and list its targets](open-status-port.md)
 - [The simulation's oracle blamed two right answers on wrong clocks](oracle-and-wrong-clocks.md)

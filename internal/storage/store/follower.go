@@ -150,10 +150,11 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 
 // applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
 // What a build with other rules wrote is different: the others apply it, so this replica must stop.
+// But nobody applies a draft that lies behind one of our records, since its own build has stopped at that.
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)
-	if errors.Is(err, format.ErrNewer) {
+	if errors.Is(err, format.ErrNewer) || errors.Is(err, errDraftRecord) && !f.core.Roster().Mended() {
 		return err
 	}
 	if r.mended {

@@ -50,7 +50,10 @@ const (
 	headerRoom            = 4 << 10 // what a record leaves free for all that precedes its batches
 )
 
-var errBadRecord = errors.New("not a record of this version")
+var (
+	errBadRecord   = errors.New("not a record of this version")
+	errDraftRecord = errors.New("a build between 0.2 and 0.3 wrote it, by other rules; keep to that build")
+)
 
 func (r *record) has(flag recordFlags) bool { return r.flags&flag != 0 }
 
@@ -85,8 +88,11 @@ func (r *record) appendHeader(dst []byte) []byte {
 // decode reuses r's memory. The batches alias src.
 func (r *record) decode(src []byte) error {
 	*r = record{batches: r.batches[:0]}
-	if len(src) > 0 && (src[0] == recordVersion+1 || src[0] == draftRecordVersion) {
+	if len(src) > 0 && src[0] == recordVersion+1 {
 		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
+	}
+	if len(src) > 0 && src[0] == draftRecordVersion {
+		return errDraftRecord
 	}
 	if len(src) < fixedHeader || src[0] != recordVersion && src[0] != unmendedRecordVersion {
 		return errBadRecord

@@ -21,6 +21,7 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -300,18 +301,41 @@ func TestACopyThatWasBeingDeletedIsGoneAfterARestart(t *testing.T) {
 
 func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
 	t.Parallel()
-	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 3 })[0]
-	newerRecord, draftRecord, newerBatch := encodeRecord(record{mended: true}), encodeRecord(record{mended: true}), batch.Probe("a")
+	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 2 })[0]
+	newerRecord, newerBatch := encodeRecord(record{mended: true}), batch.Probe("a")
 	newerRecord[0]++
-	draftRecord[0], newerBatch[0] = 3, 99
-	for shard, data := range [][]byte{newerRecord, encodeRecord(record{batches: [][]byte{newerBatch}}), draftRecord} {
-		_, err := n.cfg.Log.Append(t.Context(), Streams(3)[shard], data)
+	newerBatch[0] = 99
+	for shard, data := range [][]byte{newerRecord, encodeRecord(record{batches: [][]byte{newerBatch}})} {
+		_, err := n.cfg.Log.Append(t.Context(), Streams(2)[shard], data)
 		must(t, err)
 		eventually(t, "the replica says why it has stopped", func() bool {
 			return strings.Contains(n.store.Load().Status().Shards[shard].Error, "upgrade the older side")
 		})
 	}
 	wantUnavailable(t, n)
+}
+
+func TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt(t *testing.T) {
+	t.Parallel()
+	for _, version := range []int{format.Mended - 1, format.Mended} {
+		n := startCluster(t, 1, func(cfg *Config) { cfg.Shards, cfg.Format = 1, func() int { return version } })[0]
+		saved := n.save("before", 1)
+		draft := encodeRecord(record{batches: [][]byte{sample{"draft", saved[0].t}.encode()}})
+		draft[0] = draftRecordVersion
+		_, err := n.cfg.Log.Append(t.Context(), Streams(1)[0], draft)
+		must(t, err)
+		if version == format.Mended {
+			saved = append(saved, n.save("after", 1)...)
+			if got := n.samples(); len(got) != len(saved) {
+				t.Errorf("it has %v, want %v", got, saved)
+			}
+			continue
+		}
+		eventually(t, "the replica says why it has stopped", func() bool {
+			return strings.Contains(n.store.Load().Status().Shards[0].Error, "keep to that build")
+		})
+		wantUnavailable(t, n)
+	}
 }
 
 func TestShardOutlivesItsDiskFailing(t *testing.T) {

@@ -43,6 +43,7 @@ type Support struct {
 	Format int  `json:"format"`                 // the cluster's, as far as it knows
 	Newest int  `json:"newest_format"`          // that its build knows
 	Holds  bool `json:"holds_format,omitempty"` // its operator wants to be able to go back
+	Final  bool `json:"final_format,omitempty"` // see CheckFinal
 }
 
 // Agree returns the format that a server should be in. others must be all the other members.
@@ -70,6 +71,15 @@ func Check(known, theirs int, whose string) error {
 		return fmt.Errorf("%s has format %d, and this version of Vouch knows %d and %d; run a version that knows %[2]d", whose, theirs, known-1, known)
 	case theirs < known-1:
 		return fmt.Errorf("%s has format %d, and this version of Vouch knows %d and %d; upgrade one format at a time, first to %d", whose, theirs, known-1, known, theirs+1)
+	}
+	return nil
+}
+
+// CheckFinal fails if whose has Mended, or knows it, without saying that it is final. Builds from before the release gave that
+// number to other rules. Each kind stops at the other's records, so a log that both had written to would be of no use to either.
+func CheckFinal(theirs int, final bool, whose string) error {
+	if theirs == Mended && !final {
+		return fmt.Errorf("%s has a draft of format %d, from a build between 0.2 and 0.3 that this one cannot work with; keep to that build, or begin a new cluster", whose, Mended)
 	}
 	return nil
 }
