@@ -75,6 +75,33 @@ func TestAFirstZoomOutLeavesSummariesWithTheSeriesThatHaveEnded(t *testing.T) {
 	}
 }
 
+func TestAGapThatIsForgottenLiesBeyondTheHorizon(t *testing.T) {
+	const expr, day = `sum(count_over_time(x[1m]))`, 24 * 60 * minute
+	r := querytest.New(t, 1, epoch)
+	r.Limits.Keep = 24 * time.Hour
+	r.Advance(10 * time.Minute)
+	r.Push(querytest.Series(t, epoch, 30*time.Second, `x{instance="a"} 1+0x19 stale
+		x{instance="b"} 1+0x5 _x8 1+0x5 stale`)...)
+	check := func(when string) {
+		t.Helper()
+		answer, err := r.Ask(expr, querytest.At(epoch+5*minute), querytest.MinCoverage(0))
+		if err != nil {
+			t.Fatal(when, err)
+		} else if !answer.BeyondRetention && answer.Certificate.Producers.AbsentCount == 0 {
+			t.Errorf("%s, %v is clean", when, answer.Value)
+		}
+	}
+	r.Advance(time.Minute)
+	check("at first")
+	r.Jump(epoch + 3*day) // No file of samples is old yet, since none is newer.
+	r.Advance(5 * time.Minute)
+	check("after three days")
+	r.Limits.Keep = 15 * 24 * time.Hour
+	r.Restart()
+	r.Advance(time.Minute)
+	check("with a longer retention")
+}
+
 // Each day has twenty pods of its own, each a producer, and samples are kept for a day.
 func TestProducersThatHaveLeftMakeRoomForNewOnes(t *testing.T) {
 	const expr, day = `sum by (instance) (count_over_time(x[1m]))`, 24 * 60 * minute

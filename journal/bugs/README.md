@@ -75,6 +75,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
 - [A server whose clocks both stood still misled a collector that heard no other](a-frozen-server-misleads-a-collector.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
+- [An old outage became a clean dip, since its gap was forgotten before its samples](a-gap-was-forgotten-before-its-samples.md)
 - [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [After a crash, a plan full of hostile queries held up the servers and their dashboards](a-hostile-plan-slows-a-restart.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
@@ -129,6 +130,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A short last episode in a catch-up could lose the page of a long one before it](a-short-episode-hid-a-long-one.md)
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
 - [A sign-off just after a restart hid the scrape that the restart had missed](a-sign-off-hid-a-missed-scrape.md)
+- [A collector that had seen two clusters joined one as soon as the other was silent](a-silent-cluster-lost-the-roll-call.md)
 - [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,12 +40,13 @@ type allegiance struct {
 
 	mu sync.Mutex // guards the rest
 	home
-	obstacle error           // why nothing can be sent, or nil
-	foreign  map[string]bool // the servers whose last reply was that of another cluster
+	obstacle error             // why nothing can be sent, or nil
+	foreign  map[string]bool   // the servers whose last reply was that of another cluster
+	said     map[string]string // while no cluster is chosen, the last that each server has named
 }
 
 func newAllegiance(seeds []string) *allegiance {
-	a := &allegiance{home: home{Seeds: slices.Sorted(slices.Values(seeds))}, foreign: map[string]bool{}}
+	a := &allegiance{home: home{Seeds: slices.Sorted(slices.Values(seeds))}, foreign: map[string]bool{}, said: map[string]string{}}
 	if len(seeds) > 1 {
 		a.obstacle = errUnchosen
 	}
@@ -184,6 +186,12 @@ func (u *Uplink) choose(clusters map[string]string) (found bool) {
 	a := u.allegiance
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.Cluster == "" && len(clusters) > 0 { // A server that falls silent, or is starting, settles no disagreement.
+		for url, cluster := range clusters {
+			a.said[url] = cmp.Or(cluster, a.said[url])
+		}
+		clusters = a.said
+	}
 	servers, replaced := map[string][]string{}, 0
 	for _, url := range slices.Sorted(maps.Keys(clusters)) {
 		if cluster := clusters[url]; cluster != "" {

@@ -58,6 +58,7 @@ func TestACollectorKeepsToItsClusterUntilAnotherHasTakenItsPlace(t *testing.T) {
 		"XXX=X restart Y..= damage Y..=Y",
 		"XXX=X reseed Y..=Y",
 		"reseed XY.= XX.=X",
+		"reseed XY.= .Y.= X..= XX.=X",
 	} {
 		t.Run(story, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -18,6 +18,15 @@ const (
 // Horizon is the time before which retention may have dropped samples, or math.MinInt64.
 func (db *DB) Horizon() int64 { return db.horizon.Load() }
 
+// RaiseHorizon moves the horizon to at least t, and drops nothing.
+func (db *DB) RaiseHorizon(t int64) {
+	if t > db.Horizon() {
+		db.mu.Lock()
+		defer db.mu.Unlock()
+		db.horizon.Store(max(db.Horizon(), t))
+	}
+}
+
 // SetRetention replaces that of the Config.
 func (db *DB) SetRetention(age time.Duration, bytes int64) {
 	db.mu.Lock()

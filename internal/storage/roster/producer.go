@@ -180,11 +180,29 @@ func (r *Roster) tidy(p *Producer) {
 	r.expireUnexplained(p)
 	r.trimAway(p)
 	r.expireRefused(p)
-	expired := func(a *Absence) bool { return a.To < r.clock-r.limits.Keep.Milliseconds()-maxGap }
-	if r.limits.Keep > 0 && slices.ContainsFunc(p.absences, expired) {
+	r.expireAbsences(p)
+}
+
+// expireAbsences drops those that lie well beyond the retention. The samples around one can outlast it, since a file goes
+// only with its newest sample. So Horizon passes it first, and early enough for every server to hear of that.
+func (r *Roster) expireAbsences(p *Producer) {
+	if r.limits.Keep == 0 {
+		return
+	}
+	const notice = 3600_000
+	before := r.clock - r.limits.Keep.Milliseconds() - maxGap
+	for _, a := range p.absences {
+		if a.To < before+notice {
+			r.horizon = max(r.horizon, a.To+1)
+		}
+	}
+	if expired := func(a *Absence) bool { return a.To < before }; slices.ContainsFunc(p.absences, expired) {
 		r.setAbsences(p, slices.DeleteFunc(slices.Clone(p.absences), expired))
 	}
 }
+
+// Horizon is the time before which absences may have been dropped since the roster was opened, or zero. The raw store must keep it.
+func (r *Roster) Horizon() int64 { return r.horizon }
 
 // forget drops the series that have ended and are too old to get another sample without our noticing. A
 // producer with many labels loses them as soon as no cut or cached point can depend on them, and so does

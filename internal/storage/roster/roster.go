@@ -52,6 +52,7 @@ type Roster struct {
 	minutes      []revisedMinute             // see revisedminutes.go
 	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
 	doubtFloor   uint64                      // likewise of the last Doubt, which is no restore otherwise
+	horizon      int64                       // see Horizon
 	lost         losses                      // see lost.go
 	producers    []*Producer
 	shapes       shape.Pool

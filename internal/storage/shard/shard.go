@@ -27,6 +27,8 @@ type Raw interface {
 	Delete(matchers []*labels.Matcher, first, last int64, announce func([]labels.Labels)) error
 	// Horizon is the time before which retention may have dropped samples, and moves well before it does.
 	Horizon() int64
+	// RaiseHorizon moves it to at least t, and drops nothing.
+	RaiseHorizon(t int64)
 }
 
 // Limits are the limits that a shard applies.
@@ -103,6 +105,9 @@ func (s *Shard) Checkpoint() []byte { return s.roster.Checkpoint() }
 func (s *Shard) Begin(position uint64, logTime int64) {
 	if s.Publish() == nil {
 		s.roster.Begin(position, logTime)
+		if horizon := s.roster.Horizon(); horizon > 0 {
+			s.raw.store.RaiseHorizon(horizon)
+		}
 		s.unpublished = true
 		for _, b := range s.roster.Handovers() {
 			_, _, s.err = s.Admit(&b) // Its samples were acknowledged when they came.
