@@ -113,6 +113,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](a-request-that-hangs-names-its-host.md)
 - [A failure seemed to be over when its collector restarted](a-restart-ended-a-failure.md)
+- [A collector's restart erased the outage of a target whose timestamps are tracked](a-restart-erased-a-tracked-outage.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)

@@ -106,6 +106,9 @@ func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
 			r.endRefused(p, r.brief(p.name(sample.Series)), sample.T)
 		}
 		r.reachSample(in, sample)
+		if s.status == failing && sample.isMarker() && s.last != batch.Never { // The open absence begins no sooner than the newest sample.
+			r.noted.add(s.missing(Failing, sample.T), sample.Series)
+		}
 		s.last, p.through, in.news = sample.T, max(p.through, sample.T), true
 		return
 	}
