@@ -57,11 +57,9 @@ func TestAPushedTargetThatDatesItsSamplesIsNotNamed(t *testing.T) {
 			}
 		})
 		t.Run(fmt.Sprint(every, " s, measured as by a kubelet"), func(t *testing.T) {
-			var symptom error
 			if n := named(t, every, 10_000, true); n > 0 {
-				symptom = fmt.Errorf("%d answers of 20 name it", n)
+				t.Errorf("%d answers name it", n)
 			}
-			testkit.KnownIssue(t, "a-pushed-target-with-its-own-timestamps-is-named", symptom)
 		})
 	}
 }

@@ -182,12 +182,12 @@ func (t times) firstWait() int64 { return firstInterval + t.Overdue.Milliseconds
 // openAbsences are not kept, since they follow from the series. Those of refused series have an end, which may yet move.
 func (p *Producer) openAbsences(mended bool) (open absenceBuilder) {
 	for i := range p.series {
-		open.add(p.series[i].slowed(), int32(i))
+		open.add(p.slowedOf(int32(i)), int32(i))
 		switch s := &p.series[i]; s.status {
 		case delayed: // Progress says how far they have come, so that this need not change with each sample.
 			open.add(absenceSpan{Cause: Delayed, Span: batch.Span{From: batch.Never, To: batch.Forever}}, int32(i))
 		case overdue:
-			e := s.missing(Overdue, batch.Forever)
+			e := p.missingOf(int32(i), Overdue, batch.Forever)
 			e.imported = s.imported()
 			open.add(e, int32(i))
 		case failing:

@@ -249,7 +249,7 @@ func (r *Roster) LoseUntil(restored int64) {
 	for _, p := range r.producers {
 		for i := range p.series {
 			if s := &p.series[i]; s.status != ended {
-				e := s.missing(Gap, restored)
+				e := p.missingOf(int32(i), Gap, restored)
 				if !p.steady(s) {
 					// Its interval may be a pause, and says neither when a sample was due nor which makes that good.
 					e.From, e.interval, e.untimed = min(e.From, max(s.last, min(p.seal, r.clock))), 0, false

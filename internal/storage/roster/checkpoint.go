@@ -154,6 +154,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	putAbsences(e, p.unexplained, nil)
 	p.encodeAway(e)
 	p.encodeRhythms(e)
+	p.encodeCounts(e)
 }
 
 func (p *Producer) decodeDoubts(d *codec.Decoder) {
@@ -177,6 +178,7 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 	p.unexplained = readAbsences(d, nil, len(p.series))
 	p.decodeAway(d)
 	p.decodeRhythms(d)
+	p.decodeCounts(d)
 }
 
 var errDamaged = errors.New("the checkpoint is damaged")

@@ -64,6 +64,9 @@ type Intake struct {
 	standby    []Sample // the zeros of ups that follow another replica
 	marked     []Sample // the stale markers that the shard has added; see forgotten.go
 
+	hearings []hearing // by series, if it is from remote write; see scrapecount.go
+	original bool      // it has a new sample of the replica that is followed
+
 	resumed map[int32][]absenceSpan // what stamped series have missed, until their next samples
 }
 
@@ -112,7 +115,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 		}
 		return v
 	}
-	*in = Intake{Producer: p, batch: b, series: series, names: names, Samples: in.Samples[:0], ending: -1}
+	*in = Intake{Producer: p, batch: b, series: series, names: names, Samples: in.Samples[:0], hearings: in.hearings[:0], ending: -1}
 	p.recatalog = p.recatalog || p.state != Live && p.hasRecentRefusals()
 	if p.through == batch.Never {
 		r.hearUnsaved(p)
@@ -173,6 +176,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 		}
 	}
+	r.listen(in)
 	if b.HAReplica != 0 && !tooMany {
 		r.elect(in)
 	}
@@ -347,6 +351,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	}
 	r.reopen(in, failed)
 	r.explain(in, failed)
+	r.countHearings(in)
 	r.extendAll(in, isUp, 0)
 	r.clearMarkers(in, ups)
 	r.clearGaps(in)
@@ -392,7 +397,10 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	}
 	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
 	if s.last != batch.Never {
-		young := s.gaps[1] == 0
+		young, settled, noted := s.gaps[1] == 0, in.isSettled(sample.Series), r.noted
+		if settled { // Its timestamps are only learned from.
+			r.noted = nil
+		}
 		if r.mended() && b.Kind == batch.Push && !b.Imported && (s.status == ended || s.has(stale)) {
 			r.noteReturn(in, sample)
 		}
@@ -426,6 +434,12 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		case r.mended():
 			s.learnReturn(gap)
 		}
+		if settled {
+			r.noted = noted
+		}
+	}
+	if !in.isHeard(sample.Series) {
+		p.dropCount(sample.Series)
 	}
 	// A sample under its collector's seal has the target's own timestamp, and the next may well too.
 	if b.Kind != batch.Sequenced || sample.T <= in.stream.sealed {

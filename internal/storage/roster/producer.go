@@ -49,6 +49,7 @@ type Producer struct {
 	away            []awayTime     // see away.go
 	absences        []*Absence     // the closed ones; replaced, never changed
 	rhythms         []rhythm       // by series; nil until a pushed one has jittered
+	counts          []scrapeCount  // by series; nil until a pushed one has had timestamps of its own
 	haState
 	refused []refusedSeries // in order
 
@@ -247,6 +248,7 @@ func (r *Roster) forget(p *Producer) {
 	}
 	p.renumberAway(places)
 	p.renumberRhythms(places)
+	p.renumberCounts(places)
 	p.override = len(r.overrides) - 1
 	r.classify(p, p.names.List)
 	p.generation++

@@ -57,7 +57,7 @@ func (r *Roster) review(p *Producer, news bool) {
 		if s.status == ended || (s.status > delayed || s.has(stale|leftOut) || s.last+endAfter < p.through) && !v.awaits(int32(i)) {
 			continue
 		}
-		v.weigh(s)
+		v.weigh(int32(i))
 		switch usual := s.usual(0); {
 		case usual == 0 || s.status == overdue:
 		case usual < s.interval(): // That was a pause, and says nothing of how soon a new series is due.
@@ -118,7 +118,7 @@ func (v *review) awaits(i int32) bool {
 		if s.heardAt() > s.lastScrape()+maxDelay {
 			until = s.last + s.usual(0) + endAfter
 		}
-		v.noted.add(s.missing(Overdue, until), i)
+		v.noted.add(v.missingOf(i, Overdue, until), i)
 	case !s.has(unsealed|isUp) && v.collectorOf(s).sealed > s.last+max(CutLife.Milliseconds(), 2*s.interval()):
 		// A target that stamps its own samples gets no stale markers, and an older collector sends no notes.
 	default:
@@ -255,8 +255,9 @@ func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool)
 	return v.now < due+v.overdue*3/4, v.now > due+v.overdue
 }
 
-func (v *review) weigh(s *series) {
-	_, due := v.expect(s)
+func (v *review) weigh(i int32) {
+	s := &v.series[i]
+	_, due := v.expectOf(i)
 	timely, late := v.timeliness(s, due, v.state == Live)
 	v.timely = v.timely || timely
 	if s.status != overdue {
@@ -276,14 +277,14 @@ func (v *review) seal() {
 			p.lacking = p.lacking || s.status != expected && s.status != ended
 			continue
 		}
-		mark, due := p.expect(s)
+		mark, due := p.expectOf(int32(i))
 		_, late := v.timeliness(s, due, wasLive)
 		if !live {
 			late = v.behind(s)
 			if mark == batch.Never { // Its collector died before it had sealed anything, which is no fault of earlier steps.
 				mark = s.last
 			}
-		} else if ahead := s.slowed(); ahead.ahead { // It may yet be back at its former pace, and then nobody has named it for nothing.
+		} else if ahead := p.slowedOf(int32(i)); ahead.ahead { // It may yet be back at its former pace, and then nobody has named it for nothing.
 			if sooner := due - s.usual(0) + ahead.interval - v.overdue/10; v.now <= sooner+v.overdue {
 				mark, due = min(mark, ahead.From), min(due, sooner)
 			}
@@ -338,7 +339,7 @@ func (r *Roster) end(p *Producer, i int32, at int64) {
 	case s.status == failing:
 		r.noted.add(s.missing(Failing, at), i)
 	case s.status == overdue || p.state != Live:
-		r.noted.add(s.missing(Overdue, at), i)
+		r.noted.add(p.missingOf(i, Overdue, at), i)
 	}
 	p.setStatus(&p.series[i], ended)
 }

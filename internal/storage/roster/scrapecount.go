@@ -1,0 +1,363 @@
+package roster
+
+import (
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// A target may date its own samples, as cAdvisor does, and so irregularly that their gaps say nothing of losses. But a
+// Prometheus pushes a series once for each scrape, even if that only repeats its last sample. So such a series is
+// counted against the turns of its up. While it has been heard once for each, it lacks nothing, and is next due with the next.
+//
+// A count that is behind may be a backlog or a loss. That is named at once, and taken back if the count catches up.
+// Wherever the count says nothing, the series is judged by its timestamps like any other. So it goes on learning those.
+
+const (
+	// A scrapeCount that has shown trustedAfter irregular gaps to lack nothing names the turns that its series has missed.
+	trustedAfter, mostTrust = 2, 4
+	// strayFor is for how many turns a count says nothing once it has not fitted them. Its sender may be no scraper.
+	strayFor = 6
+	// mostUnsure is how many turns in a row may be counted for batches that have only repeats.
+	mostUnsure = 2
+	// usualLag is how long before its scrape a new sample is expected to be dated at most, as a collector also assumes.
+	usualLag = 30_000
+	// clockSlack is by how much earlier than that a sample that was lost may have been dated, if its target's clock is behind.
+	clockSlack = 5000
+	// repeatsBelow is the interval under which a kubelet's samples are repeated. Prometheus in agent mode drops those, so
+	// there a missed turn is a loss only if its sender is known to send them.
+	repeatsBelow = 19_000
+)
+
+// A scrapeCount counts the times that a pushed series is heard. One without an interval has not begun, and has only its repeats.
+type scrapeCount struct {
+	turn     int64 // the scrape that it was last heard for
+	since    int64 // while it is behind, the time up to which it lacks nothing
+	interval int32 // its up's
+	lag      int32 // how long before their turns its new samples have lately been dated, at most
+	delay    centis
+	behind   uint16 // the turns that had passed unheard when it was last heard
+	trust    uint8
+	strays   uint8 // the turns for which it has yet to fit
+	unsure   uint8 // those since its newest sample that were counted for what may have been a request sent again
+	repeats  uint8 // of its newest sample, until it begins
+	repeated bool  // it has come in a batch that had a repeat
+}
+
+// A hearing is what a batch has of one series.
+type hearing struct {
+	times   int32 // repeats included
+	older   bool  // one is from before the series' newest sample
+	newest  int64
+	settled bool // its count has judged the gaps before these samples
+}
+
+// listen comes before any of a batch's samples are dropped as repeats, or held for a replica.
+func (r *Roster) listen(in *Intake) {
+	if !r.mended() || !in.isRemoteWrite() {
+		return
+	}
+	p := in.Producer
+	in.hearings = append(in.hearings, make([]hearing, len(p.series))...)
+	for i := range in.Samples {
+		sample := &in.Samples[i]
+		if s, h := &p.series[sample.Series], &in.hearings[sample.Series]; s.last == batch.Never || s.replica == in.batch.HAReplica {
+			h.times, h.older, h.newest = h.times+1, h.older || sample.T < s.last, max(h.newest, sample.T)
+			in.original = in.original || sample.T > s.last
+		}
+	}
+}
+
+// countHearings comes after a batch's ups have extended their series, and before its other samples do.
+func (r *Roster) countHearings(in *Intake) {
+	p := in.Producer
+	var doubts absenceBuilder
+	repeated := false
+	for i, h := range in.hearings {
+		repeated = repeated || in.original && h.times > 0 && h.newest == p.series[i].last && !p.series[i].has(isUp)
+	}
+	withdrawn := map[int32]int64{} // by series, the beginning of the gap that it was named for while it was behind
+	for n := range in.hearings {
+		i, h := int32(n), &in.hearings[n]
+		if h.times == 0 {
+			continue
+		}
+		up := r.pacemaker(in, i)
+		s := &p.series[i]
+		if up == nil && (h.newest != s.last || s.has(isUp|stale) || !in.original) {
+			p.dropCount(i)
+			continue
+		}
+		p.counts = append(p.counts, make([]scrapeCount, len(p.series)-len(p.counts))...)
+		c := &p.counts[i]
+		if up == nil { // Its up may have yet to show its interval.
+			*c, p.recatalog = scrapeCount{repeats: min(c.repeats, mostUnsure) + 1}, p.recatalog || c.interval != 0
+			continue
+		}
+		was, waited := *c, p.countOf(i) != nil
+		doubt, stands := c.count(s, up, h, r.clock, in.original)
+		c.repeated = c.interval != 0 && (c.repeated || repeated)
+		if was.behind > 0 && !stands && similar(int64(was.interval), int64(c.interval)) {
+			withdrawn[i] = was.since
+		}
+		doubts.add(doubt, i)
+		in.reopened = in.reopened || *c != was
+		p.recatalog = p.recatalog || s.status == overdue || waited != (p.countOf(i) != nil)
+	}
+	if len(withdrawn) > 0 {
+		r.revisit(in, func(e absenceSpan) bool { return e.Cause == Gap && !e.merged }, func(e absenceSpan, i int32) absenceSpan {
+			if since, ok := withdrawn[i]; ok && e.From == since {
+				return absenceSpan{}
+			}
+			return e
+		})
+	}
+	for _, a := range doubts {
+		for i := range a.series.all {
+			r.noted.add(a.absenceSpan, i)
+		}
+	}
+}
+
+// pacemaker returns the up against whose turns a series is to be counted, or nil.
+func (r *Roster) pacemaker(in *Intake, i int32) *series {
+	p, h := in.Producer, &in.hearings[i]
+	s, counted := &p.series[i], int(i) < len(p.counts) && p.counts[i].interval != 0
+	if s.has(isUp|stale) || s.status > overdue || s.stream != 0 || s.imported() || !counted && (s.has(regular) || h.older || h.newest == s.last && s.gaps[0] != 0) {
+		return nil
+	}
+	own := r.targetsOf(in).of(i)
+	if len(own) != 1 {
+		return nil
+	}
+	up := &p.series[own[0]]
+	if !up.goesOn() || up.stream != 0 || up.replica != in.batch.HAReplica || up.scrapeInterval() < 2*oneRound || up.scrapeInterval() > maxInterval {
+		return nil
+	}
+	scraped := s.last != batch.Never && (up.dates(s.last) || h.newest > s.last && up.dates(h.newest-s.last+up.last))
+	if !counted && (scraped || up.dates(h.newest)) { // One odd sample does not show that its target dates them.
+		return nil
+	}
+	return up
+}
+
+// dates reports whether a time may be that of one of an up's scrapes. The newest is known to the millisecond.
+func (s *series) dates(at int64) bool {
+	const within = 50
+	interval, apart := s.scrapeInterval(), max(at-s.last, s.last-at)
+	return apart == 0 || apart > interval/2 && (apart+within)%interval <= 2*within
+}
+
+// latestTurn is that of the newest scrape whose samples can have arrived by a time. The sender's clock may be a little ahead.
+func (s *series) latestTurn(clock int64) int64 {
+	interval := s.scrapeInterval()
+	return s.turnBefore(clock + jitter(interval) - max(0, s.delay.millis()-interval*3/4))
+}
+
+// turnBefore is the last of an up's turns that is not after a time.
+func (s *series) turnBefore(at int64) int64 {
+	interval := s.scrapeInterval()
+	return at - ((at-s.last)%interval+interval)%interval
+}
+
+// begin takes a series' newest sample to be from the turn in which it arrived, unless its time shows that it was held up.
+func (c *scrapeCount) begin(s, up *series, now int64) {
+	interval := up.scrapeInterval()
+	turn, lag := now-interval, interval
+	if s.gaps[0] == 0 { // It may have been measured long before it was first scraped.
+		lag = max(lag, usualLag)
+	}
+	if s.last != batch.Never {
+		turn = min(up.latestTurn(s.heardAt()), up.turnBefore(s.last+lag+jitter(interval))) + int64(c.repeats)*interval
+	}
+	*c = scrapeCount{turn: turn, interval: int32(interval), lag: int32(min(interval, usualLag))}
+}
+
+// count takes a batch's hearing of a series. original says that the batch has some new sample, and so is not one that is sent again.
+// It returns the gap to be named, if any. That replaces the one for which the series was named while it was behind, unless that stands.
+func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original bool) (doubt absenceSpan, stands bool) {
+	interval, now, fresh := up.scrapeInterval(), max(up.latestTurn(clock), up.last), h.newest > s.last
+	if !similar(int64(c.interval), interval) {
+		c.begin(s, up, now)
+	}
+	c.interval = int32(interval)
+	behind := (now-c.turn+interval/2)/interval - int64(h.times)
+	switch {
+	case !fresh && now-s.last > int64(c.lag)+firstInterval, !original && behind == 0 && c.unsure == mostUnsure: // Its target may have stopped measuring.
+		*c = scrapeCount{}
+		return doubt, true
+	case !original:
+		if behind == 0 && c.behind == 0 && !h.older {
+			c.turn, c.unsure = now, c.unsure+1
+		}
+		return doubt, true
+	case behind < 0 && -behind <= int64(c.unsure): // They were sent again.
+		c.unsure, behind = c.unsure-uint8(-behind), 0
+	case behind > 0: // They may have been, and must not help it to catch up.
+		c.turn, c.unsure, behind = c.turn-int64(c.unsure)*interval, 0, behind+int64(c.unsure)
+	}
+	if c.behind == 0 {
+		c.since = c.beforeNext() - clockSlack
+	}
+	trusted := c.trusted()
+	switch {
+	case behind < 0 || h.older:
+		c.strays, behind, stands = strayFor, 0, true
+	case behind == 0:
+		h.settled = c.strays == 0 && c.unsure == 0
+		c.strays -= min(c.strays, 1)
+	default:
+		steady := behind == int64(c.behind)
+		if h.settled, stands = trusted && !steady, !trusted || steady || !fresh; !stands {
+			doubt = absenceSpan{Cause: Gap, Span: batch.Span{From: c.since, To: up.turnBefore(h.newest) + interval - jitter(interval)}, interval: interval}
+			doubt.To = max(doubt.To, h.newest-1)
+		}
+		if steady || h.newest > now-interval+jitter(interval) { // No backlog is left, so the turns are lost.
+			behind, c.trust = 0, c.trust-min(c.trust, 1)
+			if !trusted {
+				c.strays = strayFor
+			}
+		}
+	}
+	c.turn, c.behind = now-behind*interval, uint16(min(behind, 1<<15))
+	if behind == 0 {
+		c.delay = max(up.delay, centisOf(clock-now))
+	}
+	if fresh {
+		c.learn(s, up, h, h.settled && doubt.interval == 0)
+	}
+	return doubt, stands
+}
+
+// trusted reports whether the turns that the series misses are named, whatever its timestamps say.
+func (c *scrapeCount) trusted() bool {
+	return c.trust >= trustedAfter && c.strays == 0 && (c.repeated || c.interval >= repeatsBelow)
+}
+
+// learn takes a hearing with a new sample. whole says that nothing is missing before it.
+func (c *scrapeCount) learn(s, up *series, h *hearing, whole bool) {
+	interval, gap := int64(c.interval), h.newest-s.last
+	c.unsure = 0
+	switch onTurn := up.turnAt(h.newest); {
+	case onTurn && c.trust == 0 && up.turnAt(s.last): // Its scraper dates it after all.
+		*c = scrapeCount{}
+		return
+	case onTurn && up.turnAt(s.last):
+		c.trust--
+	case whole && !onTurn && s.gaps[0] != 0 && max(gap-int64(s.gaps[0]), int64(s.gaps[0])-gap) > jitter(interval):
+		c.trust = min(c.trust+1, mostTrust)
+	}
+	// The count has just been set by the clock. If the sample is too old for that, it is from a backlog, whose rest may be lost.
+	if lag := c.turn - h.newest - jitter(interval); c.behind == 0 && (!whole && lag > int64(c.lag) || s.last == batch.Never && lag > usualLag) {
+		c.strays = max(c.strays, 1)
+	}
+	if c.strays == strayFor { // What it has learned may be from a backlog.
+		c.lag = int32(min(interval, usualLag))
+	} else if c.behind == 0 {
+		c.lag = int32(min(max(c.turn-h.newest, int64(c.lag-c.lag/64), min(interval, usualLag)), maxGap))
+	}
+}
+
+// beforeNext returns a time before any that the series' next sample will have. It is in whole seconds from
+// a turn, so that series which are pushed together share their absences.
+func (c *scrapeCount) beforeNext() int64 {
+	interval := int64(c.interval)
+	return shortOf(c.turn-int64(c.unsure)*interval, interval) - (int64(c.lag)+999)/1000*1000
+}
+
+func (c *scrapeCount) due() int64 { return c.turn + int64(c.interval) + c.delay.millis() }
+
+// countOf returns nil unless a series is awaited by its up's turns. One that lags far would hold every answer back, so it is judged by its delay.
+func (p *Producer) countOf(i int32) *scrapeCount {
+	if int(i) >= len(p.counts) {
+		return nil
+	}
+	c, s := &p.counts[i], &p.series[i]
+	if c.interval == 0 || c.strays > 0 || c.lag > usualLag || s.has(stale) || !c.trusted() && c.behind > 0 || c.trust == 0 && s.has(regular) {
+		return nil
+	}
+	return c
+}
+
+// isSettled reports whether a series' count has judged the gap before its next sample. It knows nothing of what a marker means.
+func (in *Intake) isSettled(i int32) bool {
+	return in.isHeard(i) && in.hearings[i].settled && !in.Producer.series[i].has(stale)
+}
+
+// isHeard is false of a sample that comes from another sender or replica than the series' last, or from an import.
+func (in *Intake) isHeard(i int32) bool { return int(i) < len(in.hearings) && in.hearings[i].times > 0 }
+
+func (p *Producer) dropCount(i int32) {
+	if int(i) < len(p.counts) && p.counts[i] != (scrapeCount{}) {
+		p.counts[i], p.recatalog = scrapeCount{}, true
+	}
+}
+
+// expectOf is expect for a series that may be counted.
+func (p *Producer) expectOf(i int32) (mark, due int64) {
+	if c := p.countOf(i); c != nil {
+		return max(c.beforeNext(), p.series[i].last), c.due()
+	}
+	return p.expect(&p.series[i])
+}
+
+// missingOf is the same for missing.
+func (p *Producer) missingOf(i int32, cause Cause, to int64) absenceSpan {
+	e := p.series[i].missing(cause, to)
+	if c := p.countOf(i); c != nil {
+		e.From, e.interval, e.untimed = max(c.beforeNext(), p.series[i].last), int64(c.interval), false
+	}
+	return e
+}
+
+// slowedOf is the same for slowed.
+func (p *Producer) slowedOf(i int32) absenceSpan {
+	if p.countOf(i) != nil {
+		return absenceSpan{}
+	}
+	return p.series[i].slowed()
+}
+
+// renumberCounts follows the series to their new places, which are in the same order.
+func (p *Producer) renumberCounts(places []int32) {
+	var kept []scrapeCount
+	for i, c := range p.counts {
+		if places[i] >= 0 {
+			kept = append(kept, c)
+		}
+	}
+	p.counts = kept
+}
+
+func (p *Producer) encodeCounts(e *encoding.Encbuf) {
+	e.PutUvarint(len(p.counts))
+	for _, c := range p.counts {
+		e.PutUvarint(int(c.interval))
+		if c.interval == 0 {
+			e.PutByte(c.repeats)
+			continue
+		}
+		e.PutVarint64(p.through - c.turn)
+		e.PutVarint64(c.turn - c.since)
+		for _, n := range [...]int{int(c.lag), int(c.delay), int(c.behind)} {
+			e.PutUvarint(n)
+		}
+		e.B = append(e.B, c.trust, c.strays, c.unsure, bit(c.repeated))
+	}
+}
+
+func (p *Producer) decodeCounts(d *codec.Decoder) {
+	for range d.UpTo(uint64(len(p.series))) {
+		c := scrapeCount{interval: int32(d.UpTo(maxInterval))}
+		if c.interval == 0 {
+			c.repeats = d.Byte()
+		} else {
+			c.turn = p.through - d.Varint64()
+			c.since = c.turn - d.Varint64()
+			c.lag, c.delay, c.behind = int32(d.UpTo(maxGap)), centis(d.Uvarint()), uint16(d.Uvarint())
+			c.trust, c.strays, c.unsure, c.repeated = d.Byte(), d.Byte(), d.Byte(), d.Byte() != 0
+		}
+		p.counts = append(p.counts, c)
+	}
+}
