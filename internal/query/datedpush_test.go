@@ -223,15 +223,15 @@ func TestAKubeletThatIsPushedIsJudgedAlikeAfterACheckpoint(t *testing.T) {
 	}
 }
 
-// A countedTarget has an up that is scraped every 15 s, and an x that is pushed by another queue.
+// A countedTarget has an up, and an x that is pushed by another queue.
 type countedTarget struct {
 	*scene
-	turn int
+	every, turn int
 }
 
-// newCountedTarget returns one whose x has shown irregular gaps. It is at 180 s, and x is at 178 s.
-func newCountedTarget(t *testing.T) *countedTarget {
-	c := &countedTarget{scene: newScene(t)}
+// newCountedTarget returns one whose x has shown irregular gaps. It is at its twelfth turn, and x is 2 s older.
+func newCountedTarget(t *testing.T, every int) *countedTarget {
+	c := &countedTarget{scene: newScene(t), every: every}
 	for n := range 12 {
 		c.scrape(1)
 		c.deliver(1, c.turn-[]int{7, 2}[n%2])
@@ -240,7 +240,7 @@ func newCountedTarget(t *testing.T) *countedTarget {
 }
 
 func (c *countedTarget) scrape(up int) {
-	c.turn += 15
+	c.turn += c.every
 	c.pushAt(fmt.Sprint("up{instance='a',job='j'} ", up), c.turn)
 }
 
@@ -265,7 +265,7 @@ func (c *countedTarget) wantNamedAt(at int) {
 
 func TestWhatOnlyLooksLikeAHearingForEachScrapeHidesNothing(t *testing.T) {
 	t.Run("a request is sent again, and the next is lost", func(t *testing.T) {
-		c := newCountedTarget(t)
+		c := newCountedTarget(t, 15)
 		c.scrape(1)
 		c.deliver(1, 178)
 		c.scrape(1)
@@ -273,14 +273,49 @@ func TestWhatOnlyLooksLikeAHearingForEachScrapeHidesNothing(t *testing.T) {
 		c.wantNamedAt(194)
 	})
 	t.Run("a failed scrape is in a backlog", func(t *testing.T) {
-		c := newCountedTarget(t)
+		c := newCountedTarget(t, 15)
 		c.scrape(0)
 		c.scrape(1)
 		c.deliver(math.Float64frombits(value.StaleNaN), 195, 208)
 		c.wantNamedAt(200)
 	})
+	t.Run("its up has been held up, and so seems to be always late", func(t *testing.T) {
+		c := newCountedTarget(t, 30)
+		for turn := 390; turn <= 540; turn += 30 {
+			c.until(turn)
+			if turn >= 450 {
+				c.pushAt("up{instance='a',job='j'} 1", turn-60)
+			}
+			if turn != 480 && turn != 510 {
+				c.deliver(1, turn-2-turn%4)
+			}
+		}
+		c.wantNamedAt(508)
+	})
+	t.Run("the request after a backlog is lost", func(t *testing.T) {
+		c := newCountedTarget(t, 30)
+		for range 3 {
+			c.scrape(1)
+		}
+		c.deliver(1, 385, 419)
+		c.scrape(1)
+		c.deliver(1, 462)
+		c.wantNamedAt(440)
+	})
+	t.Run("an old request is sent again during a backlog", func(t *testing.T) {
+		c := newCountedTarget(t, 30)
+		for range 5 {
+			c.scrape(1)
+		}
+		c.deliver(1, 389)
+		c.deliver(1, 389)
+		c.deliver(1, 418, 447, 479)
+		c.scrape(1)
+		c.deliver(1, 538)
+		c.wantNamedAt(508)
+	})
 	t.Run("the target has stopped measuring", func(t *testing.T) {
-		c := newCountedTarget(t)
+		c := newCountedTarget(t, 15)
 		for range 10 {
 			c.until(c.turn + 15)
 			c.turn += 15
@@ -292,7 +327,7 @@ func TestWhatOnlyLooksLikeAHearingForEachScrapeHidesNothing(t *testing.T) {
 		c.wantNamedAt(c.turn)
 	})
 	t.Run("the series is not scraped, but pushed every 10 s", func(t *testing.T) {
-		c := &countedTarget{scene: newScene(t)}
+		c := &countedTarget{scene: newScene(t), every: 15}
 		for at := 1; at < 300; at++ {
 			c.until(at)
 			if at%15 == 0 {
@@ -305,9 +340,43 @@ func TestWhatOnlyLooksLikeAHearingForEachScrapeHidesNothing(t *testing.T) {
 	})
 }
 
+// comesTooLate delivers the sample of x for the next turn, and returns an error if a clean answer had covered its time.
+func (c *countedTarget) comesTooLate(at int) error {
+	c.until(c.turn + c.every - 1)
+	a, err := c.Ask(`sum(x)`, querytest.At(c.Now()))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.scrape(1)
+	c.deliver(1, at)
+	if w := int64(math.Round(a.Certificate.Watermark * 1000)); w >= fromStart(at) && a.Certificate.Producers.AbsentCount == 0 {
+		return fmt.Errorf("a clean answer went %d ms beyond the sample of %d s before that had come", w-fromStart(at), at)
+	}
+	return nil
+}
+
+func TestACountCertifiesNoMoreThanTheTimestampsOfATargetWhoseClockIsBehind(t *testing.T) {
+	c := newCountedTarget(t, 15)
+	for _, at := range []int{188, 197} {
+		c.scrape(1)
+		c.deliver(1, at)
+	}
+	if err := c.comesTooLate(207); err != nil {
+		t.Error(err)
+	}
+}
+
+// Its next sample is dated before the scrape that did not have it, and sooner than any has been.
+func TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon(t *testing.T) {
+	c := newCountedTarget(t, 15)
+	c.scrape(1)
+	c.deliver(1, 190)
+	testkit.KnownIssue(t, "a-pushed-target-with-its-own-timestamps-is-named", c.comesTooLate(193))
+}
+
 // Only a stale marker tells a container that has ended from a queue that has stalled, and by default Prometheus writes none for it.
 func TestAPushedContainerThatEndsWithoutAMarkerIsNotNamed(t *testing.T) {
-	c := newCountedTarget(t)
+	c := newCountedTarget(t, 15)
 	for range 4 {
 		c.scrape(1)
 	}

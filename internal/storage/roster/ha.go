@@ -247,9 +247,6 @@ func (e election) weighSurely(h heldSample) (due int64, _ need) {
 	case e.mended && own != 0 && shown == 0:
 		interval = s.interval()
 	}
-	if c := e.countOf(h.Series); c != nil {
-		return c.due(), neededWhenLate
-	}
 	return s.last + interval + s.delay.millis(), neededWhenLate
 }
 

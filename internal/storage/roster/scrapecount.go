@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"cmp"
+
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/wire/batch"
@@ -13,6 +15,9 @@ import (
 //
 // A count that is behind may be a backlog or a loss. That is named at once, and taken back if the count catches up.
 // Wherever the count says nothing, the series is judged by its timestamps like any other. So it goes on learning those.
+//
+// The other replica of a pair may have seen a measurement that the counted one did not, and that is saved if the timestamps
+// leave room for it. So a pair's count may hold the watermark back and name losses, but excuses nothing.
 
 const (
 	// A scrapeCount that has shown trustedAfter irregular gaps to lack nothing names the turns that its series has missed.
@@ -23,6 +28,8 @@ const (
 	mostUnsure = 2
 	// usualLag is how long before its scrape a new sample is expected to be dated at most, as a collector also assumes.
 	usualLag = 30_000
+	// longestHold is how far a count may keep the watermark behind. With the time until it is overdue, that is the default max_staleness.
+	longestHold = 50_000
 	// clockSlack is by how much earlier than that a sample that was lost may have been dated, if its target's clock is behind.
 	clockSlack = 5000
 	// repeatsBelow is the interval under which a kubelet's samples are repeated. Prometheus in agent mode drops those, so
@@ -95,7 +102,7 @@ func (r *Roster) countHearings(in *Intake) {
 			*c, p.recatalog = scrapeCount{repeats: min(c.repeats, mostUnsure) + 1}, p.recatalog || c.interval != 0
 			continue
 		}
-		was, waited := *c, p.countOf(i) != nil
+		was := *c
 		doubt, stands := c.count(s, up, h, r.clock, in.original)
 		c.repeated = c.interval != 0 && (c.repeated || repeated)
 		if was.behind > 0 && !stands && similar(int64(was.interval), int64(c.interval)) {
@@ -103,7 +110,7 @@ func (r *Roster) countHearings(in *Intake) {
 		}
 		doubts.add(doubt, i)
 		in.reopened = in.reopened || *c != was
-		p.recatalog = p.recatalog || s.status == overdue || waited != (p.countOf(i) != nil)
+		p.recatalog = p.recatalog || s.status == overdue || s.slowed().ahead
 	}
 	if len(withdrawn) > 0 {
 		r.revisit(in, func(e absenceSpan) bool { return e.Cause == Gap && !e.merged }, func(e absenceSpan, i int32) absenceSpan {
@@ -172,19 +179,24 @@ func (c *scrapeCount) begin(s, up *series, now int64) {
 		turn = min(up.latestTurn(s.heardAt()), up.turnBefore(s.last+lag+jitter(interval))) + int64(c.repeats)*interval
 	}
 	*c = scrapeCount{turn: turn, interval: int32(interval), lag: int32(min(interval, usualLag))}
+	if s.gaps[1] != 0 { // Its timestamps can judge it, and so this guess need not.
+		c.strays = 1
+	}
 }
 
 // count takes a batch's hearing of a series. original says that the batch has some new sample, and so is not one that is sent again.
 // It returns the gap to be named, if any. That replaces the one for which the series was named while it was behind, unless that stands.
 func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original bool) (doubt absenceSpan, stands bool) {
 	interval, now, fresh := up.scrapeInterval(), max(up.latestTurn(clock), up.last), h.newest > s.last
+	// An up that has been held up seems to come from a late sender. But no sample is scraped before it is dated, or after it has come.
+	now = max(now, min(up.turnBefore(h.newest-clockSlack)+interval, up.turnBefore(clock+jitter(interval))))
 	if !similar(int64(c.interval), interval) {
 		c.begin(s, up, now)
 	}
 	c.interval = int32(interval)
 	behind := (now-c.turn+interval/2)/interval - int64(h.times)
 	switch {
-	case !fresh && now-s.last > int64(c.lag)+firstInterval, !original && behind == 0 && c.unsure == mostUnsure: // Its target may have stopped measuring.
+	case !fresh && c.behind == 0 && now-s.last > int64(c.lag)+firstInterval, !original && behind == 0 && c.unsure == mostUnsure: // Its target may have stopped measuring.
 		*c = scrapeCount{}
 		return doubt, true
 	case !original:
@@ -209,11 +221,12 @@ func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original boo
 		c.strays -= min(c.strays, 1)
 	default:
 		steady := behind == int64(c.behind)
-		if h.settled, stands = trusted && !steady, !trusted || steady || !fresh; !stands {
+		// The lost turn may be any since it fell behind, so each new sample until then lengthens the gap.
+		if h.settled, stands = trusted && c.strays == 0 && !steady, !trusted || !fresh; !stands {
 			doubt = absenceSpan{Cause: Gap, Span: batch.Span{From: c.since, To: up.turnBefore(h.newest) + interval - jitter(interval)}, interval: interval}
 			doubt.To = max(doubt.To, h.newest-1)
 		}
-		if steady || h.newest > now-interval+jitter(interval) { // No backlog is left, so the turns are lost.
+		if fresh && (steady || h.newest > now-interval+jitter(interval)) || steady && !trusted { // No backlog is left, so the turns are lost.
 			behind, c.trust = 0, c.trust-min(c.trust, 1)
 			if !trusted {
 				c.strays = strayFor
@@ -227,12 +240,14 @@ func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original boo
 	if fresh {
 		c.learn(s, up, h, h.settled && doubt.interval == 0)
 	}
+	// Timestamps that lag far are from a backlog, or so irregular that answers cannot wait for them. Either way they are in doubt.
+	h.settled = h.settled && c.lag <= usualLag
 	return doubt, stands
 }
 
 // trusted reports whether the turns that the series misses are named, whatever its timestamps say.
 func (c *scrapeCount) trusted() bool {
-	return c.trust >= trustedAfter && c.strays == 0 && (c.repeated || c.interval >= repeatsBelow)
+	return c.trust >= trustedAfter && (c.repeated || c.interval >= repeatsBelow)
 }
 
 // learn takes a hearing with a new sample. whole says that nothing is missing before it.
@@ -249,7 +264,7 @@ func (c *scrapeCount) learn(s, up *series, h *hearing, whole bool) {
 		c.trust = min(c.trust+1, mostTrust)
 	}
 	// The count has just been set by the clock. If the sample is too old for that, it is from a backlog, whose rest may be lost.
-	if lag := c.turn - h.newest - jitter(interval); c.behind == 0 && (!whole && lag > int64(c.lag) || s.last == batch.Never && lag > usualLag) {
+	if lag := c.turn - h.newest; c.behind == 0 && (!whole && lag > min(int64(c.lag), interval-jitter(interval)) || s.last == batch.Never && lag > usualLag+jitter(interval)) {
 		c.strays = max(c.strays, 1)
 	}
 	if c.strays == strayFor { // What it has learned may be from a backlog.
@@ -276,13 +291,15 @@ func (p *Producer) countOf(i int32) *scrapeCount {
 	c, s := &p.counts[i], &p.series[i]
 	if c.interval == 0 || c.strays > 0 || c.lag > usualLag || s.has(stale) || !c.trusted() && c.behind > 0 || c.trust == 0 && s.has(regular) {
 		return nil
+	} else if mark, _ := p.expect(s); mark < c.due()-longestHold {
+		return nil
 	}
 	return c
 }
 
 // isSettled reports whether a series' count has judged the gap before its next sample. It knows nothing of what a marker means.
 func (in *Intake) isSettled(i int32) bool {
-	return in.isHeard(i) && in.hearings[i].settled && !in.Producer.series[i].has(stale)
+	return in.isHeard(i) && in.hearings[i].settled && in.batch.HAReplica == 0 && !in.Producer.series[i].has(stale)
 }
 
 // isHeard is false of a sample that comes from another sender or replica than the series' last, or from an import.
@@ -294,26 +311,32 @@ func (p *Producer) dropCount(i int32) {
 	}
 }
 
-// expectOf is expect for a series that may be counted.
+// expectOf is expect for a series that may be counted. A count cannot see that a target's clock is
+// behind, so it never makes a series complete for longer than its timestamps do.
 func (p *Producer) expectOf(i int32) (mark, due int64) {
+	s := &p.series[i]
+	mark, due = p.expect(s)
 	if c := p.countOf(i); c != nil {
-		return max(c.beforeNext(), p.series[i].last), c.due()
+		if s.replica == 0 {
+			due = c.due()
+		}
+		mark = min(mark, max(c.beforeNext(), s.last, due-longestHold))
 	}
-	return p.expect(&p.series[i])
+	return mark, due
 }
 
 // missingOf is the same for missing.
 func (p *Producer) missingOf(i int32, cause Cause, to int64) absenceSpan {
 	e := p.series[i].missing(cause, to)
 	if c := p.countOf(i); c != nil {
-		e.From, e.interval, e.untimed = max(c.beforeNext(), p.series[i].last), int64(c.interval), false
+		e.From, e.interval, e.untimed = min(e.From, max(c.beforeNext(), p.series[i].last)), min(cmp.Or(e.interval, maxInterval), int64(c.interval)), false
 	}
 	return e
 }
 
 // slowedOf is the same for slowed.
 func (p *Producer) slowedOf(i int32) absenceSpan {
-	if p.countOf(i) != nil {
+	if p.countOf(i) != nil && p.series[i].replica == 0 {
 		return absenceSpan{}
 	}
 	return p.series[i].slowed()
