@@ -306,7 +306,8 @@ func (a *archiving) nextBlock(ctx context.Context, rules *rule.Recordings, g eng
 	if err != nil {
 		return archive.Block{}, err
 	}
-	return a.blockOf(ctx, rules, c, archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step})
+	origin, _ := a.originOf(ctx, rules, g) // Without one the block is never replaced, which is better than losing it.
+	return a.blockOf(ctx, rules, c, archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step, Origin: origin})
 }
 
 // A ruleFailure is an error of the expression itself.

@@ -25,6 +25,7 @@ import (
 	"vouch/internal/wire/format"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
+	"vouch/tools/testkit"
 )
 
 const archiveMinute = 60_000
@@ -314,6 +315,51 @@ func TestSamplesThatComeForArchivedStepsGetIntoTheArchive(t *testing.T) {
 	if got := d.ledger.Archives["r"].Through(); a.revised != 0 || got != a.through {
 		t.Errorf("the archive ends at %d and not %d, and is revised from %d", got, a.through, a.revised)
 	}
+}
+
+// importAndRedo has an archive follow some samples for its fifth to tenth minute.
+func (d *desk) importAndRedo(series string) {
+	d.t.Helper()
+	a := &archiving{Ruler: d.Ruler, name: "r", revised: 1}
+	d.Push(querytest.Series(d.t, epoch+5*archiveMinute, time.Minute, series+` 42x5 stale`)...)
+	must(0, a.redo(d.t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
+}
+
+func TestOtherSamplesTakeNothingFromAnArchive(t *testing.T) {
+	for name, change := range map[string]func(*desk){
+		"all deleted":     func(d *desk) { d.Rig.Delete(`load`, batch.Span{From: 0, To: batch.Forever}) },
+		"a depot deleted": func(d *desk) { d.Rig.Delete(`load{depot="d2"}`, batch.Span{From: 0, To: batch.Forever}) },
+		"a time deleted": func(d *desk) {
+			d.Rig.Delete(`load`, batch.Span{From: epoch + 20*archiveMinute, To: epoch + 29*archiveMinute})
+		},
+		"renamed":  func(d *desk) { d.load("rules", retainedRule("1m", "sum by (depot) (weight)")) },
+		"rescaled": func(d *desk) { d.load("rules", retainedRule("1m", "8 * sum by (depot) (load)")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newArchiveDesk(t)
+			d.archiveAll()
+			ask := func() string { return outcome(d.Ask(`r`, minutes(2, 40, time.Minute))) }
+			want := ask()
+			change(d)
+			d.importAndRedo(`other{instance="imported"}`)
+			if got := ask(); got != want {
+				t.Errorf("the archive has\n%s\nand had\n%s", got, want)
+			}
+		})
+	}
+}
+
+func TestAnImportGetsIntoTheArchiveOfAnEditedRule(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	d.load("rules", retainedRule("1m", "sum by (depot) (load > -1)"))
+	d.importAndRedo(`load{instance="imported",depot="d9"}`)
+	var symptom error
+	if got := vectorOf(must(d.Ask(`r{depot="d9"}`, minutes(8, 8, 0)))); len(got) == 0 {
+		symptom = errors.New("the archive lacks the imported host")
+	}
+	testkit.KnownIssue(t, "an-import-after-an-edit-is-not-archived", symptom)
 }
 
 func TestALeapOfTheClockExpiresNoArchive(t *testing.T) {

@@ -3,7 +3,11 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/archive"
@@ -15,7 +19,8 @@ import (
 
 // A step is archived once it is older than --max-late. Samples may come for it all the same, by an import or after that limit
 // has been raised. Every server watches for those, and evaluates the blocks that they bear on again. The first to change a file wins.
-// What is to be done is noted in the ledger, so that it outlasts the servers that have seen it.
+// What is to be done is noted in the ledger, so that it outlasts the servers that have seen it. The watch goes by producers or by
+// minutes, and so finds more than has come for the rule. That must not cost a block whose rule or samples have gone since.
 
 // settleFor is how long such samples must have stopped coming, in milliseconds, so that an import is followed only once.
 const settleFor = 5000
@@ -72,7 +77,38 @@ func (a *archiving) reportRevisions(ctx context.Context) error {
 	return err
 }
 
-// redo evaluates the revised blocks again, as far as all their samples are still there. It commits a file at a time.
+// originOf tells what g's steps would be made of now.
+func (a *archiving) originOf(ctx context.Context, rules *rule.Recordings, g engine.Grid) (archive.Origin, error) {
+	text, _ := rules.Expand(a.selector()) // Edits are checked.
+	back, ahead, err := reachOf(text, g.End)
+	if err != nil {
+		return archive.Origin{}, err
+	}
+	expr, _ := engine.Parse(text) // It has just been.
+	counts := map[string]bool{}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if selector, ok := node.(*parser.VectorSelector); ok {
+			bare := parser.VectorSelector{Name: selector.Name, LabelMatchers: selector.LabelMatchers}
+			counts[fmt.Sprintf("sum(count_over_time(%s[%dms]))", &bare, g.End-g.Start+back+ahead)] = true
+		}
+		return nil
+	})
+	origin := archive.Origin{Rule: xxhash.Sum64String(text)}
+	for count := range counts {
+		c, err := a.record(ctx, rules, count, engine.Grid{Start: g.End + ahead, End: g.End + ahead})
+		if err != nil {
+			return archive.Origin{}, err
+		}
+		for _, s := range c.Series {
+			for _, p := range s.Floats {
+				origin.Inputs += int64(p.F)
+			}
+		}
+	}
+	return origin, nil
+}
+
+// redo evaluates the revised blocks again, as far as their rule and all their samples are still there. It commits a file at a time.
 func (a *archiving) redo(ctx context.Context, l *alert.Ledger, commit func(*alert.Addition) error) error {
 	rules := l.Rules().Recordings
 	first, _, err := a.final(rules)
@@ -80,13 +116,19 @@ func (a *archiving) redo(ctx context.Context, l *alert.Ledger, commit func(*aler
 		return err
 	}
 	again := func(b archive.Block) (archive.Block, error) {
-		if b.To < a.revised || b.From < first {
+		if b.To < a.revised || b.From < first || b.Origin == (archive.Origin{}) {
 			return b, nil
 		}
-		c, err := a.recordAnyway(ctx, rules, a.selector(), engine.Grid{Start: b.From, End: b.To, Step: b.Step})
+		g := engine.Grid{Start: b.From, End: b.To, Step: b.Step}
+		c, err := a.recordAnyway(ctx, rules, a.selector(), g)
 		if err != nil {
 			return b, err
 		}
+		origin, err := a.originOf(ctx, rules, g) // Afterwards, so that it shows a deletion that came meanwhile.
+		if err != nil || !origin.Covers(b.Origin) {
+			return b, err
+		}
+		b.Origin = origin
 		return a.blockOf(ctx, rules, c, b)
 	}
 	for _, old := range l.Archives[a.name].Blocks {

@@ -28,6 +28,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
 - [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
+- [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
 - [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
 - [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
@@ -168,6 +169,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An outage just after a reload was named late](an-outage-just-after-a-reload.md)
 - [An OTLP export that was overtaken made its sender pass for one that splits them](an-overtaken-export-passed-for-a-split-one.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
+- [An import of another metric erased the archived steps of a rule that had been edited, or whose samples had been deleted](an-unrelated-import-erased-an-archive.md)
 - [An upgrade of the chart that left out its rules removed them all](an-upgrade-of-the-chart-removed-every-rule.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)

@@ -8,4 +8,4 @@
 
 **Test.** `TestAnArchiveTakesInAnImportThatNoServerLivedToSee` in `internal/ruler`.
 
-**Cost.** Under 1 KiB in each checkpoint, and in each delta with a revision; both have a new version. The note names no producer. So a restart soon after an import of other series has the blocks of that time evaluated once more, by the rule as it is then. That already happened once an import's series had been forgotten.
+**Cost.** Under 1 KiB in each checkpoint, and in each delta with a revision; both have a new version. The note names no producer. So a restart soon after an import of other series has the blocks of that time evaluated once more. That already happened once an import's series had been forgotten.

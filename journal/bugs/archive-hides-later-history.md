@@ -8,4 +8,4 @@
 
 **Test.** `TestSamplesThatComeForArchivedStepsGetIntoTheArchive` in `internal/ruler`.
 
-**Cost.** Those blocks are evaluated by the rule as it then is. Replacing a file needs format 5.
+**Cost.** Those blocks were evaluated by the rule as it then was, [which erased archives](an-unrelated-import-erased-an-archive.md). Replacing a file needs format 5.
