@@ -61,6 +61,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
 - [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)
 - [One flipped bit in a collector's label file deleted its whole spool](a-damaged-label-file-cost-the-spool.md)
+- [A dark depot paged for the others' share of a total](a-dark-depot-raised-the-share-of-the-others.md)
 - [A dead host counted as complete in a join, once its partner there had ended](a-dead-host-was-complete-in-a-join.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
@@ -108,6 +109,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server whose clocks had both stood still took the time of its pause for now](a-paused-server-answered-for-the-past.md)
 - [A pusher that took a series over from a collector could keep the collector's interval](a-pusher-kept-its-collectors-interval.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
+- [A ratio of two recorded names never paged while hosts were missing](a-ratio-of-recorded-names-never-paged.md)
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)

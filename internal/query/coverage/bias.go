@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -48,6 +49,9 @@ type bias struct {
 	signed         bool // a value may be negative all the same
 	zeros          bool // it has the `up` of those who are missing
 	uses           []*use
+	grouping       []transform // from the labels of a series to those of its result
+	counts         bool        // a total is of how many series there are, so it does not fade with their windows
+	ofGroups       *bias       // a total has one term for each result of this, however many producers that has
 }
 
 // estimate marks a value that those present are taken to be typical for.
@@ -150,7 +154,9 @@ func (a *assessor) called(c *parser.Call) (b bias) {
 	name := c.Func.Name
 	b.signed = slices.Contains(signing, name)
 	for _, arg := range children(c) {
-		if m, ok := engine.Unwrap(arg).(*parser.MatrixSelector); ok {
+		if arg.Type() == parser.ValueTypeString {
+			continue
+		} else if m, ok := engine.Unwrap(arg).(*parser.MatrixSelector); ok {
 			of := a.ranged(name, m.VectorSelector.(*parser.VectorSelector))
 			b = b.with(of)
 			b.direction, b.total = b.direction|of.direction, of.total
@@ -160,9 +166,13 @@ func (a *assessor) called(c *parser.Call) (b bias) {
 		if name == "min_over_time" && slices.ContainsFunc(of.uses, a.gapped) { // The least may be among the steps that are left out.
 			of.direction |= high
 		}
-		switch main := arg.Type() != parser.ValueTypeScalar || name == "vector"; {
+		main := arg.Type() != parser.ValueTypeScalar || name == "vector"
+		if main {
+			b.grouping = of.grouping
+		}
+		switch {
 		case main && slices.Contains(rising, name):
-			b.total = of.total
+			b.total, b.counts, b.ofGroups = of.total, of.counts, of.ofGroups
 		case main && slices.Contains(proportional, name) && of.direction&high == 0:
 			of.direction = 0
 			of.estimate()
@@ -174,6 +184,10 @@ func (a *assessor) called(c *parser.Call) (b bias) {
 		b = b.with(of)
 		b.direction |= of.direction
 		b.signed = b.signed || of.signed && name != "abs"
+	}
+	if name == "label_replace" || name == "label_join" {
+		relabel, _ := upwardCall(c)
+		b.regroup(relabel)
 	}
 	if name == "clamp_min" && isNumber(c.Args[1], zero) {
 		b.signed = false
@@ -189,10 +203,19 @@ func (a *assessor) aggregated(n *parser.AggregateExpr) bias {
 	if n.Op == parser.COUNT || n.Op == parser.COUNT_VALUES || n.Op == parser.GROUP {
 		b.signed = false
 	}
+	operand := b
+	up, _ := upward(n, n.Expr)
+	b.regroup(up)
 	if _, own := project(!n.Without, n.Grouping...)(Pattern{{Name: a.producerLabel}}).find(a.producerLabel); own && !b.merged {
 		return b // Each result is one producer's.
 	}
 	b.merged, b.total = b.merged || merges(n), n.Op == parser.SUM || n.Op == parser.COUNT || n.Op == parser.COUNT_VALUES
+	if b.counts = n.Op != parser.SUM || operand.total && operand.counts; n.Op != parser.SUM || !operand.total {
+		b.ofGroups = nil
+		if operand.merged {
+			b.ofGroups = &operand
+		}
+	}
 	if !b.affected {
 		return b
 	}
@@ -226,16 +249,26 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 	if n.Op.IsSetOperator() {
 		return setOperation(n, l, r)
 	}
+	if b.grouping = joinedGrouping(n, l, r); !l.total {
+		b.counts, b.ofGroups = r.counts, r.ofGroups
+	}
 	if n.Op == parser.DIV && l.affected && r.zeros && !countsAll(n.RHS) { // A host leaves count(up == 1) at once, while its rate takes a window to fade.
 		r.direction |= low
 	}
 	// Two totals that lack the same producers keep their proportion.
-	cancel := func() bool {
-		return l.total && r.total && b.affected && !b.zeros && (l.direction|r.direction)&high == 0 && a.alike(l.uses, r.uses)
+	cancel := (n.Op.IsComparisonOperator() || n.Op == parser.DIV || n.Op == parser.SUB) &&
+		l.total && r.total && b.affected && !b.zeros && (l.direction|r.direction)&high == 0 && a.alike(l.uses, r.uses) && a.shrinkAlike(l, r)
+	if cancel && a.divided(l, r) {
+		cancel = false
+		for _, side := range []*bias{&l, &r} {
+			if a.restIsWhole(*side) {
+				side.direction = 0
+			}
+		}
 	}
 	switch gap := l.direction | r.direction.flipped(); {
 	case n.Op.IsComparisonOperator():
-		if cancel() {
+		if cancel {
 			gap = 0
 			b.estimate()
 		}
@@ -244,10 +277,10 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 			b.direction, b.total, b.signed = r.direction, r.total, r.signed
 		}
 		return compared(n, b, gap)
-	case n.Op == parser.DIV && cancel():
+	case n.Op == parser.DIV && cancel:
 		b.direction, b.total = 0, false
 		b.estimate()
-	case n.Op == parser.SUB && cancel(): // What is left is a total of its own.
+	case n.Op == parser.SUB && cancel: // What is left is a total of its own.
 		b.direction = low
 		b.estimate()
 	case n.Op == parser.DIV, n.Op == parser.SUB:
@@ -265,6 +298,15 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 		b.direction = either
 	}
 	return b
+}
+
+// shrinkAlike reports whether two totals lose the same share for each producer that they lack. A count loses
+// nothing while a rate fades, and one of jobs loses nothing for as long as each job has a producer.
+func (a *assessor) shrinkAlike(l, r bias) bool {
+	if l.counts != r.counts && slices.ContainsFunc(slices.Concat(l.uses, r.uses), func(u *use) bool { return a.stale(u) || a.gapped(u) }) {
+		return false
+	}
+	return (l.ofGroups == nil) == (r.ofGroups == nil) || !a.groupsOutlast(*cmp.Or(l.ofGroups, r.ofGroups))
 }
 
 // compared is the bias of a comparison whose left side, less its right, is off in that direction.

@@ -34,6 +34,8 @@ func TestWhatMissingProducersCanExplain(t *testing.T) {
 		}
 	}
 	const traffic, errors = `sum(rate(all[1m]))`, `sum(rate(all{code="500"}[1m]))`
+	share := func(by string) string { return `sum by (` + by + `) (rate(all[1m])) / on () group_left ` + traffic }
+	named := func(e string) string { return `label_replace(` + e + `, "__name__", "r", "", "")` }
 	// The trust in a result, on all samples or on those present, and then in the lack of one.
 	for expr, want := range map[string]string{
 		traffic + ` > 5`:                                "sure, unsure",
@@ -83,6 +85,23 @@ func TestWhatMissingProducersCanExplain(t *testing.T) {
 		traffic + ` / max(load) < 0.5`:                                  "unsure, unsure",
 		`sum(rate(queue[1m])) / sum(rate(all{depot="a"}[1m])) > 5`:      "unsure, sure",
 		`sum(rate(all{depot="b"}[1m])) / ` + traffic + ` > 0.5`:         "unsure, sure",
+
+		// Each result must be of the same producers on both sides, and a recorded name is a label_replace.
+		share("code") + ` > 0.5`:                          "estimated, estimated",
+		share("job") + ` > 0.5`:                           "estimated, estimated",
+		share("depot") + ` > 0.5`:                         "unsure, unsure",
+		share("depot") + ` < 0.5`:                         "unsure, unsure",
+		share("instance") + ` > 0.5`:                      "unsure, unsure",
+		share("instance") + ` < 0.5`:                      "sure of those present, unsure",
+		named(errors) + ` / ` + named(traffic) + ` > 0.1`: "estimated, estimated",
+		named(`sum by (depot) (rate(all[1m]))`) + ` > 0.5 * scalar(` + named(traffic) + `)`:                                          "unsure, unsure",
+		`sum by (depot, code) (rate(all[1m])) / ignoring (code) group_left sum by (depot) (rate(all[1m])) > 0.5`:                     "estimated, estimated",
+		`sum by (zone) (label_replace(rate(all[1m]), "zone", "z$1", "depot", "(.*)")) / scalar(` + traffic + `) > 0.5`:               "unsure, unsure",
+		`sum by (depot) (sum by (instance) (rate(all[1m])) * on (instance) group_left (depot) load) / scalar(` + traffic + `) > 0.5`: "unsure, unsure",
+		traffic + ` / count(count by (depot) (all)) < 5`:                                                                             "unsure, unsure",
+		traffic + ` / sum(max by (depot) (load)) < 5`:                                                                                "unsure, unsure",
+		traffic + ` / count(count by (instance) (all)) < 5`:                                                                          "estimated of those present, unsure",
+		traffic + ` / count(rate(all[1m])) < 5`:                                                                                      "estimated of those present, unsure",
 
 		traffic + ` > 5 and ` + traffic + ` < 9`:    "unsure, unsure",
 		traffic + ` > 9 or ` + traffic + ` < 5`:     "sure of those present, unsure",

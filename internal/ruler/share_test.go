@@ -1,0 +1,84 @@
+package ruler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// depots has 12 hosts in three depots, and asks of each second how many requests a host has served and failed, if its samples come.
+func depots(host func(i int, second int64) (served, failed int64, comes bool)) func(int64, func(string, ...any)) {
+	return func(second int64, say func(string, ...any)) {
+		for i := range 12 {
+			if served, failed, comes := host(i, second); comes {
+				say("up{%s} 1\nx{%[1]s,code='200'} %d\nx{%[1]s,code='500'} %[3]d\ncores{%[1]s} 4",
+					fmt.Sprintf("job='j',instance='h%d',depot='d%d'", i, i%3), served-failed, failed)
+			}
+		}
+	}
+}
+
+// All hosts are alike and steady, so every quotient is known, and only missing samples can take it 3% from that.
+func TestNoLackMovesAQuotientOfSteadyHosts(t *testing.T) {
+	t.Parallel()
+	type total struct {
+		expr  string
+		value float64
+	}
+	parts := []total{
+		{`sum by (depot) (rate(x[1m]))`, 40}, {`sum by (instance) (rate(x[1m]))`, 10}, {`sum by (job) (rate(x[1m]))`, 120},
+		{`sum without (instance, code) (rate(x[1m]))`, 40}, {`sum by (code) (rate(x{code="500"}[1m]))`, 12}, {`depot:x`, 40},
+		{`count by (depot) (cores)`, 4}, {`sum(rate(x[1m]))`, 120},
+	}
+	wholes := []total{
+		{`sum(rate(x[1m]))`, 120}, {`job:x`, 120}, {`count(count by (job) (x))`, 1}, {`count(count by (instance) (x))`, 12},
+		{`count(rate(x[1m]))`, 24}, {`sum(max by (job) (cores))`, 4}, {`sum(cores)`, 48},
+	}
+	for seed, dark := range []func(i int, second int64) bool{
+		func(i int, second int64) bool { return i%3 == 0 },
+		func(i int, second int64) bool { return i == 4 },
+		func(i int, second int64) bool { return i == 4 && second < 35 },
+		func(i int, second int64) bool { return i < 5 && second < 70 },
+		func(i int, second int64) bool { return second < 40 },
+	} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rules := []string{`record: 'depot:x', expr: 'sum by (depot) (rate(x[1m]))'`, `record: 'job:x', expr: 'sum by (job) (rate(x[1m]))'`}
+			var exprs []string
+			for _, part := range parts {
+				for _, whole := range wholes {
+					for op, factor := range map[string]float64{">": 1.03, "<": 0.97} {
+						form := []string{`%s / on () group_left %s %s %g`, `%s %[3]s %[4]g * scalar(%[2]s)`}[(len(exprs)/2+seed)%2]
+						expr := fmt.Sprintf(form, part.expr, whole.expr, op, factor*part.value/whole.value)
+						rules, exprs = append(rules, fmt.Sprintf("alert: 'R%d_', expr: '%s'", len(exprs), expr)), append(exprs, expr)
+					}
+				}
+			}
+			_, told := watchScript(t, 150, depots(func(i int, second int64) (_, _ int64, _ bool) {
+				return 10 * (second + 1000), second + 1000, second < 0 || !dark(i, second)
+			}), rules...)
+			for i, expr := range exprs {
+				if at := slices.IndexFunc(told, func(s string) bool { return strings.Contains(s, fmt.Sprintf("R%d_", i)) }); at >= 0 {
+					t.Errorf("%s: %s", expr, told[at])
+				}
+			}
+		})
+	}
+}
+
+func TestAShareStillPagesWhileADepotIsDark(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 120, depots(func(i int, second int64) (served, failed int64, comes bool) {
+		if i%3 == 1 { // This depot stops serving, and the last one fails all its requests.
+			second = min(second, 0)
+		}
+		return 10 * (second + 1000), 10 * max(second, 0), second < 0 || i%3 > 0
+	}),
+		`record: 'job:errors', expr: 'sum by (job) (rate(x{code="500"}[1m]))'`, `record: 'job:all', expr: 'sum by (job) (rate(x[1m]))'`,
+		`record: 'job:ratio', expr: 'job:errors / job:all'`,
+		`alert: Recorded, expr: 'job:errors / job:all > 0.3'`, `alert: Ratio, expr: 'job:ratio{job="j"} > 0.3'`, `alert: Scaled, expr: 'job:errors > 0.3 * job:all'`,
+		`alert: Code, expr: 'sum by (code) (rate(x{code="500"}[1m])) / ignoring (code) group_left sum(rate(x[1m])) > 0.3'`,
+		`alert: Starved, expr: 'sum by (depot) (rate(x[1m])) / on () group_left sum(rate(x[1m])) < 0.1'`)
+	wantTold(t, told, "firing Recorded at 45", "firing Ratio at 45", "firing Scaled at 45", "firing Code at 45", "firing Starved d1 at 60")
+}
