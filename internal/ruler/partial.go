@@ -28,8 +28,9 @@ type observation struct {
 	results     promql.Vector       // over all saved samples, the withheld groups too
 	withheld    []coverage.Withheld // the groups that lack too many producers
 	assessment  coverage.Assessment
-	present     promql.Vector // the results of assessment.Present, if they were needed
-	confirmed   bool          // and could be had
+	present     promql.Vector   // the results of assessment.Present, if they were needed
+	confirmed   bool            // and could be had
+	regardless  map[string]bool // the series, less their names, of the results of assessment.Regardless
 	certificate *certificate.Certificate
 	undecided   map[string]bool // the series that may or may not be results
 	// recovering says that the step is in time that was lost, or soon after. Most rules then hold something back
@@ -54,22 +55,48 @@ func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g eng
 			all[i].assessment = coverage.Assessment{Missing: answer.Assessment.Missing}
 		}
 	}
-	// The second query is seldom in the plan, so it is asked only for a result that could page.
-	if !slices.ContainsFunc(all, observation.needsPresent) {
-		return answer, all, nil
+	// The further queries are seldom in the plan, so they are asked only for a result that could page.
+	if slices.ContainsFunc(all, observation.needsRegardless) {
+		sure, err := e.askBeside(ctx, answer, answer.Assessment.Regardless, g, source)
+		if err != nil {
+			return answer, nil, err
+		} else if sure == nil {
+			return answer, all, nil
+		}
+		for i, at := range sure {
+			all[i].regardless = map[string]bool{}
+			for _, s := range at.results {
+				all[i].regardless[unnamed(s.Metric)] = true
+			}
+		}
 	}
-	second, err := e.ask(ctx, answer.Assessment.Present(), g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
-	if refused, ok := errors.AsType[*refusal.Error](err); ok && (source == certificate.Summary || !refused.Final) {
-		return answer, nil, err
-	} else if err == nil && second.Certificate.Watermark < min(answer.Certificate.Watermark, certificate.Seconds(g.End)) {
-		return answer, nil, refusal.New(refusal.Stale, "the producers that are present are not complete yet; the step will be tried again")
-	} else if err == nil { // Otherwise those results are held back.
-		for i, at := range observations(second, g) {
+	if slices.ContainsFunc(all, observation.needsPresent) {
+		present, err := e.askBeside(ctx, answer, answer.Assessment.Present(), g, source)
+		if err != nil {
+			return answer, nil, err
+		}
+		for i, at := range present {
 			all[i].present, all[i].confirmed = at.results, true
 		}
 	}
 	return answer, all, nil
 }
+
+// askBeside asks a further query about the steps of an answer. It returns nothing if that fails for good, and the results are then held back.
+func (e *evaluator) askBeside(ctx context.Context, answer *query.Answer, expr string, g engine.Grid, source certificate.Source) ([]observation, error) {
+	further, err := e.ask(ctx, expr, g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && (source == certificate.Summary || !refused.Final) {
+		return nil, err
+	} else if err != nil {
+		return nil, nil
+	} else if further.Certificate.Watermark < min(answer.Certificate.Watermark, certificate.Seconds(g.End)) {
+		return nil, refusal.New(refusal.Stale, "the producers that are present are not complete yet; the step will be tried again")
+	}
+	return observations(further, g), nil
+}
+
+// unnamed is the same for the series that an `or` takes for one.
+func unnamed(series labels.Labels) string { return string(engine.DropName(series).Bytes(nil)) }
 
 // askPatiently raises the bound on staleness for a rule that would otherwise wait for nobody, if that lets it see somebody.
 func (e *evaluator) askPatiently(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
@@ -158,10 +185,17 @@ func (at observation) shortfallOf(series labels.Labels) (s shortfall, withheld b
 	return s, withheld
 }
 
+func (at observation) needsRegardless() bool {
+	return at.assessment.Regardless != "" && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
+		_, withheld := at.shortfallOf(result.Metric)
+		return withheld
+	})
+}
+
 func (at observation) needsPresent() bool {
 	return at.assessment.Present != nil && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
 		s, withheld := at.shortfallOf(result.Metric)
-		return withheld && (!s.dark || at.assessment.OrElse)
+		return withheld && (!s.dark || at.assessment.OrElse) && !at.regardless[unnamed(result.Metric)]
 	})
 }
 
@@ -176,7 +210,9 @@ func (at observation) weigh(result promql.Sample) (_ promql.Sample, _ *alert.Par
 		return result, nil, !undecided
 	}
 	trust := at.assessment.True
-	if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && (!short.dark || at.assessment.OrElse) {
+	if at.regardless[unnamed(result.Metric)] {
+		trust = coverage.Sure
+	} else if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && (!short.dark || at.assessment.OrElse) {
 		result, trust = at.present[i], at.assessment.PresentTrue
 	}
 	taken = trust == coverage.Sure || trust == coverage.Estimated && !short.dark

@@ -179,3 +179,41 @@ func TestASenderThatTriesAgainSoonAfterOurOutageIsNotDead(t *testing.T) {
 	s.until(300, 5, hostUp)
 	wantTold(t, s.heard, "firing Dead edead at 220", "firing Dark e at 220")
 }
+
+// One host of four has no more samples from second 0 to 120, but for the zeros of failing scrapes.
+func TestUpPagesWhateverStandsBesideIt(t *testing.T) {
+	t.Parallel()
+	for how, from := range map[string]int{"dead": 30, "failing": 0} {
+		for _, expr := range []string{
+			`up == 0 or pg_up == 0`, `pg_up == 0 or up == 0`, `up == 0 or avg(pg_up) < 0.1`,
+			`up == 0 or sum(rate(bad[1m])) / sum(rate(all[1m])) > 0.5`, `recorded`,
+			`(pg_up == 0 or up == 0) and on () vector(1)`, `max by (instance) (pg_up == 0 or up == 0)`,
+			`(up == 0 or pg_up == 0) * on (instance) group_left (node) last_over_time(uname[1h])`,
+			`up * on (instance) group_left (node) last_over_time(uname[1h]) == 0`,
+			`last_over_time(uname[1h]) * on (instance) group_right (node) up < 1`,
+		} {
+			_, told := watchScript(t, 200, func(second int64, say func(string, ...any)) {
+				const text = "up{instance='h%d'} %d\npg_up{instance='h%[1]d'} %[3]v\nuname{instance='h%[1]d',node='n'} %[3]v\nbad{instance='h%[1]d'} %[3]v\nall{instance='h%[1]d'} %[4]v"
+				for i := range 4 {
+					if i > 0 || second < 0 || second >= 120 {
+						say(text, i, 1, 1, second+1000)
+					} else if how == "failing" && second == 0 {
+						say(text, i, 0, "stale", "stale")
+					} else if how == "failing" {
+						say("up{instance='h0'} 0")
+					}
+				}
+			}, `record: recorded, expr: 'pg_up == 0 or up == 0'`, `alert: Down, expr: '`+expr+`'`,
+				`alert: Low, expr: 'sum(rate(all[1m])) < 3.5 or sum(up) < 2'`, `alert: Filled, expr: '(sum(rate(all[1m])) or vector(0)) < 3.5'`)
+			if len(told) != 2 || told[0] != fmt.Sprint("firing Down h0 at ", from) || !strings.HasPrefix(told[1], "resolved Down h0") {
+				t.Errorf("%s, %s: told %q", how, expr, told)
+			}
+		}
+	}
+}
+
+func TestTooFewHostsPageBesideADropThatIsHeldBack(t *testing.T) {
+	t.Parallel()
+	_, told := watchPods(t, six("p", halfGone), 200, `alert: Few, expr: 'sum(rate(requests_total[1m])) < 10 or sum(up) < 6'`)
+	wantTold(t, told, "firing Few at 45")
+}

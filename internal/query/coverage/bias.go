@@ -210,7 +210,8 @@ func (a *assessor) aggregated(n *parser.AggregateExpr) bias {
 		return b // Each result is one producer's.
 	}
 	b.merged, b.total = b.merged || merges(n), n.Op == parser.SUM || n.Op == parser.COUNT || n.Op == parser.COUNT_VALUES
-	if b.counts = n.Op != parser.SUM || operand.total && operand.counts; n.Op != parser.SUM || !operand.total {
+	b.counts = n.Op != parser.SUM || operand.total && operand.counts
+	if n.Op != parser.SUM || !operand.total {
 		b.ofGroups = nil
 		if operand.merged {
 			b.ofGroups = &operand
@@ -249,11 +250,15 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 	if n.Op.IsSetOperator() {
 		return setOperation(n, l, r)
 	}
-	if b.grouping = joinedGrouping(n, l, r); !l.total {
+	b.grouping = joinedGrouping(n, l, r)
+	if !l.total {
 		b.counts, b.ofGroups = r.counts, r.ofGroups
 	}
 	if n.Op == parser.DIV && l.affected && r.zeros && !countsAll(n.RHS) { // A host leaves count(up == 1) at once, while its rate takes a window to fade.
 		r.direction |= low
+	}
+	if info := labelling(n, &l, &r); info != nil { // It is 1 however stale it is, but it may be gone.
+		info.direction, b.lacking = 0, Unsure
 	}
 	// Two totals that lack the same producers keep their proportion.
 	cancel := (n.Op.IsComparisonOperator() || n.Op == parser.DIV || n.Op == parser.SUB) &&
@@ -298,6 +303,21 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 		b.direction = either
 	}
 	return b
+}
+
+// labelling returns the side that is there only for its labels in `up * on (instance) group_left (nodename) uname`, if some of it is missing.
+// Other metrics are confirmed over the hosts that are there, but with `up` those that are not are the question.
+func labelling(n *parser.BinaryExpr, many, one *bias) *bias {
+	if n.Op != parser.MUL || n.VectorMatching == nil || len(n.VectorMatching.Include) == 0 {
+		return nil
+	} else if n.VectorMatching.Card == parser.CardOneToMany {
+		many, one = one, many
+	}
+	isOther := func(u *use) bool { return engine.MetricName(u.matchers) != "up" }
+	if len(many.uses) == 0 || slices.ContainsFunc(many.uses, isOther) || many.affected || !one.affected || one.total && one.merged {
+		return nil
+	}
+	return one
 }
 
 // shrinkAlike reports whether two totals lose the same share for each producer that they lack. A count loses

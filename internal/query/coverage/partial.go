@@ -37,6 +37,9 @@ type Assessment struct {
 	PresentTrue Trust
 	// OrElse says that Present may have a sure result even in a group that is dark, from the other side of an `or`.
 	OrElse bool
+	// Regardless, if not empty, is the query with only those alternatives of its `or`s that are sure with nobody left out.
+	// Present cannot stand in for it, since leaving a dead host out of `up == 0` drops the very zero that should page.
+	Regardless string
 	// Fades is how long the last samples of the missing producers go on bearing on the results that are trusted.
 	Fades int64
 }
@@ -74,6 +77,11 @@ func (a *assessor) assess(cache *Cache) Assessment {
 		return o
 	}
 	o.False = asItIs.lacking
+	if o.True != Sure && hasOr(a.expr) {
+		if expr := a.regardless(a.expr); expr != nil {
+			o.Regardless = expr.String()
+		}
+	}
 	if o.True != Unsure {
 		for _, u := range a.uses {
 			if len(u.lacks) > 0 {
@@ -243,7 +251,50 @@ func (a *assessor) decidable(e parser.Expr) parser.Expr {
 		}
 		return e
 	}
-	switch left, right := a.decidable(b.LHS), a.decidable(b.RHS); {
+	return eitherOf(b, a.decidable(b.LHS), a.decidable(b.RHS))
+}
+
+// regardless keeps the alternatives that are sure by the zeros of `up`, or because they lack nobody. It returns nil if there are none.
+// It looks under no comparison, where it would matter which alternative has given the value.
+func (a *assessor) regardless(e parser.Expr) parser.Expr {
+	if b := a.bias(e); b.there == Sure && (b.zeros || !b.affected) {
+		return e
+	}
+	var operand *parser.Expr // in a copy of e
+	switch n := engine.Unwrap(e).(type) {
+	case *parser.BinaryExpr:
+		c := *n
+		if n.Op == parser.LOR {
+			return eitherOf(n, a.regardless(n.LHS), a.regardless(n.RHS))
+		} else if !n.Op.IsComparisonOperator() && hasLabels(n.LHS) {
+			e, operand = &parser.ParenExpr{Expr: &c}, &c.LHS
+		}
+	case *parser.AggregateExpr:
+		if merges(n) && !isCountValues(n) {
+			c := *n
+			e, operand = &c, &c.Expr
+		}
+	case *parser.Call:
+		if n.Func.Name == "label_replace" || n.Func.Name == "label_join" {
+			c := *n
+			c.Args = slices.Clone(c.Args)
+			e, operand = &c, &c.Args[0]
+		}
+	}
+	if operand == nil || !hasOr(*operand) {
+		return nil
+	}
+	kept := a.regardless(*operand)
+	*operand = &parser.ParenExpr{Expr: kept}
+	if kept == nil || a.bias(e).there != Sure {
+		return nil
+	}
+	return e
+}
+
+// eitherOf returns an `or` with other sides, which may be nil.
+func eitherOf(b *parser.BinaryExpr, left, right parser.Expr) parser.Expr {
+	switch {
 	case left == nil:
 		return right
 	case right == nil:
