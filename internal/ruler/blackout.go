@@ -49,11 +49,7 @@ func (b *blackout) post(ctx context.Context, client *http.Client, req *http.Requ
 		b.ongoing, b.standIns = true, standIns
 	}
 	if b.ongoing {
-		empty := req.Clone(ctx)
-		empty.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("[]")), nil }
-		empty.Body, _ = empty.GetBody()
-		empty.ContentLength = int64(len("[]"))
-		resp, err := doOrReset(ctx, client, empty)
+		resp, err := doOrReset(ctx, client, withoutAlerts(req))
 		if err != nil {
 			b.lostAt = time.Now()
 			return nil, err
@@ -70,6 +66,14 @@ func (b *blackout) post(ctx context.Context, client *http.Client, req *http.Requ
 		b.ongoing, b.lostAt = true, time.Now()
 	}
 	return resp, err
+}
+
+func withoutAlerts(req *http.Request) *http.Request {
+	empty := req.Clone(req.Context())
+	empty.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("[]")), nil }
+	empty.Body, _ = empty.GetBody()
+	empty.ContentLength = int64(len("[]"))
+	return empty
 }
 
 // doOrReset keeps the kernel from delivering a post that has been given up, which it would try for minutes.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -190,4 +191,44 @@ func TestAPostThatIsHeldUpBrieflyIsNotTheLastWord(t *testing.T) {
 		time.Sleep(retryEvery + time.Second)
 		testkit.KnownIssue(t, "a-stand-ins-last-post-comes-late", differs([]string{last.Load().(string)}, "resolved"))
 	})
+}
+
+func TestOnlyAnAlertmanagersAnswerCountsAsADelivery(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer    func(r *http.Request, body string) int
+		delivered bool
+	}{
+		"an invalid alert": {func(_ *http.Request, body string) int {
+			if body == "[]" {
+				return http.StatusOK
+			}
+			return http.StatusBadRequest
+		}, true},
+		"a port that wants TLS": {func(*http.Request, string) int { return http.StatusBadRequest }, false},
+		"a redirect that drops the alerts": {func(r *http.Request, _ string) int {
+			if r.URL.Path == "/moved" {
+				return http.StatusOK
+			}
+			return http.StatusMovedPermanently
+		}, false},
+		"a redirect that keeps them": {func(r *http.Request, _ string) int {
+			if r.URL.Path == "/moved" {
+				return http.StatusOK
+			}
+			return http.StatusPermanentRedirect
+		}, true},
+	} {
+		client := &http.Client{Transport: transportFunc(func(r *http.Request) (*http.Response, error) {
+			var body []byte
+			if r.Body != nil {
+				body = must(io.ReadAll(r.Body))
+			}
+			return &http.Response{StatusCode: c.answer(r, string(body)), Header: http.Header{"Location": {"/moved"}}, Body: http.NoBody, Request: r}, nil
+		})}
+		s := &sender{undelivered: new(sync.Map)}
+		must(s.do(t.Context(), client, must(http.NewRequest(http.MethodPost, "http://nobody", strings.NewReader("[{}]"))))).Body.Close()
+		if _, noted := s.undelivered.Load("http://nobody"); noted == c.delivered || s.failed.Load() == c.delivered {
+			t.Errorf("%s: a failure is noted: %t", name, noted)
+		}
+	}
 }

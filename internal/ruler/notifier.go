@@ -111,15 +111,38 @@ func (s *sender) do(ctx context.Context, client *http.Client, req *http.Request)
 	b, _ := s.blackouts.LoadOrStore(way{client, req.URL.String()}, new(blackout))
 	resp, err := b.(*blackout).post(ctx, client, req, s.standIns.Load())
 	failure := err
-	// A 400 says that some alert is invalid. Alertmanager has taken the rest, and no other server would fare better.
-	if err == nil && resp.StatusCode/100 != 2 && resp.StatusCode != http.StatusBadRequest {
-		failure = fmt.Errorf("%s answers %s", req.URL.Host, resp.Status)
+	if err == nil && resp.StatusCode == http.StatusBadRequest {
+		failure = checkWay(ctx, client, req)
+	} else if err == nil {
+		failure = checkReply(req, resp)
 	}
 	s.note(req.URL.Redacted(), failure)
 	if failure != nil {
 		s.failed.Store(true)
 	}
 	return resp, err
+}
+
+// checkWay finds out who has answered a post with a 400. If Alertmanager did, some alert is invalid, it has taken the rest, and
+// no other server would fare better. But a proxy or a port that wants TLS says 400 too, and says it also to a post with no alerts.
+func checkWay(ctx context.Context, client *http.Client, req *http.Request) error {
+	resp, err := doOrReset(ctx, client, withoutAlerts(req))
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	return checkReply(req, resp)
+}
+
+// checkReply fails unless a post has been taken.
+func checkReply(req *http.Request, resp *http.Response) error {
+	switch {
+	case resp.StatusCode/100 != 2:
+		return fmt.Errorf("%s answers %s", req.URL.Host, resp.Status)
+	case resp.Request != nil && resp.Request.Method != req.Method: // After most redirects, the client merely reads the page.
+		return fmt.Errorf("%s redirects to %s, which loses the alerts; give that address instead", req.URL.Host, resp.Request.URL.Redacted())
+	}
+	return nil
 }
 
 // note takes the outcome of an attempt to reach one Alertmanager.

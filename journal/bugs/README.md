@@ -174,6 +174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
 - [An import of another metric erased the archived steps of a rule that had been edited, or whose samples had been deleted](an-unrelated-import-erased-an-archive.md)
 - [An upgrade of the chart that left out its rules removed them all](an-upgrade-of-the-chart-removed-every-rule.md)
+- [Any 400 counted as a delivery, so one server with a wrong scheme muted every page](any-400-counted-as-a-delivery.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
 - [History that came after its steps were archived never got into the archive](archive-hides-later-history.md)
