@@ -198,7 +198,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Budget: cfg.planBudget(len(s.members.all())), Format: s.Format, Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
 		WindowBytes:   cfg.Memory.Windows() / int64(cfg.shardsHeld(len(s.members.all()))),
-		RetentionFrom: cfg.originOf("retention"), RetentionBytesFrom: cfg.originOf("retention-bytes"),
+		RetentionFrom: cfg.originOf("retention"), RetentionBytesFrom: cfg.originOf("retention-bytes"), Joined: cfg.Joined != nil,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, Clock: s.clock, Logger: s.log,
 	})
 	if errors.Is(err, shardlog.ErrClosed) {

@@ -207,6 +207,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A deploy that changed an image tag, a chart or a zone was withheld, and paged](deploys-that-change-labels.md)
 - [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](disks-that-fail-together-said-nothing.md)
+- [Once the last founder was drained, one joined server's flag shortened the retention for all](draining-the-last-founder-shortened-the-retention.md)
 - [A series whose samples had been dropped for room paged as absent](dropped-samples-paged-as-absent.md)
 - [The wait for a peer's echo slowed a server that was flooded, or had many rules](echoes-slowed-a-flooded-server.md)
 - [Changes of rules and queries that a rollback had lost were only logged](edits-that-a-rollback-lost-are-only-logged.md)

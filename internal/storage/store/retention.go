@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 // Deleting cannot be undone, and a server's own flags may be a default, a copy from the day it joined, or halfway through a
 // rolling restart. So only an operator's word to the whole cluster shortens the retention: every founder must have been given
 // the flag, and then the longest that any member was given counts. Until then a store keeps the longest that it knows of.
+// Once no founder is left, every member must have been given it.
 // That needs no file of its own. Each tick has its server's retention, so the log, the checkpoints and the backups all do.
 
 // An Origin says where a server has a flag's value from.
@@ -20,7 +22,7 @@ type Origin int
 const (
 	Given     Origin = iota // by an operator
 	Defaulted               // on a founder, which may have been started without it by mistake
-	Inherited               // on a server that joined, which goes along with the others
+	Inherited               // on a server that joined, which goes along with the founders
 )
 
 // retentionFlags are one server's. Zero is no limit.
@@ -29,10 +31,15 @@ type retentionFlags struct {
 	Bytes     int64         `json:"bytes"`
 	AgeFrom   Origin        `json:"age_from"`
 	BytesFrom Origin        `json:"bytes_from"`
+	Joined    bool          `json:"joined,omitempty"` // It is no founder.
 }
 
 func (c *Config) retentionFlags() *retentionFlags {
-	return &retentionFlags{c.Retention, c.RetentionBytes, c.RetentionFrom, c.RetentionBytesFrom}
+	return &retentionFlags{c.Retention, c.RetentionBytes, c.RetentionFrom, c.RetentionBytesFrom, c.Joined}
+}
+
+func hasFounder(members []*retentionFlags) bool {
+	return slices.ContainsFunc(members, func(m *retentionFlags) bool { return m != nil && !m.Joined })
 }
 
 // A retention is what a store has made of all that.
@@ -68,7 +75,7 @@ func (r *retention) saw(age time.Duration) {
 func (r *retention) decide(members []*retentionFlags) (age time.Duration, agreed bool) {
 	age, agreed = noLimitYet, true
 	for _, m := range members {
-		if m == nil || m.AgeFrom == Defaulted {
+		if m == nil || m.AgeFrom == Defaulted || m.AgeFrom == Inherited && !hasFounder(members) {
 			agreed = false
 		} else if m.AgeFrom == Given {
 			age = laxer(age, m.Age)
@@ -96,8 +103,10 @@ func (f *retentionFlags) bytesAmong(members []*retentionFlags) int64 {
 		}
 	}
 	switch {
-	case bytes != noLimitYet:
+	case bytes != noLimitYet && hasFounder(members):
 		return bytes
+	case bytes != noLimitYet: // What it has inherited stands for the founders' limit.
+		return laxer(bytes, f.Bytes)
 	case unheard:
 		return 0
 	}

@@ -12,7 +12,7 @@ const (
 
 func TestOnlyAnOperatorShortensTheRetention(t *testing.T) {
 	given := func(age time.Duration) *retentionFlags { return &retentionFlags{Age: age} }
-	forgot, joined := &retentionFlags{Age: oneDay, AgeFrom: Defaulted}, &retentionFlags{Age: time.Hour, AgeFrom: Inherited}
+	forgot, joined := &retentionFlags{Age: oneDay, AgeFrom: Defaulted}, &retentionFlags{Age: time.Hour, AgeFrom: Inherited, Joined: true}
 	f := func(name string, had, want time.Duration, members ...*retentionFlags) {
 		if got, _ := (&retention{age: had}).decide(members); got != want {
 			t.Errorf("%s: it went from %s to %s, want %s", name, had, got, want)
@@ -26,6 +26,20 @@ func TestOnlyAnOperatorShortensTheRetention(t *testing.T) {
 	f("raised on one", time.Hour, oneYear, joined, nil, given(oneYear))
 	f("raised to for ever", oneDay, 0, given(0), given(oneDay))
 	f("lowered on every founder", 0, oneDay, given(oneDay), given(oneDay), joined)
+	own := &retentionFlags{Age: oneDay, Joined: true}
+	f("one joined server's flag, once the founders are gone", oneYear, oneYear, own, joined, joined)
+	f("lowered on every server, once the founders are gone", oneYear, oneDay, own, own)
+	f("lowered on the last founder too", oneYear, oneDay, own, joined, given(oneDay))
+}
+
+func TestOneJoinedServersLimitOnSizeDoesNotLowerTheOthers(t *testing.T) {
+	small := &retentionFlags{Bytes: 5, Joined: true}
+	for inherited, want := range map[int64]int64{0: 0, 1: 5, 9: 9} {
+		joined := &retentionFlags{Bytes: inherited, BytesFrom: Inherited, Joined: true}
+		if got := joined.bytesAmong([]*retentionFlags{joined, small}); got != want {
+			t.Errorf("having inherited %d, its limit is %d, want %d", inherited, got, want)
+		}
+	}
 }
 
 func TestAServerThatJoinedGoesByTheFoundersLimitOnSize(t *testing.T) {

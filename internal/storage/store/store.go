@@ -72,6 +72,7 @@ type Config struct {
 	CheckpointEvery time.Duration // zero for two minutes
 
 	RetentionFrom, RetentionBytesFrom Origin
+	Joined                            bool // the server is no founder
 
 	Restore *backup.Backup // that the log follows on from, if any
 
