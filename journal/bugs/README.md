@@ -354,6 +354,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that restarted with old rule files took the cluster's rules back](restart-reverts-rules.md)
 - [A server that started without a majority told nobody](restarted-survivor-silent.md)
 - [A forgotten flag, a restore or a server that had joined earlier shortened the retention](retention-shortened-by-nobody.md)
+- [Of two sides that had each recovered, one was dropped with the samples that it had acknowledged](rival-recoveries-dropped-acknowledged-samples.md)
 - [A rolled-back volume, an emptied disk and a lagging third server forked the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)

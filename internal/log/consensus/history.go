@@ -151,7 +151,7 @@ func (n *Node) Rival() string {
 	for _, p := range n.peers {
 		theirs := p.clusterMetadata
 		if p.fresh() && theirs != nil && own.rivals(theirs) && slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Leading }) &&
-			n.progressOf(own.id(), own.shared(theirs)) == used && n.progressOf(theirs.id(), own.shared(theirs)) == used {
+			n.progressOf(own, theirs) == used && n.progressOf(theirs, own) == used {
 			return p.name
 		}
 	}
@@ -257,7 +257,7 @@ func (n *Node) yieldsTo(theirs *clusterMetadata) bool {
 	if !own.rivals(theirs) {
 		return n.isOutvoted(theirs)
 	}
-	ours, their := n.progressOf(own.id(), own.shared(theirs)), n.progressOf(theirs.id(), own.shared(theirs))
+	ours, their := n.progressOf(own, theirs), n.progressOf(theirs, own)
 	if ours == used && their == used && n.ticks%complainTicks == 2*joinTicks {
 		n.cfg.Logger.Error("a peer belongs to another history, and is ignored; empty the folders of those on the wrong one", "peer", theirs.Member)
 	}
@@ -268,30 +268,44 @@ func (n *Node) yieldsTo(theirs *clusterMetadata) bool {
 const (
 	announced = iota
 	seeded    // A survivor has begun a new group.
-	used      // Such a group has enough voters to take appends.
+	used      // Such a group has enough voters to take appends, or some group has entries that the rival has given up.
 )
 
-// progressOf says how far the members in a history have come with the steps after the first few.
-func (n *Node) progressOf(history uint64, few int) (progress int) {
+// progressOf says how far the members in a history have come since it parted from a rival.
+func (n *Node) progressOf(history, rival *clusterMetadata) (progress int) {
+	shared := history.shared(rival)
 	note := func(stream int, r Replica) {
-		if r.Generation > uint64(few) && len(r.Conf.Voters) > 0 {
+		if r.Generation > uint64(shared) && len(r.Conf.Voters) > 0 {
 			progress = max(progress, seeded)
 			if !n.isThin(stream, r.Conf) {
 				progress = used
 			}
 		}
+		if name := n.streams[stream]; r.Generation == history.generation(name) && rival.givesUp(name, r, shared) {
+			progress = used
+		}
 	}
 	for stream, own := range n.replicas {
-		if history == n.clusterMetadata.id() {
+		if history.id() == n.clusterMetadata.id() {
 			note(stream, own.describe())
 		}
 		for _, p := range n.peers {
-			if p.fresh() && p.history == history && stream < len(p.Replicas) {
+			if p.fresh() && p.history == history.id() && stream < len(p.Replicas) {
 				note(stream, p.Replicas[stream])
 			}
 		}
 	}
 	return progress
+}
+
+// givesUp reports whether the steps after the shared ones have forked a stream before the end of a rival's replica. In a partition,
+// each side forks the streams whose majority is on the other, where they go on taking entries though no new group may ever have.
+func (c *clusterMetadata) givesUp(stream string, r Replica, shared int) bool {
+	return slices.ContainsFunc(c.Steps[shared:], func(s step) bool {
+		f, forked := s.Forks[stream]
+		// An old group may have committed other entries than those that the survivor was not sure of.
+		return forked && (r.Last.Position > f.Last || r.Generation <= uint64(shared) && r.Position > f.Sure)
+	})
 }
 
 // isOutvoted reports whether most of this member's peers have gone over to a later history that is not descended from

@@ -505,6 +505,52 @@ func TestTwoRecoveriesThatBothWentOnKnowOfEachOther(t *testing.T) {
 	})
 }
 
+// Each side's new groups are too thin to take anything, but the group that it has kept goes on.
+func TestTwoRecoveriesThatEachKeptAStreamKnowOfEachOther(t *testing.T) {
+	for name, sides := range map[string]string{"with all its owners": "000111", "with most of them": "001110"} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 6, func(w *world, m []*member) {
+				side := func(each *member) byte { return sides[slices.Index(m, each)] }
+				w.Blocked = func(from, to *member) bool { return side(from) != side(to) }
+				w.run(5 * second)
+				keepers := []*member{m[0], m[3]} // By stream.
+				for _, keeper := range keepers {
+					var without []string
+					for _, other := range m {
+						if side(other) != side(keeper) {
+							without = append(without, other.String())
+						}
+					}
+					w.recover(keeper, without...)
+				}
+				w.run(10 * second)
+				var histories []consensus.History
+				for _, each := range m {
+					histories = append(histories, each.Node.History())
+				}
+				w.Blocked = nil
+				w.run(10 * second)
+				for i, each := range m {
+					if each.Node.History() != histories[i] || each.Node.Rival() == "" {
+						w.t.Fatalf("%s leaves its side, or takes that for the whole cluster", each)
+					}
+				}
+				// One that has none of the entries may go over, if it starts before it can hear of them.
+				w.stop(m...)
+				w.startInAnyOrder(m...)
+				w.run(20 * second)
+				for i, each := range m {
+					stream := i / 3
+					acked := w.known[histories[3*stream]].acked[stream]
+					if acked == 0 || side(each) == side(keepers[stream]) && !each.Node.Inherits(histories[i], streams[stream], acked) || each.Node.Rival() == "" {
+						w.t.Fatalf("after a restart, %s gives up what was acknowledged up to %d, or takes its side for the whole cluster", each, acked)
+					}
+				}
+			})
+		})
+	}
+}
+
 // One disk is bad at a time. The last has seen writes of a's that are from before a's own disk was replaced, and caught up.
 func TestAnOldDiskDoesNotCondemnOneThatHasLongCaughtUp(t *testing.T) {
 	for name, c := range map[string]struct {
