@@ -109,6 +109,9 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	case notifying && !s.cfg.Plain && since > resendEvery:
 		occurrences, s.resentAt = append(occurrences, activeOccurrences(s.ledger, now.Add(-resendEnded))...), now
 	}
+	if notifying {
+		occurrences = append(occurrences, stillFiring(s.ledger, occurrences)...)
+	}
 	unknownRules, mismatch := s.ledger.UnknownRules(now.UnixMilli()), s.ledger.Mismatch
 	s.mu.Unlock()
 
@@ -179,9 +182,28 @@ func activeOccurrences(l *alert.Ledger, since time.Time) (all []*alert.Occurrenc
 			all = append(all, e)
 		}
 	}
+	return append(all, firingOccurrences(l, func(labels.Labels) bool { return true })...)
+}
+
+// stillFiring returns the alerts that fire with the labels of one that has ended. To Alertmanager they are
+// the same alert, which must not resolve while any rule has it, as when a rule is moved to another file.
+func stillFiring(l *alert.Ledger, occurrences []*alert.Occurrence) []*alert.Occurrence {
+	ended := map[uint64]bool{} // By hash. A collision only has an alert sent once more.
+	for _, e := range occurrences {
+		if e.EndedAt != 0 {
+			ended[e.Labels.Hash()] = true
+		}
+	}
+	if len(ended) == 0 {
+		return nil
+	}
+	return firingOccurrences(l, func(of labels.Labels) bool { return ended[of.Hash()] })
+}
+
+func firingOccurrences(l *alert.Ledger, chosen func(labels.Labels) bool) (all []*alert.Occurrence) {
 	for id, s := range l.States {
 		for _, a := range s.Alerts {
-			if a.Pages() {
+			if a.Pages() && chosen(a.Labels) {
 				all = append(all, alert.OccurrenceOf(l.Rules().Alerting[id], a))
 			}
 		}

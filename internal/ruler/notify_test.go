@@ -131,3 +131,38 @@ func TestAlertsAreReadAtTheTimeAskedFor(t *testing.T) {
 		t.Errorf("at %d it gives %v", d.Now(), m)
 	}
 }
+
+func TestAnAlertIsNotResolvedWhileAnotherRuleFiresIt(t *testing.T) {
+	posted := make(chan []notifier.Alert, 100)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []notifier.Alert
+		must(0, json.NewDecoder(r.Body).Decode(&alerts))
+		posted <- alerts
+	}))
+	defer endpoint.Close()
+	d := newDesk(t, epoch)
+	d.cfg.Name, d.opened, d.alerting = "a", time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
+	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
+	defer s.sender.close()
+	expect := func(when string, resolved bool) {
+		t.Helper()
+		d.Advance(time.Second)
+		d.confirmed.Store(int64(time.Since(d.opened) + time.Hour))
+		s.round(t.Context(), time.UnixMilli(d.Now()))
+		if alerts := <-posted; len(alerts) != 1 || alerts[0].ResolvedAt(time.UnixMilli(d.Now())) != resolved {
+			t.Fatalf("%s, it posts %+v", when, alerts)
+		}
+	}
+	for _, file := range []string{"old", "new"} {
+		d.load(file, "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
+	}
+	d.Advance(15 * time.Second)
+	d.catchUp()
+	d.record(alert.Record{Server: "a"})
+	expect("with both rules", false)
+	for _, file := range []string{"old", "new"} {
+		d.load(file, "groups: []")
+		d.outbox = append(d.outbox, d.ledger.Ended...) // The desk has emptied it.
+		expect("without the "+file+" rule", file == "new")
+	}
+}

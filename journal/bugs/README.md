@@ -280,6 +280,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Two wrong clocks of five set the time after a reboot, and so muted every page](minority-of-clocks-set-the-time.md)
 - [The scrapes that were missed of a target whose clock runs fast went unnamed](missed-scrapes-of-a-target-that-is-ahead.md)
 - [After a founder had moved, no server could join](moved-founder-blocked-joins.md)
+- [Deleting a rule resolved an alert that another rule still fired](moving-a-rule-resolved-its-alert.md)
 - [The finished move paged for a host without a name](moving-pages-for-a-nameless-host.md)
 - [Deleting a rule dropped its archive, if a namesake had a shorter retention](namesake-drops-archive.md)
 - [Series that each lacked another label filled the memory](narrowing-labels-ate-memory.md)
