@@ -44,15 +44,20 @@ type filling struct {
 	selectors [][]*labels.Matcher
 	gaps      map[string][]batch.Span // by the labels' bytes
 	counters  map[string]bool         // those of them whose rate is asked for
+	ends      map[string]int64        // the series that only lack a stale marker, and its time
 	producers map[string]bool
 	ongoing   bool // some gap is not over
 	series    map[string]promql.Series
 	theirs    storage.Queryable // the saved samples of those producers alone
 }
 
+func emptyFilling(reads batch.Span) *filling {
+	return &filling{from: reads.From, reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
+}
+
 // newFilling finds the gaps in what an expression reads.
 func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
-	f := &filling{from: reads.From, reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
+	f := emptyFilling(reads)
 	completeness := a.excused()
 	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
 		s, ok := n.(*parser.VectorSelector)
@@ -90,7 +95,7 @@ func takesCounters(n parser.Node) bool {
 
 // cost estimates the samples that it has to read, at the usual interval.
 func (f *filling) cost() int64 {
-	return int64(len(f.gaps)) * min((f.reads.To-f.reads.From)/15_000, maxFilled)
+	return int64(len(f.gaps)+len(f.ends)) * min((f.reads.To-f.reads.From)/15_000, maxFilled)
 }
 
 // read gets the saved samples of the series that have gaps, and fills those.
@@ -118,12 +123,16 @@ func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel
 		for set.Next() {
 			l := set.At().Labels()
 			key := string(l.Bytes(nil))
-			if _, done := f.series[key]; done || f.gaps[key] == nil {
+			end, ends := f.ends[key]
+			if _, done := f.series[key]; done || f.gaps[key] == nil && !ends {
 				continue
 			}
 			saved, err := allSamples(set.At())
 			if err != nil {
 				return err
+			}
+			if ends {
+				saved = endAt(saved, end)
 			}
 			filled := carryOn(saved, f.counters[key], f.gaps[key], f.reads.To, room)
 			if len(filled) >= room {
@@ -253,7 +262,7 @@ func along(s, from, to promql.Sample, t int64) promql.Sample {
 func (f *filling) apply(expr parser.Expr, raw storage.Queryable) (parser.Expr, storage.Queryable) {
 	expr = engine.Clone(expr)
 	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
-		if s, ok := n.(*parser.VectorSelector); ok && coverage.AsksWhoIsThere(s, path) {
+		if s, ok := n.(*parser.VectorSelector); ok && len(f.gaps) > 0 && coverage.AsksWhoIsThere(s, path) {
 			s.LabelMatchers = append(slices.Clip(s.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, asSaved, ""))
 		}
 		return nil

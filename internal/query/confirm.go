@@ -52,25 +52,47 @@ func (a *attempt) confirm(ctx context.Context) error {
 	} else if hurried && !summarized { // It has just read all its raw samples, so that tells how long it takes to do so again.
 		hurried, within = false, confirmQuickly
 	}
-	results := samplesOf(a.answer.Value)
-	raising, ending := a.swayable(a.changes(results))
+	// again evaluates the rule with some samples made up. ok is false if that could not be done.
+	again := func(fill filler) (_ promql.Vector, exact, ok bool, _ error) {
+		if a.req.Source == certificate.Summary {
+			return nil, false, false, refusal.New(refusal.Unplanned, "only raw samples can show whether the missing producers explain the outcome")
+		}
+		soon, cancel := context.WithTimeout(ctx, within)
+		defer cancel()
+		began := time.Now()
+		results, over, err := a.resultsIfWhole(soon, fill, hurried)
+		if soon.Err() != nil && ctx.Err() == nil && within == confirmWithin {
+			a.query.confirmFrom.Store(a.Now() + confirmPause)
+		}
+		if hurried && time.Since(began) > confirmQuickly {
+			a.hurriedFrom.Store(a.Now() + confirmPause)
+		}
+		return results, over, err == nil && ctx.Err() == nil, ctx.Err()
+	}
+	results, fill := samplesOf(a.answer.Value), a.newFilling
+	raising, ending := a.changes(results)
 	if len(raising)+len(ending) == 0 {
 		return nil
-	} else if a.req.Source == certificate.Summary {
-		return refusal.New(refusal.Unplanned, "only raw samples can show whether the missing producers explain the outcome")
 	}
-	soon, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	began := time.Now()
-	whole, over, err := a.resultsIfWhole(soon, hurried)
-	if soon.Err() != nil && ctx.Err() == nil && within == confirmWithin {
-		a.query.confirmFrom.Store(a.Now() + confirmPause)
+	if e := a.endings(); len(e.at) > 0 { // Nothing is in doubt about those, so each change is decided as it would be with their markers.
+		marked, exact, ok, err := again(func(_ parser.Expr, reads batch.Span) *filling { return e.addTo(emptyFilling(reads)) })
+		if err != nil {
+			return err
+		} else if ok && exact {
+			results = slices.Concat(except(results, raising), except(marked, except(marked, slices.Concat(raising, ending))))
+			a.answer.Value = valueOf(results, a.grid)
+			raising, ending = a.changes(results)
+			fill = func(expr parser.Expr, reads batch.Span) *filling { return e.addTo(a.newFilling(expr, reads)) }
+		}
 	}
-	if hurried && time.Since(began) > confirmQuickly {
-		a.hurriedFrom.Store(a.Now() + confirmPause)
+	if a.req.Beside {
+		return nil
+	} else if raising, ending = a.swayable(raising, ending); len(raising)+len(ending) == 0 {
+		return nil
 	}
-	if err != nil || ctx.Err() != nil {
-		return ctx.Err()
+	whole, over, ok, err := again(fill)
+	if !ok {
+		return err
 	}
 	unfounded := except(raising, whole)
 	if over && len(unfounded) > 0 { // They are all back, and their samples bear that out. So no page is being held back.
@@ -172,16 +194,19 @@ func (a *attempt) swayable(raising, ending promql.Vector) (_, _ promql.Vector) {
 	return slices.DeleteFunc(raising, isWhole), slices.DeleteFunc(ending, isWhole)
 }
 
+// A filler says which samples are to be made up, of those that an expression reads.
+type filler func(expr parser.Expr, reads batch.Span) *filling
+
 // resultsIfWhole returns the results that there would be if the missing series had carried on, and whether those are
 // all back and the results exact.
-func (a *attempt) resultsIfWhole(ctx context.Context, hurried bool) (_ promql.Vector, over bool, _ error) {
+func (a *attempt) resultsIfWhole(ctx context.Context, fill filler, hurried bool) (_ promql.Vector, over bool, _ error) {
 	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
 	if err != nil {
 		return nil, false, err
 	}
 	from, to := engine.Span(expr, a.grid, a.req.Lookback)
 	reads := batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)}
-	f := a.newFilling(expr, reads)
+	f := fill(expr, reads)
 	if err := a.metered.Meter.Admit(ctx, f.cost()); err != nil {
 		return nil, false, err
 	}

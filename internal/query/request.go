@@ -29,6 +29,8 @@ type Request struct {
 	// Confirm asks, with Alerting, that Answer.Undecided have the changes to the rule's Alerts that missing samples explain.
 	Confirm bool
 	Alerts  []Alert
+	// Beside says that the expression is an Assessment's, which allows for the missing already. Confirm then only ends the series of replaced producers.
+	Beside bool
 	// Hurried says that other rules are waiting, so that it may confirm only from summaries, or if that is quick.
 	Hurried bool
 

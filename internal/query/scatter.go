@@ -24,10 +24,11 @@ const scatterCost = 1_000_000
 func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources, filling *filling) (parser.Value, annotations.Annotations, error) {
 	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
 	sifted, withheld := a.sifted()
-	if filling != nil { // Its steps are all whole.
-		expr, in.Raw = filling.apply(expr, in.Raw)
-	} else if sifted != nil {
+	if sifted != nil && (filling == nil || len(filling.gaps) == 0) { // With the gaps filled, all steps are whole.
 		expr, in.Placeholders = sifted, withheld
+	}
+	if filling != nil {
+		expr, in.Raw = filling.apply(expr, in.Raw)
 	}
 	if silent := a.silentTargets(); len(silent) > 0 {
 		expr, in.Raw = withoutZerosForPresence(expr), withZeros(in.Raw, silent)

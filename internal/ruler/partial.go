@@ -84,7 +84,9 @@ func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g eng
 
 // askBeside asks a further query about the steps of an answer. It returns nothing if that fails for good, and the results are then held back.
 func (e *evaluator) askBeside(ctx context.Context, answer *query.Answer, expr string, g engine.Grid, source certificate.Source) ([]observation, error) {
-	further, err := e.ask(ctx, expr, g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
+	req := e.request(expr, g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
+	req.Confirm, req.Beside, req.Hurried = true, true, e.hurried
+	further, err := e.engine.Query(ctx, req)
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && (source == certificate.Summary || !refused.Final) {
 		return nil, err
 	} else if err != nil {

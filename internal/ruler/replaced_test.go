@@ -47,3 +47,74 @@ func TestWhoPagesThoughAnotherHasJustStarted(t *testing.T) {
 		}
 	}
 }
+
+// deploy replaces ten pods, one every 5 s from second 0, and leaves no stale markers. Each new one starts some seconds after
+// the old one's last turn. Besides, there are three hosts, of which one may die at second -20.
+func deploy(after int64, hostDies bool, connections func(isNew bool, second int64) int) func(int64, func(string, ...any)) {
+	return func(second int64, say func(string, ...any)) {
+		send := func(who string, isNew bool) {
+			say("up{%s} 1\nconnections{%[1]s} %d\nlast_success{%[1]s} %[3]d\nserved{%[1]s} %[4]d",
+				who, connections(isNew, second), epoch/1000+300+second, 10*(second+1000))
+		}
+		for i := range int64(10) {
+			if second < 5*i {
+				send(fmt.Sprintf("job='shop',instance='old%d'", i), false)
+			}
+			if second >= 5*i+after {
+				send(fmt.Sprintf("job='shop',instance='new%d'", i), true)
+			}
+		}
+		for i := range 3 {
+			if i > 0 || !hostDies || second < -20 {
+				send(fmt.Sprintf("job='db',instance='db%d'", i), false)
+			}
+		}
+	}
+}
+
+func TestTheLastValuesOfReplacedPodsChangeNoAlert(t *testing.T) {
+	t.Parallel()
+	for _, after := range []int64{-5, 0, 10} {
+		for _, hostDies := range []bool{false, true} {
+			t.Run(fmt.Sprint(after, hostDies), func(t *testing.T) {
+				t.Parallel()
+				d, told := watchScript(t, 400, deploy(after, hostDies, func(bool, int64) int { return 100 }),
+					`alert: Many, expr: 'sum(connections) > 1600', for: 30s`,
+					`alert: Few, expr: 'sum(connections) < 1000'`,
+					`record: total, expr: 'sum(connections)'`, `alert: Recorded, expr: 'total > 1600'`,
+					`alert: Peak, expr: 'max_over_time(sum(connections)[2m:15s]) > 1600'`,
+					`alert: Replicas, expr: 'count(up{job="shop"}) > 13'`,
+					`alert: Stuck, expr: 'time() - last_success > 40', for: 30s`,
+					`alert: AnyStuck, expr: 'max(time() - last_success) > 40', for: 30s`,
+					`alert: Idle, expr: 'sum(rate(served[1m])) / count(up == 1) < 7', for: 30s`,
+					`alert: Always, expr: 'sum(connections) < 1600'`)
+				wantTold(t, told, "firing Always at -105")
+				if b := d.ledger.UnknownRules(d.Now()); b.Cause != "" && !hostDies {
+					t.Errorf("some rules are unknown: %+v", b)
+				}
+			})
+		}
+	}
+}
+
+func TestWhatTheNewPodsDoStillPagesDuringADeploy(t *testing.T) {
+	t.Parallel()
+	for _, hostDies := range []bool{false, true} {
+		_, told := watchScript(t, 120, deploy(0, hostDies, func(isNew bool, _ int64) int { return map[bool]int{false: 100, true: 200}[isNew] }),
+			`alert: Many, expr: 'sum(connections) > 1950', for: 30s`, `alert: Own, expr: 'connections{instance=~".*4"} > 150'`)
+		wantTold(t, told, "firing Own new4 at 35", "firing Many at 60")
+	}
+}
+
+// Each run of a job is a new pod, which reports once. No step comes between the one that fails and the next.
+func TestTheOneReportOfAReplacedPodStillPages(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 400, func(second int64, say func(string, ...any)) {
+		if (second+295)%20 == 0 {
+			say("failed{job='cron',instance='run%d'} %d", (second+295)/20, map[bool]int{true: 1}[second == 5])
+		}
+	}, `alert: Failed, expr: 'failed == 1', for: 1m`)
+	if len(told) == 0 {
+		t.Error("nobody was told")
+	}
+}

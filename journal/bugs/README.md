@@ -64,6 +64,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A dark depot paged for the others' share of a total](a-dark-depot-raised-the-share-of-the-others.md)
 - [A dead host counted as complete in a join, once its partner there had ended](a-dead-host-was-complete-in-a-join.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
+- [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
 - [A drain never ended if the server that was to take over left first](a-drain-lost-its-only-heir.md)
