@@ -7,6 +7,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
+- [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
@@ -154,6 +155,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector that started alone with a wrong clock dropped all that it had scraped](a-wrong-clock-at-the-start-cost-the-spool.md)
 - [A wrong clock at boot deleted the spool of the run before](a-wrong-clock-deleted-an-earlier-runs-spool.md)
 - [One start with a wrong flag, on a damaged `server.json`, had the right flag refused for good](a-wrong-flag-was-written-over-a-damaged-identity.md)
+- [A change that its client had given up took effect when a paused server woke](abandoned-changes-took-effect-late.md)
 - [A rule on the absence of `up` never fired](absent-up-never-pages.md)
 - [An alert that began and ended while rules caught up paged nobody](alert-within-a-catch-up.md)
 - [A CA file that was missing at the start silenced a server for good](alertmanager-ca-late.md)

@@ -92,7 +92,14 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
-	got := p.pass(r.Context(), q)
+	ctx := r.Context()
+	if !q.read {
+		if ctx, err = access.BeginChange(r); err != nil {
+			Refuse(w, http.StatusServiceUnavailable, fmt.Errorf("nothing was changed, as %w; send it again", err))
+			return
+		}
+	}
+	got := p.pass(ctx, q)
 	defer got.release()
 	_ = control.SetWriteDeadline(time.Now().Add(clientTimeout)) // The server lifts it after the reply.
 	switch {

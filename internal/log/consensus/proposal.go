@@ -7,7 +7,7 @@ type Kind uint8
 
 // The kinds of proposal.
 const (
-	Append   Kind = iota + 1 // Data becomes the next entry.
+	Append   Kind = iota + 1 // Data becomes the next entry, unless that is past a Position that is not zero.
 	AppendAt                 // Likewise, but only if that is at Position.
 	Trim                     // The entries before Position are dropped.
 )
@@ -30,7 +30,7 @@ type Outcome uint8
 // The outcomes.
 const (
 	Committed Outcome = iota
-	Conflict          // An AppendAt came too late.
+	Conflict          // It came too late for its Position.
 	Unknown           // The entries among which it may be have been trimmed.
 )
 
@@ -140,7 +140,7 @@ func (r *replica) take(member string, p Proposal) bool {
 		h.position = r.slot(index).position
 	case p.Kind == Trim:
 		h.position = min(h.position, p.Position)
-	case p.Kind == AppendAt && p.Position != h.position:
+	case p.Kind == AppendAt && p.Position != h.position, p.Kind == Append && p.Position != 0 && p.Position < h.position:
 		r.node.answer(member, Result{ID: p.ID, Outcome: Conflict})
 		return true
 	case !sure && r.Base.Position <= p.after: // It may be among damaged entries, which may yet be repaired.

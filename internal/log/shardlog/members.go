@@ -107,12 +107,12 @@ func (l *Log) change(ctx context.Context, edit func(*placement.Map) error) (plac
 		next.Version++
 		data, _ := json.Marshal(next) // Plain values cannot fail.
 		_, err := l.propose(ctx, consensus.PlacementStream, consensus.Proposal{Kind: consensus.AppendAt, Position: next.Version, Data: data})
-		for (err == nil || errors.Is(err, errConflict)) && l.Placement().Version == base.Version {
+		for (err == nil || errors.Is(err, ErrConflict)) && l.Placement().Version == base.Version {
 			if stop := l.pause(ctx, time.Millisecond); stop != nil {
 				err = stop
 			}
 		}
-		if !errors.Is(err, errConflict) {
+		if !errors.Is(err, ErrConflict) {
 			if err != nil {
 				err = fmt.Errorf("cannot change the placement; are most servers running? %w", err)
 			}

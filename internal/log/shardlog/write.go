@@ -6,17 +6,30 @@ import (
 	"fmt"
 
 	"vouch/internal/log/consensus"
+	"vouch/internal/wire/access"
 )
 
-var errConflict = errors.New("another entry came first")
+// ErrConflict means that the position for an entry was taken.
+var ErrConflict = errors.New("another entry came first")
 
 // Append adds an entry and returns its position once a majority has synced it. It retries through elections until
 // ctx ends, and never adds the entry twice. After an error the entry may or may not be in the log. It does not keep data.
 func (l *Log) Append(ctx context.Context, stream string, data []byte) (position uint64, err error) {
+	return l.append(ctx, stream, 0, data)
+}
+
+// AppendBy is Append for an entry that must not come after a position, however long it is held up on its way. It then
+// fails with ErrConflict. A leader of version 0.2 ignores the limit.
+func (l *Log) AppendBy(ctx context.Context, stream string, latest uint64, data []byte) error {
+	_, err := l.append(ctx, stream, latest, data)
+	return err
+}
+
+func (l *Log) append(ctx context.Context, stream string, latest uint64, data []byte) (position uint64, err error) {
 	if len(data) > MaxEntry {
 		return 0, fmt.Errorf("an entry of %d bytes is over the limit of %d; split it", len(data), MaxEntry)
 	}
-	if position, err = l.propose(ctx, stream, consensus.Proposal{Kind: consensus.Append, Data: data}); err != nil {
+	if position, err = l.propose(ctx, stream, consensus.Proposal{Kind: consensus.Append, Position: latest, Data: data}); err != nil {
 		return 0, fmt.Errorf("cannot append to %s: %w", stream, err)
 	}
 	return position, nil
@@ -30,10 +43,14 @@ func (l *Log) Trim(ctx context.Context, stream string, before uint64) error {
 	return nil
 }
 
+// propose sends nothing for a client who has gone. Each change says which state it was made for, and is void after a later one.
+// That state was read before this look, and so before whatever the client does once it has given up.
 func (l *Log) propose(ctx context.Context, name string, p consensus.Proposal) (position uint64, err error) {
 	stream, err := l.stream(name)
 	if err != nil {
 		return 0, err
+	} else if access.Abandoned(ctx) {
+		return 0, access.ErrAbandoned
 	}
 	done := make(chan consensus.Result, 1)
 	l.do(func() {
@@ -51,7 +68,7 @@ func (l *Log) propose(ctx context.Context, name string, p consensus.Proposal) (p
 		})
 		return 0, err
 	case result.Outcome == consensus.Conflict:
-		return 0, errConflict
+		return 0, ErrConflict
 	case result.Outcome == consensus.Unknown:
 		return 0, errors.New("the log was trimmed meanwhile")
 	}

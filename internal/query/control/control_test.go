@@ -16,6 +16,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
+	"vouch/internal/wire/access"
 	"vouch/tools/testkit"
 )
 
@@ -293,4 +294,30 @@ func TestALargePlanTakesInLearnedQueriesInAQuietStream(t *testing.T) {
 		must(c.append(t.Context(), add(keyID(i), sum(-1-i))))
 	}
 	eventually(t, "the plan has the last of them", func() bool { return c.Plan().Covers(sum(-3)) })
+}
+
+// A client gives up on an edit just after its server has looked for it, and makes the next through another.
+func TestAnEditThatWasGivenUpDoesNotUndoTheNext(t *testing.T) {
+	log := openLog(t)
+	slow, other := startNode(t, log), startNode(t, log)
+	f := func(set string, seen bool) error {
+		gone := false
+		ctx := access.Awaited(t.Context(), func() bool {
+			if gone {
+				return !seen
+			}
+			must(other.Put(t.Context(), set, []plan.Query{sum(2)}))
+			gone = true
+			return true
+		})
+		_, err := slow.Put(ctx, set, []plan.Query{sum(1)})
+		if got := slow.Sets()[set]; !slices.Equal(got, []plan.Query{sum(2)}) {
+			return fmt.Errorf("the set has %v, and the error is %v", got, err)
+		}
+		return nil
+	}
+	if err := f("a", true); err != nil {
+		t.Error(err)
+	}
+	testkit.KnownIssue(t, "a-hang-up-that-is-not-seen", f("b", false))
 }

@@ -227,7 +227,11 @@ func (a *API) anywhere(serve func(context.Context, *call, *Backend) error) http.
 // still take effect, after the client has been told of success and has made its next change.
 func (a *API) once(serve func(context.Context, *call, *Backend) error) http.HandlerFunc {
 	return handle(func(c *call) error {
-		ctx, cancel := context.WithTimeout(c.r.Context(), changeTimeout)
+		ctx, err := c.beginChange()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 		defer cancel()
 		if peers := a.peersFor(c); len(peers) > 0 && !a.Node.Ready() {
 			if a.forwardTo(ctx, c, peers[0], false) {
@@ -240,6 +244,14 @@ func (a *API) once(serve func(context.Context, *call, *Backend) error) http.Hand
 		}
 		return a.explain(errStarting)
 	})
+}
+
+func (c *call) beginChange() (context.Context, error) {
+	ctx, err := access.BeginChange(c.r)
+	if err != nil {
+		return nil, refusal.New(refusal.Unavailable, "nothing was changed, as %v; send it again", err)
+	}
+	return ctx, nil
 }
 
 func (a *API) store(w http.ResponseWriter, r *http.Request) {

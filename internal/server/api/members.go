@@ -138,6 +138,9 @@ func (a *API) recover(c *call) error {
 	}
 	act := b.Log.PlanRecovery
 	if r.Confirm {
+		if _, err := c.beginChange(); err != nil {
+			return err
+		}
 		act = b.Log.Recover
 	}
 	losses, err := act(r.Without)

@@ -81,8 +81,7 @@ func (r *replica) freshSnapshot(ctx context.Context) (*rawstore.Snapshot, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkpointWait)
 	defer cancel()
-	barrier := record{mended: r.store.cfg.mended(), flags: fromMirror, time: r.store.cfg.Clock.Now().UnixMilli()} // It must not move the producers' timers.
-	position, err := r.store.cfg.Log.Append(ctx, r.stream, barrier.appendHeader(nil))
+	position, err := r.store.appendBarrier(ctx, r.stream)
 	if err != nil {
 		return nil, err
 	}
