@@ -13,6 +13,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
+- [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
 - [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
@@ -38,6 +39,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
 - [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
+- [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](one-of-a-pair-ends-a-series.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
 - [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
@@ -46,6 +48,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
+- [Two senders of one counter can still fake a reset, if the shard cannot tell that there are two](senders-that-cannot-be-told-apart.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
@@ -105,6 +108,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A stale marker was an ending if its target's `up` began as 0 just after it](a-marker-before-a-first-zero-was-an-ending.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A spool that was dated by a wrong clock was saved if its collector was restarted](a-misdated-spool-was-sent-by-the-next-run.md)
+- [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](a-moved-target-learned-half-its-interval.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
@@ -299,6 +303,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
 - [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](one-odd-gap-unsettled-a-pace.md)
+- [When one of a pair let go of a target, it was a clean zero for good until the other's next scrape](one-of-a-pair-left-a-clean-zero.md)
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
 - [One server of this build made the log of an unreleased build useless to both](one-server-ruined-a-drafts-cluster.md)
 - [One collector with a wrong clock kept a large cluster from starting, for good](one-witness-spoke-for-a-whole-fleet.md)
@@ -397,6 +402,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Two disks that were lost as a log's voters changed forked it in silence](two-lost-disks-forked-a-changing-group.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
 - [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)
+- [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](two-senders-faked-a-counter-reset.md)
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
 - [Two tests of views failed on a busy machine](two-tests-met-the-limit-on-an-evaluation.md)

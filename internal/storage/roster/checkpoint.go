@@ -135,6 +135,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 // encodeDoubts adds what format.Mended keeps for the sake of samples that may yet come.
 func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	e.PutVarint64(p.excusedUntil)
+	e.PutVarint64(p.sharedUntil)
 	e.PutVarint64(p.droppedFailures.From)
 	e.PutVarint64(p.droppedFailures.To)
 	for _, f := range p.failures {
@@ -158,7 +159,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 }
 
 func (p *Producer) decodeDoubts(d *codec.Decoder) {
-	p.excusedUntil = d.Varint64()
+	p.excusedUntil, p.sharedUntil = d.Varint64(), d.Varint64()
 	p.droppedFailures = batch.Span{From: d.Varint64(), To: d.Varint64()}
 	for i := range p.failures {
 		heard, flags := d.Varint64(), d.Byte()

@@ -30,25 +30,36 @@ const (
 	vacant    finding = iota
 	present           // that sample or, for a rival, that scrape
 	conflicts         // another value
+	misfit            // nothing, but this would pass for a counter's reset; see misfit.go
+	spared            // the same, and it has that scrape from another sender, so the roster may take this as saved
 )
 
-// Settle drops the doubtful samples that are saved already.
+// Settle drops the doubtful samples that are saved already, and the misfits.
 //
 // Each replica applies the retention in its own time, so an old sample may be a replay on one and new on another. The
 // roster must be the same on both. So it takes every such sample as new, and only the raw store is spared the replays.
 func (r *Roster) Settle(in *Intake, lookUp LookUp) error {
-	if !slices.ContainsFunc(in.Samples, func(s Sample) bool { return s.Doubtful }) {
+	meets := r.mended() && (in.Producer.leader != 0 || len(in.Producer.streams) > 0) && slices.ContainsFunc(in.Samples, func(s Sample) bool {
+		state := &in.Producer.series[s.Series]
+		return s.Doubtful || in.isFromOther(state) || state.has(inherited)
+	})
+	if !meets && !slices.ContainsFunc(in.Samples, func(s Sample) bool { return s.Doubtful }) {
 		return nil
 	}
-	for rest := in.Samples; len(rest) > 0; {
-		n := sort.Search(len(rest), func(i int) bool { return rest[i].Series/LookUpSeries > rest[0].Series/LookUpSeries })
-		if err := in.Producer.search(rest[:n], lookUp); err != nil {
+	for some := range byLookUp(in.Samples) {
+		if err := in.Producer.search(some, lookUp); err != nil {
 			return err
 		}
-		rest = rest[n:]
 	}
-	p, kept := in.Producer, in.Samples[:0]
-	surelyKept := r.clock - min(cmp.Or(r.limits.Keep, leastKept), leastKept).Milliseconds()*3/4
+	if meets {
+		r.noteSharing(in)
+		for some := range byLookUp(in.Samples) {
+			if err := r.findMisfits(in, some, lookUp); err != nil {
+				return err
+			}
+		}
+	}
+	p, kept, surelyKept := in.Producer, in.Samples[:0], r.surelyKept()
 	for _, s := range in.Samples {
 		old := r.mended() && s.Doubtful && s.T-s.reach() < surelyKept
 		in.unsure, s.replay = in.unsure || old, s.found != vacant
@@ -57,7 +68,7 @@ func (r *Roster) Settle(in *Intake, lookUp LookUp) error {
 		}
 		repeated := len(kept) > 0 && kept[len(kept)-1].Series == s.Series && kept[len(kept)-1].T == s.T
 		explains := r.mended() && in.batch.Imported && p.series[s.Series].has(isUp) // It is repeated for the batch's stale markers.
-		if s.replay && (!old && !explains || repeated) {
+		if s.found == misfit || s.replay && s.found != spared && (!old && !explains || repeated) {
 			continue
 		}
 		kept = append(kept, s)
@@ -68,6 +79,24 @@ func (r *Roster) Settle(in *Intake, lookUp LookUp) error {
 	in.Samples = kept
 	in.dropRepeats(true)
 	return nil
+}
+
+// byLookUp yields the samples of each LookUpSeries in turn.
+func byLookUp(samples []Sample) func(yield func([]Sample) bool) {
+	return func(yield func([]Sample) bool) {
+		for rest := samples; len(rest) > 0; {
+			n := sort.Search(len(rest), func(i int) bool { return rest[i].Series/LookUpSeries > rest[0].Series/LookUpSeries })
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// surelyKept is the time from which every replica has all samples.
+func (r *Roster) surelyKept() int64 {
+	return r.clock - min(cmp.Or(r.limits.Keep, leastKept), leastKept).Milliseconds()*3/4
 }
 
 // A doubts is the doubtful samples of one series that have yet to be looked up.

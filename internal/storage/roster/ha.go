@@ -79,6 +79,9 @@ func (r *Roster) elect(in *Intake) {
 		}
 		if state.last != batch.Never && state.replica != replica {
 			p.held = append(p.held, heldSample{s, replica})
+			if r.mended() && (s.isMarker() || !state.has(stale) || s.T <= state.last) { // A value after the marker may be a new life.
+				state.covered = !s.isMarker()
+			}
 			if state.has(isUp) && s.isZero() {
 				in.standby = append(in.standby, s)
 			}
@@ -123,6 +126,15 @@ func (r *Roster) elect(in *Intake) {
 			in.Samples[i] = rival
 		}
 	}
+}
+
+// noteTakeover comes before a sample from another replica extends its series. If the last one had ended the series while
+// this one had it all along, it was that replica's loss, and its marker hides the series until this sample.
+func (r *Roster) noteTakeover(s *series, sample *Sample) {
+	if s.has(stale) && s.covered && !sample.isMarker() && sample.T <= s.last+2*s.usual(firstInterval) {
+		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.last - 1, To: sample.T - 1}}, sample.Series)
+	}
+	s.covered = !s.has(stale)
 }
 
 // holdsTooMuch shares the bounds among a host's ports once those are many, or one token would have them 65,536 times.

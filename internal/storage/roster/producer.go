@@ -38,6 +38,7 @@ type Producer struct {
 	forgotten int64 // the newest sample of any series that the roster has dropped
 
 	excusedUntil    int64 // its silence may be a server's doing; see TurnedAway
+	sharedUntil     int64 // the newest sample that has shown a second scraper, or 0; see misfit.go
 	streams         []stream
 	lastCollector   batch.Stream // the collector that sent its last sealed batch
 	names           shape.Set

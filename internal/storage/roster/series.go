@@ -46,6 +46,7 @@ type series struct {
 	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
 
 	standbyDown uint8 // of an up: the tag of the last replica that sent a 0 without being followed, until that sends a 1
+	covered     bool  // the last that a replica sent without being followed was a value, and no stale marker
 }
 
 // centis is a short time in hundredths of a second.

@@ -1,0 +1,276 @@
+package query_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/query/querytest"
+
+	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
+)
+
+// A scraper is one of two that have a target, and scrapes it every 10 s. Its times are milliseconds from the start.
+type scraper struct {
+	sender
+	replica     batch.HAReplica
+	from, until int64                // its first scrape, and the time from which it has none
+	fast        int64                // its clock
+	takes       func(at int64) int64 // from the start of a scrape until the values are read
+	misses      func(at int64) bool
+	ends        bool // it sends stale markers in place of the scrape after its last
+}
+
+func always(ms int64) func(int64) int64 { return func(int64) int64 { return ms } }
+
+// scrapeBy runs scrapers until a second. The target has an up, and one series for each of some metrics. h is a native histogram.
+func (s *scene) scrapeBy(end int, metrics map[string]func(at int64) float64, scrapers ...*scraper) {
+	for s.Now() < fromStart(end) {
+		s.Advance(time.Second)
+		now := s.Now() - epoch
+		for _, by := range scrapers {
+			b, sealed := &batch.Batch{Producer: "a", HAReplica: by.replica, Stream: by.stream}, now
+			for at := by.from; at <= now && (at < by.until || by.ends && at < by.until+10_000); at += 10_000 {
+				read := at
+				if by.takes != nil {
+					read += by.takes(at)
+				}
+				if read > now {
+					sealed = at - 1
+				}
+				if read <= now-1000 || read > now || by.misses != nil && by.misses(at) {
+					continue
+				}
+				add := func(name string, v float64) {
+					l, t := labels.FromStrings("__name__", name, "instance", "a", "job", "j"), epoch+at+by.fast
+					if at >= by.until {
+						v = math.Float64frombits(value.StaleNaN)
+					}
+					if name == "h" && at < by.until {
+						b.Samples.Add(l, nil, []promql.HPoint{{T: t, H: &histogram.FloatHistogram{Count: v, ZeroCount: v, Sum: v}}})
+					} else {
+						b.Samples.Add(l, []promql.FPoint{{T: t, F: v}}, nil)
+					}
+				}
+				add("up", 1)
+				for _, name := range slices.Sorted(maps.Keys(metrics)) {
+					add(name, metrics[name](read))
+				}
+			}
+			if by.scrapes && by.from <= now && now < by.until {
+				if by.epoch == 0 {
+					by.epoch = s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: by.stream, Seq: uint64(s.Now())}).Epoch
+				}
+				by.seq++
+				b.Kind, b.Epoch, b.Seq, b.Seal = batch.Sequenced, by.epoch, by.seq, epoch+sealed
+			} else if by.scrapes && by.epoch != 0 {
+				b, by.epoch = &batch.Batch{Producer: "a", Kind: batch.Retire, Stream: by.stream, Epoch: by.epoch}, 0
+			} else if len(b.Samples.Times) == 0 {
+				continue
+			}
+			if v := s.Send(b); v.Outcome != batch.Saved || v.Refused > 0 {
+				s.t.Fatalf("at %d: %+v", now, v)
+			}
+		}
+	}
+}
+
+// valueAt is NaN for an empty answer. Both sources must agree.
+func (s *scene) valueAt(expr string, at int) (_ float64, clean bool) {
+	s.t.Helper()
+	var got []float64
+	for _, source := range []certificate.Source{certificate.Auto, certificate.Exact} {
+		a, err := s.Ask(expr, querytest.At(fromStart(at)), querytest.MinCoverage(0), querytest.From(source))
+		if err != nil {
+			s.t.Fatalf("%s at %d: %v", expr, at, err)
+		}
+		got, clean = append(got, math.NaN()), a.Certificate.Producers.AbsentCount == 0
+		if v := a.Value.(promql.Vector); len(v) > 0 {
+			got[len(got)-1] = v[0].F
+		}
+	}
+	if math.Abs(got[0]-got[1]) > 1e-6*got[1] {
+		s.t.Errorf("%s at %d is %v from summaries, and %v from raw samples", expr, at, got[0], got[1])
+	}
+	return got[1], clean
+}
+
+// dayOld rises by 1000 a second.
+func dayOld(at int64) float64 { return 86_400_000 + float64(at) }
+
+func collectorOn(stream batch.Stream) sender { return sender{scrapes: true, stream: stream} }
+
+func TestAChangeOfSenderIsNoCounterReset(t *testing.T) {
+	const never = math.MaxInt32
+	everyOther := func(at int64) int64 { return 50 + at/10_000%2*200 }
+	for name, c := range map[string]struct {
+		old, next scraper
+		holes     bool
+	}{
+		"two collectors, the new one just after":  {old: scraper{sender: collectorOn(1), from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_001, until: never, takes: always(100)}},
+		"two collectors, the new one just before": {old: scraper{sender: collectorOn(1), from: 10_001, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
+		"a collector after a pusher":              {old: scraper{from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_020, until: never, takes: always(100)}},
+		"a collector just before a pusher":        {old: scraper{from: 10_020, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
+		"a collector after a pusher that is fast": {old: scraper{from: 10_000, until: 305_000, fast: 23_000}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}},
+		"a collector after a pusher that is slow": {old: scraper{from: 30_000, until: 305_000, fast: -23_000}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}, holes: true},
+		"a replica that was slow dies":            {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never}},
+		"the standby's clock is fast":             {old: scraper{replica: 1, from: 10_000, until: 305_000}, next: scraper{replica: 2, from: 22_000, until: never, fast: 40_000}, holes: true},
+		"the leader's clock is minutes slow":      {old: scraper{replica: 1, from: 10_000, until: 305_000, fast: -120_000}, next: scraper{replica: 2, from: 182_000, until: never}, holes: true},
+		"a fast standby has a lost scrape": {old: scraper{replica: 1, from: 10_000, until: never, misses: func(at int64) bool { return at == 300_000 }},
+			next: scraper{replica: 2, from: 22_000, until: never, fast: 20_000}, holes: true},
+		"a fast standby goes on after markers": {old: scraper{replica: 1, from: 10_000, until: 305_000, ends: true}, next: scraper{replica: 2, from: 22_000, until: never, fast: 50_000}, holes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, `sum(rate(x_total[1m]))`)
+			s.scrapeBy(460, map[string]func(int64) float64{"x_total": dayOld, "plain": dayOld, "h": dayOld}, &c.old, &c.next)
+			for _, name := range []string{"x_total", "plain", "h"} {
+				if resets, _ := s.valueAt(fmt.Sprintf("resets(%s[10m])", name), 450); resets != 0 {
+					t.Errorf("%s was reset %v times", name, resets)
+				}
+			}
+			for at := 190; at <= 450; at += 5 {
+				rate, clean := s.valueAt(`sum(rate(x_total[1m]))`, at)
+				if !clean && !c.holes || clean && !(500 < rate && rate < 2000) {
+					t.Errorf("at %d the rate is %v; clean: %v", at, rate, clean)
+				}
+				if age, clean := s.valueAt(`time() - timestamp(x_total)`, at); clean && !(age < 20) {
+					t.Errorf("at %d the newest sample is %v s old, and nobody is named", at, age)
+				}
+			}
+		})
+	}
+}
+
+func TestResetsAndFallingGaugesOutliveAChangeOfSender(t *testing.T) {
+	metrics := map[string]func(int64) float64{
+		"x_total": func(at int64) float64 {
+			if at > 302_000 {
+				return float64(at - 302_000)
+			}
+			return dayOld(at)
+		},
+		"falling":     func(at int64) float64 { return 1e6 - float64(at) },
+		"noisy_count": func(at int64) float64 { return float64(100 + at/1000*7%13) },
+		"stepping":    func(at int64) float64 { return map[bool]float64{false: 5, true: 6}[280_000 < at && at < 302_000] },
+	}
+	for name, both := range map[string][2]scraper{
+		"a pair":         {{replica: 1, from: 10_000, until: 305_000}, {replica: 2, from: 27_000, until: 400_000}},
+		"two collectors": {{sender: collectorOn(1), from: 10_000, until: 305_000}, {sender: collectorOn(2), from: 203_000, until: 400_000}},
+		"a pusher":       {{from: 10_000, until: 305_000}, {sender: collectorOn(2), from: 203_000, until: 400_000}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.scrapeBy(390, metrics, &both[0], &both[1])
+			scrapes, _ := s.valueAt(`count_over_time(up[10m])`, 380)
+			for name := range metrics {
+				if n, clean := s.valueAt(fmt.Sprintf("count_over_time(%s[10m])", name), 380); n != scrapes || !clean {
+					t.Errorf("%s has %v of %v samples; clean: %v", name, n, scrapes, clean)
+				}
+			}
+		})
+	}
+}
+
+// While both scrape, the time from one's scrape to the other's is no interval.
+func TestATargetThatMovesFromAPusherHasNoGap(t *testing.T) {
+	for turn := int64(500); turn < 10_000; turn += 500 {
+		t.Run(fmt.Sprint(turn), func(t *testing.T) {
+			s := newScene(t)
+			s.scrapeBy(200, map[string]func(int64) float64{"x_total": dayOld},
+				&scraper{from: 10_000, until: 125_000}, &scraper{sender: collectorOn(2), from: 60_000 + turn, until: 400_000})
+			s.wantNamed(`sum_over_time(x_total[5m])`, 190, false)
+		})
+	}
+}
+
+// Nothing but a pair's replicas and scrapers with an up of their own are taken for senders of one counter.
+func TestAStrayPushCostsACollectorNoSample(t *testing.T) {
+	s := newScene(t)
+	metrics, collector := map[string]func(int64) float64{"x_total": dayOld}, &scraper{sender: collectorOn(1), from: 10_000, until: 400_000}
+	s.scrapeBy(205, metrics, collector)
+	s.pushAt(`x_total{instance="a",job="j"} 86630000`, 205)
+	s.scrapeBy(300, metrics, collector)
+	if n, _ := s.valueAt(`count_over_time(x_total[10m])`, 295); n != 30 {
+		t.Errorf("%v of 30 samples are saved", n)
+	}
+}
+
+func TestTwoUnlabelledPushersFakeNoCounterReset(t *testing.T) {
+	s := newScene(t)
+	s.scrapeBy(130, map[string]func(int64) float64{"x_total": dayOld},
+		&scraper{from: 10_000, until: 125_000, takes: always(300)}, &scraper{from: 100_100, until: 400_000})
+	var symptom error
+	if resets, clean := s.valueAt(`resets(x_total[1m])`, 115); clean && resets > 0 {
+		symptom = fmt.Errorf("it has %v resets, in a clean answer", resets)
+	}
+	testkit.KnownIssue(t, "senders-that-cannot-be-told-apart", symptom)
+}
+
+// The followed replica lets go of the target at 100, and the other's next scrape is at its turn after that.
+func TestASeriesThatOneOfAPairEndsIsNoCleanZero(t *testing.T) {
+	for turn := int64(1000); turn < 10_000; turn += 2000 {
+		for name, until := range map[string]int64{"the other goes on": 400_000, "both end it": 100_000} {
+			t.Run(fmt.Sprint(name, ", at ", turn), func(t *testing.T) {
+				s := newScene(t, `sum(x_total)`)
+				s.scrapeBy(160, map[string]func(int64) float64{"x_total": dayOld},
+					&scraper{replica: 1, from: 10_000, until: 100_000, ends: true}, &scraper{replica: 2, from: 20_000 + turn, until: until, ends: true})
+				for at := 95; at < 150; at++ {
+					for _, expr := range []string{`sum(x_total)`, `sum(up)`} {
+						v, clean := s.valueAt(expr, at)
+						if hidden := until > 100_000 && at >= 100 && at < 100+int(turn/1000); clean == hidden || until > 100_000 && clean && math.IsNaN(v) {
+							t.Errorf("at %d, %s is %v; clean: %v", at, expr, v, clean)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestASeriesThatOneOfAPairEndsIsNoCleanZeroBeforeTheOthersNextScrape(t *testing.T) {
+	s := newScene(t)
+	s.scrapeBy(103, map[string]func(int64) float64{"x_total": dayOld},
+		&scraper{replica: 1, from: 10_000, until: 100_000, ends: true}, &scraper{replica: 2, from: 28_000, until: 400_000})
+	var symptom error
+	if v, clean := s.valueAt(`sum(x_total)`, 102); clean && math.IsNaN(v) {
+		symptom = errors.New("the sum is empty, and clean")
+	}
+	testkit.KnownIssue(t, "one-of-a-pair-ends-a-series", symptom)
+}
+
+func TestAPairIsCountedOnceWhileALabelHasReachedOnlyOne(t *testing.T) {
+	s := newScene(t)
+	push := func(replica batch.HAReplica, at int, target, value string) {
+		b := &batch.Batch{Producer: "a", HAReplica: replica}
+		for _, series := range querytest.Series(t, fromStart(at), 0, fmt.Sprintf("up%s %s\nx%[1]s %s", target, value)) {
+			b.Samples.Add(series.Metric, series.Floats, nil)
+		}
+		s.Send(b)
+	}
+	const before, after = "{instance='a',job='j'}", "{instance='a',job='j',team='t'}"
+	for at := 10; at <= 200; at += 10 {
+		s.until(at)
+		if at == 100 {
+			push(1, at, before, "stale")
+		}
+		push(1, at, map[bool]string{false: before, true: after}[at >= 100], "1")
+		s.until(at + 4)
+		push(2, at+4, before, "1")
+	}
+	var symptom error
+	if n, clean := s.valueAt(`count(x)`, 190); clean && n != 1 {
+		symptom = fmt.Errorf("the count is %v, and clean", n)
+	}
+	testkit.KnownIssue(t, "a-pair-whose-labels-differ", symptom)
+}
