@@ -197,9 +197,13 @@ func (a *attempt) warnOfDerived() {
 		return
 	}
 	if _, unseen := a.derived.Shadows(a.req.Expr); len(unseen) > 0 {
-		warn("the series of recording rules are left out, since this selector would see them only by their exact name: %s.", strings.Join(unseen, ", "))
+		a.answer.Warnings = append(a.answer.Warnings, unseenWarning(unseen))
 	}
 	a.answer.Warnings = append(a.answer.Warnings, a.sent.warnings()...)
+}
+
+func unseenWarning(names []string) string {
+	return fmt.Sprintf("Vouch: the series of recording rules are left out, since this selector would see them only by their exact name: %s.", strings.Join(names, ", "))
 }
 
 func (q *prepared) onlyBuiltin() bool {

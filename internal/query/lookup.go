@@ -2,10 +2,14 @@ package query
 
 import (
 	"context"
+	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -21,15 +25,39 @@ const (
 // Lookup returns every acknowledged sample, for listing the series and labels that the selectors
 // match from start to end, once the exact budget has room for that. The context is from Metered, and keeps the turn.
 func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
-	return e.lookup(ctx, selectors, &batch.Span{From: start - 1, To: end})
+	return e.lookup(ctx, selectors, selectors, &batch.Span{From: start - 1, To: end})
+}
+
+// LookupNames is like Lookup, but only for listing the metrics' names. Completion asks for those
+// by a pattern at each keystroke, and no rule need be evaluated for that.
+func (e *Engine) LookupNames(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
+	return e.lookup(ctx, selectors, slices.DeleteFunc(slices.Clone(selectors), isMerePattern), &batch.Span{From: start - 1, To: end})
+}
+
+// isMerePattern reports whether a selector asks nothing but that the name be one of several.
+func isMerePattern(matchers []*labels.Matcher) bool {
+	return engine.MetricName(matchers) == "" && !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
+}
+
+// LookupWarnings says which recorded series a lookup may lack. As in a query, a selector that takes any name does not evaluate every rule.
+func (e *Engine) LookupWarnings(selectors [][]*labels.Matcher, onlyNames bool) []string {
+	for _, matchers := range selectors {
+		if e.derived == nil || !engine.TakesAnyName(matchers) || onlyNames && isMerePattern(matchers) {
+			continue
+		}
+		if _, unseen := e.derived.Shadows((&parser.VectorSelector{LabelMatchers: matchers}).String()); len(unseen) > 0 {
+			return []string{unseenWarning(unseen)}
+		}
+	}
+	return nil
 }
 
 // Stored is like Lookup, but without the series that rules derive.
 func (e *Engine) Stored(ctx context.Context, selectors [][]*labels.Matcher) (storage.Queryable, error) {
-	return e.lookup(ctx, selectors, nil)
+	return e.lookup(ctx, selectors, nil, nil)
 }
 
-func (e *Engine) lookup(ctx context.Context, selectors [][]*labels.Matcher, derivedIn *batch.Span) (storage.Queryable, error) {
+func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Matcher, derivedIn *batch.Span) (storage.Queryable, error) {
 	need := needOf(selectors, e.cfg.ProducerLabel)
 	need.Timely = true // These replies have no watermark to say where they end.
 	shards, err := e.shardsFor(ctx, need)
@@ -38,7 +66,7 @@ func (e *Engine) lookup(ctx context.Context, selectors [][]*labels.Matcher, deri
 	}
 	var derived union
 	if e.derived != nil && derivedIn != nil { // Its queries take turns of their own, so it comes before this one's.
-		listed, err := e.derived.List(ctx, selectors, derivedIn.From+1, derivedIn.To)
+		listed, err := e.derived.List(ctx, evaluated, derivedIn.From+1, derivedIn.To)
 		if err != nil {
 			return nil, err
 		}

@@ -29,14 +29,16 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 	found := map[string]labels.Labels{}
 	add := func(l labels.Labels) { found[string(l.Bytes(nil))] = l }
 	for _, matchers := range selectors {
-		var err error
 		if query.SelectsBuiltin(matchers) {
-			err = r.listBuiltin(ctx, matchers, start, end, add)
-		} else if len(rules.Recordings.Intervals(matchers)) > 0 {
-			err = r.listRecorded(ctx, rules.Recordings, matchers, start, end, add)
+			if err := r.listBuiltin(ctx, matchers, start, end, add); err != nil {
+				return nil, err
+			}
+			continue
 		}
-		if err != nil {
-			return nil, err
+		for _, named := range rules.Recordings.Seen(matchers) {
+			if err := r.listRecorded(ctx, rules.Recordings, named, start, end, add); err != nil {
+				return nil, err
+			}
 		}
 	}
 	var series, names []promql.Series
@@ -114,22 +116,20 @@ func timeless(series []promql.Series) storage.Querier {
 	return q
 }
 
-// A listing has the series that were found for a selector that names its metric, and for any other just the names.
+// A listing has the series that were found. Its label values for a selector that does not name its metric have all the names too.
 type listing struct {
 	storage.Querier
 	names storage.Querier
 }
 
 func (l listing) Select(ctx context.Context, sorted bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if engine.MetricName(matchers) == "" {
-		return storage.EmptySeriesSet() // A bare name is not a series.
-	}
 	return l.Querier.Select(ctx, sorted, nil, matchers...)
 }
 
 func (l listing) LabelValues(ctx context.Context, name string, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	from := l.Querier
 	if engine.MetricName(matchers) == "" {
-		return l.names.LabelValues(ctx, name, nil, matchers...)
+		from = storage.NewMergeQuerier([]storage.Querier{l.Querier, l.names}, nil, storage.ChainedSeriesMerge)
 	}
-	return l.Querier.LabelValues(ctx, name, nil, matchers...)
+	return from.LabelValues(ctx, name, nil, matchers...)
 }

@@ -114,3 +114,76 @@ func TestARuleMayUseItsOwnName(t *testing.T) {
 		}
 	}
 }
+
+func TestASelectorWithNoNameSaysThatItLacksRecordedSeries(t *testing.T) {
+	d := newDesk(t, epoch+600_000)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x10`)...)
+	d.load("rules", `groups: [{name: g, rules: [{record: r, labels: {team: a}, expr: sum(x)}]}]`)
+	d.wantValues(`{team="a"}`, d.Now(), "left out")
+	d.wantValues(`absent({team="a"})`, d.Now(), "left out", 1)
+	d.wantValues(`x or{team="a"}`, d.Now(), "left out", 1)
+	d.wantValues(`{team="b"}`, d.Now(), "")
+	d.wantValues(`x{instance="h"}`, d.Now(), "", 1)
+	d.wantValues(`info(x, {team=~".*"})`, d.Now(), "", 1)
+}
+
+func TestLookUpsByAPatternFindRecordedSeries(t *testing.T) {
+	d := newDesk(t, epoch+600_000)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x10`)...)
+	d.load("rules", `groups: [{name: g, rules: [{record: r, labels: {team: a}, expr: x}, {record: s, labels: {team: b}, expr: x}]}]`)
+	for _, c := range []struct {
+		selector, label string
+		want            []string
+		warns           bool
+	}{
+		{`{__name__=~"r|z"}`, "team", []string{"a"}, false},
+		{`{__name__=~"[rs]",team!="a"}`, "team", []string{"b"}, false},
+		{`{__name__=~"[rs]",instance="h"}`, "__name__", []string{"r", "s"}, false},
+		{`{instance="h"}`, "__name__", []string{"x"}, true},
+	} {
+		selectors := [][]*labels.Matcher{must(engine.ParseSelector(c.selector))}
+		q := must(must(d.Engine.Lookup(t.Context(), selectors, epoch, d.Now())).Querier(epoch, d.Now()))
+		got, _, err := q.LabelValues(t.Context(), c.label, nil, selectors[0]...)
+		if err != nil || !slices.Equal(got, c.want) || !q.Select(t.Context(), true, nil, selectors[0]...).Next() {
+			t.Errorf("%+v: got %q, %v, or no series", c, got, err)
+		}
+		if warnings := d.Engine.LookupWarnings(selectors, c.label == "__name__"); (warnings != nil) != c.warns {
+			t.Errorf("%+v: the warnings are %q", c, warnings)
+		}
+		q.Close()
+	}
+
+	d.load("rules", `groups: [{name: g, rules: [{record: fails, expr: 'label_replace(x, "a", "b", "c", "(")'}]}]`)
+	pattern := must(engine.ParseSelector(`{__name__=~"fa.*"}`))
+	q := must(must(d.Engine.LookupNames(t.Context(), [][]*labels.Matcher{pattern}, epoch, d.Now())).Querier(epoch, d.Now()))
+	defer q.Close()
+	if got, _, err := q.LabelValues(t.Context(), "__name__", nil, pattern...); err != nil || !slices.Equal(got, []string{"fails"}) {
+		t.Errorf("completion offers %q, %v", got, err)
+	}
+}
+
+func TestTheStartAndTheEndOfARuleAreItsOwnStep(t *testing.T) {
+	const minute = 60_000
+	d := newDesk(t, epoch+10*minute)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 0+1x10`)...)
+	for _, expr := range []string{
+		`sum(x @ end())`, `sum(x @ start())`, `max_over_time(x[2m] @ end())`, `max_over_time(x[2m:1m] @ start())`, `x offset (step())`, `x + step() + range()`,
+		`x + end() - time()`,
+	} {
+		d.load("rules", `groups: [{name: g, rules: [{record: r, expr: '`+expr+`'}]}]`)
+		var got []float64
+		for _, s := range engine.ToMatrix(must(d.Ask("r", engine.Grid{Start: epoch + 2*minute, End: epoch + 6*minute, Step: 2 * minute})).Value) {
+			for _, p := range s.Floats {
+				got = append(got, p.F)
+			}
+		}
+		if !slices.Equal(got, []float64{2, 4, 6}) {
+			t.Errorf("%s gives %v", expr, got)
+		}
+		d.wantValues(`r offset 2m`, epoch+5*minute, "", 3)
+	}
+	d.load("rules", `groups: [{name: g, rules: [{record: r, expr: 'min_over_time((x @ end())[5m:1m])'}]}]`)
+	if a, err := d.Ask(`r offset 2m`, querytest.At(d.Now())); err == nil {
+		t.Errorf("inside a subquery, it gives %v", a.Value)
+	}
+}

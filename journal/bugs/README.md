@@ -369,6 +369,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [A collector whose servers were of two clusters sent to either](seeds-of-two-clusters.md)
 - [Some simulated runs named or withheld too much](seeds-that-name-too-much.md)
+- [Selectors with no name and lookups by a pattern lacked recorded series, and a rule's `@ end()` meant the query's](selectors-without-a-name-lacked-recorded-series.md)
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](sent-alerts-are-hidden.md)
 - [A series that was sent under a recorded name was missed just beyond its rule's window](sent-series-beyond-a-rules-window.md)
 - [A series that went while its collector lost its folder was named for five minutes](series-that-goes-with-a-lost-folder.md)

@@ -37,6 +37,11 @@ func MetricName(selector []*labels.Matcher) string {
 	return ""
 }
 
+// TakesAnyName reports whether a selector has no matcher on the name, or only ones that leave none out.
+func TakesAnyName(selector []*labels.Matcher) bool {
+	return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches("\x00") })
+}
+
 // SentOnly is a label that no series has. A selector that asks for it to be empty sees what was sent, and nothing that a
 // rule or the cluster makes up.
 const SentOnly = "__sent__"

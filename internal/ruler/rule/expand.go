@@ -237,6 +237,9 @@ func (x *expansion) recording(s *parser.VectorSelector, interval int64) parser.E
 // series returns those of one rule's series that the matchers select, or nil after an error.
 func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 	expr, err := engine.Parse(r.Expr)
+	if err == nil && engine.DependsOnGrid(expr) {
+		expr, err = atEachStep(expr, r.Name)
+	}
 	if err != nil {
 		x.err = err
 		return nil
@@ -255,6 +258,35 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 		expr = or(&parser.ParenExpr{Expr: expr}, call("last_over_time", past))
 	}
 	return r.relabel(expr)
+}
+
+// atEachStep returns what a rule's expression means where each step is an instant query of its own, as in Prometheus.
+// Pasted into another query as it is, its `@ end()`, step() and the like would mean that query's.
+func atEachStep(expr parser.Expr, name string) (parser.Expr, error) {
+	var err error
+	var unpin func(place *parser.Expr, inSubquery bool)
+	unpin = func(place *parser.Expr, inSubquery bool) {
+		pinned, opens := false, false
+		switch n := (*place).(type) {
+		case *parser.VectorSelector:
+			pinned, n.StartOrEnd = n.StartOrEnd != 0, 0
+		case *parser.SubqueryExpr:
+			pinned, n.StartOrEnd, opens = n.StartOrEnd != 0, 0, true
+		case *parser.Call:
+			if pinned = n.Func.Name == "start" || n.Func.Name == "end"; pinned {
+				*place = call("time")
+			}
+		}
+		if pinned && inSubquery { // There, PromQL has no other way to speak of the rule's step.
+			err = fmt.Errorf("the recording rule %s has start() or end() inside a subquery; move that out of the subquery", name)
+		}
+		engine.EachChild(*place, func(child *parser.Expr) { unpin(child, inSubquery || opens) })
+	}
+	unpin(&expr, false)
+	if err != nil {
+		return nil, err
+	}
+	return engine.Resolve(expr, engine.Grid{})
 }
 
 func (x *expansion) enter(r *Rule) {

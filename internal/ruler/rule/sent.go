@@ -137,8 +137,7 @@ func (x *expansion) byPattern(asked parser.Expr, s *parser.VectorSelector) parse
 	// `or` does not tell series apart by their names. Where a function has dropped those, taking the
 	// mark off fails for series that are then alike, as the function does in Prometheus.
 	const mark = "vouch_name"
-	onName := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel }
-	if !slices.ContainsFunc(s.LabelMatchers, func(m *labels.Matcher) bool { return onName(m) && !m.Matches("\x00") }) {
+	if engine.TakesAnyName(s.LabelMatchers) {
 		return x.arguments(asked)
 	}
 	var each []parser.Expr
@@ -148,7 +147,7 @@ func (x *expansion) byPattern(asked parser.Expr, s *parser.VectorSelector) parse
 			continue
 		}
 		e := engine.Clone(asked)
-		reader(e).LabelMatchers = append(slices.DeleteFunc(slices.Clone(s.LabelMatchers), onName), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name))
+		reader(e).LabelMatchers = withName(s.LabelMatchers, name)
 		x.expand(&e)
 		each, quoted = append(each, setLabel(e, mark, name)), append(quoted, regexp.QuoteMeta(name))
 	}
@@ -160,6 +159,29 @@ func (x *expansion) byPattern(asked parser.Expr, s *parser.VectorSelector) parse
 	}
 	s.LabelMatchers = append(slices.Clip(s.LabelMatchers), labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, strings.Join(quoted, "|")))
 	return setLabel(join(asked, append(each, x.arguments(asked))), mark, "")
+}
+
+func onName(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel }
+
+func withName(matchers []*labels.Matcher, name string) []*labels.Matcher {
+	return append(slices.DeleteFunc(slices.Clone(matchers), onName), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name))
+}
+
+// Seen returns, for each recorded name that a selector sees, the selector of just that name's part.
+func (v *Recordings) Seen(matchers []*labels.Matcher) (each [][]*labels.Matcher) {
+	if engine.TakesAnyName(matchers) {
+		return nil
+	}
+	names := []string{engine.MetricName(matchers)}
+	if names[0] == "" {
+		names = v.Names()
+	}
+	for _, name := range names {
+		if len(v.selected(name, matchers)) > 0 {
+			each = append(each, withName(matchers, name))
+		}
+	}
+	return each
 }
 
 // arguments expands all but the selector that a place reads, which is on no recorded name.

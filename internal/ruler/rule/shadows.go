@@ -17,7 +17,7 @@ type shadows struct{ replaced, unseen []string }
 // Shadows returns the selectors that Expand replaces in a query, which thus see no saved samples, and the first
 // few recorded names that other selectors match but do not see. The caller must not change them.
 func (v *Recordings) Shadows(text string) (replaced, unseen []string) {
-	if len(v.byName) == 0 || !v.mentioned(text) && !strings.Contains(text, model.MetricNameLabel) {
+	if len(v.byName) == 0 || !v.mentioned(text) && !strings.Contains(text, model.MetricNameLabel) && !mayLackAName(text) {
 		return nil, nil
 	}
 	v.mu.RLock()
@@ -33,6 +33,21 @@ func (v *Recordings) Shadows(text string) (replaced, unseen []string) {
 	return s.replaced, s.unseen
 }
 
+// mayLackAName spares a query its second parse if each of its braces comes right after a metric's name.
+func mayLackAName(text string) bool {
+	for {
+		before, after, found := strings.Cut(text, "{")
+		if !found {
+			return false
+		}
+		switch word := before[len(strings.TrimRightFunc(before, func(c rune) bool { return !endsWord(c) })):]; strings.ToLower(word) {
+		case "", "and", "or", "unless", "atan2", "bool", "group_left", "group_right":
+			return true
+		}
+		text = after
+	}
+}
+
 func (v *Recordings) findShadows(text string) (s shadows) {
 	const most = 5
 	expr, err := engine.Parse(text)
@@ -46,8 +61,9 @@ func (v *Recordings) findShadows(text string) (s shadows) {
 	}
 	slices.Sort(s.replaced)
 	s.replaced = slices.Compact(s.replaced)
+	callsInfo := engine.CallsInfo(expr) // To that, a selector with no name means target_info.
 	byPattern := slices.DeleteFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool {
-		return engine.MetricName(matchers) != "" || !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel })
+		return engine.MetricName(matchers) != "" || callsInfo && !slices.ContainsFunc(matchers, onName)
 	})
 	if len(byPattern) == 0 {
 		return s

@@ -35,6 +35,7 @@ type lookup struct {
 	selectors  [][]*labels.Matcher
 	start, end int64
 	limit      int
+	warnings   []string
 }
 
 // openLookup returns a lookup for the caller to close.
@@ -52,8 +53,13 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	if l.selectors, err = p.selectors(ctx); err != nil {
 		return nil, err
 	}
-	raw, err := b.Engine.Lookup(ctx, l.selectors, l.start, l.end)
+	look, onlyNames := b.Engine.Lookup, c.r.PathValue("name") == model.MetricNameLabel
+	if onlyNames {
+		look = b.Engine.LookupNames
+	}
+	raw, err := look(ctx, l.selectors, l.start, l.end)
 	if err == nil {
+		l.warnings = b.Engine.LookupWarnings(l.selectors, onlyNames)
 		l.Querier, err = raw.Querier(l.start, l.end)
 	}
 	return l, err
@@ -185,9 +191,9 @@ func sendUnion(ctx context.Context, c *call, b *Backend, list func(storage.Queri
 
 func sendListed[T any](c *call, l *lookup, items []T) error {
 	if len(items) > l.limit {
-		return c.sendData(items[:l.limit], "results truncated due to limit")
+		return c.sendData(items[:l.limit], append(l.warnings, "results truncated due to limit")...)
 	}
-	return c.sendData(items)
+	return c.sendData(items, l.warnings...)
 }
 
 func metadata(ctx context.Context, c *call, b *Backend) error {
