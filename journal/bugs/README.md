@@ -183,6 +183,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An upgrade of the chart that left out its rules removed them all](an-upgrade-of-the-chart-removed-every-rule.md)
 - [Any 400 counted as a delivery, so one server with a wrong scheme muted every page](any-400-counted-as-a-delivery.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
+- [An edit of any recording rule ended the corrections of every alerting rule](any-edit-of-a-recording-rule-ended-all-corrections.md)
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
 - [History that came after its steps were archived never got into the archive](archive-hides-later-history.md)
 - [A jump of the clocks expired the archives of recording rules](archives-expired-by-a-jump.md)

@@ -153,7 +153,7 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	}
 	if r.Edit != nil && r.Edit.Basis == l.Edited() {
 		before := l.rules
-		l.edit(r.Edit, &e)
+		l.edit(r.Edit, r.mended(), &e)
 		l.adjustArchives(before, r.mended())
 	}
 	if r.Addition != nil {
@@ -231,7 +231,7 @@ func (l *Ledger) end(r *rule.Rule, alerts []Alert, at int64, e *Effects) {
 	}
 }
 
-func (l *Ledger) edit(edit *Edit, e *Effects) {
+func (l *Ledger) edit(edit *Edit, mended bool, e *Effects) {
 	old, set := l.rules, l.rules.With(edit.Put, edit.Remove)
 	l.rules, l.Files = set, set.Files
 	l.Edits = append(slices.Clone(l.Edits[max(0, len(l.Edits)-maxEdits+1):]), l.Position)
@@ -245,7 +245,7 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 			delete(l.States, r.ID)
 		}
 	}
-	sameRecordings := slices.EqualFunc(recordings(old), recordings(set), sameMeaning)
+	readsChanged := readersOfChanges(old, set, mended)
 	for id, r := range set.Alerting {
 		was := old.Alerting[id]
 		if was == nil {
@@ -254,7 +254,7 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 			continue
 		}
 		s := *l.States[id]
-		if !sameRecordings || !sameMeaning(was, r) {
+		if !sameMeaning(was, r) || readsChanged(r.Expr) {
 			s.Since = r.Next(s.Last) // A decision by the old expression may be on its way.
 		}
 		if r.Group.Interval < was.Group.Interval || r.Group.Offset < was.Group.Offset {
@@ -262,6 +262,25 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 		}
 		l.States[id] = &s
 	}
+}
+
+// readersOfChanges returns a test of whether an edit of the recording rules may have changed what an expression means.
+// Before format 5, any such edit counts for all.
+func readersOfChanges(old, set *rule.Set, mended bool) func(expr string) bool {
+	if !mended {
+		changed := !slices.EqualFunc(recordings(old), recordings(set), sameMeaning)
+		return func(string) bool { return changed }
+	}
+	byName := map[string][2][]*rule.Rule{} // before and after
+	for i, s := range []*rule.Set{old, set} {
+		for _, r := range recordings(s) {
+			both := byName[r.Name]
+			both[i] = append(both[i], r)
+			byName[r.Name] = both
+		}
+	}
+	maps.DeleteFunc(byName, func(_ string, both [2][]*rule.Rule) bool { return slices.EqualFunc(both[0], both[1], sameMeaning) })
+	return set.Recordings.Readers(slices.Collect(maps.Keys(byName)))
 }
 
 func recordings(s *rule.Set) []*rule.Rule {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 )
@@ -90,16 +91,46 @@ func (v *Recordings) Retention(name string) (longest int64) {
 	return longest
 }
 
+// Readers returns a test of whether a query may read one of some names, itself or through these rules. The names need not be recorded.
+func (v *Recordings) Readers(names []string) (reads func(text string) bool) {
+	for {
+		read, found := recordingsOf(names), len(names)
+		names = slices.Clip(names)
+		for name, rules := range v.byName {
+			if !read.Has(name) && slices.ContainsFunc(rules, func(r *Rule) bool { return read.maySee(r.Expr) }) {
+				names = append(names, name)
+			}
+		}
+		if len(names) == found {
+			return read.maySee
+		}
+	}
+}
+
+// maySee reports whether a query mentions one of the names, or has a pattern that sees one.
+func (v *Recordings) maySee(text string) bool {
+	if mentioned := v.mentioned(text); mentioned || len(v.byName) == 0 || !strings.Contains(text, model.MetricNameLabel) {
+		return mentioned
+	}
+	expr, err := engine.Parse(text)
+	return err != nil || slices.ContainsFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool { return len(v.Seen(matchers)) > 0 })
+}
+
+// recordingsOf returns some that have nothing but names.
+func recordingsOf(names []string) *Recordings {
+	var rules []*Rule
+	for _, name := range names {
+		rules = append(rules, &Rule{Spec: &Spec{Name: name, Records: true}})
+	}
+	return newRecordings(rules)
+}
+
 // A Remainder expands all recorded names but some.
 type Remainder struct{ others, excepted *Recordings }
 
 // Except returns the recordings without some names, which need not be recorded.
 func (s *Set) Except(names []string) *Remainder {
-	var excepted []*Rule
-	for _, name := range names {
-		excepted = append(excepted, &Rule{Spec: &Spec{Name: name, Records: true}})
-	}
-	m := &Remainder{excepted: newRecordings(excepted)}
+	m := &Remainder{excepted: recordingsOf(names)}
 	m.others = newRecordings(slices.DeleteFunc(slices.Clone(s.Rules), func(r *Rule) bool { return m.excepted.Has(r.Name) }))
 	return m
 }
