@@ -84,6 +84,12 @@ func rulesCommand() *cobra.Command {
 		Short:   "Remove a file's rules, and resolve their alerts",
 		Example: "  vouch rules delete fleet.yml",
 		RunE: func(cmd *cobra.Command, names []string) error {
+			files, err := r.RuleFiles(cmd.Context()) // The API takes a deletion of nothing for one that is sent again.
+			if err != nil {
+				return err
+			} else if !slices.ContainsFunc(files, func(f apiv1.RuleFile) bool { return f.Name == names[0] }) {
+				return fmt.Errorf("no rule file is named %q; `vouch rules --json` gives each group's file", names[0])
+			}
 			if err := r.DeleteRules(cmd.Context(), names[0]); err != nil {
 				return err
 			}

@@ -37,3 +37,20 @@ func TestNoRuleFileIsAppliedUnaskedIfTheLoadedOnesCannotBeListed(t *testing.T) {
 		t.Errorf("it was not sent with --replace, and the error is %v", err)
 	}
 }
+
+func TestARuleFileThatIsNotThereIsNotCalledDeleted(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"status": "success", "data": {"files": [{"name": "alerts.yml"}]}}`)
+	}))
+	defer server.Close()
+	for name, there := range map[string]bool{"alerts.yml": true, "alerts.yaml": false} {
+		var out strings.Builder
+		cmd := rootCommand()
+		cmd.SetArgs([]string{"rules", "delete", name, "--server", server.URL})
+		cmd.SetOut(&out)
+		cmd.SetErr(io.Discard)
+		if err := cmd.ExecuteContext(t.Context()); (err == nil) != there || strings.Contains(out.String(), "Deleted") != there {
+			t.Errorf("for %s it says %q, and the error is %v", name, out.String(), err)
+		}
+	}
+}

@@ -210,6 +210,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Dark hosts raised pages that they could explain, and ended one that they had raised](dark-hosts-sway-partial-rules.md)
 - [With the example for Alertmanager, any dead host muted every page that was held back](dead-host-mutes-held-back-pages.md)
 - [The documented recovery from two dead machines never ended](dead-machines-never-replaced.md)
+- [`vouch rules delete` said "Deleted" for a name that no file had](deleted-a-rule-file-that-was-not-there.md)
 - [A deleted series came back from the standby of a pair](deleted-series-returns-from-standby.md)
 - [A deletion missed the summaries whose samples the retention had dropped](deletion-missed-summaries-past-retention.md)
 - [A deploy that changed an image tag, a chart or a zone was withheld, and paged](deploys-that-change-labels.md)

@@ -20,6 +20,11 @@ func (c Client) DeleteRules(ctx context.Context, name string) error {
 	return err
 }
 
+// RuleFiles lists the loaded files, including those that have no rules.
+func (c Client) RuleFiles(ctx context.Context) ([]apiv1.RuleFile, error) {
+	return list[apiv1.RuleFile](ctx, c, "rules/files", "files")
+}
+
 // Rules lists all rules, with their alerts.
 func (c Client) Rules(ctx context.Context) ([]apiv1.RuleGroup, error) {
 	return list[apiv1.RuleGroup](ctx, c, "rules", "groups")
