@@ -253,6 +253,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Nothing warned that the hosts' tokens were about to expire](hosts-tokens-expired-unannounced.md)
 - [Hosts that had only one operand of a join made its group look complete](hosts-with-one-operand-made-a-group-complete.md)
 - [Connections that declared a body and sent none kept out every writer](idle-uploads-keep-out-writers.md)
+- [An import skipped samples if a block's `meta.json` had wrong times](import-believed-a-blocks-times.md)
 - [Most of a slow job's imported history was withheld for good](import-guesses-intervals.md)
 - [An import paged for targets that had left days ago](import-pages-for-the-past.md)
 - [An import panicked on a block from which a range had been deleted](import-panics-on-a-tombstone.md)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,9 +12,12 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/chunks"
+	"github.com/prometheus/prometheus/tsdb/index"
 )
 
 // A Source is a Prometheus data folder or snapshot. It is a storage.Queryable.
@@ -21,11 +25,52 @@ type Source struct {
 	// First and Last bound the times of its samples.
 	First, Last int64
 
-	blocks   []tsdb.BlockReader
+	blocks   []block
 	head     storage.Querier // what is not in a block yet, and the block before it; nil for a snapshot
 	headFrom int64
 	dbs      []*tsdb.DBReadOnly
 	links    string // the temporary folder through which the head is read
+}
+
+// A block has the times of its samples by its index. Those in its meta.json have no checksum.
+type block struct {
+	tsdb.BlockReader
+	first, last int64
+}
+
+func measure(reader tsdb.BlockReader) (block, error) {
+	b := block{reader, math.MaxInt64, math.MinInt64}
+	ix, err := reader.Index()
+	if err != nil {
+		return b, err
+	}
+	defer ix.Close()
+	name, value := index.AllPostingsKey()
+	series, err := ix.Postings(context.Background(), name, value)
+	if err != nil {
+		return b, err
+	}
+	var builder labels.ScratchBuilder
+	var metas []chunks.Meta
+	for series.Next() {
+		if err := ix.Series(series.At(), &builder, &metas); err != nil {
+			return b, err
+		}
+		for _, chunk := range metas {
+			b.first, b.last = min(b.first, chunk.MinTime), max(b.last, chunk.MaxTime)
+		}
+	}
+	return b, series.Err()
+}
+
+// believed returns its meta.json, without an end that is further from its last sample than the head is cut. The library
+// would pass over the head's samples up to there.
+func (b block) believed() tsdb.BlockMeta {
+	meta := b.Meta()
+	if b.first <= b.last && meta.MaxTime > b.last+tsdb.DefaultBlockDuration {
+		meta.MaxTime = b.last + 1
+	}
+	return meta
 }
 
 var blockName = regexp.MustCompile(`^[0-9A-Z]{26}$`)
@@ -52,14 +97,19 @@ func (s *Source) open(dir string) error {
 	if err != nil {
 		return err
 	}
-	if s.blocks, err = db.Blocks(); err != nil {
+	readers, err := db.Blocks()
+	if err != nil {
 		return err
+	}
+	for _, reader := range readers {
+		b, err := measure(reader)
+		if err != nil {
+			return fmt.Errorf("the index of the block %s: %w", filepath.Base(b.dir()), err)
+		}
+		s.blocks, s.First, s.Last = append(s.blocks, b), min(s.First, b.first), max(s.Last, b.last)
 	}
 	if err := s.checkBlocks(dir); err != nil {
 		return err
-	}
-	for _, b := range s.blocks {
-		s.First, s.Last = min(s.First, b.Meta().MinTime), max(s.Last, b.Meta().MaxTime-1)
 	}
 	if _, err := os.Stat(filepath.Join(dir, "wal")); err == nil {
 		if err := s.openHead(dir); err != nil {
@@ -76,7 +126,7 @@ func (s *Source) open(dir string) error {
 func (s *Source) checkBlocks(dir string) error {
 	taken := map[string]bool{}
 	for _, b := range s.blocks {
-		taken[filepath.Base(dirOf(b))] = true
+		taken[filepath.Base(b.dir())] = true
 		for _, parent := range b.Meta().Compaction.Parents { // Prometheus may have stopped while it was deleting them.
 			taken[parent.ULID.String()] = true
 		}
@@ -90,7 +140,7 @@ func (s *Source) checkBlocks(dir string) error {
 	return err
 }
 
-func dirOf(b tsdb.BlockReader) string { return b.(*tsdb.Block).Dir() }
+func (b block) dir() string { return b.BlockReader.(*tsdb.Block).Dir() }
 
 // Blocks returns the names of its blocks.
 func (s *Source) Blocks() (names []string) {
@@ -137,20 +187,21 @@ func (s *Source) linkHead(dir string) (err error) {
 	if s.links, err = os.MkdirTemp(dir, "tmp_vouch_import"); err != nil {
 		return err
 	}
-	var last tsdb.BlockReader
+	var last *block
 	for _, b := range s.blocks {
 		c := b.Meta().Compaction
-		if !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries() && (last == nil || b.Meta().MaxTime > last.Meta().MaxTime) {
-			last = b
+		if !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries() && (last == nil || b.believed().MaxTime > last.believed().MaxTime) {
+			last = &b
 		}
 	}
 	paths := []string{"wal", "wbl", "chunks_head"}
 	if last != nil { // A link to its whole folder would be passed over.
-		block := filepath.Base(dirOf(last))
-		for _, name := range []string{"meta.json", "index", "chunks", "tombstones"} {
+		block := filepath.Base(last.dir())
+		for _, name := range []string{"index", "chunks", "tombstones"} {
 			paths = append(paths, filepath.Join(block, name))
 		}
-		err = os.Mkdir(filepath.Join(s.links, block), 0o700)
+		meta, _ := json.Marshal(last.believed()) // It was read from JSON.
+		err = errors.Join(os.Mkdir(filepath.Join(s.links, block), 0o700), os.WriteFile(filepath.Join(s.links, block, "meta.json"), meta, 0o600))
 	}
 	for _, path := range paths { // A link to nothing is like a file that is not there.
 		err = errors.Join(err, os.Symlink(filepath.Join(dir, path), filepath.Join(s.links, path)))
@@ -162,7 +213,7 @@ func (s *Source) linkHead(dir string) (err error) {
 func (s *Source) Querier(from, to int64) (storage.Querier, error) {
 	var all []storage.Querier
 	for _, b := range s.blocks {
-		if b.Meta().MinTime > to || b.Meta().MaxTime <= from {
+		if b.first > to || b.last < from {
 			continue
 		}
 		q, err := tsdb.NewBlockQuerier(b, from, to)

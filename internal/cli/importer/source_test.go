@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,6 +52,11 @@ func (p prometheus) write(from, to int64) (times []int64) {
 func (p prometheus) expect(want []int64) {
 	p.t.Helper()
 	check(p.t, p.Close())
+	p.expectClosed(want)
+}
+
+func (p prometheus) expectClosed(want []int64) {
+	p.t.Helper()
 	before, _ := os.ReadDir(p.Dir())
 	source, err := Open(p.Dir())
 	check(p.t, err)
@@ -106,5 +112,29 @@ func TestABlockThatCannotBeReadFailsTheImport(t *testing.T) {
 	check(t, os.Truncate(filepath.Join(block, "meta.json"), 10))
 	if _, err := Open(p.Dir()); err == nil || !strings.Contains(err.Error(), filepath.Base(block)) {
 		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestABlockIsReadWholeWhateverTimesItClaims(t *testing.T) {
+	for _, claimed := range [][2]int64{{hour, 2 * hour}, {0, hour}, {2 * hour, 0}, {-1 << 60, 2 * hour}, {0, 1 << 60}} {
+		p := newPrometheus(t)
+		want := p.write(0, 5*hour+10*minute)
+		check(t, p.Compact(t.Context()))
+		blocks := p.Blocks()
+		check(t, p.Close())
+		for _, b := range blocks {
+			meta := b.Meta()
+			meta.MinTime, meta.MaxTime = meta.MinTime+claimed[0], meta.MinTime+claimed[1]
+			text, _ := json.Marshal(meta)
+			check(t, os.WriteFile(filepath.Join(b.Dir(), "meta.json"), text, 0o600))
+		}
+		source, err := Open(p.Dir())
+		check(t, err)
+		check(t, source.Close())
+		if source.First != 0 || source.Last != want[len(want)-1] {
+			t.Errorf("with the times %v, the import is from %d to %d", claimed, source.First, source.Last)
+			continue
+		}
+		p.expectClosed(want)
 	}
 }
