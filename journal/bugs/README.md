@@ -94,6 +94,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A snapshot of the alerts that version 0.2 had written too large could not be loaded](a-large-snapshot-of-0-2-was-refused.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A failure whose zeros came late ended with the last of them, though its `up` was missing after that](a-late-failure-ended-at-its-last-zero.md)
+- [A late reply replaced a collector's newer receipts](a-late-reply-replaced-newer-receipts.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
 - [A leap of a collector's clock passed for a slow scrape](a-leap-of-the-clock-passed-for-a-slow-scrape.md)
 - [A limit on other series kept an OTLP export from ending the one that it left out](a-limit-kept-an-export-from-ending-a-series.md)

@@ -178,7 +178,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	}
 	s.heard()
 	if receipt := resp.Header.Get(batch.ReceiptHeader); receipt != "" {
-		r.keepReceipt(s, receipt)
+		r.keepReceipt(s, receipt, req.Header.Values(batch.ReceiptHeader))
 	}
 	r.hearTime(resp.Header, time.Since(sent))
 	r.hearTurnover(resp.Header.Get(batch.TurnoverHeader))

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,9 +25,9 @@ var plainReceipt = regexp.MustCompile(`^[\w.-]+$`)
 
 // keepReceipt also forgets those from the future, as after a restore that has undone a wrong jump of all clocks.
 // Servers dismiss such a one now. If it were shown once its time has passed, they would take all the time up to it for lost.
-func (r *route) keepReceipt(giver *server, receipt string) {
-	giver.receipt.Store(receipt)
-	last, _ := r.receipt.Swap(receipt).(string)
+func (r *route) keepReceipt(giver *server, receipt string, shown []string) {
+	replaceReceipt(&giver.receipt, receipt, shown)
+	last := replaceReceipt(&r.receipt, receipt, shown)
 	latest := batch.ReceiptTime(receipt) + clock.Tolerance.Milliseconds()
 	if batch.ReceiptTime(last) <= latest {
 		return
@@ -38,6 +39,20 @@ func (r *route) keepReceipt(giver *server, receipt string) {
 	for _, kept := range all {
 		if old, _ := kept.Load().(string); batch.ReceiptTime(old) > latest {
 			kept.Store(receipt)
+		}
+	}
+}
+
+// replaceReceipt returns what it has replaced, if anything. A later receipt gives way only to the reply to a request that
+// has shown it. Any other reply has merely been overtaken.
+func replaceReceipt(kept *atomic.Value, receipt string, shown []string) (replaced string) {
+	for {
+		old := kept.Load()
+		last, _ := old.(string)
+		if batch.ReceiptTime(last) > batch.ReceiptTime(receipt) && !slices.Contains(shown, last) {
+			return ""
+		} else if kept.CompareAndSwap(old, receipt) {
+			return last
 		}
 	}
 }

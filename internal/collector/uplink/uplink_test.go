@@ -497,6 +497,30 @@ func TestAReceiptFromTheFutureIsNotKeptForAnotherServer(t *testing.T) {
 	})
 }
 
+// Two requests are under way, and the reply to the first is held up until after that to the second.
+func TestALateReplyDoesNotReplaceANewerReceipt(t *testing.T) {
+	for _, older := range []uint64{1000, 9900} { // by more than clocks may differ, and by less
+		run(t, func(t *testing.T, u *Uplink, n *network, own string) {
+			dated := func(t uint64) string { return "07" + hex.EncodeToString(binary.AppendUvarint(nil, t)) }
+			var slow sync.WaitGroup
+			n.set(condition{delay: 500 * time.Millisecond, receipt: dated(older)}, own)
+			slow.Go(func() {
+				if _, err := u.first.call(t.Context(), u.first.servers.fromPreferred()[0], "/internal/v1/batches", batch.AppendRequest(nil, [][]byte{numbered(1)})); err != nil {
+					t.Error(err)
+				}
+			})
+			synctest.Wait()
+			n.set(condition{receipt: dated(10_000)}, own)
+			mustSave(t, u, 2)
+			slow.Wait()
+			mustSave(t, u, 3)
+			if want := []string{dated(10_000)}; !slices.Equal(n.shown, want) {
+				t.Errorf("%v is shown, want %v", n.shown, want)
+			}
+		})
+	}
+}
+
 func TestBusyIsNotPassedOn(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
 		n.set(condition{outcome: batch.Busy}, preferred)
