@@ -176,3 +176,29 @@ func TestAReplicaBecomesWholeThoughItsSummariesNeedLostSamples(t *testing.T) {
 	eventually(t, "the samples are known to be lost", func() bool { return n.replicaOf("h").status().Lost > 0 })
 	eventually(t, "the replica is whole", func() bool { return len(s.Replicas(batch.ShardOf("h", n.cfg.Shards))) == 1 })
 }
+
+// Peers lend nothing as of before a deletion, and here their checkpoints are no newer than the damaged one.
+func TestADamagedReplicaThatMustReplayADeletionGetsACheckpoint(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, func(c *Config) { c.CheckpointEvery = time.Hour })
+	start := time.Now().Add(-time.Hour).UnixMilli()
+	kept, other := sample{"h", start}, sample{"h", start + 10_000}
+	for _, s := range []sample{kept, other} {
+		eventually(t, "a sample is saved", func() bool { return nodes[1].offer(s) })
+	}
+	dir := nodes[0].replicaOf("h").dir
+	nodes[0].wantAtOnce([]sample{kept, other})
+	nodes[0].stop()
+	segments, _ := filepath.Glob(filepath.Join(dir, "segment-*"))
+	must(t, os.Remove(segments[0]))
+	eventually(t, "one is sent again, which a replica must look up", func() bool { return nodes[1].offer(kept) })
+	eventually(t, "the other is deleted", func() bool {
+		return nodes[1].store.Load().Delete(t.Context(), Selection{[]string{"m"}, batch.Span{From: kept.t, To: batch.Forever}}) == nil
+	})
+	nodes[0].start()
+	eventually(t, "the replica is back", func() bool { return nodes[0].replicaOf("h").serving() })
+	nodes[0].wantAtOnce([]sample{kept})
+	if nodes[0].samples()[other] {
+		t.Error("the deleted sample is back")
+	}
+}

@@ -38,6 +38,7 @@ func serveSnapshot(w http.ResponseWriter, req *http.Request, r *replica) {
 	}
 	defer snapshot.Close()
 	if snapshot.Position == 0 || snapshot.Position+1 < first {
+		r.wanted.Store(max(first, 2) - 1) // The peer will ask again, and may be of no use until then.
 		http.Error(w, fmt.Sprintf("its checkpoint is at %d, and the log starts at %d", snapshot.Position, first), http.StatusNotFound)
 		return
 	}
