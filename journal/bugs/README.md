@@ -202,6 +202,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Some checks could not fail in CI, and others had been loosened](checks-that-could-not-fail.md)
 - [Confirming alerts held true pages back for 15 minutes](confirming-held-true-pages.md)
 - [Confirming an alert read the whole fleet's samples, and was given up under load](confirming-read-the-whole-fleet.md)
+- [A backup or a refill could come from the replica that had dropped most](copies-came-from-the-smallest-replica.md)
 - [Some results of a Prometheus with the same rules were counted twice](copies-of-recorded-series-count-twice.md)
 - [Copying a large result stalled every other query](copying-a-large-result-stalled-the-others.md)
 - [`count_values` judged the coverage of all its values as one](count-values-judges-its-groups-as-one.md)

@@ -21,21 +21,23 @@ const (
 	checkpointPoll = 20 * time.Millisecond
 )
 
-// Backup sends a snapshot of a shard with all that was acknowledged before the call. It comes from any
-// one of the shard's replicas, so another call may do better. After an error nothing has been sent; an
+// Backup sends a snapshot of a shard with all that was acknowledged before the call. It comes from the
+// replica that has dropped least, or else from any, so another call may do better. After an error nothing has been sent; an
 // snapshot that breaks off is no error, as its receiver can tell.
 func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter) error {
 	index := slices.Index(Streams(len(s.handles)), stream)
 	if index < 0 {
 		return errors.New("there is no such shard")
 	}
-	owners, errs := s.cfg.Log.Owners(stream), []error{}
-	for _, i := range rand.Perm(len(owners)) {
-		err := s.backupFrom(ctx, owners[i], index, w)
+	owners, errs := slices.Clone(s.cfg.Log.Owners(stream)), []error{}
+	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
+	s.directory.keepingMostFirst(owners, index)
+	for _, name := range owners {
+		err := s.backupFrom(ctx, name, index, w)
 		if err == nil {
 			return nil
 		}
-		errs = append(errs, fmt.Errorf("%s: %w", owners[i], err))
+		errs = append(errs, fmt.Errorf("%s: %w", name, err))
 	}
 	return errors.Join(errs...)
 }

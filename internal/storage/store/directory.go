@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -94,6 +95,19 @@ func (d *directory) replicaOf(name string, index int) (c replicaInfo, ok bool) {
 		ok = ok && l.alive.Err() == nil
 	}
 	return c, ok
+}
+
+// keepingMostFirst sorts the stores from which a shard may be copied. Each has its own limit on size, and
+// a copy never gets back what its source had dropped.
+func (d *directory) keepingMostFirst(names []string, index int) {
+	horizons := map[string]int64{}
+	for _, name := range names {
+		horizons[name] = math.MaxInt64
+		if c, fresh := d.replicaOf(name, index); fresh {
+			horizons[name] = c.Status.Horizon
+		}
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(horizons[a], horizons[b]) })
 }
 
 // replicas returns the shard's serving replicas.

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"net/http/httptest"
+	"os"
 	"testing"
 	"time"
+
+	"vouch/internal/storage/rawstore"
 )
 
 const (
@@ -82,5 +86,49 @@ func TestTheRetentionOutlivesItsFlag(t *testing.T) {
 	restart(time.Hour, Given, Given, Inherited)
 	for _, n := range nodes {
 		eventually(t, "an operator's word counts", func() bool { return n.store.Load().Retention() == time.Hour })
+	}
+}
+
+func TestCopiesComeFromTheReplicaThatHasDroppedLeast(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, func(c *Config) { c.Shards, c.CheckpointEvery = 1, 300*time.Millisecond })
+	nodes[0].save("h", 1)
+	before := nodes[0].store.Load().Status()
+	drop := func(horizons ...int64) {
+		for i, n := range nodes {
+			r := n.replicaOf("h")
+			r.db.Load().RaiseHorizon(horizons[i])
+			snapshot, err := r.freshSnapshot(t.Context())
+			must(t, err)
+			snapshot.Close()
+			eventually(t, "the first has heard of it", func() bool {
+				c, _ := nodes[0].store.Load().directory.replicaOf(n.cfg.Name, 0)
+				return c.Status.Horizon == horizons[i]
+			})
+		}
+	}
+	nodes[0].awaitTrimmed(before)
+	for _, horizons := range [][]int64{{3, 1, 2}, {6, 5, 4}} {
+		drop(horizons...)
+		want := min(horizons[1], horizons[2])
+		for range 4 {
+			snapshot, dir := httptest.NewRecorder(), t.TempDir()
+			eventually(t, "all are serving", func() bool { return len(nodes[0].store.Load().directory.replicas(0)) == 3 })
+			must(t, nodes[0].store.Load().Backup(t.Context(), "shard-0", snapshot))
+			must(t, rawstore.Install(dir, snapshot.Body))
+			db, _, err := rawstore.Open(rawstore.Config{Dir: dir, ProducerLabel: "instance"})
+			must(t, err)
+			if got := db.Horizon(); got != want {
+				t.Errorf("of the horizons %v, a backup has %d", horizons, got)
+			}
+			must(t, db.Close())
+		}
+		nodes[0].stop()
+		must(t, os.RemoveAll(nodes[0].cfg.Dir))
+		nodes[0].start()
+		eventually(t, "it is refilled", func() bool { return nodes[0].replicaOf("h").serving() })
+		if got := nodes[0].replicaOf("h").db.Load().Horizon(); got != want {
+			t.Errorf("of the horizons %v, a refill has %d", horizons, got)
+		}
 	}
 }

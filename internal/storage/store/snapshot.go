@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
 )
 
@@ -66,7 +67,11 @@ func (r *replica) fetchSnapshot(ctx context.Context) error {
 	errs := []error{err, errors.New("the log has been trimmed, and no peer gave a checkpoint; start one that has it, or restore the cluster from a backup")}
 	// The log may be trimmed past a large snapshot while that is on its way. From the same peer, the
 	// next is only what has changed, and so gets here in time.
+	if r.source == "" {
+		r.awaitInventories(ctx)
+	}
 	names := slices.Clone(s.route(r.handle.index))
+	s.directory.keepingMostFirst(names, r.handle.index)
 	slices.SortStableFunc(names, func(a, b string) int { return trueFirst(a == r.source, b == r.source) })
 	for _, name := range names {
 		began := now()
@@ -79,6 +84,20 @@ func (r *replica) fetchSnapshot(ctx context.Context) error {
 		errs = append(errs, fmt.Errorf("%s: %w", name, err))
 	}
 	return errors.Join(errs...)
+}
+
+// awaitInventories gives a store that has just started the time to hear what the shard's other owners have.
+func (r *replica) awaitInventories(ctx context.Context) {
+	s := r.store
+	unheard := func(name string) bool {
+		_, fresh := s.directory.replicaOf(name, r.handle.index)
+		return !fresh && name != s.cfg.Name
+	}
+	for until := now() + inventoryLife; now() < until && slices.ContainsFunc(s.cfg.Log.Owners(r.stream), unheard); {
+		if !pause.For(ctx, inventoryEvery/4) {
+			return
+		}
+	}
 }
 
 func (r *replica) download(ctx context.Context, name string, first uint64) error {
