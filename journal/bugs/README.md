@@ -7,6 +7,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
+- [A failing target is clean if it leaves its collector before the next has reported it](a-failing-target-that-is-moved-in-haste.md)
 - [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
@@ -74,6 +75,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
 - [A drain never ended if the server that was to take over left first](a-drain-lost-its-only-heir.md)
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
+- [A failing target that was moved to another collector became a clean zero](a-failing-target-that-moved-was-a-clean-zero.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A loss just after a first scrape was clean if the series had other labels than its up](a-first-gap-under-honor-labels-was-clean.md)

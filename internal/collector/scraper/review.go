@@ -218,6 +218,14 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 		at, wait, t.series, t.changed = now, 0, nil, true
 	}
 	over, found, due := now >= at+wait, scrapes{}, batch.Never
+	if over && t.waited == 0 {
+		t.waited = now
+	} else if over { // What is left has been failing until now.
+		at = now
+	}
+	// A collector to which a failing target has moved has never seen its series. The shard can tell by the target's up that
+	// they have not ended, but only if they have its labels. The others stay ours, and failing, until that up is no longer 0.
+	moved, judged := s.streams.FailsElsewhere(t.labels.Get(s.ProducerLabel))
 	for l, state := range t.series {
 		// One that its target dates would be overdue before the wait was over.
 		if !over && (state.stamped == 0 || now < at) {
@@ -228,6 +236,12 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 			delete(t.series, l)
 			t.changed = true
 		case t.last == 0 && others.unscraped && !t.owns(l):
+		case !t.owns(l) && (moved || state.failedAt != 0 && (!over || judged <= t.waited)):
+			if state.failedAt == 0 {
+				state.failedAt, t.changed = at, true
+				t.lack(found.of(producer), l, at, batch.Failed)
+			}
+			due = batch.Forever // The streams must go on, or no verdict would come.
 		case state.stamped == 0:
 			t.lack(found.of(producer), l, at, batch.Removed)
 		case over || !t.tracks:

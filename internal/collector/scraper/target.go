@@ -50,6 +50,7 @@ type target struct {
 	next      *stream.Hold     // for its next scrape
 	orphaned  int64            // when it was found to have no loop
 	unsure    int64            // the last time at which discovery might yet have found it
+	waited    int64            // when it had been an orphan for long enough to end
 }
 
 // An identity tells a target from the others.

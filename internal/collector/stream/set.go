@@ -85,6 +85,9 @@ type inbox struct {
 	scrapes []Scrape
 	holds   map[*Hold]bool
 	wake    chan struct{}
+
+	judged         int64 // when the stream last had a verdict on a sealed batch
+	failsElsewhere bool  // that verdict did
 }
 
 // Start begins to deliver what an earlier run left in the spool. The caller must call Stop.
@@ -172,6 +175,23 @@ func (h *Hold) Commit(scrapes map[string]*Scrape) {
 		delete(in.holds, h)
 		pause.Nudge(in.wake)
 	}
+}
+
+// FailsElsewhere reports whether another sender finds a target of a producer failing, as of the
+// cluster's last verdict, and when that came. The time is 0 if there has been none.
+func (s *Set) FailsElsewhere(producer string) (fails bool, judged int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if in := s.inboxes[producer]; in != nil {
+		return in.failsElsewhere, in.judged
+	}
+	return false, 0
+}
+
+func (s *Set) hear(in *inbox, v batch.Verdict) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	in.failsElsewhere, in.judged = v.FailsElsewhere(), s.Clock().Now().UnixMilli()
 }
 
 // inbox starts the producer's stream if need be. The caller holds mu.

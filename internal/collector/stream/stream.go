@@ -127,7 +127,11 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 		s.logger.Info("delivering samples again")
 	}
 	s.backoff.Reset()
-	if last := r.verdicts[len(r.verdicts)-1]; !s.fetching && s.WantsPlan(last, s.set.Clock().Now()) {
+	last := r.verdicts[len(r.verdicts)-1]
+	if r.request.kind == batch.Sequenced && last.Outcome == batch.Saved {
+		s.set.hear(s.inbox, last)
+	}
+	if !s.fetching && s.WantsPlan(last, s.set.Clock().Now()) {
 		s.fetching = true
 		wait := fetchDelay(s.set.cluster.ProducersPerServer(), time.Since(s.fetched))
 		s.calls.Go(func() { s.fetchPlan(ctx, wait, last.PlanTag) })

@@ -69,12 +69,18 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		take = p
 	}
 	v.Epoch, v.Seq = c.epoch, c.seq
+	if take == nil {
+		r.tellOfOthers(p, b, &v)
+	}
 	return take, v, p.revisedAt
 }
 
 // signOff ends one collector's series, where its last seal left them.
 func (r *Roster) signOff(p *Producer, stream uint8) {
 	at := min(p.streams[stream-1].sealed, r.clock)
+	if r.mended() {
+		r.bequeath(p, stream)
+	}
 	p.eachOf(stream, func(i int32, s *series) {
 		since, interval := at-s.lastScrape(), s.interval()
 		missed := r.mended() && s.has(unsealed) && interval > 0 && since > interval+jitter(interval)+s.slack()
@@ -193,6 +199,7 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 	if in.stream != nil {
 		v.Epoch, v.Seq = in.stream.epoch, in.stream.seq
 	}
+	r.tellOfOthers(p, b, &v)
 	return v, p.revisedAt
 }
 

@@ -101,6 +101,14 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 				r.listFailure(in, p.failures[current].listed())
 			case fails && s.status == ended: // It was given up too soon, and so were its series.
 				change(p.failures[current].from, batch.Forever)
+			case !fails && sample.isZero() && (i == 0 || samples[i-1].T <= s.last) && in.takesOver(&sample):
+				if current, fails = p.cutShort(sample.Series), true; current < 0 {
+					current = len(p.failures)
+					add(up, s.failingFrom(sample.T), batch.Forever)
+				}
+				p.failures[current].to = batch.Forever
+				change(p.failures[current].from, batch.Forever)
+				r.reopenStamped(in, sample.Series, p.failures[current].from)
 			case !fails && sample.isZero():
 				current, fails = len(p.failures), true
 				add(up, sample.T, batch.Forever)

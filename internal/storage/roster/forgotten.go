@@ -96,7 +96,7 @@ func (r *Roster) markForgotten(in *Intake) {
 	if resumes {
 		r.noteLacking(in, scrapes)
 	}
-	silent := func(c *stream) bool { return r.clock > max(c.heard, r.listening)+p.times.Overdue.Milliseconds() }
+	silent := func(c *stream) bool { return r.silent(p, c) }
 	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
 	// An earlier epoch may have lost a part of a scrape, so only one of this epoch that has been sealed is known to be whole.
 	whole := func(w int32) bool {

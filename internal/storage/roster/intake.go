@@ -341,7 +341,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	in.learnStated()
 	r.divideFirstGaps(in)
 	opened := r.resumeGaps(in)
-	in.filled = r.fill(p, saved) || opened
+	in.filled = r.fill(p, saved) || opened || in.filled
 	r.noteBeneath(p, saved)
 	if ups.From < ups.To {
 		r.extendAll(in, isUp, isUp) // First, since they say what the others' stale markers mean.

@@ -61,6 +61,9 @@ func (in *Intake) dropRemovals() {
 		if moved { // The collector's partials include it.
 			p.foreign = max(p.foreign, marker.T)
 		}
+		if moved && s.has(isUp) && p.collectorOf(s) != nil {
+			p.failFrom(marker.Series, marker.T)
+		}
 		return moved
 	})
 }
@@ -160,7 +163,7 @@ func (r *Roster) followScrapes(in *Intake) {
 		}
 		if n.Kind == batch.Gone && !s.has(isUp) && len(p.failures) > 0 {
 			// A Prometheus that is federated leaves out the series of a target that it fails to scrape, and shows only its up.
-			if own := r.targetsOf(in).of(i); own != nil && r.targetsOf(in).recovery(own, n.T) > n.T {
+			if own := r.targetsOf(in).of(i); own != nil && (r.targetsOf(in).recovery(own, n.T) > n.T || r.targetsOf(in).heir(own, in.number) >= 0) {
 				n.Kind = batch.Failed
 				if s.status < failing { // A marker of the shard's may come with the note, and the open absence would begin only at that.
 					r.noted.add(s.missing(Failing, n.T), i)
@@ -175,11 +178,12 @@ func (r *Roster) followScrapes(in *Intake) {
 		case missed:
 			r.noteUnscraped(in, i, s.missing(Gap, n.T-1))
 		}
+		own := s.stream == in.number // Another collector may have ended it by letting its target go.
 		s.stream, p.recatalog = in.number, p.recatalog || s.status == overdue
 		switch {
 		case n.Kind == batch.Gone:
 			p.setStatus(s, ended)
-		case n.Kind == batch.Failed && s.status != ended:
+		case n.Kind == batch.Failed && (s.status != ended || !own):
 			p.setStatus(s, failing)
 		case n.Kind == batch.Stamped:
 			if s.status > overdue {

@@ -5,6 +5,7 @@ package batch
 
 import (
 	"math"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -161,3 +162,12 @@ type Verdict struct {
 	// PlanTag changes whenever the part of the plan that can match the producer may have.
 	PlanTag uint64
 }
+
+const failsElsewhere = " (another sender finds a target of this producer failing)"
+
+// FailsElsewhere reports whether, after a Sequenced batch, one of the producer's ups is 0 by another sender's word.
+// The end of the detail tells, which earlier versions read only if samples were refused.
+func (v Verdict) FailsElsewhere() bool { return strings.HasSuffix(v.Detail, failsElsewhere) }
+
+// MarkFailsElsewhere makes a verdict one that FailsElsewhere.
+func (v *Verdict) MarkFailsElsewhere() { v.Detail += failsElsewhere }

@@ -1,0 +1,123 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+// A healthy target that moves takes its series along, since the new collector has samples of them. A failing one shows
+// the new collector nothing but its up. Its other series stay with the old collector, which ends them as it lets the target go.
+// So the shard takes them to be failing for as long as that up is 0, whoever scrapes it.
+
+// takesOver reports whether a zero is of a target that another collector had until just now, and has removed or may be about to.
+func (in *Intake) takesOver(zero *Sample) bool {
+	p, up := in.Producer, &in.Producer.series[zero.Series]
+	_, first := in.noteOn(zero, batch.Scraped)
+	return in.batch.Kind != batch.Push && up.stream != in.number && p.collectorOf(up) != nil &&
+		(first || up.has(stale)) && zero.T <= up.last+up.usual(0)+endAfter
+}
+
+// failingFrom returns when a failure begins that such a zero shows. The markers of a removal have turned out to end nothing.
+func (s *series) failingFrom(zero int64) int64 {
+	if s.has(stale) {
+		return s.last
+	}
+	return zero
+}
+
+// failFrom does the same if the markers of the removal come second: it has the failure of an up begin by their time.
+func (p *Producer) failFrom(up int32, removed int64) {
+	name := p.name(up)
+	for i := range p.failures {
+		if f := &p.failures[i]; f.open() && labels.Equal(f.up, name) {
+			f.from = min(f.from, removed)
+		}
+	}
+}
+
+// cutShort returns the place of the failure that an up's newest sample, a marker of its removal, has ended, or else -1.
+func (p *Producer) cutShort(up int32) int {
+	s, name := &p.series[up], p.name(up)
+	return slices.IndexFunc(p.failures, func(f failure) bool { return s.has(stale) && f.to >= s.last && labels.Equal(f.up, name) })
+}
+
+// reopenStamped is reopen for the series that have no marker, of a target that has moved and has been failing since a time.
+func (r *Roster) reopenStamped(in *Intake, up int32, since int64) {
+	p := in.Producer
+	since = min(since, p.series[up].last)
+	p.eachOf(p.series[up].stream, func(i int32, s *series) {
+		if s.status == ended && s.has(stamped) && since < s.heardAt()+s.interval()*3/2+rounding && slices.Contains(r.targetsOf(in).of(i), up) {
+			p.setStatus(s, failing)
+			s.stream, in.reopened, in.filled = in.number, true, true
+		}
+	})
+	in.targets = nil // The batch may have further failures.
+}
+
+// bequeath leaves the failing targets of a collector that signs off to whoever else scrapes them. If the newest sample of an up is
+// that collector's own, any other that is there may do so too. Should it not, the up falls overdue and ends, and the failure with it.
+func (r *Roster) bequeath(p *Producer, from uint8) {
+	if !slices.ContainsFunc(p.failures, failure.open) {
+		return
+	}
+	other := uint8(0)
+	for n := range p.streams {
+		if c := &p.streams[n]; uint8(n+1) != from && !c.exports && !r.silent(p, c) {
+			other = uint8(n + 1)
+		}
+	}
+	t := r.indexTargets(p)
+	for up := range t.ups.all {
+		if s := &p.series[up]; s.stream == from && other != 0 && t.isFailing(up) {
+			s.stream, s.flags = other, s.flags|unsealed
+		}
+	}
+	p.eachOf(from, func(i int32, s *series) {
+		if s.status == ended || s.has(isUp) {
+			return
+		}
+		if heir := t.heir(t.of(i), from); heir >= 0 {
+			s.stream, s.flags = uint8(heir), s.flags|unsealed
+		}
+	})
+}
+
+// heir returns the stream by which one of some ups is failing, if that is another than the one given, and else -1.
+func (t *targetIndex) heir(ups []int32, from uint8) int {
+	for _, up := range ups {
+		if stream := t.series[up].stream; stream != from && t.isFailing(up) {
+			return int(stream)
+		}
+	}
+	return -1
+}
+
+func (t *targetIndex) isFailing(up int32) bool {
+	return t.recovery([]int32{up}, batch.Forever-1) == batch.Forever
+}
+
+// tellOfOthers adds to the verdict on a collector's batch that somebody else finds a target of its producer failing. With
+// honor_labels, that target's series can be in any shard, and only the collector that is letting it go knows which they are.
+func (r *Roster) tellOfOthers(p *Producer, b *batch.Batch, v *batch.Verdict) {
+	if !r.mended() || b.Kind != batch.Sequenced || len(p.failures) == 0 {
+		return
+	}
+	number, _ := p.findStream(b)
+	if slices.ContainsFunc(p.failures, func(f failure) bool {
+		if !f.open() || f.up.IsEmpty() {
+			return false
+		}
+		up, known := p.Find(f.up)
+		return known && p.series[up].stream != number && p.series[up].goesOn()
+	}) {
+		v.MarkFailsElsewhere()
+	}
+}
+
+// silent reports whether a stream has sent nothing for as long as makes a series overdue.
+func (r *Roster) silent(p *Producer, c *stream) bool {
+	return r.clock > max(c.heard, r.listening)+p.times.Overdue.Milliseconds()
+}
