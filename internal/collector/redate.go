@@ -80,7 +80,9 @@ func (d *dating) redate(encoded []byte, by int64, format int) []byte {
 		}
 	}
 	for i := range b.Failing {
-		b.Failing[i] += by
+		if b.Failing[i] != batch.UnknownTarget {
+			b.Failing[i] += by
+		}
 	}
 	if len(b.Samples.Ends) == 0 {
 		return nil

@@ -77,6 +77,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
 - [A failing target that was moved to another collector became a clean zero](a-failing-target-that-moved-was-a-clean-zero.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
+- [A healthy host stayed failing if its collector had lost its folder during a failure](a-failure-outlived-its-collector.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A loss just after a first scrape was clean if the series had other labels than its up](a-first-gap-under-honor-labels-was-clean.md)
 - [A new producer was absent though its first sample was not yet overdue](a-first-sample-was-overdue-too-soon.md)
@@ -108,6 +109,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A lost sample went unnamed beside one that was off its schedule](a-loss-beside-a-late-sample-was-clean.md)
 - [A lost scrape was clean in imported history with a short interval](a-loss-in-quick-history-was-clean.md)
 - [A pushed series' losses just after its target had recovered were clean](a-loss-just-after-a-failure-was-clean.md)
+- [A failing target's series ended once its collector had lost its folder, if its up was another producer's](a-lost-folder-ended-a-failing-target.md)
 - [A virtual machine that was rolled back with its memory forked the log](a-machine-rolled-back-with-its-memory.md)
 - [A stale marker was an ending if its target's `up` began as 0 just after it](a-marker-before-a-first-zero-was-an-ending.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)

@@ -3,6 +3,8 @@ package scraper
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -179,6 +181,141 @@ func TestAFailingTargetThatNoOtherCollectorHasEndsWithItsOwn(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 			s.expectNamed("h", "")
+			s.expectNamed("pod", "")
+		})
+	}
+}
+
+// twoTargets has the targets a and b feed the producer pod. They are scraped in the same millisecond, or else apart.
+func (s *site) twoTargets(apart time.Duration, runA, runB func(*loop)) {
+	s.job.HonorLabels = true
+	a, b := s.discoverAs("a", "5s", "/"), s.discoverAs("b", "5s", "/")
+	s.list(a.target, b.target)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { runA(a) })
+	time.Sleep(apart)
+	runB(b)
+}
+
+func (s *site) loseFolder(part string) {
+	s.stop()
+	if err := os.RemoveAll(filepath.Join(s.dir, part)); err != nil {
+		s.Fatal(err)
+	}
+	s.start()
+}
+
+func TestAFailingTargetThatItsCollectorHasForgottenIsNotEndedByAnother(t *testing.T) {
+	for _, lost := range []string{"", "targets"} {
+		for _, apart := range []time.Duration{0, time.Second} {
+			t.Run(fmt.Sprint(lost, apart), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					s.twoTargets(apart, func(a *loop) { a.run(5, "a@pod") }, func(b *loop) { b.run(5, "b@pod", "goes@pod") })
+					s.loseFolder(lost)
+					began := ago(0) + 1000
+					s.twoTargets(apart, func(a *loop) { a.run(130, "a@pod") }, func(b *loop) {
+						b.fail(120)
+						s.expectNamedThroughout("pod", began, ago(5*time.Second))
+						b.run(10, "b@pod")
+					})
+					s.expectNamed("pod", "")
+					s.expectMarkers("b@pod", 0)
+				})
+			})
+		}
+	}
+}
+
+// The producer carries on by a collector of its own, which knows nothing of the target.
+func TestTheSeriesOfADeadCollectorWaitThoughTheirUpIsAnotherProducers(t *testing.T) {
+	for _, back := range []bool{false, true} {
+		withSite(t, func(s *site) {
+			own := newSite(s.T, s.cluster)
+			var wg sync.WaitGroup
+			defer wg.Wait()
+			wg.Go(func() { own.discoverAs("pod", "5s", "/").run(140, "y") })
+			s.job.HonorLabels = true
+			s.discover("5s", "/").run(5, "x@pod")
+			if s.loseFolder(""); back {
+				s.discover("5s", "/").fail(120)
+			} else {
+				time.Sleep(10 * time.Minute)
+			}
+			s.expectNamed("pod", "absent")
+		})
+	}
+}
+
+func TestAFailureEndsThoughTheCollectorThatToldOfItHasLostItsFolder(t *testing.T) {
+	for _, kind := range []string{"plain", "stamped", "tracked"} {
+		for _, at := range []string{"", "@h", "@pod"} {
+			t.Run(kind+at, func(t *testing.T) {
+				withSite(t, func(s *site) {
+					s.job.HonorLabels, s.job.TrackTimestampsStaleness = at != "", kind == "tracked"
+					l, producer := s.discover("5s", "/"), named("x"+at).Get("instance")
+					for range 5 {
+						l.scrape(1, pageOf(kind, "x"+at, "goes"+at))
+					}
+					began := ago(0)
+					l.fail(3)
+					s.loseFolder("")
+					l = s.discover("5s", "/")
+					l.fail(120)
+					recovered := ago(0)
+					for range 6 {
+						l.scrape(1, pageOf(kind, "x"+at))
+					}
+					s.expectNamed(producer, "")
+					s.expectNamedThroughout(producer, began, recovered-2000)
+				})
+			})
+		}
+	}
+}
+
+// Either the two began to fail in the same millisecond, or the one that still does has gone to somebody else.
+func TestAFailureOfALostFolderIsNotEndedByAnotherTargetsRecovery(t *testing.T) {
+	for _, kind := range []string{"plain", "stamped"} {
+		for _, apart := range []time.Duration{0, time.Second} {
+			withSite(t, func(s *site) {
+				run := func(name string, good, bad int) func(*loop) {
+					return func(l *loop) {
+						for range good {
+							l.scrape(1, pageOf(kind, name))
+						}
+						l.fail(bad)
+					}
+				}
+				s.twoTargets(apart, run("a@pod", 5, 3), run("b@pod", 5, 3))
+				s.loseFolder("")
+				if apart == 0 {
+					s.twoTargets(0, run("a@pod", 100, 0), run("b@pod", 0, 100))
+				} else {
+					run("a@pod", 100, 0)(s.discoverAs("a", "5s", "/"))
+				}
+				s.expectNamed("pod", "failing")
+			})
+		}
+	}
+}
+
+// The stream is the same, so its batches replace what the run before has said.
+func TestAFailureGoesOnThoughItsCollectorHasLostTheFilesOfItsTargets(t *testing.T) {
+	for _, kind := range []string{"plain", "stamped"} {
+		withSite(t, func(s *site) {
+			s.twoTargets(time.Second, func(a *loop) { a.run(8, "a@pod") }, func(b *loop) {
+				for range 5 {
+					b.scrape(1, pageOf(kind, "b@pod"))
+				}
+				b.fail(3)
+			})
+			s.loseFolder("targets")
+			s.twoTargets(time.Second, func(a *loop) { a.run(110, "a@pod") }, func(b *loop) {
+				b.fail(100)
+				s.expectNamed("pod", "failing")
+				b.run(10)
+			})
 			s.expectNamed("pod", "")
 		})
 	}

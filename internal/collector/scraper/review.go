@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/relabel"
 	"github.com/prometheus/prometheus/scrape"
 
 	"vouch/internal/collector/stream"
@@ -61,15 +62,18 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 
-	jobs, active := map[string]*config.ScrapeConfig{}, map[*target]bool{}
+	jobs, active, unknown := map[string]*config.ScrapeConfig{}, map[*target]bool{}, false
 	for _, job := range configured {
 		jobs[job.JobName] = job
 		for _, scraped := range pools[job.JobName] {
 			t := s.targetOf(scraped)
 			active[t] = true
-			s.discover(t, job)
+			if reached := s.discover(t, job); !reached && mayRelabel(job) {
+				unknown = true
+			}
 		}
 	}
+	s.streams.UnknownTarget.Store(unknown)
 	maps.DeleteFunc(s.targets, func(_ *scrape.Target, t *target) bool {
 		gone := !active[t] && t.born < s.reviews && t.scrapes.Load() == 0
 		if gone {
@@ -96,7 +100,14 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 	})
 }
 
-func (s *sink) discover(t *target, job *config.ScrapeConfig) {
+// mayRelabel reports whether a job's series can have another job or producer than their up.
+func mayRelabel(job *config.ScrapeConfig) bool {
+	return job.HonorLabels || slices.ContainsFunc(job.MetricRelabelConfigs, func(c *relabel.Config) bool {
+		return !slices.Contains([]relabel.Action{relabel.Keep, relabel.Drop, relabel.KeepEqual, relabel.DropEqual}, c.Action)
+	})
+}
+
+func (s *sink) discover(t *target, job *config.ScrapeConfig) (reached bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.job != job.JobName || t.tracks != job.TrackTimestampsStaleness {
@@ -107,6 +118,7 @@ func (s *sink) discover(t *target, job *config.ScrapeConfig) {
 		t.next = s.streams.Expect(t.producers, batch.Forever)
 	}
 	s.forgetEnded(t)
+	return t.reached
 }
 
 func (s *sink) forgetEnded(t *target) {

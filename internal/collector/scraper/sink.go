@@ -152,6 +152,7 @@ func (a *appender) Commit() error {
 	t.alignment = a.timestamper.follow(t.alignment)
 	a.timestamper.apply(a.scrapes, t.last)
 	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+a.appended-a.scrapes.samples()
+	t.reached = t.reached || !t.failed
 	t.see(a.scrapes)
 	a.account(t, a.hold, a.scrapes)
 	return nil

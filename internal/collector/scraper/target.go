@@ -41,6 +41,7 @@ type target struct {
 	alignment      // whose last is the time of its last scrape in this run, or 0
 	first     bool // that scrape was
 	failed    bool // that scrape did
+	reached   bool // one in this run has succeeded
 	// dropped counts the samples which that scrape had and we never saw, and droppedBefore those of the good
 	// scrape before. As many are usual if nothing is lacking for it.
 	dropped, droppedBefore, usuallyDropped int

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/promql/partial"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 type Sequencer struct {
 	// SignOff has the producer sign off after the last batch, though its targets have not been removed.
 	SignOff bool
+	// UnknownTarget has its batches say so; see batch.UnknownTarget.
+	UnknownTarget bool
 
 	producer string
 	delay    time.Duration // from each boundary to its cut
@@ -125,6 +128,9 @@ func (s *Sequencer) cut(now time.Time, seal, held int64) {
 	if len(s.failing) > 0 {
 		b.Failing = slices.Sorted(maps.Keys(s.failing))
 		maps.DeleteFunc(s.failing, func(_ int64, goOn int) bool { return goOn <= 0 })
+	}
+	if s.UnknownTarget && s.outbox.format >= format.Mended {
+		b.Failing = append(b.Failing, batch.UnknownTarget)
 	}
 	if !s.outbox.diverting(now) {
 		b.Partials = s.planner.partials(s.window, previous, s.seal)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/exemplar"
@@ -63,6 +64,8 @@ type Set struct {
 	SignOff bool
 	// Admit, if set before the first scrape, sees each one's results, one at a time. If it reports false, they are dropped.
 	Admit func(map[string]*Scrape) bool
+	// UnknownTarget has every stream say so; see batch.UnknownTarget. It is cleared only after that target's scrape is committed.
+	UnknownTarget atomic.Bool
 
 	cluster Cluster
 	spool   *spool.Spool

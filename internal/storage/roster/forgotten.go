@@ -155,6 +155,10 @@ func (r *Roster) markForgotten(in *Intake) {
 				continue
 			case c != in.stream && (!silent(c) || in.stream.beside&streamBit(s.stream) != 0), !speaks(a, i), lacking(a, i) < a.To:
 				continue // Another collector may yet have it.
+			case in.stream.fails(batch.UnknownTarget) && targets().of(i) == nil:
+				// Its witness may be of another target that was scraped in the same millisecond, so only a later scrape can lack it.
+				a.merged, a.unproven = true, false
+				continue
 			default:
 				in.mark(i, cmp.Or(p.failingSince(targets().of(i), a.To), lacking(a, i)))
 				marked.add(i)

@@ -288,28 +288,35 @@ func (r *Roster) hearFailing(in *Intake) {
 }
 
 // knowsFailures reports whether the failures that a batch leaves out are over. A collector that has restarted may have forgotten
-// one, until it has had time to scrape. And each run marks a failing series anew, and knows the failure only by
+// one, until it has had time to scrape, or has reached every target. And each run marks a failing series anew, and knows the failure only by
 // that marker, which can be lost or re-dated. So a failure whose markers the shard lacks may stand for any that it has.
 func (in *Intake) knowsFailures() bool {
 	p, b, c := in.Producer, in.batch, in.stream
-	if len(c.failing) == 0 || slices.Equal(b.Failing, c.failing) {
+	if c.failures() == 0 || slices.Equal(b.Failing, c.failing) {
 		return true
 	}
 	unseen, forgotten := map[int64]bool{}, false
 	for _, at := range b.Failing {
 		unseen[at] = true
 	}
+	unknown := unseen[batch.UnknownTarget]
+	delete(unseen, batch.UnknownTarget)
 	for _, at := range b.Samples.Times {
 		delete(unseen, at)
 	}
 	p.eachOf(in.number, func(_ int32, s *series) {
 		if s.has(stale) {
 			delete(unseen, s.last)
-			forgotten = forgotten || s.status == failing && s.last < c.opened && b.Seal < c.opened+s.usual(firstInterval)+p.times.Overdue.Milliseconds()
+		}
+		if s.status == failing && s.lastScrape() < c.opened {
+			forgotten = forgotten || unknown || b.Seal < c.opened+s.usual(firstInterval)+p.times.Overdue.Milliseconds()
 		}
 	})
 	return len(unseen) == 0 && !forgotten
 }
+
+// failures counts those that a collector has told of.
+func (c *stream) failures() int { return len(c.failing) - int(bit(c.fails(batch.UnknownTarget))) }
 
 // fails reports whether a collector has said that the stale markers at a time are those of a failure.
 func (c *stream) fails(at int64) bool {
@@ -324,7 +331,7 @@ func (c *stream) fails(at int64) bool {
 // note that ends the failure be lost, the failure is over when neither the collector nor an up tells of any.
 func (v *review) stampedFails(i int32) bool {
 	c := v.collectorOf(&v.series[i])
-	if (c == nil || len(c.failing) == 0) && !v.stillFails(i) {
+	if (c == nil || c.failures() == 0) && !v.stillFails(i) {
 		v.noted.add(v.series[i].missing(Failing, v.now), i)
 		return false
 	}

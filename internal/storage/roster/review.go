@@ -21,6 +21,7 @@ type review struct {
 	now, overdue int64
 	ups          []int32      // nil until needed
 	index        *targetIndex // likewise
+	returns      []comeback   // likewise
 
 	timely, late bool  // some series is well in time; one that was waited for has become overdue
 	waiting      int   // series that were waited for
@@ -100,6 +101,8 @@ func (r *Roster) review(p *Producer, news bool) {
 func (v *review) awaits(i int32) bool {
 	s := &v.series[i]
 	switch {
+	case s.status == failing && v.outlivesCollector(i):
+		v.noted.add(s.missing(Failing, v.now), i)
 	case s.has(stale):
 		return v.readMarker(i)
 	case s.has(stamped) && s.status == failing:
@@ -112,7 +115,7 @@ func (v *review) awaits(i int32) bool {
 			v.complete, v.next = min(v.complete, mark+v.lead(s)), min(v.next, due+exportWait-v.overdue)
 			return false
 		}
-	case s.status == overdue && v.abandoned(s) && !v.stillFails(i):
+	case s.status == overdue && v.abandoned(s) && !v.stillFails(i) && !v.mayBeUnreached(i):
 		// History was never waited for, so it ends by its own time.
 		until := v.now
 		if s.heardAt() > s.lastScrape()+maxDelay {

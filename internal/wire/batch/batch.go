@@ -66,6 +66,10 @@ type Batch struct {
 	Partials []Partials // in order, for steps after the previous batch's seal, up to this one's
 }
 
+// UnknownTarget is last in a collector's Failing, from format.Mended on, while it has a target that it has not reached since it
+// started, and whose series may be any producer's. Nothing that it sends then shows that a series has gone.
+const UnknownTarget = Forever
+
 // Confined reports whether a Push is from a sender that may write only one host, and so says nothing about other producers.
 // Its epoch tells, which a Push has no other use for, and which earlier versions ignore.
 func (b *Batch) Confined() bool { return b.Kind == Push && b.Epoch != 0 }
