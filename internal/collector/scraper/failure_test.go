@@ -320,3 +320,22 @@ func TestAFailureGoesOnThoughItsCollectorHasLostTheFilesOfItsTargets(t *testing.
 		})
 	}
 }
+
+func TestAFailingTargetEndsWhenBothOfItsCollectorsSignOff(t *testing.T) {
+	withSite(t, func(s *site) {
+		var wg sync.WaitGroup
+		for n, each := range []*site{s, newSite(s.T, s.cluster)} {
+			wg.Go(func() {
+				time.Sleep(time.Duration(n) * 2 * time.Second)
+				l := each.discover("5s", "/")
+				l.run(3, "x")
+				l.fail(3)
+				each.sink.streams.SignOff = true
+				each.stop()
+			})
+		}
+		wg.Wait()
+		time.Sleep(time.Minute)
+		s.expectNamed("h", "")
+	})
+}

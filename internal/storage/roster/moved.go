@@ -60,6 +60,8 @@ func (r *Roster) reopenStamped(in *Intake, up int32, since int64) {
 // bequeath leaves the failing targets of a collector that signs off to whoever else scrapes them. If the newest sample of an up is
 // that collector's own, any other that is there may do so too. Should it not, the up falls overdue and ends, and the failure with it.
 func (r *Roster) bequeath(p *Producer, from uint8) {
+	gone := &p.streams[from-1] // It counts as silent from now on, so that nothing is left to it in turn.
+	gone.heard = min(gone.heard, r.clock-p.times.Overdue.Milliseconds()-1)
 	if !slices.ContainsFunc(p.failures, failure.open) {
 		return
 	}
