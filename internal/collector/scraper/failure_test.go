@@ -147,7 +147,8 @@ func moveFailing(s *site, kind, name string, failures int, overlap time.Duration
 				l.fail(1)
 			}
 		}
-		if s.sink.streams.SignOff = signOff; signOff {
+		s.sink.streams.SignOff = signOff
+		if signOff {
 			s.stop()
 		}
 		s.list()
@@ -175,7 +176,8 @@ func TestAFailingTargetThatNoOtherCollectorHasEndsWithItsOwn(t *testing.T) {
 			l.scrape(1, append(page("x", "x@pod"), stamped(time.Second, "dated", "dated@pod")...))
 			l.fail(4)
 			s.list()
-			if s.sink.streams.SignOff = signOff; signOff {
+			s.sink.streams.SignOff = signOff
+			if signOff {
 				s.stop()
 				time.Sleep(5 * time.Minute)
 			}
@@ -237,7 +239,8 @@ func TestTheSeriesOfADeadCollectorWaitThoughTheirUpIsAnotherProducers(t *testing
 			wg.Go(func() { own.discoverAs("pod", "5s", "/").run(140, "y") })
 			s.job.HonorLabels = true
 			s.discover("5s", "/").run(5, "x@pod")
-			if s.loseFolder(""); back {
+			s.loseFolder("")
+			if back {
 				s.discover("5s", "/").fail(120)
 			} else {
 				time.Sleep(10 * time.Minute)
