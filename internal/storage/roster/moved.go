@@ -81,14 +81,14 @@ func (r *Roster) bequeath(p *Producer, from uint8) {
 		if s.status == ended || s.has(isUp) {
 			return
 		}
-		if heir := t.heir(t.of(i), from); heir >= 0 {
-			s.stream, s.flags = uint8(heir), s.flags|unsealed
+		if successor := t.failingBy(t.of(i), from); successor >= 0 {
+			s.stream, s.flags = uint8(successor), s.flags|unsealed
 		}
 	})
 }
 
-// heir returns the stream by which one of some ups is failing, if that is another than the one given, and else -1.
-func (t *targetIndex) heir(ups []int32, from uint8) int {
+// failingBy returns the stream by which one of some ups is failing, if that is another than the one given, and else -1.
+func (t *targetIndex) failingBy(ups []int32, from uint8) int {
 	for _, up := range ups {
 		if stream := t.series[up].stream; stream != from && t.isFailing(up) {
 			return int(stream)

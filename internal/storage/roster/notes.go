@@ -163,7 +163,7 @@ func (r *Roster) followScrapes(in *Intake) {
 		}
 		if n.Kind == batch.Gone && !s.has(isUp) && len(p.failures) > 0 {
 			// A Prometheus that is federated leaves out the series of a target that it fails to scrape, and shows only its up.
-			if own := r.targetsOf(in).of(i); own != nil && (r.targetsOf(in).recovery(own, n.T) > n.T || r.targetsOf(in).heir(own, in.number) >= 0) {
+			if own := r.targetsOf(in).of(i); own != nil && (r.targetsOf(in).recovery(own, n.T) > n.T || r.targetsOf(in).failingBy(own, in.number) >= 0) {
 				n.Kind = batch.Failed
 				if s.status < failing { // A marker of the shard's may come with the note, and the open absence would begin only at that.
 					r.noted.add(s.missing(Failing, n.T), i)
