@@ -44,6 +44,7 @@ type filling struct {
 	selectors [][]*labels.Matcher
 	gaps      map[string][]batch.Span // by the labels' bytes
 	counters  map[string]bool         // those of them whose rate is asked for
+	sloped    map[string]bool         // and those whose change is, up or down
 	ends      map[string]int64        // the series that only lack a stale marker, and its time
 	producers map[string]bool
 	ongoing   bool // some gap is not over
@@ -52,7 +53,7 @@ type filling struct {
 }
 
 func emptyFilling(reads batch.Span) *filling {
-	return &filling{from: reads.From, reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
+	return &filling{from: reads.From, reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, sloped: map[string]bool{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
 }
 
 // newFilling finds the gaps in what an expression reads.
@@ -66,6 +67,7 @@ func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
 		}
 		f.selectors = append(f.selectors, s.LabelMatchers)
 		selector, counts := roster.NewSelector(s.LabelMatchers), slices.ContainsFunc(path, takesCounters)
+		slopes := slices.ContainsFunc(path, takesSlope) || s.OriginalOffset != 0
 		for p := range completeness.Absent {
 			for _, m := range p.Missing {
 				gap, open := m.Span, m.Of == nil || m.Of.Open()
@@ -78,7 +80,7 @@ func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
 				selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
 					key := string(l.Bytes(nil))
 					f.gaps[key], f.producers[p.ID] = append(f.gaps[key], gap), true
-					f.counters[key] = f.counters[key] || counts
+					f.counters[key], f.sloped[key] = f.counters[key] || counts, f.sloped[key] || slopes
 					f.reads.From, f.ongoing = min(f.reads.From, max(gap.From, 0)-trendWithin), f.ongoing || open
 				})
 			}
@@ -91,6 +93,11 @@ func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
 func takesCounters(n parser.Node) bool {
 	call, ok := n.(*parser.Call)
 	return ok && (call.Func.Name == "rate" || call.Func.Name == "irate" || call.Func.Name == "increase")
+}
+
+func takesSlope(n parser.Node) bool {
+	call, ok := n.(*parser.Call)
+	return ok && slices.Contains([]string{"delta", "idelta", "deriv", "predict_linear", "double_exponential_smoothing"}, call.Func.Name)
 }
 
 // cost estimates the samples that it has to read, at the usual interval.
@@ -134,7 +141,7 @@ func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel
 			if ends {
 				saved = endAt(saved, end)
 			}
-			filled := carryOn(saved, f.counters[key], f.gaps[key], f.reads.To, room)
+			filled := carryOn(saved, f.counters[key], f.sloped[key] && !f.counters[key], f.gaps[key], f.reads.To, room)
 			if len(filled) >= room {
 				return errTooMuchMissing
 			}
@@ -184,7 +191,8 @@ func marker(t int64) promql.Sample {
 func isMarker(s promql.Sample) bool { return s.H == nil && value.IsStaleNaN(s.F) }
 
 // carryOn returns a series' samples with its gaps filled up to a time. It stops filling once they are too many.
-func carryOn(saved []promql.Sample, counter bool, gaps []batch.Span, until int64, most int) (all []promql.Sample) {
+// A gauge that is not rising keeps a slope only if it is sloped, since a rule on its level is better served by its last value.
+func carryOn(saved []promql.Sample, counter, sloped bool, gaps []batch.Span, until int64, most int) (all []promql.Sample) {
 	missed := func(from, to int64) bool {
 		return slices.ContainsFunc(gaps, func(g batch.Span) bool { return g.From <= to && from <= g.To })
 	}
@@ -195,11 +203,14 @@ func carryOn(saved []promql.Sample, counter bool, gaps []batch.Span, until int64
 			continue
 		}
 		every, from, to := trendOf(all[max(0, len(all)-trendSamples):], counter)
+		if sloped && from.T == to.T && s.H == nil {
+			from, to = slopeStart(all), s
+		}
 		end := until
 		if i+1 < len(saved) {
 			end = saved[i+1].T - every/2
 		}
-		if i+1 < len(saved) && rises(s, saved[i+1]) {
+		if i+1 < len(saved) && (rises(s, saved[i+1]) || sloped && rises(saved[i+1], s)) {
 			from, to = s, saved[i+1]
 		}
 		t := s.T + every
@@ -230,6 +241,24 @@ func trendOf(recent []promql.Sample, counter bool) (every int64, from, to promql
 	return every, from, to
 }
 
+// slopeStart returns the sample from which the slope of a gauge that has not just been rising is measured. If it has not been
+// falling steadily either, that is as long ago as can be, so that noise or one jump does not pass for a trend.
+func slopeStart(all []promql.Sample) promql.Sample {
+	last := len(all) - 1
+	first, falling := last, true
+	for ; first > 0 && !(falling && last-first == trendSamples-1); first-- {
+		before := all[first-1]
+		if before.H != nil || math.IsNaN(before.F) || math.IsInf(before.F, 0) || before.T < all[last].T-trendWithin {
+			break
+		}
+		falling = falling && before.F > all[first].F
+	}
+	if last-first < trendSamples-1 {
+		return all[last]
+	}
+	return all[first]
+}
+
 // rises reports whether a counter could have gone from one sample to the next.
 func rises(a, b promql.Sample) bool {
 	if a.H != nil && b.H != nil {
@@ -245,6 +274,8 @@ func along(s, from, to promql.Sample, t int64) promql.Sample {
 	switch {
 	case from.T == to.T:
 	case (s.H == nil) != (to.H == nil): // It has just become a histogram, or ceased to be one.
+	case s.H == nil && s.F >= 0 && to.F >= 0: // What drains stops when it is empty.
+		s.F = max(0, s.F+(to.F-from.F)*share)
 	case s.H == nil:
 		s.F += (to.F - from.F) * share
 	default:

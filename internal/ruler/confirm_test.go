@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -283,5 +284,38 @@ func TestALongQueueOfConfirmationsHoldsNoPageUp(t *testing.T) {
 	t.Parallel()
 	if afterWaiting(t, 0, slowly, dropFromRawSamples) || !afterWaiting(t, time.Minute, slowly, dropFromRawSamples) {
 		t.Error("it is not the long wait that ends confirming")
+	}
+}
+
+// Each host's queue drains by 10 a second, until the others' stall at some second.
+func TestAMissingHostsFallingGaugeKeepsItsSlope(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		dark   span
+		stalls int64
+		jitter int64 // is added to every third sample
+	}{{span{0, 1000}, 1000, 0}, {span{0, 40}, 1000, 0}, {span{0, 1000}, 120, 0}, {span{0, 1000}, 1000, 55}} {
+		var rules, want []string
+		for i, slow := range []string{
+			`sum(delta(queue[1m])) > -3300`, `sum(deriv(queue[1m])) > -55`, `deriv(sum(queue)[1m:5s]) > -55`, `sum(queue) - sum(queue offset 1m) > -3300`,
+		} {
+			rules = append(rules, fmt.Sprintf("alert: Slow%d, expr: '%s'", i, slow), fmt.Sprintf("alert: Quick%d, expr: '%s'", i, strings.Replace(slow, ">", "<=", 1)))
+			want = append(want, fmt.Sprintf("firing Quick%d at -105", i))
+		}
+		_, told := watchScript(t, 240, func(second int64, say func(string, ...any)) {
+			for i := range 6 {
+				if i > 0 || !c.dark.has(second) {
+					say("queue{instance='p%d'} %d", i, 100_000-10*min(second, c.stalls)+c.jitter*((second/5+100+int64(i))%3/2))
+				}
+			}
+		}, rules...)
+		for i := range len(rules) / 2 {
+			if c.stalls < 240 {
+				want = append(want, fmt.Sprintf("firing Slow%d at 135", i), fmt.Sprintf("resolved Quick%d at 135", i))
+			}
+		}
+		slices.Sort(told)
+		slices.Sort(want)
+		wantTold(t, told, want...)
 	}
 }
