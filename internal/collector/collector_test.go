@@ -133,6 +133,27 @@ func staticConfig(t *testing.T, cluster *shardtest.Cluster, interval, address st
 scrape_configs: [{job_name: j, scrape_interval: %s, static_configs: [{targets: [%q], labels: {instance: i, host: h}}]}]`, interval, address)}
 }
 
+func TestOnlySigningOffLeavesStaleMarkers(t *testing.T) {
+	t.Parallel()
+	for _, signOff := range []bool{false, true} {
+		var scrapes atomic.Int64
+		cluster := shardtest.New(t, "instance")
+		cfg := staticConfig(t, cluster, "1s", target(t, &scrapes))
+		cfg.SignOff = signOff
+		stop := start(t, cfg)
+		eventually(t, "it is live", func() bool { return cluster.Member("i").State == roster.Live && len(cluster.Saved()) > 0 })
+		stop()
+		for name, series := range cluster.Saved() {
+			if marked := value.IsStaleNaN(series.Floats[len(series.Floats)-1].F); marked != signOff {
+				t.Errorf("with SignOff %v, %s is saved as %v", signOff, name, series.Floats)
+			}
+		}
+		if state := cluster.Member("i").State; (state == roster.Retired) != signOff {
+			t.Errorf("with SignOff %v, it is %v", signOff, state)
+		}
+	}
+}
+
 // With honor_labels, a target's up belongs to another producer than its series do.
 func TestAFailingTargetDoesNotEndTheProducersThatItSpeaksFor(t *testing.T) {
 	t.Parallel()

@@ -154,6 +154,7 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	process := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() {
@@ -170,7 +171,7 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 		for link.confirm(ctx) == nil && pause.Until(ctx, link.Misdated(), time.Hour) {
 		}
 	})
-	return status.targets.scrape(ctx, link.label, streams)
+	return status.targets.scrape(ctx, link.label, streams, func() bool { return process.Err() != nil })
 }
 
 // recallLabel returns "" at the first start. Either copy of the label may be damaged, and so may the checksum.

@@ -78,8 +78,8 @@ func (t *targets) reloadOnSignal(ctx context.Context) {
 	}
 }
 
-// scrape lasts until ctx ends.
-func (t *targets) scrape(ctx context.Context, producerLabel string, streams *stream.Set) error {
+// scrape lasts until ctx ends. forGood then says whether the collector is stopping, or only starts over.
+func (t *targets) scrape(ctx context.Context, producerLabel string, streams *stream.Set, forGood func() bool) error {
 	t.mu.Lock()
 	s, err := scraper.New(ctx, t.loaded, streams, scraper.Settings{
 		ProducerLabel: producerLabel, ReplicaLabel: t.cfg.replicaLabel(), Dir: filepath.Join(t.cfg.Dir, targetsFolder), Logger: t.cfg.Logger,
@@ -90,7 +90,11 @@ func (t *targets) scrape(ctx context.Context, producerLabel string, streams *str
 		return err
 	}
 	defer t.scraper.Store(nil)
-	return s.Run()
+	err = s.Run()
+	if streams.SignOff && forGood() {
+		s.SignOff()
+	}
+	return err
 }
 
 // reportErrors keeps the cluster told of why targets fail. That they do is in their samples.

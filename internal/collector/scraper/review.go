@@ -271,3 +271,26 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 	}
 	return over
 }
+
+// signOff ends the series of this run's targets as if those had been removed. Retiring alone would leave their last values in
+// the lookback, beside those of whatever takes their place. The markers are dated now: a later run may scrape at the next turn.
+func (s *sink) signOff() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range slices.AppendSeq(slices.Clone(s.orphans), maps.Values(s.targets)) {
+		t.mu.Lock()
+		if t.next != nil || t.last != 0 {
+			hold := s.streams.Hold(t.producers)
+			at, found := max(s.streams.Clock().Now().UnixMilli(), t.last+1), scrapes{}
+			for l, state := range t.series {
+				why := batch.Removed
+				if state.stamped > 0 {
+					why = batch.Gone
+				}
+				t.lack(found.of(l.Get(s.ProducerLabel)), l, at, why)
+			}
+			s.handOver(t, hold, found, at, batch.Never)
+		}
+		t.mu.Unlock()
+	}
+}

@@ -93,7 +93,7 @@ func New(ctx context.Context, cfg *config.Config, streams *stream.Set, settings 
 func (s *Scraper) Apply(cfg *config.Config) error {
 	if !labels.Equal(s.sink.externalLabels(cfg), s.sink.external) {
 		return errors.New("external_labels are part of every series' name, and cannot be reloaded; " +
-			"stop the collector, with --sign-off so that the old series end, and start it again")
+			"restart the collector with the same --dir, and it ends the old series")
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -175,3 +175,6 @@ func (s *Scraper) Run() error {
 	}
 	return err
 }
+
+// SignOff ends the series of all targets, once Run has returned for the last time.
+func (s *Scraper) SignOff() { s.sink.signOff() }

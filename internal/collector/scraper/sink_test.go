@@ -394,3 +394,31 @@ func TestAScrapedHistogramLosesItsEmptyBucketsAsOnTheShard(t *testing.T) {
 		}
 	})
 }
+
+func TestSigningOffEndsATargetUnlessItHasMoved(t *testing.T) {
+	for _, c := range []struct {
+		fails, moved bool
+		markers      int
+	}{{markers: 1}, {fails: true, markers: 1}, {moved: true}} {
+		withSite(t, func(s *site) {
+			l := s.discover("10s", "/")
+			l.run(3, "x")
+			if c.fails {
+				l.fail(3)
+			}
+			if c.moved {
+				next := newSite(s.T, s.cluster).discover("10s", "/")
+				next.interval = 7 * time.Second
+				next.run(1, "x")
+			}
+			s.sink.streams.SignOff = true
+			s.sink.signOff()
+			s.stop()
+			s.expectMarkers("x", c.markers)
+			if state := s.cluster.Member("h").State; (state == roster.Retired) == c.moved {
+				t.Errorf("%+v: it is %v", c, state)
+			}
+			s.expectEverNamed("h", map[bool]string{true: "failing"}[c.fails])
+		})
+	}
+}
