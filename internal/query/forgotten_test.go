@@ -148,6 +148,26 @@ func TestASeriesWithNoWitnessIsEnded(t *testing.T) {
 	}
 }
 
+// A collector runs on its own folder, then on an empty one, as when a volume fails to mount, and then on its own again.
+func TestASeriesThatGoesAsAnOlderFolderReturnsIsEnded(t *testing.T) {
+	s, up := newScene(t, `sum(x)`), "up{instance='a',job='j'} 1"
+	s.senders["c"], s.senders["b"] = &sender{series: up, every: 5, scrapes: true, stream: 1}, &sender{series: "x{instance='b'} 1", every: 5}
+	s.until(30)
+	s.senders["c"] = &sender{series: up + "\nx{instance='a',job='j'} 1", every: 5, scrapes: true, stream: 2}
+	s.until(60)
+	s.senders["c"] = &sender{series: up, every: 5, scrapes: true, stream: 1}
+	s.until(200)
+	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(190)), querytest.MinCoverage(0))
+	if err != nil {
+		t.Fatal(err)
+	} else if a.Certificate.Producers.AbsentCount > 0 {
+		err = fmt.Errorf("%v names a healthy host", a.Value)
+	}
+	testkit.KnownIssue(t, "a-series-in-a-part-of-a-scrape", err)
+	s.until(420)
+	s.want(`sum(x)`, 410, "1")
+}
+
 // A spool that has been re-dated lacks the series that their targets date, and all notes on them. So x may have gone at any time in it.
 func TestAPartialSpoolDoesNotShowWhenASeriesWent(t *testing.T) {
 	for _, witness := range []string{"up", "y"} { // Under honor_labels, there is no up.

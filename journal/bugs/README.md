@@ -18,6 +18,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
 - [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
+- [A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole](a-raised-interval-leaves-a-hole.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
