@@ -184,13 +184,15 @@ func TestResetsAndFallingGaugesOutliveAChangeOfSender(t *testing.T) {
 
 // While both scrape, the time from one's scrape to the other's is no interval.
 func TestATargetThatMovesFromAPusherHasNoGap(t *testing.T) {
+	lateOnce := func(at int64) int64 { return map[bool]int64{true: 8000}[110_000 < at && at < 120_000] } // The pusher's last two then come in a row.
 	for turn := int64(500); turn < 10_000; turn += 500 {
-		t.Run(fmt.Sprint(turn), func(t *testing.T) {
-			s := newScene(t)
-			s.scrapeBy(200, map[string]func(int64) float64{"x_total": dayOld},
-				&scraper{from: 10_000, until: 125_000}, &scraper{sender: collectorOn(2), from: 60_000 + turn, until: 400_000})
-			s.wantNamed(`sum_over_time(x_total[5m])`, 190, false)
-		})
+		for name, takes := range map[string]func(int64) int64{"on time": nil, "late once": lateOnce} {
+			t.Run(fmt.Sprint(name, ", at ", turn), func(t *testing.T) {
+				s := newScene(t)
+				s.scrapeBy(200, nil, &scraper{from: 10_000, until: 125_000}, &scraper{sender: collectorOn(2), from: 60_000 + turn, until: 400_000, takes: takes})
+				s.wantNamed(`sum_over_time(up[5m])`, 190, false)
+			})
+		}
 	}
 }
 

@@ -419,7 +419,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 			}
 		case r.mended() && s.has(stale): // It was away, which says nothing of its interval.
 		case b.Kind != batch.Push && s.stream != in.number && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
-		case b.Kind != batch.Push && s.pushes == 1 && s.gaps[0] != 0 && r.mended() && p.isSharedAt(sample.T):
+		case b.Kind != batch.Push && s.pushes > 0 && s.gaps[0] != 0 && r.mended() && p.isSharedAt(sample.T):
 			s.rejoinGaps(gap)
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
 		case (b.Kind != batch.Push || in.isRemoteWrite() && s.former != 0) && !s.has(early) && s.returnsToSchedule(gap):

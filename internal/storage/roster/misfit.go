@@ -55,7 +55,9 @@ func (p *Producer) isSharedAt(t int64) bool { return t <= p.sharedUntil+maxInter
 
 // rejoinGaps is for a collector's sample after one from a pusher that scrapes the target too. The two gaps make one interval.
 func (s *series) rejoinGaps(gap int64) {
-	if s.has(early) {
+	if s.pushes > 1 { // The gap before was the pusher's own.
+		return
+	} else if s.has(early) {
 		s.gaps, s.flags = [2]int32{s.gaps[1], s.gaps[0]}, s.flags&^early
 	}
 	s.gaps[0] = int32(min(int64(s.gaps[0])+gap, maxGap))
