@@ -3,12 +3,14 @@ package ruler
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
 )
 
 // One target falls silent a minute after another has started.
@@ -117,4 +119,19 @@ func TestTheOneReportOfAReplacedPodStillPages(t *testing.T) {
 	if len(told) == 0 {
 		t.Error("nobody was told")
 	}
+}
+
+// The new pods take no connections, so the total is 300 from second 45 on.
+func TestTheLastValuesOfReplacedPodsDelayNoPage(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 400, deploy(0, false, func(isNew bool, _ int64) int { return map[bool]int{false: 100}[isNew] }), `alert: Few, expr: 'sum(connections) < 350'`)
+	var at int
+	if _, err := fmt.Sscanf(strings.Join(told, ", "), "firing Few at %d", &at); err != nil {
+		t.Fatalf("told %q", told)
+	}
+	var late error
+	if at > 90 {
+		late = fmt.Errorf("it pages at second %d", at)
+	}
+	testkit.KnownIssue(t, "old-pods-delay-a-page", late)
 }

@@ -1,0 +1,11 @@
+# The last values of replaced pods can delay a page or a resolution by five minutes (open)
+
+**How it showed.** In simulated time. Pods were replaced, without stale markers, by ones that took no connections. `sum(connections) < 350` paged only once the old values had left the lookback, as it would in a Prometheus that is pushed to.
+
+**Found by.** A developer, while fixing [the false pages of the same cause](a-deploy-paged-on-the-old-pods-last-values.md).
+
+**Cause.** The markers that replaced pods left out are made up only at steps at which an alert would change. Here their last values keep it from changing.
+
+**Fix.** None. Making them up at every step would do, but takes a slot for raw samples at each step of each such rule, for as long as any deploy goes on. In a large fleet one always does, and rules that wait for those slots [go unconfirmed](alerts-that-cannot-be-confirmed.md). That was not measured.
+
+**Test.** `TestTheLastValuesOfReplacedPodsDelayNoPage` in `internal/ruler`, which is expected to fail.
