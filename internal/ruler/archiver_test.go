@@ -350,6 +350,26 @@ func TestOtherSamplesTakeNothingFromAnArchive(t *testing.T) {
 	}
 }
 
+func TestAnArchiveKeepsWhatWasSentUnderTheNamesThatItUses(t *testing.T) {
+	for _, name := range []string{"r", "inner"} {
+		d := newArchiveDesk(t)
+		d.load("rules", retainedRule("1m", "inner"))
+		d.load("inner", `groups: [{name: g, interval: 1m, rules: [{record: inner, expr: sum by (depot) (load)}]}]`)
+		d.archiveAll()
+		a := &archiving{Ruler: d.Ruler, name: "r"}
+		a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+		a.revised = 0
+		d.importAndRedo(name + `{depot="edge",instance="edge"}`)
+		a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+		if a.revised == 0 {
+			t.Errorf("samples of %s go unnoticed", name)
+		}
+		d.Rig.Delete(name, batch.Span{From: 0, To: batch.Forever})
+		d.importAndRedo(`other{instance="imported"}`)
+		d.wantValues(`r{depot="edge"}`, epoch+8*archiveMinute, "archive", 42)
+	}
+}
+
 func TestAnImportGetsIntoTheArchiveOfAnEditedRule(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,12 +34,12 @@ func (a *archiving) noteRevisions(ctx context.Context, rules *rule.Recordings) {
 		a.adopted = known.RevisedAt
 		revise(known.Revised)
 	}
-	text, _ := rules.Expand(a.selector()) // Edits are checked.
+	text := a.inputs(rules)
 	shards, err := a.cfg.Engine.Shards(ctx)
 	if err != nil {
 		return
 	}
-	watch, err := a.cfg.Engine.Watch(shards, text+" or "+a.selector()) // That is what was sent under the name.
+	watch, err := a.cfg.Engine.Watch(shards, text)
 	if err != nil {
 		return
 	}
@@ -77,9 +78,18 @@ func (a *archiving) reportRevisions(ctx context.Context) error {
 	return err
 }
 
+// inputs returns a query that selects all that the archive is made of. That includes what was sent under recorded names.
+func (a *archiving) inputs(rules *rule.Recordings) string {
+	text, _ := rules.Expand(a.selector()) // Edits are checked.
+	for _, name := range rules.Used(a.name) {
+		text += fmt.Sprintf(` or {%q,%s=""}`, name, engine.SentOnly)
+	}
+	return text
+}
+
 // originOf tells what g's steps would be made of now.
 func (a *archiving) originOf(ctx context.Context, rules *rule.Recordings, g engine.Grid) (archive.Origin, error) {
-	text, _ := rules.Expand(a.selector()) // Edits are checked.
+	text := a.inputs(rules)
 	back, ahead, err := reachOf(text, g.End)
 	if err != nil {
 		return archive.Origin{}, err
@@ -94,16 +104,16 @@ func (a *archiving) originOf(ctx context.Context, rules *rule.Recordings, g engi
 		return nil
 	})
 	origin := archive.Origin{Rule: xxhash.Sum64String(text)}
-	for count := range counts {
+	for _, count := range slices.Sorted(maps.Keys(counts)) {
 		c, err := a.record(ctx, rules, count, engine.Grid{Start: g.End + ahead, End: g.End + ahead})
 		if err != nil {
 			return archive.Origin{}, err
 		}
-		for _, s := range c.Series {
-			for _, p := range s.Floats {
-				origin.Inputs += int64(p.F)
-			}
+		var samples int64
+		if len(c.Series) > 0 {
+			samples = int64(c.Series[0].Floats[0].F)
 		}
+		origin.Inputs = append(origin.Inputs, samples)
 	}
 	return origin, nil
 }
@@ -116,7 +126,7 @@ func (a *archiving) redo(ctx context.Context, l *alert.Ledger, commit func(*aler
 		return err
 	}
 	again := func(b archive.Block) (archive.Block, error) {
-		if b.To < a.revised || b.From < first || b.Origin == (archive.Origin{}) {
+		if b.To < a.revised || b.From < first || b.Origin.Rule == 0 {
 			return b, nil
 		}
 		g := engine.Grid{Start: b.From, End: b.To, Step: b.Step}

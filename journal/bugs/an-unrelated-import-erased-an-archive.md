@@ -10,4 +10,4 @@
 
 **Test.** `TestOtherSamplesTakeNothingFromAnArchive` in `internal/ruler`.
 
-**Cost.** One more query for each of a rule's selectors and each block. Archives' files have two new numbers for each block, which 0.2 ignores. [An import for such blocks stays out of them](an-import-after-an-edit-is-not-archived.md).
+**Cost.** One more query for each of a rule's selectors and each block. Archives' files have a few more numbers for each block, which 0.2 ignores. [An import for such blocks stays out of them](an-import-after-an-edit-is-not-archived.md).

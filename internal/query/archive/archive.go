@@ -23,13 +23,15 @@ type Block struct {
 
 // An Origin says what a block was made of. The zero value is that of one of which that is not known.
 type Origin struct {
-	Rule   uint64 // a hash of its expanded text
-	Inputs int64  // the samples that this selects in the time that the steps read
+	Rule   uint64  // a hash of its expanded text
+	Inputs []int64 // for each of its selectors, the samples in the time that the steps read
 }
 
 // Covers reports whether a block of origin o may take the place of one of origin old. After an edit or a deletion,
 // the old one is all that is left of what it was made of.
-func (o Origin) Covers(old Origin) bool { return o.Rule == old.Rule && o.Inputs >= old.Inputs }
+func (o Origin) Covers(old Origin) bool {
+	return o.Rule == old.Rule && slices.EqualFunc(o.Inputs, old.Inputs, func(now, then int64) bool { return now >= then })
+}
 
 // A file takes further blocks while it is this small, and spans at most so much time, or a sixteenth of the
 // retention. That keeps the files few, a rewrite cheap, and expiry close to its time.

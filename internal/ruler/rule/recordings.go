@@ -91,6 +91,22 @@ func (v *Recordings) Retention(name string) (longest int64) {
 	return longest
 }
 
+// Used returns a name, and the recorded names that its rules select, themselves or through each other.
+func (v *Recordings) Used(name string) []string {
+	names := []string{name}
+	for i := 0; i < len(names); i++ {
+		for _, r := range v.byName[names[i]] {
+			expr, _ := engine.Parse(r.Expr) // Edits are checked.
+			for _, matchers := range parser.ExtractSelectors(expr) {
+				if used := engine.MetricName(matchers); v.Has(used) && !slices.Contains(names, used) {
+					names = append(names, used)
+				}
+			}
+		}
+	}
+	return names
+}
+
 // Readers returns a test of whether a query may read one of some names, itself or through these rules. The names need not be recorded.
 func (v *Recordings) Readers(names []string) (reads func(text string) bool) {
 	for {
