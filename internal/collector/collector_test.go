@@ -374,6 +374,14 @@ func TestTheLabelOutlastsDamageToBothOfItsFiles(t *testing.T) {
 	}
 }
 
+func TestALabelThatAnOperatorHasWrittenIsTaken(t *testing.T) {
+	dir := t.TempDir()
+	writeFile(t, filepath.Join(dir, labelFile), "host\n")
+	if got := recallLabel(dir); got != "host" {
+		t.Errorf("the label is %q", got)
+	}
+}
+
 func TestTheLabelOutlastsBothOfItsFilesBeingZeroed(t *testing.T) {
 	recalled := func(label string) error {
 		dir := t.TempDir()

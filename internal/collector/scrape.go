@@ -178,6 +178,7 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 func recallLabel(dir string) string {
 	checked, _ := os.ReadFile(filepath.Join(dir, checkedLabelFile))
 	plain, _ := os.ReadFile(filepath.Join(dir, labelFile))
+	plain = bytes.TrimSuffix(plain, []byte("\n")) // An operator may have written it.
 	first := checked[min(len(checked), sumLength+1):]
 	for _, label := range []string{string(first), string(plain), model.InstanceLabel} {
 		sum, same := withChecksum(label), 0

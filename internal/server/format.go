@@ -20,7 +20,8 @@ type clusterFormat struct {
 func (s *server) Format() int { return int(s.format.current.Load()) }
 
 func (s *server) support() format.Support {
-	return format.Support{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat, Final: true}
+	b := s.Backend()
+	return format.Support{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat || b != nil && b.Store.MetDraft(), Final: true}
 }
 
 // reviewFormat raises the format if it is time.

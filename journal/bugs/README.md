@@ -97,6 +97,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that was joining could answer by rules that an acknowledged edit had replaced](a-joiner-answered-by-old-rules.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
 - [The simulation wanted a step shown that a killed collector had never sealed](a-killed-collectors-last-steps-are-withheld.md)
+- [A producer label that an operator had written with `echo` was ignored](a-label-with-a-newline-was-ignored.md)
 - [A snapshot of the alerts that version 0.2 had written too large could not be loaded](a-large-snapshot-of-0-2-was-refused.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A failure whose zeros came late ended with the last of them, though its `up` was missing after that](a-late-failure-ended-at-its-last-zero.md)
@@ -116,8 +117,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A stale marker was an ending if its target's `up` began as 0 just after it](a-marker-before-a-first-zero-was-an-ending.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A spool that was dated by a wrong clock was saved if its collector was restarted](a-misdated-spool-was-sent-by-the-next-run.md)
-- [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](a-moved-target-learned-half-its-interval.md)
 - [A missing host's falling gauge was kept flat, and that confirmed a false alert](a-missing-hosts-falling-gauge-was-kept-flat.md)
+- [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](a-moved-target-learned-half-its-interval.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
@@ -191,6 +192,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
 - [An import of another metric erased the archived steps of a rule that had been edited, or whose samples had been deleted](an-unrelated-import-erased-an-archive.md)
 - [An upgrade of the chart that left out its rules removed them all](an-upgrade-of-the-chart-removed-every-rule.md)
+- [An upgrade that went on after an unreleased build had written to the log left it useless to both](an-upgrade-went-on-over-a-draft.md)
 - [Any 400 counted as a delivery, so one server with a wrong scheme muted every page](any-400-counted-as-a-delivery.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
 - [An edit of any recording rule ended the corrections of every alerting rule](any-edit-of-a-recording-rule-ended-all-corrections.md)

@@ -148,13 +148,20 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	return f.checkpointer.startIfDue()
 }
 
+// MetDraft reports whether a replica has stopped at the record of a draft. The format must then not rise, or the
+// draft's build, which alone can go on with that log, would stop at our records.
+func (s *Store) MetDraft() bool { return s.metDraft.Load() }
+
 // applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
 // What a build with other rules wrote is different: the others apply it, so this replica must stop.
 // But nobody applies a draft that lies behind one of our records, since its own build has stopped at that.
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)
-	if errors.Is(err, format.ErrNewer) || errors.Is(err, errDraftRecord) && !f.core.Roster().Mended() {
+	if errors.Is(err, errDraftRecord) && !f.core.Roster().Mended() {
+		f.store.metDraft.Store(true)
+		return err
+	} else if errors.Is(err, format.ErrNewer) {
 		return err
 	}
 	if r.mended {

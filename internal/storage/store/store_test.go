@@ -334,6 +334,9 @@ func TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt(t *testin
 		eventually(t, "the replica says why it has stopped", func() bool {
 			return strings.Contains(n.store.Load().Status().Shards[0].Error, "keep to that build")
 		})
+		if !n.store.Load().MetDraft() {
+			t.Error("nothing keeps the format from rising")
+		}
 		wantUnavailable(t, n)
 	}
 }
