@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -25,26 +26,96 @@ import (
 
 var selectsUp = roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")})
 
-// withoutZerosForPresence returns an expression in which the selectors that are only asked whether they have samples, like those
-// of absent(up) or absent(sum(up)), see what was sent. Zeros would say that they always have. A comparison on the way can use them.
+// withoutZerosForPresence returns an expression in which the selectors that are asked whether or when they have samples see what was
+// sent. Zeros would say that they always have. So do those that are counted, as in count(up) < 10, unless the same alternative
+// looks at a value of `up`: in count(up == 0) / count(up), both sides must count the same targets.
 func withoutZerosForPresence(expr parser.Expr) parser.Expr {
 	expr = engine.Clone(expr)
-	var walk func(e parser.Expr, presence bool)
-	walk = func(e parser.Expr, presence bool) {
-		switch n := e.(type) {
-		case *parser.Call:
-			presence = presence || n.Func.Name == "absent" || n.Func.Name == "absent_over_time" || n.Func.Name == "present_over_time"
-		case *parser.BinaryExpr:
-			presence = presence && (!n.Op.IsComparisonOperator() || n.ReturnBool)
-		case *parser.VectorSelector:
-			if presence && engine.MetricName(n.LabelMatchers) == "up" {
-				n.LabelMatchers = append(slices.Clip(n.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, engine.SentOnly, ""))
-			}
+	var each func(parser.Expr)
+	each = func(alternative parser.Expr) {
+		if b, ok := engine.Unwrap(alternative).(*parser.BinaryExpr); ok && b.Op == parser.LOR {
+			each(b.LHS)
+			each(b.RHS)
+			return
 		}
-		engine.EachChild(e, func(child *parser.Expr) { walk(*child, presence) })
+		asked := map[question][]*parser.VectorSelector{}
+		parser.Inspect(alternative, func(n parser.Node, path []parser.Node) error {
+			if s, ok := n.(*parser.VectorSelector); ok && engine.MetricName(s.LabelMatchers) == "up" {
+				q := questionOf(s, path)
+				asked[q] = append(asked[q], s)
+			}
+			return nil
+		})
+		sentOnly := asked[whetherSent]
+		if len(asked[whichValue]) == 0 {
+			sentOnly = append(sentOnly, asked[howMany]...)
+		}
+		for _, s := range sentOnly {
+			s.LabelMatchers = append(slices.Clip(s.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, engine.SentOnly, ""))
+		}
 	}
-	walk(expr, false)
+	each(expr)
 	return expr
+}
+
+// A question is what a rule wants to know of the series of a selector.
+type question uint8
+
+const (
+	howMany       question = iota // there are, or which
+	howLargeFleet                 // they are, dead or alive
+	whichValue                    // they have
+	whetherSent                   // they were, or when
+)
+
+// questionOf returns what a selector of `up` is asked under these nodes. The innermost that chooses series by their values has the last word.
+func questionOf(s *parser.VectorSelector, path []parser.Node) question {
+	q, compared, guards := whichValue, false, false
+	for i, n := range path {
+		child, counts := parser.Node(s), false
+		if i+1 < len(path) {
+			child = path[i+1]
+		}
+		switch n := n.(type) {
+		case *parser.Call:
+			counts = n.Func.Name == "count_over_time"
+			if slices.Contains(ignoreValues, n.Func.Name) {
+				q = whetherSent
+			}
+		case *parser.AggregateExpr:
+			counts = n.Op == parser.COUNT || n.Op == parser.GROUP
+			if q == howMany && (n.Op == parser.TOPK || n.Op == parser.BOTTOMK || n.Op == parser.COUNT_VALUES) {
+				q = whichValue
+			}
+		case *parser.BinaryExpr:
+			if n.Op.IsComparisonOperator() && !n.ReturnBool {
+				q, compared = whichValue, true
+			} else if n.Op == parser.LUNLESS && child == n.RHS {
+				q = whetherSent
+			} else if n.Op == parser.LUNLESS && q == whichValue && !compared { // Its series are to vanish as the other side's do.
+				q = howMany
+			}
+			guards = guards || n.Op == parser.LAND && child == n.RHS && asksForEnough(n.RHS)
+		}
+		if counts && q == whichValue {
+			q = howMany
+		}
+	}
+	if q == howMany && (guards || !coverage.AsksWhoIsThere(s, path)) {
+		return howLargeFleet
+	}
+	return q
+}
+
+var ignoreValues = []string{"absent", "absent_over_time", "present_over_time", "timestamp", "ts_of_first_over_time", "ts_of_last_over_time"}
+
+// asksForEnough reports whether e is like count(up) > 3. That keeps a rule to the larger jobs, which must not lose it as their hosts die.
+func asksForEnough(e parser.Expr) bool {
+	b, ok := engine.Unwrap(e).(*parser.BinaryExpr)
+	if !ok || b.Op != parser.GTR && b.Op != parser.GTE {
+		return false
+	}
+	return len(parser.ExtractSelectors(b)) == 1
 }
 
 // upSelectors returns the selectors of an expression that name `up`.

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -216,4 +217,42 @@ func TestTooFewHostsPageBesideADropThatIsHeldBack(t *testing.T) {
 	t.Parallel()
 	_, told := watchPods(t, six("p", halfGone), 200, `alert: Few, expr: 'sum(rate(requests_total[1m])) < 10 or sum(up) < 6'`)
 	wantTold(t, told, "firing Few at 45")
+}
+
+// One host of four dies at second 0. None of these looks at a value of `up`, but for those that need its zeros.
+func TestRulesForAVanishedHostFireAsTheirQueriesDo(t *testing.T) {
+	t.Parallel()
+	for expr, want := range map[string][]string{
+		`time() - timestamp(up) > 60`:                                                 {"firing R h0 at 60", "resolved R h0 at 300"},
+		`time() - max_over_time(timestamp(up)[1h:15s]) > 60`:                          {"firing R h0 at 60"},
+		`last_over_time(up[1h]) unless last_over_time(up[1m])`:                        {"firing R h0 at 60"},
+		`count_over_time(up[1m]) < 6`:                                                 {"firing R h0 at 30", "resolved R h0 at 60"},
+		`up offset 6m unless up`:                                                      {"firing R h0 at 300"},
+		`up offset 6m == 1 unless up`:                                                 {"firing R h0 at 300", "resolved R h0 at 390"},
+		`group by (instance) (max_over_time(up[1h])) unless group by (instance) (up)`: {"firing R h0 at 300"},
+		`count(up) < 4`:                         {"firing R at 300"},
+		`targets < 4`:                           {"firing R at 300"},
+		`count(up) < 4 or sum(up) < 1`:          {"firing R at 300"},
+		`count(up) / count(up offset 6m) < 0.9`: {"firing R at 300"},
+		`count(up) < sum(wanted)`:               {"firing R at 300"},
+
+		`sum(up) / count(up) < 0.9`:                             {"firing R at 30"},
+		`count(up == 1) < count(up)`:                            {"firing R at 30"},
+		`sum_over_time(up[1m]) / count_over_time(up[1m]) < 0.1`: {"firing R h0 at 60"},
+		`up == 0 unless on () count(up) < 4`:                    {"firing R h0 at 30"},
+		`sum(wanted) > 3 and count(up) > 3`:                     {"firing R at -105"},
+		`sum(wanted) / count(up) > 1.1`:                         nil,
+	} {
+		_, told := watchScript(t, 420, func(second int64, say func(string, ...any)) {
+			say("wanted{instance='inventory'} 4")
+			for i := range 4 {
+				if i > 0 || second < 0 {
+					say("up{instance='h%d'} 1", i)
+				}
+			}
+		}, `record: targets, expr: count(up)`, `alert: R, expr: '`+expr+`'`)
+		if !slices.Equal(told, want) {
+			t.Errorf("%s: told %q, want %q", expr, told, want)
+		}
+	}
 }

@@ -432,4 +432,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [What many operands withheld took memory outside the request's budget](withholding-was-outside-the-budget.md)
 - [A server that had been suspended called a stale answer fresh](woken-server-went-by-the-old-time.md)
 - [A clock that was briefly a month ahead deleted every sample, and stopped the cluster for a month](wrong-clock-deleted-samples.md)
+- [The zeros of `up` muted the usual rules for a pushing host that has vanished](zeros-of-up-muted-rules-for-a-vanished-host.md)
 - [The zeros of `up` came too often, vanished too soon, and had no end](zeros-of-up-outweigh.md)
