@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -45,6 +46,7 @@ type filling struct {
 	gaps      map[string][]batch.Span // by the labels' bytes
 	counters  map[string]bool         // those of them whose rate is asked for
 	sloped    map[string]bool         // and those whose change is, up or down
+	failing   map[string]bool         // and those that are an `up`, which has zeros in them
 	ends      map[string]int64        // the series that only lack a stale marker, and its time
 	producers map[string]bool
 	ongoing   bool // some gap is not over
@@ -53,13 +55,28 @@ type filling struct {
 }
 
 func emptyFilling(reads batch.Span) *filling {
-	return &filling{from: reads.From, reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, sloped: map[string]bool{}, producers: map[string]bool{}, series: map[string]promql.Series{}}
+	return &filling{from: reads.From, reads: reads, gaps: map[string][]batch.Span{}, counters: map[string]bool{}, sloped: map[string]bool{}, failing: map[string]bool{},
+		producers: map[string]bool{}, series: map[string]promql.Series{}}
 }
 
 // newFilling finds the gaps in what an expression reads.
 func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
 	f := emptyFilling(reads)
 	completeness := a.excused()
+	eachGap := func(visit func(p roster.Absentee, of *roster.Absence, gap batch.Span)) {
+		for p := range completeness.Absent {
+			for _, m := range p.Missing {
+				gap := m.Span
+				if m.Of != nil && !m.Of.Open() && m.Of.Cause != roster.Overdue && gap.From < gap.To {
+					gap = m.Of.Span // Between two samples, it can be filled however long it is.
+				}
+				if gap.From < min(gap.To, reads.To) && gap.To > reads.From {
+					visit(p, m.Of, gap)
+				}
+			}
+		}
+	}
+	var ups, others []roster.Selector
 	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
 		s, ok := n.(*parser.VectorSelector)
 		if !ok || selectsOwn(s.LabelMatchers) {
@@ -68,26 +85,53 @@ func (a *attempt) newFilling(expr parser.Expr, reads batch.Span) *filling {
 		f.selectors = append(f.selectors, s.LabelMatchers)
 		selector, counts := roster.NewSelector(s.LabelMatchers), slices.ContainsFunc(path, takesCounters)
 		slopes := slices.ContainsFunc(path, takesSlope) || s.OriginalOffset != 0
-		for p := range completeness.Absent {
-			for _, m := range p.Missing {
-				gap, open := m.Span, m.Of == nil || m.Of.Open()
-				if !open && m.Of.Cause != roster.Overdue && gap.From < gap.To {
-					gap = m.Of.Span // Between two samples, it can be filled however long it is.
-				}
-				if gap.From >= min(gap.To, reads.To) || gap.To <= reads.From {
-					continue
-				}
-				selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
-					key := string(l.Bytes(nil))
-					f.gaps[key], f.producers[p.ID] = append(f.gaps[key], gap), true
-					f.counters[key], f.sloped[key] = f.counters[key] || counts, f.sloped[key] || slopes
-					f.reads.From, f.ongoing = min(f.reads.From, max(gap.From, 0)-trendWithin), f.ongoing || open
-				})
-			}
+		if engine.MetricName(s.LabelMatchers) == "up" {
+			ups = append(ups, selector)
+			return nil
 		}
+		others = append(others, selector)
+		eachGap(func(p roster.Absentee, of *roster.Absence, gap batch.Span) {
+			selector.Missing(p.Catalog, of, func(l labels.Labels) {
+				key := f.addGap(p.ID, l, of, gap)
+				f.counters[key], f.sloped[key] = f.counters[key] || counts, f.sloped[key] || slopes
+			})
+		})
 		return nil
 	})
+	// A host whose load is made up must be counted, even if its scrapes fail. One whose load is measured elsewhere,
+	// as by a load balancer, really is one fewer.
+	for _, up := range ups {
+		eachGap(func(p roster.Absentee, of *roster.Absence, gap batch.Span) {
+			if !f.producers[p.ID] {
+				return
+			}
+			up.Missing(p.Catalog, of, func(l labels.Labels) { f.addGap(p.ID, l, of, gap) })
+			if of != nil && of.Cause == roster.Failing {
+				up.Active(p.Catalog, func(l labels.Labels) {
+					if failsWith(l, others, p.Catalog, of) {
+						f.failing[f.addGap(p.ID, l, of, gap)] = true
+					}
+				})
+			}
+		})
+	}
 	return f
+}
+
+// addGap returns the series' key.
+func (f *filling) addGap(producer string, series labels.Labels, of *roster.Absence, gap batch.Span) string {
+	key := string(series.Bytes(nil))
+	f.gaps[key], f.producers[producer] = append(f.gaps[key], gap), true
+	f.reads.From, f.ongoing = min(f.reads.From, max(gap.From, 0)-trendWithin), f.ongoing || of == nil || of.Open()
+	return key
+}
+
+// failsWith reports whether a failure has a selected series of the job of an `up`.
+func failsWith(up labels.Labels, selectors []roster.Selector, c *roster.Catalog, failure *roster.Absence) (found bool) {
+	for _, s := range selectors {
+		s.Missing(c, failure, func(l labels.Labels) { found = found || l.Get(model.JobLabel) == up.Get(model.JobLabel) })
+	}
+	return found
 }
 
 func takesCounters(n parser.Node) bool {
@@ -140,6 +184,11 @@ func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel
 			}
 			if ends {
 				saved = endAt(saved, end)
+			}
+			for i, s := range saved {
+				if f.failing[key] && !isMarker(s) && within(f.gaps[key], s.T) {
+					saved[i].F = 1
+				}
 			}
 			filled := carryOn(saved, f.counters[key], f.sloped[key] && !f.counters[key], f.gaps[key], f.reads.To, room)
 			if len(filled) >= room {

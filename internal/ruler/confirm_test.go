@@ -3,6 +3,7 @@ package ruler
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -317,5 +318,53 @@ func TestAMissingHostsFallingGaugeKeepsItsSlope(t *testing.T) {
 		slices.Sort(told)
 		slices.Sort(want)
 		wantTold(t, told, want...)
+	}
+}
+
+// Ten hosts serve 10 requests a second each, and some are lost from second 0 to 200. In a surge, the others serve 15 from second 90 to 150.
+func TestLoadPerLiveHostIsThatOfTheHostsThatAreLeft(t *testing.T) {
+	t.Parallel()
+	const load = `sum(rate(x[1m]))`
+	for _, how := range []string{"dead", "failing"} {
+		for _, lost := range []int{1, 3} {
+			for _, surge := range []int64{0, 5} {
+				var rules, want []string
+				for i, expr := range []string{load + ` / count(up == 1) > 10.5`, load + ` / sum(up) > 10.5`, load + ` > 10.5 * count(up == 1)`, `sum(up) * 10.5 < ` + load} {
+					rules = append(rules, fmt.Sprintf("alert: High%d, expr: '%s'", i, expr))
+					if surge > 0 {
+						want = append(want, fmt.Sprint("firing High", i), fmt.Sprint("resolved High", i))
+					}
+				}
+				rules = append(rules, `alert: Under, expr: '`+load+` / count(up == 1) < 16'`, `alert: Low, expr: '`+load+` / count(up == 1) < 9.5'`,
+					`alert: Balancer, expr: 'sum(rate(front[1m])) / count(up == 1) > 10.5'`, `alert: Capacity, expr: 'sum(rate(front[1m])) > 10.5 * sum(up)'`)
+				want = append(want, "firing Under", "firing Balancer", "resolved Balancer", "firing Capacity", "resolved Capacity")
+				_, told := watchScript(t, 330, func(second int64, say func(string, ...any)) {
+					say("front{instance='balancer'} %d", 100*(second+1000))
+					for i := range 10 {
+						if i >= lost {
+							say("up{instance='h%d'} 1\nx{instance='h%[1]d'} %d", i, 10*(second+1000)+surge*min(max(second-90, 0), 60))
+						} else if second < 0 || second >= 200 {
+							say("up{instance='h%d'} 1\nx{instance='h%[1]d'} %d", i, 10*(second+1000))
+						} else if how == "failing" && second == 0 {
+							say("up{instance='h%d'} 0\nx{instance='h%[1]d'} stale", i)
+						} else if how == "failing" {
+							say("up{instance='h%d'} 0", i)
+						}
+					}
+				}, rules...)
+				var got []string
+				for _, page := range told {
+					what, when, _ := strings.Cut(page, " at ")
+					if second, _ := strconv.Atoi(when); strings.HasPrefix(what, "firing High") && (second < 90 || second > 120) {
+						what = page
+					}
+					got = append(got, what)
+				}
+				slices.Sort(got)
+				if !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+					t.Errorf("%d %s, a surge of %d: told %q", lost, how, surge, told)
+				}
+			}
+		}
 	}
 }

@@ -286,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Moving from Prometheus 2 silenced rules on le="1", and `vouch check` said nothing](le-renamed-by-moving.md)
 - [Learned queries held back the samples of collectors, and filled their memory](learned-queries-stalled-collectors.md)
 - [Learned regular expressions stopped the summaries of every shard](learned-regexes-stalled-summaries.md)
+- [An alert on the load per live host fired, and stayed, while a target's scrapes failed](load-per-live-host-stuck-while-scrapes-failed.md)
 - [A damaged entry stopped a log for good, and `vouch recover` refused to help](log-stuck-on-damage.md)
 - [Lookups lacked the recorded series that had been brief](lookups-lack-recorded-series.md)
 - [A pusher's lost samples were clean after two gaps, or if it came back off its schedule](lossy-pusher.md)

@@ -254,8 +254,11 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 	if !l.total {
 		b.counts, b.ofGroups = r.counts, r.ofGroups
 	}
-	if n.Op == parser.DIV && l.affected && r.zeros && !countsAll(n.RHS) { // A host leaves count(up == 1) at once, while its rate takes a window to fade.
+	// A host leaves count(up == 1) at once, while its rate takes a window to fade.
+	if l.affected && r.zeros && !countsAll(n.RHS) && (n.Op == parser.DIV || n.Op.IsComparisonOperator() && r.uses[0].spreads) {
 		r.direction |= low
+	} else if r.affected && l.zeros && !countsAll(n.LHS) && n.Op.IsComparisonOperator() && l.uses[0].spreads {
+		l.direction |= low
 	}
 	if info := labelling(n, &l, &r); info != nil { // It is 1 however stale it is, but it may be gone.
 		info.direction, b.lacking = 0, Unsure
@@ -371,8 +374,11 @@ func setOperation(n *parser.BinaryExpr, l, r bias) bias {
 	return l.with(r)
 }
 
-// countsAll reports whether e counts a selector's series, whatever their values.
+// countsAll reports whether e counts a selector's series, whatever their values, or is a multiple of that.
 func countsAll(e parser.Expr) bool {
+	if b, ok := engine.Unwrap(e).(*parser.BinaryExpr); ok && b.Op == parser.MUL {
+		return isNumber(b.LHS, positive) && countsAll(b.RHS) || isNumber(b.RHS, positive) && countsAll(b.LHS)
+	}
 	a, ok := engine.Unwrap(e).(*parser.AggregateExpr)
 	if ok && a.Op == parser.COUNT {
 		_, ok = engine.Unwrap(a.Expr).(*parser.VectorSelector)
@@ -398,4 +404,5 @@ func isNumber(e parser.Expr, such func(float64) bool) bool {
 }
 
 func zero(v float64) bool     { return v == 0 }
+func positive(v float64) bool { return v > 0 }
 func negative(v float64) bool { return v < 0 }

@@ -63,6 +63,12 @@ func (f *Few) add(id string) {
 func (r *Rule) newAssessor(completeness *roster.Completeness, g engine.Grid) *assessor {
 	a := &assessor{expr: engine.Clone(r.expr), completeness: completeness, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
 	a.inspect(a.expr, use{})
+	parser.Inspect(a.expr, func(n parser.Node, path []parser.Node) error {
+		if s, ok := n.(*parser.VectorSelector); ok && a.uses[s] != nil && engine.MetricName(s.LabelMatchers) == "up" {
+			a.uses[s].spreads = !AsksWhoIsThere(s, path)
+		}
+		return nil
+	})
 	return a
 }
 
@@ -139,6 +145,7 @@ type use struct {
 	stale    bool               // it still reads samples of those
 	gapped   bool               // some are back, and lack an earlier part
 	holed    bool               // see Holes
+	spreads  bool               // it is the `up` of the hosts over which another metric is spread
 }
 
 func (a *assessor) inspect(e parser.Expr, u use) {
@@ -200,7 +207,7 @@ func (a *assessor) meet(u *use, shard int, p *roster.Absentee, doubtful bool) bo
 		if over {
 			m.Span = m.Of.Span
 		}
-		if m.From < m.To && m.From < reads.To && m.To > reads.From && a.completeness.Concerns(p, m) && (!doubtful || u.selects(p.Catalog, m.Of)) {
+		if m.From < m.To && m.From < reads.To && m.To > reads.From && a.completeness.Concerns(p, m) && (!doubtful || u.selects(p.Catalog, m.Of) || u.losesTarget(p, m)) {
 			away, back = away || !over, back || over
 		}
 	}
@@ -225,6 +232,11 @@ func (a *assessor) gapped(u *use) bool {
 // selects reports whether it selects any of the series that an absence is about, or any at all if that is nil.
 func (u *use) selects(c *roster.Catalog, of *roster.Absence) bool {
 	return u.selector.SelectsRefused(of) || u.selector.Selects(c, of)
+}
+
+// losesTarget reports whether a number of hosts loses one whose scrapes fail. Its `up` has no gap, but the zeros do what those of a silent host do.
+func (u *use) losesTarget(p *roster.Absentee, m roster.Missing) bool {
+	return u.spreads && m.Of != nil && m.Of.Cause == roster.Failing && u.selects(p.Catalog, nil)
 }
 
 func (a *assessor) missing() (ids []string) {

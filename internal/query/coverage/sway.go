@@ -33,19 +33,22 @@ func (r *Rule) Lacking(cache *Cache, completeness *roster.Completeness, g engine
 }
 
 // AsksWhoIsThere reports whether a selector under these nodes is asked whether its series are there or, as in `count(x) < 3`,
-// whether enough of them are. So is `up`, unless it gives the number of hosts by which some other metric is divided.
+// whether enough of them are. So is `up`, unless it gives the number of hosts over which some other metric is spread.
 func AsksWhoIsThere(s *parser.VectorSelector, path []parser.Node) bool {
 	isUp := func(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) == "up" }
 	if slices.ContainsFunc(path, asksPresence) {
 		return true
 	} else if isUp(s.LabelMatchers) {
+		isOther := func(e parser.Expr) bool {
+			all := parser.ExtractSelectors(e)
+			return len(all) > 0 && !slices.ContainsFunc(all, isUp)
+		}
 		return !slices.ContainsFunc(path, func(n parser.Node) bool {
 			b, ok := n.(*parser.BinaryExpr)
-			if !ok || b.Op != parser.DIV {
-				return false
+			if ok && b.Op.IsComparisonOperator() { // Any other side may say how many hosts there ought to be.
+				return isOther(b.LHS) && sumsRates(b.LHS, false) || isOther(b.RHS) && sumsRates(b.RHS, false)
 			}
-			divided := parser.ExtractSelectors(b.LHS)
-			return len(divided) > 0 && !slices.ContainsFunc(divided, isUp)
+			return ok && b.Op == parser.DIV && isOther(b.LHS)
 		})
 	}
 	counted := false
@@ -58,4 +61,17 @@ func AsksWhoIsThere(s *parser.VectorSelector, path []parser.Node) bool {
 		}
 	}
 	return false
+}
+
+// sumsRates reports whether e has a rate under a sum, given whether it is under one itself.
+func sumsRates(e parser.Expr, summed bool) bool {
+	switch n := e.(type) {
+	case *parser.AggregateExpr:
+		summed = summed || n.Op == parser.SUM
+	case *parser.Call:
+		if n.Func.Name == "rate" || n.Func.Name == "irate" || n.Func.Name == "increase" {
+			return summed
+		}
+	}
+	return slices.ContainsFunc(children(e), func(child parser.Expr) bool { return sumsRates(child, summed) })
 }
