@@ -306,7 +306,11 @@ func (a *archiving) nextBlock(ctx context.Context, rules *rule.Recordings, g eng
 	if err != nil {
 		return archive.Block{}, err
 	}
-	origin, _ := a.originOf(ctx, rules, g) // Without one the block is never replaced, which is better than losing it.
+	// A block without an origin is never replaced. That is better than losing it, so it waits for one only while there is time.
+	origin, err := a.originOf(ctx, rules, g)
+	if first, last, _ := a.final(rules); err != nil && !errors.As(err, new(ruleFailure)) && g.Start >= first+(last-first)/2 {
+		return archive.Block{}, err
+	}
 	return a.blockOf(ctx, rules, c, archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step, Origin: origin})
 }
 

@@ -48,6 +48,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
+- [Thousands of rules that are confirmed from raw samples make each other's pages late](quick-confirmations-delay-pages.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)

@@ -8,4 +8,4 @@
 
 **Test.** `TestOneMissingHostRaisesNoAlertThatNeedsRawSamplesThoughTheyAreBusy` in `internal/ruler`, which is expected to fail. `TestARuleThatReadsItsRawSamplesQuicklyIsConfirmedThoughItHasWaited` in `internal/query` shows the part that is fixed.
 
-**Cost.** In a long queue, such a rule keeps its worker for up to half a second more when its alerts change.
+**Cost.** In a long queue, such a rule keeps its worker for up to half a second more when its alerts change. With thousands of them, [pages come about twice as late](quick-confirmations-delay-pages.md).

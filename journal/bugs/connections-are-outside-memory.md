@@ -9,4 +9,4 @@ What is left is the 30 KB of each idle connection. A share of connections by mem
 
 **Test.** `TestAHeadThatBeginsInTheRecordOfTheRequestBeforeIsCounted` and `TestAnIdleConnectionIsNoArrivingHead` in `wire/access` show the fix. `TestIdleConnectionsFitTheSmallestMemory` is expected to fail.
 
-**Cost.** A small head that arrives in pieces on a used connection counts as a large one until it ends. In a flood of large heads, one that stalls can be closed.
+**Cost.** A small head that arrives in pieces on a used connection counts as a large one until it ends. In a flood of large heads, one that stalls can be closed. So can some of many small ones: of 600 connections that each paused for a second inside a head, 217 were closed, and none of 200.

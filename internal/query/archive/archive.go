@@ -70,9 +70,9 @@ func (whole Block) Repack(ctx context.Context, load Loader, change func(Block) (
 	blocks, err := load.blocks(ctx, whole.File)
 	changed := false
 	for i := 0; i < len(blocks) && err == nil; i++ {
-		old := blocks[i].Data
+		old := blocks[i]
 		blocks[i], err = change(blocks[i])
-		changed = changed || !bytes.Equal(old, blocks[i].Data)
+		changed = changed || !bytes.Equal(old.Data, blocks[i].Data) || !slices.Equal(old.Origin.Inputs, blocks[i].Origin.Inputs)
 	}
 	if err != nil || !changed {
 		return whole, nil, err
