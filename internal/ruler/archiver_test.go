@@ -353,10 +353,10 @@ func TestOtherSamplesTakeNothingFromAnArchive(t *testing.T) {
 func TestAnImportThatChangesNoValueDoesNotMakeUpForALaterDeletion(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.load("rules", retainedRule("1m", "max(load)"))
-	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="peak"} 9000x5 stale`)...)
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="a",kind="peak"} 9000x5 stale`)...)
 	d.archiveAll()
-	d.importAndRedo(`load{instance="imported"}`)
-	d.Rig.Delete(`load{instance="peak"}`, batch.Span{From: 0, To: batch.Forever})
+	d.importAndRedo(`load{instance="a",kind="usual"}`)
+	d.Rig.Delete(`load{kind="peak"}`, batch.Span{From: 0, To: batch.Forever})
 	d.importAndRedo(`other{instance="imported"}`)
 	d.wantValues(`r`, epoch+8*archiveMinute, "archive", 9000)
 }
