@@ -122,7 +122,10 @@ func TestARecoveryNamesTheEntriesThatItBlanks(t *testing.T) {
 		w.trimming = false
 		was, last := m[0].Node.History(), w.leaveOnly(m)
 		sure := w.damageX(m[2])
-		w.startWithCheckpoints(nil, m...)
+		m[2].Start()
+		trimmed := replicaOfX(m[2]).Base.Position // The load may have trimmed x as the cluster began, which a reader does only once it has saved that.
+		m[2].Node = nil
+		w.startWithCheckpoints(map[*member]uint64{m[2]: trimmed}, m...)
 		if loss := w.recover(m[0])[0]; loss.Blanked != sure+1 || loss.Kept != last {
 			w.t.Fatalf("with damage after %d of %d, the plan has %+v", sure, last, loss)
 		}
