@@ -6,7 +6,7 @@
 
 **Cause.** The job's times, the choice of blocks for a slice and the start of the head all came from that file, which has no checksum.
 
-**Fix.** A block's times are those of the chunks in its index. The head begins at the last block's `maxTime`, as in Prometheus, unless that is over two hours after its last sample. An error of less than that cannot be told from a Prometheus that was stopped, and hides the same samples of the head from Prometheus itself.
+**Fix.** A block's times are those of the chunks in its index. The head begins at the last block's `maxTime`, as in Prometheus, unless that is beyond the first even hour after its last sample. Prometheus cuts its blocks there, also if it was stopped for a while, so up to there the head has nothing that the block lacks.
 
 **Test.** `TestABlockIsReadWholeWhateverTimesItClaims` in `cli/importer`.
 

@@ -63,11 +63,11 @@ func measure(reader tsdb.BlockReader) (block, error) {
 	return b, series.Err()
 }
 
-// believed returns its meta.json, without an end that is further from its last sample than the head is cut. The library
-// would pass over the head's samples up to there.
+// believed returns its meta.json, without an end beyond the first even hour after its last sample, which is where the head
+// is cut. The library would pass over the head's samples up to there.
 func (b block) believed() tsdb.BlockMeta {
 	meta := b.Meta()
-	if b.first <= b.last && meta.MaxTime > b.last+tsdb.DefaultBlockDuration {
+	if b.first <= b.last && meta.MaxTime > b.last-b.last%tsdb.DefaultBlockDuration+tsdb.DefaultBlockDuration {
 		meta.MaxTime = b.last + 1
 	}
 	return meta

@@ -116,7 +116,7 @@ func TestABlockThatCannotBeReadFailsTheImport(t *testing.T) {
 }
 
 func TestABlockIsReadWholeWhateverTimesItClaims(t *testing.T) {
-	for _, claimed := range [][2]int64{{hour, 2 * hour}, {0, hour}, {2 * hour, 0}, {-1 << 60, 2 * hour}, {0, 1 << 60}} {
+	for _, claimed := range [][2]int64{{hour, 2 * hour}, {0, hour}, {2 * hour, 0}, {-1 << 60, 2 * hour}, {0, 1 << 60}, {0, 2*hour + 10*minute}, {0, 3 * hour}} {
 		p := newPrometheus(t)
 		want := p.write(0, 5*hour+10*minute)
 		check(t, p.Compact(t.Context()))
