@@ -194,36 +194,41 @@ func TestAPostThatIsHeldUpBrieflyIsNotTheLastWord(t *testing.T) {
 }
 
 func TestOnlyAnAlertmanagersAnswerCountsAsADelivery(t *testing.T) {
+	refusesAlerts := func(_ *http.Request, body string) int {
+		if body == "[]" {
+			return http.StatusOK
+		}
+		return http.StatusBadRequest
+	}
 	for name, c := range map[string]struct {
 		answer    func(r *http.Request, body string) int
+		says      string
 		delivered bool
 	}{
-		"an invalid alert": {func(_ *http.Request, body string) int {
-			if body == "[]" {
-				return http.StatusOK
-			}
-			return http.StatusBadRequest
-		}, true},
-		"a port that wants TLS": {func(*http.Request, string) int { return http.StatusBadRequest }, false},
+		"an invalid alert":                {refusesAlerts, `"invalid label set: invalid name \"a.b\""`, true},
+		"a list that cannot be parsed":    {refusesAlerts, `{"code":400,"message":"parsing alerts body"}`, false},
+		"a proxy that dislikes some text": {refusesAlerts, "<html>400 Bad Request</html>", false},
+		"one that does not say why":       {refusesAlerts, "", false},
+		"a port that wants TLS":           {func(*http.Request, string) int { return http.StatusBadRequest }, `"use TLS"`, false},
 		"a redirect that drops the alerts": {func(r *http.Request, _ string) int {
 			if r.URL.Path == "/moved" {
 				return http.StatusOK
 			}
 			return http.StatusMovedPermanently
-		}, false},
+		}, "", false},
 		"a redirect that keeps them": {func(r *http.Request, _ string) int {
 			if r.URL.Path == "/moved" {
 				return http.StatusOK
 			}
 			return http.StatusPermanentRedirect
-		}, true},
+		}, "", true},
 	} {
 		client := &http.Client{Transport: transportFunc(func(r *http.Request) (*http.Response, error) {
 			var body []byte
 			if r.Body != nil {
 				body = must(io.ReadAll(r.Body))
 			}
-			return &http.Response{StatusCode: c.answer(r, string(body)), Header: http.Header{"Location": {"/moved"}}, Body: http.NoBody, Request: r}, nil
+			return &http.Response{StatusCode: c.answer(r, string(body)), Header: http.Header{"Location": {"/moved"}}, Body: io.NopCloser(strings.NewReader(c.says)), Request: r}, nil
 		})}
 		s := &sender{undelivered: new(sync.Map)}
 		must(s.do(t.Context(), client, must(http.NewRequest(http.MethodPost, "http://nobody", strings.NewReader("[{}]"))))).Body.Close()

@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -111,7 +112,7 @@ func (s *sender) do(ctx context.Context, client *http.Client, req *http.Request)
 	b, _ := s.blackouts.LoadOrStore(way{client, req.URL.String()}, new(blackout))
 	resp, err := b.(*blackout).post(ctx, client, req, s.standIns.Load())
 	failure := err
-	if err == nil && resp.StatusCode == http.StatusBadRequest {
+	if err == nil && blamesSomeAlert(resp) {
 		failure = checkWay(ctx, client, req)
 	} else if err == nil {
 		failure = checkReply(req, resp)
@@ -123,8 +124,18 @@ func (s *sender) do(ctx context.Context, client *http.Client, req *http.Request)
 	return resp, err
 }
 
-// checkWay finds out who has answered a post with a 400. If Alertmanager did, some alert is invalid, it has taken the rest, and
-// no other server would fare better. But a proxy or a port that wants TLS says 400 too, and says it also to a post with no alerts.
+// blamesSomeAlert reports whether a reply is like Alertmanager's to a list that it has taken in part: a 400 with a JSON string.
+// For a list that it cannot parse it has an object, and a proxy has that or a page.
+func blamesSomeAlert(resp *http.Response) bool {
+	if resp.StatusCode != http.StatusBadRequest {
+		return false
+	}
+	first, _ := io.ReadAll(io.LimitReader(resp.Body, 1)) // Nobody else reads it.
+	return string(first) == `"`
+}
+
+// checkWay finds out who has answered a post with such a 400. If Alertmanager did, some alert is invalid, it has taken the rest, and
+// no other server would fare better. Whatever else answers like that mostly does so also to a post with no alerts.
 func checkWay(ctx context.Context, client *http.Client, req *http.Request) error {
 	resp, err := doOrReset(ctx, client, withoutAlerts(req))
 	if err != nil {
