@@ -30,6 +30,7 @@ type scraper struct {
 	takes       func(at int64) int64 // from the start of a scrape until the values are read
 	misses      func(at int64) bool
 	ends        bool // it sends stale markers in place of the scrape after its last
+	refused     *int // counts its samples that are refused; without it, none may be
 }
 
 func always(ms int64) func(int64) int64 { return func(int64) int64 { return ms } }
@@ -79,8 +80,10 @@ func (s *scene) scrapeBy(end int, metrics map[string]func(at int64) float64, scr
 			} else if len(b.Samples.Times) == 0 {
 				continue
 			}
-			if v := s.Send(b); v.Outcome != batch.Saved || v.Refused > 0 {
+			if v := s.Send(b); v.Outcome != batch.Saved || v.Refused > 0 && by.refused == nil {
 				s.t.Fatalf("at %d: %+v", now, v)
+			} else if v.Refused > 0 {
+				*by.refused += v.Refused
 			}
 		}
 	}
@@ -123,7 +126,7 @@ func TestAChangeOfSenderIsNoCounterReset(t *testing.T) {
 		"a collector after a pusher":              {old: scraper{from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_020, until: never, takes: always(100)}},
 		"a collector just before a pusher":        {old: scraper{from: 10_020, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
 		"a collector after a pusher that is fast": {old: scraper{from: 10_000, until: 305_000, fast: 23_000}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}},
-		"a collector after a pusher that is slow": {old: scraper{from: 30_000, until: 305_000, fast: -23_000}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}, holes: true},
+		"a collector after a pusher that is slow": {old: scraper{from: 30_000, until: 305_000, fast: -23_000, refused: new(int)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}, holes: true},
 		"a replica that was slow dies":            {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never}},
 		"the standby's clock is fast":             {old: scraper{replica: 1, from: 10_000, until: 305_000}, next: scraper{replica: 2, from: 22_000, until: never, fast: 40_000}, holes: true},
 		"the leader's clock is minutes slow":      {old: scraper{replica: 1, from: 10_000, until: 305_000, fast: -120_000}, next: scraper{replica: 2, from: 182_000, until: never}, holes: true},
@@ -205,6 +208,35 @@ func TestAStrayPushCostsACollectorNoSample(t *testing.T) {
 	s.scrapeBy(300, metrics, collector)
 	if n, _ := s.valueAt(`count_over_time(x_total[10m])`, 295); n != 30 {
 		t.Errorf("%v of 30 samples are saved", n)
+	}
+}
+
+// That two collectors share a target does not make a third sender of whoever pushes into its series.
+func TestAStrayPushBesideTwoCollectorsIsSavedAndCostsNoSample(t *testing.T) {
+	for name, value := range map[string]int{"a little low": 86_590_000, "a little high": 86_630_000} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			metrics := map[string]func(int64) float64{"x_total": dayOld}
+			both := []*scraper{{sender: collectorOn(1), from: 10_000, until: 400_000}, {sender: collectorOn(2), from: 103_000, until: 400_000}}
+			s.scrapeBy(205, metrics, both...)
+			s.pushAt(fmt.Sprintf(`x_total{instance="a",job="j"} %d`, value), 205)
+			s.scrapeBy(300, metrics, both...)
+			scrapes, _ := s.valueAt(`count_over_time(up[10m])`, 295)
+			if n, _ := s.valueAt(`count_over_time(x_total[10m])`, 295); n != scrapes+1 {
+				t.Errorf("%v of %v samples are saved", n, scrapes+1)
+			}
+		})
+	}
+}
+
+// The pusher's last two samples that are dated before the collector's first were read after it.
+func TestAMisfitWhoseScrapeNobodyElseHasIsRefused(t *testing.T) {
+	s := newScene(t)
+	pusher := &scraper{from: 30_000, until: 305_000, fast: -33_000, refused: new(int)}
+	s.scrapeBy(300, map[string]func(int64) float64{"x_total": dayOld}, pusher, &scraper{sender: collectorOn(2), from: 200_000, until: 400_000})
+	sent, _ := s.valueAt(`count_over_time(up[10m])`, 194)
+	if saved, _ := s.valueAt(`count_over_time(x_total[10m])`, 194); saved == sent || saved+float64(*pusher.refused) != sent {
+		t.Errorf("of %v samples, %v are saved and %d refused", sent, saved, *pusher.refused)
 	}
 }
 

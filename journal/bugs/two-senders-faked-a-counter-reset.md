@@ -12,6 +12,6 @@ Senders meet at a pair's handover and in what its standby fills in, in an import
 
 Saving the neighbour's value in the sample's place was weighed. It leaves no hole, but nobody sent that value, and the flat stretch would be a clean rate that is too low. A first version dropped every fall beside any other sender's sample. The simulation showed that one stray push of a wild value then cost a collector its true samples. So without replicas, the two values must also be close.
 
-**Test.** `TestAChangeOfSenderIsNoCounterReset`, and against dropping too much `TestResetsAndFallingGaugesOutliveAChangeOfSender` and `TestAStrayPushCostsACollectorNoSample`. The simulation's oracle still expects every acknowledged sample to be saved. So `TestSeeds` fails if a wild push beside two collectors happens to be close to the counter, and is left out. That was 1 of 3,500 seeds, 7701442.
+**Test.** `TestAChangeOfSenderIsNoCounterReset`, and against dropping too much `TestResetsAndFallingGaugesOutliveAChangeOfSender` and `TestAStrayPushCostsACollectorNoSample`.
 
-**Cost.** It takes format 5. A sample that got a 2xx may be left out for the other sender's. A failover between clocks that differ by over an interval leaves a gap as long as the difference. A gauge that has only risen lately, or a counter that is reset to about what it had a minute before, can lose its samples for a minute or so after a change of sender; that time is named too. A batch that meets another sender's samples reads up to 16 intervals of each such series, and while two collectors scrape a target, most of their batches do. [Some meetings are not seen](senders-that-cannot-be-told-apart.md).
+**Cost.** It takes format 5. A sample that got a 2xx may be left out for the other sender's. [Without replicas, it is refused if the other has none for its scrape](a-misfit-cost-acknowledged-samples.md). A failover between clocks that differ by over an interval leaves a gap as long as the difference. A gauge that has only risen lately, or a counter that is reset to about what it had a minute before, can lose its samples for a minute or so after a change of sender; that time is named too. A batch that meets another sender's samples reads up to 16 intervals of each such series, and while two collectors scrape a target, most of their batches do. [Some meetings are not seen](senders-that-cannot-be-told-apart.md).

@@ -136,6 +136,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	e.PutVarint64(p.excusedUntil)
 	e.PutVarint64(p.sharedUntil)
+	e.PutVarint64(p.pushedUntil)
 	e.PutVarint64(p.droppedFailures.From)
 	e.PutVarint64(p.droppedFailures.To)
 	for _, f := range p.failures {
@@ -159,7 +160,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 }
 
 func (p *Producer) decodeDoubts(d *codec.Decoder) {
-	p.excusedUntil, p.sharedUntil = d.Varint64(), d.Varint64()
+	p.excusedUntil, p.sharedUntil, p.pushedUntil = d.Varint64(), d.Varint64(), d.Varint64()
 	p.droppedFailures = batch.Span{From: d.Varint64(), To: d.Varint64()}
 	for i := range p.failures {
 		heard, flags := d.Varint64(), d.Byte()

@@ -17,7 +17,9 @@ import (
 // are in order all the same, but two senders' need not be, and rate takes the least fall for a reset and adds the whole value.
 // So where senders meet, a sample is held against the saved ones around it. One that would make a counter fall, and is
 // only an earlier or a later reading of what they show, is a misfit. The series has that stretch of the counter from the
-// other sender, so it is not saved. If that leaves a hole, the hole is named like any other.
+// other sender, so it is not saved. If the other has no sample for that scrape, it is refused, and the hole is named like any other.
+
+const passesForReset = "another sender's samples of this counter disagree with it, and it would pass for a reset; check the senders' clocks"
 
 // A series that is not known as a counter passes for one if it has risen leastRises times in riseIntervals, and never fallen.
 const leastRises, riseIntervals = 4, 16
@@ -41,17 +43,26 @@ func (r *Roster) noteSharing(in *Intake) {
 	p, recent := in.Producer, r.surelyKept()
 	for i := range in.Samples {
 		sample, s := &in.Samples[i], &p.series[in.Samples[i].Series]
-		if sample.T <= p.sharedUntil || !in.isFromOther(s) || sample.T-sample.reach() < recent || sample.found != vacant || p.onSchedule(s, sample.T) {
+		if sample.T <= p.pushedUntil || !in.isFromOther(s) || sample.T-sample.reach() < recent || sample.found != vacant || p.onSchedule(s, sample.T) {
 			continue
 		}
 		live := s.interval() != 0 && (!sample.Doubtful || sample.T > r.clock-p.times.Overdue.Milliseconds())
-		if s.has(isUp) && live || in.batch.Kind != batch.Push && s.stream != in.number || p.isSharedAt(sample.T) {
-			p.sharedUntil = sample.T
+		takesOver := in.batch.Kind != batch.Push && s.stream != in.number
+		if !in.meetsPush(s) {
+			p.sharedUntil = max(p.sharedUntil, sample.T)
+		} else if s.has(isUp) && live || takesOver && p.collectorOf(s) == nil || p.isPushedAt(sample.T) {
+			p.sharedUntil, p.pushedUntil = max(p.sharedUntil, sample.T), sample.T
 		}
 	}
 }
 
 func (p *Producer) isSharedAt(t int64) bool { return t <= p.sharedUntil+maxInterval }
+func (p *Producer) isPushedAt(t int64) bool { return t <= p.pushedUntil+maxInterval }
+
+// meetsPush reports whether a batch, or the newest sample of one of its series, is from a pusher.
+func (in *Intake) meetsPush(s *series) bool {
+	return in.batch.Kind == batch.Push || in.Producer.collectorOf(s) == nil || s.pushes > 0
+}
 
 // rejoinGaps is for a collector's sample after one from a pusher that scrapes the target too. The two gaps make one interval.
 func (s *series) rejoinGaps(gap int64) {
@@ -69,7 +80,7 @@ func (r *Roster) meetingOf(in *Intake, samples []Sample) (m meeting) {
 	scrapes, scraped := b.Kind != batch.Push, p.collectorOf(s) != nil && s.pushes == 0
 	changes := in.isFromOther(s) || b.HAReplica != 0 && s.has(stale) && s.has(inherited) // Its newest value is still the other replica's.
 	amid := samples[0].rival != 0 || samples[0].Doubtful && scrapes
-	shared := b.HAReplica != 0 || b.Imported || p.isSharedAt(samples[0].T)
+	shared := b.HAReplica != 0 || b.Imported || p.isPushedAt(samples[0].T) || !in.meetsPush(s) && p.isSharedAt(samples[0].T)
 	if !changes && !amid || !shared || s.last == batch.Never || s.has(isUp|stamped) {
 		return m
 	}
@@ -229,7 +240,9 @@ func (r *Roster) judgeFit(in *Intake, m meeting, s *Sample, saved []reading) {
 	default:
 		s.found = misfit
 	}
-	if in.batch.Kind == batch.Sequenced { // The collector's partials include it.
+	if !scraped && in.batch.HAReplica == 0 { // A standby's samples were acknowledged when they were held.
+		in.refuse(in.nameForReason(s.Series), s.T, passesForReset)
+	} else if in.batch.Kind == batch.Sequenced { // The collector's partials include it.
 		p.foreign = max(p.foreign, s.T)
 	}
 }

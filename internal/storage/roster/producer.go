@@ -39,6 +39,7 @@ type Producer struct {
 
 	excusedUntil    int64 // its silence may be a server's doing; see TurnedAway
 	sharedUntil     int64 // the newest sample that has shown a second scraper, or 0; see misfit.go
+	pushedUntil     int64 // the same, if one of the two pushes
 	streams         []stream
 	lastCollector   batch.Stream // the collector that sent its last sealed batch
 	names           shape.Set

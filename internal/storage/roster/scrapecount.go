@@ -145,6 +145,8 @@ func (r *Roster) pacemaker(in *Intake, i int32) *series {
 	scraped := s.last != batch.Never && (up.dates(s.last) || h.newest > s.last && up.dates(h.newest-s.last+up.last))
 	if !counted && (scraped || up.dates(h.newest)) { // One odd sample does not show that its target dates them.
 		return nil
+	} else if !counted && r.clock > up.heardAt()+up.scrapeInterval()+p.times.Overdue.Milliseconds() { // Nothing shows that it is still scraped.
+		return nil
 	}
 	return up
 }
