@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -143,12 +144,33 @@ func (a *attempt) prepare(ctx context.Context) error {
 	switch {
 	case needsNoRules, err == nil && text == a.req.Expr:
 		a.query = written
-		return nil
+		return a.checkPinned()
 	case err != nil:
 		return err
 	}
 	a.req.Expr = text
-	a.query, err = a.cache.get(ctx, text, a.cfg.ProducerLabel, a.now, nil)
+	if a.query, err = a.cache.get(ctx, text, a.cfg.ProducerLabel, a.now, nil); err != nil {
+		return err
+	}
+	return a.checkPinned()
+}
+
+// checkPinned fails if a rule that is marked with engine.OnlyAtEnd would be evaluated at another time. Its expansion cannot
+// fail instead, since that would hold up every edit of the rules.
+func (a *attempt) checkPinned() (err error) {
+	if !strings.Contains(a.req.Expr, engine.OnlyAtEnd) {
+		return nil
+	}
+	parser.Inspect(a.query.expr, func(node parser.Node, path []parser.Node) error {
+		c, ok := node.(*parser.Call)
+		if !ok || c.Func.Name != "label_replace" || c.Args[1].String() != strconv.Quote(engine.OnlyAtEnd) {
+			return nil
+		}
+		if a.req.Grid.Start != a.req.Grid.End || slices.ContainsFunc(path, func(n parser.Node) bool { _, ok := n.(*parser.SubqueryExpr); return ok }) {
+			err = Invalid{fmt.Errorf("the recording rule %s has start() or end() inside a subquery, so it has no range and no offset; move that out of the subquery", c.Args[3])}
+		}
+		return nil
+	})
 	return err
 }
 

@@ -186,4 +186,21 @@ func TestTheStartAndTheEndOfARuleAreItsOwnStep(t *testing.T) {
 	if a, err := d.Ask(`r offset 2m`, querytest.At(d.Now())); err == nil {
 		t.Errorf("inside a subquery, it gives %v", a.Value)
 	}
+	if a, err := d.Ask(`r`, engine.Grid{Start: epoch + 2*minute, End: epoch + 6*minute, Step: 2 * minute}); err == nil {
+		t.Errorf("inside a subquery, its graph is %v", a.Value)
+	}
+	if a, err := d.Ask(`max_over_time({__name__=~"r|s"}[3m])`, querytest.At(d.Now())); err == nil {
+		t.Errorf("inside a subquery and by a pattern, it gives %v", a.Value)
+	}
+	d.wantValues(`r`, epoch+5*minute, "", 5)
+}
+
+// Earlier versions have accepted such rules. If they could not be expanded, no edit of any file would pass.
+func TestAnAlertFollowsARuleWithTheEndInsideASubquery(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 60, func(second int64, say func(string, ...any)) {
+		say("x{instance='a'} %d\nx{instance='b'} 7", map[bool]int{true: 9, false: 1}[second < 0])
+	}, `record: busiest, expr: 'max_over_time((x and topk(1, x @ end()))[10s:5s])'`, `alert: High, expr: busiest > 5`, `alert: Fails, expr: busiest offset 1m > 5`)
+	slices.Sort(told)
+	wantTold(t, told, "firing High a at -105", "firing High b at 0", "resolved High a at 0")
 }

@@ -187,6 +187,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An archive missed an import if all servers crashed within a second of it, and could not replay it in time](an-import-that-no-archive-saw.md)
 - [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
+- [After an upgrade, a rule with `@ end()` inside a subquery froze its alerts and held up every edit](an-old-rule-froze-alerts-and-edits.md)
 - [`up == 0 or pg_up == 0` did not page for a host that died with its collector](an-or-muted-up-equals-zero.md)
 - [An outage just after a reload was named late](an-outage-just-after-a-reload.md)
 - [An OTLP export that was overtaken made its sender pass for one that splits them](an-overtaken-export-passed-for-a-split-one.md)

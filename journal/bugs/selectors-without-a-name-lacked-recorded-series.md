@@ -6,8 +6,8 @@
 
 **Cause.** Only selectors with a matcher on the name were checked for the rules that they do not see. Lookups evaluated only exact names. A rule's expression was pasted into the query as it was.
 
-**Fix.** A selector with no name is treated like `{__name__=~".+"}`: it does not evaluate every rule, and a query or a lookup warns of that. A lookup evaluates each recorded name that its pattern matches, unless it only asks which names do. As a rule is expanded, its `start()` and `end()` become its own step, and its `step()` and `range()` those of an instant query. Inside a subquery PromQL cannot express that, so the query fails.
+**Fix.** A selector with no name is treated like `{__name__=~".+"}`: it does not evaluate every rule, and a query or a lookup warns of that. A lookup evaluates each recorded name that its pattern matches, unless it only asks which names do. As a rule is expanded, its `start()` and `end()` become its own step, and its `step()` and `range()` those of an instant query. Inside a subquery PromQL cannot express that, so [only an instant query is answered](an-old-rule-froze-alerts-and-edits.md).
 
 **Test.** `TestASelectorWithNoNameSaysThatItLacksRecordedSeries`, `TestLookUpsByAPatternFindRecordedSeries` and `TestTheStartAndTheEndOfARuleAreItsOwnStep` in `internal/ruler`.
 
-**Cost.** A lookup by a pattern takes as long as its rules, and fails if one does. A recording rule with `start()` or `end()` inside a subquery can no longer be used, even where the answer was right. There is still no warning for a lookup with no selector at all, nor for a selector with no name in a query that calls `info`. An alerting rule hears no warnings, so it must name the recorded series that it reads.
+**Cost.** A lookup by a pattern takes as long as its rules, and fails if one does. There is still no warning for a lookup with no selector at all, nor for a selector with no name in a query that calls `info`. An alerting rule hears no warnings, so it must name the recorded series that it reads.

@@ -237,8 +237,9 @@ func (x *expansion) recording(s *parser.VectorSelector, interval int64) parser.E
 // series returns those of one rule's series that the matchers select, or nil after an error.
 func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 	expr, err := engine.Parse(r.Expr)
+	pinned := false
 	if err == nil && engine.DependsOnGrid(expr) {
-		expr, err = atEachStep(expr, r.Name)
+		expr, pinned, err = atEachStep(expr)
 	}
 	if err != nil {
 		x.err = err
@@ -253,6 +254,9 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 	x.enter(r)
 	defer func() { x.path = x.path[:len(x.path)-1] }()
 	x.expand(&expr)
+	if pinned {
+		expr = labelReplace(expr, engine.OnlyAtEnd, "", r.Name, "")
+	}
 	if latches {
 		past := &parser.SubqueryExpr{Expr: &parser.ParenExpr{Expr: engine.Clone(expr)}, Range: latchFor, Step: time.Duration(r.Group.Interval) * time.Millisecond}
 		expr = or(&parser.ParenExpr{Expr: expr}, call("last_over_time", past))
@@ -262,8 +266,9 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 
 // atEachStep returns what a rule's expression means where each step is an instant query of its own, as in Prometheus.
 // Pasted into another query as it is, its `@ end()`, step() and the like would mean that query's.
-func atEachStep(expr parser.Expr, name string) (parser.Expr, error) {
-	var err error
+// Inside a subquery PromQL has no other way to speak of the rule's step, so such a rule stays as it is, and is reported.
+func atEachStep(written parser.Expr) (_ parser.Expr, stays bool, _ error) {
+	expr := engine.Clone(written)
 	var unpin func(place *parser.Expr, inSubquery bool)
 	unpin = func(place *parser.Expr, inSubquery bool) {
 		pinned, opens := false, false
@@ -277,16 +282,15 @@ func atEachStep(expr parser.Expr, name string) (parser.Expr, error) {
 				*place = call("time")
 			}
 		}
-		if pinned && inSubquery { // There, PromQL has no other way to speak of the rule's step.
-			err = fmt.Errorf("the recording rule %s has start() or end() inside a subquery; move that out of the subquery", name)
-		}
+		stays = stays || pinned && inSubquery
 		engine.EachChild(*place, func(child *parser.Expr) { unpin(child, inSubquery || opens) })
 	}
 	unpin(&expr, false)
-	if err != nil {
-		return nil, err
+	if stays {
+		return written, true, nil
 	}
-	return engine.Resolve(expr, engine.Grid{})
+	expr, err := engine.Resolve(expr, engine.Grid{})
+	return expr, false, err
 }
 
 func (x *expansion) enter(r *Rule) {
