@@ -147,6 +147,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Losses were clean just after a pushed series had been given up](a-series-that-was-given-up-lost-its-interval.md)
 - [An outage was clean if its series was given up while its next sample was on the way](a-series-that-was-given-up-too-soon-was-clean.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
+- [A server went over to the other side of two recoveries, and took its side's only copy of a shard](a-server-changed-sides.md)
 - [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)
 - [A short last episode in a catch-up could lose the page of a long one before it](a-short-episode-hid-a-long-one.md)
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)

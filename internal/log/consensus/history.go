@@ -274,6 +274,9 @@ const (
 // progressOf says how far the members in a history have come since it parted from a rival.
 func (n *Node) progressOf(history, rival *clusterMetadata) (progress int) {
 	shared := history.shared(rival)
+	if history.id() == n.clusterMetadata.id() && n.missesOwnSide(rival, shared) {
+		return used
+	}
 	note := func(stream int, r Replica) {
 		if r.Generation > uint64(shared) && len(r.Conf.Voters) > 0 {
 			progress = max(progress, seeded)
@@ -296,6 +299,18 @@ func (n *Node) progressOf(history, rival *clusterMetadata) (progress int) {
 		}
 	}
 	return progress
+}
+
+// missesOwnSide reports whether a member is out of touch whom a rival has done without, and this member's history has not.
+// It may have all that this side has acknowledged, while this member has the side's only copy of another stream.
+func (n *Node) missesOwnSide(rival *clusterMetadata, shared int) bool {
+	doesWithout := func(c *clusterMetadata, name string) bool {
+		return slices.ContainsFunc(c.Steps[shared:], func(s step) bool { return slices.Contains(s.Without, name) })
+	}
+	return slices.ContainsFunc(n.Placement().Members, func(m placement.Member) bool {
+		p := n.peer(m.Name)
+		return m.Name != n.cfg.Name && (p == nil || !p.fresh()) && doesWithout(rival, m.Name) && !doesWithout(&n.clusterMetadata, m.Name)
+	})
 }
 
 // givesUp reports whether the steps after the shared ones have forked a stream before the end of a rival's replica. In a partition,

@@ -538,11 +538,15 @@ func TestTwoRecoveriesThatEachKeptAStreamKnowOfEachOther(t *testing.T) {
 						w.t.Fatalf("%s leaves its side, or takes that for the whole cluster", each)
 					}
 				}
-				// One that has none of the entries may go over, if it starts before it can hear of them.
-				w.stop(m...)
+				w.stop(m[0], m[1]) // They may have all the entries of their side.
+				w.run(10 * second)
+				w.stop(m[2:]...)
 				w.startInAnyOrder(m...)
 				w.run(20 * second)
 				for i, each := range m {
+					if each.Node.History() != histories[i] {
+						w.t.Fatalf("%s has changed sides, and may have been the only copy of a stream on its own", each)
+					}
 					stream := i / 3
 					acked := w.known[histories[3*stream]].acked[stream]
 					if acked == 0 || side(each) == side(keepers[stream]) && !each.Node.Inherits(histories[i], streams[stream], acked) || each.Node.Rival() == "" {
