@@ -22,7 +22,7 @@ const (
 )
 
 // Backup sends a snapshot of a shard with all that was acknowledged before the call. It comes from the
-// replica that has dropped least, or else from any, so another call may do better. After an error nothing has been sent; an
+// replica that has dropped least, or else from any, so another call may do better. After an error nothing has been sent; a
 // snapshot that breaks off is no error, as its receiver can tell.
 func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter) error {
 	index := slices.Index(Streams(len(s.handles)), stream)
