@@ -38,6 +38,13 @@ func withoutZerosForPresence(expr parser.Expr) parser.Expr {
 			each(b.RHS)
 			return
 		}
+		if all := conditions(alternative); len(all) > 1 { // Zeros must not make up the number for one of them, whatever the others ask.
+			for _, condition := range all {
+				if asksForTooFew(condition) {
+					each(condition)
+				}
+			}
+		}
 		asked := map[question][]*parser.VectorSelector{}
 		parser.Inspect(alternative, func(n parser.Node, path []parser.Node) error {
 			if s, ok := n.(*parser.VectorSelector); ok && engine.MetricName(s.LabelMatchers) == "up" {
@@ -116,6 +123,20 @@ func asksForEnough(e parser.Expr) bool {
 		return false
 	}
 	return len(parser.ExtractSelectors(b)) == 1
+}
+
+// asksForTooFew reports whether e is like count_over_time(up[1m]) < 6.
+func asksForTooFew(e parser.Expr) bool {
+	b, ok := engine.Unwrap(e).(*parser.BinaryExpr)
+	return ok && (b.Op == parser.LSS || b.Op == parser.LTE) && len(parser.ExtractSelectors(b.LHS)) == 1 && len(parser.ExtractSelectors(b.RHS)) == 0
+}
+
+// conditions returns the operands of a chain of `and`s, or e itself.
+func conditions(e parser.Expr) []parser.Expr {
+	if b, ok := engine.Unwrap(e).(*parser.BinaryExpr); ok && b.Op == parser.LAND {
+		return slices.Concat(conditions(b.LHS), conditions(b.RHS))
+	}
+	return []parser.Expr{e}
 }
 
 // upSelectors returns the selectors of an expression that name `up`.

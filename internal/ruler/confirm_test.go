@@ -368,3 +368,51 @@ func TestLoadPerLiveHostIsThatOfTheHostsThatAreLeft(t *testing.T) {
 		}
 	}
 }
+
+// Twenty hosts have 10 connections each, and some are lost from second 0. In a surge, the others have 15 from second 90 to 150.
+func TestAGaugePerLiveHostIsThatOfTheHostsThatAreLeft(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"dead", "failing"} {
+		for _, lost := range []int{1, 6} {
+			for _, surge := range []int{0, 5} {
+				var rules, want []string
+				for i, expr := range []string{`sum(open) / count(up == 1) > 10.2`, `sum(open) > 10.2 * count(up == 1)`, `sum(up) * 10.2 < sum(open)`} {
+					rules = append(rules, fmt.Sprintf("alert: High%d, expr: '%s'", i, expr))
+					if surge > 0 {
+						want = append(want, fmt.Sprint("firing High", i), fmt.Sprint("resolved High", i))
+					}
+				}
+				// These say how many hosts there ought to be, or are measured elsewhere.
+				for i, expr := range []string{`sum(wanted) > 1.02 * count(up == 1)`, `sum(wanted) > sum(up)`, `sum(front) > 10.2 * sum(up)`} {
+					rules, want = append(rules, fmt.Sprintf("alert: Few%d, expr: '%s'", i, expr)), append(want, fmt.Sprint("firing Few", i))
+				}
+				_, told := watchScript(t, 330, func(second int64, say func(string, ...any)) {
+					say("wanted{instance='inventory'} 20\nfront{instance='balancer'} 200")
+					for i := range 20 {
+						if i >= lost && second >= 90 && second < 150 {
+							say("up{instance='h%d'} 1\nopen{instance='h%[1]d'} %d", i, 10+surge)
+						} else if i >= lost || second < 0 {
+							say("up{instance='h%d'} 1\nopen{instance='h%[1]d'} 10", i)
+						} else if how == "failing" && second == 0 {
+							say("up{instance='h%d'} 0\nopen{instance='h%[1]d'} stale", i)
+						} else if how == "failing" {
+							say("up{instance='h%d'} 0", i)
+						}
+					}
+				}, rules...)
+				var got []string
+				for _, page := range told {
+					what, when, _ := strings.Cut(page, " at ")
+					if second, _ := strconv.Atoi(when); strings.HasPrefix(what, "firing High") && second != 90 || strings.HasPrefix(what, "firing Few") && second > 30 {
+						what = page
+					}
+					got = append(got, what)
+				}
+				slices.Sort(got)
+				if !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+					t.Errorf("%d %s, a surge of %d: told %q", lost, how, surge, told)
+				}
+			}
+		}
+	}
+}

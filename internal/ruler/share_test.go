@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"vouch/tools/testkit"
 )
 
 // depots has 12 hosts in three depots, and asks of each second how many requests a host has served and failed, if its samples come.
@@ -81,4 +83,51 @@ func TestAShareStillPagesWhileADepotIsDark(t *testing.T) {
 		`alert: Code, expr: 'sum by (code) (rate(x{code="500"}[1m])) / ignoring (code) group_left sum(rate(x[1m])) > 0.3'`,
 		`alert: Starved, expr: 'sum by (depot) (rate(x[1m])) / on () group_left sum(rate(x[1m])) < 0.1'`)
 	wantTold(t, told, "firing Recorded at 45", "firing Ratio at 45", "firing Scaled at 45", "firing Code at 45", "firing Starved d1 at 60")
+}
+
+func TestNoLackSwaysTheseFormsOfRule(t *testing.T) {
+	t.Parallel()
+	// A third of the hosts go dark at second 0, and another third then serve so many times as much.
+	thirds := func(times int64) func(int64, func(string, ...any)) {
+		return func(second int64, say func(string, ...any)) {
+			for i := range 12 {
+				served := 10 * (second + 1000)
+				if i%3 == 1 {
+					served += 10 * (times - 1) * max(second, 0)
+				}
+				if i%3 > 0 || second < 0 {
+					say("up{%s} 1\nx{%[1]s,tenant='t%d'} %d", fmt.Sprintf("job='j',instance='h%d',depot='d%d'", i, i%3), i%3, served)
+				}
+			}
+		}
+	}
+	// One host of twenty dies at second 0, and the others have so many more connections from second 90 to 150.
+	oneDies := func(surge int) func(int64, func(string, ...any)) {
+		return func(second int64, say func(string, ...any)) {
+			for i := range 20 {
+				if i > 0 && second >= 90 && second < 150 {
+					say("up{instance='h%d'} 1\nopen{instance='h%[1]d'} %d", i, 10+surge)
+				} else if i > 0 || second < 0 {
+					say("up{instance='h%d'} 1\nopen{instance='h%[1]d'} 10", i)
+				}
+			}
+		}
+	}
+	for _, c := range []struct {
+		expr   string
+		script func(int64, func(string, ...any))
+		want   []string
+	}{
+		{`sum by (tenant) (rate(x[1m])) / on () group_left sum(rate(x[1m])) > 0.4`, thirds(1), nil},
+		{`sum by (depot) (rate(x[1m])) / on () group_left sum(rate(x[1m])) > 0.6`, thirds(10), []string{"firing R d1"}},
+		{`sum(avg_over_time(open[1m])) > 10.2 * sum(up)`, oneDies(0), nil},
+		{`sum(open) / sum(up) > 10.2`, oneDies(5), []string{"firing R", "resolved R"}},
+	} {
+		_, told := watchScript(t, 200, c.script, `alert: R, expr: '`+c.expr+`'`)
+		var wrong error
+		if !slices.EqualFunc(told, c.want, strings.HasPrefix) {
+			wrong = fmt.Errorf("%s: told %q, want %q", c.expr, told, c.want)
+		}
+		testkit.KnownIssue(t, "forms-of-rule-that-a-lack-still-sways", wrong)
+	}
 }

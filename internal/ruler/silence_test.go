@@ -256,3 +256,26 @@ func TestRulesForAVanishedHostFireAsTheirQueriesDo(t *testing.T) {
 		}
 	}
 }
+
+// One host of four sends nothing from second 0 to 70, and another dies then.
+func TestAHostThatIsUpButLostSamplesPages(t *testing.T) {
+	t.Parallel()
+	for expr, want := range map[string][]string{
+		`count_over_time(up[2m]) < 14 and up == 1`:                        {"firing R h0 at 85", "resolved R h0 at 135"},
+		`up == 1 and count_over_time(up[2m]) < 14 and on () sum(up) > 1`:  {"firing R h0 at 85", "resolved R h0 at 135"},
+		`count_over_time(up[2m]) > 14 and up{instance="h1"} == 0`:         {"firing R h1 at 105"},
+		`up{instance="h1"} == 0 unless count_over_time(up[2m]) < 14`:      {"firing R h1 at 105"},
+		`sum(up) / count(up) < 0.8 and on () count(up{instance="h1"}==0)`: {"firing R at 105"},
+	} {
+		_, told := watchScript(t, 420, func(second int64, say func(string, ...any)) {
+			for i := range 4 {
+				if i > 1 || i == 1 && second < 70 || i == 0 && (second < 0 || second >= 70) {
+					say("up{instance='h%d'} 1", i)
+				}
+			}
+		}, `alert: R, expr: '`+expr+`'`)
+		if !slices.Equal(told, want) {
+			t.Errorf("%s: told %q, want %q", expr, told, want)
+		}
+	}
+}

@@ -36,6 +36,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
 - [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
+- [Missing hosts still sway some rules on a share, or on a load per live host](forms-of-rule-that-a-lack-still-sways.md)
 - [Hosts whose samples wait behind one flooding host can page](hosts-behind-one-flooding-host.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
@@ -90,6 +91,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server whose clocks both stood still misled a collector that heard no other](a-frozen-server-misleads-a-collector.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [An old outage became a clean dip, since its gap was forgotten before its samples](a-gap-was-forgotten-before-its-samples.md)
+- [A sum of gauges against a multiple of the live hosts paged for a dead one](a-gauge-per-live-host-paged-for-a-dead-one.md)
 - [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [After a crash, a plan full of hostile queries held up the servers and their dashboards](a-hostile-plan-slows-a-restart.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
@@ -438,5 +440,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [What many operands withheld took memory outside the request's budget](withholding-was-outside-the-budget.md)
 - [A server that had been suspended called a stale answer fresh](woken-server-went-by-the-old-time.md)
 - [A clock that was briefly a month ahead deleted every sample, and stopped the cluster for a month](wrong-clock-deleted-samples.md)
+- [The zeros of `up` hid a host that was up but had lost samples](zeros-of-up-hid-a-lossy-host.md)
 - [The zeros of `up` muted the usual rules for a pushing host that has vanished](zeros-of-up-muted-rules-for-a-vanished-host.md)
 - [The zeros of `up` came too often, vanished too soon, and had no end](zeros-of-up-outweigh.md)

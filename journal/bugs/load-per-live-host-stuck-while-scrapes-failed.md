@@ -10,4 +10,4 @@
 
 **Test.** `TestLoadPerLiveHostIsThatOfTheHostsThatAreLeft` in `internal/ruler`.
 
-**Cost.** With over a tenth of the targets failing, a load per live host that is too high is an estimate, and pages 45 s after they began to. A sum of gauges that is compared with a multiple of `count(up == 1)` is not known for a load, since it may as well be the number of hosts that there ought to be. Write it as a quotient.
+**Cost.** With over a tenth of the targets failing, a load per live host that is too high is an estimate, and pages 45 s after they began to. Sums of gauges [followed](a-gauge-per-live-host-paged-for-a-dead-one.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestRulesForAVanishedHostFireAsTheirQueriesDo` in `internal/ruler`.
 
-**Cost.** None. A rule that both counts `up` and compares its values, like `count_over_time(up[1m]) < 6 and up == 1`, sees the zeros throughout.
+**Cost.** None. Rules that both count `up` and compare its values [followed](zeros-of-up-hid-a-lossy-host.md).

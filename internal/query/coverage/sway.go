@@ -46,7 +46,7 @@ func AsksWhoIsThere(s *parser.VectorSelector, path []parser.Node) bool {
 		return !slices.ContainsFunc(path, func(n parser.Node) bool {
 			b, ok := n.(*parser.BinaryExpr)
 			if ok && b.Op.IsComparisonOperator() { // Any other side may say how many hosts there ought to be.
-				return isOther(b.LHS) && sumsRates(b.LHS, false) || isOther(b.RHS) && sumsRates(b.RHS, false)
+				return isOther(b.LHS) && isLoad(b.LHS, b.RHS) || isOther(b.RHS) && isLoad(b.RHS, b.LHS)
 			}
 			return ok && b.Op == parser.DIV && isOther(b.LHS)
 		})
@@ -61,6 +61,21 @@ func AsksWhoIsThere(s *parser.VectorSelector, path []parser.Node) bool {
 		}
 	}
 	return false
+}
+
+// isLoad reports whether one side of a comparison is spread over the hosts on the other. A sum of gauges is if each live host
+// is allowed so much of it, as in sum(x) > 10 * sum(up). A range or an offset may be there to remember the hosts that have gone.
+func isLoad(e, hosts parser.Expr) bool {
+	if sumsRates(e, false) {
+		return true
+	}
+	sum, isAggregate := engine.Unwrap(e).(*parser.AggregateExpr)
+	each, isBinary := engine.Unwrap(hosts).(*parser.BinaryExpr)
+	if !isAggregate || sum.Op != parser.SUM || !isBinary || each.Op != parser.MUL || countsAll(each) {
+		return false
+	}
+	gauge, ok := engine.Unwrap(sum.Expr).(*parser.VectorSelector)
+	return ok && gauge.OriginalOffset == 0 && gauge.Timestamp == nil && (isNumber(each.LHS, positive) || isNumber(each.RHS, positive))
 }
 
 // sumsRates reports whether e has a rate under a sum, given whether it is under one itself.
