@@ -253,7 +253,7 @@ func carryOn(saved []promql.Sample, counter, sloped bool, gaps []batch.Span, unt
 		}
 		every, from, to := trendOf(all[max(0, len(all)-trendSamples):], counter)
 		if sloped && from.T == to.T && s.H == nil {
-			from, to = slopeStart(all), s
+			from, to = slopeOf(all)
 		}
 		end := until
 		if i+1 < len(saved) {
@@ -290,22 +290,32 @@ func trendOf(recent []promql.Sample, counter bool) (every int64, from, to promql
 	return every, from, to
 }
 
-// slopeStart returns the sample from which the slope of a gauge that has not just been rising is measured. If it has not been
-// falling steadily either, that is as long ago as can be, so that noise or one jump does not pass for a trend.
-func slopeStart(all []promql.Sample) promql.Sample {
+// slopeOf returns two samples whose slope a gauge that has not just been rising is taken to keep. If it has not been falling steadily
+// either, they are far apart, so that noise weighs little. A jump is no trend, so it gets the gentler slope of two halves of that time.
+func slopeOf(all []promql.Sample) (from, to promql.Sample) {
 	last := len(all) - 1
-	first, falling := last, true
+	first, falling, changes := last, true, 0
 	for ; first > 0 && !(falling && last-first == trendSamples-1); first-- {
 		before := all[first-1]
 		if before.H != nil || math.IsNaN(before.F) || math.IsInf(before.F, 0) || before.T < all[last].T-trendWithin {
 			break
 		}
 		falling = falling && before.F > all[first].F
+		if before.F != all[first].F {
+			changes++
+		}
 	}
-	if last-first < trendSamples-1 {
-		return all[last]
+	start, middle, end := all[first], all[(first+last)/2], all[last]
+	switch early, late := middle.F-start.F, end.F-middle.F; {
+	case changes < trendSamples-1 || early*late <= 0:
+		return end, end
+	case falling:
+		return start, end
+	case math.Abs(early) < math.Abs(late):
+		return start, middle
+	default:
+		return middle, end
 	}
-	return all[first]
 }
 
 // rises reports whether a counter could have gone from one sample to the next.

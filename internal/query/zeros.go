@@ -38,13 +38,6 @@ func withoutZerosForPresence(expr parser.Expr) parser.Expr {
 			each(b.RHS)
 			return
 		}
-		if all := conditions(alternative); len(all) > 1 { // Zeros must not make up the number for one of them, whatever the others ask.
-			for _, condition := range all {
-				if asksForTooFew(condition) {
-					each(condition)
-				}
-			}
-		}
 		asked := map[question][]*parser.VectorSelector{}
 		parser.Inspect(alternative, func(n parser.Node, path []parser.Node) error {
 			if s, ok := n.(*parser.VectorSelector); ok && engine.MetricName(s.LabelMatchers) == "up" {
@@ -77,7 +70,7 @@ const (
 
 // questionOf returns what a selector of `up` is asked under these nodes. The innermost that chooses series by their values has the last word.
 func questionOf(s *parser.VectorSelector, path []parser.Node) question {
-	q, compared, guards := whichValue, false, false
+	q, compared, innermost, excludes := whichValue, false, "", false
 	for i, n := range path {
 		child, counts := parser.Node(s), false
 		if i+1 < len(path) {
@@ -85,7 +78,7 @@ func questionOf(s *parser.VectorSelector, path []parser.Node) question {
 		}
 		switch n := n.(type) {
 		case *parser.Call:
-			counts = n.Func.Name == "count_over_time"
+			counts, innermost = n.Func.Name == "count_over_time", n.Func.Name
 			if slices.Contains(ignoreValues, n.Func.Name) {
 				q = whetherSent
 			}
@@ -102,41 +95,68 @@ func questionOf(s *parser.VectorSelector, path []parser.Node) question {
 			} else if n.Op == parser.LUNLESS && q == whichValue && !compared { // Its series are to vanish as the other side's do.
 				q = howMany
 			}
-			guards = guards || n.Op == parser.LAND && child == n.RHS && asksForEnough(n.RHS)
+			excludes = excludes || n.Op == parser.LUNLESS
 		}
 		if counts && q == whichValue {
 			q = howMany
 		}
 	}
-	if q == howMany && (guards || !coverage.AsksWhoIsThere(s, path)) {
+	switch pull := pull(s, path); {
+	case q == howMany && (pull > 0 || !coverage.AsksWhoIsThere(s, path)): // Deaths must not end an alert.
 		return howLargeFleet
+	case q == howMany && pull < 0 && innermost == "count_over_time" && !excludes: // Zeros would make up the number, whatever else the rule asks.
+		return whetherSent
+	case q == whetherSent && pull > 0 && innermost == "timestamp": // In `up == 0 and time() - timestamp(up) < 60`, it is the zero that must be recent.
+		return howMany
 	}
 	return q
 }
 
 var ignoreValues = []string{"absent", "absent_over_time", "present_over_time", "timestamp", "ts_of_first_over_time", "ts_of_last_over_time"}
 
-// asksForEnough reports whether e is like count(up) > 3. That keeps a rule to the larger jobs, which must not lose it as their hosts die.
-func asksForEnough(e parser.Expr) bool {
-	b, ok := engine.Unwrap(e).(*parser.BinaryExpr)
-	if !ok || b.Op != parser.GTR && b.Op != parser.GTE {
-		return false
+// pull returns 1 if more or later samples of a selector under these nodes can only help a comparison to make the rule true, and -1 if fewer can.
+// It returns 0 if that is not known, or if `up` is compared with `up`, where both must count the same targets.
+func pull(s *parser.VectorSelector, path []parser.Node) int {
+	sign, compared, child := 1, false, parser.Node(s)
+	filters := false // It says only which series are left, so their values are not its doing.
+	for _, n := range slices.Backward(path) {
+		switch n := n.(type) {
+		case *parser.AggregateExpr:
+			filters = filters && n.Op != parser.COUNT && n.Op != parser.SUM
+		case *parser.Call:
+			if n.Func.Name == "absent" || n.Func.Name == "absent_over_time" {
+				sign = -sign
+			} else if n.Func.Name == "abs" && !filters {
+				return 0
+			}
+		case *parser.BinaryExpr:
+			if filters && n.Op != parser.LUNLESS {
+				break
+			} else if n.Op.IsComparisonOperator() && len(upSelectors(n)) > 1 {
+				return 0
+			} else if n.Op.IsComparisonOperator() {
+				compared, filters = true, !n.ReturnBool
+			}
+			switch n.Op {
+			case parser.ADD, parser.MUL, parser.LAND, parser.LOR:
+			case parser.SUB, parser.DIV, parser.GTR, parser.GTE, parser.LUNLESS:
+				if child == n.RHS {
+					sign = -sign
+				}
+			case parser.LSS, parser.LTE:
+				if child == n.LHS {
+					sign = -sign
+				}
+			default:
+				return 0
+			}
+		}
+		child = n
 	}
-	return len(parser.ExtractSelectors(b)) == 1
-}
-
-// asksForTooFew reports whether e is like count_over_time(up[1m]) < 6.
-func asksForTooFew(e parser.Expr) bool {
-	b, ok := engine.Unwrap(e).(*parser.BinaryExpr)
-	return ok && (b.Op == parser.LSS || b.Op == parser.LTE) && len(parser.ExtractSelectors(b.LHS)) == 1 && len(parser.ExtractSelectors(b.RHS)) == 0
-}
-
-// conditions returns the operands of a chain of `and`s, or e itself.
-func conditions(e parser.Expr) []parser.Expr {
-	if b, ok := engine.Unwrap(e).(*parser.BinaryExpr); ok && b.Op == parser.LAND {
-		return slices.Concat(conditions(b.LHS), conditions(b.RHS))
+	if !compared {
+		return 0
 	}
-	return []parser.Expr{e}
+	return sign
 }
 
 // upSelectors returns the selectors of an expression that name `up`.

@@ -416,3 +416,26 @@ func TestAGaugePerLiveHostIsThatOfTheHostsThatAreLeft(t *testing.T) {
 		}
 	}
 }
+
+// Gauges stepped three minutes before one host of twenty is lost.
+func TestAnOldStepOfAMissingHostsGaugeIsNoTrend(t *testing.T) {
+	t.Parallel()
+	for _, failing := range []bool{false, true} {
+		_, told := watchScript(t, 150, func(second int64, say func(string, ...any)) {
+			stepped := map[bool]int64{true: 1}[second >= -200]
+			for i := range int64(20) {
+				if i > 0 || second < 0 {
+					say("up{instance='h%d'} 1\nworkers{instance='h%[1]d'} %d\nready{instance='h%[1]d'} %[3]d\nnoisy{instance='h%[1]d'} %[4]d",
+						i, 8-4*stepped, stepped, 8000-4000*stepped+(second/5+100+i)%2)
+				} else if failing && second == 0 {
+					say("up{instance='h0'} 0\nworkers{instance='h0'} stale\nready{instance='h0'} stale\nnoisy{instance='h0'} stale")
+				} else if failing {
+					say("up{instance='h0'} 0")
+				}
+			}
+		}, `alert: Fewer, expr: 'sum(workers) < sum(workers offset 1m)'`, `alert: Falls, expr: 'delta(sum(workers)[1m:5s]) < 0'`,
+			`alert: Differs, expr: 'sum(ready) != sum(ready offset 1m)'`, `alert: Ready, expr: 'sum(ready == 1) / sum(ready offset 1m == 1) < 0.97'`,
+			`alert: Noisy, expr: 'sum(noisy) - sum(noisy offset 1m) < -50'`)
+		wantTold(t, told)
+	}
+}

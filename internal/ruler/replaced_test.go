@@ -135,3 +135,42 @@ func TestTheLastValuesOfReplacedPodsDelayNoPage(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "old-pods-delay-a-page", late)
 }
+
+// Each run of a job is a new pod, which leaves no stale markers. Those that begin from second 0 on fail, and say so from some time into the run.
+func TestTheRunsOfAFailingJobPage(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ every, lasts, knows int64 }{{30, 15, 0}, {30, 15, 10}, {180, 165, 150}} {
+		_, told := watchScript(t, 420, func(second int64, say func(string, ...any)) {
+			run, into := (second+360)/c.every, (second+360)%c.every
+			if into >= c.lasts {
+				return
+			}
+			failed := map[bool]int{true: 1}[second-into >= 0 && into >= c.knows]
+			say("failed{job='cron',instance='run%d'} %d", run, failed)
+			if second-into < 0 && into >= c.knows {
+				say("last_success{job='cron',instance='run%d'} %d", run, epoch/1000+300+second)
+			}
+		}, `alert: Failed, expr: 'failed == 1', for: 1m`, `alert: Late, expr: 'time() - max(last_success) > 200'`, `alert: Again, expr: 'sum(failed) >= 2'`)
+		for _, name := range []string{"Failed", "Late", "Again"} {
+			if !strings.Contains(strings.Join(told, ", "), "firing "+name) {
+				t.Errorf("%+v: %s is not among %q", c, name, told)
+			}
+		}
+	}
+}
+
+// Each pod is replaced as it ends, and leaves no stale markers.
+func TestAJobIsToldFromAPod(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 300, func(second int64, say func(string, ...any)) {
+		say("connections{job='shop',instance='pod%d'} 100", (second+360)/60)
+		say("errors{job='cron',instance='run%d'} %d", (second+360)/180, (second+360)%180)
+	}, `alert: Many, expr: 'sum(connections) > 250'`, `alert: Failed, expr: 'errors > 160', for: 1m`)
+	for name, wanted := range map[string]bool{"Many": false, "Failed run1": true} {
+		var wrong error
+		if strings.Contains(strings.Join(told, ", "), "firing "+name) != wanted {
+			wrong = fmt.Errorf("%s is wrong in %q", name, told)
+		}
+		testkit.KnownIssue(t, "old-pods-delay-a-page", wrong)
+	}
+}

@@ -131,3 +131,24 @@ func TestNoLackSwaysTheseFormsOfRule(t *testing.T) {
 		testkit.KnownIssue(t, "forms-of-rule-that-a-lack-still-sways", wrong)
 	}
 }
+
+// All hosts lose 40 s of samples, and one may have died long before. They serve 10 requests a second, or 30 from second 20.
+func TestALoadThatIsTooHighPagesJustAfterAGap(t *testing.T) {
+	t.Parallel()
+	for _, oneIsDead := range []bool{false, true} {
+		for _, surge := range []int64{0, 20} {
+			var rules []string
+			for i, load := range []string{`4 * sum(rate(x[5m])) / sum(cores)`, `2 * sum(rate(x[5m])) / count(x)`, `2 * sum(rate(x[1m])) / count(rate(x[1m]))`} {
+				rules = append(rules, fmt.Sprintf("alert: High%d, expr: '%s > 11'", i, load), fmt.Sprintf("alert: Low%d, expr: '%s < 5'", i, load))
+			}
+			const gap = 400 // by when the windows are full, and the dead host has left them
+			_, told := watchScript(t, gap+75, depots(func(i int, second int64) (_, _ int64, _ bool) {
+				return 10*(second+1000) + surge*max(0, second-gap-20), 0, (second < gap || second >= gap+40) && (i > 0 || !oneIsDead || second < 30)
+			}), rules...)
+			told = slices.DeleteFunc(told, func(s string) bool { return strings.HasSuffix(s, " at -105") })
+			if got := strings.Count(strings.Join(told, ", "), "firing High"); got != 3*int(surge/20) || strings.Contains(strings.Join(told, ", "), "firing Low") {
+				t.Errorf("a surge of %d, and one is dead: %t: told %q", surge, oneIsDead, told)
+			}
+		}
+	}
+}

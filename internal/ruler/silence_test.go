@@ -279,3 +279,38 @@ func TestAHostThatIsUpButLostSamplesPages(t *testing.T) {
 		}
 	}
 }
+
+// Three hosts of ten die at second 0, as a prober sees. Another is hot throughout.
+func TestTheSizeOfAFleetKeepsItsDead(t *testing.T) {
+	t.Parallel()
+	for expr, want := range map[string][]string{
+		`count(up) > 8 and max(temp) > 90`:                                     {"firing R at -105"},
+		`(max(temp) and count(up) > 8) < 99`:                                   {"firing R at -105"},
+		`max(temp) > 90 and 8 < count(up)`:                                     {"firing R at -105"},
+		`max(temp) > 90 unless count(up) < 9`:                                  {"firing R at -105"},
+		`sum(probed) < count(up)`:                                              {"firing R at 15"},
+		`count(up) - sum(probed) > 1`:                                          {"firing R at 15"},
+		`sum(probed) < 0.8 * count(up)`:                                        {"firing R at 15"},
+		`up{instance="h0"} == 0 and time() - timestamp(up) < 60`:               {"firing R h0 at 30"},
+		`up == 0 and on () count(up{instance="h0"}) < 2 and up{instance="h0"}`: {"firing R h0 at 30"},
+
+		`10 - count(up) > 0`:                     {"firing R at 300"},
+		`count(up) != 10`:                        {"firing R at 300"},
+		`vector(1) unless count(up) > 8`:         {"firing R at 300"},
+		`count(count_over_time(up[1m]) < 6) > 2`: {"firing R at 30", "resolved R at 60"},
+		`count(up) > count(up{instance=~"h.*"})`: nil,
+		`count(time() - timestamp(up) < 60) < 8`: {"firing R at 60"},
+	} {
+		_, told := watchScript(t, 420, func(second int64, say func(string, ...any)) {
+			say("probed{instance='prober'} %d", map[bool]int{true: 10, false: 7}[second < 0])
+			for i := range 10 {
+				if i > 2 || second < 0 {
+					say("up{instance='h%d'} 1\ntemp{instance='h%[1]d'} %d", i, 50+45*(i/9))
+				}
+			}
+		}, `alert: R, expr: '`+expr+`'`)
+		if !slices.Equal(told, want) {
+			t.Errorf("%s: told %q, want %q", expr, told, want)
+		}
+	}
+}

@@ -90,6 +90,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
 - [A server whose clocks both stood still misled a collector that heard no other](a-frozen-server-misleads-a-collector.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
+- [After a short gap in all hosts, too high a load was held back for a whole window](a-gap-held-back-a-load-for-a-window.md)
 - [An old outage became a clean dip, since its gap was forgotten before its samples](a-gap-was-forgotten-before-its-samples.md)
 - [A sum of gauges against a multiple of the live hosts paged for a dead one](a-gauge-per-live-host-paged-for-a-dead-one.md)
 - [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
@@ -191,6 +192,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
 - [After an upgrade, a rule with `@ end()` inside a subquery froze its alerts and held up every edit](an-old-rule-froze-alerts-and-edits.md)
+- [An old step of a missing host's gauge passed for a trend, and confirmed a false page](an-old-step-of-a-gauge-passed-for-a-trend.md)
 - [`up == 0 or pg_up == 0` did not page for a host that died with its collector](an-or-muted-up-equals-zero.md)
 - [An outage just after a reload was named late](an-outage-just-after-a-reload.md)
 - [An OTLP export that was overtaken made its sender pass for one that splits them](an-overtaken-export-passed-for-a-split-one.md)
@@ -417,7 +419,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
 - [The simulation's oracle did not know that a sign-off names a scrape that was due](the-oracle-knew-no-scrape-missed-at-a-sign-off.md)
+- [A failing job whose runs are new pods never paged](the-runs-of-a-failing-job-never-paged.md)
 - [The shard marked a series stale that its target still had](the-shard-marked-a-series-that-was-alive.md)
+- [`count(up)` as the size of a fleet forgot the dead, and true alerts resolved](the-size-of-a-fleet-forgot-its-dead.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
 - [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)

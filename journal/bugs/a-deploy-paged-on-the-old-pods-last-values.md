@@ -7,7 +7,7 @@
 **Cause.** Nobody misses a replaced producer, so nothing was withheld or confirmed for it. But its last samples were still read for the whole lookback.
 
 **Fix.** Before an alert begins, fires or resolves, the rule is evaluated again with the stale markers that replaced producers left out, and that decides. They are dated at the missed turn, but not before the successor began, so a pause between the two is no dip.
-The check for missing hosts follows, with the same markers. The query over those who are present gets them too. A series with one sample gets none, since it may be the only report of a short job.
+The check for missing hosts follows, with the same markers. The query over those who are present gets them too. A series that may be [the report of a job](the-runs-of-a-failing-job-never-paged.md) gets none.
 
 **Test.** `TestTheLastValuesOfReplacedPodsChangeNoAlert` in `internal/ruler`. `TestWhatTheNewPodsDoStillPagesDuringADeploy` and `TestTheOneReportOfAReplacedPodStillPages` show that true pages still go out.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAMissingHostsFallingGaugeKeepsItsSlope` in `internal/ruler`, in which a real stall still pages at once.
 
-**Cost.** Such an alert is unknown while only the missing host explains it, as for a rising series. A gauge that jumped in its last 10 minutes is taken to drift that way, which can hold back a page that is within that drift of its threshold.
+**Cost.** Such an alert is unknown while only the missing host explains it, as for a rising series. A jump [at first passed for a trend](an-old-step-of-a-gauge-passed-for-a-trend.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A rule that compared a value of `up` anywhere saw the zeros everywhere, and they made up the count.
 
-**Fix.** An operand of `and` that asks whether a count of `up` is under a constant is treated as a rule of its own, and so counts what was sent. One that asks for enough keeps the zeros, since it must not drop a dead host.
+**Fix.** A `count_over_time` of `up` that is asked whether it is too low counts what was sent, whatever else the rule asks. One that asks for enough, or is beside an `unless`, is as it was, and so is `count`: `up == 0 and on (job) count by (job) (up) < 3` must not drop a job that has died.
 
 **Test.** `TestAHostThatIsUpButLostSamplesPages` in `internal/ruler`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestRulesForAVanishedHostFireAsTheirQueriesDo` in `internal/ruler`.
 
-**Cost.** None. Rules that both count `up` and compare its values [followed](zeros-of-up-hid-a-lossy-host.md).
+**Cost.** At first, [some true alerts resolved](the-size-of-a-fleet-forgot-its-dead.md). Rules that both count `up` and compare its values [followed](zeros-of-up-hid-a-lossy-host.md).

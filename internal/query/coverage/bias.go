@@ -264,8 +264,18 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 		info.direction, b.lacking = 0, Unsure
 	}
 	// Two totals that lack the same producers keep their proportion.
-	cancel := (n.Op.IsComparisonOperator() || n.Op == parser.DIV || n.Op == parser.SUB) &&
+	alike := (n.Op.IsComparisonOperator() || n.Op == parser.DIV || n.Op == parser.SUB) &&
 		l.total && r.total && b.affected && !b.zeros && (l.direction|r.direction)&high == 0 && a.alike(l.uses, r.uses) && a.shrinkAlike(l, r)
+	cancel := alike && a.fadeAlike(l, r)
+	// What is left of the lack is then a gap in one side's window, which can only lower that side.
+	if alike && !cancel && !slices.ContainsFunc(b.uses, a.stale) && a.overlooksGaps(l) != a.overlooksGaps(r) && !a.divided(l, r) {
+		b.estimate()
+		if a.overlooksGaps(l) {
+			l.direction = 0
+		} else {
+			r.direction = 0
+		}
+	}
 	if cancel && a.divided(l, r) {
 		cancel = false
 		for _, side := range []*bias{&l, &r} {
@@ -323,12 +333,21 @@ func labelling(n *parser.BinaryExpr, many, one *bias) *bias {
 	return one
 }
 
-// shrinkAlike reports whether two totals lose the same share for each producer that they lack. A count loses
-// nothing while a rate fades, and one of jobs loses nothing for as long as each job has a producer.
+// fadeAlike reports whether two totals lose the same share for a part of a window. A count or a gauge loses nothing while a rate fades.
+func (a *assessor) fadeAlike(l, r bias) bool {
+	uses := slices.Concat(l.uses, r.uses)
+	same := l.counts == r.counts && !slices.ContainsFunc(uses, func(u *use) bool { return u.ranged != uses[0].ranged })
+	return same || !slices.ContainsFunc(uses, func(u *use) bool { return a.stale(u) || a.gapped(u) })
+}
+
+// overlooksGaps reports whether a total has all of a producer that is back. A count does, unless it is of those that pass some test.
+func (a *assessor) overlooksGaps(b bias) bool {
+	return b.direction == low && (b.counts && b.lacking == Sure || !slices.ContainsFunc(b.uses, a.gapped))
+}
+
+// shrinkAlike reports whether two totals lose the same share for each producer that they lack. A count
+// of jobs loses nothing for as long as each job has a producer.
 func (a *assessor) shrinkAlike(l, r bias) bool {
-	if l.counts != r.counts && slices.ContainsFunc(slices.Concat(l.uses, r.uses), func(u *use) bool { return a.stale(u) || a.gapped(u) }) {
-		return false
-	}
 	return (l.ofGroups == nil) == (r.ofGroups == nil) || !a.groupsOutlast(*cmp.Or(l.ofGroups, r.ofGroups))
 }
 

@@ -341,7 +341,7 @@ func (a *assessor) alike(left, right []*use) bool {
 	}
 	for _, u := range all {
 		// Windows that differ see an absentee fade at different speeds, and long ones see who was there before it.
-		sameWindow := u.window == all[0].window && u.ranged == all[0].ranged
+		sameWindow := u.window == all[0].window
 		settled := !slices.ContainsFunc(all, func(u *use) bool {
 			return a.stale(u) || a.gapped(u) || u.window > engine.Lookback.Milliseconds()
 		})
