@@ -34,7 +34,7 @@ func (d *dating) see(scrapes map[string]*stream.Scrape) {
 			}
 		}
 		for _, lack := range scrape.Lacking {
-			if lack.Why != batch.Removed {
+			if lack.Why != batch.Removed && lack.Why != batch.Left {
 				d.stamped[labels.StableHash(lack.Labels)] = true
 			}
 		}

@@ -400,6 +400,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [One refused series with 60,000 labels stopped a shard](series-with-many-labels.md)
 - [Servers could contradict each other about a recovery for two hours](servers-contradicted-each-other-about-a-recovery.md)
 - [A series that had stopped did not end while its shard kept having short outages](short-outages-kept-a-series-from-ending.md)
+- [Signing off hid healthy targets that another collector had](signing-off-hid-targets-that-had-moved.md)
 - [Signing off left no stale markers, so a clean sum counted hosts twice](signing-off-left-no-stale-markers.md)
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
 - [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Signing off retired the series, so that nobody was named for them, but nothing hid their last values.
 
-**Fix.** A collector that signs off first gives its targets' series the markers of a removed target, dated at that moment. The shard drops them if another collector has the target by then.
+**Fix.** A collector that signs off first gives its targets' series the markers of a removed target, dated at that moment. The shard drops them if [another sender may have the target](signing-off-hid-targets-that-had-moved.md).
 The refusal now advises a plain restart with the same folder, which names the hosts until their old series have ended.
 
 **Test.** `TestOnlySigningOffLeavesStaleMarkers` in `internal/collector`, and `TestSigningOffEndsATargetUnlessItHasMoved` in `internal/collector/scraper`.

@@ -342,3 +342,73 @@ func TestAFailingTargetEndsWhenBothOfItsCollectorsSignOff(t *testing.T) {
 		s.expectNamed("h", "")
 	})
 }
+
+// The collector that signs off has made the last scrape. The other has made some before it, at its own times or the same, or none yet.
+func TestSigningOffLeavesHealthyTargetsToTheCollectorThatHasThemToo(t *testing.T) {
+	for _, kind := range []string{"plain", "stamped", "tracked"} {
+		for _, name := range []string{"x", "x@pod"} {
+			for _, begins := range []time.Duration{15, 20, 46} {
+				for _, dies := range []bool{false, true} {
+					if name != "x" && begins > 40 || dies && begins != 15 {
+						continue
+					}
+					t.Run(fmt.Sprint(kind, name, begins*time.Second, dies), func(t *testing.T) {
+						withSite(t, func(s *site) { signOffBeside(s, kind, name, begins*time.Second, dies) })
+					})
+				}
+			}
+		}
+	}
+}
+
+func signOffBeside(s *site, kind, name string, begins time.Duration, dies bool) {
+	s.job.TrackTimestampsStaleness = kind == "tracked"
+	other, l, producer := newSite(s.T, s.cluster), s.discover("10s", "/"), named(name).Get("instance")
+	other.job.TrackTimestampsStaleness = kind == "tracked"
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() {
+		for i := range 5 {
+			if i == 4 {
+				l.interval = 4 * time.Second
+			}
+			l.scrape(1, pageOf(kind, name))
+		}
+		s.sink.streams.SignOff = true
+		s.sink.signOff()
+		s.stop()
+	})
+	time.Sleep(min(begins, 35*time.Second))
+	next := other.discover("10s", "/")
+	time.Sleep(begins - min(begins, 35*time.Second))
+	for i := range 10 {
+		if dies && i == 2 {
+			next.interval = 9500 * time.Millisecond
+		} else if dies && i == 3 {
+			other.stop()
+			time.Sleep(time.Minute)
+			s.expectNamed(producer, "absent")
+			return
+		}
+		next.scrape(1, pageOf(kind, name))
+	}
+	s.expectMarkers(name, 0)
+	s.expectMarkers("up", 0)
+	s.expectEverNamed(producer, "")
+}
+
+func TestSigningOffEndsTargetsThoughAnotherCollectorHasOthersOfTheirProducer(t *testing.T) {
+	withSite(t, func(s *site) {
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		other := newSite(s.T, s.cluster)
+		wg.Go(func() { other.discoverAs("gateway", "5s", "/").run(20, "y@h") })
+		s.discover("5s", "/").run(5, "x")
+		s.sink.streams.SignOff = true
+		s.sink.signOff()
+		s.stop()
+		time.Sleep(time.Minute)
+		s.expectMarkers("x", 1)
+		s.expectEverNamed("h", "")
+	})
+}

@@ -282,12 +282,8 @@ func (s *sink) signOff() {
 		if t.next != nil || t.last != 0 {
 			hold := s.streams.Hold(t.producers)
 			at, found := max(s.streams.Clock().Now().UnixMilli(), t.last+1), scrapes{}
-			for l, state := range t.series {
-				why := batch.Removed
-				if state.stamped > 0 {
-					why = batch.Gone
-				}
-				t.lack(found.of(l.Get(s.ProducerLabel)), l, at, why)
+			for l := range t.series {
+				t.lack(found.of(l.Get(s.ProducerLabel)), l, at, batch.Left)
 			}
 			s.handOver(t, hold, found, at, batch.Never)
 		}

@@ -164,7 +164,7 @@ func (t *target) lack(scrape *stream.Scrape, l labels.Labels, at int64, why batc
 	if !s.marked && (s.stamped == 0 || t.tracks) {
 		scrape.Samples = append(scrape.Samples, stream.Sample{Labels: l, T: at, F: math.Float64frombits(value.StaleNaN)})
 	}
-	if s.stamped > 0 || why == batch.Removed {
+	if s.stamped > 0 || why == batch.Removed || why == batch.Left {
 		scrape.Lacking = append(scrape.Lacking, stream.Lack{Labels: l, Why: why})
 	}
 	s.marked = true

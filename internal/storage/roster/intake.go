@@ -64,6 +64,9 @@ type Intake struct {
 	standby    []Sample // the zeros of ups that follow another replica
 	marked     []Sample // the stale markers that the shard has added; see forgotten.go
 
+	left      seriesSet // by a collector that signs off, to another stream; see moved.go
+	successor uint8     // that stream
+
 	hearings []hearing // by series, if it is from remote write; see scrapecount.go
 	original bool      // it has a new sample of the replica that is followed
 
@@ -363,6 +366,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	if in.speaksOfOthers() {
 		r.noteBareEndings(in)
 	}
+	in.passToSuccessor()
 	in.failed = failed.From < failed.To
 }
 
@@ -418,7 +422,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 				r.noteTakeover(s, sample)
 			}
 		case r.mended() && s.has(stale): // It was away, which says nothing of its interval.
-		case b.Kind != batch.Push && s.stream != in.number && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
+		case b.Kind != batch.Push && (s.stream != in.number || r.mended() && in.changesCollector(s)) && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
 		case b.Kind != batch.Push && s.pushes > 0 && s.gaps[0] != 0 && r.mended() && p.isSharedAt(sample.T):
 			s.rejoinGaps(gap)
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.

@@ -34,7 +34,7 @@ type meeting struct {
 // isFromOther reports whether a series' newest sample is from another sender than a batch, as far as senders can be told apart.
 func (in *Intake) isFromOther(s *series) bool {
 	scrapes, scraped := in.batch.Kind != batch.Push, in.Producer.collectorOf(s) != nil && s.pushes == 0
-	return s.last != batch.Never && (scrapes != scraped || scrapes && s.stream != in.number || s.replica != in.batch.HAReplica)
+	return s.last != batch.Never && (scrapes != scraped || scrapes && in.changesCollector(s) || s.replica != in.batch.HAReplica)
 }
 
 // noteSharing looks for a second scraper. A stray push into a collector's series is none, nor is a copy of its samples that a
@@ -43,7 +43,11 @@ func (r *Roster) noteSharing(in *Intake) {
 	p, recent := in.Producer, r.surelyKept()
 	for i := range in.Samples {
 		sample, s := &in.Samples[i], &p.series[in.Samples[i].Series]
-		if sample.T <= p.pushedUntil || !in.isFromOther(s) || sample.T-sample.reach() < recent || sample.found != vacant || p.onSchedule(s, sample.T) {
+		if sample.T <= p.pushedUntil || !in.isFromOther(s) || sample.T-sample.reach() < recent {
+			continue
+		}
+		// Two collectors have the same times if they are on one host, or if the target dates its samples.
+		if both := in.batch.Kind != batch.Push && p.collectorOf(s) != nil && s.stream != in.number; !both && (sample.found != vacant || p.onSchedule(s, sample.T)) {
 			continue
 		}
 		live := s.interval() != 0 && (!sample.Doubtful || sample.T > r.clock-p.times.Overdue.Milliseconds())

@@ -57,6 +57,74 @@ func (r *Roster) reopenStamped(in *Intake, up int32, since int64) {
 	in.targets = nil // The batch may have further failures.
 }
 
+// successorOf returns the stream of a sender that may have the targets of a collector that signs off. That is one which has lately had
+// a series by turns with it, or a collector that has no series, since it has yet to scrape or its samples have come second.
+func (r *Roster) successorOf(p *Producer, from uint8) (successor uint8, found bool) {
+	shared := p.isSharedAt(r.clock)
+	for n := range p.streams {
+		c, number := &p.streams[n], uint8(n+1)
+		if number == from || c.exports {
+			continue
+		}
+		if !r.silent(p, c) && (shared || !slices.ContainsFunc(p.series, func(s series) bool { return s.stream == number && s.status != ended })) {
+			return number, true
+		}
+	}
+	return 0, p.isPushedAt(r.clock)
+}
+
+// readSignOff drops the stale markers of a collector that signs off if it has a successor, whose samples they would hide until
+// its next scrape. Otherwise they are those of a removal.
+func (r *Roster) readSignOff(in *Intake) {
+	p, left := in.Producer, func(n batch.Note) bool { return n.Kind == batch.Left }
+	if !slices.ContainsFunc(in.notes, left) {
+		return
+	}
+	if successor, found := r.successorOf(p, in.number); found {
+		in.successor = successor
+		for _, n := range in.notes {
+			if left(n) {
+				in.left.add(int32(n.Series))
+			}
+		}
+		in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
+			_, drop := in.noteOn(&marker, batch.Left)
+			if drop { // The collector's partials include it.
+				p.foreign = max(p.foreign, marker.T)
+			}
+			return drop && marker.isMarker()
+		})
+		in.notes = slices.DeleteFunc(in.notes, left)
+	}
+	for i, n := range in.notes {
+		if left(n) && p.series[n.Series].has(stamped) {
+			in.notes[i].Kind = batch.Gone
+		} else if left(n) {
+			in.notes[i].Kind = batch.Removed
+		}
+	}
+}
+
+// passToSuccessor has the series whose markers were dropped awaited from the successor, once the batch's samples have been taken.
+// Should it not send them after all, they fall overdue and end.
+func (in *Intake) passToSuccessor() {
+	for i := range in.left.all {
+		s := &in.Producer.series[i]
+		if s.stream != in.number || s.status >= failing || s.has(stale) {
+			continue
+		}
+		s.stream, s.flags = in.successor, s.flags|unsealed
+		if in.successor != 0 && !s.has(stamped) {
+			s.flags |= inherited
+		}
+	}
+}
+
+// changesCollector reports whether a series' newest sample is not from the collector of a batch, even if it has been left to that.
+func (in *Intake) changesCollector(s *series) bool {
+	return s.stream != in.number || s.has(inherited) && s.has(unsealed) && s.replica == 0
+}
+
 // bequeath leaves the failing targets of a collector that signs off to whoever else scrapes them. If the newest sample of an up is
 // that collector's own, any other that is there may do so too. Should it not, the up falls overdue and ends, and the failure with it.
 func (r *Roster) bequeath(p *Producer, from uint8) {

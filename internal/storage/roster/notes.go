@@ -31,6 +31,7 @@ func (r *Roster) readNotes(in *Intake) {
 		}
 	}
 	slices.SortStableFunc(in.notes, compareNotes)
+	r.readSignOff(in)
 	in.dropRemovals()
 	r.markForgotten(in)
 }

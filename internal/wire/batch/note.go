@@ -37,6 +37,9 @@ const (
 	Failed
 	// Gone says that a scrape succeeded without the series, or that its target has been removed.
 	Gone
+	// Left is Removed, or Gone for a stamped series, from a collector that is signing off. That cannot wait for another to show
+	// by a newer sample that it has the target.
+	Left
 )
 
 // NoteBytes is what a note counts for against MaxBytes. That is more than its encoding takes, and so bounds what decoding allocates.
@@ -82,7 +85,7 @@ func readNotes(r *codec.Decoder, series int) (notes []Note) {
 				n.Kind, n.Before = n.Kind&^hasBefore, uint32(block.UpTo(math.MaxUint32))
 			}
 		}
-		if !r.Require(block.Err() == nil && 0 <= place && place < int64(series) && n.Kind <= Gone && len(notes) < MaxBytes/NoteBytes) {
+		if !r.Require(block.Err() == nil && 0 <= place && place < int64(series) && n.Kind <= Left && len(notes) < MaxBytes/NoteBytes) {
 			return nil
 		}
 		n.Series = uint32(place)
