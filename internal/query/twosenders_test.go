@@ -272,6 +272,53 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZero(t *testing.T) {
 	}
 }
 
+// The followed replica ends the target at 70. The other scrapes it at 67, 77 and so on.
+func TestASeriesThatOneOfAPairEndsIsNoCleanZeroIfTheOtherIsBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		back, late int
+		other      map[int]string // what it sends in place of a value
+		hidden     [2]int
+	}{
+		"the first is back before the other's scrape arrives": {back: 80, late: 5, hidden: [2]int{70, 80}},
+		"the other is three scrapes behind":                   {back: 100, late: 30, hidden: [2]int{70, 77}},
+		"the other restarts":                                  {back: 999, other: map[int]string{77: "", 87: ""}, hidden: [2]int{70, 97}},
+		"both end it, and the other just before":              {back: 80, late: 5, other: map[int]string{67: "stale"}},
+		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, `sum(x)`)
+			push := func(replica batch.HAReplica, at int, value string) {
+				b := &batch.Batch{Producer: "a", HAReplica: replica}
+				for _, series := range querytest.Series(t, fromStart(at), 0, fmt.Sprintf("up{instance='a',job='j'} %s\nx{instance='a',job='j'} %[1]s", value)) {
+					b.Samples.Add(series.Metric, series.Floats, nil)
+				}
+				s.Send(b)
+			}
+			for now := 10; now < 160; now++ {
+				s.until(now)
+				if now == 70 {
+					push(1, now, "stale")
+				} else if now%10 == 0 && (now < 70 || now >= c.back) {
+					push(1, now, "1")
+				}
+				if at := now - c.late; at > 20 && at%10 == 7 {
+					if value, odd := c.other[at]; !odd {
+						push(2, at, "1")
+					} else if value != "" {
+						push(2, at, value)
+					}
+				}
+			}
+			for at := 60; at < 110; at++ {
+				v, clean := s.valueAt(`sum(x)`, at)
+				if hidden := c.hidden[0] <= at && at < c.hidden[1]; clean == hidden || c.hidden[0] != 0 && clean && v != 1 {
+					t.Errorf("at %d, the sum is %v; clean: %v", at, v, clean)
+				}
+			}
+		})
+	}
+}
+
 func TestASeriesThatOneOfAPairEndsIsNoCleanZeroBeforeTheOthersNextScrape(t *testing.T) {
 	s := newScene(t)
 	s.scrapeBy(103, map[string]func(int64) float64{"x_total": dayOld},

@@ -434,6 +434,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](two-senders-faked-a-counter-reset.md)
 - [The guard against false counter resets dropped acknowledged samples that nobody else had sent](a-misfit-cost-acknowledged-samples.md)
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](a-dead-pushers-turns-held-answers-back.md)
+- [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](one-of-a-pair-was-behind-the-others-ending.md)
+- [Two pauses of over a day in a row passed for an interval of a day](two-long-pauses-passed-for-a-daily-interval.md)
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
 - [Two tests of views failed on a busy machine](two-tests-met-the-limit-on-an-evaluation.md)

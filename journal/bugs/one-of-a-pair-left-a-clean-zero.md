@@ -6,7 +6,7 @@
 
 **Cause.** The marker hid the series' last value and was read as an ending. The other's scrape from just before it had been dropped as the same scrape, and nothing remembered that.
 
-**Fix.** A series remembers whether the last that its standby sent was a value. If so, and the standby carries it on within two intervals of a marker, the time between is a gap. That holds too if one replica has only dropped a metric. [Until then it is still clean](one-of-a-pair-ends-a-series.md).
+**Fix.** A series remembers whether the last that its standby sent was a value. If so, and the standby carries it on after a marker, the time between is a gap, [also if it is behind](one-of-a-pair-was-behind-the-others-ending.md). That holds too if one replica has only dropped a metric. [Until then it is still clean](one-of-a-pair-ends-a-series.md).
 
 **Test.** `TestASeriesThatOneOfAPairEndsIsNoCleanZero`.
 

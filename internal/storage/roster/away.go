@@ -47,7 +47,11 @@ func (p *Producer) noteAway(i int32, last, next, interval int64) {
 func (r *Roster) noteReturn(in *Intake, sample *Sample) {
 	s := &in.Producer.series[sample.Series]
 	if s.status != failing || r.targetsOf(in).began[s.last] == (recoveries{}) {
-		in.Producer.noteAway(sample.Series, s.last, sample.T, s.scrapeInterval())
+		interval := s.scrapeInterval()
+		if s.covered && s.has(stale) && s.replica == in.batch.HAReplica && sample.T-s.last <= interval*3/2 {
+			interval = 0 // However short the time, the other replica may have had the series in it; see noteOutlived.
+		}
+		in.Producer.noteAway(sample.Series, s.last, sample.T, interval)
 	}
 }
 

@@ -72,6 +72,7 @@ func (r *Roster) elect(in *Intake) {
 		p.pairedFrom, p.missed = min(p.pairedFrom, in.Span(func(*Sample) bool { return true }).From), nil
 	}
 	tag := uint8(replica%255) + 1 // A series has room for no more.
+	away := r.awayAround(in)
 	in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool {
 		state := &p.series[s.Series]
 		if state.standbyDown == tag && !s.isZero() {
@@ -79,6 +80,9 @@ func (r *Roster) elect(in *Intake) {
 		}
 		if state.last != batch.Never && state.replica != replica {
 			p.held = append(p.held, heldSample{s, replica})
+			if state.covered && !s.isMarker() {
+				r.noteOutlived(state, s, away[s.Series])
+			}
 			if r.mended() && (s.isMarker() || !state.has(stale) || s.T <= state.last) { // A value after the marker may be a new life.
 				state.covered = !s.isMarker()
 			}
@@ -131,10 +135,42 @@ func (r *Roster) elect(in *Intake) {
 // noteTakeover comes before a sample from another replica extends its series. If the last one had ended the series while
 // this one had it all along, it was that replica's loss, and its marker hides the series until this sample.
 func (r *Roster) noteTakeover(s *series, sample *Sample) {
-	if s.has(stale) && s.covered && !sample.isMarker() && sample.T <= s.last+2*s.usual(firstInterval) {
+	if s.has(stale) && s.covered && !sample.isMarker() && sample.T <= s.last+max(2*s.usual(firstInterval), lookback) {
 		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.last - 1, To: sample.T - 1}}, sample.Series)
 	}
 	s.covered = !s.has(stale)
+}
+
+// noteOutlived is the same for a value that comes only once its series is back. If its replica's last was a value too, and a
+// marker lies between the two, that hides the series until this sample, or until the return that stands for the same scrape.
+func (r *Roster) noteOutlived(s *series, sample Sample, away []awayTime) {
+	interval := s.usual(firstInterval)
+	for _, a := range away {
+		if a.last < sample.T && sample.T < a.next && sample.T <= a.last+interval {
+			until := sample.T
+			if a.next-sample.T < interval/2 {
+				until = a.next
+			}
+			r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: a.last - 1, To: until - 1}}, sample.Series)
+		}
+	}
+}
+
+// awayAround returns, by series, the times away in which a batch may have samples.
+func (r *Roster) awayAround(in *Intake) (away map[int32][]awayTime) {
+	if len(in.Producer.away) == 0 {
+		return nil
+	}
+	span := in.Span(func(*Sample) bool { return true })
+	for _, a := range in.Producer.away {
+		if a.last < span.To && a.next > span.From {
+			if away == nil {
+				away = map[int32][]awayTime{}
+			}
+			away[a.series] = append(away[a.series], a)
+		}
+	}
+	return away
 }
 
 // holdsTooMuch shares the bounds among a host's ports once those are many, or one token would have them 65,536 times.

@@ -255,6 +255,8 @@ func (s *series) isSlow(gap int64) bool {
 	last, before := int64(s.gaps[0]), int64(s.gaps[1])
 	if s.slow && similar(last, before) { // One odd gap does not change that.
 		return true
+	} else if gap > maxGap+maxGap/50 { // Longer gaps are all remembered as a day, and would seem the same.
+		return false
 	} else if gap = min(gap, maxGap); gap <= maxInterval || s.former != 0 && !similar(gap, int64(s.former)) {
 		return false
 	}
