@@ -31,6 +31,8 @@ type scraper struct {
 	misses      func(at int64) bool
 	ends        bool // it sends stale markers in place of the scrape after its last
 	refused     *int // counts its samples that are refused; without it, none may be
+	retries     bool // it sends each push again after the next
+	sent        *batch.Batch
 }
 
 func always(ms int64) func(int64) int64 { return func(int64) int64 { return ms } }
@@ -85,6 +87,10 @@ func (s *scene) scrapeBy(end int, metrics map[string]func(at int64) float64, scr
 			} else if v.Refused > 0 {
 				*by.refused += v.Refused
 			}
+			if by.retries && by.sent != nil {
+				s.Send(by.sent)
+			}
+			by.sent = b
 		}
 	}
 }
@@ -121,15 +127,18 @@ func TestAChangeOfSenderIsNoCounterReset(t *testing.T) {
 		old, next scraper
 		holes     bool
 	}{
-		"two collectors, the new one just after":  {old: scraper{sender: collectorOn(1), from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_001, until: never, takes: always(100)}},
-		"two collectors, the new one just before": {old: scraper{sender: collectorOn(1), from: 10_001, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
-		"a collector after a pusher":              {old: scraper{from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_020, until: never, takes: always(100)}},
-		"a collector just before a pusher":        {old: scraper{from: 10_020, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
-		"a collector after a pusher that is fast": {old: scraper{from: 10_000, until: 305_000, fast: 23_000}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}},
-		"a collector after a pusher that is slow": {old: scraper{from: 30_000, until: 305_000, fast: -23_000, refused: new(int)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}, holes: true},
-		"a replica that was slow dies":            {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never}},
-		"the standby's clock is fast":             {old: scraper{replica: 1, from: 10_000, until: 305_000}, next: scraper{replica: 2, from: 22_000, until: never, fast: 40_000}, holes: true},
-		"the leader's clock is minutes slow":      {old: scraper{replica: 1, from: 10_000, until: 305_000, fast: -120_000}, next: scraper{replica: 2, from: 182_000, until: never}, holes: true},
+		"two collectors, the new one just after":   {old: scraper{sender: collectorOn(1), from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_001, until: never, takes: always(100)}},
+		"two collectors, the new one just before":  {old: scraper{sender: collectorOn(1), from: 10_001, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
+		"a collector after a pusher":               {old: scraper{from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_020, until: never, takes: always(100)}},
+		"a collector beside a pusher that retries": {old: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}, next: scraper{from: 10_020, until: 305_000, takes: always(100), retries: true}},
+		"a standby that retries":                   {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never, retries: true}},
+		"a fast standby that retries":              {old: scraper{replica: 1, from: 10_000, until: 305_000}, next: scraper{replica: 2, from: 22_000, until: never, fast: 40_000, retries: true}, holes: true},
+		"a collector just before a pusher":         {old: scraper{from: 10_020, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
+		"a collector after a pusher that is fast":  {old: scraper{from: 10_000, until: 305_000, fast: 23_000}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}},
+		"a collector after a pusher that is slow":  {old: scraper{from: 30_000, until: 305_000, fast: -23_000, refused: new(int)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}, holes: true},
+		"a replica that was slow dies":             {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never}},
+		"the standby's clock is fast":              {old: scraper{replica: 1, from: 10_000, until: 305_000}, next: scraper{replica: 2, from: 22_000, until: never, fast: 40_000}, holes: true},
+		"the leader's clock is minutes slow":       {old: scraper{replica: 1, from: 10_000, until: 305_000, fast: -120_000}, next: scraper{replica: 2, from: 182_000, until: never}, holes: true},
 		"a fast standby has a lost scrape": {old: scraper{replica: 1, from: 10_000, until: never, misses: func(at int64) bool { return at == 300_000 }},
 			next: scraper{replica: 2, from: 22_000, until: never, fast: 20_000}, holes: true},
 		"a fast standby goes on after markers": {old: scraper{replica: 1, from: 10_000, until: 305_000, ends: true}, next: scraper{replica: 2, from: 22_000, until: never, fast: 50_000}, holes: true},
