@@ -17,7 +17,7 @@ import (
 func (s *site) expectNamedThroughout(producer string, from, to int64) {
 	s.Helper()
 	for at := from; at <= to; at += 1000 {
-		if s.cluster.NamedIn(producer, batch.Span{From: at - 1, To: at}) == "" {
+		if !s.cluster.NamedAt(producer, at) {
 			s.Errorf("%s is not named %d ms into a failure of %d ms", producer, at-from, to-from)
 			return
 		}
@@ -411,4 +411,36 @@ func TestSigningOffEndsTargetsThoughAnotherCollectorHasOthersOfTheirProducer(t *
 		s.expectMarkers("x", 1)
 		s.expectEverNamed("h", "")
 	})
+}
+
+// The producer has no up or marker of that time, so its newest sample is from before the outage.
+func TestAnOutageStaysNamedOnceAHostWithTimestampsOfItsOwnHasEndedWithIt(t *testing.T) {
+	for _, how := range []string{"removed", "recovers", "restarts"} {
+		t.Run(how, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				l := s.discover("5s", "/")
+				for range 5 {
+					l.scrape(1, stamped(time.Second, "x@pod"))
+				}
+				began := ago(0)
+				if how == "restarts" {
+					s.stop()
+					time.Sleep(40 * time.Second)
+					s.start()
+					l = s.discover("5s", "/")
+				} else {
+					l.fail(8)
+				}
+				over := ago(5 * time.Second)
+				if how == "removed" {
+					s.list()
+					time.Sleep(time.Minute)
+				} else {
+					l.run(12)
+				}
+				s.expectNamedThroughout("pod", began, over)
+				s.expectNamed("pod", "")
+			})
+		})
+	}
 }

@@ -290,6 +290,19 @@ func (c *Cluster) NamedIn(producer string, times batch.Span) (state string) {
 	return state
 }
 
+// NamedAt reports whether an answer for one step names a producer. One that was retired before that step is not named.
+func (c *Cluster) NamedAt(producer string, step int64) bool {
+	times := batch.Span{From: step - 1, To: step}
+	reading := c.read(times)
+	reading.Narrow(times, step)
+	for a := range reading.Absent {
+		if a.ID == producer {
+			return true
+		}
+	}
+	return false
+}
+
 var everything = labels.MustNewMatcher(labels.MatchNotEqual, "__name__", "")
 
 // Saved returns the raw samples, stale markers included, by the text of their labels.

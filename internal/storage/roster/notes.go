@@ -206,6 +206,24 @@ func (r *Roster) noteUnscraped(in *Intake, i int32, missed absenceSpan) {
 	in.resumed[i] = append(in.resumed[i], missed)
 }
 
+// unscrapedUntil returns the end of the last outage of a producer's stamped series, among those that are recorded and some more.
+// They end without a marker, so that can be long after its newest sample.
+func (p *Producer) unscrapedUntil(noted []*Absence) int64 {
+	until := batch.Never
+	for _, a := range slices.Concat(p.absences, noted) {
+		if a.Cause != Failing && a.Cause != Gap || a.To <= until {
+			continue
+		}
+		for i := range a.series.all {
+			if p.series[i].has(stamped) {
+				until = a.To
+				break
+			}
+		}
+	}
+	return until
+}
+
 // reachSample carries that on to the first sample after it. A target whose clock runs fast would have
 // dated the missing samples after their scrapes, and so perhaps after the one that ended the outage.
 func (r *Roster) reachSample(in *Intake, sample *Sample) {

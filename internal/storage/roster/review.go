@@ -76,6 +76,9 @@ func (r *Roster) review(p *Producer, news bool) {
 		if r.mended() && p.hasOthersRecovered() { // It has sent nothing since its markers, and yet is missing for as long as that failure lasted.
 			at = max(at, lastMissing(r.noted))
 		}
+		if r.mended() {
+			at = max(at, min(p.unscrapedUntil(r.noted), r.clock))
+		}
 		r.retire(p, at)
 		return
 	case p.state == Retired:
