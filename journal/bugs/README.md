@@ -63,6 +63,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Fixed
 
+- [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)
 - [A browser test's click could miss the button that verifies](a-click-missed-the-verify-button.md)
 - [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)

@@ -1,6 +1,7 @@
 # A change can take effect late if its server does not see the client hang up (open)
 
 **How it showed.** By reading, after [the fix for paused servers](abandoned-changes-took-effect-late.md). A server reads an edit, and is cut off from the log and from the client. The client gives up, and makes a later edit elsewhere. The network heals within the request's 30 s, and the log is back before the close of the connection has been sent again.
+The network can also deliver a request late, a deletion too, and then lose the close that follows it.
 A gateway or a forwarding server can also be paused between its look at the connection and passing the request on. And a retirement names no state, so a pause in the milliseconds after that look is enough for it.
 
 **Found by.** A developer.

@@ -10,6 +10,9 @@ import (
 // longestUnread is how long a change may have lain in the kernel. A proxy may keep its connection open when its own client has gone.
 const longestUnread = 3 * time.Second
 
+// longestWait bounds the wait for a close that is on its way.
+const longestWait = time.Second
+
 var errUnread = errors.New("this node was paused while the request waited, and its sender may have given up")
 
 // BeginChange comes once the body of a request that changes something has been read. A sender who has given up may since have
@@ -20,19 +23,38 @@ func BeginChange(r *http.Request) (context.Context, error) {
 	if c == nil {
 		return r.Context(), nil
 	}
-	switch open, silent := c.sender(); {
-	case !open:
-		return nil, ErrAbandoned
-	case silent > longestUnread:
-		return nil, errUnread
+	if err := checkSender(c.sender); err != nil {
+		return nil, err
 	}
-	return Awaited(r.Context(), func() bool { open, _ := c.sender(); return open }), nil
+	return Awaited(r.Context(), func() bool { return c.sender().open }), nil
 }
 
-// sender asks the kernel whether the other end is open, and how long ago its last bytes came.
-func (c *connection) sender() (open bool, silent time.Duration) {
-	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { open, silent = senderOf(fd) }) // It fails if this end is closed.
+// A sender is what the kernel knows of the other end of a connection.
+type sender struct {
+	open      bool
+	silent    time.Duration // since its last bytes came
+	roundTrip time.Duration // at most, as a rule
+}
+
+// checkSender looks twice. If the network has held a request up, the sender's kernel goes on sending it after a close,
+// and tells of that close only once the request has been acknowledged.
+func checkSender(look func() sender) error {
+	s := look()
+	if s.open && s.silent > longestUnread {
+		return errUnread
+	} else if s.open {
+		time.Sleep(min(2*s.roundTrip, longestWait))
+		s = look()
 	}
-	return open, silent
+	if !s.open {
+		return ErrAbandoned
+	}
+	return nil
+}
+
+func (c *connection) sender() (s sender) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { s = senderOf(fd) }) // It fails if this end is closed.
+	}
+	return s
 }

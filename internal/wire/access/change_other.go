@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func senderOf(fd uintptr) (open bool, silent time.Duration) {
+func senderOf(fd uintptr) sender {
 	n, err := peek(fd)
-	return n > 0 || err == syscall.EAGAIN, 0
+	return sender{open: n > 0 || err == syscall.EAGAIN, roundTrip: 100 * time.Millisecond} // That is a guess.
 }
