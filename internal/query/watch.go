@@ -88,5 +88,8 @@ func (w *Watch) Earliest(shards []shard.Reader) int64 {
 // ReadsUp reports whether the query selects `up` by its name.
 func (w *Watch) ReadsUp() bool { return len(w.query.up) > 0 }
 
+// ReadsOnlyUp reports whether it selects nothing else.
+func (w *Watch) ReadsOnlyUp() bool { return w.ReadsUp() && len(w.query.up) == len(w.query.selectors) }
+
 // Builtin reports whether any, and whether all, of what the query reads is the cluster's own state.
 func (w *Watch) Builtin() (any, all bool) { return w.query.builtins > 0, w.query.onlyBuiltin() }

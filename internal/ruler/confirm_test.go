@@ -288,6 +288,41 @@ func TestALongQueueOfConfirmationsHoldsNoPageUp(t *testing.T) {
 	}
 }
 
+func TestADeadHostsPageDoesNotWaitForAllTheRulesThatNeedRawSamples(t *testing.T) {
+	t.Parallel()
+	pods := six("p", func(i int, p *pod) {
+		if i == 0 {
+			p.dark = span{0, 1000}
+		}
+	})
+	d, _ := watchPods(t, pods, 90, `alert: Drop, expr: '`+dropFromRawSamples+`'`, `alert: Dead, expr: up == 0`)
+	d.cfg.Clock = clock.NewCollector(func() (_, _ time.Duration) { return millis(d.Now()), 0 })
+	queue := func(name string) *slot {
+		r, state := d.named(name)
+		earlier := *state
+		earlier.Last, earlier.Alerts = state.Last-r.Group.Interval, nil
+		d.ledger.States[r.ID] = &earlier
+		s := d.slot(r)
+		d.evaluate(t.Context(), s, certificate.Summary)
+		return s
+	}
+	const many = 100
+	d.slow, d.slowOnUp = make(chan *slot, many+1), make(chan *slot, 1)
+	for drop := queue("Drop"); len(d.slow) < many; {
+		d.hand(d.slow, drop)
+	}
+	dead := queue("Dead")
+	if len(d.slow)+len(d.slowOnUp) <= many {
+		t.Fatal("it needs no raw samples")
+	}
+	for range many {
+		if takeSlot(t.Context(), d.slow, d.slowOnUp) == dead {
+			return
+		}
+	}
+	t.Error("it comes after all the others")
+}
+
 // Each host's queue drains by 10 a second, until the others' stall at some second.
 func TestAMissingHostsFallingGaugeKeepsItsSlope(t *testing.T) {
 	t.Parallel()

@@ -92,6 +92,7 @@ type Ruler struct {
 	unarchived  sync.Map // by recorded name, why its steps are not being archived
 
 	fast, slow, late chan *slot
+	slowOnUp         chan *slot // those of slow that read nothing but up
 	decided          chan *slot
 	freed            chan struct{} // a slot may have another step to take
 	news             chan struct{} // there is something in the outbox
@@ -115,7 +116,8 @@ func New(cfg Config) (*Ruler, error) {
 		opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
 		evaluator: newEvaluator(cfg, alerting.GlobalConfig.ExternalLabels),
 		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), late: make(chan *slot, maxAlerting),
-		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
+		slowOnUp: make(chan *slot, maxAlerting),
+		decided:  make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	r.lease.reports, r.lease.wanted = map[string]report{}, make(chan struct{}, 1)
 	r.lease.held.Store(new(holding))

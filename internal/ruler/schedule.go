@@ -200,23 +200,28 @@ func (r *Ruler) release(s *slot, rest time.Duration) {
 func (r *Ruler) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	pool := func(workers int, queue <-chan *slot, source certificate.Source) {
+	pool := func(workers int, queue, other <-chan *slot, source certificate.Source) {
 		for range workers {
 			wg.Go(func() {
-				for {
-					select {
-					case s := <-queue:
-						r.evaluate(ctx, s, source)
-					case <-ctx.Done():
-						return
-					}
+				for s := takeSlot(ctx, queue, other); s != nil; s = takeSlot(ctx, queue, other) {
+					r.evaluate(ctx, s, source)
 				}
 			})
 		}
 	}
-	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, certificate.Summary)
-	pool(exactWorkers, r.slow, certificate.Auto)
-	pool(catchUpWorkers, r.late, certificate.Auto)
+	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, nil, certificate.Summary)
+	pool(exactWorkers, r.slow, r.slowOnUp, certificate.Auto)
+	pool(catchUpWorkers, r.late, nil, certificate.Auto)
+}
+
+// takeSlot serves two queues alike, however long either is. It returns nil once the context has ended.
+func takeSlot(ctx context.Context, queue, other <-chan *slot) (s *slot) {
+	select {
+	case s = <-queue:
+	case s = <-other:
+	case <-ctx.Done():
+	}
+	return s
 }
 
 func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source) {
@@ -245,6 +250,9 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 		r.hand(r.decided, s)
 	case errors.Is(err, errNeedsExact) && late:
 		r.hand(r.late, s)
+	case errors.Is(err, errNeedsExact) && watch.ReadsOnlyUp(): // A dead host changes many rules, and its own page must not wait for them.
+		r.metrics.exact.Inc()
+		r.hand(r.slowOnUp, s)
 	case errors.Is(err, errNeedsExact):
 		r.metrics.exact.Inc()
 		r.hand(r.slow, s)

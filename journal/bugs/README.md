@@ -74,6 +74,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A damaged replica that had to replay a deletion stayed out for minutes](a-damaged-replica-waited-for-a-checkpoint.md)
 - [A dark depot paged for the others' share of a total](a-dark-depot-raised-the-share-of-the-others.md)
 - [A dead host counted as complete in a join, once its partner there had ended](a-dead-host-was-complete-in-a-join.md)
+- [On an overloaded server, a dead host's page waited for every rule that needs raw samples](a-dead-hosts-page-waited-for-all-rules.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
