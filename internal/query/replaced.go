@@ -25,7 +25,7 @@ type endings struct {
 // endings returns those that the query could see. A series ends at the turn that it missed, but not before its
 // producer's successor began, so that the time between the two is no dip.
 func (a *attempt) endings() endings {
-	e, replacements := endings{at: map[string]int64{}, producers: map[string]bool{}}, a.Replacements(a.shards)
+	e, replacements := endings{at: map[string]int64{}, producers: map[string]bool{}}, a.freshReplacements()
 	if len(replacements) == 0 {
 		return e
 	}

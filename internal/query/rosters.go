@@ -36,13 +36,16 @@ func (a *attempt) withRosters(ctx context.Context) context.Context {
 	return context.WithValue(ctx, rostersKey{}, &Rosters{a.shards, a.cut.positions, func() map[string]coverage.Replacement {
 		a.replacements.mu.Lock()
 		defer a.replacements.mu.Unlock()
-		found, _ := a.replacementsAt(a.shards, a.cut.positions, a.cut.taken) // The query has just read those positions.
-		return found
+		fleet, err := a.fleetAt(a.shards, a.cut.positions, a.cut.taken)
+		if err != nil { // The query has just read those positions.
+			return nil
+		}
+		return coverage.Replacements(fleet, a.cfg.ProducerLabel)
 	}})
 }
 
-// replacementsAt makes one pass over the whole fleet. The caller holds the lock of the replacements.
-func (e *Engine) replacementsAt(shards []shard.Reader, positions []uint64, now int64) (map[string]coverage.Replacement, error) {
+// fleetAt makes one pass over the whole fleet. The caller holds the lock of the replacements.
+func (e *Engine) fleetAt(shards []shard.Reader, positions []uint64, now int64) (*roster.Completeness, error) {
 	f := &e.replacements
 	var completeness roster.Completeness
 	completeness.Reset()
@@ -54,5 +57,5 @@ func (e *Engine) replacementsAt(shards []shard.Reader, positions []uint64, now i
 			return nil, err
 		}
 	}
-	return coverage.Replacements(&completeness, e.cfg.ProducerLabel), nil
+	return &completeness, nil
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestLoadPerLiveHostIsThatOfTheHostsThatAreLeft` in `internal/ruler`.
 
-**Cost.** With over a tenth of the targets failing, a load per live host that is too high is an estimate, and pages 45 s after they began to. Sums of gauges [followed](a-gauge-per-live-host-paged-for-a-dead-one.md).
+**Cost.** With over a tenth of the targets failing, a load per live host that is too high is an estimate, and pages 45 s after they began to. A share of healthy targets, such as `sum(ok) / count(up) < 0.97`, [is held back](a-share-of-healthy-targets-is-held-back.md) if failing scrapes alone explain it. Sums of gauges [followed](a-gauge-per-live-host-paged-for-a-dead-one.md).

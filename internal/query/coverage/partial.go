@@ -267,7 +267,7 @@ func (a *assessor) decidable(e parser.Expr) parser.Expr {
 }
 
 // regardless keeps the alternatives that are sure by the zeros of `up`, or because they lack nobody. It returns nil if there are none.
-// It looks under no comparison, where it would matter which alternative has given the value.
+// It looks under no comparison, where it would matter which alternative has given the value, unless that is of too high a count.
 func (a *assessor) regardless(e parser.Expr) parser.Expr {
 	if b := a.bias(e); b.there == Sure && (b.zeros || !b.affected) {
 		return e
@@ -278,7 +278,7 @@ func (a *assessor) regardless(e parser.Expr) parser.Expr {
 		c := *n
 		if n.Op == parser.LOR {
 			return eitherOf(n, a.regardless(n.LHS), a.regardless(n.RHS))
-		} else if !n.Op.IsComparisonOperator() && hasLabels(n.LHS) {
+		} else if !n.Op.IsComparisonOperator() && hasLabels(n.LHS) || countsTooMany(n) {
 			e, operand = &parser.ParenExpr{Expr: &c}, &c.LHS
 		}
 	case *parser.AggregateExpr:
@@ -302,6 +302,17 @@ func (a *assessor) regardless(e parser.Expr) parser.Expr {
 		return nil
 	}
 	return e
+}
+
+// countsTooMany reports whether b is like count(x) > 3, which is true of all of x if it is of a part.
+func countsTooMany(b *parser.BinaryExpr) bool {
+	count, ok := engine.Unwrap(b.LHS).(*parser.AggregateExpr)
+	_, isLiteral := engine.Unwrap(b.RHS).(*parser.NumberLiteral)
+	if !ok || !isLiteral || count.Op != parser.COUNT || b.ReturnBool || b.Op != parser.GTR && b.Op != parser.GTE {
+		return false
+	}
+	of, ok := engine.Unwrap(count.Expr).(*parser.BinaryExpr)
+	return ok && of.Op == parser.LOR
 }
 
 // eitherOf returns an `or` with other sides, which may be nil.
