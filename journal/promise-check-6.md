@@ -5,6 +5,9 @@ They had 1,896 faults, 2.2 million acknowledged samples and 338,348 answers. In 
 New scripts checked the promises that the recorder does not, P115 to P120 for the first time. **Four bugs are new, and one of them drops acknowledged samples after a recovery on both sides of a partition.**
 The machine's load was up to 208 on 32 cores, and the eight that this check had were overloaded. No seed was run twice. **This is no check of the final commit.**
 
+**The recorder has a flaw that was found meanwhile.** When it is told to let no breach pass, it still drops those whose text has `[]`, such as one about an empty answer, and counts them in its totals. None of these 30 runs had such a count.
+The output of the earlier checks was not kept, so **their runs with no breach let pass may have hidden some.** Naming a kind that does not exist avoids that.
+
 ## The recorder's runs
 
 Unless the table says otherwise, there were three founders and three minutes of faults, or 320 s with a short retention. The last column refers to [the breaches](#the-breaches).
@@ -46,7 +49,7 @@ Unless the table says otherwise, there were three founders and three minutes of 
 
 ### New in Vouch
 
-A script repeats each of these, and passes without its trigger.
+A script repeats each of these, and passes without its trigger. The first three have since been fixed, and the fourth is [a known issue](bugs/a-series-in-a-part-of-a-scrape.md).
 
 1. **Two sides that had each recovered did not refuse when they met** (P116). One gave way, and every server then answered without the 23 samples that it had acknowledged since, though with the warning of lost time.
    A history counts as used only by the logs that its recovery has founded anew. In a partition those cannot go on, while the logs that a side has kept do.
