@@ -96,7 +96,7 @@ func TestNoLackSwaysTheseFormsOfRule(t *testing.T) {
 					served += 10 * (times - 1) * max(second, 0)
 				}
 				if i%3 > 0 || second < 0 {
-					say("up{%s} 1\nx{%[1]s,tenant='t%d'} %d", fmt.Sprintf("job='j',instance='h%d',depot='d%d'", i, i%3), i%3, served)
+					say("up{%s} 1\nx{%[1]s,tenant='t%d'} %d\nx{%[1]s,tenant='u%[2]d'} %d", fmt.Sprintf("job='j',instance='h%d',depot='d%d'", i, i%3), i%3, served)
 				}
 			}
 		}
@@ -118,7 +118,7 @@ func TestNoLackSwaysTheseFormsOfRule(t *testing.T) {
 		script func(int64, func(string, ...any))
 		want   []string
 	}{
-		{`sum by (tenant) (rate(x[1m])) / on () group_left sum(rate(x[1m])) > 0.4`, thirds(1), nil},
+		{`sum by (tenant) (rate(x[1m])) / on () group_left sum(rate(x[1m])) > 0.2`, thirds(1), nil},
 		{`sum by (depot) (rate(x[1m])) / on () group_left sum(rate(x[1m])) > 0.6`, thirds(10), []string{"firing R d1"}},
 		{`sum(avg_over_time(open[1m])) > 10.2 * sum(up)`, oneDies(0), nil},
 		{`sum(open) / sum(up) > 10.2`, oneDies(5), []string{"firing R", "resolved R"}},
@@ -150,5 +150,30 @@ func TestALoadThatIsTooHighPagesJustAfterAGap(t *testing.T) {
 				t.Errorf("a surge of %d, and one is dead: %t: told %q", surge, oneIsDead, told)
 			}
 		}
+	}
+}
+
+// Each host serves one tenant, whose label is not on its `up`. Those of t0 go dark at second 0, when those of t1 may stop serving.
+func TestAShareByALabelOfOneMetricIsLikeOneByDepot(t *testing.T) {
+	t.Parallel()
+	for stops, want := range map[bool][]string{false: {"firing Code at 45", "firing Reason at 45"}, true: {"firing Code at 45", "firing Reason at 45", "firing Starved at 60"}} {
+		_, told := watchScript(t, 120, func(second int64, say func(string, ...any)) {
+			for i := range 12 {
+				served, who := 10*(second+1000), fmt.Sprintf("job='j',instance='h%d'", i)
+				if i%3 == 0 && second >= 0 {
+					continue
+				}
+				say("up{%s} 1\ny{%[1]s,code='200'} %d\ny{%[1]s,code='50%[3]d'} %d\nfailed{%[1]s,reason='r%[3]d'} %d", who, served, i%2, 10*max(second, 0)*int64(i%2))
+				if stops && i%3 == 1 {
+					served = min(served, 10_000)
+				}
+				say("x{%s,tenant='t%d'} %d", who, i%3, served)
+			}
+		},
+			`alert: Code, expr: 'sum by (code) (rate(y{code=~"5.."}[1m])) / on () group_left sum(rate(y[1m])) > 0.1'`,
+			`alert: Reason, expr: 'sum by (reason) (rate(failed[1m])) / on () group_left sum(rate(y[1m])) > 0.1'`,
+			`alert: Starved, expr: 'sum by (tenant) (rate(x[1m])) / on () group_left sum(rate(x[1m])) < 0.1'`,
+			`alert: Greedy, expr: 'sum by (tenant) (rate(x[1m])) / on () group_left sum(rate(x[1m])) > `+map[bool]string{false: "0.4", true: "0.6"}[stops]+`'`)
+		wantTold(t, told, want...)
 	}
 }

@@ -444,6 +444,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](one-of-a-pair-was-behind-the-others-ending.md)
 - [Two pauses of over a day in a row passed for an interval of a day](two-long-pauses-passed-for-a-daily-interval.md)
 - [In a move, a push that was sent again brought the false counter reset back](a-misfit-was-saved-when-sent-again.md)
+- [A share by a label that only one metric has paged for the healthy tenants](a-share-by-a-label-of-one-metric-paged.md)
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
 - [Two tests of views failed on a busy machine](two-tests-met-the-limit-on-an-evaluation.md)

@@ -10,4 +10,4 @@
 
 **Test.** `TestNoLackMovesAQuotientOfSteadyHosts` and `TestAShareStillPagesWhileADepotIsDark` in `internal/ruler`, and `TestWhatMissingProducersCanExplain` in `internal/query/coverage`.
 
-**Cost.** While over a tenth of the whole is missing, a share that really is too high is held back, like any outcome that the missing could explain. So is one that is too low, if some group is only partly missing. `VouchRulesUnknown` says so. If the sides differ in a label of the targets, assessing the rule may take a pass over the producers. A label that only some of a target's series have is taken for one like `code`, which does not divide the producers.
+**Cost.** While over a tenth of the whole is missing, a share that really is too high is held back, like any outcome that the missing could explain. So is one that is too low, if some group is only partly missing. `VouchRulesUnknown` says so. If the sides differ in a label of the targets, assessing the rule may take a pass over the producers. Labels that only some of a target's series have [followed](a-share-by-a-label-of-one-metric-paged.md).

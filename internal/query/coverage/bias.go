@@ -283,6 +283,14 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 				side.direction = 0
 			}
 		}
+	} else if cancel && a.dividedByMetric(l, r) {
+		cancel = false
+		b.estimate() // Not every series has been looked at.
+		for _, side := range []*bias{&l, &r} {
+			if a.leftOut == theLacking && side.direction == low && !a.groupsOutlast(*side) {
+				side.direction = 0
+			}
+		}
 	}
 	switch gap := l.direction | r.direction.flipped(); {
 	case n.Op.IsComparisonOperator():

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster"
 )
 
@@ -130,6 +131,56 @@ func (a *assessor) divided(l, r bias) bool {
 		}
 	}
 	return false
+}
+
+// dividedByMetric is divided for a label that the one metric of both sides has, and its targets lack. One such as `tenant` says where a producer
+// is if each has one value of it. One such as `code` does not, and that shows as soon as a producer has several.
+func (a *assessor) dividedByMetric(l, r bias) (found bool) {
+	uses := slices.Concat(l.uses, r.uses)
+	name := engine.MetricName(uses[0].matchers)
+	if name == "" || slices.ContainsFunc(uses, func(u *use) bool { return engine.MetricName(u.matchers) != name }) {
+		return false
+	}
+	type place struct{ left, right uint64 }
+	metric, several, compared := roster.NewSelector(uses[0].names()), false, 0
+	placeOf := func(c *roster.Catalog) (at place, has bool) {
+		if slices.ContainsFunc(uses, func(u *use) bool { return !u.selects(c, nil) }) { // It may only have had no error yet.
+			return at, false
+		}
+		metric.Active(c, func(series labels.Labels) {
+			if several {
+				return
+			}
+			p := patternOf(series)
+			its := place{l.group(p).hash(), r.group(p).hash()}
+			several, at, has, compared = has && its != at, its, true, compared+1
+		})
+		return at, has
+	}
+	toRight, toLeft, differ := map[uint64]uint64{}, map[uint64]uint64{}, false
+	for c := range lacked(uses) {
+		at, has := placeOf(c)
+		if several {
+			return false
+		} else if has {
+			toRight[at.left], toLeft[at.right], differ = at.right, at.left, differ || at.left != at.right
+		}
+	}
+	if !differ {
+		return false
+	}
+	compared = 0
+	for c := range a.completeness.Complete() {
+		if at, has := placeOf(c); has {
+			right, hasLeft := toRight[at.left]
+			left, hasRight := toLeft[at.right]
+			found = found || hasLeft && right != at.right || hasRight && left != at.left
+		}
+		if several || compared > mostCompared {
+			break
+		}
+	}
+	return found && !several
 }
 
 // joined returns the labels that are from a partner.
