@@ -201,8 +201,9 @@ func TestATargetThatMovesFromAPusherHasNoGap(t *testing.T) {
 		for name, takes := range map[string]func(int64) int64{"on time": nil, "late once": lateOnce} {
 			t.Run(fmt.Sprint(name, ", at ", turn), func(t *testing.T) {
 				s := newScene(t)
-				s.scrapeBy(200, nil, &scraper{from: 10_000, until: 125_000}, &scraper{sender: collectorOn(2), from: 60_000 + turn, until: 400_000, takes: takes})
+				s.scrapeBy(200, map[string]func(int64) float64{"x_total": dayOld}, &scraper{from: 10_000, until: 125_000}, &scraper{sender: collectorOn(2), from: 60_000 + turn, until: 400_000, takes: takes})
 				s.wantNamed(`sum_over_time(up[5m])`, 190, false)
+				s.wantNamed(`sum_over_time(x_total[5m])`, 190, false)
 			})
 		}
 	}

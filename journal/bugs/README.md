@@ -44,6 +44,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
 - [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
 - [The last values of replaced pods can delay a page or a resolution by five minutes](old-pods-delay-a-page.md)
+- [A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals](a-stray-sample-halves-a-first-gap.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](one-of-a-pair-ends-a-series.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)

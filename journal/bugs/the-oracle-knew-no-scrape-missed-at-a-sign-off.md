@@ -6,7 +6,7 @@
 
 **Cause.** Vouch was right: a scrape was due in those 20 s and never made, and [a sign-off names that](a-sign-off-hid-a-missed-scrape.md). The oracle took a series for complete unless two of its samples were an interval and a half apart.
 
-**Fix.** The oracle also allows for the time from a turn without a sample until a sign-off whose seal is more than a second past that turn, or a tenth of a shorter interval. It demands all that it did at every other time.
+**Fix.** The oracle also allows for the time from a turn without a sample until a sign-off of the series' own collector whose seal is more than a second past that turn, or a tenth of a shorter interval. It demands all that it did at every other time.
 
 **Test.** The seed, in `TestSeedsThatFoundBugs`.
 

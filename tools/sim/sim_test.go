@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"vouch/tools/testkit"
 )
 
 var (
@@ -151,6 +153,14 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 			t.Errorf("seed %d %v", seed, err)
 		}
 	}
+}
+
+func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
+	_, err := runSeed(t, 16001244)
+	if err != nil && !strings.Contains(err.Error(), "is said to have a gap") {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", err)
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

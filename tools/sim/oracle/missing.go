@@ -84,7 +84,7 @@ func (v *view) dueAtSignOff(s series) (all []batch.Span) {
 			sealed[a.stream] = max(sealed[a.stream], a.seal)
 		} else if i, _ := s.search(sealed[a.stream] + 1); a.kind == batch.Retire && i > 0 && !s.samples[i-1].marker() {
 			turn, jitter := s.samples[i-1].t+s.closest(), min(s.closest()/10, 1000)
-			if sealed[a.stream] > turn+jitter {
+			if by, scraped := (series{samples: s.samples[:i]}).scraper(); scraped && by == a.stream && sealed[a.stream] > turn+jitter {
 				all = append(all, batch.Span{From: turn - jitter, To: sealed[a.stream]})
 			}
 		}
