@@ -54,6 +54,8 @@ type Derived interface {
 	Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64)
 	// Shadows returns the selectors that Expand replaces in a query, and the recorded names that it leaves though they match.
 	Shadows(expr string) (replaced, unseen []string)
+	// Labelling returns the first few recorded names whose rules set a label themselves, or any label if that is empty.
+	Labelling(label string) []string
 	// List returns the series of both kinds that the selectors match from start to end, and all their names.
 	List(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error)
 }
@@ -124,11 +126,27 @@ func (a *attempt) expandAll(ctx context.Context) (string, error) {
 		return text, err
 	}
 	if a.sent.merged, err = a.sent.merge(); err == nil && a.alerting != nil && engine.CallsInfo(a.query.expr) {
-		if _, unseen := a.derived.Shadows(a.sent.merged); len(unseen) > 0 { // A client is warned, but a rule would pass over that.
+		if unseen := a.unseenByInfo(); len(unseen) > 0 { // A client is warned, but a rule would pass over that.
 			err = Invalid{fmt.Errorf("info cannot look up the series of recording rules; leave %s out of its pattern", strings.Join(unseen, ", "))}
 		}
 	}
 	return a.sent.merged, err
+}
+
+// unseenByInfo returns the recorded names that the second arguments of info match.
+func (a *attempt) unseenByInfo() (all []string) {
+	expr, err := engine.Parse(a.sent.merged)
+	if err != nil {
+		return nil // The query fails by itself.
+	}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" && len(c.Args) > 1 {
+			_, unseen := a.derived.Shadows(fmt.Sprintf("info(vector(1), %s)", c.Args[1]))
+			all = append(all, unseen...)
+		}
+		return nil
+	})
+	return all
 }
 
 // prepare sets a.query, with its recorded names replaced. The text is screened as it was written, before the rules are

@@ -40,9 +40,18 @@ func isMerePattern(matchers []*labels.Matcher) bool {
 }
 
 // LookupWarnings says which recorded series a lookup may lack. As in a query, a selector that takes any name does not evaluate every rule.
-func (e *Engine) LookupWarnings(selectors [][]*labels.Matcher, onlyNames bool) []string {
+// The label is the one whose values are listed, if any.
+func (e *Engine) LookupWarnings(selectors [][]*labels.Matcher, label string) []string {
+	onlyNames := label == model.MetricNameLabel
+	if e.derived == nil {
+		return nil
+	} else if len(selectors) == 0 && !onlyNames { // What rules merely keep is among the saved labels.
+		if unseen := e.derived.Labelling(label); len(unseen) > 0 {
+			return []string{unseenWarning(unseen)}
+		}
+	}
 	for _, matchers := range selectors {
-		if e.derived == nil || !engine.TakesAnyName(matchers) || onlyNames && isMerePattern(matchers) {
+		if !engine.TakesAnyName(matchers) || onlyNames && isMerePattern(matchers) {
 			continue
 		}
 		if _, unseen := e.derived.Shadows((&parser.VectorSelector{LabelMatchers: matchers}).String()); len(unseen) > 0 {

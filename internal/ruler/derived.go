@@ -91,6 +91,14 @@ func (r *Ruler) Shadows(expr string) (replaced, unseen []string) {
 	return nil, nil
 }
 
+// Labelling implements query.Derived.
+func (r *Ruler) Labelling(label string) []string {
+	if rules := r.rules.Load(); rules != nil {
+		return rules.Recordings.Labelling(label)
+	}
+	return nil
+}
+
 // AlertNames implements query.Derived.
 func (r *Ruler) AlertNames() map[string]bool {
 	r.mu.RLock()

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
 )
 
 func TestAFailingRecordingRuleSaysSoAndSparesItsNamesakes(t *testing.T) {
@@ -119,12 +120,39 @@ func TestASelectorWithNoNameSaysThatItLacksRecordedSeries(t *testing.T) {
 	d := newDesk(t, epoch+600_000)
 	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x10`)...)
 	d.load("rules", `groups: [{name: g, rules: [{record: r, labels: {team: a}, expr: sum(x)}]}]`)
-	d.wantValues(`{team="a"}`, d.Now(), "left out")
-	d.wantValues(`absent({team="a"})`, d.Now(), "left out", 1)
-	d.wantValues(`x or{team="a"}`, d.Now(), "left out", 1)
+	d.wantValues(`{team="a"}`, d.Now(), "", 1)
+	d.wantValues(`absent({team="a"})`, d.Now(), "")
+	d.wantValues(`x or{team="a"}`, d.Now(), "", 1, 1)
+	d.wantValues(`{instance="h"}`, d.Now(), "left out", 1)
+	d.wantValues(`x or{instance="h"}`, d.Now(), "left out", 1)
+	d.wantValues(`info({instance="h"})`, d.Now(), "left out", 1)
 	d.wantValues(`{team="b"}`, d.Now(), "")
 	d.wantValues(`x{instance="h"}`, d.Now(), "", 1)
 	d.wantValues(`info(x, {team=~".*"})`, d.Now(), "", 1)
+	for label, warns := range map[string]bool{"": true, "team": true, "instance": false, "__name__": false} {
+		if warnings := d.Engine.LookupWarnings(nil, label); (warnings != nil) != warns {
+			t.Errorf("a lookup of %q with no selector has the warnings %q", label, warnings)
+		}
+	}
+}
+
+func TestARuleOnASelectorWithNoNameSeesTheRulesThatSetItsLabel(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 60, func(second int64, say func(string, ...any)) {
+		say("x{instance='h'} %d", map[bool]int{true: 1, false: 50}[second < 0])
+	}, `record: a, labels: {team: a}, expr: sum(x)`, `record: b, expr: 'label_replace(sum(x), "team", "b", "", "")'`, `record: c, expr: a * 2`,
+		`record: own, labels: {tier: t}, expr: 'count({tier="t"}) or vector(0)'`, `record: fails, expr: 'label_replace(x, "a", "b", "c", "(")'`,
+		`alert: A, expr: 'absent({team="a"})'`, `alert: B, expr: 'absent_over_time({team="b"}[1m])'`, `alert: Own, expr: 'absent({tier="t"})'`,
+		`alert: High, expr: 'sum({team=~"a|b"}) == 200'`, `alert: Info, expr: 'max(info({instance="h"})) > 10'`)
+	slices.Sort(told)
+	wantTold(t, told, "firing High at 0", "firing Info at 0")
+}
+
+func TestARuleOnASelectorWithNoNameSeesTheRulesThatKeepItsLabel(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 0, func(_ int64, say func(string, ...any)) { say("x{instance='h',job='j'} 1") },
+		`record: r, expr: sum by (job) (x)`, `alert: Both, expr: 'count({job="j"}) == 2'`)
+	testkit.KnownIssue(t, "a-selector-with-no-name-in-a-rule", differs(told, "firing Both at -105"))
 }
 
 func TestLookUpsByAPatternFindRecordedSeries(t *testing.T) {
@@ -147,7 +175,7 @@ func TestLookUpsByAPatternFindRecordedSeries(t *testing.T) {
 		if err != nil || !slices.Equal(got, c.want) || !q.Select(t.Context(), true, nil, selectors[0]...).Next() {
 			t.Errorf("%+v: got %q, %v, or no series", c, got, err)
 		}
-		if warnings := d.Engine.LookupWarnings(selectors, c.label == "__name__"); (warnings != nil) != c.warns {
+		if warnings := d.Engine.LookupWarnings(selectors, c.label); (warnings != nil) != c.warns {
 			t.Errorf("%+v: the warnings are %q", c, warnings)
 		}
 		q.Close()

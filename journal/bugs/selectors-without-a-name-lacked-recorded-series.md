@@ -10,4 +10,4 @@
 
 **Test.** `TestASelectorWithNoNameSaysThatItLacksRecordedSeries`, `TestLookUpsByAPatternFindRecordedSeries` and `TestTheStartAndTheEndOfARuleAreItsOwnStep` in `internal/ruler`.
 
-**Cost.** A lookup by a pattern takes as long as its rules, and fails if one does. There is still no warning for a lookup with no selector at all, nor for a selector with no name in a query that calls `info`. An alerting rule hears no warnings, so it must name the recorded series that it reads.
+**Cost.** A lookup by a pattern takes as long as its rules, and fails if one does. An alerting rule hears no warnings, which [another fix](absent-with-no-name-paged-falsely.md) is about.

@@ -24,6 +24,8 @@ type Recordings struct {
 	retained []string // names that have a retention of their own
 	sent     Sent     // see With
 
+	labelsSet func() map[string]map[string]bool // see findLabelsSet
+
 	mu         sync.RWMutex // guards the rest
 	expansions map[string]string
 	shadows    map[string]shadows
@@ -32,6 +34,7 @@ type Recordings struct {
 
 func newRecordings(rules []*Rule) *Recordings {
 	v := &Recordings{byName: map[string][]*Rule{}, expansions: map[string]string{}, shadows: map[string]shadows{}}
+	v.labelsSet = sync.OnceValue(v.findLabelsSet)
 	for _, r := range rules {
 		if r.Records {
 			if r.Retention > 0 && v.Retention(r.Name) == 0 {
@@ -123,13 +126,16 @@ func (v *Recordings) Readers(names []string) (reads func(text string) bool) {
 	}
 }
 
-// maySee reports whether a query mentions one of the names, or has a pattern that sees one.
+// maySee reports whether a query mentions one of the names, or has a selector that may see one by a pattern or by its labels.
 func (v *Recordings) maySee(text string) bool {
-	if mentioned := v.mentioned(text); mentioned || len(v.byName) == 0 || !strings.Contains(text, model.MetricNameLabel) {
+	if mentioned := v.mentioned(text); mentioned || len(v.byName) == 0 || !strings.Contains(text, model.MetricNameLabel) && !mayLackAName(text) {
 		return mentioned
 	}
 	expr, err := engine.Parse(text)
-	return err != nil || slices.ContainsFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool { return len(v.Seen(matchers)) > 0 })
+	return err != nil || slices.ContainsFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool {
+		asksForLabel := slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !onName(m) && !m.Matches("") })
+		return len(v.Seen(matchers)) > 0 || engine.TakesAnyName(matchers) && asksForLabel
+	})
 }
 
 // recordingsOf returns some that have nothing but names.

@@ -14,6 +14,9 @@ import (
 // In a plain expansion, a selector sees either a rule's series or saved ones. The shadows say where that may not be all; see With.
 type shadows struct{ replaced, unseen []string }
 
+// mostNamed is how many recorded names a warning lists.
+const mostNamed = 5
+
 // Shadows returns the selectors that Expand replaces in a query, which thus see no saved samples, and the first
 // few recorded names that other selectors match but do not see. The caller must not change them.
 func (v *Recordings) Shadows(text string) (replaced, unseen []string) {
@@ -49,7 +52,6 @@ func mayLackAName(text string) bool {
 }
 
 func (v *Recordings) findShadows(text string) (s shadows) {
-	const most = 5
 	expr, err := engine.Parse(text)
 	if err != nil {
 		return s
@@ -61,15 +63,26 @@ func (v *Recordings) findShadows(text string) (s shadows) {
 	}
 	slices.Sort(s.replaced)
 	s.replaced = slices.Compact(s.replaced)
-	callsInfo := engine.CallsInfo(expr) // To that, a selector with no name means target_info.
-	byPattern := slices.DeleteFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool {
-		return engine.MetricName(matchers) != "" || callsInfo && !slices.ContainsFunc(matchers, onName)
+	var byPattern [][]*labels.Matcher
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		n, ok := node.(*parser.VectorSelector)
+		if !ok || engine.MetricName(n.LabelMatchers) != "" {
+			return nil
+		}
+		// As the second argument of info, a selector with no name means target_info.
+		if slices.ContainsFunc(n.LabelMatchers, onName) || !slices.ContainsFunc(path, func(outer parser.Node) bool {
+			c, ok := outer.(*parser.Call)
+			return ok && c.Func.Name == "info" && len(c.Args) > 1 && selectorOf(c.Args[1]) == n
+		}) {
+			byPattern = append(byPattern, n.LabelMatchers)
+		}
+		return nil
 	})
 	if len(byPattern) == 0 {
 		return s
 	}
 	for _, name := range v.Names() {
-		if len(s.unseen) < most && slices.ContainsFunc(byPattern, func(matchers []*labels.Matcher) bool { return len(v.selected(name, matchers)) > 0 }) {
+		if len(s.unseen) < mostNamed && slices.ContainsFunc(byPattern, func(matchers []*labels.Matcher) bool { return len(v.selected(name, matchers)) > 0 }) {
 			s.unseen = append(s.unseen, name)
 		}
 	}

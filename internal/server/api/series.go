@@ -53,13 +53,13 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	if l.selectors, err = p.selectors(ctx); err != nil {
 		return nil, err
 	}
-	look, onlyNames := b.Engine.Lookup, c.r.PathValue("name") == model.MetricNameLabel
-	if onlyNames {
+	look, label := b.Engine.Lookup, c.labelName()
+	if label == model.MetricNameLabel {
 		look = b.Engine.LookupNames
 	}
 	raw, err := look(ctx, l.selectors, l.start, l.end)
 	if err == nil {
-		l.warnings = b.Engine.LookupWarnings(l.selectors, onlyNames)
+		l.warnings = b.Engine.LookupWarnings(l.selectors, label)
 		l.Querier, err = raw.Querier(l.start, l.end)
 	}
 	return l, err
@@ -152,11 +152,17 @@ func labelNames(ctx context.Context, c *call, b *Backend) error {
 	})
 }
 
-func labelValues(ctx context.Context, c *call, b *Backend) error {
+// labelName returns the one in the path, if there is one.
+func (c *call) labelName() string {
 	name := c.r.PathValue("name")
 	if strings.HasPrefix(name, "U__") {
-		name = model.UnescapeName(name, model.ValueEncodingEscaping)
+		return model.UnescapeName(name, model.ValueEncodingEscaping)
 	}
+	return name
+}
+
+func labelValues(ctx context.Context, c *call, b *Backend) error {
+	name := c.labelName()
 	if !model.UTF8Validation.IsValidLabelName(name) {
 		return badRequest("%q is not a label name", name)
 	}
