@@ -202,6 +202,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
 - [After an upgrade, a rule with `@ end()` inside a subquery froze its alerts and held up every edit](an-old-rule-froze-alerts-and-edits.md)
 - [An old step of a missing host's gauge passed for a trend, and confirmed a false page](an-old-step-of-a-gauge-passed-for-a-trend.md)
+- [Once the last founder was drained, an old and smaller `--retention-bytes` came back](an-old-size-limit-came-back.md)
 - [`up == 0 or pg_up == 0` did not page for a host that died with its collector](an-or-muted-up-equals-zero.md)
 - [A named outage turned clean once a federated host had ended with it](an-outage-ended-with-a-federated-host.md)
 - [An outage just after a reload was named late](an-outage-just-after-a-reload.md)

@@ -192,7 +192,7 @@ func (s *Store) Replicas(shard int) []string {
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, inventoryEvery) {
-		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Retention: s.cfg.retentionFlags(), Lost: s.unsavedLosses.all()}
+		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Retention: s.retentionFlags(), Lost: s.unsavedLosses.all()}
 		for i, t := range s.handles {
 			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {

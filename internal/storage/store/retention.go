@@ -1,12 +1,18 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/tsdb/fileutil"
 )
 
 // Deleting cannot be undone, and a server's own flags may be a default, a copy from the day it joined, or halfway through a
@@ -34,8 +40,51 @@ type retentionFlags struct {
 	Joined    bool          `json:"joined,omitempty"` // It is no founder.
 }
 
-func (c *Config) retentionFlags() *retentionFlags {
-	return &retentionFlags{c.Retention, c.RetentionBytes, c.RetentionFrom, c.RetentionBytesFrom, c.Joined}
+func (s *Store) retentionFlags() *retentionFlags {
+	c := &s.cfg
+	return &retentionFlags{c.Retention, s.sizeLimit.get(), c.RetentionFrom, c.RetentionBytesFrom, c.Joined}
+}
+
+// sizeLimitFile has the founders' last limit on size, on a server that has inherited that flag.
+const sizeLimitFile = "inherited-retention-bytes"
+
+// A sizeLimit is a server's own. An inherited one follows the founders', since the flag is only as new as the server's last
+// start, and once they are gone nobody can be asked.
+type sizeLimit struct {
+	mu    sync.Mutex
+	bytes int64
+	saved bool
+}
+
+func (l *sizeLimit) load(cfg *Config) {
+	l.bytes = cfg.RetentionBytes
+	if text, err := os.ReadFile(filepath.Join(cfg.Dir, sizeLimitFile)); cfg.RetentionBytesFrom == Inherited && !errors.Is(err, fs.ErrNotExist) {
+		if l.bytes, err = strconv.ParseInt(string(text), 10, 64); err != nil {
+			l.bytes = 0 // No limit loses nothing.
+		}
+	}
+}
+
+func (l *sizeLimit) get() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bytes
+}
+
+// among returns the limit to go by. If that cannot be saved, the next call tries again.
+func (l *sizeLimit) among(members []*retentionFlags, dir string) int64 {
+	own := members[0]
+	bytes := own.bytesAmong(members)
+	if own.BytesFrom == Inherited && hasFounder(members) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if bytes != l.bytes || !l.saved {
+			path := filepath.Join(dir, sizeLimitFile)
+			l.bytes = bytes
+			l.saved = os.WriteFile(path+".new", strconv.AppendInt(nil, bytes, 10), 0o600) == nil && fileutil.Rename(path+".new", path) == nil
+		}
+	}
+	return bytes
 }
 
 func hasFounder(members []*retentionFlags) bool {
@@ -95,27 +144,25 @@ func (f *retentionFlags) bytesAmong(members []*retentionFlags) int64 {
 	if f.BytesFrom != Inherited {
 		return f.Bytes
 	}
-	bytes, unheard := int64(noLimitYet), false
+	bytes, unheard, founded := int64(noLimitYet), false, hasFounder(members)
 	for _, m := range members {
 		unheard = unheard || m == nil
-		if m != nil && m.BytesFrom != Inherited {
+		if m != nil && (m.BytesFrom != Inherited || !founded) { // What they have inherited then stands for the founders' limit.
 			bytes = laxer(bytes, m.Bytes)
 		}
 	}
 	switch {
-	case bytes != noLimitYet && hasFounder(members):
-		return bytes
-	case bytes != noLimitYet: // What it has inherited stands for the founders' limit.
-		return laxer(bytes, f.Bytes)
-	case unheard:
+	case unheard && (bytes == noLimitYet || !founded):
 		return 0
+	case bytes != noLimitYet:
+		return bytes
 	}
 	return f.Bytes
 }
 
-// membersFlags returns what each member has last said, however long ago.
+// membersFlags returns what each member has last said, however long ago. The store's own come first.
 func (s *Store) membersFlags() []*retentionFlags {
-	members, all := s.cfg.Log.Members(), []*retentionFlags{s.cfg.retentionFlags()}
+	members, all := s.cfg.Log.Members(), []*retentionFlags{s.retentionFlags()}
 	if len(members) == 0 { // It does not know yet who they are.
 		return append(all, nil)
 	}
@@ -159,5 +206,5 @@ func (r *replica) retention() (age time.Duration, bytes int64) {
 		s.cfg.Logger.Info("going by the cluster's retention, where 0s is for ever; to change it, give --retention to every founder",
 			"retention", model.Duration(age), "flag", model.Duration(s.cfg.Retention))
 	}
-	return age, s.cfg.retentionFlags().bytesAmong(members) / int64(s.cfg.Shards)
+	return age, s.sizeLimit.among(members, s.cfg.Dir) / int64(s.cfg.Shards)
 }

@@ -46,6 +46,26 @@ func TestOneJoinedServersLimitOnSizeDoesNotLowerTheOthers(t *testing.T) {
 	}
 }
 
+func TestTheFoundersLastLimitOnSizeOutlivesThem(t *testing.T) {
+	join := func() *Store {
+		s := &Store{cfg: Config{Dir: t.TempDir(), RetentionBytes: 1, RetentionBytesFrom: Inherited, Joined: true}}
+		s.sizeLimit.load(&s.cfg)
+		return s
+	}
+	f := func(when string, s *Store, want int64, others ...*retentionFlags) {
+		if got := s.sizeLimit.among(append([]*retentionFlags{s.retentionFlags()}, others...), s.cfg.Dir); got != want {
+			t.Errorf("%s, the limit is %d, want %d", when, got, want)
+		}
+	}
+	s := join()
+	f("once a founder has raised it", s, 9, &retentionFlags{Bytes: 9})
+	f("once that has gone", s, 9)
+	s.sizeLimit.load(&s.cfg)
+	f("after a restart", s, 9)
+	f("on a server that has missed all that", join(), 9, s.retentionFlags())
+	f("until that has heard of it", join(), 0, nil, &retentionFlags{Bytes: 5, Joined: true})
+}
+
 func TestAServerThatJoinedGoesByTheFoundersLimitOnSize(t *testing.T) {
 	joined := &retentionFlags{Bytes: 1, BytesFrom: Inherited}
 	f := func(want int64, others ...*retentionFlags) {

@@ -121,6 +121,7 @@ type Store struct {
 	losses        chan batch.Span // that are yet to be put in the logs
 
 	retention       retention
+	sizeLimit       sizeLimit
 	loggedRetention time.Duration // belongs to the compactions
 
 	contacts    contacts
@@ -162,6 +163,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.retention.age, s.loggedRetention = cfg.Retention, cfg.Retention
 	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
 	s.unsavedLosses.load(cfg.Dir)
+	s.sizeLimit.load(&cfg)
 	s.delegated = make(chan struct{}, 2*s.summaryTurns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
