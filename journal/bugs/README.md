@@ -8,6 +8,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A failing target is clean if it leaves its collector before the next has reported it](a-failing-target-that-is-moved-in-haste.md)
+- [A target that moves to a slower Prometheus is absent until that one's next scrape](a-move-to-a-slower-prometheus.md)
 - [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
@@ -129,6 +130,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A spool that was dated by a wrong clock was saved if its collector was restarted](a-misdated-spool-was-sent-by-the-next-run.md)
 - [A missing host's falling gauge was kept flat, and that confirmed a false alert](a-missing-hosts-falling-gauge-was-kept-flat.md)
+- [A target that moved was clean if its old scraper let it go before the new one's next scrape](a-move-outran-the-new-collector.md)
 - [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](a-moved-target-learned-half-its-interval.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)

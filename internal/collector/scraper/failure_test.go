@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
@@ -75,11 +78,14 @@ func TestAFailingTargetThatMovesIsStillFailing(t *testing.T) {
 func TestAFailingTargetThatMovesIsStillFailingForOtherProducers(t *testing.T) {
 	for _, kind := range []string{"plain", "stamped", "tracked"} {
 		for _, name := range []string{"x@pod", "x@h"} {
-			for _, overlap := range []time.Duration{33, 27, 5} {
+			for _, overlap := range []time.Duration{33, 27, 5, -12, -27, -90} {
 				t.Run(fmt.Sprint(kind, name, overlap*time.Second), func(t *testing.T) {
 					withSite(t, func(s *site) { moveFailing(s, kind, name, 3, overlap*time.Second, false) })
 				})
 			}
+			t.Run(fmt.Sprint(kind, name, "only for the new one"), func(t *testing.T) {
+				withSite(t, func(s *site) { moveFailing(s, kind, name, 0, 5*time.Second, false) })
+			})
 		}
 	}
 	withSite(t, func(s *site) { moveFailing(s, "plain", "x@pod", 0, 5*time.Second, false) })
@@ -90,7 +96,7 @@ func TestAFailingTargetThatMovesIsStillFailingThoughItsOldCollectorCannotBeTold(
 		l := s.discover("10s", "/")
 		l.run(5, "x@pod")
 		l.fail(3)
-		s.list()
+		s.signOff()
 		time.Sleep(30 * time.Second)
 		newSite(s.T, s.cluster).discover("10s", "/").fail(10)
 		var symptom error
@@ -374,9 +380,7 @@ func signOffBeside(s *site, kind, name string, begins time.Duration, dies bool) 
 			}
 			l.scrape(1, pageOf(kind, name))
 		}
-		s.sink.streams.SignOff = true
-		s.sink.signOff()
-		s.stop()
+		s.signOff()
 	})
 	time.Sleep(min(begins, 35*time.Second))
 	next := other.discover("10s", "/")
@@ -404,9 +408,7 @@ func TestSigningOffEndsTargetsThoughAnotherCollectorHasOthersOfTheirProducer(t *
 		other := newSite(s.T, s.cluster)
 		wg.Go(func() { other.discoverAs("gateway", "5s", "/").run(20, "y@h") })
 		s.discover("5s", "/").run(5, "x")
-		s.sink.streams.SignOff = true
-		s.sink.signOff()
-		s.stop()
+		s.signOff()
 		time.Sleep(time.Minute)
 		s.expectMarkers("x", 1)
 		s.expectEverNamed("h", "")
@@ -443,4 +445,167 @@ func TestAnOutageStaysNamedOnceAHostWithTimestampsOfItsOwnHasEndedWithIt(t *test
 			})
 		})
 	}
+}
+
+// The new collector has scraped the target, but does not again in the time that the old one waits.
+func TestATargetMovesToASlowerCollector(t *testing.T) {
+	for _, name := range []string{"x", "x@pod"} {
+		for _, fails := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, fails), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					other, l, producer := newSite(s.T, s.cluster), s.discover("5s", "/"), named(name).Get("instance")
+					scrape := func(l *loop, scrapes int) {
+						if fails {
+							l.fail(scrapes)
+						} else {
+							l.run(scrapes, name)
+						}
+					}
+					var wg sync.WaitGroup
+					defer wg.Wait()
+					wg.Go(func() {
+						time.Sleep(22 * time.Second)
+						scrape(other.discover("1m", "/"), 10)
+					})
+					l.run(3, name)
+					scrape(l, 15)
+					s.list()
+					for n := 0; fails && n < 80; n++ {
+						time.Sleep(5 * time.Second)
+						s.expectNamedThroughout(producer, ago(time.Second), ago(0))
+					}
+					if !fails {
+						time.Sleep(3 * time.Minute)
+						s.expectMarkers(name, 0)
+						s.expectNamed(producer, "")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestATargetEndsWhenBothOfItsCollectorsLetItGo(t *testing.T) {
+	for _, name := range []string{"x", "x@pod"} {
+		for _, interval := range []time.Duration{10 * time.Second, 30 * time.Second} {
+			for _, apart := range []time.Duration{0, time.Second, 6 * time.Second} {
+				t.Run(fmt.Sprint(name, interval, apart), func(t *testing.T) {
+					withSite(t, func(s *site) {
+						var wg sync.WaitGroup
+						for n, each := range []*site{s, newSite(s.T, s.cluster)} {
+							wg.Go(func() {
+								every := []time.Duration{10 * time.Second, interval}[n]
+								time.Sleep(time.Duration(n) * apart)
+								l := each.discover(every.String(), "/")
+								l.run(int(time.Minute/every), name)
+								l.interval = 0
+								l.run(1, name)
+								each.list()
+							})
+						}
+						wg.Wait()
+						time.Sleep(90 * time.Second)
+						s.expectMarkers(name, 1)
+						s.expectNamed(named(name).Get("instance"), "")
+						s.expectNamed("h", "")
+					})
+				})
+			}
+		}
+	}
+}
+
+func (s *site) signOff() {
+	s.sink.streams.SignOff = true
+	s.sink.signOff()
+	s.stop()
+}
+
+// Either collector may have made the last scrape.
+func TestSigningOffDoesNotEndATargetThatAnotherCollectorFindsFailing(t *testing.T) {
+	for _, kind := range []string{"plain", "stamped", "tracked"} {
+		for _, name := range []string{"x", "x@h", "x@pod"} {
+			for _, begins := range []time.Duration{52 * time.Second, 58 * time.Second} {
+				t.Run(fmt.Sprint(kind, name, begins), func(t *testing.T) {
+					withSite(t, func(s *site) {
+						s.job.TrackTimestampsStaleness = kind == "tracked"
+						other, l, producer := newSite(s.T, s.cluster), s.discover("10s", "/"), named(name).Get("instance")
+						var wg sync.WaitGroup
+						defer wg.Wait()
+						wg.Go(func() {
+							for range 5 {
+								l.scrape(1, pageOf(kind, name))
+							}
+							l.fail(3)
+							l.interval = 7500 * time.Millisecond
+							l.fail(1)
+							s.signOff()
+						})
+						time.Sleep(begins)
+						began, next := ago(0), other.discover("10s", "/")
+						next.fail(60)
+						s.expectNamedThroughout(producer, began, ago(0))
+						for range 4 {
+							next.scrape(1, pageOf(kind, name))
+						}
+						s.expectNamed(producer, "")
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestATargetIsFailingIfOnlyTheSlowerCollectorThatItMovesToCannotReachIt(t *testing.T) {
+	for _, kind := range []string{"plain", "stamped", "tracked"} {
+		for _, name := range []string{"x", "x@h", "x@pod"} {
+			t.Run(kind+name, func(t *testing.T) {
+				withSite(t, func(s *site) {
+					s.job.TrackTimestampsStaleness = kind == "tracked"
+					other, l := newSite(s.T, s.cluster), s.discover("5s", "/")
+					var wg sync.WaitGroup
+					defer wg.Wait()
+					wg.Go(func() {
+						for range 18 {
+							l.scrape(1, pageOf(kind, name))
+						}
+						s.list()
+					})
+					removed := ago(-90 * time.Second)
+					time.Sleep(22 * time.Second)
+					other.discover("1m", "/").fail(12)
+					s.expectNamedThroughout(named(name).Get("instance"), removed+1000, ago(0))
+				})
+			})
+		}
+	}
+}
+
+func TestATargetMovesToASlowerPrometheus(t *testing.T) {
+	withSite(t, func(s *site) {
+		var wg sync.WaitGroup
+		var symptom error
+		wg.Go(func() {
+			s.discover("5s", "/").run(18, "x")
+			s.list()
+			time.Sleep(30 * time.Second)
+			saved := s.cluster.Saved()[named("x").String()].Floats
+			if value.IsStaleNaN(saved[len(saved)-1].F) && !s.cluster.NamedAt("h", ago(5*time.Second)) {
+				symptom = errors.New("a stale marker hides it, and nobody is named")
+			}
+		})
+		time.Sleep(22 * time.Second)
+		for range 4 {
+			b := batch.Batch{Producer: "h", Kind: batch.Push}
+			for _, name := range []string{"up", "x"} {
+				b.Samples.Add(named(name), []promql.FPoint{{T: ago(0), F: 1}}, nil)
+			}
+			if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
+				s.Error(err)
+			}
+			time.Sleep(time.Minute)
+		}
+		wg.Wait()
+		testkit.KnownIssue(s, "a-move-to-a-slower-prometheus", symptom)
+	})
 }

@@ -24,6 +24,8 @@ const (
 	leastWait = 6000
 	// safeAfter is when a stale marker is sure to have been acknowledged or spooled.
 	safeAfter = 20_000
+	// watchFor is how long after a failing target's removal another collector may report it for that to be a move.
+	watchFor = 5 * 60_000
 	// forgetAfter is how long a target of an earlier run may take to be discovered again.
 	forgetAfter = 24 * 3600_000
 )
@@ -162,6 +164,8 @@ func (s *sink) passOn(t, successor *target) {
 		s.account(successor, nil, scrapes{})
 	case successor.last != 0:
 		s.handOver(successor, nil, scrapes{}, 0, successor.last+successor.interval)
+	case t.waited != 0: // It was only being watched, and its last turn is long past.
+		s.handOver(successor, nil, scrapes{}, 0, batch.Forever)
 	case t.next != nil && t.last != 0 && dated: // Once a seal had passed their turn, they would be overdue.
 		s.handOver(successor, nil, scrapes{}, 0, t.last+t.interval)
 	case t.next != nil && t.last != 0: // Its first scrape may take a whole interval, and must not be passed over.
@@ -238,6 +242,16 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 	// A collector to which a failing target has moved has never seen its series. The shard can tell by the target's up that
 	// they have not ended, but only if they have its labels. The others stay ours, and failing, until that up is no longer 0.
 	moved, judged := s.streams.FailsElsewhere(t.labels.Get(s.ProducerLabel))
+	for l, w := range t.watched {
+		if moved && !others.has(l.Get(s.ProducerLabel), l) { // It has not ended after all.
+			t.series[l], t.changed = &series{failedAt: w.since}, true
+			delete(t.ended, l)
+			t.lack(found.of(l.Get(s.ProducerLabel)), l, w.since, batch.Failed)
+		}
+		if moved || now > w.until {
+			delete(t.watched, l)
+		}
+	}
 	for l, state := range t.series {
 		// One that its target dates would be overdue before the wait was over.
 		if !over && (state.stamped == 0 || now < at) {
@@ -255,8 +269,10 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 			}
 			due = batch.Forever // The streams must go on, or no verdict would come.
 		case state.stamped == 0:
+			t.watch(l, at)
 			t.lack(found.of(producer), l, at, batch.Removed)
 		case over || !t.tracks:
+			t.watch(l, at)
 			t.lack(found.of(producer), l, at, batch.Gone)
 		default: // Its marker waits like any other.
 			found.of(producer).Lacking = append(found.of(producer).Lacking, stream.Lack{Labels: l, Why: batch.Gone})
@@ -265,11 +281,33 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 	}
 	if !over && wait == leastWait {
 		due = at
+	} else if len(t.watched) > 0 {
+		due = batch.Forever
 	}
 	if first || over || t.changed {
 		s.handOver(t, nil, found, at, due)
 	}
-	return over
+	return over && len(t.watched) == 0
+}
+
+// watch is for a series of a removed target that is about to end. If only we know whose it is, and it was failing, it
+// is failing again should another collector soon report the target so. A dated one ends too early to have waited for a verdict.
+func (t *target) watch(l labels.Labels, at int64) {
+	state, w := t.series[l], watch{since: cmp.Or(t.last, at) + 1}
+	switch {
+	case t.owns(l):
+		return
+	case state.failedAt != 0:
+		w.until = t.orphaned + watchFor
+	case state.stamped > 0:
+		w.until = at + t.interval + 2*leastWait
+	default:
+		return
+	}
+	if t.watched == nil {
+		t.watched = map[labels.Labels]watch{}
+	}
+	t.watched[l] = w
 }
 
 // signOff ends the series of this run's targets as if those had been removed. Retiring alone would leave their last values in
@@ -282,8 +320,19 @@ func (s *sink) signOff() {
 		if t.next != nil || t.last != 0 {
 			hold := s.streams.Hold(t.producers)
 			at, found := max(s.streams.Clock().Now().UnixMilli(), t.last+1), scrapes{}
-			for l := range t.series {
-				t.lack(found.of(l.Get(s.ProducerLabel)), l, at, batch.Left)
+			moved, _ := s.streams.FailsElsewhere(t.labels.Get(s.ProducerLabel))
+			for l, state := range t.series {
+				producer := l.Get(s.ProducerLabel)
+				if !moved || t.owns(l) {
+					t.lack(found.of(producer), l, at, batch.Left)
+					continue
+				}
+				// Nobody else knows that it is of the failing target. It stays failing, as if this collector had died.
+				s.streams.Stay(producer)
+				if state.failedAt == 0 {
+					state.failedAt, t.changed = at, true
+					t.lack(found.of(producer), l, at, batch.Failed)
+				}
 			}
 			s.handOver(t, hold, found, at, batch.Never)
 		}

@@ -514,3 +514,32 @@ func TestTheTimeBetweenLateHistoryAndAStampedSeriesFirstScrapeIsAGap(t *testing.
 		})
 	}
 }
+
+// The collector does not scrape between the last push and the marker. It has done so one, two or three pushes before.
+func TestAPrometheusThatLetsGoOfATargetHidesNoSamplesOfASlowerCollector(t *testing.T) {
+	for pushes := 13; pushes <= 15; pushes++ {
+		withSite(t, func(s *site) {
+			var wg sync.WaitGroup
+			wg.Go(func() {
+				time.Sleep(55 * time.Second)
+				s.discover("1m", "/").run(5, "x")
+			})
+			for n := range pushes + 1 {
+				v, b := 1.0, batch.Batch{Producer: "h", Kind: batch.Push}
+				if n == pushes {
+					v = math.Float64frombits(value.StaleNaN)
+				}
+				for _, name := range []string{"scrape_samples_post_metric_relabeling", "up", "x"} {
+					b.Samples.Add(named(name), []promql.FPoint{{T: ago(0), F: v}}, nil)
+				}
+				if verdicts, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil || verdicts[0].Outcome != batch.Saved {
+					s.Error(verdicts, err)
+				}
+				time.Sleep(10 * time.Second)
+			}
+			wg.Wait()
+			s.expectMarkers("x", 0)
+			s.expectNamed("h", "")
+		})
+	}
+}

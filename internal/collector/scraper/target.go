@@ -52,7 +52,12 @@ type target struct {
 	orphaned  int64            // when it was found to have no loop
 	unsure    int64            // the last time at which discovery might yet have found it
 	waited    int64            // when it had been an orphan for long enough to end
+
+	watched map[labels.Labels]watch // of the series that have ended with it
 }
+
+// A watch says from when a series has been failing, should a verdict by a later time show that its target has moved.
+type watch struct{ since, until int64 }
 
 // An identity tells a target from the others.
 type identity struct {

@@ -91,6 +91,7 @@ type inbox struct {
 
 	judged         int64 // when the stream last had a verdict on a sealed batch
 	failsElsewhere bool  // that verdict did
+	stays          bool  // it is not to sign off
 }
 
 // Start begins to deliver what an earlier run left in the spool. The caller must call Stop.
@@ -189,6 +190,21 @@ func (s *Set) FailsElsewhere(producer string) (fails bool, judged int64) {
 		return in.failsElsewhere, in.judged
 	}
 	return false, 0
+}
+
+// Stay keeps a producer from signing off when the others do.
+func (s *Set) Stay(producer string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if in := s.inboxes[producer]; in != nil {
+		in.stays = true
+	}
+}
+
+func (s *Set) signsOff(in *inbox) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.SignOff && !in.stays
 }
 
 func (s *Set) hear(in *inbox, v batch.Verdict) {

@@ -60,7 +60,7 @@ func (s *stream) run() {
 	defer timer.Stop()
 	for {
 		now, last := s.set.Clock().Now(), s.set.stopped()
-		s.SignOff, s.UnknownTarget = last && s.set.SignOff, s.set.UnknownTarget.Load()
+		s.SignOff, s.UnknownTarget = last && s.set.signsOff(s.inbox), s.set.UnknownTarget.Load()
 		s.delay, s.outbox.format = cutDelay(s.set.place, s.set.cluster.ProducersPerServer()), s.set.cluster.Format()
 		scrapes, limit := s.set.collect(s.inbox)
 		lower := stalled.limit(now, limit)

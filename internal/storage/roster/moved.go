@@ -16,14 +16,16 @@ import (
 func (in *Intake) takesOver(zero *Sample) bool {
 	p, up := in.Producer, &in.Producer.series[zero.Series]
 	_, first := in.noteOn(zero, batch.Scraped)
-	return in.batch.Kind != batch.Push && up.stream != in.number && p.collectorOf(up) != nil &&
-		(first || up.has(stale)) && zero.T <= up.last+up.usual(0)+endAfter
+	return in.batch.Kind != batch.Push && in.changesCollector(up) && p.collectorOf(up) != nil &&
+		(first || up.has(stale) || up.wasLeft()) && zero.T <= up.last+up.usual(0)+endAfter
 }
 
 // failingFrom returns when a failure begins that such a zero shows. The markers of a removal have turned out to end nothing.
 func (s *series) failingFrom(zero int64) int64 {
 	if s.has(stale) {
 		return s.last
+	} else if s.wasLeft() { // Its own marker was dropped.
+		return s.last + 1
 	}
 	return zero
 }
@@ -48,12 +50,14 @@ func (p *Producer) cutShort(up int32) int {
 func (r *Roster) reopenStamped(in *Intake, up int32, since int64) {
 	p := in.Producer
 	since = min(since, p.series[up].last)
-	p.eachOf(p.series[up].stream, func(i int32, s *series) {
-		if s.status == ended && s.has(stamped) && since < s.heardAt()+s.interval()*3/2+rounding && slices.Contains(r.targetsOf(in).of(i), up) {
+	for i := range int32(len(p.series)) {
+		s := &p.series[i]
+		if s.stream != in.number && p.collectorOf(s) != nil && s.status == ended && s.has(stamped) &&
+			since < s.heardAt()+s.interval()*3/2+rounding && slices.Contains(r.targetsOf(in).of(i), up) {
 			p.setStatus(s, failing)
 			s.stream, in.reopened, in.filled = in.number, true, true
 		}
-	})
+	}
 	in.targets = nil // The batch may have further failures.
 }
 
@@ -66,11 +70,15 @@ func (r *Roster) successorOf(p *Producer, from uint8) (successor uint8, found bo
 		if number == from || c.exports {
 			continue
 		}
-		if !r.silent(p, c) && (shared || !slices.ContainsFunc(p.series, func(s series) bool { return s.stream == number && s.status != ended })) {
+		if !r.silent(p, c) && (shared || !p.hasSeriesOf(number)) {
 			return number, true
 		}
 	}
 	return 0, p.isPushedAt(r.clock)
+}
+
+func (p *Producer) hasSeriesOf(stream uint8) bool {
+	return slices.ContainsFunc(p.series, func(s series) bool { return s.stream == stream && s.status != ended })
 }
 
 // readSignOff drops the stale markers of a collector that signs off if it has a successor, whose samples they would hide until
@@ -122,8 +130,11 @@ func (in *Intake) passToSuccessor() {
 
 // changesCollector reports whether a series' newest sample is not from the collector of a batch, even if it has been left to that.
 func (in *Intake) changesCollector(s *series) bool {
-	return s.stream != in.number || s.has(inherited) && s.has(unsealed) && s.replica == 0
+	return s.stream != in.number || s.wasLeft()
 }
+
+// wasLeft reports whether a series has been passed to a successor that has not had it since.
+func (s *series) wasLeft() bool { return s.has(inherited) && s.has(unsealed) && s.replica == 0 }
 
 // bequeath leaves the failing targets of a collector that signs off to whoever else scrapes them. If the newest sample of an up is
 // that collector's own, any other that is there may do so too. Should it not, the up falls overdue and ends, and the failure with it.
@@ -176,12 +187,23 @@ func (r *Roster) tellOfOthers(p *Producer, b *batch.Batch, v *batch.Verdict) {
 		return
 	}
 	number, _ := p.findStream(b)
+	// The other may be slower, or be restarting. So where there is one, this collector's own last word is not that a failure is over.
+	shared := p.isSharedAt(r.clock) && slices.ContainsFunc(p.streams, func(c stream) bool {
+		return !c.exports && c.id != b.Stream && r.clock <= c.heard+endAfter
+	})
 	if slices.ContainsFunc(p.failures, func(f failure) bool {
-		if !f.open() || f.up.IsEmpty() {
+		if f.up.IsEmpty() || !f.open() && (!shared || r.clock > f.heard+endAfter) {
 			return false
 		}
-		up, known := p.Find(f.up)
-		return known && p.series[up].stream != number && p.series[up].goesOn()
+		i, known := p.Find(f.up)
+		if !known {
+			return false
+		}
+		up := &p.series[i]
+		if f.open() {
+			return up.goesOn() && (up.stream != number || shared)
+		}
+		return up.stream == number || up.wasLeft()
 	}) {
 		v.MarkFailsElsewhere()
 	}

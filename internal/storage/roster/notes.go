@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"vouch/internal/wire/batch"
 )
@@ -19,7 +20,7 @@ const rounding = 500
 // Each one's Before is then the interval that led to its scrape, whether or not the target's turn has moved.
 func (r *Roster) readNotes(in *Intake) {
 	if r.mended() && in.batch.Kind == batch.Push && !in.batch.Imported {
-		in.dropStrayMarkers()
+		r.dropStrayMarkers(in)
 	}
 	if !r.mended() || in.stream == nil || in.batch.Kind == batch.Push {
 		return
@@ -32,7 +33,7 @@ func (r *Roster) readNotes(in *Intake) {
 	}
 	slices.SortStableFunc(in.notes, compareNotes)
 	r.readSignOff(in)
-	in.dropRemovals()
+	r.dropRemovals(in)
 	r.markForgotten(in)
 }
 
@@ -49,16 +50,30 @@ func (in *Intake) noteOn(s *Sample, kind batch.NoteKind) (batch.Note, bool) {
 }
 
 // dropRemovals drops the stale markers of a target that has only moved. They would hide the samples of whoever scrapes it now.
-func (in *Intake) dropRemovals() {
-	if len(in.notes) == 0 {
+// A slower collector may not have had its turn since the old one's last. So a healthy series is left to that as at a sign-off,
+// unless it has been left to this one already: then both have let it go.
+func (r *Roster) dropRemovals(in *Intake) {
+	if !slices.ContainsFunc(in.notes, func(n batch.Note) bool { return n.Kind == batch.Removed }) {
 		return
 	}
 	p := in.Producer
+	successor, _ := r.successorOf(p, in.number)
+	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
+	fails := func(i int32) bool { return len(p.failures) > 0 && targets().failingBy(targets().of(i), in.number) >= 0 }
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		n, removed := in.noteOn(&marker, batch.Removed)
 		s := &p.series[marker.Series]
 		recent := s.last > marker.T-max(int64(n.Interval), s.interval())-p.times.Overdue.Milliseconds()
 		moved := removed && marker.isMarker() && (s.stream != in.number || s.pushes > 0) && recent
+		if removed && marker.isMarker() && recent && s.status < failing && !s.has(stale|stamped) {
+			switch {
+			case s.stream != in.number && p.collectorOf(s) != nil && s.pushes == 0:
+				s.flags |= inherited
+			case !moved && successor != 0 && p.isSharedAt(marker.T) && !s.has(inherited) && !fails(marker.Series):
+				moved, in.successor = true, successor
+				in.left.add(marker.Series)
+			}
+		}
 		if moved { // The collector's partials include it.
 			p.foreign = max(p.foreign, marker.T)
 		}
@@ -71,13 +86,24 @@ func (in *Intake) dropRemovals() {
 
 // dropStrayMarkers does the same for a Prometheus that has let go of a target, or fails to scrape it, while a collector has it.
 // The collector marks the series itself when it goes. So one at the very time of one of its scrapes may be a copy of its own, and stays.
-func (in *Intake) dropStrayMarkers() {
+func (r *Roster) dropStrayMarkers(in *Intake) {
 	p := in.Producer
 	if !slices.ContainsFunc(p.streams, func(c stream) bool { return !c.exports }) {
 		return
 	}
+	// A pusher that is much quicker has all of a collector's series between two of its scrapes.
+	outrun := sync.OnceValue(func() bool {
+		number, _ := r.successorOf(p, 0)
+		return number != 0 && !p.hasSeriesOf(number)
+	})
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		s := &p.series[marker.Series]
+		if marker.isMarker() && marker.T > s.last && s.status < failing && !s.has(stale|stamped) && p.isPushedAt(marker.T) {
+			// After a push, the schedule that the series shows is the pusher's own.
+			if c := p.collectorOf(s); c != nil && s.pushes > 0 && !r.silent(p, c) || s.stream == 0 && s.first <= p.pushedUntil && outrun() {
+				return true
+			}
+		}
 		scraped := marker.isMarker() && p.collectorOf(s) != nil && s.status < failing && !s.has(stale)
 		scraped = scraped && (!s.has(unsealed) || s.has(stamped) || s.pushes > 0) // Else its collector has restarted, and not had it since.
 		near := s.lastScrape()-lookback < marker.T && marker.T < s.lastScrape()+s.interval()+p.times.Overdue.Milliseconds()
