@@ -8,6 +8,6 @@
 
 **Fix.** A gap of over a day, with 2% of room, shows no interval.
 
-**Test.** Seed 16001414 in `TestSeedsThatFoundBugs`.
+**Test.** Seed 16001414 in `TestSeedsThatFoundBugs`. Three shorter pauses that are about as long are still taken for an interval, on purpose. The oracle does not know that, so seed 16005350 of `TestSeeds` fails.
 
 **Cost.** It takes format 5. A job that pushes less often than daily is named soon after each push, and not a day after.

@@ -54,7 +54,7 @@ func (r *Roster) noteSharing(in *Intake) {
 		takesOver := in.batch.Kind != batch.Push && s.stream != in.number
 		if !in.meetsPush(s) {
 			p.sharedUntil = max(p.sharedUntil, sample.T)
-		} else if s.has(isUp) && live || takesOver && p.collectorOf(s) == nil || p.isPushedAt(sample.T) {
+		} else if s.has(isUp) && live && in.batch.Kind == batch.Push || takesOver && p.collectorOf(s) == nil || p.isPushedAt(sample.T) {
 			p.sharedUntil, p.pushedUntil = max(p.sharedUntil, sample.T), sample.T
 		}
 	}
