@@ -16,4 +16,4 @@
 The fourth is named for its first ten gaps, but for a series that was never regular only the first two make the interval. Where the turns can be counted, [they now are](a-loss-beside-a-late-sample-was-clean.md).
 A jitter of up to a quarter of the interval [is now told from a loss](a-jittery-pusher-was-misjudged.md), once there are enough samples to fit a schedule to. A collector states its intervals, and has none of this.
 
-**Test.** `TestLossesThatLookLikeAHealthySender`, which is expected to fail for each, and `TestLossesAreNamedJustAfterASeriesWasGivenUp` for the last.
+**Test.** `TestLossesThatLookLikeAHealthySender`, which is expected to fail for each, and `TestLossesAreNamedJustAfterASeriesWasGivenUp` for the last. `TestAFourthPauseOfTheSameLengthIsNamed` in `tools/sim` has three long pauses that pass for an interval, and is expected to fail too.

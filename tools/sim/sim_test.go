@@ -163,6 +163,22 @@ func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
 	testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", err)
 }
 
+func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
+	_, err := runSeed(t, 16005679)
+	if err != nil && !strings.Contains(err.Error(), "but the saved samples give") {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", err)
+}
+
+func TestAFourthPauseOfTheSameLengthIsNamed(t *testing.T) {
+	_, err := runSeed(t, 16005350)
+	if err != nil && !strings.Contains(err.Error(), "is required, but has sealed only") {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "losses-that-look-healthy", err)
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(3) {
 		var runs [2]string

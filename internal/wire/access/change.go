@@ -39,15 +39,16 @@ type sender struct {
 // checkSender looks twice. If the network has held a request up, the sender's kernel goes on sending it after a close,
 // and tells of that close only once the request has been acknowledged.
 func checkSender(look func() sender) error {
-	s := look()
-	if s.open && s.silent > longestUnread {
-		return errUnread
-	} else if s.open {
-		time.Sleep(min(2*s.roundTrip, longestWait))
-		s = look()
+	s, wait := look(), time.Duration(0)
+	if s.open && s.silent <= longestUnread {
+		wait = min(2*s.roundTrip, longestWait)
+		time.Sleep(wait)
+		s = look() // This node may have been paused during the wait, too.
 	}
 	if !s.open {
 		return ErrAbandoned
+	} else if s.silent > longestUnread+wait {
+		return errUnread
 	}
 	return nil
 }

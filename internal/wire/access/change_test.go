@@ -19,3 +19,22 @@ func TestAChangeIsRefusedIfItsCloseFollowsARoundTripLater(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeIsRefusedIfItsNodeIsPausedWhileItWaitsForTheClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := func(first, second time.Duration, want error) {
+			t.Helper()
+			silent := first
+			err := checkSender(func() (s sender) {
+				s, silent = sender{open: true, silent: silent, roundTrip: time.Second}, second
+				return s
+			})
+			if !errors.Is(err, want) {
+				t.Errorf("after %v and then %v of silence, the error is %v", first, second, err)
+			}
+		}
+		f(0, time.Minute, errUnread)
+		f(time.Minute, time.Minute, errUnread)
+		f(longestUnread, longestUnread+longestWait, nil)
+	})
+}

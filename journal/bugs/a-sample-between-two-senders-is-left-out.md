@@ -1,0 +1,12 @@
+# Where two senders of one series meet, a sample that got a 2xx can be left out (open)
+
+**How it showed.** In seed 16005679 of `TestSeeds`, a pusher sent counters that another clock had dated, 5 s from a collector's. Some were acknowledged and not saved, and a rate differed by 0.4% from that of all acknowledged samples.
+A pair's standby can lose samples likewise, also where the other has none. That time is named. A gauge that has only risen lately can be taken for a counter.
+
+**Found by.** The simulation, in a developer's sweep of seeds.
+
+**Cause.** It is the price of [the guard against false counter resets](two-senders-faked-a-counter-reset.md). The sample would make a counter fall, and the other sender has one within half an interval. A standby's samples are acknowledged before anybody knows whether they will be needed.
+
+**Fix.** Saving them all was the behaviour before, and made clean rates thousands of times too high. [The guard has been narrowed](a-misfit-cost-acknowledged-samples.md), and refuses a sample whose scrape nobody else has, where it can. Refusing the rest would answer every move of a target with errors, for scrapes that the cluster has.
+
+**Test.** `TestASampleThatIsSentBesideACollectorsIsSaved` in `tools/sim`, which is expected to fail.
