@@ -14,7 +14,7 @@
 - One that signs off after such a verdict leaves those series failing, and does not retire their producers.
 - A Prometheus's marker is dropped if it scrapes by turns with a collector that is still there.
 
-**Test.** `TestATargetMovesToASlowerCollector`, `TestATargetIsFailingIfOnlyTheSlowerCollectorThatItMovesToCannotReachIt`, `TestATargetEndsWhenBothOfItsCollectorsLetItGo`, `TestSigningOffDoesNotEndATargetThatAnotherCollectorFindsFailing`, `TestAFailingTargetThatMovesIsStillFailingForOtherProducers` and `TestAPrometheusThatLetsGoOfATargetHidesNoSamplesOfASlowerCollector`.
+**Test.** `TestATargetMovesToASlowerCollector`, `TestATargetThatIsReloadedAwayMovesToASlowerCollector`, `TestATargetIsFailingIfOnlyTheSlowerCollectorThatItMovesToCannotReachIt`, `TestATargetEndsWhenBothOfItsCollectorsLetItGo`, `TestSigningOffDoesNotEndATargetThatAnotherCollectorFindsFailing`, `TestAFailingTargetThatMovesIsStillFailingForOtherProducers` and `TestAPrometheusThatLetsGoOfATargetHidesNoSamplesOfASlowerCollector`.
 
 **Cost.** It is part of format 5. A series that is left to a slower collector can be named until that one's next scrape, and for five minutes if it does not have the series. A failing target with `honor_labels` that two collectors both let go is named for up to five minutes more. A collector sends empty batches for five minutes after it has removed such a target. What a sign-off leaves failing stays named until it comes back, or at worst for `--retire-after`.
 [Some moves to a slower scraper still leave a hole.](a-move-to-a-slower-prometheus.md)

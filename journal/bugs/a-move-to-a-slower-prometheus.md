@@ -1,6 +1,6 @@
 # A target that moves to a slower Prometheus is absent until that one's next scrape (open)
 
-**How it showed.** A collector let go of a target that a Prometheus with a much longer interval pushed too. The collector's stale markers were saved, and clean answers lacked the series until the next push. By the code, so it is for a move to a slower collector if the job has `track_timestamps_staleness`, or if the old scraper is a Prometheus and the collector has other series of the producer.
+**How it showed.** A collector let go of a target that a Prometheus with a much longer interval pushed too. The collector's stale markers were saved, and clean answers lacked the series until the next push. Of 40 targets that moved the other way, from a Prometheus at 10 s to a collector at 30 s, two still had such a hole in one run and none in another, and the cause of those is not known. By the code, so it is if that collector has other series of the producer, and for a move between collectors with `track_timestamps_staleness`.
 
 **Found by.** A developer, while fixing [the move to a slower collector](a-move-outran-the-new-collector.md).
 

@@ -609,3 +609,24 @@ func TestATargetMovesToASlowerPrometheus(t *testing.T) {
 		testkit.KnownIssue(s, "a-move-to-a-slower-prometheus", symptom)
 	})
 }
+
+// A reload can replace a target's loop just before discovery drops it. Its markers are then dated long after its last scrape.
+func TestATargetThatIsReloadedAwayMovesToASlowerCollector(t *testing.T) {
+	for _, begins := range []time.Duration{22 * time.Second, 28 * time.Second} { // Either has made the last scrape.
+		withSite(t, func(s *site) {
+			other := newSite(s.T, s.cluster)
+			var wg sync.WaitGroup
+			wg.Go(func() {
+				time.Sleep(begins)
+				other.discover("1m", "/").run(4, "x")
+			})
+			s.discover("5s", "/").run(18, "x")
+			s.discover("5s", "/")
+			time.Sleep(15 * time.Second)
+			s.list()
+			wg.Wait()
+			s.expectMarkers("x", 0)
+			s.expectNamed("h", "")
+		})
+	}
+}

@@ -65,10 +65,12 @@ func (r *Roster) dropRemovals(in *Intake) {
 		s := &p.series[marker.Series]
 		recent := s.last > marker.T-max(int64(n.Interval), s.interval())-p.times.Overdue.Milliseconds()
 		moved := removed && marker.isMarker() && (s.stream != in.number || s.pushes > 0) && recent
-		if removed && marker.isMarker() && recent && s.status < failing && !s.has(stale|stamped) {
-			switch {
-			case s.stream != in.number && p.collectorOf(s) != nil && s.pushes == 0:
-				s.flags |= inherited
+		if removed && marker.isMarker() && s.last > marker.T-lookback && s.status < failing && !s.has(stale|stamped) {
+			switch c := p.collectorOf(s); {
+			case s.stream != in.number && c != nil && s.pushes == 0: // Its interval may still be that of the old collector.
+				if moved = moved || !r.silent(p, c); moved {
+					s.flags |= inherited
+				}
 			case !moved && successor != 0 && p.isSharedAt(marker.T) && !s.has(inherited) && !fails(marker.Series):
 				moved, in.successor = true, successor
 				in.left.add(marker.Series)
