@@ -361,6 +361,22 @@ func TestAnImportThatChangesNoValueDoesNotMakeUpForALaterDeletion(t *testing.T) 
 	d.wantValues(`r`, epoch+8*archiveMinute, "archive", 9000)
 }
 
+func TestAnArchiveOfTwoMetricsWithTheSameLabelsTakesAnImport(t *testing.T) {
+	for _, selector := range []string{`{__name__=~"sent|received"}`, `{job="net"}`} {
+		d := newArchiveDesk(t)
+		d.load("rules", retainedRule("1m", "sum("+selector+")"))
+		for _, name := range []string{"sent", "received"} {
+			d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, name+`{instance="a",job="net"} 1x5 stale`)...)
+		}
+		d.archiveAll()
+		d.importAndRedo(`sent{instance="imported",job="net"}`)
+		d.wantValues(`r`, epoch+8*archiveMinute, "archive", 44)
+		d.Rig.Delete(`received`, batch.Span{From: 0, To: batch.Forever})
+		d.importAndRedo(`other{instance="imported"}`)
+		d.wantValues(`r`, epoch+8*archiveMinute, "archive", 44)
+	}
+}
+
 func TestAnArchiveKeepsWhatWasSentUnderTheNamesThatItUses(t *testing.T) {
 	for _, name := range []string{"r", "inner"} {
 		d := newArchiveDesk(t)

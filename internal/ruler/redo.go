@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
@@ -95,27 +97,46 @@ func (a *archiving) originOf(ctx context.Context, rules *rule.Recordings, g engi
 		return archive.Origin{}, err
 	}
 	expr, _ := engine.Parse(text) // It has just been.
-	counts := map[string]bool{}
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		if selector, ok := node.(*parser.VectorSelector); ok {
-			bare := parser.VectorSelector{Name: selector.Name, LabelMatchers: selector.LabelMatchers}
-			counts[fmt.Sprintf("sum(count_over_time(%s[%dms]))", &bare, g.End-g.Start+back+ahead)] = true
-		}
-		return nil
-	})
+	selectors := map[string][]*labels.Matcher{}
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		selectors[(&parser.VectorSelector{LabelMatchers: matchers}).String()] = matchers
+	}
 	origin := archive.Origin{Rule: xxhash.Sum64String(text)}
-	for _, count := range slices.Sorted(maps.Keys(counts)) {
-		c, err := a.record(ctx, rules, count, engine.Grid{Start: g.End + ahead, End: g.End + ahead})
+	for _, key := range slices.Sorted(maps.Keys(selectors)) {
+		samples, err := a.countSamples(ctx, rules, selectors[key], g.Start-back, g.End+ahead)
 		if err != nil {
 			return archive.Origin{}, err
-		}
-		var samples int64
-		if len(c.Series) > 0 {
-			samples = int64(c.Series[0].Floats[0].F)
 		}
 		origin.Inputs = append(origin.Inputs, samples)
 	}
 	return origin, nil
+}
+
+// countSamples goes by one metric at a time, since count_over_time drops the name, and fails if that was all that told two series apart.
+func (a *archiving) countSamples(ctx context.Context, rules *rule.Recordings, matchers []*labels.Matcher, after, through int64) (samples int64, _ error) {
+	ask := func(expr string, matchers []*labels.Matcher) (*archive.Contents, error) {
+		return a.record(ctx, rules, fmt.Sprintf(expr, &parser.VectorSelector{LabelMatchers: matchers}, through-after), engine.Grid{Start: through, End: through})
+	}
+	metrics := [][]*labels.Matcher{matchers}
+	if engine.MetricName(matchers) == "" {
+		names, err := ask("group by (__name__) (last_over_time(%s[%dms]))", matchers)
+		if err != nil {
+			return 0, err
+		}
+		metrics = nil
+		for _, s := range names.Series {
+			metrics = append(metrics, append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, s.Metric.Get(model.MetricNameLabel))))
+		}
+	}
+	for _, metric := range metrics {
+		c, err := ask("sum(count_over_time(%s[%dms]))", metric)
+		if err != nil {
+			return 0, err
+		} else if len(c.Series) > 0 {
+			samples += int64(c.Series[0].Floats[0].F)
+		}
+	}
+	return samples, nil
 }
 
 // redo evaluates the revised blocks again, as far as their rule and all their samples are still there. It commits a file at a time.

@@ -200,6 +200,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server answered by rules that an acknowledged edit had replaced](an-acknowledged-rule-was-unseen.md)
 - [An acknowledged set was unseen on other servers, or not yet planned](an-acknowledged-set-was-unseen.md)
 - [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
+- [The archive of a rule whose selector has two metrics took in no import](an-archive-of-two-metrics-took-no-import.md)
 - [An archive overlooked what was sent under the recorded names that its rule uses](an-archive-overlooked-sent-series.md)
 - [In an upgrade, an emptied server of the old version kept the new ones from starting](an-emptied-old-server-stopped-the-new-ones.md)
 - [A target that a source on the network dropped while its collector was down stayed absent](an-empty-source-left-its-last-target-absent.md)

@@ -1,6 +1,6 @@
 # An import does not get into archived steps whose rule has been edited, or whose samples have been deleted (open)
 
-**How it showed.** A rule's steps were archived, the rule was edited, and then a host's history was imported for that time. The archive lacked the host. The same holds for steps that 0.2 archived, and for those whose samples could not be counted, as when one selector has two metrics with the same labels.
+**How it showed.** A rule's steps were archived, the rule was edited, and then a host's history was imported for that time. The archive lacked the host. The same holds for steps that 0.2 archived, and for those whose samples could not be counted.
 If an import brings at least as many samples as a deletion took from the same selector, it does get in, and the block then lacks the deleted ones.
 
 **Found by.** The author of [the fix that costs this](an-unrelated-import-erased-an-archive.md).
