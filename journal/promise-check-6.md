@@ -100,6 +100,8 @@ Six scripts failed at first by their own mistakes, and were mended:
 - Two had put all their history into one file, which no retention can drop, by time (P117) or by size (P84).
 - One restarted a collector with other `--servers`, which asks it to choose anew. One left series without markers, and one gave less `--memory` than is allowed.
 
+One script had shown that [two sides that have recovered and removed each other both go on](bugs/rivals-that-removed-each-other.md) (P116), and was then changed so that it no longer did, which a second reader noticed.
+
 ## What was not checked
 
 - The final commit, real power cuts, real agents, a real Alertmanager, a process two formats apart, and any fleet of real size.

@@ -38,6 +38,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
+- [An import can bring back samples that were deleted from the end of a long block](an-import-brings-back-the-end-of-a-long-block.md)
 - [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
 - [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [The last values of dead hosts can delay a page on a mean or a ratio by five minutes](dead-hosts-delay-a-page-on-a-mean.md)
@@ -58,6 +59,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Thousands of rules that are confirmed from raw samples make each other's pages late](quick-confirmations-delay-pages.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
+- [Two sides that have recovered and removed each other both go on](rivals-that-removed-each-other.md)
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
 - [Two senders of one counter can still fake a reset, if the shard cannot tell that there are two](senders-that-cannot-be-told-apart.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb"
+
+	"vouch/tools/testkit"
 )
 
 const minute, hour = 60_000, 3600_000
@@ -101,6 +104,30 @@ func TestDeletedSamplesStayOutAndTheRestIsRead(t *testing.T) {
 	check(t, p.Delete(t.Context(), 30*minute, 40*minute, everySeries))
 	check(t, p.Delete(t.Context(), 150*minute, 160*minute, everySeries))
 	p.expect(slices.DeleteFunc(all, func(at int64) bool { return at%(2*hour) >= 30*minute && at%(2*hour) <= 40*minute }))
+}
+
+func TestSamplesThatWereDeletedFromTheEndOfALongBlockStayOut(t *testing.T) {
+	options := tsdb.DefaultOptions()
+	options.MinBlockDuration, options.MaxBlockDuration = 3*hour, 3*hour
+	db, err := tsdb.Open(t.TempDir(), nil, nil, options, nil)
+	check(t, err)
+	db.DisableCompactions()
+	p := prometheus{db, t}
+	p.write(0, 5*hour)
+	check(t, p.Compact(t.Context()))
+	check(t, p.Delete(t.Context(), 90*minute, 3*hour-1, everySeries))
+	check(t, p.CleanTombstones())
+	check(t, p.Close())
+	source, err := Open(p.Dir())
+	check(t, err)
+	defer source.Close()
+	producers, err := newReader(source, Job{}, "instance").read(t.Context(), 90*minute, 3*hour-1)
+	check(t, err)
+	var symptom error
+	if h := producers["h"]; h != nil && len(h.samples.Times) > 0 {
+		symptom = fmt.Errorf("%d deleted samples were read", len(h.samples.Times))
+	}
+	testkit.KnownIssue(t, "an-import-brings-back-the-end-of-a-long-block", symptom)
 }
 
 func TestABlockThatCannotBeReadFailsTheImport(t *testing.T) {
