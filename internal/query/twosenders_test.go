@@ -365,3 +365,37 @@ func TestAPairIsCountedOnceWhileALabelHasReachedOnlyOne(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "a-pair-whose-labels-differ", symptom)
 }
+
+func TestAMoveLeavesTheLateSamplesOfOtherJobsAlone(t *testing.T) {
+	for _, replica := range []batch.HAReplica{0, 1} {
+		for _, late := range []int{250, 262} { // One is in its turn, and one is between two others.
+			t.Run(fmt.Sprint(replica, late), func(t *testing.T) {
+				s := newScene(t, `sum(rate(x_total[1m]))`)
+				old, next := scraper{replica: replica, from: 10_000, until: 305_000}, scraper{sender: collectorOn(2), from: 200_020, until: math.MaxInt32}
+				push := func(at int, v float64) {
+					b := &batch.Batch{Producer: "a", HAReplica: replica}
+					b.Samples.Add(labels.FromStrings("__name__", "pending_count", "instance", "a", "job", "other"), []promql.FPoint{{T: fromStart(at), F: v}}, nil)
+					if v := s.Send(b); v.Outcome != batch.Saved || v.Refused > 0 {
+						t.Errorf("replica %d, at %d: %+v", replica, at, v)
+					}
+				}
+				for at := 10; at <= 280; at += 10 {
+					s.scrapeBy(at, map[string]func(int64) float64{"x_total": dayOld}, &old, &next)
+					if at != late {
+						push(at, 0)
+					}
+				}
+				push(late, 1)
+				var lost error
+				if most, _ := s.valueAt(`max_over_time(pending_count[1m])`, 270); most != 1 {
+					lost = fmt.Errorf("the sample at %d is not saved", late)
+				}
+				if replica != 0 {
+					testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", lost)
+				} else if lost != nil {
+					t.Error(lost)
+				}
+			})
+		}
+	}
+}

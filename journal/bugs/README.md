@@ -135,6 +135,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A spool that was dated by a wrong clock was saved if its collector was restarted](a-misdated-spool-was-sent-by-the-next-run.md)
 - [The guard against false counter resets dropped acknowledged samples that nobody else had sent](a-misfit-cost-acknowledged-samples.md)
 - [In a move, a push that was sent again brought the false counter reset back](a-misfit-was-saved-when-sent-again.md)
+- [After a move, late samples of a series with one sender were left out](a-move-cost-other-jobs-their-late-samples.md)
 - [A missing host's falling gauge was kept flat, and that confirmed a false alert](a-missing-hosts-falling-gauge-was-kept-flat.md)
 - [A target that moved was clean if its old scraper let it go before the new one's next scrape](a-move-outran-the-new-collector.md)
 - [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](a-moved-target-learned-half-its-interval.md)
@@ -457,6 +458,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](two-senders-faked-a-counter-reset.md)
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)
+- [Two collectors that signed off left no stale markers, and a clean sum counted hosts twice](two-sign-offs-left-hosts-counted-twice.md)
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
 - [Two tests of views failed on a busy machine](two-tests-met-the-limit-on-an-evaluation.md)
 - [A replica of an unreleased build could make something else of the same log](unreleased-builds-could-diverge.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A push was held against the saved samples only if its series' newest was the collector's. By the retry that was the pusher's own, so the sample that had been left out was saved.
 
-**Fix.** While a pusher and a collector both scrape, a push from before its series' newest sample is held against the saved ones too.
+**Fix.** While a pusher and a collector both scrape, a push from before its series' newest sample is held against the saved ones too, [if the series is a collector's](a-move-cost-other-jobs-their-late-samples.md).
 
 **Test.** `TestAChangeOfSenderIsNoCounterReset`, with senders that retry.
 

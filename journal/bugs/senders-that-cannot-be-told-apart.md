@@ -8,6 +8,7 @@
 
 - a counter that is neither named nor described as one, and has risen fewer than four times in 16 intervals;
 - the 16 intervals after a small fall has been saved, in which the series passes for a gauge;
+- a sample that was left out in a move, and is sent again after three newer pushes with no collector's sample between them;
 - a backlog of over 90 minutes that fills a hole from a wrong clock, since replicas may no longer have the same samples to compare it with;
 - a pusher that begins beside a collector, and whose `up` is always both behind the collector's and over 10 s old;
 - without replicas, a jump of over a tenth of the counter's value between the two readings, or a real reset between them;

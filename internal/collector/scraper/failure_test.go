@@ -630,3 +630,30 @@ func TestATargetThatIsReloadedAwayMovesToASlowerCollector(t *testing.T) {
 		})
 	}
 }
+
+// The first leaves x to the second, which signs off without having had it. So nobody has marked it, and its last value is in answers.
+func TestASeriesIsNamedIfItsSuccessorSignsOffToo(t *testing.T) {
+	withSite(t, func(s *site) {
+		var wg sync.WaitGroup
+		other := newSite(s.T, s.cluster)
+		wg.Go(func() {
+			time.Sleep(17 * time.Second)
+			other.discover("5s", "/")
+			time.Sleep(10 * time.Second)
+			other.sink.streams.SignOff = true
+			other.sink.signOff()
+			other.stop()
+		})
+		s.discover("5s", "/").run(5, "x")
+		s.sink.streams.SignOff = true
+		s.sink.signOff()
+		s.stop()
+		wg.Wait()
+		next := newSite(s.T, s.cluster).discoverAs("renamed", "5s", "/")
+		next.run(12, "y@h")
+		s.expectMarkers("x", 0)
+		s.expectNamed("h", "absent")
+		next.run(70, "y@h")
+		s.expectNamed("h", "")
+	})
+}

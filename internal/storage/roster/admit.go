@@ -82,6 +82,11 @@ func (r *Roster) signOff(p *Producer, stream uint8) {
 		r.bequeath(p, stream)
 	}
 	p.eachOf(stream, func(i int32, s *series) {
+		if r.mended() && s.wasLeft() && s.status < failing && !s.has(stale) {
+			// It was only left to this collector, which had no marker for it. It must be named while its last value is in answers.
+			s.stream, s.flags = 0, s.flags&^inherited
+			return
+		}
 		since, interval := at-s.lastScrape(), s.interval()
 		missed := r.mended() && s.has(unsealed) && interval > 0 && since > interval+jitter(interval)+s.slack()
 		if s.status != expected { // The seal speaks for the others.

@@ -82,8 +82,9 @@ func (s *series) rejoinGaps(gap int64) {
 func (r *Roster) meetingOf(in *Intake, samples []Sample) (m meeting) {
 	p, b, s := in.Producer, in.batch, &in.Producer.series[samples[0].Series]
 	scrapes, scraped := b.Kind != batch.Push, p.collectorOf(s) != nil && s.pushes == 0
-	changes := in.isFromOther(s) || b.HAReplica != 0 && s.has(stale) && s.has(inherited)            // Its newest value is still the other replica's.
-	amid := samples[0].rival != 0 || samples[0].Doubtful && (scrapes || p.isPushedAt(samples[0].T)) // A misfit may be sent again.
+	changes := in.isFromOther(s) || b.HAReplica != 0 && s.has(stale) && s.has(inherited) // Its newest value is still the other replica's.
+	// A misfit may be sent again. But a producer's other jobs may never have had a collector, and their late samples are no misfits.
+	amid := samples[0].rival != 0 || samples[0].Doubtful && (scrapes || p.collectorOf(s) != nil && p.isPushedAt(samples[0].T))
 	shared := b.HAReplica != 0 || b.Imported || p.isPushedAt(samples[0].T) || !in.meetsPush(s) && p.isSharedAt(samples[0].T)
 	if !changes && !amid || !shared || s.last == batch.Never || s.has(isUp|stamped) {
 		return m
