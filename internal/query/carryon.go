@@ -183,7 +183,7 @@ func (f *filling) read(ctx context.Context, raw storage.Queryable, producerLabel
 				return err
 			}
 			if ends {
-				saved = endAt(saved, end)
+				saved = endAt(l.Get(model.MetricNameLabel), saved, end)
 			}
 			for i, s := range saved {
 				if f.failing[key] && !isMarker(s) && within(f.gaps[key], s.T) {
@@ -292,9 +292,12 @@ func trendOf(recent []promql.Sample, counter bool) (every int64, from, to promql
 
 // slopeOf returns two samples whose slope a gauge that has not just been rising is taken to keep. If it has not been falling steadily
 // either, they are far apart, so that noise weighs little. A jump is no trend, so it gets the gentler slope of two halves of that time.
+// One that has now been still for over twice its longest pause has stopped.
 func slopeOf(all []promql.Sample) (from, to promql.Sample) {
 	last := len(all) - 1
 	first, falling, changes := last, true, 0
+	var still, pause int64
+	changed := all[last].T
 	for ; first > 0 && !(falling && last-first == trendSamples-1); first-- {
 		before := all[first-1]
 		if before.H != nil || math.IsNaN(before.F) || math.IsInf(before.F, 0) || before.T < all[last].T-trendWithin {
@@ -302,12 +305,17 @@ func slopeOf(all []promql.Sample) (from, to promql.Sample) {
 		}
 		falling = falling && before.F > all[first].F
 		if before.F != all[first].F {
-			changes++
+			if changes++; changes == 1 {
+				still = changed - all[first].T
+			} else {
+				pause = max(pause, changed-all[first].T)
+			}
+			changed = all[first].T
 		}
 	}
 	start, middle, end := all[first], all[(first+last)/2], all[last]
 	switch early, late := middle.F-start.F, end.F-middle.F; {
-	case changes < trendSamples-1 || early*late <= 0:
+	case changes < trendSamples-1 || early*late <= 0 || still > 2*pause:
 		return end, end
 	case falling:
 		return start, end

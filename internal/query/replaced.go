@@ -75,20 +75,21 @@ func (e endings) addTo(f *filling) *filling {
 const settledAfter = 2 * 60_000
 
 // endAt returns a series' samples with a marker after them, unless they are a report.
-func endAt(saved []promql.Sample, at int64) []promql.Sample {
-	if len(saved) == 0 || isMarker(saved[len(saved)-1]) || isReport(saved) {
+func endAt(name string, saved []promql.Sample, at int64) []promql.Sample {
+	if len(saved) == 0 || isMarker(saved[len(saved)-1]) || isReport(name, saved) {
 		return saved
 	}
 	return append(saved, marker(max(at, saved[len(saved)-1].T+1)))
 }
 
 // isReport reports whether a series was brief, or had its only change just before its end. Each run of a job
-// replaces the last, and rules count on the lookback to keep what it had to say.
-func isReport(saved []promql.Sample) bool {
+// replaces the last, and rules count on the lookback to keep what it had to say. A late change of `up` says only that a pod
+// stopped before whoever scraped it.
+func isReport(name string, saved []promql.Sample) bool {
 	last := saved[len(saved)-1]
 	if last.T-saved[0].T < settledAfter {
 		return true
 	}
 	changed := slices.IndexFunc(saved, func(s promql.Sample) bool { return s.F != saved[0].F })
-	return changed > 0 && last.T-saved[changed].T < settledAfter && !slices.ContainsFunc(saved[changed:], func(s promql.Sample) bool { return s.F != last.F })
+	return name != "up" && changed > 0 && last.T-saved[changed].T < settledAfter && !slices.ContainsFunc(saved[changed:], func(s promql.Sample) bool { return s.F != last.F })
 }

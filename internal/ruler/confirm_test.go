@@ -474,3 +474,19 @@ func TestAnOldStepOfAMissingHostsGaugeIsNoTrend(t *testing.T) {
 		wantTold(t, told)
 	}
 }
+
+func TestARampThatHasEndedIsNoTrend(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 270, func(second int64, say func(string, ...any)) {
+		for i := range 20 {
+			if i > 0 || second < 180 {
+				say("up{instance='h%d'} 1\nworkers{instance='h%[1]d'} %d", i, 4+max(0, 60-second)/30)
+			} else if second == 180 {
+				say("up{instance='h0'} 0\nworkers{instance='h0'} stale")
+			} else {
+				say("up{instance='h0'} 0")
+			}
+		}
+	}, `alert: Fewer, expr: 'sum(workers) < sum(workers offset 1m)'`)
+	wantTold(t, told, "firing Fewer at -105", "resolved Fewer at 105")
+}

@@ -174,3 +174,19 @@ func TestAJobIsToldFromAPod(t *testing.T) {
 		testkit.KnownIssue(t, "old-pods-delay-a-page", wrong)
 	}
 }
+
+func TestAPodThatStopsBeforeItsAgentIsNotDown(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 200, func(second int64, say func(string, ...any)) {
+		for i := range int64(10) {
+			if second < 5*i+15 {
+				say("up{job='shop',instance='old%d'} %d", i, map[bool]int{true: 1}[second < 5*i+5])
+			}
+			if second >= 5*i {
+				say("up{job='shop',instance='new%d'} 1", i)
+			}
+		}
+	}, `alert: Down, expr: 'up == 0', for: 1m`, `alert: Mean, expr: 'avg(up) < 0.7', for: 1m`,
+		`alert: Share, expr: 'count(up == 0) / count(up) > 0.3', for: 1m`)
+	wantTold(t, told)
+}

@@ -145,8 +145,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
 - [A server whose clocks had both stood still took the time of its pause for now](a-paused-server-answered-for-the-past.md)
 - [A pod that had been replaced under a second ago was counted beside its successor](a-pod-replaced-a-moment-ago-was-counted-twice.md)
+- [A pod that stopped before its agent paged as down after a deploy](a-pod-that-stopped-before-its-agent-paged.md)
 - [A pusher that took a series over from a collector could keep the collector's interval](a-pusher-kept-its-collectors-interval.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
+- [A ramp that had ended passed for a trend, and confirmed a false page](a-ramp-that-had-ended-passed-for-a-trend.md)
 - [A ratio of two recorded names never paged while hosts were missing](a-ratio-of-recorded-names-never-paged.md)
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)

@@ -8,6 +8,6 @@
 
 **Fix.** None. Making them up at every step would do, but takes a slot for raw samples at each step of each such rule, for as long as any deploy goes on. In a large fleet one always does, and rules that wait for those slots [go unconfirmed](alerts-that-cannot-be-confirmed.md). That was not measured.
 
-Nor can a job's report always be told from a pod's state. A series that lasted under two minutes, or changed only in its last two, gets no marker, so the last values of such pods can still raise an alert. Any other gets one, so the last value of a long run that the next soon replaces may be gone before a `for` is over.
+Nor can a job's report always be told from a pod's state. A series that lasted under two minutes, or is not `up` and changed only in its last two, gets no marker, so the last values of such pods can still raise an alert. Any other gets one, so the last value of a long run that the next soon replaces may be gone before a `for` is over.
 
 **Test.** `TestTheLastValuesOfReplacedPodsDelayNoPage` and `TestAJobIsToldFromAPod` in `internal/ruler`, which are expected to fail.
