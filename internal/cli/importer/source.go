@@ -64,10 +64,12 @@ func measure(reader tsdb.BlockReader) (block, error) {
 }
 
 // believed returns its meta.json, without an end beyond the first even hour after its last sample, which is where the head
-// is cut. The library would pass over the head's samples up to there.
+// is cut. The library would pass over the head's samples up to there. An end that one of its parents had too is no damage:
+// a block that is rewritten without its deleted samples keeps its end, and the head's log may still have those.
 func (b block) believed() tsdb.BlockMeta {
 	meta := b.Meta()
-	if b.first <= b.last && meta.MaxTime > b.last-b.last%tsdb.DefaultBlockDuration+tsdb.DefaultBlockDuration {
+	inherited := slices.ContainsFunc(meta.Compaction.Parents, func(p tsdb.BlockDesc) bool { return p.MaxTime == meta.MaxTime })
+	if !inherited && b.first <= b.last && meta.MaxTime > b.last-b.last%tsdb.DefaultBlockDuration+tsdb.DefaultBlockDuration {
 		meta.MaxTime = b.last + 1
 	}
 	return meta

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,8 +10,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb"
-
-	"vouch/tools/testkit"
 )
 
 const minute, hour = 60_000, 3600_000
@@ -113,21 +110,11 @@ func TestSamplesThatWereDeletedFromTheEndOfALongBlockStayOut(t *testing.T) {
 	check(t, err)
 	db.DisableCompactions()
 	p := prometheus{db, t}
-	p.write(0, 5*hour)
+	want := slices.DeleteFunc(p.write(0, 5*hour), func(at int64) bool { return at >= 90*minute && at < 3*hour })
 	check(t, p.Compact(t.Context()))
 	check(t, p.Delete(t.Context(), 90*minute, 3*hour-1, everySeries))
 	check(t, p.CleanTombstones())
-	check(t, p.Close())
-	source, err := Open(p.Dir())
-	check(t, err)
-	defer source.Close()
-	producers, err := newReader(source, Job{}, "instance").read(t.Context(), 90*minute, 3*hour-1)
-	check(t, err)
-	var symptom error
-	if h := producers["h"]; h != nil && len(h.samples.Times) > 0 {
-		symptom = fmt.Errorf("%d deleted samples were read", len(h.samples.Times))
-	}
-	testkit.KnownIssue(t, "an-import-brings-back-the-end-of-a-long-block", symptom)
+	p.expect(want)
 }
 
 func TestABlockThatCannotBeReadFailsTheImport(t *testing.T) {
