@@ -399,3 +399,31 @@ func TestAMoveLeavesTheLateSamplesOfOtherJobsAlone(t *testing.T) {
 		}
 	}
 }
+
+// The followed replica has values at 70, 90 and 110, which look like those of a longer interval but for the markers between them.
+func TestAStandbyThatIsBehindFillsInForAReplicaThatFlaps(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	push := func(replica batch.HAReplica, at int, value string) {
+		b := &batch.Batch{Producer: "a", HAReplica: replica}
+		for _, series := range querytest.Series(t, fromStart(at), 0, "up{instance='a',job='j'} 1\nx{instance='a',job='j'} "+value) {
+			b.Samples.Add(series.Metric, series.Floats, nil)
+		}
+		s.Send(b)
+	}
+	for now := 10; now < 160; now++ {
+		s.until(now)
+		if now == 80 || now == 100 {
+			push(1, now, "stale")
+		} else if now%10 == 0 {
+			push(1, now, "1")
+		}
+		if at := now - 30; at > 15 && at%10 == 2 {
+			push(2, at, "1")
+		}
+	}
+	for at := 70; at < 115; at++ {
+		if v, clean := s.valueAt(`sum(x)`, at); clean && v != 1 {
+			t.Errorf("at %d, the sum is a clean %v", at, v)
+		}
+	}
+}

@@ -61,6 +61,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Two sides that have recovered and removed each other both go on](rivals-that-removed-each-other.md)
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
 - [Two senders of one counter can still fake a reset, if the shard cannot tell that there are two](senders-that-cannot-be-told-apart.md)
+- [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
@@ -134,6 +135,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A spool that was dated by a wrong clock was saved if its collector was restarted](a-misdated-spool-was-sent-by-the-next-run.md)
 - [The guard against false counter resets dropped acknowledged samples that nobody else had sent](a-misfit-cost-acknowledged-samples.md)
 - [In a move, a push that was sent again brought the false counter reset back](a-misfit-was-saved-when-sent-again.md)
+- [A replica that lacked a series at every other scrape passed for a slower one](a-flapping-replica-passed-for-a-slower-one.md)
 - [After a move, late samples of a series with one sender were left out](a-move-cost-other-jobs-their-late-samples.md)
 - [A missing host's falling gauge was kept flat, and that confirmed a false alert](a-missing-hosts-falling-gauge-was-kept-flat.md)
 - [A target that moved was clean if its old scraper let it go before the new one's next scrape](a-move-outran-the-new-collector.md)
@@ -219,6 +221,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An old step of a missing host's gauge passed for a trend, and confirmed a false page](an-old-step-of-a-gauge-passed-for-a-trend.md)
 - [`up == 0 or pg_up == 0` did not page for a host that died with its collector](an-or-muted-up-equals-zero.md)
 - [A named outage turned clean once a federated host had ended with it](an-outage-ended-with-a-federated-host.md)
+- [A named outage turned clean once two collectors had let its target go](an-outage-ended-as-two-collectors-let-go.md)
 - [An outage just after a reload was named late](an-outage-just-after-a-reload.md)
 - [An OTLP export that was overtaken made its sender pass for one that splits them](an-overtaken-export-passed-for-a-split-one.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)

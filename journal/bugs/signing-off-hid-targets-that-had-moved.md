@@ -10,4 +10,4 @@
 
 **Test.** `TestSigningOffLeavesHealthyTargetsToTheCollectorThatHasThemToo` and `TestSigningOffEndsTargetsThoughAnotherCollectorHasOthersOfTheirProducer`.
 
-**Cost.** It is part of format 5. The shard judges by producer, so series that the other sender does not have after all are named as overdue for five minutes. If both collectors sign off in the same moment, neither's markers may be saved, and [the series are named](two-sign-offs-left-hosts-counted-twice.md).
+**Cost.** It is part of format 5. The shard judges by producer, so series that the other sender does not have after all are named as overdue for five minutes, or [until the producer is retired](a-sign-off-soon-after-a-move.md) if it sends nothing else. If both collectors sign off in the same moment, neither's markers may be saved, and [the series are named](two-sign-offs-left-hosts-counted-twice.md).

@@ -657,3 +657,61 @@ func TestASeriesIsNamedIfItsSuccessorSignsOffToo(t *testing.T) {
 		s.expectNamed("h", "")
 	})
 }
+
+func TestAnOutageStaysNamedOnceTwoCollectorsHaveLetItsTargetGo(t *testing.T) {
+	for _, offset := range []time.Duration{1, 4} {
+		for _, waits := range [][2]time.Duration{{0, 0}, {0, 3}, {3, 0}, {0, 8}, {8, 0}, {5, 0}} { // Either may let it go first.
+			t.Run(fmt.Sprint(offset, waits), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					var wg sync.WaitGroup
+					began := ago(0) + 35_000
+					for n, each := range []*site{s, newSite(s.T, s.cluster)} {
+						wg.Go(func() {
+							time.Sleep(time.Duration(n) * offset * time.Second)
+							l := each.discover("5s", "/")
+							l.run(5, "x@pod")
+							l.fail(7)
+							l.interval = time.Millisecond + waits[n]*time.Second/2
+							l.fail(2)
+							each.list()
+						})
+					}
+					wg.Wait()
+					time.Sleep(time.Minute)
+					s.expectNamedThroughout("pod", began, began+20_000)
+				})
+			})
+		}
+	}
+}
+
+func TestSigningOffSoonAfterAMoveFromAPrometheusNamesNobody(t *testing.T) {
+	withSite(t, func(s *site) {
+		var wg sync.WaitGroup
+		wg.Go(func() {
+			time.Sleep(2 * time.Second)
+			for range 8 {
+				b := batch.Batch{Producer: "h", Kind: batch.Push}
+				for _, name := range []string{"up", "x"} {
+					b.Samples.Add(named(name), []promql.FPoint{{T: ago(0), F: 1}}, nil)
+				}
+				if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
+					s.Error(err)
+				}
+				time.Sleep(5 * time.Second)
+			}
+		})
+		time.Sleep(20 * time.Second)
+		s.discover("5s", "/").run(12, "x")
+		wg.Wait()
+		s.sink.streams.SignOff = true
+		s.sink.signOff()
+		s.stop()
+		time.Sleep(10 * time.Minute)
+		var symptom error
+		if s.cluster.NamedAt("h", ago(5*time.Second)) {
+			symptom = errors.New("it is still named")
+		}
+		testkit.KnownIssue(s, "a-sign-off-soon-after-a-move", symptom)
+	})
+}

@@ -234,8 +234,8 @@ func (r *Roster) noteUnscraped(in *Intake, i int32, missed absenceSpan) {
 	in.resumed[i] = append(in.resumed[i], missed)
 }
 
-// unscrapedUntil returns the end of the last outage of a producer's stamped series, among those that are recorded and some more.
-// They end without a marker, so that can be long after its newest sample.
+// unscrapedUntil returns the end of the last outage of a producer's series, among those that are recorded and some more.
+// One that is stamped, or is failing, can end without a further marker, so that can be long after its newest sample.
 func (p *Producer) unscrapedUntil(noted []*Absence) int64 {
 	until := batch.Never
 	for _, a := range slices.Concat(p.absences, noted) {
@@ -243,7 +243,7 @@ func (p *Producer) unscrapedUntil(noted []*Absence) int64 {
 			continue
 		}
 		for i := range a.series.all {
-			if p.series[i].has(stamped) {
+			if a.Cause == Failing || p.series[i].has(stamped) {
 				until = a.To
 				break
 			}

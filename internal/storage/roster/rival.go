@@ -108,7 +108,11 @@ func (p *Producer) hasScrape(s *Sample, saved *scrapeTimes, d *doubts) bool {
 		gap, beside := times[i]-times[i-1], times[j]-times[j-1]
 		return gap > int64(s.rival)*7/4 && max(gap-beside, beside-gap) <= beside/50
 	}
-	return (alike(i-1) || alike(i+1)) && !p.lacksAt(s.Series, s.T)
+	if !alike(i-1) && !alike(i+1) || p.lacksAt(s.Series, s.T) {
+		return false
+	}
+	next, _ := slices.BinarySearch(saved.all, times[i-1]+1)
+	return next == len(saved.all) || saved.all[next] >= times[i] // A marker in the gap shows that it was scraped then.
 }
 
 // lacksAt reports whether a series is known to lack a sample at about a time.

@@ -1,0 +1,11 @@
+# A sign-off soon after a move from a Prometheus leaves its hosts named (open)
+
+**How it showed.** Ten targets moved from a Prometheus to a collector, which signed off 30 s after the Prometheus had let go. All ten stayed absent, and `sum(x)` was refused.
+
+**Found by.** A tester of [the fix that leaves targets to a successor](signing-off-hid-targets-that-had-moved.md).
+
+**Cause.** For five minutes after its last sample the pusher passes for a successor, so the series are left to it. They end only if the producer carries on without them, or is retired.
+
+**Fix.** None has been built. A shorter wait was considered, but the shard does not know the pusher's interval while the two take turns. The markers would then hide a slower pusher's samples from clean answers, which is worse than a false name.
+
+**Test.** `TestSigningOffSoonAfterAMoveFromAPrometheusNamesNobody`, which is expected to fail.
