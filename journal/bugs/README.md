@@ -62,6 +62,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
 - [Two senders of one counter can still fake a reset, if the shard cannot tell that there are two](senders-that-cannot-be-told-apart.md)
 - [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
+- [A target that goes while a Prometheus and a collector both scrape it can stay in clean answers](a-target-that-goes-during-a-move.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)

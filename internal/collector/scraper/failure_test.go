@@ -3,6 +3,7 @@ package scraper
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -714,4 +715,40 @@ func TestSigningOffSoonAfterAMoveFromAPrometheusNamesNobody(t *testing.T) {
 		}
 		testkit.KnownIssue(s, "a-sign-off-soon-after-a-move", symptom)
 	})
+}
+
+// It depends on how the two scrapers' turns and the collector's batches fall, so the pusher's turn takes each place in the interval.
+func TestATargetThatGoesWhileAPrometheusAndACollectorHaveItIsNotCounted(t *testing.T) {
+	var symptom error
+	for offset := 13 * time.Millisecond; offset < 5*time.Second; offset += 250 * time.Millisecond {
+		withSite(t, func(s *site) {
+			var wg sync.WaitGroup
+			wg.Go(func() {
+				time.Sleep(offset)
+				for i := range 11 {
+					b, v := batch.Batch{Producer: "h", Kind: batch.Push}, 1.0
+					if i == 10 {
+						v = math.Float64frombits(value.StaleNaN)
+					}
+					for _, name := range []string{"up", "x"} {
+						b.Samples.Add(named(name), []promql.FPoint{{T: ago(0), F: v}}, nil)
+					}
+					if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
+						s.Error(err)
+					}
+					time.Sleep(5*time.Second + time.Duration(i%3)*7*time.Millisecond)
+				}
+			})
+			time.Sleep(20 * time.Second)
+			s.discover("5s", "/").run(6, "x")
+			s.list()
+			wg.Wait()
+			time.Sleep(time.Minute)
+			saved := s.cluster.Saved()[named("x").String()].Floats
+			if !value.IsStaleNaN(saved[len(saved)-1].F) && !s.cluster.NamedAt("h", ago(5*time.Second)) {
+				symptom = errors.New("its last value has no marker, and nobody is named")
+			}
+		})
+	}
+	testkit.KnownIssue(t, "a-target-that-goes-during-a-move", symptom)
 }
