@@ -120,9 +120,9 @@ func TestASelectorWithNoNameSaysThatItLacksRecordedSeries(t *testing.T) {
 	d := newDesk(t, epoch+600_000)
 	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x10`)...)
 	d.load("rules", `groups: [{name: g, rules: [{record: r, labels: {team: a}, expr: sum(x)}]}]`)
-	d.wantValues(`{team="a"}`, d.Now(), "", 1)
-	d.wantValues(`absent({team="a"})`, d.Now(), "")
-	d.wantValues(`x or{team="a"}`, d.Now(), "", 1, 1)
+	d.wantValues(`{team="a"}`, d.Now(), "left out")
+	d.wantValues(`absent({team="a"})`, d.Now(), "left out", 1)
+	d.wantValues(`x or{team="a"}`, d.Now(), "left out", 1)
 	d.wantValues(`{instance="h"}`, d.Now(), "left out", 1)
 	d.wantValues(`x or{instance="h"}`, d.Now(), "left out", 1)
 	d.wantValues(`info({instance="h"})`, d.Now(), "left out", 1)
@@ -145,7 +145,16 @@ func TestARuleOnASelectorWithNoNameSeesTheRulesThatSetItsLabel(t *testing.T) {
 		`alert: A, expr: 'absent({team="a"})'`, `alert: B, expr: 'absent_over_time({team="b"}[1m])'`, `alert: Own, expr: 'absent({tier="t"})'`,
 		`alert: High, expr: 'sum({team=~"a|b"}) == 200'`, `alert: Info, expr: 'max(info({instance="h"})) > 10'`)
 	slices.Sort(told)
-	wantTold(t, told, "firing High at 0", "firing Info at 0")
+	testkit.KnownIssue(t, "absent-with-no-name-paged-falsely", differs(told, "firing High at 0", "firing Info at 0"))
+}
+
+func TestUnrelatedRecordingRulesMuteNoRuleOnASelectorWithNoName(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 60, func(second int64, say func(string, ...any)) {
+		say("x{instance='h'} %d\nx{instance='i'} 1", map[bool]int{true: 1, false: 50}[second < 0])
+	}, `record: fails, expr: 'label_replace(x, "instance", "all", "", "")'`,
+		`alert: Gone, expr: 'absent({instance="gone"})'`, `alert: Info, expr: 'max(info({instance="h"})) > 10'`)
+	wantTold(t, told, "firing Gone gone at -105", "firing Info at 0")
 }
 
 func TestARuleOnASelectorWithNoNameSeesTheRulesThatKeepItsLabel(t *testing.T) {

@@ -27,6 +27,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [While 1,600 dashboards open at once, answers from summaries take over 100 ms](a-rush-of-dashboards-slows-summaries.md)
 - [Where two senders of one series meet, a sample that got a 2xx can be left out](a-sample-between-two-senders-is-left-out.md)
 - [An alerting rule on a selector with no name lacks the recorded series that merely keep its label](a-selector-with-no-name-in-a-rule.md)
+- [`absent({team="x"})` pages though a recording rule has that label](absent-with-no-name-paged-falsely.md)
 - [A series that goes just after a scrape was saved in part can be named for five minutes](a-series-in-a-part-of-a-scrape.md)
 - [A series that comes back makes good an outage from the time when it was away](a-series-that-comes-back-makes-an-outage-good.md)
 - [A share of healthy targets is held back if failing scrapes alone make it too low](a-share-of-healthy-targets-is-held-back.md)
@@ -199,7 +200,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [One start with a wrong flag, on a damaged `server.json`, had the right flag refused for good](a-wrong-flag-was-written-over-a-damaged-identity.md)
 - [A change that its client had given up took effect when a paused server woke](abandoned-changes-took-effect-late.md)
 - [A rule on the absence of `up` never fired](absent-up-never-pages.md)
-- [`absent({team="x"})` paged though a recording rule had that label](absent-with-no-name-paged-falsely.md)
 - [An alert that began and ended while rules caught up paged nobody](alert-within-a-catch-up.md)
 - [A CA file that was missing at the start silenced a server for good](alertmanager-ca-late.md)
 - [A clean answer about `ALERTS` changed under its own cut](alerts-change-under-a-cut.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Recorded series are not stored, so to see one is to evaluate its rule. Nearly every rule may keep a label such as `job`.
 
-**Fix.** In part: [rules that set the label are seen](absent-with-no-name-paged-falsely.md). Seeing all was tried. One recording rule that fails then fails every such alert, and so do over 500 that are sound, so `absent({job="j"})` could no longer page. Failing the alert whenever a rule might match does the same.
+**Fix.** None. Seeing only the rules that set the label [was undone](absent-with-no-name-paged-falsely.md). Seeing all was tried. One recording rule that fails then fails every such alert, and so do over 500 that are sound, so `absent({job="j"})` could no longer page. Failing the alert whenever a rule might match does the same.
 
 **Test.** `TestARuleOnASelectorWithNoNameSeesTheRulesThatKeepItsLabel` in `internal/ruler`, which is expected to fail.
 

@@ -1,4 +1,4 @@
-# `absent({team="x"})` paged though a recording rule had that label
+# `absent({team="x"})` pages though a recording rule has that label (open)
 
 **How it showed.** That alert fired for good. A query with such a selector had no warning if it also called `info`, and nor had a lookup with no selector.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A selector with no name [evaluated no rule, and only warned](selectors-without-a-name-lacked-recorded-series.md). An alerting rule hears no warnings.
 
-**Fix.** In a query or a rule, it sees the names whose rules set a label that it asks for: in their `labels`, by a function, or through a rule that they use. [Rules that merely keep the label](a-selector-with-no-name-in-a-rule.md) stay unseen. Only the second argument of `info` is now spared the warning. A lookup with no selector warns if rules set the label that it lists.
+**Fix.** Only of the warnings. The second argument of `info` alone is now spared one, and a lookup with no selector warns if rules set the label that it lists.
 
-**Test.** `TestARuleOnASelectorWithNoNameSeesTheRulesThatSetItsLabel` and `TestASelectorWithNoNameSaysThatItLacksRecordedSeries` in `internal/ruler`.
+Having the selector see the rules that set its label was tried, and undone. A tester showed that one failing rule that relabels `instance`, or 50 sound ones, then muted `absent({instance="h"})` and failed every such query. A page that somebody else's edit silently loses is worse than a false one that shows as soon as its rule is loaded.
 
-**Cost.** Such a query takes as long as those rules, and fails if one does or if there are over 500. Add `__sent__=""` to do without them.
+**Test.** `TestARuleOnASelectorWithNoNameSeesTheRulesThatSetItsLabel` in `internal/ruler`, which is expected to fail. `TestASelectorWithNoNameSaysThatItLacksRecordedSeries` shows the warnings, and `TestUnrelatedRecordingRulesMuteNoRuleOnASelectorWithNoName` fails with the fix that was undone.
+
+**Cost.** None.

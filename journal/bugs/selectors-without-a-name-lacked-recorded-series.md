@@ -10,4 +10,4 @@
 
 **Test.** `TestASelectorWithNoNameSaysThatItLacksRecordedSeries`, `TestLookUpsByAPatternFindRecordedSeries` and `TestTheStartAndTheEndOfARuleAreItsOwnStep` in `internal/ruler`.
 
-**Cost.** A lookup by a pattern takes as long as its rules, and fails if one does. An alerting rule hears no warnings, which [another fix](absent-with-no-name-paged-falsely.md) is about.
+**Cost.** A lookup by a pattern takes as long as its rules, and fails if one does. An alerting rule hears no warnings, which is [a known issue](absent-with-no-name-paged-falsely.md).

@@ -2,7 +2,6 @@ package rule
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -10,9 +9,6 @@ import (
 
 	"vouch/internal/promql/engine"
 )
-
-// A selector that takes any name does not evaluate every rule, since one that is slow or fails would hold it up. But if it
-// asks for a label that rules set themselves, and do not merely keep from saved series, it must be meant for their results.
 
 // Labelling returns the first few names whose rules set a label, or any label if that is empty.
 func (v *Recordings) Labelling(label string) (names []string) {
@@ -22,11 +18,6 @@ func (v *Recordings) Labelling(label string) (names []string) {
 		}
 	}
 	return names
-}
-
-// setsLabelOf reports whether a name's rules set a label that a selector cannot do without.
-func (v *Recordings) setsLabelOf(name string, matchers []*labels.Matcher) bool {
-	return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") && v.labelsSet()[name][m.Name] })
 }
 
 // findLabelsSet returns, by name, the labels that its rules set, or those that they use.

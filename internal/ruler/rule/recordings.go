@@ -126,16 +126,13 @@ func (v *Recordings) Readers(names []string) (reads func(text string) bool) {
 	}
 }
 
-// maySee reports whether a query mentions one of the names, or has a selector that may see one by a pattern or by its labels.
+// maySee reports whether a query mentions one of the names, or has a pattern that sees one.
 func (v *Recordings) maySee(text string) bool {
-	if mentioned := v.mentioned(text); mentioned || len(v.byName) == 0 || !strings.Contains(text, model.MetricNameLabel) && !mayLackAName(text) {
+	if mentioned := v.mentioned(text); mentioned || len(v.byName) == 0 || !strings.Contains(text, model.MetricNameLabel) {
 		return mentioned
 	}
 	expr, err := engine.Parse(text)
-	return err != nil || slices.ContainsFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool {
-		asksForLabel := slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !onName(m) && !m.Matches("") })
-		return len(v.Seen(matchers)) > 0 || engine.TakesAnyName(matchers) && asksForLabel
-	})
+	return err != nil || slices.ContainsFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool { return len(v.Seen(matchers)) > 0 })
 }
 
 // recordingsOf returns some that have nothing but names.

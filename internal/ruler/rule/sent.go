@@ -132,19 +132,18 @@ func sentWith(matchers []*labels.Matcher, with labels.Labels) []*labels.Matcher 
 }
 
 // byPattern returns what a place gives, if the selector that it reads has a regular expression for its name. One that
-// takes any name is for counting what is saved, and sees only the rules that set a label which it asks for.
+// takes any name is for counting what is saved, and would evaluate every rule.
 func (x *expansion) byPattern(asked parser.Expr, s *parser.VectorSelector) parser.Expr {
 	// `or` does not tell series apart by their names. Where a function has dropped those, taking the
 	// mark off fails for series that are then alike, as the function does in Prometheus.
 	const mark = "vouch_name"
-	anyName, inItself := engine.TakesAnyName(s.LabelMatchers), false
+	if engine.TakesAnyName(s.LabelMatchers) {
+		return x.arguments(asked)
+	}
 	var each []parser.Expr
 	var quoted []string
 	for _, name := range x.recordings.Names() {
-		if anyName && !x.recordings.setsLabelOf(name, s.LabelMatchers) || len(x.recordings.selected(name, s.LabelMatchers)) == 0 {
-			continue
-		} else if slices.ContainsFunc(x.path, func(r *Rule) bool { return r.Name == name }) {
-			inItself = true
+		if len(x.recordings.selected(name, s.LabelMatchers)) == 0 || slices.ContainsFunc(x.path, func(r *Rule) bool { return r.Name == name }) {
 			continue
 		}
 		e := engine.Clone(asked)
@@ -152,7 +151,7 @@ func (x *expansion) byPattern(asked parser.Expr, s *parser.VectorSelector) parse
 		x.expand(&e)
 		each, quoted = append(each, setLabel(e, mark, name)), append(quoted, regexp.QuoteMeta(name))
 	}
-	if inItself || !anyName && len(x.path) > 0 { // The result may be asked again, and must not find the rules that it is in.
+	if len(x.path) > 0 { // The result may be asked again, and must not find the rules that it is in.
 		s.LabelMatchers = sentWith(s.LabelMatchers, labels.EmptyLabels())
 	}
 	if each == nil {
