@@ -1,6 +1,6 @@
 # Bugs since version 0.2
 
-Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The README](../../README.md#known-issues) has the open ones, worst first.
+Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. [The README](../../README.md#known-issues) has the open ones, worst first.
 
 ## Open
 

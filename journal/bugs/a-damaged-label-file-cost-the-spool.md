@@ -2,6 +2,8 @@
 
 **How it showed.** A collector came back with a damaged folder, in which the remembered producer label read `instalce`. It deleted all that it had spooled, sound segments included, and all that it scraped until it reached the cluster.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A label other than the cluster's was taken to mean that the spool had been divided by the wrong one.
 
 **Fix.** The label is kept a second time, with a checksum. If it is wrong all the same, the collector drops only what this run has written, if the series in the rest are divided by the cluster's label.

@@ -2,6 +2,8 @@
 
 **How it showed.** A host's agent pushed, and died. A prober went on sending under the same `instance`. Rules saw the agent's `up` as 0 for under five minutes, and then not at all. So `up == 0` resolves, and with `for: 5m` never fires.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A pushed series ends once its producer has carried on without it for five minutes, and `up` is no exception. A dead collector's series wait, since the collector's own silence is known.
 
 **Fix.** None. A Prometheus that restarts without one of a host's jobs writes no stale markers, and its requests are then just those of this case. Keeping the `up` in both

@@ -4,6 +4,8 @@
 the same step showed the old team's sum. It still named both hosts. A random test found more ways: a forgotten series that had been missing was shown by a query with no aggregation,
 and a host that had forgotten anything made good an outage in a group that it joined only later.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Coverage goes by the catalogs, and the roster is the same whether a series was forgotten or never existed. For the series that an absence was about it keeps only the values of their labels, and so guessed at their groups.
 
 **Fix.** The raw store can tell. For the old steps that lack somebody, coverage asks for a join's series, and for the missing series whose group is in doubt. They are put back into copies of the catalogs, and the step is judged by those as ever.

@@ -2,6 +2,8 @@
 
 **How it showed.** Seed 78000389 of `TestFleets`: a group with one producer complete and one limited was withheld for 15 s, though a group may lack one. The complete one had since been scaled away.
 
+**Found by.** The simulation, or another of the project's random tests.
+
 **Cause.** Ended series are forgotten after a day, or after 15 minutes if their producer has many labels. Nothing then said which groups the producer fed, so it was complete in none.
 
 **Fix.** A producer keeps one ended series for each metric and job as a witness, for the whole retention. But a shard has 4 MiB for those, which is at most 250 producers, and a group by a label that differs within a metric has only its witness's value.

@@ -4,6 +4,8 @@
 The first moved the timestamps of its spool back by the pause, and the second dropped its spool. Both dated their scrapes too early until they heard the right time.
 And a collector whose first server had been suspended, and told no time at all, began to send by a clock that nobody had checked.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Nothing on that server shows [the pause](a-woken-server-made-collectors-drop-their-spools.md) until it has heard from another, and a collector trusted any one server over its own clock.
 
 **Fix.** A reply says which server gave it, how many there are, and whether most have had the same time within 3 s. A collector moves its time at the first contact, or back at any other, only once most servers put it no later.

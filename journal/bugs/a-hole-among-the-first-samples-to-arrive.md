@@ -2,6 +2,8 @@
 
 **How it showed.** Random histories with losses were delivered in random orders. If four samples in a row came first, each hole was named as it is in order. Without that, 133 of 4,000 had a hole of at most 90 s that was clean, beside one of the first three samples to arrive.
 
+**Found by.** The simulation, or another of the project's random tests.
+
 **Cause.** Those gaps are judged before the series has an interval, as a new series' first gap is, and nothing looks at them again.
 
 **Fix.** Four were tried. Taking the interval from the late samples, and judging the series' two remembered gaps by it, left 115 and named 13 more healthy histories. Keeping a long first gap aside until a late sample comes left 109.

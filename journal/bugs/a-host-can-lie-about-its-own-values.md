@@ -2,6 +2,8 @@
 
 **How it showed.** A forged collector saved `x = 1`, and sent the partials of `x = 666`. `sum(x)` was 666 from summaries, and 1 from raw samples. With one series it could also count as a million in `count`, `avg` or `quantile`.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** A shard checked the groups that a partial names, and nothing else.
 
 **Fix.** A partial with more members than its host has series is now refused, and the shard computes it. The values are still believed.

@@ -2,6 +2,8 @@
 
 **How it showed.** A sender that jitters by an eighth of its interval went from 5 s to 7.5 s, and kept a `gap` of about 10 s in 63 of 100 runs. From 15 s to 22.5 s it did in 78. From 15 s to 20 s it did in 1, and to 30 s or 60 s in none. Nor did one that jitters by 3%.
 
+**Found by.** The simulation, or another of the project's random tests.
+
 **Cause.** Two of its new gaps span three turns of the schedule that it [is held to](a-rhythm-left-a-late-sample-without-an-interval.md), which is just what [a loss beside a late sample](a-loss-beside-a-late-sample-was-clean.md) looks like.
 Once the new interval is proven, only gaps of about its length are taken back, and this one is twice as long.
 

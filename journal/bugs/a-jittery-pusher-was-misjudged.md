@@ -10,6 +10,8 @@
 | 30% | 35%, now 19% | 21%, now 6% | 312, now 40 | 1,081, now 265 |
 | 40% | 39%, now 41% | 24% | 1,173, now 1,183 | 2,724, now 2,663 |
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Each gap was judged by the two before it, and at such a jitter one healthy gap can be twice as long as another.
 
 **Fix.** The roster fits a schedule to about the last 32 samples of such a series, and goes by that from the twelfth. A sample at the next turn lacks nothing before it. One at a later turn leaves a gap, which is taken back unless the next four keep to their turns. A series that is punctual, or jitters by a third or more, is judged as before, and so is one that never has twelve samples in a row.

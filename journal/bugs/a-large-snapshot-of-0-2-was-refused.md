@@ -2,6 +2,8 @@
 
 **How it showed.** Version 0.2 [trimmed its log behind a snapshot of over 1 GiB](large-alerts-brick-a-server.md). After a restart the server refused every query, and an upgrade did not help. Nor could a backup with such a state be restored.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Snapshots were decoded under the limit that is meant for records.
 
 **Fix.** A snapshot is loaded, and restored, whatever its size. The next record trims the ended alerts to their bound, and a rule's runs expire in 15 minutes.

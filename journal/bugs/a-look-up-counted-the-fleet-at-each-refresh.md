@@ -3,6 +3,8 @@
 **How it showed.** In a simulated fleet of 4,000 hosts with churn and a few outages, a refresh of `sum by (depot) (x)` over 27 hours took 55 ms of a core, and 1 ms without [the lookup](a-forgotten-partner-withholds-nothing.md).
 That grew with the fleet, and not with what was looked up. And a viewer whose cut was a moment older than another's read all the slices again.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A report with recalled series was judged with an empty cache, since nothing has room to keep its copies of catalogs. A slice knew only the newest position at which it held.
 
 **Fix.** The copies are exchanged into the count that is kept, and taken out again after the verdict. That refresh takes 2.5 ms. A slice also knows the position at which it was read.

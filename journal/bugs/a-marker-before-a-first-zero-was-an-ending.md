@@ -2,6 +2,8 @@
 
 **How it showed.** A new target failed, and the request with its first `up` was lost. The zeros that followed did not make the marker a failure's, and answers were clean.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A hole in `up` before a 0 counts as 0, but the time before its first sample was no hole.
 
 **Fix.** It is one for 5 minutes, whichever of the two arrives first.

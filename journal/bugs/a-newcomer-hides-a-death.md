@@ -2,6 +2,8 @@
 
 **How it showed.** A host was added, and a minute later another with the same jobs and labels died. `up == 0` stayed quiet. Answers named the dead one.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Any silent producer can be replaced by a newcomer of its kind.
 
 **Fix.** None is possible. Take a machine that a rollout switches off a minute after its successor has started, and one that loses power a minute after another was added. Both send the same requests at the same times, and then nothing. Paging for both pages for every machine of every such rollout, until it is retired a day later. Answers name both.

@@ -13,6 +13,8 @@ The host was named, or `sum(x)` over it refused, in many answers, and yet a thir
 
 With only three containers, 829 healthy samples came after a clean answer had covered their time, and now 4 do. With the first version of the fix, a real Prometheus got 300 clean answers of 300, where it had got 117.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A pushed series was judged by its own timestamps. A scrape sees only the latest measurement, so at 15 s a healthy gap is anything from 10 s to nearly 35 s.
 A punctual `up` shows that no scrape was missed, but not that all of it has come: Prometheus spreads a target's series over several queues, and each can lose a request alone. A blanket allowance was tried first, and hid two thirds of the losses.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A simulated Prometheus pushes a target with its `up`, and moves its turn. That left a `gap` for good if the first scrape at the new turn came over 25 s after the last at an interval of 15 s, over 45 s at 30 s, and over 90 s at 60 s. At 5 s it left none.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Prometheus derives a target's turn from its labels and URL, which include `scrape_timeout`, and from its own host name and external labels. If one of those changes, the next scrape comes up to two intervals after the last.
 For a turn that is drawn at random, that is too late for 1 target in 18 at 15 s, and 1 in 8 from 20 s on. A reload that changes none of them keeps the turn.
 

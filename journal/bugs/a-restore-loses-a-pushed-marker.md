@@ -2,6 +2,8 @@
 
 **How it showed.** A backup was restored under load. The pushed series that had ended since the backup were named as absent for five minutes, and a count of series that churn had every group withheld for as long.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Their markers had been acknowledged, so no sender has them any more.
 
 **Fix.** None is possible. A series that has ended and one whose queue has stalled since the outage leave the same log, and the interface names an overdue pushed series for five minutes. [A marker from the shard](series-that-goes-with-a-lost-folder.md), as for a collector, would make the second a clean zero: remote write has no seal to say that nothing more is on its way. Showing the groups would count the first's last value.

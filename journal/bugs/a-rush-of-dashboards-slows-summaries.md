@@ -3,6 +3,8 @@
 **How it showed.** The scenario `dashboards` failed its limit on speed in six of seven runs, with a p99 of 106 to 236 ms. That is the slowest of some 40 answers in a rush of about a second. No answer was wrong or refused.
 `9db10ea0` had 147 ms in one run, `52cfaad` 54 and 101, and `e4d012a` 50 and 110, which fails too. Each had ten cores, but other work ran beside most.
 
+**Found by.** The project's own tests or fault scenarios.
+
 **Cause.** It is not known. Two later runs on a quiet machine passed, with 42 and 97 ms, so other work on the machine is a part of it.
 
 **Fix.** None. We suspected that each query [waits for a peer](a-pause-of-both-clocks-outstayed-the-lease.md), but a build without that wait had 77, 97 and 107 ms.

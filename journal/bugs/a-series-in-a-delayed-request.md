@@ -3,6 +3,8 @@
 **How it showed.** A collector's request was held up in the network, and the collector came back with an empty folder. The old request landed after the new run's batches, with a series that no server had seen and that had gone since.
 The healthy host was named as absent, and its groups were withheld. Answers that were given had the series' last value, and named the host.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** [The shard marks a series](the-shard-marked-a-series-that-was-alive.md) when a collector resumes with a scrape that lacks it. The series was unknown then, and no later batch resumes.
 And the late request made the two runs look like collectors that work side by side, neither of which ends the other's series.
 

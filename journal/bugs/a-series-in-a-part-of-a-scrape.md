@@ -5,6 +5,8 @@ The healthy host was named as absent for five minutes, and answers that were giv
 A lost folder does that with no divided scrape too, if a second collector scrapes the same target without the series, or if its target dates the series and its `up` is another producer's.
 A tester who checked every promise found one more way: a collector runs on its folder, then on an empty one, and then on its own again, and a series has gone at that last restart.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** [The shard marks a series](series-that-goes-with-a-lost-folder.md) only if its last scrape is also, to the millisecond, that of an `up` or another series that goes on. Here the two differ by the scrape that one of them has lost, or the `up` has gone on with the second collector. A series that its target dates is known only to the second, which is too little without an `up`.
 
 **Fix.** None. Letting the witness's last scrape but one count too took such runs of `FuzzAForgetfulCollectorLeavesNoCleanAnswerShort` only from about 120 to 70, of 500. A series whose witnesses were all in the lost part has none.

@@ -2,6 +2,8 @@
 
 **How it showed.** A machine ran a pod of some group, and later another. In between, the group's only other host was dark. That step was withheld until the second pod began. Then it was shown, as a zero under `or vector(0)`, though the host stayed named.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A producer counted as complete in a group from its first series there to its last.
 
 **Fix.** It no longer counts between two series that are over two minutes apart, nor during such pauses of one series. Its catalog has each series' latest, and the 32 newest of the earlier ones, each once for all the series that share it.

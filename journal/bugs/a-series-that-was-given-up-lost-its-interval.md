@@ -2,6 +2,8 @@
 
 **How it showed.** A series of every 5 s was silent for long enough to end. When it was back, only every sixth sample arrived. The first such gap was named, and the rest were clean. In 6,000 random histories this happened eight times.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A series that had been given up was no longer held to its interval, in case it had become a slow one. So its next two gaps were its interval, whatever they lacked.
 
 **Fix.** It is held to that interval unless it is given up twice running, as a series that has become slow is, or its samples had come from an import or another stream.

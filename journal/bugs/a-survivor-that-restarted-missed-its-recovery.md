@@ -2,6 +2,8 @@
 
 **How it showed.** In a recorded run. `vouch recover --yes` succeeds, and the survivor is killed within three seconds. It comes back, and its shards have no majority for good. Nothing says that the command must be run again.
 
+**Found by.** An independent check of the promises.
+
 **Cause.** Only the process that was named may begin the new group, or a copy of its disk could do so a second time. Its successor did nothing, in silence.
 
 **Fix.** It logs that, and after 5 s repeats the recovery as another history, without the same servers. It does so only within an hour of the command, if no replica in touch shows that the group has begun, and if exactly the same is kept. Otherwise it is for the operator again.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every answer about a healthy fleet of cAdvisors was refused. When such a target failed, or its clock jumped ahead, its rates fell to a clean 0.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** The shard judged such a series by the gaps between its samples, which are irregular, or took the collector's seal for it. It gets no stale markers, so a failure left no trace.
 
 **Fix.** At each scrape the collector notes whether it had the series, failed, or succeeded without it, and how far its timestamps lag. The shard judges the series by its scrapes, and certifies it only up to the next scrape less that lag. One that `/federate` leaves out while its `up` is 0 is failing, and has not ended.

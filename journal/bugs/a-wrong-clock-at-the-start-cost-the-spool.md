@@ -2,6 +2,8 @@
 
 **How it showed.** A host booted during an outage with its clock five minutes off. When the cluster was back, every scrape since the boot was deleted, and named as a gap.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** The collector knew only that its timestamps were wrong.
 
 **Fix.** It dates scrapes by the monotonic clock, so all are off by the correction that the cluster's first reply brings. It moves the spooled batches by that much.

@@ -2,6 +2,8 @@
 
 **How it showed.** All clocks were an hour ahead for two minutes. The cluster followed them after one. When they were corrected, it refused queries and samples with 503 for the hour, and paged `VouchTimeUnknown`. Nothing was deleted, and senders kept their samples.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** The cluster has certified answers, declared producers absent and decided rules' steps up to the time that it reached, and its logs' times never go back.
 
 **Fix.** A jump is [no longer followed if the collectors do not share it](a-jump-of-the-servers-alone-was-followed.md). It still is if most do, or if most cannot tell: none is sending, they have just started or are of version 0.2, or they are gateways whose clocks have jumped too and whose senders only repeat the push that was refused.

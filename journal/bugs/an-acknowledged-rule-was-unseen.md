@@ -2,6 +2,8 @@
 
 **How it showed.** One server acknowledged a rule file. Another, which was a moment behind or had been paused, gave a clean and empty answer for the recorded name.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** Leases covered only the shards. A query was expanded by whatever its server had applied of the alerts' log, however old.
 
 **Fix.** A server holds a lease of 1.5 s on its rules, from a time at which half of the servers had no later edit than it has. That rides on the probes that servers already send each other, so queries outlive the alerts' log. An edit is acknowledged once every server has it, or a whole lease after a majority had it. A server that hears from too few renews its lease through the log, or refuses.

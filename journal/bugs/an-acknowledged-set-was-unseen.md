@@ -2,6 +2,8 @@
 
 **How it showed.** Straight after a PUT, another server gave a 404 for the set, and the old version with `backfilling: false`. For a set with a recorded name, so did the same server, since the real backfill began a second later.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** No lease covers the plan's log, and its routes showed whatever the server had applied. The expansions of recorded names were planned only by the ruler's upkeep.
 
 **Fix.** Those routes first pass a record through the plan's log. A PUT plans the expansions before it answers, and gives that version.

@@ -3,6 +3,8 @@
 **How it showed.** A producer without an `up` marked a series stale just as an unrelated target began to fail. It was named as failing until it was retired, and held against coverage for 15 minutes.
 If scrapes are spread evenly, that befalls one such ending in 1,000 for each target that begins to fail in a second: 1% while 400 targets flap at 15 s, and half of those in the 15 s in which 10,000 go dark. Senders that round their timestamps meet it far more often.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** The time is [all that connects](pushgateway-failure-through-two-gateways.md) a Pushgateway's `up` with its series.
 
 **Fix.** In part. Shards now also publish when their targets recover. Once all that began to fail at that time have, a server tells the marker's shard, and the series ends as one with an `up` of its own does: it is named for 5 more minutes, and counts against no group. Another failure of that time that turns up later undoes this.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a deletion, a query at an earlier cut was refused as `cut_expired`, though it read none of the deleted series. A cut is meant to last 15 minutes, and a page links to one.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** A shard kept one position of its last deletion, and read nothing from before that.
 
 **Fix.** The roster already listed what each deletion selected. A read of raw samples now has a guard, which fails only if one may match its selectors in its span. Summaries make the same check for each view, after their last read.

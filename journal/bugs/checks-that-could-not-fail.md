@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. CI passed if it could not have namespaces, never reached the check of `--memory` or the ending of an overdue series, and ran no scenario with alerts, pauses, old disks, power cuts, moves, backups, recoveries or deletions.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** Tests skipped or returned early wherever they ran, and several limits had been widened after a failure.
 
 **Fix.** What lacks a program, a privilege or an answer to spoil now fails in CI. The check of memory runs once more without the race detector, and the trial waits for the ending. `tools/hostile` attacks for 30 s, with its own limit of 6 GiB as the servers' `--memory`. Eight more scenarios are `short`, each after ten passes in a row.

@@ -2,6 +2,8 @@
 
 **How it showed.** 7,000 idle connections of one read token took a server with `--memory 512MiB` to 294 MiB. By reading, each could take ten times as much if a head of short lines began in the TLS record that ended the request before it.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** The pools of connections are sized by the descriptors. [The bound on heads](heads-outside-memory.md) saw only bytes on the wire, and could not tell where in a record a request ends.
 
 **Fix.** The second part is fixed. `net/http` shortens a connection's deadline once a head has begun. If that head then needs another read, it is charged a whole record more, and so comes under the bound on heads.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two hosts of 32 went dark, and were the only ones with their value. Its count was shown, in an answer that named them.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Coverage looked at no value, and these groups go by their values.
 
 **Fix.** While members of a `count_values` are missing, they alone are evaluated at the same cut, which says what each adds to which count. A count that has too little of anybody else is withheld, from either source and for rules.

@@ -2,6 +2,8 @@
 
 **How it showed.** In a review. A and B acknowledge an edit while C is down. A's volume is rolled back, and B's is emptied. The cluster goes on without the edit, and only the servers' logs said that it may have lost one.
 
+**Found by.** A reviewer of an earlier fix.
+
 **Cause.** The log [marks the place](rolled-back-volume-and-emptied-witness.md) with an empty entry. A shard makes a span of time of that, which answers warn of. The plan and the rules passed over the entry.
 
 **Fix.** Both keep the time of the mark in their state, and `vouch status` on any server warns of it for a week. A later edit does not end that, since it need not be the one that was lost. When [a collector shows a loss](disks-that-fail-together-said-nothing.md), both logs now get such a mark too.

@@ -2,6 +2,8 @@
 
 **How it showed.** `histogram_count(sum(h))` and a subquery with a step of 500 ms were explained as `summary`, and always went to raw samples.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** The planner took both, and only the answer found that it could not use them.
 
 **Fix.** The planner refuses them, and says why.

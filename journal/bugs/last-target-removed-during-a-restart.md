@@ -2,6 +2,8 @@
 
 **How it showed.** The only pod that a job had found was deleted while the collector was stopped. It stayed absent until it was retired.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** [Most cases can be told apart](target-removed-while-collector-was-down-paged.md), and the collector [sees each source's first answer](an-empty-source-left-its-last-target-absent.md). But Kubernetes discovery says nothing at all when it finds no object, just as when the API server hangs. And once any discovery has had an error, an answer by file, DNS, Consul or Kubernetes may lack what failed.
 
 **Fix.** None for those. Ending the target on a guess would turn a discovery that is down into clean answers without its hosts. A timer would be such a guess, and would run out only after the page.

@@ -10,6 +10,8 @@
 | 25, 35, 45, and ten more | every other | the interval is now 10 s |
 | 25, 400, 800, 830, 860 | those between the last three; the silences before are named | the interval was some minutes, and is now 30 s |
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Remote write and OTLP carry no interval and no sequence number, so the timestamps are all that there is.
 
 **Fix.** None is possible for these. Naming both twins would leave a gap for good after every late scrape, every reload and every change of interval, and withhold a healthy fleet's groups there.

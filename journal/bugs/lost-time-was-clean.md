@@ -2,6 +2,8 @@
 
 **How it showed.** A series that began after the backup was 4, and after the restore a clean 0. With a shard recovered from nobody, a sum of 20 was a clean 14.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** The gap was noted only for series that the roster knew.
 
 **Fix.** The shard keeps the lost time itself, in checkpoints and for mirrors. It begins where the slowest live producer had got to. Every answer that reads it has a warning. An alerting rule takes it as unknown while it is over a tenth of a window, also for `absent`. What is too high all the same still fires.

@@ -2,6 +2,8 @@
 
 **How it showed.** Five servers rebooted, and two whose clocks were 2 hours ahead came up first. The next two took that time. With all clocks right again, four waited for it, and no page was sent.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** Two clocks that agreed were a quorum for the first estimate, in a cluster of any size.
 
 **Fix.** It takes at least half of all the servers.

@@ -2,6 +2,8 @@
 
 **How it showed.** With every host healthy, `HostDead` fired with no `instance`, for a day.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** Prometheus sends the results of its rules, and those without an `instance` are the producer `""`. When it stops, it writes no stale markers.
 
 **Fix.** The last step of the guide retires that producer. It still pages otherwise, since it may be a real sender.

@@ -2,6 +2,8 @@
 
 **How it showed.** Packets to one of two Alertmanagers were dropped for a minute. When it was back, it was told that an alert had resolved just after hearing that it fired again, and that another fired just after hearing of its end. So it resolved a live alert, and paged for one that was over, until the next resend.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Every server that stands in has its own queue. Each post could hang for 10 s and have waited longer, so several servers delivered old states in any order. The kernel also went on resending posts that had been given up.
 
 **Fix.** After a post has hung and failed, only empty ones are sent until one is answered. What has queued up is then thrown away, and all alerts are sent afresh from the ledger. A connection is reset when it is closed. The server stays mute until a real post has got through.

@@ -5,6 +5,8 @@ A server [has given up its vote](a-vote-given-up-after-a-reboot.md) after a rebo
 Or the group is just then changing over to its new ID, and the lost disk is that of the server that the replica is leaving.
 Or a server was once emptied and then rolled back, and restarts just as a peer returns on a disk [that remembers its first one](an-old-disk-condemned-a-sound-one.md).
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** In the first and the last, what showed that the restarted server was sound was only in its memory, so its next process looked like a second bad disk. In the second, the lost disk could safely have taken its old ID, but a server that no longer owns a log made no replica of it.
 
 **Fix.** The log's files say which replicas gave up their votes only so as not to wait. The source of a move makes an empty replica while the group has no majority without it.

@@ -2,6 +2,8 @@
 
 **How it showed.** A host that pushes every 15 s had its clock 3 s back for one sample, and the time until its next was a `gap`. So it was for 27 of 40 healthy jobs that start on the minute and take up to 5 s, within 100 minutes.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A sample that was over 2 s early was taken for an extra one, and its turn for [lost](a-loss-beside-a-late-sample-was-clean.md). But a job that dates its samples when it is done is early whenever it is quick.
 
 **Fix.** In part. The sample must now also be early by over a quarter of its interval. Of such jobs, at intervals from 5 s to 5 minutes, none is named whose time varies by no more than that.

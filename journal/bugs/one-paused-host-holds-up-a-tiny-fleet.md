@@ -2,6 +2,8 @@
 
 **How it showed.** In simulated time, three servers and one of two hosts were paused for an hour. The servers' clocks were then corrected, and that host's was not. The servers refused queries and samples with 503 until its collector was restarted.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Half of the collectors are [behind the jump](a-jump-of-the-servers-alone-was-followed.md). A gateway is too if it was paused, and the only pusher that still sends new samples has kept the old time. Whoever has a write token can pass for eight collectors from each of their addresses.
 
 **Fix.** None. Take instead servers that share a machine or a time source with one collector, and are stepped an hour ahead by mistake, while the other host is right. Every clock and message is the same in both, and in both just one time source is wrong. To follow in both would date the second's scrapes an hour late, page for its pushers, and stop it for an hour once it is corrected. To refuse in both loses nothing, pages `VouchTimeUnknown` with the reason, and ends as soon as either clock is right or the collector is restarted.

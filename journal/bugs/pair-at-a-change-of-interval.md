@@ -2,6 +2,8 @@
 
 **How it showed.** In random runs in which both replicas raised their interval, over a third had one sample more than either had sent. One in twelve had more where the replicas changed minutes apart or one was cut off, and mostly two. Where they lowered it and the followed one died just then, one in twenty lost a scrape or two. Until the followed replica has lowered its interval, the other's extra scrapes are dropped.
 
+**Found by.** The simulation, or another of the project's random tests.
+
 **Cause.** Remote write does not say what the interval is. The first long gap of the followed replica looks like its death, and the other must take over before the producer is overdue. The first sample at a shorter interval looks like a repeat. Two replicas that lose every other scrape look like two that have slowed.
 
 **Fix.** None is possible for the first scrape. When the followed replica is 7.5 s late, one that has died and one that has slowed have sent the same. To wait would make a host absent in every failover, and a sample that answers have used cannot be taken back. To name the time would name every healthy pair at each failover or reload, for what a single Prometheus does too: a reload gives a target a new turn, and so one scrape more or less. What went on after it is fixed, for [live samples](pair-doubled-by-a-longer-interval.md) and for [most backlogs](pair-backlog-doubled-after-a-longer-interval.md). Guessing the longer interval from fewer gaps lost scrapes of pairs whose interval had not changed.

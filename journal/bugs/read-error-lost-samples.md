@@ -2,6 +2,8 @@
 
 **How it showed.** For 12 s, reads of the files of samples failed with `EIO`, on a single server or on all three owners. No byte had changed. Afterwards every query of those samples was refused as "damaged on every replica", for good.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** `EIO` counted as damage. The scrubber met it, and the repair wrote each file anew without what no replica could read.
 
 **Fix.** A span that could not be read is marked so, also in what a replica lends. It is still fetched from another replica, as a bad sector must be. But if none has it, the repair fails and is tried again. Only a wrong checksum, or a file that is missing or short, can make samples lost.

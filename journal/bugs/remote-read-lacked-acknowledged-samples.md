@@ -2,6 +2,8 @@
 
 **How it showed.** On four servers, a fifth of the remote reads straight after an ack lacked the sample. In the first seconds of a partition, so did `series` and label values.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** A lease covers only what is at or before the watermark, and these replies have no watermark.
 
 **Fix.** They wait for a tick that was sent after they began, and ask for one at once.

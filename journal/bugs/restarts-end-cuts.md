@@ -2,6 +2,8 @@
 
 **How it showed.** After all servers had restarted, a query at a cut of a few seconds before was refused as `cut_expired`. So it is once all three replicas of a shard have restarted or moved. No answer is wrong.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** What leads back from a roster to its earlier positions is only in memory. A replica that starts knows the positions since its checkpoint, and a mirror those since its snapshot.
 
 **Fix.** None. Answering from the newest position, up to the cut's watermark, was tried in 400 random fleets, 15 s after the cut. That gave other values in 32, and other producers in 389.

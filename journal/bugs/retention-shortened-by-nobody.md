@@ -2,6 +2,8 @@
 
 **How it showed.** A cluster with `--retention 400d` deleted all but 15 days when it was resumed by a plain `vouch up`, or restored by the documented command. And when the retention was raised on the founders, the servers that had joined went on deleting by the old one.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** Each server deleted by its own flag, whether that was given, a default, or a copy from the day it joined.
 
 **Fix.** The stores tell each other their flags and where those are from. The retention is shortened only once every member has been heard and every founder has been given the flag, and is then the longest that any was given. Otherwise a store keeps the longest that it knows of, from its peers, its checkpoints and the ticks in its log. Those have always had the retention, so this holds for older folders and backups too. A server that joined takes `--retention-bytes` from the others as they run, unless it has its own. The archiver, the rules and `vouch import` go by the store's retention too, and a server that is still starting tells an import of none.

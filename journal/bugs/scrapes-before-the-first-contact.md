@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, in two ways. Its machine is paused for over 10 s, with all clocks standing still, before it has reached the cluster: the scrapes from before the pause are moved later by as much. Or its clock is wrong until the machine reboots, and right from then on, all within the outage: the scrapes of the first boot are sent as they were dated.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** The cluster's first reply says only how far off the collector is now. A pause looks like [a clock that was behind](a-wrong-clock-at-the-start-cost-the-spool.md), and a reboot takes away [the uptime that would check an earlier run](a-misdated-spool-was-sent-by-the-next-run.md).
 
 **Fix.** None is possible, since in each pair of histories the collector has read the same from every clock. Dropping the scrapes in both would lose those of every host that boots with a slow clock during an outage, or that reboots twice in one, and either is far commoner.

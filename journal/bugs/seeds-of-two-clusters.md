@@ -2,6 +2,8 @@
 
 **How it showed.** In a test, a collector was given one server of each of two clusters, and had its batch acknowledged by whichever it asked first. The other cluster lacked those samples. So it was if another cluster got a server's address.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** A collector learned its cluster from any server that answered, and kept its seeds as a last resort.
 
 **Fix.** A collector names its cluster in every request, and in the queries that it passes on. A server of another refuses them. To choose, it asks all its seeds at once, and sends nothing while they are of different clusters. It keeps its choice and the members in `--dir`. It moves only when no server that it knows is of its cluster and most of the members' addresses have one other, which is a cluster founded anew, or when it is started with other `--servers`.

@@ -2,6 +2,8 @@
 
 **How it showed.** In nine runs among about ten thousand new ones, a host was named or a group was withheld though the oracle found nothing missing there. No value was wrong.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** There were seven causes, and two were the ledger's.
 
 | seeds | cause |

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. An answer from an archive has no cut. `vouch_server_up` is not fixed by one, and a graph of `vouch_producer_up` at a cut loses its start as the roster's 15 minutes move on. Remote read has no certificate.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** A cut has a position for each shard. Archives and the servers' heartbeats are in the alerts' log, of which no earlier state is kept, and an import can rewrite an archive's steps.
 
 **Fix.** None was built. A cut for an archive's views alone would look like a promise, and give another answer once a step had been archived or rewritten. Keeping it takes a position in the alerts' log in each cut, and 15 minutes of that state and its files.

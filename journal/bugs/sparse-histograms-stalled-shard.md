@@ -2,6 +2,8 @@
 
 **How it showed.** A push of 2 MB, with 128 gauge histograms for each of four series, stopped all three replicas from applying the log for minutes.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** Prometheus's appender pads every histogram of a chunk to the union of their buckets, and writes the chunk anew for each new layout. That work grew with the cube of the number of histograms.
 
 **Fix.** A chunk ends once its padding and rewriting would pass eight times its histograms' own buckets, and a little for each.

@@ -2,6 +2,8 @@
 
 **How it showed.** For a step whose samples the retention had dropped, `sum(x)` was 1 from summaries and empty from raw samples. Both answers warned of it.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** Each replica drops its own files, at its own times and by its own `--retention-bytes`. So even two exact answers can differ there, and a summary keeps what it was computed from.
 
 **Fix.** Refusing summaries to a query that reads before the horizon was tried. The sources then agree on one replica. But every graph that is longer than the retention, and every rule with such a window, goes to raw samples as a whole,

@@ -2,6 +2,8 @@
 
 **How it showed.** CI failed now and then in `TestQueriesAndRulesOnHealthyShardsOutliveAnotherShardsMajority`, `TestAFolderFromAnotherHistoryIsNeverResumed` and two trials of `TestTheInterface`. The scenario `twins` once found a gap where it saw no scrape missing.
 
+**Found by.** The project's own tests or fault scenarios.
+
 **Cause.** A learned instant query is answered at the last step of its grid, up to 15 s back, and its cut fixes that watermark for either source. Two tests looked there for a newer sample.
 One trial waited for a change on one server and then asked another. `vouch recover` asks to be run again if a server has only just come into touch, and the test did not.
 In `twins`, the new collector's first batch can overtake the old one's last. The gap is real at that cut, but the check went by the samples at the end.

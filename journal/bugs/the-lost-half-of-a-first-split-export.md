@@ -2,6 +2,8 @@
 
 **How it showed.** A sender began to split its exports over two requests, and one request of the first such export was lost. Its series seemed to have ended and come back, and a count over that time was short and clean for good.
 
+**Found by.** The outside review of 0.2.
+
 **Cause.** OTLP does not say whether a request is a whole export. One that lacks a series ends it, as the interface says, until the sender has been seen to split.
 
 **Fix.** Once it has been, within two exports of the series' return, the time for which the series was left out is a gap. Until then no fix is possible: a complete export without the series is the same request, and naming both would name every series that ends.

@@ -2,6 +2,8 @@
 
 **How it showed.** A pushed target failed, recovered and failed again. The request with the recovery was held up. The series, which had another job than their `up`, then seemed to have ended at the second failure, and a sum without them was clean.
 
+**Found by.** The project's own developers or reviewers. Which of them was not recorded.
+
 **Cause.** Where labels do not tell, a marker is matched with the time at which a failure began. A failure lasts through a hole in its `up`, so the two were one, and the second had no beginning.
 
 **Fix.** A zero inside a failure counts as a beginning too, unless the scrape before it is known to have failed.

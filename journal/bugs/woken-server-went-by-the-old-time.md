@@ -2,6 +2,8 @@
 
 **How it showed.** In the scenario `suspend`, a woken server certified an answer that was 10 s old to a query that allowed 8. After a longer pause, a query without `time` would have been answered for the moment of the pause, and timely pushes refused for good as too far ahead.
 
+**Found by.** The project's own tests or fault scenarios.
+
 **Cause.** The query was dated before it waited for its lease, by a clock that had stood still. And that wait did not ensure that the server had heard the time again.
 
 **Fix.** While its wall clock has gained and most servers have not been asked since, a server counts as not knowing the time. A query during which the cluster's time has jumped is dated and answered again.
