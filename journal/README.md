@@ -119,7 +119,9 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [small-print](small-print.md): the limits of 0.2 that took back a promise, and what became of each
 - [changed-checks](changed-checks.md): a second reading of the checks that changed in 0.3.0, and which of them are weaker than they should be
 - [changed-checks-2](changed-checks-2.md): the same for the checks that were changed after that reading
-- [changed-checks-3](changed-checks-3.md): and for those of the last fixes
+- [changed-checks-3](changed-checks-3.md): and for those of the third batch of fixes
+- [changed-checks-4](changed-checks-4.md): and for those of the fixes for what testers found, of which two had been weakened
+- [testers](testers.md): what three rounds of testers found on real processes, and the leads that nobody followed
 - [suspicions](suspicions.md): what became of the things about answers that were only suspected
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
 - [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents

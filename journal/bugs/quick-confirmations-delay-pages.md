@@ -5,8 +5,8 @@ Before [such rules were confirmed in a long queue](alerts-that-cannot-be-confirm
 
 **Found by.** A tester of that fix.
 
-**Cause.** Rules that need raw samples wait in one queue, and `up == 0` is among them while a target is silent. A rule whose samples are quickly read is now read twice, however long that queue is.
+**Cause.** Rules that need raw samples wait in one queue, and `up == 0` was among them while a target is silent. A rule whose samples are quickly read is now read twice, however long that queue is.
 
-**Fix.** None. Leaving the check out after 30 s was built first, and gave the false alerts, which are worse than late pages. A queue of its own for the checks was weighed and not built: it would share the same cores, and the true pages of those rules would wait as long.
+**Fix.** Rules on `up` alone now have [a queue of their own](a-dead-hosts-page-waited-for-all-rules.md), and the dead host paged after 39 and 47 s. The others still wait. Leaving the check out after 30 s was built first, and gave the false alerts, which are worse than late pages. A queue of its own for the checks was weighed and not built: it would share the same cores, and the true pages of those rules would wait as long.
 
 **Test.** `TestALongQueueOfQuickConfirmationsHoldsNoPageUp` in `internal/ruler`, which is expected to fail. It has the demand that `TestALongQueueOfConfirmationsHoldsNoPageUp` made before that fix.

@@ -1,0 +1,32 @@
+# What testers found when they tried to break the system
+
+Testers who had written none of the code attacked `d9d41882` on real processes, with checkers of their own. Each fix was then given to a new tester, and so was each fix for what that one found.
+**The first testers found 28 bugs, and the later ones 31 more, of which about half had come with a fix. No round of testers found nothing.**
+The stored samples held: those who compared answers with Prometheus's engine or a model found no difference through kills, lost disks, moves, deletions and restores. The bugs are where two senders of one series meet, where a rule is decided while hosts are missing, and in what an operator does twice.
+
+| part | finds | the worst |
+| --- | --- | --- |
+| the core | 7 | A dark depot paged rules on a share of a total, and a ratio of recorded names never paged. |
+| clients and connectors | 9 | [Moving a target faked counter resets](bugs/two-senders-faked-a-counter-reset.md), and a clean rate was thousands of times too high. |
+| the operator's tools | 4 | [An unrelated import erased archives](bugs/an-unrelated-import-erased-an-archive.md). |
+| [every promise](promise-check-6.md) | 4 | Rival recoveries dropped acknowledged samples. |
+| the fixes just before | 4 | A failing target was clean after its collector had lost its folder. |
+| the fixes for those, by five testers | 18 | Signing off hid targets that had moved, and a failing short job never paged. |
+| the fixes for those, by three testers | 13 | [A target that goes during a move stayed in clean sums](bugs/a-target-that-goes-during-a-move.md). |
+
+Each has its entry in [the bugs](bugs), which says who found it. The machine's load was mostly 30 to 60 and at times over 150, and it was suspended once for two minutes. Runs across that were not counted.
+
+## Seen once, and not followed up
+
+- A deletion over TLS whose client sent only `close_notify` got a 503 and was carried out, in 2 of 16 tries.
+- With a partition, an emptied disk and a dead server, rival recoveries can stall. `vouch recover` then waits for a server that is running.
+- After a recovery whose survivor had restarted before it heard of it, two shards needed a second one.
+- A look-up of `{__name__=~"keep|ALERTS"}` lacked `ALERTS`, with no warning.
+- A target with `track_timestamps_staleness` that failed just as it moved was clean for a moment. So were two plain ones that moved to a longer interval.
+- A recording rule that has `end()` in a subquery and also reads itself fails as an instant query, where 0.2 answered.
+- A pod whose first sample arrives after a later pod's can go unpaired for a second, in which a rule sees both it and the one that it replaces.
+- `/-/reload` does not check whether its client has given up.
+
+## Not tried
+
+Discovery by Consul, DNS, HTTP or Kubernetes, remote read and remote write 2.0 from real clients, alerts on native histograms, full disks, and any fleet of real size.
