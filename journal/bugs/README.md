@@ -63,7 +63,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
 - [Two senders of one counter can still fake a reset, if the shard cannot tell that there are two](senders-that-cannot-be-told-apart.md)
 - [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
-- [A target that goes while a Prometheus and a collector both scrape it can stay in clean answers](a-target-that-goes-during-a-move.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
@@ -187,6 +186,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A collector that was stopped just after an outage left its spool unsent](a-stopping-collector-waited-out-its-retry.md)
 - [A recovery came to nothing if its survivor restarted before it heard](a-survivor-that-restarted-missed-its-recovery.md)
 - [A target whose timestamps had caught up was withheld for a time that it had samples for](a-target-that-caught-up-was-withheld.md)
+- [A target that went while a Prometheus and a collector both scraped it stayed in clean answers](a-target-that-goes-during-a-move.md)
 - [A target that dates its own samples was named while healthy, and clean while failing](a-target-with-its-own-timestamps-was-misjudged.md)
 - [A template's loops could hold up its rule for ever](a-template-could-run-for-ever.md)
 - [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)

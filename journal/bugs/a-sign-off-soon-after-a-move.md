@@ -6,6 +6,6 @@
 
 **Cause.** For five minutes after its last sample the pusher passes for a successor, so the series are left to it. They end only if the producer carries on without them, or is retired.
 
-**Fix.** None has been built. A shorter wait was considered, but the shard does not know the pusher's interval while the two take turns. The markers would then hide a slower pusher's samples from clean answers, which is worse than a false name.
+**Fix.** Passing over a pusher that [has marked the series stale](a-target-that-goes-during-a-move.md) was tried, and the hosts stayed absent, probably because a Prometheus writes no markers for a job that is removed whole. A shorter wait was considered, but the shard does not know the pusher's interval while the two take turns. The markers would then hide a slower pusher's samples from clean answers, which is worse than a false name.
 
 **Test.** `TestSigningOffSoonAfterAMoveFromAPrometheusNamesNobody`, which is expected to fail.

@@ -717,38 +717,92 @@ func TestSigningOffSoonAfterAMoveFromAPrometheusNamesNobody(t *testing.T) {
 	})
 }
 
+// pushEvery5s is a Prometheus that has the target h. Each of its turns is a value, or a stale marker for an x.
+func (s *site) pushEvery5s(turns string) {
+	for i, turn := range turns {
+		b, v := batch.Batch{Producer: "h", Kind: batch.Push}, 1.0
+		if turn == 'x' {
+			v = math.Float64frombits(value.StaleNaN)
+		}
+		for _, name := range []string{"up", "x", "scrape_samples_post_metric_relabeling"} {
+			b.Samples.Add(named(name), []promql.FPoint{{T: ago(0), F: v}}, nil)
+		}
+		if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
+			s.Error(err)
+		}
+		time.Sleep(5*time.Second + time.Duration(i%3)*7*time.Millisecond)
+	}
+}
+
+func (s *site) expectEnded(name string) {
+	s.Helper()
+	if saved := s.cluster.Saved()[named(name).String()].Floats; !value.IsStaleNaN(saved[len(saved)-1].F) {
+		s.Errorf("the last value of %s has no marker", name)
+	}
+	s.expectNamed("h", "")
+}
+
 // It depends on how the two scrapers' turns and the collector's batches fall, so the pusher's turn takes each place in the interval.
 func TestATargetThatGoesWhileAPrometheusAndACollectorHaveItIsNotCounted(t *testing.T) {
+	for _, turns := range []string{"111111111x", "1111111111x", "11111111111x"} { // Either may let it go first.
+		for offset := 13 * time.Millisecond; offset < 5*time.Second; offset += 250 * time.Millisecond {
+			t.Run(fmt.Sprint(turns, offset), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					var wg sync.WaitGroup
+					wg.Go(func() {
+						time.Sleep(offset)
+						s.pushEvery5s(turns)
+					})
+					time.Sleep(20 * time.Second)
+					s.discover("5s", "/").run(6, "x")
+					s.list()
+					wg.Wait()
+					time.Sleep(time.Minute)
+					s.expectEnded("x")
+				})
+			})
+		}
+	}
+}
+
+func TestATargetMovesToAPrometheusThatOnceHadLetItGo(t *testing.T) {
+	withSite(t, func(s *site) {
+		var wg sync.WaitGroup
+		wg.Go(func() {
+			time.Sleep(4 * time.Second)
+			s.pushEvery5s("111111x111111111")
+		})
+		time.Sleep(20 * time.Second)
+		s.discover("5s", "/").run(8, "x")
+		s.list()
+		wg.Wait()
+		s.expectMarkers("x", 0)
+	})
+}
+
+func TestAHostIsNotFailingOnceTwoCollectorsHaveLetItsTargetGo(t *testing.T) {
 	var symptom error
-	for offset := 13 * time.Millisecond; offset < 5*time.Second; offset += 250 * time.Millisecond {
+	for _, scrapes := range []int{0, 4} { // It may have recovered by then.
 		withSite(t, func(s *site) {
 			var wg sync.WaitGroup
-			wg.Go(func() {
-				time.Sleep(offset)
-				for i := range 11 {
-					b, v := batch.Batch{Producer: "h", Kind: batch.Push}, 1.0
-					if i == 10 {
-						v = math.Float64frombits(value.StaleNaN)
-					}
-					for _, name := range []string{"up", "x"} {
-						b.Samples.Add(named(name), []promql.FPoint{{T: ago(0), F: v}}, nil)
-					}
-					if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
-						s.Error(err)
-					}
-					time.Sleep(5*time.Second + time.Duration(i%3)*7*time.Millisecond)
-				}
-			})
-			time.Sleep(20 * time.Second)
-			s.discover("5s", "/").run(6, "x")
-			s.list()
-			wg.Wait()
-			time.Sleep(time.Minute)
-			saved := s.cluster.Saved()[named("x").String()].Floats
-			if !value.IsStaleNaN(saved[len(saved)-1].F) && !s.cluster.NamedAt("h", ago(5*time.Second)) {
-				symptom = errors.New("its last value has no marker, and nobody is named")
+			for n, each := range []*site{s, newSite(s.T, s.cluster)} {
+				wg.Go(func() {
+					time.Sleep(time.Duration(n) * time.Second)
+					l := each.discover("5s", "/")
+					l.run(5, "x@pod")
+					l.fail(7)
+					l.run(scrapes, "x@pod")
+					each.list()
+				})
 			}
+			wg.Wait()
+			time.Sleep(90 * time.Second)
+			if s.cluster.NamedAt("pod", ago(5*time.Second)) {
+				symptom = errors.New("it is still named")
+			}
+			time.Sleep(5 * time.Minute)
+			s.expectNamed("pod", "")
 		})
 	}
-	testkit.KnownIssue(t, "a-target-that-goes-during-a-move", symptom)
+	testkit.KnownIssue(t, "a-failing-target-that-is-moved-in-haste", symptom)
 }

@@ -48,7 +48,7 @@ func (r *Roster) noteReturn(in *Intake, sample *Sample) {
 	s := &in.Producer.series[sample.Series]
 	if s.status != failing || r.targetsOf(in).began[s.last] == (recoveries{}) {
 		interval := s.scrapeInterval()
-		if s.covered && s.has(stale) && s.replica == in.batch.HAReplica && sample.T-s.last <= interval*3/2 {
+		if s.said(covered) && s.has(stale) && s.replica == in.batch.HAReplica && sample.T-s.last <= interval*3/2 {
 			interval = 0 // However short the time, the other replica may have had the series in it; see noteOutlived.
 		}
 		in.Producer.noteAway(sample.Series, s.last, sample.T, interval)

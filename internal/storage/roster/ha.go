@@ -80,11 +80,11 @@ func (r *Roster) elect(in *Intake) {
 		}
 		if state.last != batch.Never && state.replica != replica {
 			p.held = append(p.held, heldSample{s, replica})
-			if state.covered && !s.isMarker() {
+			if state.said(covered) && !s.isMarker() {
 				r.noteOutlived(state, s, away[s.Series])
 			}
 			if r.mended() && (s.isMarker() || !state.has(stale) || s.T <= state.last) { // A value after the marker may be a new life.
-				state.covered = !s.isMarker()
+				state.say(covered, !s.isMarker())
 			}
 			if state.has(isUp) && s.isZero() {
 				in.standby = append(in.standby, s)
@@ -135,10 +135,10 @@ func (r *Roster) elect(in *Intake) {
 // noteTakeover comes before a sample from another replica extends its series. If the last one had ended the series while
 // this one had it all along, it was that replica's loss, and its marker hides the series until this sample.
 func (r *Roster) noteTakeover(s *series, sample *Sample) {
-	if s.has(stale) && s.covered && !sample.isMarker() && sample.T <= s.last+max(2*s.usual(firstInterval), lookback) {
+	if s.has(stale) && s.said(covered) && !sample.isMarker() && sample.T <= s.last+max(2*s.usual(firstInterval), lookback) {
 		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.last - 1, To: sample.T - 1}}, sample.Series)
 	}
-	s.covered = !s.has(stale)
+	s.say(covered, !s.has(stale))
 }
 
 // noteOutlived is the same for a value that comes only once its series is back. If its replica's last was a value too, and a

@@ -26,7 +26,7 @@ func (r *Roster) encodeHA(e *encoding.Encbuf) {
 		for _, s := range p.series {
 			e.PutUvarint32(uint32(s.replica))
 			if r.mended() {
-				e.PutByte(bit(s.covered))
+				e.PutByte(bit(s.said(covered)))
 			}
 		}
 		e.PutUvarint(len(p.missed))
@@ -63,7 +63,7 @@ func (r *Roster) decodeHA(d *codec.Decoder) error {
 		}
 		for i := range p.series {
 			p.series[i].replica = batch.HAReplica(d.Uvarint32())
-			p.series[i].covered = r.mended() && d.Byte() != 0
+			p.series[i].say(covered, r.mended() && d.Byte() != 0)
 		}
 		p.missed = map[int32]missedScrapes{}
 		for range d.Count() {

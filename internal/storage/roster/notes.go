@@ -33,6 +33,7 @@ func (r *Roster) readNotes(in *Intake) {
 	}
 	slices.SortStableFunc(in.notes, compareNotes)
 	r.readSignOff(in)
+	r.noteRemovals(in)
 	r.dropRemovals(in)
 	r.markForgotten(in)
 }
@@ -49,6 +50,34 @@ func (in *Intake) noteOn(s *Sample, kind batch.NoteKind) (batch.Note, bool) {
 	return in.notes[i], true
 }
 
+// noteRemovals remembers which series a collector has let go. Its markers may be dropped in favour of a pusher, and if that
+// one's were then dropped in favour of the collector, nothing would take the last value out of answers.
+func (r *Roster) noteRemovals(in *Intake) {
+	alone := sync.OnceValue(func() bool {
+		successor, _ := r.successorOf(in.Producer, in.number)
+		return successor == 0
+	})
+	for i := range in.Samples {
+		sample, s := &in.Samples[i], &in.Producer.series[in.Samples[i].Series]
+		if !sample.isMarker() {
+			s.say(collectorGone, false)
+		} else if _, removed := in.noteOn(sample, batch.Removed); removed {
+			s.say(collectorGone, alone())
+			// It is dated before it is sent, and the pusher may have scraped once more in between. It must come after that value.
+			final := i+1 == len(in.Samples) || in.Samples[i+1].Series != sample.Series
+			if final && alone() && s.said(pusherGone) && in.meetsPush(s) && !s.has(stale) && sample.T <= s.last {
+				sample.T = s.last + 1
+				in.Producer.foreign = max(in.Producer.foreign, sample.T)
+			}
+		}
+	}
+}
+
+// endsBoth reports whether a marker is the end of a series, because its other sender has let it go already.
+func (s *series) endsBoth(marker int64, other lastWords) bool {
+	return s.said(other) && marker > s.last
+}
+
 // dropRemovals drops the stale markers of a target that has only moved. They would hide the samples of whoever scrapes it now.
 // A slower collector may not have had its turn since the old one's last. So a healthy series is left to that as at a sign-off,
 // unless it has been left to this one already: then both have let it go.
@@ -63,6 +92,9 @@ func (r *Roster) dropRemovals(in *Intake) {
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		n, removed := in.noteOn(&marker, batch.Removed)
 		s := &p.series[marker.Series]
+		if successor == 0 && s.endsBoth(marker.T, pusherGone) {
+			return false
+		}
 		recent := s.last > marker.T-max(int64(n.Interval), s.interval())-p.times.Overdue.Milliseconds()
 		moved := removed && marker.isMarker() && (s.stream != in.number || s.pushes > 0) && recent
 		if removed && marker.isMarker() && s.last > marker.T-lookback && s.status < failing && !s.has(stale|stamped) {
@@ -100,6 +132,10 @@ func (r *Roster) dropStrayMarkers(in *Intake) {
 	})
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		s := &p.series[marker.Series]
+		s.say(pusherGone, marker.isMarker())
+		if s.endsBoth(marker.T, collectorGone) {
+			return false
+		}
 		if marker.isMarker() && marker.T > s.last && s.status < failing && !s.has(stale|stamped) && p.isPushedAt(marker.T) {
 			// After a push, the schedule that the series shows is the pusher's own.
 			if c := p.collectorOf(s); c != nil && s.pushes > 0 && !r.silent(p, c) || s.stream == 0 && s.first <= p.pushedUntil && outrun() {

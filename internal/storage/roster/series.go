@@ -46,7 +46,25 @@ type series struct {
 	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
 
 	standbyDown uint8 // of an up: the tag of the last replica that sent a 0 without being followed, until that sends a 1
-	covered     bool  // the last that a replica sent without being followed was a value, and no stale marker
+	words       lastWords
+}
+
+// lastWords says how each of a series' senders left off, which its saved samples need not show.
+type lastWords uint8
+
+const (
+	covered       lastWords = 1 << iota // the last that a replica sent without being followed was a value, and no stale marker
+	pusherGone                          // the last that was pushed, beside a collector, was a stale marker
+	collectorGone                       // its only collector has removed its target, and none has had a value of it since
+)
+
+func (s *series) said(words lastWords) bool { return s.words&words != 0 }
+
+func (s *series) say(words lastWords, so bool) {
+	s.words &^= words
+	if so {
+		s.words |= words
+	}
 }
 
 // centis is a short time in hundredths of a second.
