@@ -8,6 +8,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A failing target is clean if it leaves its collector before the next has reported it](a-failing-target-that-is-moved-in-haste.md)
+- [A target that moves from a Prometheus to a slower collector that cannot reach it is a clean zero](a-failing-target-that-leaves-a-prometheus.md)
 - [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
@@ -34,6 +35,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A slow first reply leaves the scrapes of a collector with a wrong clock some seconds off](a-slow-first-reply-misdates-scrapes.md)
 - [A stand-in's last post can reach Alertmanager after a newer one](a-stand-ins-last-post-comes-late.md)
 - [A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals](a-stray-sample-halves-a-first-gap.md)
+- [A target that goes while a pair of Prometheus servers and a collector all scrape it can stay in clean answers](a-target-that-goes-from-a-pair-and-a-collector.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [`absent({team="x"})` pages though a recording rule has that label](absent-with-no-name-paged-falsely.md)
 - [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)

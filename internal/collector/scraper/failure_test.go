@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -763,6 +764,23 @@ func TestATargetThatGoesWhileAPrometheusAndACollectorHaveItIsNotCounted(t *testi
 			})
 		}
 	}
+}
+
+func TestATargetIsFailingIfItMovesFromAPrometheusToASlowerCollectorThatCannotReachIt(t *testing.T) {
+	var symptom error
+	for turns := 12; turns < 18; turns++ { // It depends on who has scraped last.
+		withSite(t, func(s *site) {
+			var wg sync.WaitGroup
+			wg.Go(func() { s.pushEvery5s(strings.Repeat("1", turns) + "x") })
+			time.Sleep(22 * time.Second)
+			s.discover("15s", "/").fail(8)
+			wg.Wait()
+			if !s.cluster.NamedAt("h", ago(20*time.Second)) {
+				symptom = errors.New("it is not named, though its up is 0")
+			}
+		})
+	}
+	testkit.KnownIssue(t, "a-failing-target-that-leaves-a-prometheus", symptom)
 }
 
 func TestATargetMovesToAPrometheusThatOnceHadLetItGo(t *testing.T) {
