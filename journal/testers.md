@@ -1,7 +1,7 @@
 # What testers found when they tried to break the system
 
 Testers who had written none of the code attacked `d9d41882` on real processes, with checkers of their own. Each fix was then given to a new tester, and so was each fix for what that one found.
-**The first testers found 28 bugs, and the later ones 31 more, of which about half had come with a fix. No round of testers found nothing.**
+**The first testers found 28 bugs, and the later ones 33 more, of which about half had come with a fix. No round of testers found nothing.**
 The stored samples held: those who compared answers with Prometheus's engine or a model found no difference through kills, lost disks, moves, deletions and restores. The bugs are where two senders of one series meet, where a rule is decided while hosts are missing, and in what an operator does twice.
 
 | part | finds | the worst |
@@ -13,6 +13,7 @@ The stored samples held: those who compared answers with Prometheus's engine or 
 | the fixes just before | 4 | A failing target was clean after its collector had lost its folder. |
 | the fixes for those, by five testers | 18 | Signing off hid targets that had moved, and a failing short job never paged. |
 | the fixes for those, by three testers | 13 | [A target that goes during a move stayed in clean sums](bugs/a-target-that-goes-during-a-move.md). |
+| the last fixes, by one tester | 2 | [A failing target that leaves a Prometheus is a clean zero](bugs/a-failing-target-that-leaves-a-prometheus.md). Neither had come with a fix. |
 
 Each has its entry in [the bugs](bugs), which says who found it. The machine's load was mostly 30 to 60 and at times over 150, and it was suspended once for two minutes. Runs across that were not counted.
 
@@ -25,6 +26,8 @@ Each has its entry in [the bugs](bugs), which says who found it. The machine's l
 - A target with `track_timestamps_staleness` that failed just as it moved was clean for a moment. So were two plain ones that moved to a longer interval.
 - A recording rule that has `end()` in a subquery and also reads itself fails as an instant query, where 0.2 answered.
 - A pod whose first sample arrives after a later pod's can go unpaired for a second, in which a rule sees both it and the one that it replaces.
+- Under a load of 200, `honor_labels` targets that failed during a move or a sign-off beside a Prometheus were clean zeros, some at equal intervals.
+- An import of a block whose `maxTime` is damaged brings back samples that had been deleted and cleaned away. It lost samples before.
 - `/-/reload` does not check whether its client has given up.
 
 ## Not tried
