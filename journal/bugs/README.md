@@ -63,7 +63,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Thousands of rules that are confirmed from raw samples make each other's pages late](quick-confirmations-delay-pages.md)
 - [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
-- [Two sides that have recovered and removed each other both go on](rivals-that-removed-each-other.md)
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
 - [Two senders of one counter can still fake a reset, if the shard cannot tell that there are two](senders-that-cannot-be-told-apart.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
@@ -421,6 +420,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A server that started without a majority told nobody](restarted-survivor-silent.md)
 - [A forgotten flag, a restore or a server that had joined earlier shortened the retention](retention-shortened-by-nobody.md)
 - [Of two sides that had each recovered, one was dropped with the samples that it had acknowledged](rival-recoveries-dropped-acknowledged-samples.md)
+- [Two sides that had recovered and removed each other both went on](rivals-that-removed-each-other.md)
 - [A rolled-back volume, an emptied disk and a lagging third server forked the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)

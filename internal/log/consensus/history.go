@@ -38,6 +38,8 @@ type step struct {
 	// These are for repeatRecovery, and no part of the history's name.
 	At      int64    `json:",omitempty"` // Unix ms.
 	Without []string `json:",omitempty"` // The members that were not waited for.
+	// Absent are the members that were out of touch, whose addresses a placement forgets once they are removed. It is no part of the name either.
+	Absent []placement.Member `json:",omitempty"`
 }
 
 // A fork starts a stream's group anew, from one replica.
@@ -144,9 +146,17 @@ func (n *Node) MayPrecede(h History) bool {
 	return !known && (n.alone() || 2*len(n.Health().Up) <= len(c.Placement.Members))
 }
 
-// Rival names a peer that leads a stream in another recovery of the same history, while this member's has taken entries too.
+// Rival names a peer or an outsider that is at work in another history of this cluster.
 // Each side then lacks what the other acknowledges, and neither gives way.
 func (n *Node) Rival() string {
+	if n.ticks < n.outsiderUntil {
+		return n.outsider
+	}
+	return n.rivalPeer()
+}
+
+// rivalPeer names a peer that leads a stream in another recovery of the same history, while this member's has taken entries too.
+func (n *Node) rivalPeer() string {
 	own := &n.clusterMetadata
 	for _, p := range n.peers {
 		theirs := p.clusterMetadata

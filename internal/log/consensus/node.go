@@ -116,6 +116,9 @@ type Node struct {
 
 	checkpoints []Checkpoint // By stream.
 
+	outsider      string // The last that has shown itself a rival.
+	outsiderUntil int    // The tick at which that is no longer believed.
+
 	reportDue, resendDue bool
 	clusterMetadataDue   bool // Somebody may lack it.
 	scratch              []byte

@@ -508,33 +508,6 @@ func TestTwoRecoveriesThatBothWentOnKnowOfEachOther(t *testing.T) {
 	})
 }
 
-func TestTwoRecoveriesThatHaveRemovedEachOtherKnowOfEachOther(t *testing.T) {
-	eachSeed(t, 6, func(w *world, m []*member) {
-		sides := [][]*member{m[:3], m[3:]}
-		w.Blocked = func(from, to *member) bool { return slices.Contains(sides[0], from) != slices.Contains(sides[0], to) }
-		w.idle(3 * second)
-		for i, side := range sides {
-			others := sides[1-i]
-			w.recover(side[0], others[0].String(), others[1].String(), others[2].String())
-			for _, other := range others {
-				w.leave(side[0], other)
-			}
-		}
-		w.progress(m...)
-		w.await("each side has removed the other", func() bool {
-			return !slices.ContainsFunc(m, func(each *member) bool { return len(each.Node.Placement().Removed) < 3 })
-		})
-		// The network heals, but a log neither calls a member that it has removed nor listens to one.
-		w.Blocked = func(from, to *member) bool { return to.Node.Placement().HasRemoved(from.String()) }
-		w.run(10 * second)
-		var symptom error
-		if m[0].Node.Rival() == "" || m[3].Node.Rival() == "" {
-			symptom = errors.New("a side takes itself for the whole cluster")
-		}
-		testkit.KnownIssue(t, "rivals-that-removed-each-other", symptom)
-	})
-}
-
 // Each side's new groups are too thin to take anything, but the group that it has kept goes on.
 func TestTwoRecoveriesThatEachKeptAStreamKnowOfEachOther(t *testing.T) {
 	for name, sides := range map[string]string{"with all its owners": "000111", "with most of them": "001110"} {

@@ -4,6 +4,8 @@
 // connects to its port says who they are, and can then only listen. So even on a cluster without TLS, neither a web
 // page nor a stranger can put a word in.
 //
+// One who gives no name takes nobody's place, and gets a single frame: see Ask.
+//
 // Frames may be lost. All that wait for one peer leave in one write, the urgent ones first.
 package mesh
 
@@ -32,6 +34,7 @@ const (
 	MaxFrame = 32 << 20
 
 	dialTimeout = time.Second
+	askTimeout  = 5 * time.Second
 	redialAfter = 100 * time.Millisecond
 	// silence ends a connection. A member that is alive sends something several times a second.
 	silence = 2 * time.Second
@@ -48,6 +51,7 @@ type Config struct {
 	Receive   func(from string, frame []byte) // It may keep the frame.
 	Lost      func(peer string)               // The connection from a peer has ended, or could not be made.
 	Listening func(name, addr string)         // Somebody has begun to listen, and says that this is who they are.
+	Asked     func() []byte                   // Gives the answer to an Ask.
 }
 
 // A hello follows the greeting, on one line.
@@ -118,13 +122,28 @@ func (m *Mesh) SetPeers(addrs map[string]string) {
 
 func (m *Mesh) follow(ctx context.Context, name string, p *peer) {
 	for warned := false; ctx.Err() == nil; pause.Until(ctx, p.awake, redialAfter) {
-		err := m.receive(ctx, name, p.addr)
+		err := m.receive(ctx, hello{m.cfg.Name, m.cfg.Addr, name}, p.addr, m.cfg.Receive)
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 		if untrusted && !warned {
 			m.cfg.Logger.Warn("cannot talk to another server on the log's port; check that it runs, and that its port 200 above the HTTP port is open", "peer", name, "err", err)
 		}
 		warned = untrusted
 		m.cfg.Lost(name)
+	}
+}
+
+// Ask calls once at an address, and passes on the answer if a member of that name gives one. Whoever has the address may
+// be of another cluster, in which a listener under this member's name would cut off its namesake. So it gives no name.
+// A version that does not know this call hangs up.
+func (m *Mesh) Ask(name, addr string, answered func(from string, frame []byte)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.life.Err() == nil {
+		m.workers.Go(func() {
+			ctx, cancel := context.WithTimeout(m.life, askTimeout)
+			defer cancel()
+			_ = m.receive(ctx, hello{To: name}, addr, answered) // It ends with an error even after an answer.
+		})
 	}
 }
 
@@ -137,14 +156,14 @@ func (m *Mesh) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return (&tls.Dialer{NetDialer: dialer, Config: m.cfg.TLS}).DialContext(ctx, "tcp", addr)
 }
 
-func (m *Mesh) receive(ctx context.Context, name, addr string) error {
+func (m *Mesh) receive(ctx context.Context, h hello, addr string, take func(from string, frame []byte)) error {
 	conn, err := m.dial(ctx, addr)
 	if err != nil {
 		return err
 	}
 	defer abort(conn)
 	defer context.AfterFunc(ctx, func() { abort(conn) })()
-	line, _ := json.Marshal(hello{m.cfg.Name, m.cfg.Addr, name}) // Strings cannot fail.
+	line, _ := json.Marshal(h) // Strings cannot fail.
 	if _, err := fmt.Fprintf(conn, "%s%s\n", greeting, line); err != nil {
 		return err
 	}
@@ -165,7 +184,7 @@ func (m *Mesh) receive(ctx context.Context, name, addr string) error {
 		if _, err := io.ReadFull(r, frame); err != nil {
 			return err
 		}
-		m.cfg.Receive(name, frame)
+		take(h.To, frame)
 	}
 }
 

@@ -98,6 +98,10 @@ func (m *Mesh) serve(conn net.Conn) {
 	}
 	l := &listener{conn: conn, wake: make(chan struct{}, 1), urgent: []byte(greeting)}
 	if !m.admit(h, l) {
+		if h == (hello{To: m.cfg.Name}) {
+			l.queue(false, func(dst []byte) []byte { return append(dst, m.cfg.Asked()...) })
+			_, _ = conn.Write(l.urgent) // It will ask again.
+		}
 		return
 	}
 	m.cfg.Listening(h.From, h.Addr)

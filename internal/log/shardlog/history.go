@@ -43,10 +43,27 @@ func (l *Log) MayPrecede(h History) bool {
 	return l.node.MayPrecede(h)
 }
 
-// Rival names a member that is at work in another recovery of the same history, if there is one. Neither side has all that is acknowledged.
+// Rival names a member, or a former one, that is at work in another history of this cluster, if there is one. Neither side has all that is acknowledged.
 func (l *Log) Rival() string {
 	rival, _ := l.rival.Load().(string)
 	return rival
+}
+
+// askOutsiders looks for a rival among removed members, to whom this one does not listen.
+func (l *Log) askOutsiders() {
+	if l.mesh == nil {
+		return
+	}
+	for _, m := range l.node.OutsidersToAsk() {
+		l.mesh.Ask(m.Name, l.cfg.addrOf(m), func(name string, standing []byte) {
+			l.do(func() { l.node.HearOutsider(name, standing) })
+		})
+	}
+}
+
+func (l *Log) standing() (standing []byte) {
+	l.do(func() { standing = l.node.Standing() })
+	return standing
 }
 
 // Breaks returns the positions of a stream after which a restore or a recovery may have lost entries, oldest first.

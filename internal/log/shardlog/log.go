@@ -145,7 +145,7 @@ func (l *Log) start() error {
 	if err == nil && !cfg.alone() {
 		l.mesh, err = mesh.Listen(mesh.Config{
 			Name: cfg.Name, Addr: cfg.self().Addr, Listen: cfg.Listen, TLS: cfg.TLS, Logger: cfg.Logger,
-			Receive: l.receive, Lost: l.lost, Listening: l.greet,
+			Receive: l.receive, Lost: l.lost, Listening: l.greet, Asked: l.standing,
 		})
 	}
 	if err != nil {
@@ -222,6 +222,7 @@ func (l *Log) tick() {
 				l.node.Tick(l.now())
 				l.rival.Store(l.node.Rival())
 				l.callBack()
+				l.askOutsiders()
 			})
 		case <-l.life.Done():
 			return

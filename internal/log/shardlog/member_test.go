@@ -84,6 +84,7 @@ type Request struct {
 	Stream        string
 	Data          []byte
 	Member        Member
+	Without       []string
 	From, Through uint64
 	Timeout       time.Duration
 }
@@ -136,9 +137,14 @@ func (r *Remote) Votes(_ Request, votes *bool) error {
 	return nil
 }
 
-func (r *Remote) Recover(_ Request, _ *bool) error {
-	_, err := r.log.Recover(nil)
+func (r *Remote) Recover(req Request, _ *bool) error {
+	_, err := r.log.Recover(req.Without)
 	return err
+}
+
+func (r *Remote) Rival(_ Request, rival *string) error {
+	*rival = r.log.Rival()
+	return nil
 }
 
 func (r *Remote) Join(req Request, joined *placement.Map) (err error) {

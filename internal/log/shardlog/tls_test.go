@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -63,6 +64,26 @@ func TestMembersGossipOverTLSAndStrangersStayOut(t *testing.T) {
 	if err := greet(addr, stranger); err == nil {
 		t.Errorf("%s answers a stranger", addr)
 	}
+}
+
+func TestAnAskIsAnsweredOverTLSByTheMemberOfThatNameAlone(t *testing.T) {
+	t.Parallel()
+	configs, member := testConfigs(t, 3, "s"), selfSigned(t)
+	for i := range configs {
+		configs[i].TLS = member
+	}
+	logs := openAll(t, configs)
+	var answered atomic.Bool
+	eventually(t, "b answers", func() bool {
+		addr := configs[1].self().Addr
+		logs[0].mesh.Ask("c", addr, func(string, []byte) { t.Error("b answers for c") })
+		logs[0].mesh.Ask("b", addr, func(_ string, standing []byte) {
+			if len(standing) > 0 {
+				answered.Store(true)
+			}
+		})
+		return answered.Load()
+	})
 }
 
 // greet fails unless the port says something to one who would listen.
