@@ -28,7 +28,7 @@ Unless the table says otherwise, there were three founders and three minutes of 
 ### New in Vouch
 
 1. **A collector that had started alone, with its clock an hour ahead, corrected its scrapes by 5.1 s too little** (P113, in a script that allows 3 s). Its first correction goes only as far as the reply's round trip proves, and a later one of under 10 s moves no scrape.
-   The round trip was not recorded, but one of 5.1 s gives the same correction in simulated time. Seven other wrong clocks held. This is now [a known issue](bugs/a-slow-first-reply-misdates-scrapes.md).
+   The round trip was not recorded, but one of 5.1 s gives the same correction in simulated time. Seven other wrong clocks held. This has [since been fixed](bugs/a-slow-first-reply-misdates-scrapes.md).
 
 ### Known issues
 

@@ -68,6 +68,8 @@ type Clock struct {
 	startedOff     time.Duration    // see StartedOff
 	claims         map[uint32]claim // by Teller.ID, since the last reply that was believed
 	unconfirmed    bool             // the last reply was one of those, and nothing has confirmed it
+	slowTries      int              // see tooSlow
+	slowAt         time.Duration    // the monotonic time at which the last of those was answered
 	// Until these monotonic times, a push has lately been dated at our estimate, or well ahead of it.
 	timelyUntil, earlyUntil time.Duration
 }

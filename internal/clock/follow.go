@@ -42,6 +42,9 @@ func (c *Clock) FollowTeller(by Teller, serverTime int64, roundTrip time.Duratio
 	}
 	// One that has been right may go forward on any server's word, since none is ever ahead.
 	c.unconfirmed = (jump < -slack || jump > slack && first) && !c.confirms(by, earliest+roundTrip, monotonic)
+	if first && c.tooSlow(earliest, roundTrip, monotonic) {
+		c.unconfirmed = true
+	}
 	if c.unconfirmed || c.contradicted && monotonic-c.contradictedAt < backAfter {
 		return
 	}
@@ -63,6 +66,20 @@ func (c *Clock) FollowTeller(by Teller, serverTime int64, roundTrip time.Duratio
 			c.startedOff = c.origin - was
 		}
 	}
+}
+
+// tooSlow reports whether a collector had better ask again than take its first time from a reply. That time says, once and
+// for all, whether its earlier scrapes are moved and how far, and it may be off by the whole round trip. Since a link may
+// never be quick, each further try may take a little longer. Requests that were under way together are one try.
+func (c *Clock) tooSlow(earliest, roundTrip, monotonic time.Duration) bool {
+	mayBeOff := max(c.origin-earliest, earliest+roundTrip-c.origin)
+	if roundTrip <= Tolerance || mayBeOff <= Misdating {
+		return false
+	}
+	if monotonic-roundTrip >= c.slowAt {
+		c.slowTries, c.slowAt = c.slowTries+1, monotonic
+	}
+	return roundTrip > Tolerance+time.Duration(c.slowTries-1)*slack
 }
 
 // Misdated counts the times that Follow has shown a collector's earlier timestamps to be wrong.

@@ -32,7 +32,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A series that comes back makes good an outage from the time when it was away](a-series-that-comes-back-makes-an-outage-good.md)
 - [A share of healthy targets is held back if failing scrapes alone make it too low](a-share-of-healthy-targets-is-held-back.md)
 - [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
-- [A slow first reply leaves the scrapes of a collector with a wrong clock some seconds off](a-slow-first-reply-misdates-scrapes.md)
 - [A stand-in's last post can reach Alertmanager after a newer one](a-stand-ins-last-post-comes-late.md)
 - [A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals](a-stray-sample-halves-a-first-gap.md)
 - [A target that goes while a pair of Prometheus servers and a collector all scrape it can stay in clean answers](a-target-that-goes-from-a-pair-and-a-collector.md)
@@ -181,6 +180,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
 - [A sign-off just after a restart hid the scrape that the restart had missed](a-sign-off-hid-a-missed-scrape.md)
 - [A collector that had seen two clusters joined one as soon as the other was silent](a-silent-cluster-lost-the-roll-call.md)
+- [A slow first reply left the scrapes of a collector with a wrong clock some seconds off](a-slow-first-reply-misdates-scrapes.md)
 - [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)
