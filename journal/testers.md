@@ -19,7 +19,6 @@ Each has its entry in [the bugs](bugs), which says who found it. The machine's l
 
 ## Seen once, and not followed up
 
-- A deletion over TLS whose client sent only `close_notify` got a 503 and was carried out, in 2 of 16 tries.
 - With a partition, an emptied disk and a dead server, rival recoveries can stall. `vouch recover` then waits for a server that is running.
 - After a recovery whose survivor had restarted before it heard of it, two shards needed a second one.
 - A look-up of `{__name__=~"keep|ALERTS"}` lacked `ALERTS`, with no warning.
@@ -28,7 +27,6 @@ Each has its entry in [the bugs](bugs), which says who found it. The machine's l
 - A pod whose first sample arrives after a later pod's can go unpaired for a second, in which a rule sees both it and the one that it replaces.
 - Under a load of 200, `honor_labels` targets that failed during a move or a sign-off beside a Prometheus were clean zeros, some at equal intervals.
 - An import of a block whose `maxTime` is damaged brings back samples that had been deleted and cleaned away. It lost samples before.
-- `/-/reload` does not check whether its client has given up.
 
 ## Not tried
 

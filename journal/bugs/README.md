@@ -75,6 +75,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)
 - [A browser test's click could miss the button that verifies](a-click-missed-the-verify-button.md)
+- [A change was made though its client had closed its TLS, and `/-/reload` did not look for its client at all](a-close-of-tls-alone-did-not-stop-a-change.md)
 - [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)

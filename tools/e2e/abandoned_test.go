@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -18,7 +19,7 @@ func post(t *testing.T, node, method, path, body string) net.Conn {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(node, "http://"))
 	harness.Must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	_, err = fmt.Fprintf(conn, "%s /api/v1/%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", method, path, conn.RemoteAddr(), len(body), body)
+	_, err = fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", method, path, conn.RemoteAddr(), len(body), body)
 	harness.Must(t, err)
 	return conn
 }
@@ -42,9 +43,9 @@ func TestChangesThatWereGivenUpAreNotMadeWhenANodeWakes(t *testing.T) {
 		time.Sleep(time.Second) // Its threads stop one by one.
 		for _, change := range changes {
 			for range 4 {
-				post(t, url, change[0], change[1], change[2]).Close()
+				post(t, url, change[0], "/api/v1/"+change[1], change[2]).Close()
 			}
-			kept = append(kept, post(t, url, change[0], change[1], change[2]))
+			kept = append(kept, post(t, url, change[0], "/api/v1/"+change[1], change[2]))
 		}
 	}
 	harness.Eventually(t, func() error {
@@ -74,4 +75,20 @@ func TestChangesThatWereGivenUpAreNotMadeWhenANodeWakes(t *testing.T) {
 		}
 	}
 	harness.Must(t, lacks(askRaw(t, c.Query[1], "status/cluster"), "server-3"))
+}
+
+// The files of a server that was paused may be older than those which another has loaded meanwhile.
+func TestAReloadThatWasGivenUpIsNotMadeWhenItsServerWakes(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes", "1", "--rules", harness.File(t, "rules.yml", "groups: []"))
+	harness.Must(t, syscall.Kill(c.Process("server-0").Pid, syscall.SIGSTOP))
+	time.Sleep(time.Second) // Its threads stop one by one.
+	conn := post(t, c.Query[0], "POST", "/-/reload", "")
+	time.Sleep(4 * time.Second)
+	harness.Must(t, syscall.Kill(c.Process("server-0").Pid, syscall.SIGCONT))
+	harness.Must(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	harness.Must(t, err)
+	text, _ := io.ReadAll(reply.Body)
+	harness.Must(t, lacks(string(text), "nothing was changed"))
 }

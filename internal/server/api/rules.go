@@ -162,7 +162,11 @@ func deleteRuleFile(ctx context.Context, c *call, b *Backend) error {
 
 // reloadRules is never forwarded: it is about this server's disk.
 func (a *API) reloadRules(c *call) error {
-	ctx, cancel := context.WithTimeout(c.r.Context(), changeTimeout)
+	ctx, err := c.beginChange()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	if b := a.Node.Backend(); b != nil {
 		return rulesChanged(c, b.Ruler.Reload(ctx))

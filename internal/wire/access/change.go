@@ -23,10 +23,16 @@ func BeginChange(r *http.Request) (context.Context, error) {
 	if c == nil {
 		return r.Context(), nil
 	}
-	if err := checkSender(c.sender); err != nil {
+	// A sender may take its leave in TLS alone. The kernel knows nothing of that, but it ends the request's context.
+	look := func() sender {
+		s := c.sender()
+		s.open = s.open && r.Context().Err() == nil
+		return s
+	}
+	if err := checkSender(look); err != nil {
 		return nil, err
 	}
-	return Awaited(r.Context(), func() bool { return c.sender().open }), nil
+	return Awaited(r.Context(), func() bool { return look().open }), nil
 }
 
 // A sender is what the kernel knows of the other end of a connection.

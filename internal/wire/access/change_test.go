@@ -1,7 +1,11 @@
 package access
 
 import (
+	"context"
 	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,4 +41,40 @@ func TestAChangeIsRefusedIfItsNodeIsPausedWhileItWaitsForTheClose(t *testing.T) 
 		f(time.Minute, time.Minute, errUnread)
 		f(longestUnread, longestUnread+longestWait, nil)
 	})
+}
+
+// The kernel sees an open connection, and only the HTTP server knows better.
+func TestAChangeIsRefusedIfItsSenderHasClosedOnlyItsTLS(t *testing.T) {
+	dir := t.TempDir()
+	port := Port{Credentials: issued(t, dir, ForServer("a", "127.0.0.1"))}
+	listener, err := port.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	begun, done := make(chan struct{}), make(chan struct{})
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		defer close(done)
+		ctx, err := BeginChange(r)
+		close(begun)
+		<-r.Context().Done()
+		if err != nil || !Abandoned(ctx) {
+			t.Errorf("a change that began before the close goes on, or has failed: %v", err)
+		}
+		if _, err := BeginChange(r); !errors.Is(err, ErrAbandoned) {
+			t.Errorf("after the close, the error is %v", err)
+		}
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer stop()
+	serving.Go(func() { port.Serve(ctx, handler, listener, slog.New(slog.DiscardHandler)) })
+	client := &smallPort{T: t, addr: listener.Addr().String(), read: issued(t, dir, ForRole(Read))}
+	conn := client.dial()
+	client.send(conn, "/", "", "")
+	<-begun
+	if err := conn.CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	<-done
 }
