@@ -26,7 +26,6 @@ Each has its entry in [the bugs](bugs), which says who found it. The machine's l
 - A recording rule that has `end()` in a subquery and also reads itself fails as an instant query, where 0.2 answered.
 - A pod whose first sample arrives after a later pod's can go unpaired for a second, in which a rule sees both it and the one that it replaces.
 - Under a load of 200, `honor_labels` targets that failed during a move or a sign-off beside a Prometheus were clean zeros, some at equal intervals.
-- An import of a block whose `maxTime` is damaged brings back samples that had been deleted and cleaned away. It lost samples before.
 
 ## Not tried
 

@@ -82,6 +82,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
 - [`count(up == 0 or ok == 0) > 0` did not page for dead hosts for five minutes](a-count-of-alternatives-missed-dead-hosts.md)
 - [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)
+- [An import brought back deleted samples if the last block's `maxTime` was damaged](a-damaged-end-of-a-block-undid-a-deletion.md)
 - [One flipped bit in a collector's label file deleted its whole spool](a-damaged-label-file-cost-the-spool.md)
 - [A damaged replica that had to replay a deletion stayed out for minutes](a-damaged-replica-waited-for-a-checkpoint.md)
 - [A dark depot paged for the others' share of a total](a-dark-depot-raised-the-share-of-the-others.md)

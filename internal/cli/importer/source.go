@@ -65,14 +65,21 @@ func measure(reader tsdb.BlockReader) (block, error) {
 
 // believed returns its meta.json, without an end beyond the first even hour after its last sample, which is where the head
 // is cut. The library would pass over the head's samples up to there. An end that one of its parents had too is no damage:
-// a block that is rewritten without its deleted samples keeps its end, and the head's log may still have those.
+// a block that is rewritten without its deleted samples keeps its end, and the head's log may still have those. That
+// log would also bring back what the block's tombstones delete, if an end before its last sample were believed.
 func (b block) believed() tsdb.BlockMeta {
 	meta := b.Meta()
-	inherited := slices.ContainsFunc(meta.Compaction.Parents, func(p tsdb.BlockDesc) bool { return p.MaxTime == meta.MaxTime })
-	if !inherited && b.first <= b.last && meta.MaxTime > b.last-b.last%tsdb.DefaultBlockDuration+tsdb.DefaultBlockDuration {
+	cut := b.last - b.last%tsdb.DefaultBlockDuration + tsdb.DefaultBlockDuration
+	if !b.inheritsEnd() && b.first <= b.last && (meta.MaxTime <= b.last || meta.MaxTime > cut) {
 		meta.MaxTime = b.last + 1
 	}
 	return meta
+}
+
+// inheritsEnd holds for any undamaged block that Prometheus has made from others.
+func (b block) inheritsEnd() bool {
+	meta := b.Meta()
+	return slices.ContainsFunc(meta.Compaction.Parents, func(p tsdb.BlockDesc) bool { return p.MaxTime == meta.MaxTime })
 }
 
 var blockName = regexp.MustCompile(`^[0-9A-Z]{26}$`)
@@ -195,6 +202,10 @@ func (s *Source) linkHead(dir string) (err error) {
 		if !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries() && (last == nil || b.believed().MaxTime > last.believed().MaxTime) {
 			last = &b
 		}
+	}
+	// Its samples cannot tell where it ends, since the last may have been deleted. A guess would lose samples, or bring those back.
+	if last != nil && len(last.Meta().Compaction.Parents) > 0 && !last.inheritsEnd() {
+		return fmt.Errorf("the meta.json of the block %s is damaged, as its maxTime is not that of its last parent; copy it again, or correct the wrong one", filepath.Base(last.dir()))
 	}
 	paths := []string{"wal", "wbl", "chunks_head"}
 	if last != nil { // A link to its whole folder would be passed over.

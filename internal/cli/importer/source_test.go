@@ -139,8 +139,7 @@ func TestABlockIsReadWholeWhateverTimesItClaims(t *testing.T) {
 		for _, b := range blocks {
 			meta := b.Meta()
 			meta.MinTime, meta.MaxTime = meta.MinTime+claimed[0], meta.MinTime+claimed[1]
-			text, _ := json.Marshal(meta)
-			check(t, os.WriteFile(filepath.Join(b.Dir(), "meta.json"), text, 0o600))
+			writeMeta(t, b, meta)
 		}
 		source, err := Open(p.Dir())
 		check(t, err)
@@ -150,5 +149,44 @@ func TestABlockIsReadWholeWhateverTimesItClaims(t *testing.T) {
 			continue
 		}
 		p.expectClosed(want)
+	}
+}
+
+func writeMeta(t *testing.T, b *tsdb.Block, meta tsdb.BlockMeta) {
+	text, _ := json.Marshal(meta)
+	check(t, os.WriteFile(filepath.Join(b.Dir(), "meta.json"), text, 0o600))
+}
+
+// The block ends at two hours, and the head's log still has all of its samples.
+func TestADamagedEndOfABlockBringsBackNoDeletedSample(t *testing.T) {
+	for _, cleaned := range []bool{false, true} {
+		for _, end := range []int64{0, 40 * minute, 100 * minute, 3 * hour, 1 << 60} {
+			p := newPrometheus(t)
+			want := p.write(0, 3*hour+10*minute)
+			check(t, p.Compact(t.Context()))
+			for _, from := range []int64{30 * minute, 90 * minute} {
+				check(t, p.Delete(t.Context(), from, from+30*minute-1, everySeries))
+			}
+			want = slices.DeleteFunc(want, func(at int64) bool { return at < 2*hour && at%hour >= 30*minute })
+			if cleaned {
+				check(t, p.CleanTombstones())
+			}
+			b := p.Blocks()[0]
+			check(t, p.Close())
+			meta := b.Meta()
+			meta.MaxTime = end
+			writeMeta(t, b, meta)
+			if cleaned {
+				source, err := Open(p.Dir())
+				if err == nil {
+					source.Close()
+				}
+				if err == nil || !strings.Contains(err.Error(), filepath.Base(b.Dir())) {
+					t.Errorf("with an end at %d that its parent lacks, the error is %v", end, err)
+				}
+				writeMeta(t, b, b.Meta())
+			}
+			p.expectClosed(want)
+		}
 	}
 }
