@@ -21,9 +21,7 @@ Each has its entry in [the bugs](bugs), which says who found it. The machine's l
 
 - With a partition, an emptied disk and a dead server, rival recoveries can stall. `vouch recover` then waits for a server that is running.
 - After a recovery whose survivor had restarted before it heard of it, two shards needed a second one.
-- A look-up of `{__name__=~"keep|ALERTS"}` lacked `ALERTS`, with no warning.
 - A target with `track_timestamps_staleness` that failed just as it moved was clean for a moment. So were two plain ones that moved to a longer interval.
-- A recording rule that has `end()` in a subquery and also reads itself fails as an instant query, where 0.2 answered.
 - A pod whose first sample arrives after a later pod's can go unpaired for a second, in which a rule sees both it and the one that it replaces.
 - Under a load of 200, `honor_labels` targets that failed during a move or a sign-off beside a Prometheus were clean zeros, some at equal intervals.
 

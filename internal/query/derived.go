@@ -233,6 +233,9 @@ func (a *attempt) warnOfDerived() {
 	if a.carriedFrom != 0 && a.carriedFrom <= a.reads(a.grid).To {
 		warn("a rule has yet to decide its steps from %s on. ALERTS carries its last state over those, and may change.", timeText(a.carriedFrom))
 	}
+	if a.query.lacksAlerts && len(a.derived.AlertNames()) > 0 {
+		warn("the cluster's own ALERTS are left out, since a pattern for names does not see them. Select them by their exact name.")
+	}
 	if a.sent == nil {
 		return
 	}

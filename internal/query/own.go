@@ -32,6 +32,16 @@ func SelectsBuiltin(matchers []*labels.Matcher) bool {
 	return IsBuiltin(engine.MetricName(matchers)) && !engine.SelectsSentOnly(matchers)
 }
 
+// AlertsByPattern returns the part of a selector that is on ALERTS, or nil unless it has a pattern for names that matches that one.
+// As with recorded names, a pattern that takes any name is for counting what is saved.
+func AlertsByPattern(matchers []*labels.Matcher) []*labels.Matcher {
+	refuses := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(Alerts) }
+	if engine.MetricName(matchers) != "" || engine.TakesAnyName(matchers) || engine.SelectsSentOnly(matchers) || slices.ContainsFunc(matchers, refuses) {
+		return nil
+	}
+	return append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, Alerts))
+}
+
 // selectsOwn reports whether it sees one of those, or an archive.
 func selectsOwn(matchers []*labels.Matcher) bool {
 	return SelectsBuiltin(matchers) || strings.HasPrefix(engine.MetricName(matchers), aliasPrefix) && !engine.SelectsSentOnly(matchers)

@@ -39,6 +39,7 @@ type prepared struct {
 	need          shard.Need
 	builtins      int // of the selectors
 	onlyAlerts    bool
+	lacksAlerts   bool        // a pattern for names matches ALERTS
 	readsSaved    bool        // beside its builtins
 	split         *plan.Split // nil if unplannable says why
 	unplannable   error
@@ -78,6 +79,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if s, ok := node.(*parser.VectorSelector); ok {
 			q.selectors = append(q.selectors, producersOf(s.LabelMatchers))
+			q.lacksAlerts = q.lacksAlerts || AlertsByPattern(s.LabelMatchers) != nil
 		} else if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" {
 			target := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")
 			q.selectors = append(q.selectors, roster.NewSelector([]*labels.Matcher{target}))

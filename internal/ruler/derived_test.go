@@ -13,6 +13,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/tools/testkit"
 )
 
 func values(a *query.Answer) (all []float64) {
@@ -43,6 +44,51 @@ func TestWhatIsSentUnderABuiltInNameChangesNothing(t *testing.T) {
 	d.Push(querytest.Series(t, d.Now()-30_000, 0, `ALERTS{instance="gone"} 1`)...)
 	d.wantValues(`count(ALERTS)`, d.Now(), "left out", 1)
 	d.wantValues(`count_over_time(ALERTS[1m]) * on (instance) load`, d.Now(), "left out", 4)
+}
+
+// newDeskWithAnAlert has the series load and ALERTS.
+func newDeskWithAnAlert(t *testing.T) *desk {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{alert: Hot, expr: load > 0}]}]`)
+	for range 4 {
+		d.Advance(15 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, `load{instance="h"} 1`)...)
+		d.catchUp()
+	}
+	return d
+}
+
+func TestALookUpByAPatternFindsAlerts(t *testing.T) {
+	d := newDeskWithAnAlert(t)
+	for selector, want := range map[string][]string{
+		`{__name__=~"load|ALERTS"}`:                    {"ALERTS", "load"},
+		`{__name__=~"AL.*|load",alertname="Hot"}`:      {"ALERTS"},
+		`{__name__=~"load|ALERTS",alertname="Other"}`:  nil,
+		`{__name__=~"load|ALERTS",__name__!="ALERTS"}`: {"load"},
+		`{__name__=~"load|ALERTS",__sent__=""}`:        {"load"},
+	} {
+		matchers := must(engine.ParseSelector(selector))
+		q := must(must(d.Engine.Lookup(t.Context(), [][]*labels.Matcher{matchers}, epoch, d.Now())).Querier(epoch, d.Now()))
+		var got []string
+		for set := q.Select(t.Context(), true, nil, matchers...); set.Next(); {
+			got = append(got, strings.Clone(set.At().Labels().Get("__name__")))
+		}
+		q.Close()
+		if !slices.Equal(got, want) {
+			t.Errorf("%s finds %q", selector, got)
+		}
+	}
+}
+
+func TestAQueryByAPatternHasAlerts(t *testing.T) {
+	d := newDeskWithAnAlert(t)
+	d.wantValues(`count({__name__=~"load|other"})`, d.Now(), "", 1)
+	a := must(d.Ask(`count({__name__=~"load|ALERTS"})`, querytest.At(d.Now())))
+	lack := differs([]string{fmt.Sprint(values(a))}, "[2]")
+	if lack != nil && !strings.Contains(strings.Join(a.Warnings, " "), "ALERTS") {
+		t.Errorf("the warnings are %q", a.Warnings)
+	}
+	testkit.KnownIssue(t, "a-query-by-a-pattern-lacks-alerts", lack)
 }
 
 func TestWhatIsSentUnderABuiltInNameCanBeRead(t *testing.T) {

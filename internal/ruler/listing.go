@@ -35,6 +35,11 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 			}
 			continue
 		}
+		if alerts := query.AlertsByPattern(matchers); alerts != nil {
+			if err := r.listBuiltin(ctx, alerts, start, end, add); err != nil {
+				return nil, err
+			}
+		}
 		for _, named := range rules.Recordings.Seen(matchers) {
 			if err := r.listRecorded(ctx, rules.Recordings, named, start, end, add); err != nil {
 				return nil, err

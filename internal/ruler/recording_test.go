@@ -232,6 +232,19 @@ func TestTheStartAndTheEndOfARuleAreItsOwnStep(t *testing.T) {
 	d.wantValues(`r`, epoch+5*minute, "", 5)
 }
 
+// The busiest host is a, until b begins. The rule then keeps a's last value beside b's, in Prometheus.
+func TestARuleWithTheEndInsideASubqueryKeepsItsOwnResults(t *testing.T) {
+	const minute = 60_000
+	d := newDesk(t, epoch+10*minute)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="a"} 5x10`+"\n"+`x{instance="b"} 1x4 9x5`)...)
+	d.load("rules", `groups: [{name: g, rules: [{record: r, expr: 'max_over_time((x and topk(1, x @ end()))[2m:1m]) or r'}]}]`)
+	a, err := d.Ask(`r`, querytest.At(d.Now()))
+	if err == nil && !slices.Equal(values(a), []float64{5, 9}) {
+		t.Errorf("it gives %v", values(a))
+	}
+	testkit.KnownIssue(t, "a-rule-with-end-cannot-keep-its-results", err)
+}
+
 // Earlier versions have accepted such rules. If they could not be expanded, no edit of any file would pass.
 func TestAnAlertFollowsARuleWithTheEndInsideASubquery(t *testing.T) {
 	t.Parallel()

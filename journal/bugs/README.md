@@ -20,11 +20,13 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
 - [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
+- [A query with a pattern for names lacks `ALERTS`](a-query-by-a-pattern-lacks-alerts.md)
 - [A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole](a-raised-interval-leaves-a-hole.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
 - [A rule file that is made to swell can exhaust a server's memory](a-rule-file-made-to-swell.md)
+- [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)
 - [While 1,600 dashboards open at once, answers from summaries take over 100 ms](a-rush-of-dashboards-slows-summaries.md)
 - [Where two senders of one series meet, a sample that got a 2xx can be left out](a-sample-between-two-senders-is-left-out.md)
 - [An alerting rule on a selector with no name lacks the recorded series that merely keep its label](a-selector-with-no-name-in-a-rule.md)
@@ -127,6 +129,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A leap of a collector's clock passed for a slow scrape](a-leap-of-the-clock-passed-for-a-slow-scrape.md)
 - [A limit on other series kept an OTLP export from ending the one that it left out](a-limit-kept-an-export-from-ending-a-series.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
+- [A look-up by a pattern for names lacked `ALERTS`](a-look-up-by-a-pattern-lacked-alerts.md)
 - [One forgotten series had a panel count the whole fleet at each refresh](a-look-up-counted-the-fleet-at-each-refresh.md)
 - [A template that looked its host up in a query was cut short when many alerts fired](a-look-up-in-a-template-was-cut-short.md)
 - [Samples that were lost just after a series came back were clean](a-loss-after-a-return-was-clean.md)
