@@ -452,6 +452,32 @@ func TestAGaugePerLiveHostIsThatOfTheHostsThatAreLeft(t *testing.T) {
 	}
 }
 
+// The hosts are those of the test before.
+func TestASmoothedGaugePerLiveHostIsThatOfTheHostsThatAreLeft(t *testing.T) {
+	t.Parallel()
+	for _, fails := range []bool{false, true} {
+		_, told := watchScript(t, 240, func(second int64, say func(string, ...any)) {
+			say("wanted{instance='inventory'} 20")
+			for i := range 20 {
+				if i > 0 && second >= 90 && second < 150 {
+					say("up{instance='h%d'} 1\nopen{instance='h%[1]d'} 15\nmember{instance='h%[1]d'} 1", i)
+				} else if i > 0 || second < 0 {
+					say("up{instance='h%d'} 1\nopen{instance='h%[1]d'} 10\nmember{instance='h%[1]d'} 1", i)
+				} else if fails && second == 0 {
+					say("up{instance='h0'} 0\nopen{instance='h0'} stale\nmember{instance='h0'} stale")
+				} else if fails {
+					say("up{instance='h0'} 0")
+				}
+			}
+		},
+			`alert: High, expr: 'sum(avg_over_time(open[1m])) > 10.2 * sum(up)'`, `alert: Wanted, expr: 'sum(avg_over_time(wanted[1m])) > 1.02 * sum(up)'`,
+			`alert: Long, expr: 'sum(avg_over_time(member[1h])) > 1.02 * sum(up)'`, `alert: Most, expr: 'sum(max_over_time(member[5m])) > 1.02 * sum(up)'`)
+		lost := map[bool]string{false: " at 30", true: " at 0"}[fails]
+		slices.Sort(told)
+		wantTold(t, told, "firing High at 90", "firing Long"+lost, "firing Most"+lost, "firing Wanted"+lost, "resolved High at 210")
+	}
+}
+
 // Gauges stepped three minutes before one host of twenty is lost.
 func TestAnOldStepOfAMissingHostsGaugeIsNoTrend(t *testing.T) {
 	t.Parallel()

@@ -120,7 +120,7 @@ func TestNoLackSwaysTheseFormsOfRule(t *testing.T) {
 	}{
 		{`sum by (tenant) (rate(x[1m])) / on () group_left sum(rate(x[1m])) > 0.2`, thirds(1), nil},
 		{`sum by (depot) (rate(x[1m])) / on () group_left sum(rate(x[1m])) > 0.6`, thirds(10), []string{"firing R d1"}},
-		{`sum(avg_over_time(open[1m])) > 10.2 * sum(up)`, oneDies(0), nil},
+		{`sum(max_over_time(open[1m])) > 10.2 * sum(up)`, oneDies(0), nil},
 		{`sum(open) / sum(up) > 10.2`, oneDies(5), []string{"firing R", "resolved R"}},
 	} {
 		_, told := watchScript(t, 200, c.script, `alert: R, expr: '`+c.expr+`'`)

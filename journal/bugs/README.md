@@ -188,6 +188,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A slow first reply left the scrapes of a collector with a wrong clock some seconds off](a-slow-first-reply-misdates-scrapes.md)
 - [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
+- [A sum of smoothed gauges against a multiple of the live hosts paged for a dead one](a-smoothed-gauge-per-live-host-paged.md)
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)
 - [A step of all clocks stopped a cluster for as long as one server was dead](a-step-of-all-clocks-waited-for-a-dead-server.md)
 - [A collector that was stopped just after an outage left its spool unsent](a-stopping-collector-waited-out-its-retry.md)

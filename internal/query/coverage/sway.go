@@ -65,6 +65,7 @@ func AsksWhoIsThere(s *parser.VectorSelector, path []parser.Node) bool {
 
 // isLoad reports whether one side of a comparison is spread over the hosts on the other. A sum of gauges is if each live host
 // is allowed so much of it, as in sum(x) > 10 * sum(up). A range or an offset may be there to remember the hosts that have gone.
+// But a mean over no more than the lookback is there to smooth, and remembers them no longer than the bare gauge does.
 func isLoad(e, hosts parser.Expr) bool {
 	if sumsRates(e, false) {
 		return true
@@ -74,7 +75,13 @@ func isLoad(e, hosts parser.Expr) bool {
 	if !isAggregate || sum.Op != parser.SUM || !isBinary || each.Op != parser.MUL || countsAll(each) {
 		return false
 	}
-	gauge, ok := engine.Unwrap(sum.Expr).(*parser.VectorSelector)
+	read := engine.Unwrap(sum.Expr)
+	if mean, ok := read.(*parser.Call); ok && mean.Func.Name == "avg_over_time" {
+		if m, ok := engine.Unwrap(mean.Args[0]).(*parser.MatrixSelector); ok && 0 < m.Range && m.Range <= engine.Lookback {
+			read = m.VectorSelector
+		}
+	}
+	gauge, ok := read.(*parser.VectorSelector)
 	return ok && gauge.OriginalOffset == 0 && gauge.Timestamp == nil && (isNumber(each.LHS, positive) || isNumber(each.RHS, positive))
 }
 
