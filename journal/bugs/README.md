@@ -22,6 +22,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
 - [A query with a pattern for names lacks `ALERTS`](a-query-by-a-pattern-lacks-alerts.md)
 - [A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole](a-raised-interval-leaves-a-hole.md)
+- [A recovery must be run again if its survivor has rebooted, and restarts before it hears of it](a-recovery-after-a-reboot-can-need-a-second.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
@@ -158,6 +159,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
 - [A ramp that had ended passed for a trend, and confirmed a false page](a-ramp-that-had-ended-passed-for-a-trend.md)
 - [A ratio of two recorded names never paged while hosts were missing](a-ratio-of-recorded-names-never-paged.md)
+- [`vouch recover` told the operator to start a server that was running, or to do without it](a-recovery-waited-for-a-running-server.md)
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)

@@ -30,11 +30,14 @@ type Loss struct {
 // PlanRecovery says what Recover would do. Members that are out of touch may come back with their
 // disks, so it fails if that would matter, unless they are among those to do without.
 func (n *Node) PlanRecovery(without []string) (losses []Loss, err error) {
-	var awaited []string
-	for _, p := range n.peers {
-		if p.fresh() && (n.clusterMetadata.descendsFrom(p.history) || p.clusterMetadata != nil && n.clusterMetadata.rivals(p.clusterMetadata)) &&
-			!slices.Contains(without, p.name) { // The last recovery may be about to take effect there.
+	var awaited, rivals []string
+	for _, p := range n.peers { // The last recovery may be about to take effect there.
+		switch {
+		case !p.fresh() || slices.Contains(without, p.name):
+		case n.clusterMetadata.descendsFrom(p.history):
 			awaited = append(awaited, p.name)
+		case p.clusterMetadata != nil && n.clusterMetadata.rivals(p.clusterMetadata):
+			rivals = append(rivals, p.name)
 		}
 	}
 	var early error
@@ -55,6 +58,9 @@ func (n *Node) PlanRecovery(without []string) (losses []Loss, err error) {
 	switch {
 	case len(losses) == 0:
 		return nil, ErrNothingLost
+	case len(rivals) > 0: // To do without it would give up its replicas, which may be the only ones.
+		return nil, fmt.Errorf("%s is running in another recovery of the cluster; start every server that you can, and try again in a few seconds; "+
+			"if this lasts, choose the side whose disks are to be kept, and empty the folders of the other", slices.Min(rivals))
 	case len(awaited) > 0:
 		return nil, fmt.Errorf("a recovery has to hear from %s; start each, on an empty folder if its disk is lost, or name it in --without if the machine is gone for good",
 			strings.Join(slices.Compact(awaited), " and "))

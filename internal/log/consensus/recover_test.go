@@ -558,6 +558,45 @@ func TestTwoRecoveriesThatEachKeptAStreamKnowOfEachOther(t *testing.T) {
 	}
 }
 
+// The emptied member must not change sides, as the dead one may come back with all that theirs has acknowledged.
+func TestARecoveryThatWaitsForARivalSaysWhatToDo(t *testing.T) {
+	for name, comesBack := range map[string]bool{"the dead one comes back": true, "its side is emptied": false} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(w *world, m []*member) {
+				dead, rival, emptied := m[0], m[1], m[2]
+				w.cutOff(&[]*member{rival})
+				w.wipe(emptied)
+				w.start(emptied)
+				w.idle(3 * second)
+				w.recover(rival, "a", "c")
+				w.recover(dead, "b")
+				w.progress(dead)
+				w.wipe(emptied)
+				w.start(emptied)
+				w.await("it has its side's history", emptied.Node.Joined)
+				w.stop(dead)
+				w.Blocked = nil
+				w.run(10 * second)
+				if _, err := emptied.Node.PlanRecovery([]string{"a"}); err == nil || !strings.Contains(err.Error(), "b is running in another recovery") {
+					w.t.Fatalf("the operator is told: %v", err)
+				}
+				if comesBack {
+					w.start(dead)
+					w.run(5 * second)
+					if _, err := dead.Node.PlanRecovery(nil); !errors.Is(err, consensus.ErrNothingLost) {
+						w.recover(dead)
+					}
+					w.progress(dead, emptied)
+				} else {
+					w.wipe(emptied)
+					w.start(emptied)
+					w.progress(rival, emptied)
+				}
+			})
+		})
+	}
+}
+
 // One disk is bad at a time. The last has seen writes of a's that are from before a's own disk was replaced, and caught up.
 func TestAnOldDiskDoesNotCondemnOneThatHasLongCaughtUp(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -740,6 +779,30 @@ func TestARecoveryGoesOnThoughItsSurvivorRestartsBeforeItHears(t *testing.T) {
 			})
 		})
 	}
+}
+
+// This is the recovery that a reboot takes while another owner is gone for good.
+func TestARecoveryAfterARebootGoesOnThoughItsSurvivorRestartsBeforeItHears(t *testing.T) {
+	w := started(t, 1, 3)
+	survivor, asked := w.Members[0], w.Members[1]
+	w.idle(2 * second)
+	w.stop(w.Members[2])
+	w.idle(2 * second)
+	survivor.CutPower()
+	w.start(survivor)
+	w.idle(5 * second)
+	survivor.Freeze()
+	if loss := w.recover(asked, "c")[0]; loss.Survivor != "a" {
+		t.Fatalf("the plan has %+v", loss)
+	}
+	w.stop(survivor)
+	w.start(survivor)
+	symptom := w.stall(asked)
+	if symptom != nil {
+		w.recover(asked, "c")
+		w.progress(survivor, asked)
+	}
+	testkit.KnownIssue(t, "a-recovery-after-a-reboot-can-need-a-second", symptom)
 }
 
 // The survivor's volume goes back to before the recovery, so it seems to have missed that. Only the member that was not waited for knows better.
