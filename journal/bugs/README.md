@@ -108,6 +108,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An outage was no longer withheld once the series that it was joined to was forgotten](a-forgotten-partner-withholds-nothing.md)
 - [An old step could be withheld once many producers had come and gone](a-forgotten-producer-is-not-complete.md)
 - [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
+- [With one server frozen, late samples of many hosts were never acknowledged](a-frozen-server-held-up-late-samples.md)
 - [A server whose clocks both stood still misled a collector that heard no other](a-frozen-server-misleads-a-collector.md)
 - [A server could not start on a disk with no free block](a-full-disk-kept-a-server-from-starting.md)
 - [After a short gap in all hosts, too high a load was held back for a whole window](a-gap-held-back-a-load-for-a-window.md)
@@ -167,6 +168,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](a-request-that-hangs-names-its-host.md)
 - [A failure seemed to be over when its collector restarted](a-restart-ended-a-failure.md)
 - [A collector's restart erased the outage of a target whose timestamps are tracked](a-restart-erased-a-tracked-outage.md)
+- [A rollback of all volumes stayed unnamed if the servers restarted before a collector called](a-restart-forgot-a-rollback.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)

@@ -235,6 +235,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		return nil, errDamaged
 	}
 	r.decodeLate(&d)
+	if r.mended() && d.Len() > 0 {
+		r.savedSilences = readOutages(&d.Decoder)
+	}
 	if d.End() != nil {
 		return nil, errDamaged
 	}
@@ -243,6 +246,19 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	}
 	return r, nil
 }
+
+// AppendSilences adds, behind what AppendLate has, a few times of which the log has no record at all. They are for
+// the store to judge receipts by, and are here so that they go wherever the checkpoint does. Format 4 has no room for them.
+func (r *Roster) AppendSilences(checkpoint []byte, spans []batch.Span) []byte {
+	e := encoding.Encbuf{B: checkpoint}
+	if r.mended() {
+		putOutages(&e, spans)
+	}
+	return e.Get()
+}
+
+// SavedSilences returns those of the checkpoint that the roster was restored from.
+func (r *Roster) SavedSilences() []batch.Span { return r.savedSilences }
 
 func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder) {
 	p.revisedAt, p.lastCollector, p.delay, p.lateDelay = d.Uvarint64(), batch.Stream(d.Uvarint32()), centis(d.Uvarint()), centis(d.Uvarint())

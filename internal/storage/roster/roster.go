@@ -74,6 +74,7 @@ type Roster struct {
 	deletionsNoted atomic.Uint64 // rises with each deletion, and again when that is published
 	lendsFrom      atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
 	lateWanted     uint64        // another replica may borrow as of this position, or a later one
+	savedSilences  []batch.Span  // see AppendSilences
 
 	// Since the last Publish.
 	touched     []*Producer

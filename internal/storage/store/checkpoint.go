@@ -61,7 +61,8 @@ func (c *checkpointer) start() error {
 	if err != nil {
 		return err
 	}
-	state := rawstore.State{Position: c.core.Position(), Data: c.core.Roster().AppendLate(c.core.Checkpoint(), c.replica.trimmed.Load())}
+	data := c.core.Roster().AppendLate(c.core.Checkpoint(), c.replica.trimmed.Load())
+	state := rawstore.State{Position: c.core.Position(), Data: c.core.Roster().AppendSilences(data, c.replica.silences.all())}
 	saving := make(chan error, 1)
 	go func() {
 		c.replica.saveSummaries(c.core)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net/http"
@@ -47,6 +48,7 @@ type node struct {
 	link       link
 	snapshots  atomic.Int32 // requests for them
 	prefetches atomic.Int32
+	stuck      atomic.Bool  // it answers none of those
 	pace       atomic.Int64 // how long it takes to send each byte of one
 }
 
@@ -103,6 +105,10 @@ func (n *node) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	}
 	if strings.HasSuffix(req.URL.Path, "/prefetch") {
 		n.prefetches.Add(1)
+		if n.stuck.Load() {
+			_, _ = io.Copy(io.Discard, req.Body) // Only then is a hang-up noticed.
+			<-req.Context().Done()
+		}
 	}
 	if s := n.store.Load(); s != nil {
 		s.ServeHTTP(w, req)

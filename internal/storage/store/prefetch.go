@@ -17,8 +17,10 @@ import (
 const (
 	// likelyCached is how far before a producer's newest sample the others are in the head, or were just written.
 	likelyCached = 2 * 60_000
-	// prefetchWait bounds what a replica that is stuck can cost the sender.
+	// prefetchWait bounds what a replica that is stuck can cost the sender, for a whole request.
 	prefetchWait = 4 * time.Second
+	// prefetchesOfRequest is how many of a request's batches are read for at once.
+	prefetchesOfRequest = 16
 	// maxPrefetches bounds the connections that they take, as maxRelays does. Further batches go without.
 	maxPrefetches = 32
 )
@@ -40,12 +42,10 @@ func (r *replica) prefetch(ctx context.Context, encoded []byte) {
 	if r.store.prefetches.Add(1) > maxPrefetches {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, prefetchWait)
-	defer cancel()
 	var peers sync.WaitGroup
 	defer peers.Wait()
 	for _, name := range r.store.route(r.handle.index) {
-		if name != r.store.cfg.Name {
+		if _, inTouch := r.store.directory.replicaOf(name, r.handle.index); inTouch {
 			peers.Go(func() {
 				_, _ = r.store.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/prefetch", r.handle.index), encoded)
 			})

@@ -198,11 +198,18 @@ type silences struct {
 	spans  []batch.Span
 }
 
-// resume is for a replica that starts from a checkpoint, with the latest time in that.
-func (s *silences) resume(latest int64) {
+// resume is for a replica that starts from a checkpoint, with the latest time and the silences in that.
+func (s *silences) resume(latest int64, spans []batch.Span) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.latest, s.spans = latest, nil
+	s.latest, s.spans = latest, slices.Clone(spans)
+}
+
+// all is for a checkpoint, since the collector that knows of a loss may call only after the next restart.
+func (s *silences) all() []batch.Span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.spans)
 }
 
 // hear takes the time of each record, or zero.

@@ -34,21 +34,27 @@ func (n *node) showUntilDone(receipt string) {
 	eventually(n.t, "the receipt has been judged", func() bool { return n.store.Load().JudgeReceipt(receipt, nil) })
 }
 
-func TestAReceiptShowsThatTheOnlyVolumeWasRolledBack(t *testing.T) {
-	t.Parallel()
-	n := startLone(t)
-	kept, keptAt := n.saveForReceipt("before")
+// saveAndRollBack has a sample acknowledged, and then starts the node on a snapshot from before that.
+func (n *lone) saveAndRollBack() (receipt string, at int64) {
 	n.close()
-	snapshot := t.TempDir() // Another folder is like another boot.
-	must(t, os.CopyFS(filepath.Join(snapshot, "log"), os.DirFS(n.log.Dir)))
-	must(t, os.CopyFS(filepath.Join(snapshot, "store"), os.DirFS(n.cfg.Dir)))
+	snapshot := n.t.TempDir() // Another folder is like another boot.
+	must(n.t, os.CopyFS(filepath.Join(snapshot, "log"), os.DirFS(n.log.Dir)))
+	must(n.t, os.CopyFS(filepath.Join(snapshot, "store"), os.DirFS(n.cfg.Dir)))
 	time.Sleep(10 * time.Millisecond)
 	n.open()
-	lost, lostAt := n.saveForReceipt("after")
+	receipt, at = n.saveForReceipt("after")
 	n.close()
 	time.Sleep(2100 * time.Millisecond)
 	n.log.Dir, n.cfg.Dir = filepath.Join(snapshot, "log"), filepath.Join(snapshot, "store")
 	n.open()
+	return receipt, at
+}
+
+func TestAReceiptShowsThatTheOnlyVolumeWasRolledBack(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	kept, keptAt := n.saveForReceipt("before")
+	lost, lostAt := n.saveAndRollBack()
 
 	n.readers()
 	n.showUntilDone(kept)
@@ -115,7 +121,7 @@ func TestAServerThatHasJoinedGivesReceiptsAtAFoundersAddress(t *testing.T) {
 
 func TestASilenceHoldsNoRecord(t *testing.T) {
 	var s silences
-	s.resume(1000)
+	s.resume(1000, nil)
 	s.hear(3_600_000) // One clock is ahead.
 	s.hear(2000)
 	if lost, _ := s.around(batch.Span{From: 5000, To: 5010}); lost != (batch.Span{}) {
@@ -200,4 +206,26 @@ func TestAnEmptyEntryIsHeldBackUntilTheNext(t *testing.T) {
 		t.Errorf("the follower gets %v", entries)
 	}
 	n.start()
+}
+
+func TestAReceiptShowsARollbackThoughTheStoreHasRestartedSince(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	kept, keptAt := n.saveForReceipt("before")
+	lost, lostAt := n.saveAndRollBack()
+	n.saveForReceipt("since")
+	for range 2 { // Each takes a checkpoint.
+		n.close()
+		n.open()
+	}
+
+	n.readers()
+	n.showUntilDone(kept)
+	if n.namesAsLost(keptAt) {
+		t.Fatal("time is named as lost, on a sound receipt")
+	}
+	n.showUntilDone(lost)
+	if !n.namesAsLost(lostAt) {
+		t.Error("the collector may forget its receipt, and the time is not named")
+	}
 }

@@ -170,7 +170,7 @@ func (r *replica) serve(ctx context.Context) error {
 		r.store.retention.saw(core.Roster().Keep())
 	}
 	r.loadExemplars(core)
-	r.silences.resume(core.Roster().LogTime())
+	r.silences.resume(core.Roster().LogTime(), core.Roster().SavedSilences())
 	r.db.Store(db)
 	r.core.Store(core)
 	r.noteOpening()

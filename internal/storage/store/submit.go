@@ -69,7 +69,9 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		held        []string // producers
 		prefetching errgroup.Group
 	)
-	prefetching.SetLimit(16)
+	prefetching.SetLimit(prefetchesOfRequest)
+	whilePrefetching, stopPrefetching := context.WithTimeout(ctx, prefetchWait)
+	defer stopPrefetching()
 	for i, encoded := range encodedBatches {
 		h, err := headerOf(encoded)
 		if err != nil {
@@ -87,7 +89,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 			r.verdicts[i].Outcome, held = batch.Held, append(held, h.Producer) // It comes again, in a request that nobody else waits for.
 		} else {
 			if rereads {
-				prefetching.Go(func() error { replica.prefetch(ctx, encoded); return nil })
+				prefetching.Go(func() error { replica.prefetch(whilePrefetching, encoded); return nil })
 			}
 			batches[i] = pendingBatch{encoded: encoded, producer: h.Producer, series: replica.seriesOf(h.Producer), kind: h.Kind, probe: batch.IsProbe(h, encoded), waiting: &waiting}
 			byShard[index] = append(byShard[index], &batches[i])
