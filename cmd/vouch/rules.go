@@ -36,44 +36,37 @@ func rulesCommand() *cobra.Command {
 	var replace bool
 	apply := &cobra.Command{
 		Use: "apply FILE...", Args: arguments(1, -1),
-		Short:   "Load each file under its base name, or its path if two share one; rules that stay keep their alerts",
+		Short:   "Load all the files or none, each under its base name, or its path if two share one; rules that stay keep their alerts",
 		Example: "  vouch rules apply examples/rules/*.yml",
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			var loaded []string
-			var errs []error
 			before, err := r.Rules(cmd.Context())
 			if err != nil && !replace {
 				return fmt.Errorf("cannot see which rules the files would replace: %w", err)
 			}
-			defer func() {
-				if len(loaded) == 0 {
-					return
-				}
-				if after, err := r.Rules(cmd.Context()); err == nil {
-					warnOfDropped(cmd.ErrOrStderr(), loaded, before, after)
-				}
-			}()
+			var names []string
+			var errs []error
+			contents := map[string][]byte{}
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
 				name := ruleFileName(path, paths, before)
-				if base := filepath.Base(path); !slices.Contains(loaded, base) && isNewVersion(path, content, paths, before) {
+				if base := filepath.Base(path); !slices.Contains(names, base) && isNewVersion(path, content, paths, before) {
 					name = base
 				}
 				if err == nil && !replace {
 					err = checkSuccessor(path, content, ruleNames(before, name))
 				}
-				if err == nil {
-					err = r.PutRules(cmd.Context(), name, content)
-				}
-				errs = append(errs, err)
-				if err == nil {
-					loaded = append(loaded, name)
-				}
+				names, errs, contents[name] = append(names, name), append(errs, err), content
 			}
 			if err := errors.Join(errs...); err != nil {
-				return fmt.Errorf("%w\nLoaded %d of %s. Correct the rest, and apply them again", err, len(loaded), render.Count(len(paths), "file"))
+				return fmt.Errorf("%w\nNo file was loaded", err)
 			}
-			return showFiles(cmd, r, "Loaded", loaded)
+			if err := r.PutRuleFiles(cmd.Context(), contents); err != nil {
+				return fmt.Errorf("%w\nThe files are loaded all together or not at all", err)
+			}
+			if after, err := r.Rules(cmd.Context()); err == nil {
+				defer warnOfDropped(cmd.ErrOrStderr(), names, before, after)
+			}
+			return showFiles(cmd, r, "Loaded", names)
 		},
 	}
 	// This lets one command rename or remove most of a file's rules. It is off because another team's file of the same name would

@@ -38,6 +38,41 @@ func TestNoRuleFileIsAppliedUnaskedIfTheLoadedOnesCannotBeListed(t *testing.T) {
 	}
 }
 
+func TestAnOlderServerIsNotSentSeveralRuleFilesOneByOne(t *testing.T) {
+	var puts atomic.Int32
+	mux := http.NewServeMux()
+	succeed := func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, `{"status": "success", "data": {}}`) }
+	mux.HandleFunc("GET /api/v1/rules", succeed)
+	mux.HandleFunc("GET /api/v1/rules/files", succeed)
+	mux.HandleFunc("PUT /api/v1/rules/files/{name}", func(w http.ResponseWriter, r *http.Request) {
+		puts.Add(1)
+		succeed(w, r)
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	apply := func(names ...string) error {
+		args := []string{"rules", "apply", "--server", server.URL}
+		for _, name := range names {
+			path := filepath.Join(t.TempDir(), name)
+			if err := os.WriteFile(path, []byte("groups: []"), 0o644); err != nil {
+				t.Fatal(err)
+			}
+			args = append(args, path)
+		}
+		cmd := rootCommand()
+		cmd.SetArgs(args)
+		cmd.SetOut(io.Discard)
+		cmd.SetErr(io.Discard)
+		return cmd.ExecuteContext(t.Context())
+	}
+	if err := apply("a.yml", "b.yml"); puts.Load() != 0 || err == nil || !strings.Contains(err.Error(), "upgraded server") {
+		t.Errorf("%d of two files were sent, and the error is %v", puts.Load(), err)
+	}
+	if err := apply("a.yml"); puts.Load() != 1 || err != nil {
+		t.Errorf("one file was sent %d times, and the error is %v", puts.Load(), err)
+	}
+}
+
 func TestARuleFileThatIsNotThereIsNotCalledDeleted(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		io.WriteString(w, `{"status": "success", "data": {"files": [{"name": "alerts.yml"}]}}`)

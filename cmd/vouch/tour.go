@@ -61,7 +61,7 @@ func loadExampleRules(ctx context.Context, c client.Client) error {
 	if groups, err := c.Rules(ctx); err != nil || len(groups) > 0 {
 		return err
 	}
-	return errors.Join(c.PutRules(ctx, "tallowmere-rules.yml", examples.Rules), c.PutRules(ctx, "fleet.yml", examples.FleetRules))
+	return c.PutRuleFiles(ctx, map[string][]byte{"tallowmere-rules.yml": examples.Rules, "fleet.yml": examples.FleetRules})
 }
 
 // firstAnswer waits for an answer that has every host in it, and then settles for less.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -27,7 +28,9 @@ import (
 
 const (
 	maxFileName = 256
-	maxAlerting = 200_000 // rules, and so the length of the queues that they wait in
+	maxAlerting = 200_000   // rules, and so the length of the queues that they wait in
+	maxBadFiles = 20        // whose mistakes one error reports
+	maxPutBytes = 128 << 20 // Each file may swell by its aliases, so the size of a request is no bound.
 	filesEvery  = 2 * time.Second
 	editTimeout = 30 * time.Second
 )
@@ -40,14 +43,35 @@ func (e Invalid) Unwrap() error { return e.error }
 // Put adds a rule file, or replaces the one of that name. Rules that stay keep their alerts. Once it has succeeded,
 // no server answers by the old rules. After an error other than Invalid, it may or may not take effect, but never over a later edit.
 func (r *Ruler) Put(ctx context.Context, name string, content []byte) error {
-	if name == "" || len(name) > maxFileName || !utf8.ValidString(name) {
-		return Invalid{fmt.Errorf("a rule file's name must be 1 to %d bytes of UTF-8", maxFileName)}
+	return r.PutAll(ctx, map[string][]byte{name: content})
+}
+
+// PutAll is Put for several files, by their names: all or none. They must be one edit, since a rule may read what another
+// file records. Between two edits that name could be missing, and an empty result would resolve alerts or be archived.
+func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte) error {
+	files, size := map[string]rule.File{}, 0
+	var errs []error
+	for _, name := range slices.Sorted(maps.Keys(contents)) {
+		if name == "" || len(name) > maxFileName || !utf8.ValidString(name) {
+			return Invalid{fmt.Errorf("a rule file's name must be 1 to %d bytes of UTF-8", maxFileName)}
+		} else if err := ctx.Err(); err != nil {
+			return fmt.Errorf("the rules were not changed; send the change again: %w", err)
+		}
+		file, err := rule.Parse(contents[name])
+		if err != nil {
+			if errs = append(errs, inFile(name, err)); len(errs) == maxBadFiles {
+				break
+			}
+		} else if size += file.TextBytes(); size > maxPutBytes {
+			return Invalid{fmt.Errorf("the rules take more than %d MiB once they are read; split the change", maxPutBytes>>20)}
+		} else {
+			files[name] = file
+		}
 	}
-	file, err := rule.Parse(content)
-	if err != nil {
-		return Invalid{inFile(name, err)}
+	if errs != nil {
+		return Invalid{errors.Join(errs...)}
 	}
-	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: map[string]rule.File{name: file}} })
+	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: files} })
 }
 
 // Delete removes a rule file, if there is one, and resolves its alerts. It returns as Put does.

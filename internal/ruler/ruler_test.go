@@ -86,6 +86,20 @@ func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 	}
 }
 
+func TestFilesThatSwellTogetherAreRefused(t *testing.T) {
+	// Each is within what one file's aliases may repeat.
+	content := "groups: [{name: g, rules: [{record: r, expr: x, labels: {a: &long " + strings.Repeat("v", 100_000) + "}}" +
+		strings.Repeat(", {record: r, expr: x, labels: {a: *long}}", 150) + "]}]"
+	contents := map[string][]byte{}
+	for name := range strings.SplitSeq("abcdefghij", "") {
+		contents[name] = []byte(content)
+	}
+	err := new(Ruler).PutAll(t.Context(), contents)
+	if _, refused := errors.AsType[Invalid](err); !refused || !strings.Contains(err.Error(), "split the change") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 func TestFilesAreReloadedAndBadOnesRefused(t *testing.T) {
 	log, dir := openLog(t), t.TempDir()
 	write := func(name, content string) { // The ruler may read at any time, and an empty file is a valid one.

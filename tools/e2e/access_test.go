@@ -85,7 +85,7 @@ func (c secure) testRoutes(t *testing.T) {
 		"POST /api/v1/label/job/values", "GET /api/v1/metadata", "GET /api/v1/rules", "GET /api/v1/alerts", "GET /api/v1/plan",
 		"POST /api/v1/plan/explain", "GET /api/v1/plan/sets", "GET /api/v1/fleet", "GET /api/v1/status/cluster", "GET /metrics")
 	f("admin member", c.Query[0], "PUT /api/v1/plan/sets/x", "DELETE /api/v1/plan/sets/x", "POST /api/v1/producers/retire",
-		"PUT /api/v1/rules/files/x", "DELETE /api/v1/rules/files/x", "POST /-/reload", "GET /debug/pprof/heap", "GET /api/v1/../../debug/pprof/heap")
+		"POST /api/v1/rules/files", "PUT /api/v1/rules/files/x", "DELETE /api/v1/rules/files/x", "POST /-/reload", "GET /debug/pprof/heap", "GET /api/v1/../../debug/pprof/heap")
 	f("write gateway host member", c.Query[0], "POST /internal/v1/batches", "GET /internal/v1/cluster", "GET /internal/v1/plan?producer=mine")
 	f("write gateway member", c.Query[0], "GET /internal/v1/plan?producer=host-0", "GET /internal/v1/plan")
 	f("member", c.Query[0], "GET /internal/v1/store/0")

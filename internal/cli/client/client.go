@@ -102,6 +102,10 @@ func exchange[Reply any](ctx context.Context, c Client, method, path, contentTyp
 	if err != nil {
 		return reply, err
 	}
+	return decode[Reply](c, status, body)
+}
+
+func decode[Reply any](c Client, status int, body []byte) (reply Reply, err error) {
 	if status != http.StatusOK {
 		return reply, c.failure(status, body)
 	}

@@ -2,8 +2,12 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"vouch/internal/wire/apiv1"
 )
@@ -11,6 +15,30 @@ import (
 // PutRules loads a Prometheus rule file, in place of any with its name.
 func (c Client) PutRules(ctx context.Context, name string, content []byte) error {
 	_, err := exchange[any](ctx, c, http.MethodPut, "rules/files/"+url.PathEscape(name), "application/yaml", content)
+	return err
+}
+
+// PutRuleFiles is PutRules for several files, by their names: all or none. An older server takes only one at a time.
+// They are not sent to it so, because rules would run on what lies between.
+func (c Client) PutRuleFiles(ctx context.Context, contents map[string][]byte) error {
+	var change apiv1.RuleChange
+	for _, name := range slices.Sorted(maps.Keys(contents)) {
+		change.Files = append(change.Files, apiv1.RuleFileContent{Name: name, Content: contents[name]})
+	}
+	if len(change.Files) == 1 {
+		return c.PutRules(ctx, change.Files[0].Name, change.Files[0].Content)
+	}
+	body, err := json.Marshal(change)
+	if err != nil {
+		return err
+	}
+	status, body, err := c.send(ctx, http.MethodPost, "rules/files", "application/json", body)
+	if err != nil {
+		return err
+	} else if status == http.StatusMethodNotAllowed {
+		return errors.New("nothing was changed, as the server's version cannot load several files as one change; name an upgraded server with --server, or apply one file at a time")
+	}
+	_, err = decode[any](c, status, body)
 	return err
 }
 

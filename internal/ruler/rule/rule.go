@@ -31,6 +31,17 @@ type File struct {
 	Local bool `json:",omitempty"`
 }
 
+// TextBytes is the length of its rules' texts, with each alias and each label of a group written out.
+func (f File) TextBytes() (n int) {
+	for _, g := range f.Groups {
+		n += len(g.Name)
+		for _, r := range g.Rules {
+			n += len(r.Name) + len(r.Expr) + int(r.Labels.ByteSize()+r.Annotations.ByteSize())
+		}
+	}
+	return n
+}
+
 // A Group is rules with one interval. They do not wait for each other.
 type Group struct {
 	Name     string

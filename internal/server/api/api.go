@@ -122,6 +122,7 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/alerts/overview", a.anywhere(alertsOverview))
 	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))
 	mux.Handle("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
+	mux.Handle("POST /api/v1/rules/files", a.once(putRuleFiles))
 	mux.Handle("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))
 	mux.Handle("DELETE /api/v1/rules/files/{name}", a.once(deleteRuleFile))
 	mux.Handle("POST /-/reload", handle(a.reloadRules))

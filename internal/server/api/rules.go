@@ -156,6 +156,30 @@ func putRuleFile(ctx context.Context, c *call, b *Backend) error {
 	return rulesChanged(c, b.Ruler.Put(ctx, c.r.PathValue("name"), c.body))
 }
 
+// maxRuleFiles is the most in one request.
+const maxRuleFiles = 100_000
+
+func putRuleFiles(ctx context.Context, c *call, b *Backend) error {
+	var counted struct{ Files itemCount }
+	if err := c.count(&counted); err != nil {
+		return err
+	} else if counted.Files == 0 || counted.Files > maxRuleFiles {
+		return badRequest(`the body must be like {"files": [{"name": "alerts.yml", "content": "<base64>"}]}, with 1 to %d files`, maxRuleFiles)
+	}
+	var change apiv1.RuleChange
+	if err := c.decode(&change); err != nil {
+		return err
+	}
+	contents := map[string][]byte{}
+	for i, f := range change.Files {
+		if _, twice := contents[f.Name]; twice || f.Content == nil { // Either could drop rules by a slip.
+			return badRequest("file %d needs a name of its own and a content", i+1)
+		}
+		contents[f.Name] = f.Content
+	}
+	return rulesChanged(c, b.Ruler.PutAll(ctx, contents))
+}
+
 func deleteRuleFile(ctx context.Context, c *call, b *Backend) error {
 	return rulesChanged(c, b.Ruler.Delete(ctx, c.r.PathValue("name")))
 }

@@ -82,3 +82,14 @@ type RuleFile struct {
 	Rules int    `json:"rules"`
 	Local bool   `json:"local"` // from --rules
 }
+
+// RuleChange is rule files that are loaded together, or not at all.
+type RuleChange struct {
+	Files []RuleFileContent `json:"files"`
+}
+
+// RuleFileContent is a rule file as it is on a disk.
+type RuleFileContent struct {
+	Name    string `json:"name"`
+	Content []byte `json:"content"` // in base64, since a JSON string would alter bytes that are not UTF-8
+}
