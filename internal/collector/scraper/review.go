@@ -37,7 +37,7 @@ func (s *sink) targetOf(scraped *scrape.Target) *target {
 		id := identity{s.withExternal(scraped.Labels(builder), builder), xxhash.Sum64String(scraped.URL().String())}
 		interval, _ := model.ParseDuration(scraped.GetValue(model.ScrapeIntervalLabel)) // The library has checked it.
 		t := &target{
-			identity: id, born: s.reviews, home: s.home, interval: time.Duration(interval).Milliseconds(),
+			identity: id, scraped: scraped, born: s.reviews, home: s.home, interval: time.Duration(interval).Milliseconds(),
 			series: map[labels.Labels]*series{}, ended: map[labels.Labels]ending{}, producers: []string{id.labels.Get(s.ProducerLabel)},
 		}
 		s.targets[scraped] = t
@@ -52,6 +52,17 @@ func (s *sink) targetOf(scraped *scrape.Target) *target {
 		}
 	}
 	return s.targets[scraped]
+}
+
+// orphanOf returns a target if it has been removed and is waiting to end. Its loop commits once more, two intervals after its last
+// scrape. If that passed for its return, its markers would be dated only then, and it would be missed until that time. The caller holds mu.
+func (s *sink) orphanOf(scraped *scrape.Target) *target {
+	if s.targets[scraped] != nil {
+		return nil
+	} else if i := slices.IndexFunc(s.orphans, func(o *target) bool { return o.scraped == scraped }); i >= 0 {
+		return s.orphans[i]
+	}
+	return nil
 }
 
 // review follows discovery. Streams seal for a target from when it is found. One that has gone

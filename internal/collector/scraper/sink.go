@@ -44,7 +44,10 @@ func newSink(streams *stream.Set, settings Settings, external labels.Labels) *si
 func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	scraped, _ := scrape.TargetFromContext(ctx)
 	s.mu.Lock()
-	t := s.targetOf(scraped)
+	t := s.orphanOf(scraped)
+	if t == nil {
+		t = s.targetOf(scraped)
+	}
 	t.scrapes.Add(1)
 	s.mu.Unlock()
 	t.mu.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/scrape"
 
 	"vouch/internal/collector/stream"
 	"vouch/internal/wire/batch"
@@ -25,9 +26,10 @@ const (
 // A target is what the sink knows of one. It outlasts the scrape loops, and the process.
 type target struct {
 	identity
-	scrapes atomic.Int32 // in flight
-	born    int          // how many reviews had begun when the sink first met it
-	home    uint64       // that of the sink which scraped it
+	scraped *scrape.Target // nil if it is from an earlier run
+	scrapes atomic.Int32   // in flight
+	born    int            // how many reviews had begun when the sink first met it
+	home    uint64         // that of the sink which scraped it
 
 	mu       sync.Mutex // guards the rest
 	job      string
