@@ -164,6 +164,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)
+- [A reload that changed a source of discovery ended its healthy targets](a-reload-of-discovery-ended-healthy-targets.md)
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](a-request-that-hangs-names-its-host.md)
 - [A failure seemed to be over when its collector restarted](a-restart-ended-a-failure.md)
@@ -373,6 +374,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](one-of-a-pair-was-behind-the-others-ending.md)
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
 - [One server of this build made the log of an unreleased build useless to both](one-server-ruined-a-drafts-cluster.md)
+- [After a restart, a slow Consul service or Kubernetes namespace had its healthy targets ended](one-slow-service-ended-its-targets.md)
 - [One collector with a wrong clock kept a large cluster from starting, for good](one-witness-spoke-for-a-whole-fleet.md)
 - [The chart let anybody in the cluster reload a collector and list its targets](open-status-port.md)
 - [The simulation's oracle blamed two right answers on wrong clocks](oracle-and-wrong-clocks.md)

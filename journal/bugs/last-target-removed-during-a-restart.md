@@ -4,8 +4,8 @@
 
 **Found by.** The project's own developers or reviewers. Which of them was not recorded.
 
-**Cause.** [Most cases can be told apart](target-removed-while-collector-was-down-paged.md), and the collector [sees each source's first answer](an-empty-source-left-its-last-target-absent.md). But Kubernetes discovery says nothing at all when it finds no object, just as when the API server hangs. And once any discovery has had an error, an answer by file, DNS, Consul or Kubernetes may lack what failed.
+**Cause.** [Most cases can be told apart](target-removed-while-collector-was-down-paged.md), and the collector [sees each source's first answer](an-empty-source-left-its-last-target-absent.md). But Kubernetes discovery says nothing at all when it finds no object, just as when the API server hangs. So it is for each namespace that a source lists, unless [the target is known to be of another](one-slow-service-ended-its-targets.md), and also if [a reload](a-reload-of-discovery-ended-healthy-targets.md) has changed the source.
 
-**Fix.** None for those. Ending the target on a guess would turn a discovery that is down into clean answers without its hosts. A timer would be such a guess, and would run out only after the page.
+**Fix.** None for that. Ending the target on a guess would turn a discovery that is down into clean answers without its hosts. A timer would be such a guess, and would run out only after the page.
 
 **Test.** `TestTheLastTargetOfASourceOnTheNetworkEndsIfItGoesDuringARestart`, which is expected to fail.

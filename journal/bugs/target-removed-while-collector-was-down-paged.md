@@ -6,6 +6,6 @@
 
 **Cause.** The library gives the same empty list for a source that has no targets as for one that cannot be reached, so the collector ended only the targets of static jobs.
 
-**Fix.** It also ends them once discovery has surely answered: none has had an error since the start, and the job's files exist, or its one source on the network has found some target. Otherwise the target stays named, since ending it could hide hosts that are no longer scraped.
+**Fix.** It also ends them once discovery has surely answered: none has had an error since the start, and the job's files exist, or its one source on the network has found some target. Otherwise the target stays named, since ending it could hide hosts that are no longer scraped. What counts as an answer [has changed since](one-slow-service-ended-its-targets.md).
 
-**Test.** `TestATargetThatDiscoveryDroppedWhileItsCollectorWasDownEnds`, `TestASourceOnTheNetworkHasAnsweredOnlyIfItAloneCanHaveFoundATarget`, `TestAFileThatDiscoveryCannotReadIsAFailure`.
+**Test.** `TestATargetThatDiscoveryDroppedWhileItsCollectorWasDownEnds`, `TestAFileThatDiscoveryCannotReadIsAFailure`.

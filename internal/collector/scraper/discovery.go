@@ -3,40 +3,33 @@ package scraper
 import (
 	"cmp"
 	"context"
-	"path/filepath"
+	"maps"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
+	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
-	"github.com/prometheus/prometheus/discovery/file"
-	"github.com/prometheus/prometheus/discovery/http"
+	"github.com/prometheus/prometheus/discovery/consul"
 	"github.com/prometheus/prometheus/discovery/targetgroup"
-
-	// Each of these registers its section of a scrape configuration.
-	_ "github.com/prometheus/prometheus/discovery/consul"
-	_ "github.com/prometheus/prometheus/discovery/dns"
-	_ "github.com/prometheus/prometheus/discovery/kubernetes"
 )
 
-// A watchedSource is one that tells when it has first answered, be that with no targets.
+// A watchedSource is one whose answers are noted on their way to the library. That passes on the
+// same empty list for a source that has no targets as for one that has yet to answer, or cannot be reached.
 type watchedSource struct {
 	discovery.Config
-	answered *atomic.Bool
+	*answers
 }
 
 type watchedDiscoverer struct {
 	discovery.Discoverer
-	answered *atomic.Bool
+	source watchedSource
 }
 
 func (s watchedSource) NewDiscoverer(options discovery.DiscovererOptions) (discovery.Discoverer, error) {
 	d, err := s.Config.NewDiscoverer(options)
-	return watchedDiscoverer{d, s.answered}, err
+	return watchedDiscoverer{d, s}, err
 }
 
 func (d watchedDiscoverer) Run(ctx context.Context, up chan<- []*targetgroup.Group) {
@@ -44,12 +37,18 @@ func (d watchedDiscoverer) Run(ctx context.Context, up chan<- []*targetgroup.Gro
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { d.Discoverer.Run(ctx, found) })
+	if source, ok := d.source.Config.(*consul.SDConfig); ok {
+		wg.Go(func() { d.source.awaitServices(ctx, source) })
+	}
 	for {
 		select {
-		case groups := <-found:
+		case groups, open := <-found:
+			if !open { // A static source has no more to say.
+				return
+			}
 			select {
 			case up <- groups:
-				d.answered.Store(true)
+				d.source.note(groups)
 			case <-ctx.Done():
 			}
 		case <-ctx.Done():
@@ -58,73 +57,72 @@ func (d watchedDiscoverer) Run(ctx context.Context, up chan<- []*targetgroup.Gro
 	}
 }
 
-// watchedSources are those of one configuration.
-type watchedSources []watchedSource
-
-// watch returns what to give the library for a source. That goes on using a discoverer whose source stays the same.
-func (w *watchedSources) watch(source discovery.Config, before watchedSources) discovery.Config {
-	switch source.(type) {
-	case discovery.StaticConfig, *file.SDConfig:
-		return source
-	}
-	watched := watchedSource{source, cmp.Or(w.find(source), before.find(source), new(atomic.Bool))}
-	*w = append(*w, watched)
-	return watched
+// A jobSource is a source of one job. Jobs share the answers of sources that are alike, as they share the library's discoverer.
+type jobSource struct {
+	watchedSource
+	// inherited are the parts of the sources that left the job by the reload which brought this one. To the library, a change
+	// of any setting makes another source, and it drops the old one's targets at once, though the new one may well have them too.
+	inherited map[part]bool
 }
 
-func (w watchedSources) find(source discovery.Config) *atomic.Bool {
-	if i := slices.IndexFunc(w, func(s watchedSource) bool { return reflect.DeepEqual(s.Config, source) }); i >= 0 {
-		return w[i].answered
+// watchedSources are those of one configuration, by job.
+type watchedSources map[string][]jobSource
+
+// next returns the sources of the configuration that follows. The library goes on using a discoverer whose source stays the same.
+func (w watchedSources) next(jobs []*config.ScrapeConfig) watchedSources {
+	next := watchedSources{}
+	for _, job := range jobs {
+		before, left := w[job.JobName], map[part]bool{}
+		for _, old := range before {
+			if !slices.ContainsFunc(job.ServiceDiscoveryConfigs, old.is) {
+				maps.Copy(left, old.inherited)
+				old.addListed(left)
+			}
+		}
+		next[job.JobName] = nil
+		for _, source := range job.ServiceDiscoveryConfigs {
+			watched := jobSource{watchedSource{source, cmp.Or(next.find(source), w.find(source), newAnswers())}, left}
+			if i := slices.IndexFunc(before, func(old jobSource) bool { return old.is(source) }); i >= 0 {
+				watched.inherited = before[i].inherited
+			}
+			next[job.JobName] = append(next[job.JobName], watched)
+		}
+	}
+	return next
+}
+
+func (s watchedSource) is(source discovery.Config) bool { return reflect.DeepEqual(s.Config, source) }
+
+func (w watchedSources) find(source discovery.Config) *answers {
+	for _, sources := range w {
+		for _, s := range sources {
+			if s.is(source) {
+				return s.answers
+			}
+		}
 	}
 	return nil
 }
 
-// inDoubt returns a job in which the sources that have answered count as static. After an error of any discovery,
-// only an answer by HTTP is sure to be whole.
-func (w watchedSources) inDoubt(job *config.ScrapeConfig, failed bool) *config.ScrapeConfig {
-	sources := slices.Clone(job.ServiceDiscoveryConfigs)
-	for i, source := range sources {
-		_, whole := source.(*http.SDConfig)
-		if answered := w.find(source); answered != nil && answered.Load() && (whole || !failed) {
-			sources[i] = discovery.StaticConfig{}
+// configs returns what to give the library.
+func (w watchedSources) configs() map[string]discovery.Configs {
+	configs := map[string]discovery.Configs{}
+	for job, sources := range w {
+		configs[job] = nil
+		for _, s := range sources {
+			configs[job] = append(configs[job], s.watchedSource)
 		}
 	}
-	return &config.ScrapeConfig{ServiceDiscoveryConfigs: sources}
+	return configs
 }
 
-// hasAnswered reports whether a job's targets are all that it has, and not just those found so far. The library
-// gives the same empty list for a source that has no targets as for one that has yet to answer, or cannot be reached.
-// found says that the job has some target, if only one that is dropped. failed says that some discovery has had an error.
-func hasAnswered(job *config.ScrapeConfig, found, failed bool) bool {
-	return !slices.ContainsFunc(job.ServiceDiscoveryConfigs, func(source discovery.Config) bool {
-		switch source := source.(type) {
-		case discovery.StaticConfig:
-			return false
-		case *file.SDConfig:
-			return failed || len(source.Files) == 0 || slices.ContainsFunc(source.Files, matchesNothing)
-		default:
-			return failed || !found || len(job.ServiceDiscoveryConfigs) > 1
-		}
-	})
+// mayReturn reports whether a target may be gone only because a reload has replaced its source with one that has yet to answer.
+func (w watchedSources) mayReturn(job string, of part) bool {
+	by := time.Now().Add(-passedOnWithin)
+	return slices.ContainsFunc(w[job], func(s jobSource) bool { return s.inherited[of] && !s.hasAnswered(of, by) })
 }
 
-func matchesNothing(pattern string) bool {
-	files, _ := filepath.Glob(pattern) // A bad pattern matches none.
-	return len(files) == 0
-}
-
-// hasFailed reports whether any discovery has ever had an error, which only its metrics tell.
-func hasFailed(metrics prometheus.Gatherer) bool {
-	families, err := metrics.Gather()
-	for _, family := range families {
-		name := family.GetName()
-		if strings.HasPrefix(name, "prometheus_sd_") && (strings.Contains(name, "_fail") || strings.HasSuffix(name, "_read_errors_total")) {
-			for _, m := range family.GetMetric() {
-				if m.GetCounter().GetValue()+m.GetGauge().GetValue() > 0 {
-					return true
-				}
-			}
-		}
-	}
-	return err != nil
+// haveAnswered reports whether a job's sources would by now have found a target, if they had it.
+func (w watchedSources) haveAnswered(job string, of part) bool {
+	return !slices.ContainsFunc(w[job], func(s jobSource) bool { return !s.hasAnswered(of, time.Now()) })
 }

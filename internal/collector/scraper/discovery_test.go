@@ -4,19 +4,29 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/discovery/dns"
 	"github.com/prometheus/prometheus/discovery/file"
+	httpsd "github.com/prometheus/prometheus/discovery/http"
 	"github.com/prometheus/prometheus/discovery/kubernetes"
+	"github.com/prometheus/prometheus/discovery/targetgroup"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
@@ -38,6 +48,7 @@ func TestATargetThatDiscoveryDroppedWhileItsCollectorWasDownEnds(t *testing.T) {
 		if err := os.WriteFile(list, []byte("[]"), 0o600); err != nil {
 			t.Fatal(err)
 		}
+		s.answer()
 		time.Sleep(3 * time.Second) // The file's targets take a moment to reach the scrape manager.
 		s.expectMarkers("x", 0)
 		time.Sleep(15 * time.Second)
@@ -48,47 +59,209 @@ func TestATargetThatDiscoveryDroppedWhileItsCollectorWasDownEnds(t *testing.T) {
 	})
 }
 
-func TestASourceOnTheNetworkHasAnsweredOnlyIfItAloneCanHaveFoundATarget(t *testing.T) {
-	f := func(found, failed, want bool, sources ...discovery.Config) {
-		t.Helper()
-		if got := hasAnswered(&config.ScrapeConfig{ServiceDiscoveryConfigs: sources}, found, failed); got != want {
-			t.Errorf("got %t", got)
-		}
+// answer has the job's sources give some groups.
+func (s *site) answer(groups ...*targetgroup.Group) {
+	for _, source := range s.sources()["j"] {
+		source.note(groups)
 	}
-	pods := &kubernetes.SDConfig{}
-	f(true, false, true, pods)
-	f(false, false, false, pods)
-	f(true, true, false, pods)
-	f(true, false, false, pods, discovery.StaticConfig{})
-	f(false, true, true, discovery.StaticConfig{})
 }
 
-// This holds hasFailed to the names that the library gives its metrics.
+// withReplacedSource scrapes a target, and then does what the library does at a reload that changes a setting of its source.
+func withReplacedSource(t *testing.T, interval string, test func(s *site)) {
+	withSite(t, func(s *site) {
+		s.job.ServiceDiscoveryConfigs = discovery.Configs{&httpsd.SDConfig{URL: "old"}}
+		s.answer(&targetgroup.Group{Targets: []model.LabelSet{{model.AddressLabel: "h"}}})
+		s.discover(interval, "/").run(5, "x")
+		synctest.Wait() // A reload never comes in the middle of a review.
+		s.mu.Lock()
+		s.job.ServiceDiscoveryConfigs, s.active = discovery.Configs{&httpsd.SDConfig{URL: "new"}}, nil
+		s.mu.Unlock()
+		test(s)
+	})
+}
+
+func TestATargetIsMissedUntilTheSourceThatHasReplacedItsOwnAnswers(t *testing.T) {
+	for _, interval := range []string{"1s", "5s", "15s", "1m"} {
+		for _, returns := range []bool{true, false} {
+			withReplacedSource(t, interval, func(s *site) {
+				time.Sleep(20 * time.Minute)
+				s.expectMarkers("x", 0)
+				s.expectNamed("h", "down")
+				s.answer()
+				time.Sleep(2 * time.Second)
+				if returns {
+					s.discover(interval, "/").run(20, "x")
+					s.expectEverNamed("h", "gap")
+					s.expectMarkers("x", 0)
+				} else {
+					time.Sleep(time.Minute)
+					s.expectMarkers("x", 1)
+				}
+				s.expectNamed("h", "")
+			})
+		}
+	}
+}
+
+func TestATargetThatAReloadHasReallyRemovedEndsAndIsNeverNamed(t *testing.T) {
+	for _, interval := range []string{"1s", "5s", "15s", "1m"} {
+		withReplacedSource(t, interval, func(s *site) {
+			time.Sleep(time.Second)
+			s.answer()
+			time.Sleep(3 * time.Minute)
+			s.expectMarkers("x", 1)
+			s.expectEverNamed("h", "")
+		})
+	}
+}
+
+func TestOnlyTheTargetsOfAReplacedSourceMayReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w watchedSources
+		reload := func(sources ...discovery.Config) {
+			w = w.next([]*config.ScrapeConfig{{JobName: "j", ServiceDiscoveryConfigs: sources}})
+		}
+		in := func(namespaces ...string) discovery.Config {
+			return &kubernetes.SDConfig{NamespaceDiscovery: kubernetes.NamespaceDiscovery{Names: namespaces}}
+		}
+		answer := func(source int, namespace string) {
+			w["j"][source].note([]*targetgroup.Group{{Source: "pod/" + namespace + "/p", Targets: []model.LabelSet{{namespaceLabel: model.LabelValue(namespace)}}}})
+		}
+		expect := func(want ...string) {
+			t.Helper()
+			got := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return !w.mayReturn("j", part{namespaceLabel, name}) })
+			if !slices.Equal(got, want) {
+				t.Errorf("those of %v may, want %v", got, want)
+			}
+		}
+		reload(in("a", "b"), in("c"))
+		answer(0, "a")
+		answer(0, "b")
+		answer(1, "c")
+		reload(in("a", "b"), in("c"), in())
+		expect()
+		reload(in("a", "b", "empty"), in("c"))
+		expect("a", "b")
+		reload(in("a", "b", "empty"), in("c"))
+		expect("a", "b")
+		reload(in("a", "empty"), in("c"))
+		expect("a")
+		answer(0, "a")
+		expect("a") // The answer has yet to reach the scrape manager.
+		time.Sleep(passedOnWithin)
+		expect()
+		reload(in("a", "empty"))
+		expect()
+	})
+}
+
+// discoverBy runs the library's own discovery for a job, and returns its sources.
+func discoverBy(t *testing.T, job string) watchedSources {
+	cfg, err := config.Load("scrape_configs: [{job_name: j, "+job+"}]", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	registry, sources := prometheus.NewRegistry(), watchedSources{}.next(cfg.ScrapeConfigs)
+	metrics, err := discovery.CreateAndRegisterSDMetrics(registry)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := discovery.NewManager(t.Context(), nil, registry, metrics).ApplyConfig(sources.configs()); err != nil {
+		t.Fatal(err)
+	}
+	return sources
+}
+
+// Each of these has two parts, and only the small one answers at first.
+func TestASourceHasAnsweredOnlyOnceAllOfItsPartsHave(t *testing.T) {
+	for name, c := range map[string]struct{ label, job string }{
+		"services":   {serviceLabel, "consul_sd_configs: [{server: HOST, datacenter: d, services: [small, big]}]"},
+		"catalog":    {serviceLabel, "consul_sd_configs: [{server: HOST, datacenter: d, tags: [web]}]"},
+		"namespaces": {namespaceLabel, "kubernetes_sd_configs: [{role: pod, api_server: 'http://HOST', namespaces: {names: [small, big]}}]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ready := make(chan struct{})
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				query := r.URL.Query()
+				if query.Has("sendInitialEvents") {
+					w.WriteHeader(http.StatusBadRequest) // The client then asks for a list.
+					return
+				} else if query.Has("index") || query.Has("watch") {
+					<-t.Context().Done()
+				} else if strings.Contains(r.URL.Path, "big") {
+					select {
+					case <-ready:
+					case <-t.Context().Done():
+					}
+				}
+				maps.Copy(w.Header(), http.Header{"Content-Type": {"application/json"}, "X-Consul-Index": {"1"}, "X-Consul-Lastcontact": {"0"}})
+				switch dir, last := path.Split(r.URL.Path); last {
+				case "services":
+					fmt.Fprint(w, `{"small": ["web"], "big": ["web"], "other": []}`)
+				case "pods":
+					fmt.Fprintf(w, `{"kind": "PodList", "apiVersion": "v1", "items": [{"metadata": {"name": "p", "namespace": %q}}]}`, path.Base(dir))
+				default:
+					fmt.Fprint(w, "[]")
+				}
+			}))
+			t.Cleanup(server.Close)
+			sources, eventually := discoverBy(t, strings.Replace(c.job, "HOST", server.Listener.Addr().String(), 1)), testkit.Within(time.Minute)
+			eventually(t, "the small part has answered", func() bool { return sources.haveAnswered("j", part{c.label, "small"}) })
+			if sources.haveAnswered("j", part{}) || sources.haveAnswered("j", part{c.label, "big"}) {
+				t.Error("that is taken for the whole answer")
+			}
+			close(ready)
+			eventually(t, "all have answered", func() bool { return sources.haveAnswered("j", part{}) })
+		})
+	}
+}
+
+func TestANameThatCannotBeResolvedIsNoAnswer(t *testing.T) {
+	source := watchedSource{&dns.SDConfig{Names: []string{"a", "b"}}, newAnswers()}
+	for _, name := range source.Config.(*dns.SDConfig).Names {
+		if source.hasAnswered(part{}, time.Now()) {
+			t.Errorf("it has answered without %s", name)
+		}
+		source.note([]*targetgroup.Group{{Source: name}})
+	}
+	if !source.hasAnswered(part{}, time.Now()) {
+		t.Error("it has not answered")
+	}
+}
+
 func TestAFileThatDiscoveryCannotReadIsAFailure(t *testing.T) {
-	for content, want := range map[string]bool{`[{"targets": ["h"]}]`: false, "[{": true} {
-		dir, registry := t.TempDir(), prometheus.NewRegistry()
+	for content, want := range map[string]bool{`[{"targets": ["h"]}]`: true, "[]": true, "[{": false, "": false} {
+		dir := t.TempDir()
 		for name, content := range map[string]string{"a.json": content, "b.json": `[{"targets": ["other"]}]`} {
 			if err := os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600); err != nil {
 				t.Fatal(err)
 			}
 		}
-		metrics, err := discovery.CreateAndRegisterSDMetrics(registry)
+		sources := discoverBy(t, fmt.Sprintf("file_sd_configs: [{files: [%q]}]", filepath.Join(dir, "*.json")))
+		testkit.Within(time.Minute)(t, "the last file has been read", func() bool {
+			return sources.haveAnswered("j", part{fileLabel, filepath.Join(dir, "b.json")})
+		})
+		if got := sources.haveAnswered("j", part{}); got != want {
+			t.Errorf("with %q, got %t", content, got)
+		}
+	}
+}
+
+func TestATargetOfAnEarlierRunHasTheNamespaceThatItsJobCopies(t *testing.T) {
+	const copies = "{source_labels: [__meta_kubernetes_namespace], target_label: ns}"
+	for rules, want := range map[string]part{
+		copies:                                   {namespaceLabel, "a"},
+		"{action: labelmap}, " + copies:          {namespaceLabel, "a"},
+		copies + ", {action: labelmap}":          {},
+		copies + ", {target_label: ns}":          {},
+		"{source_labels: [x], target_label: ns}": {},
+	} {
+		cfg, err := config.Load("scrape_configs: [{job_name: j, relabel_configs: ["+rules+"]}]", nil)
 		if err != nil {
 			t.Fatal(err)
 		}
-		manager, source := discovery.NewManager(t.Context(), nil, registry, metrics, discovery.Updatert(time.Millisecond)), file.DefaultSDConfig
-		source.Files = []string{filepath.Join(dir, "*.json")}
-		if err := manager.ApplyConfig(map[string]discovery.Configs{"j": {&source}}); err != nil {
-			t.Fatal(err)
-		}
-		go func() { _ = manager.Run() }()
-		for groups := range manager.SyncCh() {
-			if len(groups["j"]) > 0 { // The files are read in order, so a.json has been.
-				break
-			}
-		}
-		if got := hasFailed(registry); got != want {
-			t.Errorf("with %s, got %t", content, got)
+		if got := partByLabels(cfg.ScrapeConfigs[0], labels.FromStrings("ns", "a")); got != want {
+			t.Errorf("with %s, got %v", rules, got)
 		}
 	}
 }
@@ -122,7 +295,7 @@ func TestASourceOnTheNetworkThatAnswersWithNoTargetsHasAnswered(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	answered, eventually := func() bool { return hasAnswered(s.sources.inDoubt(cfg.ScrapeConfigs[0], true), false, true) }, testkit.Within(time.Minute)
+	answered, eventually := func() bool { return s.sources.haveAnswered("j", part{}) }, testkit.Within(time.Minute)
 	eventually(t, "it is asked", func() bool { return asked.Load() > 0 })
 	if answered() {
 		t.Error("a bad reply is an answer")

@@ -66,8 +66,8 @@ func (s *sink) orphanOf(scraped *scrape.Target) *target {
 }
 
 // review follows discovery. Streams seal for a target from when it is found. One that has gone
-// passes its series on to another with its labels, or else they end. answered says whether all of a job's targets have been found.
-func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string][]*scrape.Target, answered func(*config.ScrapeConfig) bool) {
+// passes its series on to another with its labels, or else they end.
+func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string][]*scrape.Target, sources watchedSources) {
 	s.mu.Lock()
 	s.reviews++
 	s.mu.Unlock()
@@ -87,9 +87,10 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 		}
 	}
 	s.streams.UnknownTarget.Store(unknown)
-	maps.DeleteFunc(s.targets, func(_ *scrape.Target, t *target) bool {
+	maps.DeleteFunc(s.targets, func(scraped *scrape.Target, t *target) bool {
 		gone := !active[t] && t.born < s.reviews && t.scrapes.Load() == 0
 		if gone {
+			t.part = partOf(scraped.DiscoveredLabels(labels.NewBuilder(labels.EmptyLabels())).Get)
 			s.orphans = append(s.orphans, t)
 		}
 		return gone
@@ -107,8 +108,12 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 		}
 		_, listed := pools[t.job]
 		s.forgetEnded(t)
+		if t.orphaned == 0 && sources.mayReturn(t.job, t.part) { // It keeps its hold, or seals would vouch for its last values.
+			return false
+		}
 		// One with a hold has been discovered in this run.
-		sure := t.next != nil || t.last != 0 || t.home == s.home && (jobs[t.job] == nil || listed && answered(jobs[t.job]))
+		sure := t.next != nil || t.last != 0 || t.home == s.home && (jobs[t.job] == nil ||
+			listed && sources.haveAnswered(t.job, cmp.Or(t.part, partByLabels(jobs[t.job], t.labels))))
 		return s.end(t, sure, others) && t.empty()
 	})
 }

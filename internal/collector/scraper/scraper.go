@@ -29,6 +29,8 @@ const (
 	reloadEvery = time.Second
 	// watchEvery is the longest that the sink then waits to learn of it.
 	watchEvery = time.Second
+	// passedOnWithin is how long both take, for an answer that discovery too holds back for up to reloadEvery.
+	passedOnWithin = 2*reloadEvery + watchEvery
 	// lastScrapeGrace is how long stopping waits for the scrapes in flight.
 	lastScrapeGrace = time.Second
 )
@@ -38,7 +40,6 @@ type Scraper struct {
 	sink       *sink
 	discoverer *discovery.Manager
 	manager    *scrape.Manager
-	metrics    prometheus.Gatherer // of discovery
 
 	mu      sync.Mutex // guards the rest, and lets one configuration be applied at a time
 	applied *config.Config
@@ -71,7 +72,6 @@ func New(ctx context.Context, cfg *config.Config, streams *stream.Set, settings 
 	}
 	s := &Scraper{
 		sink:       newSink(streams, settings, settings.externalLabels(cfg)),
-		metrics:    registry,
 		discoverer: discovery.NewManager(ctx, logger, registry, metrics, discovery.Updatert(reloadEvery)),
 	}
 	if s.discoverer == nil {
@@ -111,15 +111,8 @@ func (s *Scraper) apply(cfg *config.Config) error {
 	if err := s.manager.ApplyConfig(cfg); err != nil {
 		return err
 	}
-	sources, watched := map[string]discovery.Configs{}, watchedSources(nil)
-	for _, job := range cfg.ScrapeConfigs {
-		sources[job.JobName] = nil
-		for _, source := range job.ServiceDiscoveryConfigs {
-			sources[job.JobName] = append(sources[job.JobName], watched.watch(source, s.sources))
-		}
-	}
-	s.sources = watched
-	return s.discoverer.ApplyConfig(sources)
+	s.sources = s.sources.next(cfg.ScrapeConfigs)
+	return s.discoverer.ApplyConfig(s.sources.configs())
 }
 
 // watch keeps the sink told of which targets there are, until done is closed. The library has no way to tell it.
@@ -139,14 +132,7 @@ func (s *Scraper) watch(done <-chan struct{}) {
 func (s *Scraper) review() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var active map[string][]*scrape.Target
-	dropped, failed := s.manager.TargetsDroppedCounts(), sync.OnceValue(func() bool { return hasFailed(s.metrics) })
-	s.sink.review(s.applied.ScrapeConfigs, func() map[string][]*scrape.Target {
-		active = s.manager.TargetsActive()
-		return active
-	}, func(job *config.ScrapeConfig) bool {
-		return hasAnswered(s.sources.inDoubt(job, failed()), len(active[job.JobName])+dropped[job.JobName] > 0, failed())
-	})
+	s.sink.review(s.applied.ScrapeConfigs, s.manager.TargetsActive, s.sources)
 }
 
 // Run scrapes until New's context ends.

@@ -37,8 +37,9 @@ type site struct {
 	sink    *sink
 	stop    func()
 
-	mu     sync.Mutex // guards active
-	active []*scrape.Target
+	mu      sync.Mutex // guards the rest
+	watched watchedSources
+	active  []*scrape.Target
 }
 
 func withSite(t *testing.T, test func(s *site)) {
@@ -90,7 +91,7 @@ func (s *site) start() {
 				s.mu.Lock()
 				defer s.mu.Unlock()
 				return map[string][]*scrape.Target{"j": s.active}
-			}, func(job *config.ScrapeConfig) bool { return hasAnswered(job, false, false) })
+			}, s.sources())
 		}
 	})
 	s.stop = sync.OnceFunc(func() {
@@ -98,6 +99,14 @@ func (s *site) start() {
 		wg.Wait()
 		streams.Stop(time.Second)
 	})
+}
+
+// sources returns those of the job, as they are after a reload if the test has changed them.
+func (s *site) sources() watchedSources {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.watched = s.watched.next([]*config.ScrapeConfig{s.job})
+	return s.watched
 }
 
 // discover makes the target h the only one, with a new loop.

@@ -30,6 +30,7 @@ type target struct {
 	scrapes atomic.Int32   // in flight
 	born    int            // how many reviews had begun when the sink first met it
 	home    uint64         // that of the sink which scraped it
+	part    part           // that listed it last, once it is an orphan of this run
 
 	mu       sync.Mutex // guards the rest
 	job      string
