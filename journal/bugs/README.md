@@ -419,6 +419,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A reload ended a server that was still joining](reload-ended-a-joining-server.md)
 - [A reload of a job's timeout left healthy targets named for a gap](reload-moved-a-targets-turn.md)
 - [Remote read and look-ups lacked samples that had just been acknowledged](remote-read-lacked-acknowledged-samples.md)
+- [A Prometheus that read an ended native histogram remotely missed its stale marker](remote-read-lost-a-histograms-marker.md)
 - [A removal never ended if the new server rebooted in mid-move](removal-stuck-after-a-reboot.md)
 - [A failing target that was removed without markers never ended](removed-failing-target.md)
 - [Removed founders founded a second cluster](removed-founders-founded-again.md)

@@ -9,7 +9,9 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -174,5 +176,19 @@ func readSeries(ctx context.Context, s storage.Series, span storage.SelectHints)
 			cost = meter.Cost{}
 		}
 	}
+	markAsHistograms(series)
 	return series, cmp.Or(it.Err(), meter.Charge(ctx, cost))
+}
+
+// markAsHistograms gives a series of histograms its stale markers as histograms, as Prometheus stores them. A collector
+// writes them as floats, and a Prometheus that reads both kinds in one series skips a sample, which may be the marker.
+func markAsHistograms(series *prompb.TimeSeries) {
+	if len(series.Histograms) == 0 || slices.ContainsFunc(series.Samples, func(s prompb.Sample) bool { return !value.IsStaleNaN(s.Value) }) {
+		return
+	}
+	for _, marker := range series.Samples {
+		series.Histograms = append(series.Histograms, prompb.FromFloatHistogram(marker.Timestamp, &histogram.FloatHistogram{Sum: marker.Value}))
+	}
+	series.Samples = nil
+	slices.SortFunc(series.Histograms, func(a, b prompb.Histogram) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 }
