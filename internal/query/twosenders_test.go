@@ -386,14 +386,8 @@ func TestAMoveLeavesTheLateSamplesOfOtherJobsAlone(t *testing.T) {
 					}
 				}
 				push(late, 1)
-				var lost error
 				if most, _ := s.valueAt(`max_over_time(pending_count[1m])`, 270); most != 1 {
-					lost = fmt.Errorf("the sample at %d is not saved", late)
-				}
-				if replica != 0 {
-					testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", lost)
-				} else if lost != nil {
-					t.Error(lost)
+					t.Errorf("the sample at %d is not saved", late)
 				}
 			})
 		}

@@ -8,12 +8,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A failing target is clean if it leaves its collector before the next has reported it](a-failing-target-that-is-moved-in-haste.md)
-- [A target that moves from a Prometheus to a slower collector that cannot reach it is a clean zero](a-failing-target-that-leaves-a-prometheus.md)
 - [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
-- [A target that moves to a slower Prometheus is absent until that one's next scrape](a-move-to-a-slower-prometheus.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
@@ -37,7 +35,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
 - [A stand-in's last post can reach Alertmanager after a newer one](a-stand-ins-last-post-comes-late.md)
 - [A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals](a-stray-sample-halves-a-first-gap.md)
-- [A target that goes while a pair of Prometheus servers and a collector all scrape it can stay in clean answers](a-target-that-goes-from-a-pair-and-a-collector.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [`absent({team="x"})` pages though a recording rule has that label](absent-with-no-name-paged-falsely.md)
 - [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)
@@ -98,6 +95,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
 - [A drain never ended if the server that was to take over left first](a-drain-lost-its-only-heir.md)
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
+- [A target that moved from a Prometheus to a slower collector that could not reach it was a clean zero](a-failing-target-that-leaves-a-prometheus.md)
 - [A failing target that was moved to another collector became a clean zero](a-failing-target-that-moved-was-a-clean-zero.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A healthy host stayed failing if its collector had lost its folder during a failure](a-failure-outlived-its-collector.md)
@@ -148,6 +146,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A missing host's falling gauge was kept flat, and that confirmed a false alert](a-missing-hosts-falling-gauge-was-kept-flat.md)
 - [After a move, late samples of a series with one sender were left out](a-move-cost-other-jobs-their-late-samples.md)
 - [A target that moved was clean if its old scraper let it go before the new one's next scrape](a-move-outran-the-new-collector.md)
+- [A target that moved to a slower Prometheus was absent until that one's next scrape](a-move-to-a-slower-prometheus.md)
 - [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](a-moved-target-learned-half-its-interval.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
@@ -166,6 +165,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)
 - [A reload that changed a source of discovery ended its healthy targets](a-reload-of-discovery-ended-healthy-targets.md)
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
+- [A target that was removed from a collector ended late, and was named as absent until then](a-removed-target-ended-late.md)
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](a-request-that-hangs-names-its-host.md)
 - [A failure seemed to be over when its collector restarted](a-restart-ended-a-failure.md)
 - [A collector's restart erased the outage of a target whose timestamps are tracked](a-restart-erased-a-tracked-outage.md)
@@ -200,6 +200,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A recovery came to nothing if its survivor restarted before it heard](a-survivor-that-restarted-missed-its-recovery.md)
 - [A target whose timestamps had caught up was withheld for a time that it had samples for](a-target-that-caught-up-was-withheld.md)
 - [A target that went while a Prometheus and a collector both scraped it stayed in clean answers](a-target-that-goes-during-a-move.md)
+- [A target that went while a pair of Prometheus servers and a collector all scraped it could stay in clean answers](a-target-that-goes-from-a-pair-and-a-collector.md)
 - [A target that dates its own samples was named while healthy, and clean while failing](a-target-with-its-own-timestamps-was-misjudged.md)
 - [A template's loops could hold up its rule for ever](a-template-could-run-for-ever.md)
 - [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)

@@ -17,4 +17,4 @@
 **Test.** `TestATargetMovesToASlowerCollector`, `TestATargetThatIsReloadedAwayMovesToASlowerCollector`, `TestATargetIsFailingIfOnlyTheSlowerCollectorThatItMovesToCannotReachIt`, `TestATargetEndsWhenBothOfItsCollectorsLetItGo`, `TestSigningOffDoesNotEndATargetThatAnotherCollectorFindsFailing`, `TestAFailingTargetThatMovesIsStillFailingForOtherProducers` and `TestAPrometheusThatLetsGoOfATargetHidesNoSamplesOfASlowerCollector`.
 
 **Cost.** It is part of format 5. A series that is left to a slower collector can be named until that one's next scrape, and for five minutes if it does not have the series. A failing target with `honor_labels` that two collectors both let go is named for up to five minutes more. A collector sends empty batches for five minutes after it has removed such a target. What a sign-off leaves failing stays named until it comes back, or at worst for `--retire-after`.
-[Some moves to a slower scraper still leave a hole.](a-move-to-a-slower-prometheus.md)
+[Some moves to a slower scraper still left a hole.](a-move-to-a-slower-prometheus.md)

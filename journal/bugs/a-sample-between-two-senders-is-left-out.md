@@ -2,7 +2,7 @@
 
 **How it showed.** In seed 16005679 of `TestSeeds`, a pusher sent counters that another clock had dated, 5 s from a collector's. Some were acknowledged and not saved, and a rate differed by 0.4% from that of all acknowledged samples.
 A pair's standby can lose samples likewise, also where the other has none. That time is named. A gauge that has only risen lately can be taken for a counter.
-A pusher with a replica label can also lose a sample that it sends out of order, with nobody named, if another job of that producer is changing senders. The shard keeps the time of a handover by producer, and not by series.
+Once a series has had two replicas, or a replica and a collector, a sample that one sends out of order is also left out if another is within half an interval of it and its producer has had a handover since. [A series with one sender is spared that.](a-move-cost-other-jobs-their-late-samples.md)
 
 **Found by.** The simulation, in a developer's sweep of seeds.
 
@@ -10,4 +10,4 @@ A pusher with a replica label can also lose a sample that it sends out of order,
 
 **Fix.** Saving them all was the behaviour before, and made clean rates thousands of times too high. [The guard has been narrowed](a-misfit-cost-acknowledged-samples.md), and refuses a sample whose scrape nobody else has, where it can. Refusing the rest would answer every move of a target with errors, for scrapes that the cluster has.
 
-**Test.** `TestASampleThatIsSentBesideACollectorsIsSaved` in `tools/sim`, and the cases with a replica in `TestAMoveLeavesTheLateSamplesOfOtherJobsAlone`, which are expected to fail.
+**Test.** `TestASampleThatIsSentBesideACollectorsIsSaved` in `tools/sim`, which is expected to fail.

@@ -586,14 +586,13 @@ func TestATargetIsFailingIfOnlyTheSlowerCollectorThatItMovesToCannotReachIt(t *t
 func TestATargetMovesToASlowerPrometheus(t *testing.T) {
 	withSite(t, func(s *site) {
 		var wg sync.WaitGroup
-		var symptom error
 		wg.Go(func() {
 			s.discover("5s", "/").run(18, "x")
 			s.list()
 			time.Sleep(30 * time.Second)
 			saved := s.cluster.Saved()[named("x").String()].Floats
 			if value.IsStaleNaN(saved[len(saved)-1].F) && !s.cluster.NamedAt("h", ago(5*time.Second)) {
-				symptom = errors.New("a stale marker hides it, and nobody is named")
+				s.Error("a stale marker hides it, and nobody is named")
 			}
 		})
 		time.Sleep(22 * time.Second)
@@ -608,8 +607,38 @@ func TestATargetMovesToASlowerPrometheus(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		wg.Wait()
-		testkit.KnownIssue(s, "a-move-to-a-slower-prometheus", symptom)
 	})
+}
+
+// The next collector has the target, and scrapes it again or lets it go too.
+func TestATargetWhoseTimestampsAreTrackedMovesToASlowerCollector(t *testing.T) {
+	for _, scrapes := range []int{2, 5} {
+		withSite(t, func(s *site) {
+			other := newSite(s.T, s.cluster)
+			s.job.TrackTimestampsStaleness, other.job.TrackTimestampsStaleness = true, true
+			var wg sync.WaitGroup
+			defer wg.Wait()
+			wg.Go(func() {
+				time.Sleep(22 * time.Second)
+				l := other.discover("1m", "/")
+				for range scrapes {
+					l.scrape(1, pageOf("tracked", "x"))
+				}
+				other.list()
+			})
+			l := s.discover("5s", "/")
+			for range 20 {
+				l.scrape(1, pageOf("tracked", "x"))
+			}
+			s.list()
+			time.Sleep(30 * time.Second)
+			if s.hides(ago(0)) {
+				s.Error("a stale marker hides it, and nobody is named")
+			}
+			time.Sleep(150 * time.Second)
+			s.expectNamed("h", "")
+		})
+	}
 }
 
 // A reload can replace a target's loop just before discovery drops it. Its markers are then dated long after its last scrape.
@@ -767,7 +796,6 @@ func TestATargetThatGoesWhileAPrometheusAndACollectorHaveItIsNotCounted(t *testi
 }
 
 func TestATargetIsFailingIfItMovesFromAPrometheusToASlowerCollectorThatCannotReachIt(t *testing.T) {
-	var symptom error
 	for turns := 12; turns < 18; turns++ { // It depends on who has scraped last.
 		withSite(t, func(s *site) {
 			var wg sync.WaitGroup
@@ -776,11 +804,10 @@ func TestATargetIsFailingIfItMovesFromAPrometheusToASlowerCollectorThatCannotRea
 			s.discover("15s", "/").fail(8)
 			wg.Wait()
 			if !s.cluster.NamedAt("h", ago(20*time.Second)) {
-				symptom = errors.New("it is not named, though its up is 0")
+				s.Error("it is not named, though its up is 0")
 			}
 		})
 	}
-	testkit.KnownIssue(t, "a-failing-target-that-leaves-a-prometheus", symptom)
 }
 
 func TestATargetMovesToAPrometheusThatOnceHadLetItGo(t *testing.T) {

@@ -63,6 +63,9 @@ func (e absenceSpan) Open() bool { return e.To == batch.Forever }
 // awaitsUp reports whether it follows stale markers that no up has yet explained.
 func (e absenceSpan) awaitsUp() bool { return e.unproven && e.Cause == Failing }
 
+// isBlindGap reports whether it is a gap that no sample makes good, since nobody knows when one was due.
+func (e absenceSpan) isBlindGap() bool { return e.Cause == Gap && e.interval == 0 && !e.untimed }
+
 // counted returns the times at which it counts against coverage.
 func (e absenceSpan) counted(down int64) batch.Span {
 	since := e.From

@@ -122,10 +122,11 @@ func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
 
 // lastConcerned is the latest time at which a query can begin to evaluate, and still be concerned by an absence.
 func (a *Absentee) lastConcerned(m Missing) int64 {
-	switch m.Of.Cause {
-	case Overdue:
+	switch {
+	case m.Of.Cause == Overdue:
 		return min(a.retired, m.Of.To)
-	case Limited: // A producer retires when its saved series have ended, though their successors may go on being refused.
+	case m.Of.Cause == Limited, m.Of.isBlindGap():
+		// A producer retires when its saved series have ended, though their successors may go on being refused, or another sender be awaited.
 		return max(a.retired, m.Of.To)
 	}
 	return a.retired

@@ -107,7 +107,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		for _, n := range [...]uint64{s.added, uint64(s.gaps[0]), uint64(s.gaps[1]), uint64(s.delay), uint64(s.lastDelay)} {
 			e.PutUvarint64(n)
 		}
-		e.B = append(e.B, byte(s.flags), byte(s.status)|byte(s.words&^covered)<<4, s.pushes, s.stream)
+		e.B = append(e.B, byte(s.flags), byte(s.status)|byte(s.words<<3), s.pushes, s.stream)
 	}
 	e.PutUvarint(len(p.refused))
 	for _, s := range p.refused {
@@ -284,8 +284,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		s := series{first: p.earliest + d.Varint64(), last: p.through - d.Varint64(), heard: uint32(p.heard/1000 - d.Varint64()), added: d.Uvarint64(),
 			gaps: [2]int32{int32(d.UpTo(maxGap)), int32(d.UpTo(maxGap))}, delay: centis(d.Uvarint()), lastDelay: centis(d.Uvarint()),
 			flags: seriesFlags(d.Byte()), status: status(d.Byte()), pushes: d.Byte(), stream: d.Byte()}
-		s.status, s.words = s.status&0xf, lastWords(s.status>>4) // Format 4 has none of those.
-		d.Require(s.status <= ended && s.words&^(pusherGone|collectorGone) == 0 && int(s.stream) <= len(p.streams) && (s.has(unsealed) || p.collectorOf(&s) != nil))
+		s.status, s.words = s.status&7, lastWords(s.status>>3) // Format 4 has none of those.
+		d.Require(s.status <= ended && int(s.stream) <= len(p.streams) && (s.has(unsealed) || p.collectorOf(&s) != nil))
 		p.addSeries(l, s)
 	}
 	for range d.Count() {

@@ -50,6 +50,10 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			r.listFailure(in, f.listed())
 		}
 	}
+	again := func(from, to int64) { // It is inside a longer one, and yet may have markers of its own, which only its time finds.
+		add(labels.EmptyLabels(), from, to)
+		r.listFailure(in, listedFailure{from: from, to: batch.Forever})
+	}
 	var open map[labels.Labels]int
 	for i, f := range p.failures {
 		if f.open() {
@@ -83,8 +87,7 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 					to = batch.Forever
 				}
 				if to > sample.T {
-					add(labels.EmptyLabels(), sample.T, to)
-					r.listFailure(in, listedFailure{from: sample.T, to: batch.Forever})
+					again(sample.T, to)
 				}
 			}
 			switch {
@@ -104,11 +107,20 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			case !fails && sample.isZero() && (i == 0 || samples[i-1].T <= s.last) && in.takesOver(&sample):
 				if current, fails = p.cutShort(sample.Series), true; current < 0 {
 					current = len(p.failures)
-					add(up, s.failingFrom(sample.T), batch.Forever)
+					add(up, in.failingFrom(&sample), batch.Forever)
 				}
-				p.failures[current].to = batch.Forever
-				change(p.failures[current].from, batch.Forever)
-				r.reopenStamped(in, sample.Series, p.failures[current].from)
+				f := &p.failures[current]
+				f.to, f.confined = batch.Forever, f.confined || !in.speaksOfOthers()
+				r.listFailure(in, f.listed())
+				change(f.from, batch.Forever)
+				if s.replica != 0 { // The other replica's markers may be from just before.
+					change(f.from-interval-jitter(interval), f.from)
+				}
+				if in.batch.Kind == batch.Push {
+					again(sample.T, batch.Forever)
+				} else {
+					r.reopenStamped(in, sample.Series, f.from)
+				}
 			case !fails && sample.isZero():
 				current, fails = len(p.failures), true
 				add(up, sample.T, batch.Forever)

@@ -110,10 +110,12 @@ func (r *Roster) elect(in *Intake) {
 		p.leader = replica
 	}
 	p.heldDue = batch.Forever
+	var contested seriesSet // those that are offered another replica's samples just now
 	p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
 		switch due, needed := e.weigh(h); {
 		case needed == neededIfMissed:
 			in.Samples, mixedUntil = append(in.Samples, p.asRival(h.Sample, e.interval(h))), max(mixedUntil, h.T)
+			contested.add(h.Series)
 		case needed == notNeeded && p.fill(h.Sample):
 			in.Samples, p.handover = append(in.Samples, h.Sample), max(p.handover, h.T)
 		case needed == notNeeded, needed == undecided && e.expired(due):
@@ -126,9 +128,23 @@ func (r *Roster) elect(in *Intake) {
 		return true
 	})
 	for i, s := range in.Samples[:own] { // The series' own replica may send for a time that it had from another.
-		if rival := p.asRival(s, 0); r.mended() && (s.T <= p.forgotten || s.T <= min(p.series[s.Series].last, mixedUntil+int64(rival.rival)/2)) {
+		state := &p.series[s.Series]
+		mixed := !state.said(unmixed) || contested.has(s.Series)
+		if rival := p.asRival(s, 0); r.mended() && (s.T <= p.forgotten || mixed && s.T <= min(state.last, mixedUntil+int64(rival.rival)/2)) {
 			in.Samples[i] = rival
 		}
+	}
+}
+
+// noteMixing takes the samples that are saved, before they extend their series.
+func (in *Intake) noteMixing() {
+	if in.Producer.leader == 0 {
+		return
+	}
+	for samples := range bySeries(in.Samples) {
+		s, replica := &in.Producer.series[samples[0].Series], in.batch.HAReplica
+		own := replica != 0 && !in.batch.Imported && !slices.ContainsFunc(samples, func(s Sample) bool { return s.rival != 0 })
+		s.say(unmixed, own && (s.last == batch.Never || s.said(unmixed) && s.replica == replica))
 	}
 }
 

@@ -26,7 +26,7 @@ func (r *Roster) encodeHA(e *encoding.Encbuf) {
 		for _, s := range p.series {
 			e.PutUvarint32(uint32(s.replica))
 			if r.mended() {
-				e.PutByte(bit(s.said(covered)))
+				e.PutByte(bit(s.said(unmixed))<<1 | bit(s.said(covered)))
 			}
 		}
 		e.PutUvarint(len(p.missed))
@@ -63,7 +63,11 @@ func (r *Roster) decodeHA(d *codec.Decoder) error {
 		}
 		for i := range p.series {
 			p.series[i].replica = batch.HAReplica(d.Uvarint32())
-			p.series[i].say(covered, r.mended() && d.Byte() != 0)
+			if r.mended() {
+				words := d.Byte()
+				p.series[i].say(covered, words&1 != 0)
+				p.series[i].say(unmixed, words&2 != 0)
+			}
 		}
 		p.missed = map[int32]missedScrapes{}
 		for range d.Count() {

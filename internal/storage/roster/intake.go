@@ -180,6 +180,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 		}
 	}
 	r.listen(in)
+	r.hearPusher(in)
 	if b.HAReplica != 0 && !tooMany {
 		r.elect(in)
 	}
@@ -226,10 +227,13 @@ func (in *Intake) countEnding() (n int) {
 	return n
 }
 
+func bySeriesThenTime(a, b Sample) int {
+	return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.T, b.T))
+}
+
 // order sorts the samples, and marks the doubtful ones.
 func (in *Intake) order() {
 	p := in.Producer
-	bySeriesThenTime := func(a, b Sample) int { return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.T, b.T)) }
 	if !slices.IsSortedFunc(in.Samples, bySeriesThenTime) {
 		slices.SortStableFunc(in.Samples, bySeriesThenTime)
 	}
@@ -338,6 +342,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		r.extendAll(in, 0, 0)
 		return
 	}
+	in.noteMixing()
 	failed, ups := r.noteFailures(in), in.upSpan()
 	r.followScrapes(in)
 	r.markFinal(in)
@@ -360,6 +365,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	r.clearGaps(in)
 	r.endGaps(in)
 	r.applyVerdicts(in)
+	r.endWaits(in)
 	if len(p.away) > 2*(leastAway+len(p.series)) {
 		r.trimAway(p)
 	}

@@ -12,30 +12,38 @@ import (
 // the new collector nothing but its up. Its other series stay with the old collector, which ends them as it lets the target go.
 // So the shard takes them to be failing for as long as that up is 0, whoever scrapes it.
 
-// takesOver reports whether a zero is of a target that another collector had until just now, and has removed or may be about to.
+// takesOver reports whether a zero is of a target that another sender had until just now, and has removed or may be about to.
+// A pusher beside a collector always may be, since the markers of its removals come late, in any order, and with no note.
 func (in *Intake) takesOver(zero *Sample) bool {
-	p, up := in.Producer, &in.Producer.series[zero.Series]
+	up := &in.Producer.series[zero.Series]
+	if in.batch.Imported || zero.T > up.last+up.usual(0)+endAfter {
+		return false
+	} else if in.batch.Kind == batch.Push {
+		return up.has(stale) && in.isFromOther(up)
+	}
 	_, first := in.noteOn(zero, batch.Scraped)
-	return in.batch.Kind != batch.Push && in.changesCollector(up) && p.collectorOf(up) != nil &&
-		(first || up.has(stale) || up.wasLeft()) && zero.T <= up.last+up.usual(0)+endAfter
+	return in.meetsPush(up) || in.changesCollector(up) && (first || up.has(stale) || up.wasLeft())
 }
 
 // failingFrom returns when a failure begins that such a zero shows. The markers of a removal have turned out to end nothing.
-func (s *series) failingFrom(zero int64) int64 {
-	if s.has(stale) {
-		return s.last
-	} else if s.wasLeft() { // Its own marker was dropped.
-		return s.last + 1
+func (in *Intake) failingFrom(zero *Sample) int64 {
+	if up := &in.Producer.series[zero.Series]; up.has(stale) {
+		return up.last
+	} else if up.wasLeft() || in.meetsPush(up) { // Its own marker was dropped, or may be still to come.
+		return up.last + 1
 	}
-	return zero
+	return zero.T
 }
 
 // failFrom does the same if the markers of the removal come second: it has the failure of an up begin by their time.
 func (p *Producer) failFrom(up int32, removed int64) {
 	name := p.name(up)
 	for i := range p.failures {
-		if f := &p.failures[i]; f.open() && labels.Equal(f.up, name) {
-			f.from = min(f.from, removed)
+		if f := p.failures[i]; f.open() && removed < f.from && labels.Equal(f.up, name) {
+			p.failures[i].from = removed
+			if !f.confined { // A pusher's own markers may have only the time of its first zero to be found by.
+				p.failures = append(p.failures, failure{from: f.from, to: f.to, heard: f.heard})
+			}
 		}
 	}
 }
@@ -128,6 +136,52 @@ func (in *Intake) passToSuccessor() {
 	}
 }
 
+// awaitOther is for the marker of a removal that is to be saved. Another sender that has the series too may be slower, or may have
+// been stopped, which leaves no markers. So the series ends, and is named for as long as that one's last value could have counted.
+func (r *Roster) awaitOther(p *Producer, marker Sample) {
+	s := &p.series[marker.Series]
+	pushed, scraped := s.said(pusherHas) && p.isPushedAt(marker.T), s.said(collectorHas) && s.has(stamped)
+	if marker.T > s.last && (pushed || scraped) {
+		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: marker.T - 1, To: p.sharedUntil + maxInterval}}, marker.Series)
+		s.say(awaited, true)
+	}
+}
+
+// endWaits cuts that time short at the series' next value, and takes it back if the other has let the series go too.
+func (r *Roster) endWaits(in *Intake) {
+	waits := func(e absenceSpan) bool { return e.isBlindGap() && !e.merged && e.To > r.clock }
+	r.revisit(in, waits, func(e absenceSpan, i int32) absenceSpan {
+		n, _ := slices.BinarySearchFunc(in.Samples, Sample{Series: i, T: e.From + 2}, bySeriesThenTime)
+		switch s := &in.Producer.series[i]; {
+		case !s.said(awaited):
+		case n < len(in.Samples) && in.Samples[n].Series == i && !in.Samples[n].isMarker():
+			e.To, s.words = min(e.To, in.Samples[n].T-1), s.words&^awaited
+		case !s.said(pusherHas | collectorHas):
+			e.To, s.words = e.From, s.words&^awaited
+		}
+		return e
+	})
+}
+
+// hearPusher notes which series a pusher has beside a collector. It comes before elect, since a standby's samples show that as well as any.
+func (r *Roster) hearPusher(in *Intake) {
+	p := in.Producer
+	if !r.mended() || in.batch.Kind != batch.Push || in.batch.Imported || !p.hasCollector() {
+		return
+	}
+	for _, sample := range in.Samples {
+		s := &p.series[sample.Series]
+		s.say(pusherHas, !sample.isMarker())
+		if in.batch.HAReplica != 0 && s.has(isUp) && p.collectorOf(s) != nil { // It may never be needed, and so never reach noteSharing.
+			p.sharedUntil, p.pushedUntil = max(p.sharedUntil, sample.T), max(p.pushedUntil, sample.T)
+		}
+	}
+}
+
+func (p *Producer) hasCollector() bool {
+	return slices.ContainsFunc(p.streams, func(c stream) bool { return !c.exports })
+}
+
 // changesCollector reports whether a series' newest sample is not from the collector of a batch, even if it has been left to that.
 func (in *Intake) changesCollector(s *series) bool {
 	return s.stream != in.number || s.wasLeft()
@@ -141,6 +195,11 @@ func (s *series) wasLeft() bool { return s.has(inherited) && s.has(unsealed) && 
 func (r *Roster) bequeath(p *Producer, from uint8) {
 	gone := &p.streams[from-1] // It counts as silent from now on, so that nothing is left to it in turn.
 	gone.heard = min(gone.heard, r.clock-p.times.Overdue.Milliseconds()-1)
+	p.eachOf(from, func(_ int32, s *series) { // If a pusher has had it last, only that one's marker can end it.
+		if s.pushes > 0 && !s.imported() && s.status != ended && !s.has(stale) {
+			s.stream, s.pushes, s.flags = 0, 0, s.flags|unsealed
+		}
+	})
 	if !slices.ContainsFunc(p.failures, failure.open) {
 		return
 	}

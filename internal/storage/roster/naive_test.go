@@ -123,8 +123,8 @@ func (g *NaiveCompleteness) Narrow(windows batch.Span, first int64) {
 				return false
 			}
 			// Ending a series, or retiring a producer, frees the later steps whatever their windows.
-			refusedStill := m.Of.Cause == Limited && first <= m.Of.To
-			return !m.Of.overlaps(windows) || first > a.retired && !refusedStill || m.Of.Cause == Overdue && first > m.Of.To
+			missingStill := (m.Of.Cause == Limited || m.Of.isBlindGap()) && first <= m.Of.To
+			return !m.Of.overlaps(windows) || first > a.retired && !missingStill || m.Of.Cause == Overdue && first > m.Of.To
 		})
 		if len(a.Missing) > 0 {
 			kept = append(kept, a)

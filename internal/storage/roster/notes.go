@@ -59,10 +59,14 @@ func (r *Roster) noteRemovals(in *Intake) {
 	})
 	for i := range in.Samples {
 		sample, s := &in.Samples[i], &in.Producer.series[in.Samples[i].Series]
+		had := s.said(collectorHas)
+		s.say(collectorHas, !sample.isMarker())
 		if !sample.isMarker() {
 			s.say(collectorGone, false)
 		} else if _, removed := in.noteOn(sample, batch.Removed); removed {
 			s.say(collectorGone, alone())
+			// A stamped series has ended before its marker comes, and so cannot be left to another collector. The first to let it go waits for that instead.
+			s.say(collectorHas, had && s.has(stamped) && !s.has(stale) && !alone() && in.Producer.isSharedAt(sample.T))
 			// It is dated before it is sent, and the pusher may have scraped once more in between. It must come after that value.
 			final := i+1 == len(in.Samples) || in.Samples[i+1].Series != sample.Series
 			if final && alone() && s.said(pusherGone) && in.meetsPush(s) && !s.has(stale) && sample.T <= s.last {
@@ -110,8 +114,11 @@ func (r *Roster) dropRemovals(in *Intake) {
 		}
 		if moved { // The collector's partials include it.
 			p.foreign = max(p.foreign, marker.T)
+			s.say(collectorHas, s.said(collectorHas) && !s.has(stamped))
+		} else if removed && marker.isMarker() {
+			r.awaitOther(p, marker)
 		}
-		if moved && s.has(isUp) && p.collectorOf(s) != nil {
+		if moved && s.has(isUp) {
 			p.failFrom(marker.Series, marker.T)
 		}
 		return moved
@@ -122,21 +129,29 @@ func (r *Roster) dropRemovals(in *Intake) {
 // The collector marks the series itself when it goes. So one at the very time of one of its scrapes may be a copy of its own, and stays.
 func (r *Roster) dropStrayMarkers(in *Intake) {
 	p := in.Producer
-	if !slices.ContainsFunc(p.streams, func(c stream) bool { return !c.exports }) {
+	if !p.hasCollector() {
 		return
 	}
-	// A pusher that is much quicker has all of a collector's series between two of its scrapes.
-	outrun := sync.OnceValue(func() bool {
+	collector := sync.OnceValue(func() uint8 {
 		number, _ := r.successorOf(p, 0)
-		return number != 0 && !p.hasSeriesOf(number)
+		return number
 	})
+	// A pusher that is much quicker has all of a collector's series between two of its scrapes.
+	outrun := sync.OnceValue(func() bool { return collector() != 0 && !p.hasSeriesOf(collector()) })
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		s := &p.series[marker.Series]
-		s.say(pusherGone, marker.isMarker())
-		if s.endsBoth(marker.T, collectorGone) {
+		if marker.isMarker() || marker.T > s.last { // An older value, such as one that a standby had held, may well follow the marker.
+			s.say(pusherGone, marker.isMarker())
+		}
+		if s.endsBoth(marker.T, collectorGone) || s.pushes > 0 && !s.said(collectorHas) { // A collector that is failing marks it only once.
 			return false
 		}
-		if marker.isMarker() && marker.T > s.last && s.status < failing && !s.has(stale|stamped) && p.isPushedAt(marker.T) {
+		shared := marker.isMarker() && s.status < failing && !s.has(stale|stamped) && p.isPushedAt(marker.T)
+		// What looks like a gap may be only the time between two scrapes of a slower collector, if that was there by then.
+		if shared && s.said(collectorHas) && collector() != 0 && marker.T != s.last && marker.T > max(p.streams[collector()-1].opened, s.last-lookback) {
+			return true
+		}
+		if shared && marker.T > s.last {
 			// After a push, the schedule that the series shows is the pusher's own.
 			if c := p.collectorOf(s); c != nil && s.pushes > 0 && !r.silent(p, c) || s.stream == 0 && s.first <= p.pushedUntil && outrun() {
 				return true

@@ -53,9 +53,14 @@ type series struct {
 type lastWords uint8
 
 const (
-	covered       lastWords = 1 << iota // the last that a replica sent without being followed was a value, and no stale marker
+	awaited       lastWords = 1 << iota // a collector has ended it, and it is named until its other sender speaks; see awaitOther
+	collectorHas                        // the last that a collector sent was a value, or another is awaited
 	pusherGone                          // the last that was pushed, beside a collector, was a stale marker
 	collectorGone                       // its only collector has removed its target, and none has had a value of it since
+	pusherHas                           // the last that any replica has pushed, beside a collector, was a value
+	// A checkpoint has those five beside the status, and the rest only for a producer that has replicas.
+	covered // the last that a replica sent without being followed was a value, and no stale marker
+	unmixed // all of its samples are from one replica, so no other can have supplied a scrape that this one sends late
 )
 
 func (s *series) said(words lastWords) bool { return s.words&words != 0 }
