@@ -88,6 +88,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A dark depot paged for the others' share of a total](a-dark-depot-raised-the-share-of-the-others.md)
 - [A dead host counted as complete in a join, once its partner there had ended](a-dead-host-was-complete-in-a-join.md)
 - [On an overloaded server, a dead host's page waited for every rule that needs raw samples](a-dead-hosts-page-waited-for-all-rules.md)
+- [A pushed target that failed and was then removed could stay named as absent](a-dead-pod-was-named-after-its-removal.md)
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](a-dead-pushers-turns-held-answers-back.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)

@@ -235,3 +235,25 @@ func TestATargetThatGoesAfterOnlyItsCollectorHasFailedIsNotCounted(t *testing.T)
 		s.expectEnded("x")
 	})
 }
+
+// A pod dies, and discovery drops it a moment later. The marker of its up comes while its other series are still waited for.
+func TestAFailingTargetThatAPrometheusLetsGoIsNotNamedAfterwards(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2 * time.Second, 4 * time.Second} {
+		for _, beside := range []bool{false, true} {
+			atEachPhase(t, func(s *site) {
+				var wg sync.WaitGroup
+				if beside {
+					wg.Go(func() {
+						s.asCollector(turn{20 * time.Second, 61 * time.Second, 5 * time.Second, 50 * time.Second}, "x")
+					})
+				}
+				s.asPrometheus(0, delay, turn{2 * time.Second, 63 * time.Second, 5 * time.Second, 50 * time.Second})
+				wg.Wait()
+				time.Sleep(90 * time.Second)
+				if s.cluster.NamedAt("h", ago(0)) {
+					s.Errorf("it is still named, with a delay of %v", delay)
+				}
+			})
+		}
+	}
+}

@@ -172,7 +172,8 @@ func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.
 func (r *Roster) tidy(p *Producer) {
-	recovered := r.mended() && p.hasOthersRecovered()
+	// The producer sends nothing more if the failure that is over was another's, or if its target was removed.
+	recovered := r.mended() && slices.ContainsFunc(p.failures, func(f failure) bool { return !f.open() })
 	if p.state == Absent && slices.ContainsFunc(p.series, func(s series) bool { return s.status == overdue || s.status == failing && recovered }) {
 		r.review(p, false)
 	}

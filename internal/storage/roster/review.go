@@ -220,6 +220,7 @@ func (v *review) readMarker(i int32) bool {
 	case queued && v.now <= recovered+s.delay.millis()+v.overdue:
 		// Its target is back, and its sample may be in another of the sender's queues.
 		v.complete, v.next = min(v.complete, recovered-1+v.lead(s)), min(v.next, recovered+s.delay.millis())
+		v.timely = v.timely || v.mended() && v.state == Live // Or it has been removed, and that is no silence.
 		v.setStatus(s, failing)
 		return false
 	default:
