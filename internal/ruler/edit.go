@@ -235,6 +235,7 @@ func inFile(name string, err error) error {
 // be valid and lack half its rules.
 func (r *Ruler) watchFiles(ctx context.Context) {
 	if len(r.cfg.Files) == 0 {
+		r.noteNoFiles(ctx)
 		return
 	}
 	var loaded uint64
@@ -271,7 +272,7 @@ type foundFiles struct {
 }
 
 // load reloads files that the cluster has never had. Any others are its own, or older ones that a server has kept
-// because it was down or has an old disk. They are taken for a rollback only once every server has them.
+// because it was down or has an old disk. They are taken for a rollback only once every server that reads files has them.
 func (s *foundFiles) load(ctx context.Context) error {
 	if _, err := s.write(ctx, alert.Record{}); err != nil {
 		return err
@@ -285,7 +286,8 @@ func (s *foundFiles) load(ctx context.Context) error {
 		return err
 	}
 	l := s.Ledger()
-	if s.changed && !slices.ContainsFunc(s.cfg.Members(), func(name string) bool { return l.Disks[name] != s.version }) {
+	differs := func(name string) bool { return l.Disks[name] != s.version && !l.HasNoFiles(name) }
+	if s.changed && !slices.ContainsFunc(s.cfg.Members(), differs) {
 		return s.Reload(ctx)
 	}
 	files, _ := readFiles(s.cfg.Files) // They were sound when the cluster had them.
@@ -293,6 +295,19 @@ func (s *foundFiles) load(ctx context.Context) error {
 		s.cfg.Logger.Warn("this server's rule files are older than the cluster's rules, which stay; update the files, or reload to go back to them")
 	}
 	return nil
+}
+
+// noteNoFiles tells the servers that read rule files not to wait for this one's when they go back. Silence would not do,
+// as it is also what comes from a server that has newer files and is down, or is of an older version.
+func (r *Ruler) noteNoFiles(ctx context.Context) {
+	for r.await(ctx, func(l *alert.Ledger) bool { return len(l.Versions) > 0 && !l.HasNoFiles(r.cfg.Name) }) == nil {
+		attempt, cancel := context.WithTimeout(ctx, editTimeout)
+		_, _ = r.write(attempt, alert.Record{Disk: &alert.Disk{Server: r.cfg.Name, Version: alert.NoFiles}}) // The ledger shows whether it came.
+		cancel()
+		if !pause.For(ctx, filesEvery) {
+			return
+		}
+	}
 }
 
 func (r *Ruler) noteDisk(ctx context.Context, version uint64) (err error) {

@@ -134,6 +134,35 @@ func TestARestartTakesTheRulesBackOnlyIfAllServersHaveGoneBack(t *testing.T) {
 	restart("a", 1, "old")
 }
 
+func TestAServerWithoutRuleFilesDoesNotKeepTheOthersFromGoingBack(t *testing.T) {
+	log, old, newer := openLog(t), t.TempDir(), t.TempDir()
+	for _, path := range []string{filepath.Join(old, "old"), filepath.Join(newer, "old"), filepath.Join(newer, "new")} {
+		must(0, os.WriteFile(path, []byte("groups: []"), 0o644))
+	}
+	restart := func(name, dir string, want int) {
+		r, stop := start(t, log, name, filepath.Join(dir, "*"))
+		defer stop()
+		version := fingerprint(r.cfg.Files)
+		eventually(t, "it has looked at its files", func() bool { return r.Ledger().Disks[name] == version })
+		eventually(t, "the cluster has the right files", func() bool { return len(r.Ledger().Files) == want })
+	}
+	restart("a", old, 1)
+	restart("a", newer, 2)
+	restart("a", old, 2) // Nothing is known of b, which may have the newer files.
+	restart("a", newer, 2)
+	for range 2 { // At first b has never had files, and then it has given them up.
+		b, stop := start(t, log, "b")
+		eventually(t, "it has said that it has no files", func() bool {
+			version, noted := b.Ledger().Disks["b"]
+			return noted && version == 0
+		})
+		stop()
+		restart("a", old, 1)
+		restart("a", newer, 2)
+		restart("b", newer, 2)
+	}
+}
+
 func TestARuleOnAlertsWaitsForOneThatIsCatchingUpButNotForOneThatIsStalled(t *testing.T) {
 	d := newDesk(t, epoch)
 	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: vector(1)}, {alert: B, expr: 'ALERTS{alertname="A"}'}]}]`)

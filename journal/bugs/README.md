@@ -118,6 +118,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
 - [A pusher that jitters had losses that were clean, and gaps where it had lost nothing](a-jittery-pusher-was-misjudged.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
+- [Once a server had joined, going back to earlier rule files by restarts never took effect](a-joined-server-kept-rules-from-going-back.md)
 - [A server that was joining could answer by rules that an acknowledged edit had replaced](a-joiner-answered-by-old-rules.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
 - [The simulation wanted a step shown that a killed collector had never sealed](a-killed-collectors-last-steps-are-withheld.md)

@@ -11,6 +11,15 @@ type Disk struct {
 	Version uint64 // a digest of the files' names and contents
 }
 
+// NoFiles is the version of a server that reads no rule files, such as one that has joined.
+const NoFiles = 0
+
+// HasNoFiles reports whether a server has said that it reads no rule files.
+func (l *Ledger) HasNoFiles(server string) bool {
+	version, noted := l.Disks[server]
+	return noted && version == NoFiles
+}
+
 func (l *Ledger) noteDisk(d Disk) {
 	if !slices.Contains(l.Versions, d.Version) {
 		l.Versions = append(slices.Clone(l.Versions[max(0, len(l.Versions)-maxVersions+1):]), d.Version)
