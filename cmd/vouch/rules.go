@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 
 	"vouch/internal/cli/render"
 	"vouch/internal/ruler"
-	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -39,32 +37,27 @@ func rulesCommand() *cobra.Command {
 		Short:   "Load all the files or none, each under its base name, or its path if two share one; rules that stay keep their alerts",
 		Example: "  vouch rules apply examples/rules/*.yml",
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			before, err := r.Rules(cmd.Context())
-			if err != nil && !replace {
-				return fmt.Errorf("cannot see which rules the files would replace: %w", err)
+			files, err := readGiven(paths)
+			if err != nil {
+				return fmt.Errorf("%w\nNo file was loaded", err)
+			}
+			before, unlisted := r.Rules(cmd.Context())
+			if err := errors.Join(nameFiles(files, byFile(before), replace)...); err != nil {
+				return fmt.Errorf("%w\nNo file was loaded", err)
 			}
 			var names []string
-			var errs []error
 			contents := map[string][]byte{}
-			for _, path := range paths {
-				content, err := os.ReadFile(path)
-				name := ruleFileName(path, paths, before)
-				if base := filepath.Base(path); !slices.Contains(names, base) && isNewVersion(path, content, paths, before) {
-					name = base
+			for _, f := range files {
+				if unlisted != nil && (!replace || f.name != filepath.Base(f.path)) { // A namesake's name depends on what is loaded.
+					return fmt.Errorf("cannot see which rules the files would replace: %w", unlisted)
 				}
-				if err == nil && !replace {
-					err = checkSuccessor(path, content, ruleNames(before, name))
-				}
-				names, errs, contents[name] = append(names, name), append(errs, err), content
-			}
-			if err := errors.Join(errs...); err != nil {
-				return fmt.Errorf("%w\nNo file was loaded", err)
+				names, contents[f.name] = append(names, f.name), f.content
 			}
 			if err := r.PutRuleFiles(cmd.Context(), contents); err != nil {
 				return fmt.Errorf("%w\nThe files are loaded all together or not at all", err)
 			}
 			if after, err := r.Rules(cmd.Context()); err == nil {
-				defer warnOfDropped(cmd.ErrOrStderr(), names, before, after)
+				defer warnOfDropped(cmd.ErrOrStderr(), names, byFile(before), byFile(after))
 			}
 			return showFiles(cmd, r, "Loaded", names)
 		},
@@ -103,42 +96,10 @@ func rulesCommand() *cobra.Command {
 	return cmd
 }
 
-func ruleNames(groups []apiv1.RuleGroup, file string) map[string]bool {
-	names := map[string]bool{}
-	for _, g := range groups {
-		for _, r := range g.Rules {
-			if g.File == file {
-				names[r.Name] = true
-			}
-		}
-	}
-	return names
-}
-
-// checkSuccessor refuses a file that lacks most of the rules that are loaded under its name. It is more likely
-// another team's than a new version, and would end the first one's pages.
-func checkSuccessor(path string, content []byte, had map[string]bool) error {
-	file, err := rule.Parse(content)
-	if err != nil {
-		return nil // The server says what is wrong with it.
-	}
-	gone := maps.Clone(had)
-	for _, g := range file.Groups {
-		for _, r := range g.Rules {
-			delete(gone, r.Name)
-		}
-	}
-	if 2*len(gone) <= len(had) {
-		return nil
-	}
-	return fmt.Errorf("%s would replace a loaded file of the same name, and lacks most of its rules: %s; rename it to keep both, or give --replace",
-		path, strings.Join(slices.Sorted(maps.Keys(gone)), ", "))
-}
-
 // warnOfDropped names the rules that went when files were replaced.
-func warnOfDropped(w io.Writer, files []string, before, after []apiv1.RuleGroup) {
+func warnOfDropped(w io.Writer, files []string, before, after loadedFiles) {
 	for _, file := range files {
-		had, has := ruleNames(before, file), ruleNames(after, file)
+		had, has := before[file], after[file]
 		maps.DeleteFunc(had, func(name string, _ bool) bool { return has[name] })
 		if len(had) > 0 {
 			fmt.Fprintf(w, "vouch: %s has replaced a file of that name, and no longer has these rules: %s. If you meant to keep both files, rename one and apply them again.\n",
@@ -195,22 +156,4 @@ func (pathFlag) Type() string     { return "path" }
 func (p pathFlag) Set(text string) (err error) {
 	*p.value, err = filepath.Abs(text)
 	return err
-}
-
-// isNewVersion reports whether a file follows the one that is loaded under its base name. It then keeps that name
-// though a namesake comes with it, or its old rules would run on beside the new.
-func isNewVersion(path string, content []byte, all []string, loaded []apiv1.RuleGroup) bool {
-	base := filepath.Base(path)
-	had := ruleNames(loaded, base)
-	return len(had) > 0 && len(ruleNames(loaded, filepath.Clean(path))) == 0 && checkSuccessor(path, content, had) == nil &&
-		!slices.ContainsFunc(all, func(other string) bool { return filepath.Clean(other) == base })
-}
-
-// ruleFileName keeps teamA/alerts.yml from being replaced by teamB/alerts.yml, and from being loaded twice if it later comes alone.
-func ruleFileName(path string, all []string, loaded []apiv1.RuleGroup) string {
-	shared := slices.ContainsFunc(all, func(other string) bool { return other != path && filepath.Base(other) == filepath.Base(path) })
-	if shared || len(ruleNames(loaded, filepath.Clean(path))) > 0 {
-		return filepath.Clean(path)
-	}
-	return filepath.Base(path)
 }
