@@ -22,7 +22,7 @@ const firstReleaseFormat = 2
 // An identity is what a folder's data was written under, and can only be read under.
 type identity struct {
 	Format  int    `json:"format"`
-	Final   bool   `json:"final_format,omitempty"` // see format.CheckFinal
+	Final   bool   `json:"released_format,omitempty"` // see format.CheckFinal
 	Name    string `json:"name"`
 	Servers int    `json:"servers"` // when it was last started; only whether it was alone must stay
 	apiv1.Settings

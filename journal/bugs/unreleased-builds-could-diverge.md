@@ -6,8 +6,8 @@
 
 **Cause.** The version of a shard's record had stayed at 3 throughout.
 
-**Fix.** It is now 4. A replica of an earlier build in format 5 stops at the first such record, and one of this build stops at a record of version 3, [unless one of version 4 came before](one-server-ruined-a-drafts-cluster.md). Version 0.2 writes neither.
+**Fix.** It was raised to 4, and to 5 for the fixes after `79cd8899`. A replica of an earlier build in format 5 stops at the first such record, and one of this build stops at a record of version 3 or 4, [unless one of its own came before](one-server-ruined-a-drafts-cluster.md). Version 0.2 writes neither.
 
 **Test.** `TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt` in `internal/storage/store`.
 
-**Cost.** A cluster that has run an unreleased build in format 5 cannot be upgraded.
+**Cost.** A cluster that has run an unreleased build in format 5 cannot be upgraded. One of `79cd8899` can be backed up and restored.

@@ -43,8 +43,7 @@ const (
 )
 
 const (
-	recordVersion         = 4
-	draftRecordVersion    = 3 // of builds from while format.Mended was being made, whose rules for a log were not yet ours
+	recordVersion         = 5 // those between the two are drafts, from while format.Mended was being made and had other rules for a log
 	unmendedRecordVersion = 2
 	fixedHeader           = 18
 	headerRoom            = 4 << 10 // what a record leaves free for all that precedes its batches
@@ -91,7 +90,7 @@ func (r *record) decode(src []byte) error {
 	if len(src) > 0 && src[0] == recordVersion+1 {
 		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
 	}
-	if len(src) > 0 && src[0] == draftRecordVersion {
+	if len(src) > 0 && unmendedRecordVersion < src[0] && src[0] < recordVersion {
 		return errDraftRecord
 	}
 	if len(src) < fixedHeader || src[0] != recordVersion && src[0] != unmendedRecordVersion {

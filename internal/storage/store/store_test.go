@@ -317,14 +317,17 @@ func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
 
 func TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt(t *testing.T) {
 	t.Parallel()
-	for _, version := range []int{format.Mended - 1, format.Mended} {
-		n := startCluster(t, 1, func(cfg *Config) { cfg.Shards, cfg.Format = 1, func() int { return version } })[0]
+	for _, c := range []struct {
+		format int
+		draft  byte
+	}{{format.Mended - 1, 3}, {format.Mended - 1, 4}, {format.Mended, 3}, {format.Mended, 4}} {
+		n := startCluster(t, 1, func(cfg *Config) { cfg.Shards, cfg.Format = 1, func() int { return c.format } })[0]
 		saved := n.save("before", 1)
 		draft := encodeRecord(record{batches: [][]byte{sample{"draft", saved[0].t}.encode()}})
-		draft[0] = draftRecordVersion
+		draft[0] = c.draft
 		_, err := n.cfg.Log.Append(t.Context(), Streams(1)[0], draft)
 		must(t, err)
-		if version == format.Mended {
+		if c.format == format.Mended {
 			saved = append(saved, n.save("after", 1)...)
 			if got := n.samples(); len(got) != len(saved) {
 				t.Errorf("it has %v, want %v", got, saved)

@@ -15,7 +15,7 @@ const (
 	// Deletions, which did too, has the record that deletes series.
 	Deletions = Partials
 	// Mended changes what a shard makes of its log, where format 4 lost samples or left missing ones unnamed. It has
-	// version 4 of a shard's record, from the first of which those rules hold. CHANGELOG.md lists the rest.
+	// version 5 of a shard's record, from the first of which those rules hold. CHANGELOG.md lists the rest.
 	Mended = 5
 
 	newest = Mended
@@ -40,10 +40,10 @@ var ErrNewer = errors.New("upgrade the older side")
 
 // A Support is what one server says of formats. The zero value is that of one that has not been heard.
 type Support struct {
-	Format int  `json:"format"`                 // the cluster's, as far as it knows
-	Newest int  `json:"newest_format"`          // that its build knows
-	Holds  bool `json:"holds_format,omitempty"` // its operator wants to be able to go back
-	Final  bool `json:"final_format,omitempty"` // see CheckFinal
+	Format int  `json:"format"`                    // the cluster's, as far as it knows
+	Newest int  `json:"newest_format"`             // that its build knows
+	Holds  bool `json:"holds_format,omitempty"`    // its operator wants to be able to go back
+	Final  bool `json:"released_format,omitempty"` // see CheckFinal
 }
 
 // Agree returns the format that a server should be in. others must be all the other members.
