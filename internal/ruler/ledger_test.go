@@ -1,7 +1,9 @@
 package ruler
 
 import (
+	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -195,7 +197,7 @@ func TestTemplatesNeitherResolveAnAlertNorFailItsRule(t *testing.T) {
 func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
 	d := newDesk(t, epoch)
 	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(epoch+300_000)
-	fired := &alert.Occurrence{Alert: alert.Alert{FiredAt: epoch}, RaisedAt: now.UnixMilli()}
+	fired := &alert.Occurrence{Alert: alert.Alert{FiredAt: epoch, RaisedAt: now.UnixMilli()}}
 	ended := &alert.Occurrence{Alert: fired.Alert, EndedAt: epoch + 90_000}
 	s.noteLate([]*alert.Occurrence{fired, ended}, now)
 	if a := s.notification(ended, now); !a.EndsAt.Equal(now.Add(90 * time.Second)) {
@@ -206,10 +208,45 @@ func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
 	}
 
 	// Only this server is late, as after a freeze. Another has sent the alert and its end.
-	s, fired.RaisedAt = notifyLoop{Ruler: d.Ruler}, epoch+1000
-	s.noteLate([]*alert.Occurrence{fired, ended}, now)
+	s, ended.RaisedAt = notifyLoop{Ruler: d.Ruler}, epoch+1000
+	s.noteLate([]*alert.Occurrence{ended}, now)
 	if a := s.notification(ended, now); a.EndsAt.UnixMilli() != ended.EndedAt {
 		t.Errorf("it is raised again until %s", a.EndsAt)
+	}
+}
+
+// lastsAfterAnOutage has the rules catch up on an alert that was true for some steps, and go on until it has ended. It returns how
+// long the alert then lasts from the catch-up, as sent by a server that has only a snapshot of the ledger.
+func lastsAfterAnOutage(t *testing.T, steps, missed int) time.Duration {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, interval: 15s, rules: [{alert: Hot, expr: load > 0}]}]`)
+	var caughtUp time.Time
+	for step := 1; step <= max(steps+1, missed); step++ {
+		d.Advance(15 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprint(`load{instance="h"} `, max(0, steps+1-step)))...)
+		if step >= missed {
+			d.catchUp()
+			caughtUp = cmp.Or(caughtUp, time.UnixMilli(d.Now()))
+		}
+	}
+	next := newDesk(t, d.Now())
+	must(0, json.Unmarshal(must(json.Marshal(d.ledger)), next.ledger))
+	next.ledger.Restored()
+	s, now := notifyLoop{Ruler: next.Ruler}, time.UnixMilli(d.Now())
+	ended := activeOccurrences(next.ledger, time.UnixMilli(epoch))
+	s.noteLate(ended, now)
+	return s.notification(ended[0], now).EndsAt.Sub(caughtUp)
+}
+
+func TestAnAlertOfAnOutageLastsAsLongWhicheverServerSendsIt(t *testing.T) {
+	if lasts := lastsAfterAnOutage(t, 6, 10); lasts != 90*time.Second {
+		t.Errorf("an alert of 90 s lasts %s", lasts)
+	}
+}
+
+func TestAnAlertOfAnOutageLastsAsLongIfItEndsJustAfterIt(t *testing.T) {
+	if lasts := lastsAfterAnOutage(t, 6, 6); lasts != 90*time.Second {
+		t.Errorf("an alert of 90 s lasts %s", lasts)
 	}
 }
 
@@ -218,11 +255,11 @@ func TestAShortEpisodeInACatchUpDoesNotHideALongOneBeforeIt(t *testing.T) {
 	d := newDesk(t, epoch)
 	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(epoch+300_000)
 	episode := func(from, to int64) []*alert.Occurrence {
-		a := alert.Alert{FiredAt: epoch + from}
-		return []*alert.Occurrence{{Alert: a, RaisedAt: now.UnixMilli()}, {Alert: a, EndedAt: epoch + to}}
+		a := alert.Alert{FiredAt: epoch + from, RaisedAt: now.UnixMilli()}
+		return []*alert.Occurrence{{Alert: a}, {Alert: a, EndedAt: epoch + to}}
 	}
 	for _, last := range [][]*alert.Occurrence{episode(255_000, 270_000), episode(290_000, 300_000)} { // The second is in time.
-		s.lateAt = nil
+		s.replayUntil = nil
 		s.noteLate(append(episode(0, 240_000), last...), now)
 		if a := s.notification(last[1], now); !a.EndsAt.Equal(now.Add(4 * time.Minute)) {
 			t.Errorf("at %s, it ends at %s", now, a.EndsAt)

@@ -37,8 +37,8 @@ const (
 	// frozenAfter is a gap between rounds that means that the server was not running. It then has as
 	// long again to reach the others, before it takes itself for cut off.
 	frozenAfter = 30 * time.Second
-	// An alert is late if it is committed so long after its step. longestReplay is Alertmanager's usual group_interval.
-	lateAfter, longestReplay = 15 * time.Second, 5 * time.Minute
+	// longestReplay is Alertmanager's usual group_interval.
+	longestReplay = 5 * time.Minute
 )
 
 // A notifyLoop sends what the ledger says, and nothing that has not been committed.
@@ -48,8 +48,7 @@ type notifyLoop struct {
 	resentAt    time.Time            // zero while another server notifies
 	plainAt     time.Time            // when plain notifications were last looked through
 	plainSentAt map[string]time.Time // by alert
-	lateAt      map[firing]time.Time // when each was committed, of those that have lately fired for a step long past
-	replayUntil map[string]time.Time // by alert: how long it is to be shown for those of them that were over by then
+	replayUntil map[string]time.Time // by alert: how long it is to be shown, if it was raised late and has ended
 	longUnknown *notifier.Alert
 	unknownAt   time.Time // when that was sent
 
@@ -95,7 +94,6 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	current, notifying := s.confirmedLately(), s.notifying() || standsIn
 	s.mu.Lock()
 	occurrences := s.outbox
-	s.noteLate(occurrences, now)
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
 	notifying, s.outbox = notifying || len(s.ledger.States) == 0, nil
 	switch since := now.Sub(s.resentAt); {
@@ -114,6 +112,7 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	}
 	unknownRules, mismatch := s.ledger.UnknownRules(now.UnixMilli()), s.ledger.Mismatch
 	s.mu.Unlock()
+	s.noteLate(occurrences, now)
 
 	// To a server that is behind, every rule looks stalled. It says so only if nobody else is heard.
 	if alone := s.cutOff(now) && !s.othersDecide(ctx, now); current || notifying || alone {
@@ -245,27 +244,17 @@ func (s *notifyLoop) notification(e *alert.Occurrence, now time.Time) *notifier.
 	return a
 }
 
-// A firing is one time that an alert has fired.
-type firing struct {
-	key string
-	at  int64
-}
-
-// noteLate lets an alert that was over before anybody could hear of it, as while rules catch up, last for as long as
-// it would have. Alertmanager pages nobody for one that it has known only as resolved, or only between two flushes of its group.
+// noteLate lets an alert that was raised late, as while rules catch up, last for as long as it would have. Alertmanager pages
+// nobody for one that it has known only as resolved, or only between two flushes of its group.
 // It keeps one alert for a set of labels, so the longest of several episodes counts.
-func (s *notifyLoop) noteLate(news []*alert.Occurrence, now time.Time) {
-	if s.lateAt == nil {
-		s.lateAt, s.replayUntil = map[firing]time.Time{}, map[string]time.Time{}
+func (s *notifyLoop) noteLate(occurrences []*alert.Occurrence, now time.Time) {
+	if s.replayUntil == nil {
+		s.replayUntil = map[string]time.Time{}
 	}
-	maps.DeleteFunc(s.lateAt, func(_ firing, at time.Time) bool { return now.Sub(at) > longestReplay })
 	maps.DeleteFunc(s.replayUntil, func(_ string, until time.Time) bool { return !until.After(now) })
-	for _, e := range news {
-		if millis(e.RaisedAt-e.FiredAt) > lateAfter {
-			s.lateAt[firing{e.Key(), e.FiredAt}] = time.UnixMilli(e.RaisedAt)
-		}
-		if at, late := s.lateAt[firing{e.Key(), e.FiredAt}]; late && e.EndedAt != 0 && e.EndedAt <= at.UnixMilli() {
-			if until := at.Add(min(millis(e.EndedAt-e.FiredAt), longestReplay)); until.After(s.replayUntil[e.Key()]) {
+	for _, e := range occurrences {
+		if e.RaisedAt != 0 && e.EndedAt != 0 {
+			if until := time.UnixMilli(e.RaisedAt).Add(min(millis(e.EndedAt-e.FiredAt), longestReplay)); until.After(s.replayUntil[e.Key()]) {
 				s.replayUntil[e.Key()] = until
 			}
 		}

@@ -28,6 +28,8 @@ const (
 	RecheckFor = 15 * 60_000
 	// pagesWithin is how far a rule may be behind, and still page.
 	pagesWithin = 15 * 60_000
+	// An alert is late if it comes to page so long after its step.
+	lateAfter = 15_000
 	// EstimateAfter is how long producers must have been missing before an estimate from the others pages.
 	// Most that are merely late are back by then.
 	EstimateAfter = 45_000
@@ -118,6 +120,8 @@ type Alert struct {
 	FiredAt  int64 `json:",omitempty"` // 0 while it is pending
 	// Held is set if it fired at a step that was long past, until its rule has caught up. Nobody is paged for history.
 	Held bool `json:",omitempty"`
+	// RaisedAt is the ledger's time when it came to page, if that was late. Format 4 has none.
+	RaisedAt int64 `json:",omitempty"`
 	// RaisedPartial is set if it began, fired or was found true again without the producers that are still missing.
 	RaisedPartial bool `json:",omitempty"`
 
@@ -175,12 +179,13 @@ type State struct {
 
 // After returns the state that a decision would lead to, from which to decide the following step.
 func (s *State) After(r *rule.Rule, d *Decision) *State {
-	n, _, _ := s.next(r, d, d.Step)
+	n, _, _ := s.next(r, d, d.Step, 0)
 	return n
 }
 
 // next returns the state after a decision that is committed now, and the alerts that it made page and end.
-func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, ended []Alert) {
+// raisedAt is for those that are late.
+func (s *State) next(r *rule.Rule, d *Decision, now, raisedAt int64) (_ *State, fired, ended []Alert) {
 	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost, StalenessBound: d.StalenessBound}
 	if d.Withheld {
 		n.HeldBack, n.Missing = s.HeldBack, cmp.Or(d.Missing, s.Missing)
@@ -206,6 +211,9 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, end
 		}
 		if a.Held && recent {
 			a.Held = false
+			if raisedAt-a.FiredAt > lateAfter {
+				a.RaisedAt = raisedAt
+			}
 			fired = append(fired, a)
 		}
 		n.Alerts = append(n.Alerts, a)

@@ -65,8 +65,6 @@ type Occurrence struct {
 	Expr     string
 	Interval int64
 	EndedAt  int64 `json:",omitempty"`
-	// RaisedAt is the ledger's time when it came to page, however late a server applies that. Only Effects have it.
-	RaisedAt int64 `json:"-"`
 }
 
 // OccurrenceOf describes an alert that has not ended.
@@ -199,11 +197,11 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 		l.States[d.Rule] = &waiting
 		return true
 	}
-	present := l.Now
+	present, raisedAt := l.Now, int64(0)
 	if mended { // A rule that waits for late producers is not behind for that.
-		present -= d.StalenessBound
+		present, raisedAt = l.Now-d.StalenessBound, l.Now
 	}
-	next, fired, ended := s.next(r, d, present)
+	next, fired, ended := s.next(r, d, present, raisedAt)
 	l.States[d.Rule] = next
 	steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval)
 	if d.Lost {
@@ -212,9 +210,7 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 		e.Decided += steps
 	}
 	for _, a := range fired {
-		occurrence := OccurrenceOf(r, a)
-		occurrence.RaisedAt = l.Now
-		e.Notify = append(e.Notify, occurrence)
+		e.Notify = append(e.Notify, OccurrenceOf(r, a))
 	}
 	l.end(r, ended, d.Step, e)
 	return true
