@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/prometheus/discovery/kubernetes"
 	"github.com/prometheus/prometheus/discovery/targetgroup"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/scrape"
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
@@ -304,5 +305,43 @@ func TestASourceOnTheNetworkThatAnswersWithNoTargetsHasAnswered(t *testing.T) {
 	eventually(t, "it has answered", answered)
 	if err := s.Apply(cfg); err != nil || !answered() {
 		t.Errorf("a reload has made it doubtful again (%v)", err)
+	}
+}
+
+func TestATargetWhoseLabelsChangeIsNeverCountedTwice(t *testing.T) {
+	for _, turn := range []time.Duration{2 * time.Second, 8 * time.Second, 14 * time.Second} {
+		for _, c := range []struct {
+			fails   int
+			restart bool
+		}{{}, {fails: 2}, {restart: true}} {
+			withSite(t, func(s *site) {
+				s.job.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{}}
+				old := s.discover("15s", "/")
+				old.run(5, "x")
+				old.interval = 3 * time.Second
+				old.run(1, "x")
+				set := labels.FromStrings("instance", "h", "job", "j", "team", "t", "__address__", "h", "__metrics_path__", "/", "__scrape_interval__", "15s")
+				renamed := &loop{site: s, target: scrape.NewTarget(set, s.job, nil, nil), interval: 15 * time.Second}
+				if c.restart {
+					s.stop()
+					s.start()
+				}
+				s.list(renamed.target)
+				time.Sleep(turn)
+				first := time.Now().UnixMilli()
+				renamed.fail(c.fails)
+				renamed.run(5, "x")
+				for _, name := range []string{"x", "up"} {
+					s.expectMarkers(name, 1)
+					if all := s.cluster.Saved()[named(name).String()].Floats; all[len(all)-1].T != first {
+						t.Errorf("%s ends %d ms after the first scrape under the new labels", name, all[len(all)-1].T-first)
+					}
+				}
+				s.expectNamed("h", "")
+				if c.fails == 0 {
+					s.expectEverNamed("h", "")
+				}
+			})
+		}
 	}
 }

@@ -98,7 +98,7 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 	if len(s.orphans) == 0 {
 		return
 	}
-	others := surveyOf(active)
+	others := s.surveyOf(active)
 	s.orphans = slices.DeleteFunc(s.orphans, func(t *target) bool {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -114,6 +114,12 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 		// One with a hold has been discovered in this run.
 		sure := t.next != nil || t.last != 0 || t.home == s.home && (jobs[t.job] == nil ||
 			listed && sources.haveAnswered(t.job, cmp.Or(t.part, partByLabels(jobs[t.job], t.labels))))
+		// If only its labels have changed, its series must end at the very scrape at which the new ones begin, or both would be counted.
+		removed := t.last != 0 || sure && t.unsure != 0 && s.streams.Clock().Now().UnixMilli() > t.unsure+leastWait
+		if renamed := others.newcomers[s.endpointOf(t)]; renamed != nil && removed && t.waited == 0 {
+			s.passOn(t, renamed)
+			return true
+		}
 		return s.end(t, sure, others) && t.empty()
 	})
 }
@@ -196,15 +202,27 @@ func (s *sink) passOn(t, successor *target) {
 // A survey is what a review knows of the targets that are being scraped.
 type survey struct {
 	successors map[identity]*target // with no URL, for one whose own URL has changed
+	newcomers  map[endpoint]*target // those that have had one scrape at most
 	byProducer map[string][]*target
 	unscraped  bool // one has yet to show its series
 }
 
-func surveyOf(active map[*target]bool) survey {
-	v := survey{successors: map[identity]*target{}, byProducer: map[string][]*target{}}
+// An endpoint is what a target scrapes, and for which producer.
+type endpoint struct {
+	producer string
+	url      uint64
+}
+
+func (s *sink) endpointOf(t *target) endpoint { return endpoint{t.labels.Get(s.ProducerLabel), t.url} }
+
+func (s *sink) surveyOf(active map[*target]bool) survey {
+	v := survey{successors: map[identity]*target{}, newcomers: map[endpoint]*target{}, byProducer: map[string][]*target{}}
 	for t := range active {
 		t.mu.Lock()
 		v.successors[t.identity], v.successors[identity{labels: t.labels}], v.unscraped = t, t, v.unscraped || t.last == 0
+		if t.last == 0 || t.first {
+			v.newcomers[s.endpointOf(t)] = t
+		}
 		for _, producer := range t.producers {
 			v.byProducer[producer] = append(v.byProducer[producer], t)
 		}
