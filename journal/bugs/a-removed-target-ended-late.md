@@ -2,7 +2,7 @@
 
 **How it showed.** A collector scraped 120 targets every 15 s, and 119 were taken out of its discovery file. `count(x)` was a clean 109 after 30 s. In the history it was still 120 after 24 s, and all 119 were named as absent.
 
-**Found by.** A developer, in a trace of real processes for [another bug](a-target-that-goes-from-a-pair-and-a-collector.md).
+**Found by.** A developer, in a trace of real processes for [another bug](a-target-that-goes-from-a-pair-and-a-collector.md). A tester of the clients and connectors found it too.
 
 **Cause.** The scrape library's loop commits once more, two intervals after its last scrape. The collector took that for the target's return, and began anew to wait for it, without the time of its last scrape. So the stale markers were dated when that wait was over, more than an interval and 6 s late. The tests that remove a target left that commit out.
 
