@@ -851,3 +851,31 @@ func TestAHostIsNotFailingOnceTwoCollectorsHaveLetItsTargetGo(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "a-failing-target-that-is-moved-in-haste", symptom)
 }
+
+// The old collector's last scrape succeeds, and the other's, a second later, fails.
+func TestATargetWhoseTimestampsAreTrackedIsFailingIfItFailsJustAsItMoves(t *testing.T) {
+	withSite(t, func(s *site) {
+		other, fails := newSite(s.T, s.cluster), ago(-101*time.Second)
+		s.job.TrackTimestampsStaleness, other.job.TrackTimestampsStaleness = true, true
+		var wg sync.WaitGroup
+		wg.Go(func() {
+			l := s.discover("5s", "/")
+			for range 21 {
+				l.scrape(1, pageOf("tracked", "x"))
+			}
+			s.list()
+		})
+		time.Sleep(21 * time.Second)
+		l := other.discover("5s", "/")
+		for range 16 {
+			l.scrape(1, pageOf("tracked", "x"))
+		}
+		l.fail(12)
+		wg.Wait()
+		var symptom error
+		if s.hides(fails + 2000) {
+			symptom = errors.New("nobody is named for its first seconds")
+		}
+		testkit.KnownIssue(s, "a-failing-target-that-is-moved-in-haste", symptom)
+	})
+}

@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 var marker = math.Float64frombits(value.StaleNaN)
@@ -256,4 +258,29 @@ func TestAFailingTargetThatAPrometheusLetsGoIsNotNamedAfterwards(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAHostBehindHonorLabelsIsFailingIfItsTargetLeavesAPrometheusForACollectorThatCannotReachIt(t *testing.T) {
+	withSite(t, func(s *site) {
+		var wg sync.WaitGroup
+		wg.Go(func() {
+			for _, v := range append(slices.Repeat([]float64{1}, 12), marker) {
+				b := batch.Batch{Producer: "pod", Kind: batch.Push}
+				b.Samples.Add(named("x@pod"), []promql.FPoint{{T: ago(0), F: v}}, nil)
+				if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
+					s.Error(err)
+				}
+				s.push(0, ago(0), v, "up")
+				time.Sleep(5 * time.Second)
+			}
+		})
+		time.Sleep(22 * time.Second)
+		s.discover("5s", "/").fail(30)
+		wg.Wait()
+		var symptom error
+		if !s.cluster.NamedAt("pod", ago(5*time.Second)) {
+			symptom = errors.New("nobody is named")
+		}
+		testkit.KnownIssue(s, "a-failing-target-that-is-moved-in-haste", symptom)
+	})
 }
