@@ -1,6 +1,6 @@
 # A pushed target that failed and was then removed could stay named as absent
 
-**How it showed.** A Prometheus scraped a pod every 5 s. The pod died, and discovery dropped it a moment later. In simulated time it was still named as absent ten minutes later in nearly every run, and at 15 s in hardly any. With real processes it was 36 of 119 pods that a pair and a collector had, once [the collector's markers came in time](a-removed-target-ended-late.md).
+**How it showed.** A Prometheus scraped a pod every 5 s or 15 s. The pod died, and discovery dropped it a moment later. In simulated time it was still named as absent ten minutes later in about half of the runs. With real processes it was 36 of 119 pods that a pair and a collector had, once [the collector's markers came in time](a-removed-target-ended-late.md).
 
 **Found by.** A developer, while checking the fixes for moves.
 
@@ -10,4 +10,4 @@
 
 **Test.** `TestAFailingTargetThatAPrometheusLetsGoIsNotNamedAfterwards`.
 
-**Cost.** It is part of format 5. Answers can wait for such a producer for the rest of those 10 s.
+**Cost.** It is part of format 5. Answers can wait for such a producer for the rest of those 10 s. In 2 of 3,000 runs, both with a pair, the pod is still named, and the cause of those is not known.

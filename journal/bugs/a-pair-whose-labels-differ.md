@@ -6,6 +6,10 @@
 
 **Cause.** Each series follows a replica on its own. One replica ended the old series and began new ones, and the other carried the old ones on.
 
-**Fix.** None is known that is safe. The same requests come from a replica that has lost one target of a host and job and found another, while its partner has yet to find that. Then both sets of series are real, and only the configurations tell which it is. Taking series from the leader alone, or never reviving what it has ended, would turn that case and [a replica that loses its targets](one-of-a-pair-left-a-clean-zero.md) into a clean zero, and drop samples that got a 2xx. Naming the host would page for it at every such change, and would not see a relabelled metric, whose `up` stays as it is. None of these was built.
+**Fix.** None can give the right number. The very same requests come from a replica that has lost one target of a host and job and found another, while its partner has yet to find that. Then both sets of series are real, and only the configurations tell which it is. So any rule that counts one in the first case counts one in the second.
+
+One such rule was built: the other replica does not revive a series if the one that ended it began another at that time. It made the test pass. In the second case, the target that the partner still scraped was then a clean zero, and its samples, which had got a 2xx, were lost.
+
+Naming the host, which was not built, would leave the number doubled. It would name every host at every such change, and would not see a relabelled metric, whose `up` stays as it is.
 
 **Test.** `TestAPairIsCountedOnceWhileALabelHasReachedOnlyOne`, which is expected to fail.

@@ -15,4 +15,4 @@ Either way the collector then retired the producer, which ended the series with 
 
 **Test.** `TestATargetThatGoesWhileAPairAndACollectorHaveItIsNotCounted`, `TestATargetThatGoesAfterOnlyItsCollectorHasFailedIsNotCounted` and `TestATargetThatGoesJustAsItsPrometheusIsStoppedIsNotCounted`.
 
-**Cost.** It is part of format 5. A target that goes within about an interval of its Prometheus's being stopped can be named until it is retired. So can one that only a much slower collector had been failing to scrape, as it could before: that was 153 of about 1,000 such runs in simulated time, and 214 before, when another 244 were clean and wrong.
+**Cost.** It is part of format 5. A target that goes within about an interval of its Prometheus's being stopped can be named until it is retired. So can one that only a much slower collector had been failing to scrape, as it could before: that was 152 of about 1,000 such runs in simulated time, and 214 before, when another 244 were clean and wrong.
