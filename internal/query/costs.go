@@ -60,6 +60,9 @@ func (e *Engine) Fallbacks() []exact.Fallback { return e.fallbacks.Recurring(e.c
 // ExactUsage says how much of this server's budget for exact queries is taken.
 func (e *Engine) ExactUsage() apiv1.ExactUsage { return e.cfg.Budget.Usage() }
 
+// RecurringWait reports whether rules or recurring queries wait for the exact path.
+func (e *Engine) RecurringWait() bool { return e.cfg.Budget.RecurringWait() }
+
 // noteFallback counts an exact answer, unless the client asked for one or it read no samples.
 func (a *attempt) noteFallback() {
 	if a.req.Source == certificate.Exact || a.req.Cut != "" || a.query.onlyBuiltin() {

@@ -60,6 +60,10 @@ func (r *Ruler) settle(batch []*slot, committed bool) {
 		if committed {
 			complete := max(s.incomplete, s.decisions[0].Step+s.rule.Group.Offset)
 			r.metrics.delay.Observe(millis(now - complete).Seconds())
+			s.last = s.decisions[len(s.decisions)-1].Step
+			if s.rank > 0 {
+				r.noteStandIn(s)
+			}
 		}
 		s.decisions = nil
 		r.release(s, 0)

@@ -97,6 +97,9 @@ func (d *desk) slot(r *rule.Rule) *slot {
 		d.prepare(d.t.Context(), s)
 		d.slots[r.ID] = s
 	}
+	if state := d.state(r.ID); state != nil {
+		d.slots[r.ID].last = state.Last // As the scheduler would.
+	}
 	return d.slots[r.ID]
 }
 

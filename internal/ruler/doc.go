@@ -17,6 +17,7 @@
 //	12:00:32  b appends "true" for 12:00:30. The alert fires, and the notifying server tells Alertmanager
 //
 // Had a only been frozen, it might append 12:00:15 too. The first decision on a step counts, and the second is void.
+// So b can also stand in for an a that is heard but decides nothing.
 //
 // # The goroutines
 //

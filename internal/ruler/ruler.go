@@ -80,9 +80,10 @@ type Ruler struct {
 
 	rules     atomic.Pointer[rule.Set] // nil until it is ready
 	lease     rulesLease
-	confirmed atomic.Int64            // since opened: when the last record of its own that it has applied was sent
-	sightless atomic.Bool             // the shards could not be read at the last try
-	share     atomic.Pointer[[]*slot] // the rules that it owns
+	confirmed atomic.Int64              // since opened: when the last record of its own that it has applied was sent
+	sightless atomic.Bool               // the shards could not be read at the last try
+	share     atomic.Pointer[[]*slot]   // the rules that it owns
+	stoodIn   atomic.Pointer[time.Time] // when it last logged that it stands in for another
 
 	refused     atomic.Pointer[alert.Alert] // nil unless samples were refused lately
 	health      sync.Map                    // of recording rules: a Health by healthKey
@@ -91,11 +92,12 @@ type Ruler struct {
 	undelivered sync.Map // by Alertmanager, the last deliveryFailure unless a success has followed
 	unarchived  sync.Map // by recorded name, why its steps are not being archived
 
-	fast, slow, late chan *slot
-	slowOnUp         chan *slot // those of slow that read nothing but up
-	decided          chan *slot
-	freed            chan struct{} // a slot may have another step to take
-	news             chan struct{} // there is something in the outbox
+	fast, slow, late         chan *slot
+	slowOnUp                 chan *slot // those of slow that read nothing but up
+	standInFast, standInSlow chan *slot
+	decided                  chan *slot
+	freed                    chan struct{} // a slot may have another step to take
+	news                     chan struct{} // there is something in the outbox
 
 	mu      sync.RWMutex // guards the rest; only the follower changes the ledger
 	ledger  *alert.Ledger
@@ -116,8 +118,8 @@ func New(cfg Config) (*Ruler, error) {
 		opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
 		evaluator: newEvaluator(cfg, alerting.GlobalConfig.ExternalLabels),
 		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), late: make(chan *slot, maxAlerting),
-		slowOnUp: make(chan *slot, maxAlerting),
-		decided:  make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
+		slowOnUp: make(chan *slot, maxAlerting), standInFast: make(chan *slot, maxAlerting), standInSlow: make(chan *slot, maxAlerting),
+		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	r.lease.reports, r.lease.wanted = map[string]report{}, make(chan struct{}, 1)
 	r.lease.held.Store(new(holding))

@@ -37,15 +37,18 @@ const (
 	confirmUntil = 30 * time.Second
 )
 
-// A slot is a rule that this server owns. It goes from the scheduler to a worker to the committer,
+// A slot is a rule that this server owns or may stand in for. It goes from the scheduler to a worker to the committer,
 // and whoever set busy or was last handed it may use the fields after that.
 type slot struct {
 	rule  *rule.Rule
 	expr  string                      // expanded
+	rank  int                         // see rankOf
 	watch atomic.Pointer[query.Watch] // nil until a worker has found its producers
 	busy  atomic.Bool
 
 	due        int64     // there is no need to look before this
+	last       int64     // the rule's last step, as this server last saw or decided it
+	excused    time.Time // when a stand-in last saw a reason not to take the next
 	incomplete int64     // the last time at which its step was seen not to be complete
 	stride     int64     // while it catches up
 	dispatched time.Time // when it was last found ready
@@ -61,13 +64,14 @@ type progress struct{ last, seen int64 }
 func (r *Ruler) schedule(ctx context.Context) {
 	var rules *rule.Set
 	var owners []string
+	var slots []*slot
 	for {
 		r.mu.RLock()
 		_, able := r.ledger.Live()
 		r.mu.RUnlock()
 		if newest := r.rules.Load(); newest != nil && (newest != rules || !slices.Equal(able, owners)) {
 			rules, owners = newest, able
-			r.reshare(rules, owners)
+			slots = r.reshare(slots, rules, owners)
 		}
 		if rules == nil || len(rules.Alerting) == 0 {
 			if !r.awaitAlerting(ctx) {
@@ -79,7 +83,7 @@ func (r *Ruler) schedule(ctx context.Context) {
 		shards, err := r.cfg.Engine.ShardsAtHand(ctx)
 		r.sightless.Store(err != nil)
 		if err == nil {
-			wait = r.dispatch(shards)
+			wait = r.dispatch(slots, shards)
 		}
 		if !pause.Until(ctx, r.freed, wait) {
 			return
@@ -89,43 +93,55 @@ func (r *Ruler) schedule(ctx context.Context) {
 
 // reshare keeps the slots of the rules that have not changed. One that is dropped may still deliver
 // a decision, which the ledger takes if it is the first.
-func (r *Ruler) reshare(rules *rule.Set, owners []string) {
+func (r *Ruler) reshare(before []*slot, rules *rule.Set, owners []string) (slots []*slot) {
 	old := map[rule.ID]*slot{}
-	for _, s := range *r.share.Load() {
+	for _, s := range before {
 		old[s.rule.ID] = s
 	}
 	var share []*slot
 	for _, each := range rules.Rules {
-		if each.Records || alert.Owner(each.ID, owners) != r.cfg.Name {
+		rank := rankOf(r.cfg.Name, each.ID, owners)
+		if each.Records || rank < 0 {
 			continue
 		}
 		expr, _ := rules.Recordings.Expand(each.Expr) // Edits are checked.
 		s := old[each.ID]
-		if s == nil || s.rule.Spec != each.Spec || s.expr != expr {
-			s = &slot{rule: each, expr: expr}
+		if s == nil || s.rule.Spec != each.Spec || s.expr != expr || s.rank != rank {
+			s = &slot{rule: each, expr: expr, rank: rank}
 		}
-		share = append(share, s)
+		slots = append(slots, s)
+		if rank == 0 {
+			share = append(share, s)
+		}
 	}
 	r.share.Store(&share)
+	return slots
 }
 
 // dispatch queues the slots that are ready, and returns how long it will be until more may be.
-func (r *Ruler) dispatch(shards []shard.Reader) time.Duration {
+func (r *Ruler) dispatch(slots []*slot, shards []shard.Reader) time.Duration {
 	now := r.now()
 	next := now + idleFor.Milliseconds()
-	for _, s := range *r.share.Load() {
+	for _, s := range slots {
 		if s.busy.Load() {
 			continue
 		}
-		if s.due <= now && (s.watch.Load() == nil || r.ready(s, shards, now)) {
-			s.busy.Store(true)
-			s.dispatched = time.Now()
-			r.hand(r.fast, s)
-		} else {
+		switch {
+		case s.due <= now && s.rank == 0 && (s.watch.Load() == nil || r.ready(s, shards, now)):
+			r.begin(r.fast, s)
+		case s.due <= now && s.rank > 0 && r.neglected(s, shards, now):
+			r.begin(r.standInFast, s)
+		default:
 			next = min(next, s.due)
 		}
 	}
 	return max(millis(next-now), pollEvery)
+}
+
+func (r *Ruler) begin(queue chan<- *slot, s *slot) {
+	s.busy.Store(true)
+	s.dispatched = time.Now()
+	r.hand(queue, s)
 }
 
 func (r *Ruler) ready(s *slot, shards []shard.Reader, now int64) bool {
@@ -133,6 +149,7 @@ func (r *Ruler) ready(s *slot, shards []shard.Reader, now int64) bool {
 	if state == nil {
 		return false
 	}
+	s.last = state.Last
 	step := s.rule.Next(state.Last)
 	if s.due = step + s.rule.Group.Offset; s.due > now {
 		return false
@@ -195,8 +212,8 @@ func (r *Ruler) release(s *slot, rest time.Duration) {
 	s.busy.Store(false)
 }
 
-// work has three pools, so that rules which wait for the exact path hold up none that summaries
-// decide, and those that catch up hold up none that are live.
+// work has several pools, so that rules which wait for the exact path hold up none that summaries
+// decide, those that catch up hold up none that are live, and those of other servers hold up none of its own.
 func (r *Ruler) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -209,9 +226,20 @@ func (r *Ruler) work(ctx context.Context) {
 			})
 		}
 	}
+	standInPool := func(workers int, queue <-chan *slot, source certificate.Source, wanted func() bool) {
+		for range workers {
+			wg.Go(func() {
+				for s := takeSlot(ctx, queue, nil); s != nil && giveWay(ctx, wanted); s = takeSlot(ctx, queue, nil) {
+					r.evaluate(ctx, s, source)
+				}
+			})
+		}
+	}
 	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, nil, certificate.Summary)
 	pool(exactWorkers, r.slow, r.slowOnUp, certificate.Auto)
 	pool(catchUpWorkers, r.late, nil, certificate.Auto)
+	standInPool(standInWorkers, r.standInFast, certificate.Summary, r.fastIsWanted)
+	standInPool(exactStandInWorkers, r.standInSlow, certificate.Auto, r.exactIsWanted)
 }
 
 // takeSlot serves two queues alike, however long either is. It returns nil once the context has ended.
@@ -231,6 +259,9 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	if watch == nil || state == nil {
 		r.prepare(ctx, s)
 		return
+	} else if state.Last != s.last { // Another server has taken the step meanwhile, and the next may not be due.
+		r.release(s, 0)
+		return
 	}
 	now := r.now()
 	late := behind(s.rule, state, now)
@@ -248,6 +279,8 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	switch {
 	case err == nil:
 		r.hand(r.decided, s)
+	case errors.Is(err, errNeedsExact) && s.rank > 0:
+		r.hand(r.standInSlow, s)
 	case errors.Is(err, errNeedsExact) && late:
 		r.hand(r.late, s)
 	case errors.Is(err, errNeedsExact) && watch.ReadsOnlyUp(): // A dead host changes many rules, and its own page must not wait for them.
@@ -256,6 +289,8 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	case errors.Is(err, errNeedsExact):
 		r.metrics.exact.Inc()
 		r.hand(r.slow, s)
+	case s.rank > 0: // What stops a stand-in has most likely stopped the owner too, which goes on trying.
+		r.release(s, standInAfter/3)
 	default:
 		r.release(s, retryAfter)
 	}

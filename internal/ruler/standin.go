@@ -1,0 +1,89 @@
+package ruler
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/shard"
+)
+
+// A server can send heartbeats and yet decide nothing, as when its reads of a disk hang. Its rules are not taken from it
+// for that: overload looks the same, and would then be piled on ever fewer servers. Instead, the servers that would own
+// a rule next stand in for an owner that has left it undecided, with time that their own rules do not want. The owner
+// goes on trying, and the first decision on a step counts.
+
+const (
+	// standIns is how many servers watch a rule besides its owner.
+	standIns = 2
+	// standInAfter is the least that each of them leaves to the one before it.
+	standInAfter = 15 * time.Second
+	// standInPoll is how often a stand-in looks at a step that is overdue.
+	standInPoll = time.Second
+	// A stand-in has so few workers that it adds little to the load of the servers whose shards it reads.
+	standInWorkers, exactStandInWorkers = 2, 1
+)
+
+// rankOf is 0 for a rule's owner, 1 for the server that would own it next, and so on. It is -1 beyond the stand-ins.
+func rankOf(name string, id rule.ID, servers []string) int {
+	servers = slices.Clone(servers)
+	for rank := range 1 + standIns {
+		owner := alert.Owner(id, servers)
+		if owner == name {
+			return rank
+		}
+		servers = slices.DeleteFunc(servers, func(s string) bool { return s == owner })
+	}
+	return -1
+}
+
+// neglected is to a stand-in what ready is to an owner. A rule that is behind but moving, or that waits for its producers,
+// is not neglected. Once a stand-in has begun, it takes each step that is overdue, until another server takes one first.
+func (r *Ruler) neglected(s *slot, shards []shard.Reader, now int64) bool {
+	state := r.state(s.rule.ID)
+	if state == nil {
+		return false
+	}
+	delay := time.Duration(s.rank) * (standInAfter + 2*time.Duration(state.Took)*time.Microsecond) // A costly rule is slow anywhere.
+	if s.due = s.rule.Next(state.Last) + s.rule.Group.Offset + delay.Milliseconds(); s.due > now {
+		return false
+	} else if s.watch.Load() == nil {
+		return true // Only now is it worth finding its producers.
+	}
+	before := s.last
+	if !r.ready(s, shards, now) || s.last != before || !r.confirmedLately() {
+		s.excused = time.Now()
+	}
+	s.due = now + standInPoll.Milliseconds()
+	return time.Since(s.excused) >= delay
+}
+
+// fastIsWanted and exactIsWanted report whether a stand-in would take a turn from work that is this server's own.
+func (r *Ruler) fastIsWanted() bool { return len(r.fast) > 0 }
+
+func (r *Ruler) exactIsWanted() bool {
+	return r.fastIsWanted() || len(r.slow)+len(r.slowOnUp)+len(r.late) > 0 || r.cfg.Engine.RecurringWait()
+}
+
+// giveWay reports false once ctx has ended.
+func giveWay(ctx context.Context, wanted func() bool) bool {
+	for wanted() && pause.For(ctx, pollEvery) {
+	}
+	return ctx.Err() == nil
+}
+
+// noteStandIn says at most once a minute that a server is unwell, since no alert on its rules will.
+func (r *Ruler) noteStandIn(s *slot) {
+	if last := r.stoodIn.Load(); last != nil && time.Since(*last) < time.Minute {
+		return
+	}
+	r.stoodIn.Store(new(time.Now()))
+	r.mu.RLock()
+	_, able := r.ledger.Live()
+	r.mu.RUnlock()
+	r.cfg.Logger.Warn("standing in for a server that leaves its rules undecided, so their pages are late; check its disk and its load",
+		"owner", alert.Owner(s.rule.ID, able), "rule", s.rule.Name)
+}
