@@ -100,6 +100,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A failing target that was moved to another collector became a clean zero](a-failing-target-that-moved-was-a-clean-zero.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
 - [A healthy host stayed failing if its collector had lost its folder during a failure](a-failure-outlived-its-collector.md)
+- [A failing target that dates its samples was clean for a while, if its collector had started in an outage](a-failure-spooled-without-notes-was-clean.md)
 - [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
 - [A loss just after a first scrape was clean if the series had other labels than its up](a-first-gap-under-honor-labels-was-clean.md)
 - [A new producer was absent though its first sample was not yet overdue](a-first-sample-was-overdue-too-soon.md)

@@ -53,6 +53,7 @@ type Cluster struct {
 	plan     *plan.Plan
 	served   map[uint64][]*plan.View
 	fault    Fault
+	unheard  bool // see Unheard
 	delay    time.Duration
 	admitted []Admission
 }
@@ -92,7 +93,7 @@ func (c *Cluster) SetFault(f Fault) {
 	if c.fault == Lost {
 		c.shard.Restored(time.Now().UnixMilli())
 	}
-	c.fault = f
+	c.fault, c.unheard = f, false
 }
 
 // SetDelay holds back the replies to requests from now on.
@@ -124,7 +125,21 @@ func (c *Cluster) TurnedAway() {}
 func (c *Cluster) ProducersPerServer() int { return 0 }
 
 // Format is as for uplink.Uplink.
-func (c *Cluster) Format() int { return format.Newest() }
+func (c *Cluster) Format() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.unheard {
+		return format.Oldest()
+	}
+	return format.Newest()
+}
+
+// Unheard is for a collector that starts while the cluster is away. It does not know the format until the next fault is set.
+func (c *Cluster) Unheard() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unheard = true
+}
 
 // Clock is the machine's.
 func (c *Cluster) Clock() *clock.Clock { return nil }

@@ -55,6 +55,7 @@ func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined
 		bytes   int
 		failing []int64
 		partial bool
+		noted   bool
 	)
 	flush := func() {
 		if len(parts) > 0 {
@@ -62,7 +63,7 @@ func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined
 			if partial {
 				b.MarkPartial()
 			}
-			joined, parts, bytes, failing, partial = append(joined, b.AppendTo(nil)), nil, 0, nil, false
+			joined, parts, bytes, failing, partial, noted = append(joined, b.AppendTo(nil)), nil, 0, nil, false, false
 		}
 	}
 	var seriesList batch.Digest
@@ -75,14 +76,16 @@ func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined
 			joined = append(joined, e)
 			continue
 		}
-		if bytes+size > maxJoinedBytes {
+		// What was spooled before the first contact has lost its notes. The shard would take later ones to speak for those scrapes too.
+		hasNotes := len(b.Samples.Notes) > 0
+		if bytes+size > maxJoinedBytes || hasNotes && !noted {
 			flush()
 		}
 		if len(parts) > 0 && b.Samples.Digest == seriesList {
 			size -= len(b.Samples.SeriesList)
 		}
 		parts, bytes, seriesList = append(parts, &b.Samples), bytes+size, b.Samples.Digest
-		failing, partial = union(failing, b.Failing), partial || b.Partial()
+		failing, partial, noted = union(failing, b.Failing), partial || b.Partial(), noted || hasNotes
 	}
 	flush()
 	return joined

@@ -531,6 +531,8 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		if r.mended() { // A sample from before it was given up has just cut its absence short.
 			revive(r.noted)
 		}
+	case s.has(stamped) && s.status == failing: // This sample has no note, as in a spool of the older format.
+		r.noted.add(s.missing(Failing, sample.T-1), i)
 	case s.has(stale) && r.mended():
 		if !s.has(isUp) {
 			r.noteMarker(in, i, s.last, sample.T)

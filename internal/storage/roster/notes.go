@@ -231,10 +231,15 @@ func (r *Roster) followScrapes(in *Intake) {
 		in.stamped.add(i)
 		switch second := (n.T + rounding) / 1000; {
 		case !s.has(stamped):
+			if s.has(stale) && s.status != ended { // Only that flag says that its open absence begins at its marker.
+				r.noted.add(s.missing(Failing, n.T-1), i)
+			}
 			s.flags, s.replica, s.pushes = s.flags&isUp|unsealed|stamped, 0, 0
 			// Until now it was heard when its samples arrived, which for an import or a backlog is long after their scrapes.
 			if s.last != batch.Never && s.last < n.T-int64(n.Before)-int64(max(n.Lag, n.Interval/2)) {
 				s.hear(s.last)
+			} else if s.last != batch.Never && n.Kind != batch.Stamped { // The last scrape that had it was an earlier one.
+				s.hear(min(s.heardAt(), n.T-max(int64(n.Before), s.interval())))
 			} else if s.heard == 0 || s.heardAt() > n.T {
 				s.hear(n.T)
 			}
