@@ -1,7 +1,7 @@
 # A failing target is clean if it leaves its collector before the next has reported it (open)
 
 **How it showed.** A failing Pushgateway's collector was stopped with `--sign-off`, and another was given the target half a minute later. Its series had ended, and sums lacked them with nobody named, until it recovered. So it is after a removal, if the old collector stops before the next has reported the target, or if that takes over five minutes. Any failing target is clean from its removal until the new collector's first scrape, in the answers that are given meanwhile. Conversely, a host behind `honor_labels` that has just had an outage, even one that is over, stays named as failing for about five minutes after two collectors have both dropped its target, because each keeps watch for the other.
-Two more show in simulated time. A host behind `honor_labels` is clean if its target leaves a Prometheus for a collector that has never reached it, however long they overlap. And with `track_timestamps_staleness`, a target that fails just as it moves is clean for up to about 5 s.
+One more shows in simulated time. A host behind `honor_labels` is clean if its target leaves a Prometheus for a collector that has never reached it, however long they overlap.
 
 **Found by.** A developer, while fixing [the documented move](a-failing-target-that-moved-was-a-clean-zero.md).
 
@@ -11,8 +11,7 @@ Two more show in simulated time. A host behind `honor_labels` is clean if its ta
 
 - A collector that signs off leaves such series failing. That mends the first case. But a target that had failed one scrape before its collector signed off for good then had its hosts still named three hours later, and an exporter often stops before its collector.
 - The shard tells a collector of no failure once the target's `up` has a marker. That ends the false alarm, and makes a clean zero of a target whose next collector cannot reach it and is restarting as it moves. Doing so only if the other collector was there at the marker left the false alarm.
-- A dated series keeps the marker of its failure, and not that of its removal. The short hole then showed in 38 of 180 runs in place of 51.
 
 Shards could match the time of the removal, as they do for pushed failures, but they cannot tell a collector with a host's token from others, so one host could have any other named.
 
-**Test.** `TestAFailingTargetThatMovesIsStillFailingThoughItsOldCollectorCannotBeTold`, `TestAHostIsNotFailingOnceTwoCollectorsHaveLetItsTargetGo`, `TestAHostBehindHonorLabelsIsFailingIfItsTargetLeavesAPrometheusForACollectorThatCannotReachIt` and `TestATargetWhoseTimestampsAreTrackedIsFailingIfItFailsJustAsItMoves`, which are expected to fail.
+**Test.** `TestAFailingTargetThatMovesIsStillFailingThoughItsOldCollectorCannotBeTold`, `TestAHostIsNotFailingOnceTwoCollectorsHaveLetItsTargetGo` and `TestAHostBehindHonorLabelsIsFailingIfItsTargetLeavesAPrometheusForACollectorThatCannotReachIt`, which are expected to fail.

@@ -872,10 +872,8 @@ func TestATargetWhoseTimestampsAreTrackedIsFailingIfItFailsJustAsItMoves(t *test
 		}
 		l.fail(12)
 		wg.Wait()
-		var symptom error
 		if s.hides(fails + 2000) {
-			symptom = errors.New("nobody is named for its first seconds")
+			s.Error("nobody is named for its first seconds")
 		}
-		testkit.KnownIssue(s, "a-failing-target-that-is-moved-in-haste", symptom)
 	})
 }
