@@ -20,13 +20,10 @@ import (
 	"vouch/internal/collector/uplink"
 	"vouch/internal/promql/engine"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
 )
 
-const (
-	connectWait = 10 * time.Second
-	// retentionMargin keeps the first samples from growing too old on their way.
-	retentionMargin = 5 * time.Minute
-)
+const connectWait = 10 * time.Second
 
 // importing is the flags of `vouch import`.
 type importing struct {
@@ -67,7 +64,7 @@ timestamps of their own, so both would be kept. Samples that this Prometheus sen
 			return err
 		}
 		defer stop()
-		if oldest := link.Clock().Now().Add(retentionMargin - link.Retention()).UnixMilli(); link.Retention() > 0 && oldest > job.From {
+		if oldest := link.Clock().Now().Add(batch.ImportMargin - link.Retention()).UnixMilli(); link.Retention() > 0 && oldest > job.From {
 			cmd.PrintErrf("Leaving out what is from before %s, which is beyond the cluster's --retention.\n", timeText(oldest))
 			job.From = oldest
 		}

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"sort"
 	"strings"
+	"time"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/wire/batch"
 )
 
 // horizon is the time before which some shard may have dropped samples, or zero.
@@ -29,9 +31,7 @@ func (a *attempt) warnOfRetention() {
 	horizon := a.horizon()
 	if horizon > 0 && a.readsBefore(horizon) {
 		a.answer.BeyondRetention = true
-		a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(
-			"Vouch: the query reads from before %s, which is beyond the retention, so points that need those samples may be missing or wrong.",
-			timeText(horizon)))
+		a.warnOfTimeBefore(horizon)
 		if a.recorded != nil {
 			g := a.req.Grid
 			a.recorded.Expired = sort.Search(g.Len(), func(i int) bool {
@@ -39,7 +39,37 @@ func (a *attempt) warnOfRetention() {
 				return from >= horizon
 			})
 		}
+	} else if horizon <= 0 {
+		a.warnOfCutImport()
 	}
+}
+
+// warnOfCutImport covers the history that an import has left out for the retention, until the first samples are dropped
+// and the horizon covers it. The sign is that the shards' samples begin at the retention's edge, or before.
+// To raise the horizon would be simpler, but that would outlast a second import under a longer retention.
+func (a *attempt) warnOfCutImport() {
+	if a.cfg.Retention == nil {
+		return
+	}
+	kept := a.cfg.Retention()
+	edge := a.now - (kept - batch.ImportMargin).Milliseconds()
+	if kept <= batch.ImportMargin || !a.readsBefore(edge) {
+		return
+	}
+	oldest := batch.Forever
+	for _, s := range a.shards {
+		oldest = min(oldest, s.Roster().Earliest())
+	}
+	wait := min(time.Hour, kept/24).Milliseconds() // for a slow target's first sample
+	if whole := min(oldest, edge); oldest <= edge+wait && a.readsBefore(whole) {
+		a.warnOfTimeBefore(whole)
+	}
+}
+
+func (a *attempt) warnOfTimeBefore(t int64) {
+	a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(
+		"Vouch: the query reads from before %s, which is beyond the retention, so points that need those samples may be missing or wrong.",
+		timeText(t)))
 }
 
 // droppedEarly returns the time whose samples the query reads, and which were dropped for room before their retention was

@@ -9,10 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/tables"
+	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
@@ -43,6 +47,56 @@ func TestAQueryBeyondRetentionSaysSo(t *testing.T) {
 	f(`x[4h]`, certificate.Exact, true)
 	f(`sum(x @ 1000)`, certificate.Auto, true)
 	f(`sum(x @ end())`, certificate.Auto, false)
+}
+
+func TestHistoryThatAnImportLeftOutForTheRetentionIsNotACleanZero(t *testing.T) {
+	const day, now = 24 * 60 * minute, epoch + 20*24*60*minute
+	r := querytest.New(t, 2, now)
+	r.Limits.Keep = 15 * 24 * time.Hour
+	r.Advance(time.Second)
+	imports := func(host string, from, to int64) {
+		b := batch.Batch{Producer: host, Kind: batch.Push, Imported: true}
+		var points []promql.FPoint
+		for at := from; at <= to; at += 5 * minute {
+			points = append(points, promql.FPoint{T: at, F: 1})
+		}
+		b.Samples.Add(labels.FromStrings("__name__", "x", "instance", host), points, nil)
+		if v := r.Send(&b); v.Outcome != batch.Saved || v.Refused > 0 {
+			t.Fatalf("the import was not taken: %+v", v)
+		}
+		r.Advance(time.Second)
+	}
+	f := func(expr string, at int64, want bool) {
+		t.Helper()
+		a, err := r.Ask(expr, querytest.At(at), querytest.MinCoverage(0))
+		if got := slices.ContainsFunc(a.Warnings, func(w string) bool { return strings.Contains(w, "beyond the retention") }); err != nil || got != want {
+			t.Errorf("%s, %d minutes ago: warnings %q, error %v", expr, (now-at)/minute, a.Warnings, err)
+		}
+	}
+	imports("young", now-3*day, now)
+	f(`sum(count_over_time(x[19d]))`, now-10*minute, false) // It has no older samples.
+
+	imports("down", now-15*day+120*minute, now) // Its Prometheus has older samples, but was down when the import begins.
+	var symptom error
+	if a, err := r.Ask(`sum(x) or vector(0)`, querytest.At(now-17*day), querytest.MinCoverage(0)); err == nil && !strings.Contains(strings.Join(a.Warnings, " "), "retention") {
+		symptom = fmt.Errorf("%v has no warning of the retention", a.Value)
+	}
+	testkit.KnownIssue(t, "an-import-whose-cut-cannot-be-seen", symptom)
+
+	imports("old", now-15*day+10*minute, now)
+	for range 2 {
+		f(`sum(count_over_time(x[19d]))`, now-10*minute, true)
+		f(`sum(x) or vector(0)`, now-17*day, true)
+		f(`sum(x) or vector(0)`, now-15*day+4*minute, true)
+		f(`sum(count_over_time(x[14d]))`, now-10*minute, false)
+		r.Restart()
+		r.Advance(time.Second)
+	}
+
+	r.Limits.Keep = 30 * 24 * time.Hour // The operator has seen what was left out.
+	r.Advance(time.Minute)
+	imports("old", now-20*day, now-15*day+5*minute)
+	f(`sum(count_over_time(x[25d]))`, now-10*minute, false)
 }
 
 func TestBothSourcesAgreeBeyondTheRetention(t *testing.T) {

@@ -42,6 +42,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
+- [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
 - [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
 - [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [The last values of dead hosts can delay a page on a mean or a ratio by five minutes](dead-hosts-delay-a-page-on-a-mean.md)
@@ -233,6 +234,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A target that a source on the network dropped while its collector was down stayed absent](an-empty-source-left-its-last-target-absent.md)
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](an-ending-in-a-backlog-hid-later-holes.md)
 - [An import brought back samples that were deleted from the end of a long block](an-import-brings-back-the-end-of-a-long-block.md)
+- [History that an import left out for the retention was a clean zero](an-import-cut-by-the-retention-was-clean.md)
 - [An import into a cluster in format 4 was misjudged for good](an-import-during-the-upgrade-lost-its-notes.md)
 - [An archive missed an import if all servers crashed within a second of it, and could not replay it in time](an-import-that-no-archive-saw.md)
 - [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)

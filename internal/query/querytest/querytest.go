@@ -79,6 +79,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	r.Engine = query.New(query.Config{
 		ProducerLabel: Label,
 		Shards:        r.mixed,
+		Retention:     func() time.Duration { return r.Limits.Keep },
 		Distant: func(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
 			err := distant.Read(ctx, places, requests, responses)
 			if r.AfterDistant != nil {

@@ -198,3 +198,16 @@ func (r *Roster) Members(dst []Member) []Member {
 	}
 	return dst
 }
+
+// Earliest is the time of the oldest sample that any of its producers has had, or batch.Forever. It looks at each of them.
+func (r *Roster) Earliest() int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	earliest := batch.Forever
+	for i := range r.published {
+		if p := &r.published[i]; p.producer != nil {
+			earliest = min(earliest, p.earliest)
+		}
+	}
+	return earliest
+}

@@ -6,6 +6,7 @@ package batch
 import (
 	"math"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -16,6 +17,9 @@ const Never int64 = math.MinInt64 / 2
 
 // Forever is a time after every sample. It leaves room to add any duration.
 const Forever = -Never
+
+// ImportMargin is how far within the retention an import begins, so that its first samples do not grow too old on their way.
+const ImportMargin = 5 * time.Minute
 
 // ShardOf places a producer. Changing it would strand every saved sample.
 func ShardOf(producer string, shards int) int {
