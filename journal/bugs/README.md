@@ -155,6 +155,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [The page for an alert of an outage was lost if the servers came back one after another](a-page-of-an-outage-was-cut-short.md)
+- [Targets that a reload removed never ended if a pattern of their job matched no file](a-pattern-with-no-file-kept-removed-targets.md)
 - [A node that was paused while it waited for a client's close carried out a deletion when it woke](a-pause-in-the-wait-for-a-close.md)
 - [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
 - [A server whose clocks had both stood still took the time of its pause for now](a-paused-server-answered-for-the-past.md)

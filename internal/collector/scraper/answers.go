@@ -135,10 +135,8 @@ func (s watchedSource) hasAnswered(of part, by time.Time) bool {
 	case *http.SDConfig:
 		return heard(part{})
 	case *file.SDConfig:
-		return heard(part{}) && !slices.ContainsFunc(source.Files, func(pattern string) bool {
-			files, _ := filepath.Glob(pattern) // A bad pattern matches none.
-			return len(files) == 0 || slices.ContainsFunc(files, func(f string) bool { return !heard(part{fileLabel, f}) && !listsNothing(f) })
-		})
+		files, _ := filesOf(source) // A pattern often matches none, as *.yml beside *.json. If all do, a path is probably wrong.
+		return heard(part{}) && len(files) > 0 && !slices.ContainsFunc(files, func(f string) bool { return !heard(part{fileLabel, f}) && !listsNothing(f) })
 	case *dns.SDConfig: // It leaves out the names that it cannot resolve.
 		return all(dnsLabel, source.Names)
 	case *consul.SDConfig:
@@ -151,6 +149,17 @@ func (s watchedSource) hasAnswered(of part, by time.Time) bool {
 		return all(namespaceLabel, namespaces) || of.label == namespaceLabel && !slices.Contains(namespaces, of.name)
 	}
 	return false
+}
+
+// filesOf returns the files that a source reads, and whether one of its patterns matches none.
+func filesOf(source discovery.Config) (files []string, lacking bool) {
+	if source, ok := source.(*file.SDConfig); ok {
+		for _, pattern := range source.Files {
+			matched, _ := filepath.Glob(pattern) // A bad pattern matches none.
+			files, lacking = append(files, matched...), lacking || len(matched) == 0
+		}
+	}
+	return files, lacking
 }
 
 // listsNothing reports whether a file is an empty list. The library's answer for one does not say which file it is for.

@@ -124,5 +124,8 @@ func (w watchedSources) mayReturn(job string, of part) bool {
 
 // haveAnswered reports whether a job's sources would by now have found a target, if they had it.
 func (w watchedSources) haveAnswered(job string, of part) bool {
-	return !slices.ContainsFunc(w[job], func(s jobSource) bool { return !s.hasAnswered(of, time.Now()) })
+	return !slices.ContainsFunc(w[job], func(s jobSource) bool {
+		_, lacking := filesOf(s.Config) // After a reboot, its folder may have yet to be mounted or filled.
+		return lacking || !s.hasAnswered(of, time.Now())
+	})
 }

@@ -248,6 +248,28 @@ func TestAFileThatDiscoveryCannotReadIsAFailure(t *testing.T) {
 	}
 }
 
+func TestAPatternThatMatchesNoFileKeepsNoTargetThatAReloadHasRemoved(t *testing.T) {
+	dir := t.TempDir()
+	kept, none := filepath.Join(dir, "kept.json"), filepath.Join(dir, "*.yml")
+	if err := os.WriteFile(kept, []byte(`[{"targets": ["h"]}]`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, patterns := range [][]string{{kept, none}, {none}} {
+		synctest.Test(t, func(t *testing.T) {
+			source, removed := watchedSource{&file.SDConfig{Files: patterns}, newAnswers()}, part{fileLabel, "removed.json"}
+			sources := watchedSources{"j": {{source, map[part]bool{removed: true}}}}
+			source.note([]*targetgroup.Group{{Source: kept + ":0"}})
+			time.Sleep(time.Minute)
+			if mistyped := len(patterns) == 1; sources.mayReturn("j", removed) != mistyped {
+				t.Errorf("with %v, it is awaited: %t", patterns, !mistyped)
+			}
+			if sources.haveAnswered("j", part{}) {
+				t.Errorf("with %v, the targets of an earlier run end, though a folder may be missing", patterns)
+			}
+		})
+	}
+}
+
 func TestATargetOfAnEarlierRunHasTheNamespaceThatItsJobCopies(t *testing.T) {
 	const copies = "{source_labels: [__meta_kubernetes_namespace], target_label: ns}"
 	for rules, want := range map[string]part{
