@@ -46,7 +46,7 @@ func newSpreadRig(t *testing.T, shards int, now int64) *spreadRig {
 	r := &spreadRig{Rig: querytest.New(t, shards, now)}
 	var urls []string
 	for i := range owners {
-		h := remoteraw.NewHandler(func(_ context.Context, i int, _ uint64) (*shard.Shard, error) { return r.Shards[i], nil }, exact.Config{Slots: 1})
+		h := remoteraw.NewHandler(func(_ context.Context, i int, _ uint64) (*shard.Shard, error) { return r.Shards[i], nil }, exact.Config{Slots: 1}, nil)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 			r.requests.Add(1)
 			if meddle := r.meddle.Load(); meddle != nil {

@@ -190,6 +190,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Losses were clean just after a pushed series had been given up](a-series-that-was-given-up-lost-its-interval.md)
 - [An outage was clean if its series was given up while its next sample was on the way](a-series-that-was-given-up-too-soon-was-clean.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
+- [A replica whose reads hung passed for a busy one, and held up the queries and rules of healthy servers](a-replica-whose-reads-hung-passed-for-a-busy-one.md)
 - [A server whose reads hung kept its rules, and they did not page](a-server-that-could-not-evaluate-kept-its-rules.md)
 - [A server went over to the other side of two recoveries, and took its side's only copy of a shard](a-server-changed-sides.md)
 - [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)

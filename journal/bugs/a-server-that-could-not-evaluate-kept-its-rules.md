@@ -10,7 +10,7 @@
 The owner keeps the rule, since a server that gave its rules up for being slow would pass an overload on, and at last leave them with nobody. A stand-in has three workers of its own, which begin nothing while the server's own rules wait.
 A step can now be taken by another server while it waits for a worker, so a worker checks that the rule is where the scheduler found it.
 
-**Test.** `TestTheRulesOfAServerWhoseReadsHangAreStillDecided` in `internal/ruler`. `TestServersThatAreAllOverloadedKeepToTheirOwnRules` fails if stand-ins do not give way. In the tester's case all 40 rules paged within 32 s on three servers. On five it took 63 s, since a stand-in may itself read from the server that hangs.
+**Test.** `TestTheRulesOfAServerWhoseReadsHangAreStillDecided` in `internal/ruler`. `TestServersThatAreAllOverloadedKeepToTheirOwnRules` fails if stand-ins do not give way. In the tester's case all 40 rules paged within 32 s on three servers. On five there was [a second cause](a-replica-whose-reads-hung-passed-for-a-busy-one.md).
 
 **Cost.** Such a server's pages are 15 to 30 s late, and later if its rules are costly or many. Nobody stands in while the others are overloaded themselves, and `VouchRulesUnknown` then fires as before. While a stand-in keeps up, only its log and `vouch_rule_decision_seconds` show that the owner is unwell, and the owner's corrections wait until it has recovered.
 An idle server also stands in for one that is overloaded, with up to three queries at a time that may read that one's shards.

@@ -138,7 +138,7 @@ func (db *DB) spillThrough(ctx context.Context, last int) error {
 
 		var written []*stored
 		if span := oldest.Span(); !span.Empty() {
-			s, err := writeStored(ctx, db.cfg.Dir, span.Last, oldest)
+			s, err := db.writeStored(ctx, span.Last, oldest)
 			if err != nil {
 				return fmt.Errorf("cannot write samples to disk: %w", err)
 			}

@@ -145,7 +145,7 @@ func (db *DB) merge(ctx context.Context, inputs []*stored, deleted tombstones) e
 	if err := needRoom(db.cfg.Dir, bytes+spareRoom); err != nil {
 		return err
 	}
-	merged, err := writeStored(ctx, db.cfg.Dir, inputs[0].Span.Last, sources...)
+	merged, err := db.writeStored(ctx, inputs[0].Span.Last, sources...)
 	if err != nil {
 		return fmt.Errorf("cannot merge segments in %s: %w", db.cfg.Dir, err)
 	}

@@ -44,6 +44,7 @@ type Config struct {
 	Alone          bool          // there never will be others
 	Clock          *clock.Clock  // for retention
 	LowMemory      func() bool   // reports whether memory is short; may be nil
+	Reads          *ReadWatch    // may be nil
 	// WindowCacheBytes lowers the memory that long windows may keep from step to step. Zero leaves the usual limit.
 	WindowCacheBytes int64
 }
@@ -126,7 +127,7 @@ func (db *DB) restore() (State, error) {
 		} else if f.wasFreed(dir) {
 			db.spilled, db.dropped = db.spilled+1, max(db.dropped, f.Span.Last+1)
 			db.horizon.Store(max(db.Horizon(), db.dropped))
-		} else if s, unopened := openStored(dir, f); unopened == nil {
+		} else if s, unopened := db.openStored(f); unopened == nil {
 			db.spilled++
 			s.spill, db.segments = db.spilled, append(db.segments, s)
 		} else {

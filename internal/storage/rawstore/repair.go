@@ -78,7 +78,7 @@ func (db *DB) repair(ctx context.Context, old *stored) error {
 		return err
 	}
 	source := &patched{source: source{old, bundles}, db: db, ctx: ctx}
-	s, err := writeStored(ctx, db.cfg.Dir, old.Span.Last, source)
+	s, err := db.writeStored(ctx, old.Span.Last, source)
 	if err != nil {
 		return err
 	}

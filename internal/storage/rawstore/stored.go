@@ -23,6 +23,7 @@ import (
 type stored struct {
 	file
 	path    string
+	watch   *ReadWatch // or nil
 	refs    atomic.Int32
 	spill   int         // the number of the last head that went into it. At Open, each counts as one head
 	cleaned int         // the LastHead of the last tombstone whose samples it was written without
@@ -62,8 +63,9 @@ func release(segments []*stored) {
 }
 
 // openStored returns a segment with one reference. It reads the index only for what the manifest lacks.
-func openStored(dir string, f file) (*stored, error) {
-	s := newStored(dir, f)
+func (db *DB) openStored(f file) (*stored, error) {
+	s := newStored(db.cfg.Dir, f)
+	s.watch = db.cfg.Reads
 	if f.SpareIndex > 0 {
 		return s, nil
 	}
@@ -99,13 +101,13 @@ func (s *stored) load() (index *segment.Segment, err error) {
 		s.open, err = os.Open(s.path)
 	}
 	if err == nil {
-		index, err = segment.Open(s.open, s.Size)
+		index, err = segment.Open(s.watch.over(s.open), s.Size)
 	}
 	if errors.Is(asDamage(err), ErrDamaged) {
 		s.damaged.Store(true)
 		if s.open != nil && s.SpareIndex > 0 {
 			first := err
-			if index, err = segment.Open(s.open, s.SpareIndex); err != nil && segment.Unreadable(first) {
+			if index, err = segment.Open(s.watch.over(s.open), s.SpareIndex); err != nil && segment.Unreadable(first) {
 				err = first
 			}
 		}
@@ -147,9 +149,9 @@ func (s *stored) Read(r *bundle.ReadBuffer) error {
 
 // writeStored writes the samples of some sources to a new file, and syncs it. If it fails, or ctx
 // ends, it leaves nothing behind.
-func writeStored(ctx context.Context, dir string, base int64, sources ...segment.Source) (s *stored, err error) {
+func (db *DB) writeStored(ctx context.Context, base int64, sources ...segment.Source) (s *stored, err error) {
 	f := file{ID: rand.Uint64()}
-	out, err := os.OpenFile(f.in(dir), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	out, err := os.OpenFile(f.in(db.cfg.Dir), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +161,7 @@ func writeStored(ctx context.Context, dir string, base int64, sources ...segment
 		err = errors.Join(w.Flush(), out.Sync())
 	}
 	if err = errors.Join(err, out.Close()); err == nil {
-		s, err = openStored(dir, f)
+		s, err = db.openStored(f)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(out.Name()))

@@ -74,7 +74,7 @@ var asked = []byte("the request")
 
 func sampleReply() []byte {
 	w, rng := httptest.NewRecorder(), rand.New(rand.NewPCG(1, 0))
-	out := startReply(w, asked)
+	out := startReply(w, asked, func() bool { return false })
 	out.sendSeries(oddSeries(rng, 40))
 	out.sendHeartbeat()
 	out.sendSeries(oddSeries(rng, 3))

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,7 +94,7 @@ func TestAFailingHolderCostsUnderASecondAndNoSample(t *testing.T) {
 			rig, _ := newShard(t)
 			s := rig.Shards[0]
 			want, _ := dump(t.Context(), s.At(s.Position(), end), nil, everything)
-			good := remoteraw.NewHandler(holding(s), exact.Config{})
+			good := remoteraw.NewHandler(holding(s), exact.Config{}, nil)
 			began := time.Now()
 			got, err := dump(t.Context(), pipedClient(t, fail(good), fail(good), good).At(0, s.Position(), end), nil, everything)
 			if took := time.Since(began); err != nil || !slices.Equal(got, want) || took >= time.Second {
@@ -121,7 +122,7 @@ func TestABusyHolderIsWaitedForAndServesAlertsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rig, _ := newShard(t)
 		s := rig.Shards[0]
-		busy := remoteraw.NewHandler(holding(s), exact.Config{Slots: 1})
+		busy := remoteraw.NewHandler(holding(s), exact.Config{Slots: 1}, nil)
 		release := occupy(t, busy)
 		c := pipedClient(t, busy, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the work was given to a second owner") }))
 		done := make(chan exact.Class, 2)
@@ -158,6 +159,35 @@ func TestABusyHolderIsWaitedForAndServesAlertsFirst(t *testing.T) {
 	})
 }
 
+func TestAHolderWhoseReadsHangIsNotWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rig, _ := newShard(t)
+		s := rig.Shards[0]
+		want, _ := dump(t.Context(), s.At(s.Position(), end), nil, everything)
+		var hanging atomic.Bool
+		sick := remoteraw.NewHandler(holding(s), exact.Config{Slots: 1, Queue: 1}, hanging.Load)
+		good := remoteraw.NewHandler(holding(s), exact.Config{}, nil)
+		read := func(when string, within time.Duration, owners ...http.Handler) {
+			began := time.Now()
+			got, err := dump(t.Context(), pipedClient(t, owners...).At(0, s.Position(), end), nil, everything)
+			if took := time.Since(began); err != nil || !slices.Equal(got, want) || took > within {
+				t.Errorf("%s: %d series of %d in %s, %v", when, len(got), len(want), took, err)
+			}
+		}
+		release := occupy(t, sick) // As a read that hangs does.
+		time.AfterFunc(5*time.Second, func() { hanging.Store(true) })
+		read("before the hang is noticed", 6*time.Second, sick, good)
+
+		var queued sync.WaitGroup
+		queued.Go(func() { occupy(t, sick)() })
+		synctest.Wait()
+		read("with its queue full", time.Second, sick, good)
+		release()
+		queued.Wait()
+		read("with no other owner, and a read that does not hang", time.Second, sick)
+	})
+}
+
 func TestGivingUpEndsTheOwnersWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ended := make(chan struct{}, 2)
@@ -165,7 +195,7 @@ func TestGivingUpEndsTheOwnersWork(t *testing.T) {
 			<-ctx.Done()
 			ended <- struct{}{}
 			return nil, ctx.Err()
-		}, exact.Config{}))
+		}, exact.Config{}, nil))
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		if _, err := dump(ctx, c.At(0, 1, end), nil, everything); !errors.Is(err, context.DeadlineExceeded) {

@@ -7,7 +7,8 @@
 // The checksum is the CRC-32C of the request and of every kind, length and payload so far. So a
 // frame that is damaged, missing, or meant for another request fails it. Only a reply that reaches
 // its end frame counts. While an owner queues or computes it sends heartbeats, which is how the client
-// tells a busy owner from a frozen one.
+// tells a busy owner from a frozen one. It sends none while reads of its disk hang, so that the client asks
+// another as well. It goes on working, though, since the others may be no better off.
 //
 // The client takes a whole reply in, still compressed, before anyone reads from it. So it can turn to
 // another owner at any point, and an owner never waits for a query that is waiting for an owner.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -22,14 +23,18 @@ type handler struct {
 	open func(ctx context.Context, shard int, position uint64) (*shard.Shard, error)
 	// budget is not the one of this server's own queries. Those keep their slot while they wait for
 	// other servers, so two servers with one budget each could wait for each other.
-	budget *exact.Budget
+	budget  *exact.Budget
+	hanging func() bool
 }
 
 // NewHandler serves the paths under PathPrefix, within a budget of its own. The zero Config is
 // the usual one. open returns this server's replica of a shard once that has published a position, or
-// gives up after a moment, and the client then asks another owner.
-func NewHandler(open func(ctx context.Context, shard int, position uint64) (*shard.Shard, error), limits exact.Config) http.Handler {
-	return &handler{open, exact.NewBudget(limits)}
+// gives up after a moment, and the client then asks another owner. hanging, if not nil, reports whether reads of the disk hang.
+func NewHandler(open func(ctx context.Context, shard int, position uint64) (*shard.Shard, error), limits exact.Config, hanging func() bool) http.Handler {
+	if hanging == nil {
+		hanging = func() bool { return false }
+	}
+	return &handler{open, exact.NewBudget(limits), hanging}
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -39,7 +44,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, errMalformed.Error(), http.StatusBadRequest)
 		return
 	}
-	out := startReply(w, body)
+	out := startReply(w, body, h.hanging)
 	defer out.stop()
 	if err := h.serve(r.Context(), operation(strings.TrimPrefix(r.URL.Path, PathPrefix)), &req, out); err != nil {
 		_ = out.sendJSON(kindFailure, newFailure(err)) // A client that misses it misses the end too.
@@ -54,7 +59,9 @@ func (h *handler) serve(ctx context.Context, op operation, req *request, out *re
 		return refusal.New(refusal.Unavailable, "%v", err)
 	}
 	release, err := h.budget.Acquire(ctx, req.Claim.Class, req.Claim.FirstTime, req.Claim.Samples)
-	if err != nil {
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && h.hanging() { // That is no overload, so another owner may be asked.
+		return refusal.New(refusal.Unavailable, "reads of its disk hang")
+	} else if err != nil {
 		return err
 	}
 	defer release()

@@ -89,7 +89,7 @@ func TestRemoteSamplesAreTheLocalOnes(t *testing.T) {
 	t.Parallel()
 	rig, earlier := newShard(t)
 	s := rig.Shards[0]
-	c, distinct := clientOf(t, remoteraw.NewHandler(holding(s), exact.Config{})), map[string]bool{}
+	c, distinct := clientOf(t, remoteraw.NewHandler(holding(s), exact.Config{}, nil)), map[string]bool{}
 	for _, tc := range []struct {
 		position uint64
 		through  int64
@@ -119,7 +119,7 @@ func TestRemoteListingsAreTheLocalOnes(t *testing.T) {
 	t.Parallel()
 	rig, _ := newShard(t)
 	s := rig.Shards[0]
-	c := clientOf(t, remoteraw.NewHandler(holding(s), exact.Config{}))
+	c := clientOf(t, remoteraw.NewHandler(holding(s), exact.Config{}, nil))
 	list := func(from storage.Queryable, limit int) [][]string {
 		q, _ := from.Querier(start, end)
 		defer q.Close()
@@ -156,7 +156,7 @@ func TestARemoteEvaluationIsTheLocalOne(t *testing.T) {
 	t.Parallel()
 	rig, earlier := newShard(t)
 	s, rng := rig.Shards[0], rand.New(rand.NewPCG(6, 0))
-	c, answered, remarked := clientOf(t, remoteraw.NewHandler(holding(s), exact.Config{})), 0, 0
+	c, answered, remarked := clientOf(t, remoteraw.NewHandler(holding(s), exact.Config{}, nil)), 0, 0
 	for i := range 500 {
 		text := " \n  " + querytest.RandomExpr(rng, rng.IntN(3)) // so that places in it differ from those in what is sent
 		if _, err := engine.Parse(text); err != nil {
@@ -189,7 +189,7 @@ func TestARemoteEvaluationIsTheLocalOne(t *testing.T) {
 
 func TestTheReplacementCharacterReachesAnOwner(t *testing.T) {
 	rig, _ := newShard(t)
-	c := clientOf(t, remoteraw.NewHandler(holding(rig.Shards[0]), exact.Config{}))
+	c := clientOf(t, remoteraw.NewHandler(holding(rig.Shards[0]), exact.Config{}, nil))
 	if _, _, err := c.Evaluate(t.Context(), 0, evaluation(t, rig.Shards[0], `x{a="\ufffd"}`)); err != nil {
 		t.Error(err)
 	}
@@ -208,8 +208,8 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	t.Parallel()
 	rig, _ := newShard(t)
 	s := rig.Shards[0]
-	good := remoteraw.NewHandler(holding(s), exact.Config{})
-	behind := remoteraw.NewHandler(func(context.Context, int, uint64) (*shard.Shard, error) { return nil, errors.New("behind") }, exact.Config{})
+	good := remoteraw.NewHandler(holding(s), exact.Config{}, nil)
+	behind := remoteraw.NewHandler(func(context.Context, int, uint64) (*shard.Shard, error) { return nil, errors.New("behind") }, exact.Config{}, nil)
 	ask := func(e shard.Evaluation, owners ...http.Handler) error {
 		_, _, err := clientOf(t, owners...).Evaluate(t.Context(), 0, e)
 		return err
@@ -252,7 +252,7 @@ func TestAnOwnerWhoseStoreFailsIsPassedOver(t *testing.T) {
 	closed, _ := newShard(t)
 	closed.Close()
 	rig, _ := newShard(t)
-	c := clientOf(t, remoteraw.NewHandler(holding(closed.Shards[0]), exact.Config{}), remoteraw.NewHandler(holding(rig.Shards[0]), exact.Config{}))
+	c := clientOf(t, remoteraw.NewHandler(holding(closed.Shards[0]), exact.Config{}, nil), remoteraw.NewHandler(holding(rig.Shards[0]), exact.Config{}, nil))
 	if m, _, err := c.Evaluate(t.Context(), 0, evaluation(t, rig.Shards[0], "queue")); err != nil || len(m) == 0 {
 		t.Errorf("%d series, %v", len(m), err)
 	}
@@ -260,7 +260,7 @@ func TestAnOwnerWhoseStoreFailsIsPassedOver(t *testing.T) {
 
 func FuzzRequest(f *testing.F) {
 	rig, earlier := newShard(f)
-	h := remoteraw.NewHandler(holding(rig.Shards[0]), exact.Config{})
+	h := remoteraw.NewHandler(holding(rig.Shards[0]), exact.Config{}, nil)
 	for op, body := range remoteraw.Requests(earlier, engine.Grid{Start: start, End: end, Step: 60_000}, everything, "avg(rate(queue[1m]))") {
 		f.Add(op, body)
 	}

@@ -25,7 +25,8 @@ const (
 
 // A replyWriter sends frames, and heartbeats in between.
 type replyWriter struct {
-	series []byte // scratch space
+	series  []byte // scratch space
+	hanging func() bool
 
 	mu        sync.Mutex // guards the rest
 	w         http.ResponseWriter
@@ -36,9 +37,9 @@ type replyWriter struct {
 	stopped   bool
 }
 
-func startReply(w http.ResponseWriter, request []byte) *replyWriter {
+func startReply(w http.ResponseWriter, request []byte, hanging func() bool) *replyWriter {
 	w.Header().Set("Content-Type", "application/octet-stream")
-	out := &replyWriter{w: w}
+	out := &replyWriter{w: w, hanging: hanging}
 	out.sum.add(request)
 	out.mu.Lock()
 	defer out.mu.Unlock()
@@ -50,6 +51,9 @@ func (out *replyWriter) sendHeartbeat() {
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	if out.stopped {
+		return
+	} else if out.hanging() {
+		out.heartbeat.Reset(heartbeatEvery)
 		return
 	}
 	out.pending = out.sum.appendFrame(out.pending, kindHeartbeat, nil)

@@ -204,6 +204,7 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 		Alone:         len(cfg.Log.Members()) == 1,
 		Peers:         repairPeers{r},
 		Clock:         cfg.Clock,
+		Reads:         &r.store.rawReads,
 
 		WindowCacheBytes: cfg.WindowBytes,
 	})

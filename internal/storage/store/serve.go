@@ -50,7 +50,7 @@ func (s *Store) newMux() *http.ServeMux {
 			return core, nil
 		}
 		return nil, errNotHere
-	}, exact.Config{})) // Not the --exact-* flags: under small ones, a query's reads would crowd each other out.
+	}, exact.Config{}, s.rawReads.Hanging)) // Not the --exact-* flags: under small ones, a query's reads would crowd each other out.
 	return mux
 }
 

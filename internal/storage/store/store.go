@@ -28,6 +28,7 @@ import (
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -131,6 +132,7 @@ type Store struct {
 	client      *http.Client
 	responses   *mirror.Client
 	raw         *remoteraw.Client
+	rawReads    rawstore.ReadWatch // of all replicas, which share a disk
 	groupCommit groupCommit
 
 	closing context.Context
