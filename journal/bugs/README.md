@@ -23,6 +23,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A recovery must be run again if its survivor has rebooted, and restarts before it hears of it](a-recovery-after-a-reboot-can-need-a-second.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
+- [After a restore, a target that was removed since the backup pages if no collector repeats that](a-restore-loses-a-removal.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
 - [A rule file that is made to swell can exhaust a server's memory](a-rule-file-made-to-swell.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)
@@ -179,6 +180,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A rollback of all volumes stayed unnamed if the servers restarted before a collector called](a-restart-forgot-a-rollback.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
+- [After a restore, every target that had been removed since the backup paged as a dead host](a-restore-paged-for-removed-targets.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
 - [A retired host made good an outage in a group that it had left before](a-retired-host-made-good-a-group-that-it-had-left.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)

@@ -163,7 +163,8 @@ func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
 	case Undecided:
 		return slices.Repeat([]batch.Verdict{{Outcome: batch.Unknown}}, len(encoded)), nil
 	case Lost:
-		return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved}}, len(encoded)), nil
+		const lostEpoch = 1000 // for an Open
+		return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved, Epoch: lostEpoch}}, len(encoded)), nil
 	case ReplyLost:
 		c.apply(encoded)
 		return nil, errAway
@@ -313,6 +314,21 @@ func (c *Cluster) NamedAt(producer string, step int64) bool {
 	for a := range reading.Absent {
 		if a.ID == producer {
 			return true
+		}
+	}
+	return false
+}
+
+// Pages reports whether the rules would now take a target of a producer to be down, for its silence.
+func (c *Cluster) Pages(producer string) bool {
+	reading, now := c.read(always), time.Now().UnixMilli()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for a := range reading.Absent {
+		for _, m := range a.Missing {
+			if s := c.shard.Roster().Silence(a, m); a.ID == producer && s.From <= now && now < s.To {
+				return true
+			}
 		}
 	}
 	return false

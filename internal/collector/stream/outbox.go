@@ -83,6 +83,7 @@ type Request struct {
 	kind    batch.Kind
 	probe   bool
 	era     uint64
+	epoch   uint64 // of a Retire
 	segment uint64 // of the spool, for a Resend
 }
 
@@ -198,7 +199,7 @@ func (o *outbox) choose(now time.Time) *Request {
 
 func (o *outbox) single(b batch.Batch) *Request {
 	b.Producer, b.Stream = o.producer, o.spool.Stream()
-	return &Request{kind: b.Kind, Encoded: [][]byte{b.AppendTo(nil)}, era: o.era}
+	return &Request{kind: b.Kind, Encoded: [][]byte{b.AppendTo(nil)}, era: o.era, epoch: b.Epoch}
 }
 
 func (o *outbox) sequenced() *Request {

@@ -35,7 +35,11 @@ func (r *Roster) readNotes(in *Intake) {
 	r.readSignOff(in)
 	r.noteRemovals(in)
 	r.dropRemovals(in)
-	r.markForgotten(in)
+	if in.batch.Kind == batch.Retire {
+		r.markSignedOff(in)
+	} else {
+		r.markForgotten(in)
+	}
 }
 
 func compareNotes(a, b batch.Note) int {
