@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -164,6 +165,45 @@ func TestTheRateOfAGaugeHistogramCountsAsInPrometheus(t *testing.T) {
 		for _, source := range []certificate.Source{certificate.Exact, certificate.Auto} {
 			if a, err := r.Ask(expr, querytest.At(epoch), querytest.From(source)); err != nil || a.Value.String() != want.String() {
 				t.Errorf("%s from %s is %v, %v, and in Prometheus %v", expr, source, a.Value, err, want)
+			}
+		}
+	}
+}
+
+// Long windows are slid along aggregates, which find resets by the buckets.
+func TestALongRateOfAGaugeHistogramCountsAsInPrometheus(t *testing.T) {
+	var all []promql.Series
+	for host, hint := range map[string]histogram.CounterResetHint{"a": histogram.GaugeType, "b": histogram.GaugeType, "c": histogram.UnknownCounterReset} {
+		s := promql.Series{Metric: labels.FromStrings("__name__", "g", "instance", host)}
+		for i := range 600 { // The first bucket falls now and then, and the count never does.
+			s.Histograms = append(s.Histograms, promql.HPoint{T: epoch - int64(599-i)*15_000, H: &histogram.FloatHistogram{CounterResetHint: hint,
+				Count: float64(10 + i), Sum: float64(i), PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{float64(1 + i%7), float64(9 + i - i%7)}}})
+		}
+		all = append(all, s)
+	}
+	r := querytest.New(t, 3, epoch)
+	r.Push(all...)
+	r.Advance(2 * time.Second)
+	r.Engine.ScatterFrom(0)
+	for _, expr := range []string{
+		`histogram_count(increase(g[2h]))`, `histogram_sum(rate(g[30m]))`, `histogram_avg(rate(g[1h]))`, `histogram_count(sum(increase(g{instance="a"}[1h])))`,
+		`histogram_count(delta(g[1h]))`, `absent(resets(g{instance="a"}[1h]) > 0)`, `timestamp(resets(g[1h]) > 0)`, `resets(g[1h])`,
+	} {
+		parsed, _ := engine.Parse(expr)
+		r.Declare(plan.Query{Expr: expr})
+		for _, g := range []engine.Grid{querytest.At(epoch), {Start: epoch - 600_000, End: epoch, Step: 300_000}} {
+			want, _, _ := engine.Eval(t.Context(), parsed, g, engine.Input{Raw: engine.Memory(all), EverySample: true})
+			for _, source := range []certificate.Source{certificate.Exact, certificate.Auto} {
+				a, err := r.Ask(expr, g, querytest.From(source))
+				if err != nil {
+					t.Fatal(err)
+				}
+				got, want := engine.ToMatrix(a.Value), engine.ToMatrix(want)
+				sort.Sort(got)
+				sort.Sort(want)
+				if got.String() != want.String() {
+					t.Errorf("%s from %s is %v, and in Prometheus %v", expr, source, got, want)
+				}
 			}
 		}
 	}

@@ -195,7 +195,8 @@ func (s *scan) add(ctx context.Context, series storage.Series, it *chunkenc.Iter
 		if ok, err := stored.Aggregate(&s.windows.Series); ok || err != nil {
 			s.input[0].Metric = series.Labels()
 			s.points, s.histograms = s.windows.Slide(s.points, offset)
-			return s.windows.Usable(), err
+			// Where the query needs no buckets, the stock engine finds a gauge's resets by its count alone.
+			return s.windows.Usable() && !(s.selector.SkipHistogramBuckets && s.windows.SeeksResetsOfGauges()), err
 		}
 	}
 	*it, s.input[0].Metric = series.Iterator(*it), series.Labels()

@@ -1,6 +1,8 @@
 package window
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 )
@@ -78,6 +80,11 @@ func (a *Aggregate) stepHistogram(from, to *histogram.FloatHistogram) {
 // floats too, or something that Prometheus would annotate, or it is wanted with its stale markers.
 func (s *Series) Usable() bool {
 	return !s.irregular && (!s.histograms || len(s.Ends) == len(s.Aggregates) && s.Needs&Markers == 0)
+}
+
+// SeeksResetsOfGauges reports whether it has compared the buckets of gauge histograms to find their resets.
+func (s *Series) SeeksResetsOfGauges() bool {
+	return s.Needs&(Rising|Steps) != 0 && slices.ContainsFunc(s.Ends, func(e Ends) bool { return isGauge(e.First) })
 }
 
 func (c *Call) histogramSum(mean bool) *histogram.FloatHistogram {
