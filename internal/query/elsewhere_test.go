@@ -3,6 +3,7 @@ package query_test
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -61,6 +62,79 @@ func TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway(t *testing.T) {
 				s.want(`sum(x)`, 1100, "2")
 			})
 		}
+	}
+}
+
+// onlyPushgateway is pushgateway without the series that ends, whose last value has the time of that scrape too.
+func onlyPushgateway(s *scene, id string) (up, series *sender) {
+	up, series = &sender{series: "up{instance='" + id + "'} 1", every: 5}, &sender{series: "x{instance='a'} 1", every: 5}
+	s.senders["up"], s.senders["a"], s.senders["b"] = up, series, &sender{series: "x{instance='b'} 1", every: 5}
+	s.until(60)
+	delete(s.senders, "up")
+	delete(s.senders, "a")
+	s.until(65)
+	return up, series
+}
+
+// A Prometheus whose target gets a new address scrapes that at other times. The markers of the old address have the time of its own next turn.
+// Its up gets one too, unless the first scrape of the new address is saved by then.
+func TestAFailureAtANewAddressIsToldThoughItsMarkersHaveAnotherTime(t *testing.T) {
+	for shard := range 2 {
+		id := "pushgateway"
+		for batch.ShardOf(id, 2) != shard {
+			id += "0"
+		}
+		for _, story := range []string{"63 markers", "markers 63", "markers 68", "68 markers", "end markers 68", "end 68 markers",
+			"63 restart markers", "markers restart 63", "63 markers restart", "end restart 68 restart markers"} {
+			t.Run(fmt.Sprint(shard, " ", story), func(t *testing.T) {
+				s := newScene(t, `sum(x)`)
+				up, series := onlyPushgateway(s, id)
+				s.until(70)
+				for step := range strings.FieldsSeq(story) {
+					if at, err := strconv.Atoi(step); err == nil {
+						s.send(up, at, "up{instance='"+id+"'} 0")
+					} else if step == "restart" {
+						s.Restart()
+						s.Backfill()
+					} else if step == "end" {
+						s.send(up, 65, "up{instance='"+id+"'} stale")
+					} else {
+						s.send(series, 65, "x{instance='a'} stale")
+					}
+					s.MatchFailures()
+				}
+				s.until(200)
+				s.want(`sum(x)`, 70, "incomplete; a absent")
+				s.want(`sum(x)`, 200, "incomplete; a absent")
+				s.senders["up"] = up // It recovers without the series, which has then ended.
+				s.until(220)
+				s.MatchFailures()
+				s.until(700)
+				if sent := s.MatchFailures(); sent != 0 {
+					t.Errorf("the shards are still told %d things", sent)
+				}
+				s.want(`sum(x)`, 700, "1")
+			})
+		}
+	}
+}
+
+func TestAnEndingIsNoPartOfTheFailureAtANewAddressThatFollowsIt(t *testing.T) {
+	for name, last := range map[string]struct {
+		up     string
+		failed int
+	}{"the scrape succeeded": {"1", 68}, "the target was gone for long": {"stale", 100}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, `sum(x)`)
+			up, series := onlyPushgateway(s, "pushgateway")
+			s.send(up, 65, "up{instance='pushgateway'} "+last.up)
+			s.send(series, 65, "x{instance='a'} stale")
+			s.until(100)
+			s.send(up, last.failed, "up{instance='pushgateway'} 0")
+			s.MatchFailures()
+			s.until(120)
+			s.want(`sum(x)`, 120, "1")
+		})
 	}
 }
 

@@ -5,7 +5,7 @@ If scrapes are spread evenly, that befalls one such ending in 1,000 for each tar
 
 **Found by.** The project's own developers or reviewers. Which of them was not recorded.
 
-**Cause.** The time is [all that connects](pushgateway-failure-through-two-gateways.md) a Pushgateway's `up` with its series.
+**Cause.** The time is [all that connects](pushgateway-failure-through-two-gateways.md) a Pushgateway's `up` with its series. For a failure that begins out of turn, [the time of the scrape before](pushgateway-failure-at-a-new-address.md) counts too.
 
 **Fix.** In part. Shards now also publish when their targets recover. Once all that began to fail at that time have, a server tells the marker's shard, and the series ends as one with an `up` of its own does: it is named for 5 more minutes, and counts against no group. Another failure of that time that turns up later undoes this.
 Servers also no longer connect a marker that comes beside a value of the same producer, job and time, since a scrape that fails marks all of its series.

@@ -141,7 +141,10 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	e.PutVarint64(p.droppedFailures.To)
 	for _, f := range p.failures {
 		e.PutVarint64(f.heard)
-		e.PutByte(bit(f.late)<<1 | bit(f.confined))
+		e.PutByte(bit(f.follows.at != 0)<<2 | bit(f.late)<<1 | bit(f.confined))
+		if f.follows.at != 0 {
+			e.PutVarint64(f.follows.key())
+		}
 	}
 	for _, c := range p.streams {
 		e.PutUvarint64(c.beside)
@@ -165,6 +168,9 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 	for i := range p.failures {
 		heard, flags := d.Varint64(), d.Byte()
 		p.failures[i].heard, p.failures[i].confined, p.failures[i].late = heard, flags&1 != 0, flags&2 != 0
+		if flags&4 != 0 {
+			p.failures[i].follows = priorScrapeOf(d.Varint64())
+		}
 	}
 	for i := range p.streams {
 		p.streams[i].beside, p.streams[i].opened = d.Uvarint64(), d.Varint64()

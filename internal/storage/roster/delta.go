@@ -17,7 +17,7 @@ import (
 type Delta []byte
 
 const (
-	deltaFormat         = 8 // 6 and 7 were in no release, and are refused
+	deltaFormat         = 9 // 6 to 8 were in no release, and are refused
 	unmendedDeltaFormat = 5
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000

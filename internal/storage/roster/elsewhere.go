@@ -16,6 +16,9 @@ import (
 // every server has in a replica or a mirror, and lists the pushed markers that it has taken for endings for want of an up. A server that
 // finds one time in both tells the marker's shard, through its log. It tells it again once every target that began to fail
 // then has recovered, since the marker may have been an ending that only happened to have that time. Nothing that the roster decides depends on either list.
+//
+// A target that has got a new address fails at a time of its own, while its markers have that of the old address's next turn. There
+// the scrape before connects them: the up's last sample and the series' last value were stamped alike, or else both got that turn's marker.
 
 // maxElsewhere bounds both. The oldest go.
 const maxElsewhere = 1 << 14
@@ -30,20 +33,45 @@ type bareEnding struct {
 	producer string
 	heard    int64
 	until    int64 // what the shard has been told: 0, or when the failures of that time ended, or batch.Forever
+	follows  int64 // the time of the series' sample before, or 0
+}
+
+// A priorScrape is an up's sample before a failure that began out of turn. For any other failure it is the zero value.
+type priorScrape struct {
+	at     int64
+	marker bool
+}
+
+func (p priorScrape) key() int64 { return p.at<<1 | int64(bit(p.marker)) }
+
+func priorScrapeOf(key int64) priorScrape { return priorScrape{key >> 1, key&1 != 0} }
+
+// scrapeBefore takes an up's zero, and the samples that precede it in its batch.
+func (s *series) scrapeBefore(earlier []Sample, zero int64) priorScrape {
+	last := priorScrape{s.last, s.has(stale)}
+	if n := len(earlier); n > 0 && earlier[n-1].T > s.last {
+		last = priorScrape{earlier[n-1].T, earlier[n-1].isMarker()}
+	}
+	// A new address is first scraped within two intervals. A zero that is in turn has markers of its own time.
+	if interval := s.usual(firstInterval); last.at <= 0 || zero > last.at+3*interval || zero == last.at+interval && !last.marker {
+		return priorScrape{}
+	}
+	return last
 }
 
 // A listedFailure is one that shards publish.
 type listedFailure struct {
 	from, to int64
 	up       uint64 // a hash of its labels, or 0 if its end will not be known
+	follows  priorScrape
 }
 
 // listed must give the same after a checkpoint, or servers would contradict each other about a recovery again and again.
 func (f failure) listed() listedFailure {
 	if f.late {
-		return listedFailure{from: f.from, to: batch.Forever}
+		return listedFailure{from: f.from, to: batch.Forever, follows: f.follows}
 	}
-	return listedFailure{f.from, f.to, f.up.Hash()}
+	return listedFailure{f.from, f.to, f.up.Hash(), f.follows}
 }
 
 func compareListed(a, b listedFailure) int {
@@ -83,7 +111,7 @@ func (r *Roster) noteBareEndings(in *Intake) {
 		}
 		if !succeeded[in.scrapeOf(s)] {
 			noted = s.T
-			r.listEnding(bareEnding{at: s.T, producer: p.ID, heard: r.clock})
+			r.listEnding(bareEnding{at: s.T, producer: p.ID, heard: r.clock, follows: s.follows})
 		}
 	}
 }
@@ -119,8 +147,9 @@ func (r *Roster) listEnding(e bareEnding) {
 	defer r.mu.Unlock()
 	if i, had := slices.BinarySearchFunc(r.bareEndings, e, compareEndings); !had {
 		r.bareEndings = slices.Insert(r.bareEndings, i, e)
-	} else if e.until != 0 {
-		r.bareEndings[i].until = e.until
+	} else {
+		known := &r.bareEndings[i]
+		known.until, known.follows = cmp.Or(e.until, known.until), cmp.Or(known.follows, e.follows)
 	}
 	for len(r.bareEndings) > maxElsewhere || len(r.bareEndings) > 0 && r.bareEndings[0].heard+unexplainedLife < r.clock {
 		r.bareEndings = r.bareEndings[1:]
@@ -135,7 +164,7 @@ func (r *Roster) hearRecoveries(in *Intake) (reopened []int64) {
 		if !in.speaksOfOthers() || word.From >= word.To {
 			continue
 		}
-		r.listEnding(bareEnding{word.From, p.ID, r.clock, word.To})
+		r.listEnding(bareEnding{at: word.From, producer: p.ID, heard: r.clock, until: word.To})
 		i := slices.IndexFunc(p.failures, func(f failure) bool { return f.up.IsEmpty() && f.from == word.From })
 		if i < 0 || p.failures[i].open() == (word.To == batch.Forever) {
 			continue
@@ -162,7 +191,11 @@ func (r *Roster) relistElsewhere(p *Producer) {
 		case !f.up.IsEmpty() && (recent || f.open()):
 			r.began = append(r.began, f.listed())
 		case f.up.IsEmpty() && recent:
-			r.listEnding(bareEnding{f.from, p.ID, f.heard, f.to})
+			e := bareEnding{at: f.from, producer: p.ID, heard: f.heard, until: f.to}
+			if i := slices.IndexFunc(p.series, func(s series) bool { return s.has(stale) && s.last == f.from }); i >= 0 {
+				e.follows = p.series[i].lastButOne()
+			}
+			r.listEnding(e)
 		}
 	}
 	var t *targetIndex
@@ -174,33 +207,62 @@ func (r *Roster) relistElsewhere(p *Producer) {
 			t = r.indexTargets(p)
 		}
 		if t.foreign[s.last] == nil && t.of(int32(i)) == nil {
-			r.listEnding(bareEnding{at: s.last, producer: p.ID, heard: s.heardAt()})
+			r.listEnding(bareEnding{at: s.last, producer: p.ID, heard: s.heardAt(), follows: s.lastButOne()})
 		}
 	}
+}
+
+// lastButOne returns the time of the sample before a series' newest, as far as its gaps show that.
+func (s *series) lastButOne() int64 {
+	if s.has(early) {
+		return s.last - int64(s.gaps[1])
+	} else if s.gaps[0] == 0 {
+		return 0
+	}
+	return s.last - int64(s.gaps[0])
 }
 
 // showBegan adds to the published failures. The caller holds the lock.
 func (r *Roster) showBegan(failures []listedFailure) {
 	for _, f := range failures {
-		if i, had := slices.BinarySearchFunc(r.shownBegan, f, compareListed); had {
-			r.shownBegan[i] = f
-		} else {
-			r.shownBegan = slices.Insert(r.shownBegan, i, f)
-		}
-		if len(r.shownBegan) > maxElsewhere { // Of those that began together, one stays and is never over, as the rest are not known to be.
-			r.shownBegan = r.shownBegan[1:]
-			r.shownBegan[0].to, r.shownBegan[0].up = batch.Forever, 0
+		r.shownBegan.add(f)
+		if f.follows.at != 0 {
+			f.from = f.follows.key()
+			r.outOfTurn.add(f)
 		}
 	}
 }
 
-// failedUntil returns when the last of the published failures that began at a time has ended, or 0 if there are none. The caller holds the lock.
-func (r *Roster) failedUntil(began int64) (until int64) {
-	i, _ := slices.BinarySearchFunc(r.shownBegan, listedFailure{from: began}, compareListed)
-	for ; i < len(r.shownBegan) && r.shownBegan[i].from == began && until != batch.Forever; i++ {
-		until = max(until, r.shownBegan[i].to)
+// A failureList is in order.
+type failureList []listedFailure
+
+func (list *failureList) add(f listedFailure) {
+	l := *list
+	if i, had := slices.BinarySearchFunc(l, f, compareListed); had {
+		l[i] = f
+	} else {
+		l = slices.Insert(l, i, f)
+	}
+	if len(l) > maxElsewhere { // Of those that began together, one stays and is never over, as the rest are not known to be.
+		l = l[1:]
+		l[0].to, l[0].up = batch.Forever, 0
+	}
+	*list = l
+}
+
+// until returns when the last of the failures that began at a time has ended, or 0 if there are none.
+func (list *failureList) until(began int64) (until int64) {
+	l := *list
+	i, _ := slices.BinarySearchFunc(l, listedFailure{from: began}, compareListed)
+	for ; i < len(l) && l[i].from == began && until != batch.Forever; i++ {
+		until = max(until, l[i].to)
 	}
 	return until
+}
+
+// failedUntil is until of the published failures that an ending may be a part of. The caller holds the lock.
+func (r *Roster) failedUntil(e bareEnding) int64 {
+	return max(r.shownBegan.until(e.at), r.outOfTurn.until(priorScrape{e.follows, false}.key()), r.outOfTurn.until(priorScrape{e.at, true}.key()))
 }
 
 // FailedElsewhere returns a batch for each of the producers whose stale markers, among those that came from a time on, have the
@@ -225,7 +287,7 @@ func (r *Roster) FailedElsewhere(all []*Roster, since int64) (batches []batch.Ba
 		other.mu.RLock()
 		for i, e := range endings {
 			if !behind || e.until == 0 {
-				until[i] = max(until[i], other.failedUntil(e.at))
+				until[i] = max(until[i], other.failedUntil(e))
 			}
 		}
 		other.mu.RUnlock()
@@ -253,12 +315,13 @@ func putListed(e *encoding.Encbuf, failures []listedFailure, clock int64) {
 		e.PutVarint64(clock - f.from)
 		e.PutVarint64(f.to)
 		e.PutUvarint64(f.up)
+		e.PutVarint64(f.follows.key())
 	}
 }
 
 func readListed(d *codec.Decoder, clock int64) (failures []listedFailure) {
 	for range d.Count() {
-		failures = append(failures, listedFailure{clock - d.Varint64(), d.Varint64(), d.Uvarint64()})
+		failures = append(failures, listedFailure{clock - d.Varint64(), d.Varint64(), d.Uvarint64(), priorScrapeOf(d.Varint64())})
 	}
 	return failures
 }

@@ -29,6 +29,7 @@ type failure struct {
 	heard    int64         // the log time of its last news
 	confined bool          // it explains no markers of other producers; see speaksOfOthers
 	late     bool          // it began with a late zero, so others may yet prolong it
+	follows  priorScrape
 }
 
 func (f failure) open() bool { return f.to == batch.Forever }
@@ -41,8 +42,8 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 	p := in.Producer
 	changed = batch.Span{From: batch.Forever, To: batch.Never}
 	change := func(from, to int64) { changed = batch.Span{From: min(changed.From, from-1), To: max(changed.To, to)} }
-	add := func(up labels.Labels, from, to int64) {
-		f := failure{up, from, to, r.clock, !in.speaksOfOthers(), to != batch.Forever}
+	addAfter := func(last priorScrape, up labels.Labels, from, to int64) {
+		f := failure{up, from, to, r.clock, !in.speaksOfOthers(), to != batch.Forever, last}
 		p.failures = append(p.failures, f)
 		change(from, to)
 		r.reopenRefused(p, from)
@@ -50,6 +51,7 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			r.listFailure(in, f.listed())
 		}
 	}
+	add := func(up labels.Labels, from, to int64) { addAfter(priorScrape{}, up, from, to) }
 	again := func(from, to int64) { // It is inside a longer one, and yet may have markers of its own, which only its time finds.
 		add(labels.EmptyLabels(), from, to)
 		r.listFailure(in, listedFailure{from: from, to: batch.Forever})
@@ -123,7 +125,11 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 				}
 			case !fails && sample.isZero():
 				current, fails = len(p.failures), true
-				add(up, sample.T, batch.Forever)
+				var last priorScrape
+				if in.speaksOfOthers() {
+					last = s.scrapeBefore(samples[:i], sample.T)
+				}
+				addAfter(last, up, sample.T, batch.Forever)
 				if s.last == batch.Never && i == 0 { // Its first zeros may be lost.
 					change(sample.T-endAfter, sample.T)
 				} else if s.replica != 0 { // The other replica's markers may be from just before.
@@ -140,7 +146,7 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 				add(labels.EmptyLabels(), t, batch.Forever)
 			}
 			if n < len(word) && in.speaksOfOthers() {
-				r.listEnding(bareEnding{t, p.ID, r.clock, batch.Forever})
+				r.listEnding(bareEnding{at: t, producer: p.ID, heard: r.clock, until: batch.Forever})
 			}
 		}
 		for _, t := range r.hearRecoveries(in) {

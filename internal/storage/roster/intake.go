@@ -87,6 +87,7 @@ type Sample struct {
 	stated int32 // the time to its series' next sample unless that is missing, if an import says so
 	// resumes is when a stale marker's series has its next sample, or 0 if that is not known.
 	resumes int64
+	follows int64 // the time of its series' newest sample until it came, if it has extended one
 	T       int64
 	F       float64
 	H       *histogram.FloatHistogram
@@ -383,6 +384,7 @@ func (r *Roster) extendAll(in *Intake, among, wanted seriesFlags) {
 		switch s, state := &in.Samples[i], &in.Producer.series[in.Samples[i].Series]; {
 		case state.flags&among != wanted:
 		case s.T > state.last:
+			s.follows = max(state.last, 0)
 			r.extendNoted(in, s, s.Series != last)
 			last = s.Series
 		default:

@@ -105,7 +105,8 @@ type Roster struct {
 	deletions    []deletion // never empty once there is a publication
 	shownOutages []batch.Span
 	shownMinutes []revisedMinute
-	shownBegan   []listedFailure // in order, like the next
+	shownBegan   failureList
+	outOfTurn    failureList // those of them that began out of turn, with the key of the scrape before for a beginning
 	bareEndings  []bareEnding
 	deltas       deltaLog
 	index        index
