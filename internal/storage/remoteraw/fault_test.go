@@ -177,6 +177,7 @@ func TestAHolderWhoseReadsHangIsNotWaitedFor(t *testing.T) {
 		release := occupy(t, sick) // As a read that hangs does.
 		time.AfterFunc(5*time.Second, func() { hanging.Store(true) })
 		read("before the hang is noticed", 6*time.Second, sick, good)
+		synctest.Wait() // Until the owner has heard that the read was given up, that still has the one place in its queue.
 
 		var queued sync.WaitGroup
 		queued.Go(func() { occupy(t, sick)() })
