@@ -284,3 +284,28 @@ func TestAHostBehindHonorLabelsIsFailingIfItsTargetLeavesAPrometheusForACollecto
 		testkit.KnownIssue(s, "a-failing-target-that-is-moved-in-haste", symptom)
 	})
 }
+
+// A pair's markers come so late that the pod is absent by then, and that of x is not from the replica that ended its up.
+// It is held for a moment, in case that replica's scrape has failed, and nothing more will come.
+func TestATargetThatAPairEndsInTurnsIsNotNamedAfterwards(t *testing.T) {
+	atEachPhase(t, func(s *site) {
+		const interval, apart = 15 * time.Second, 2 * time.Second
+		for range 8 {
+			s.push(1, ago(0), 1, "up", "x")
+			time.Sleep(apart)
+			s.push(2, ago(0), 1, "up", "x")
+			time.Sleep(interval - apart)
+		}
+		first, second := ago(0)+1, ago(-apart)+1
+		time.Sleep(apart + interval*11/10)
+		s.push(1, first, marker, "up")
+		s.push(2, second, marker, "x")
+		time.Sleep(time.Second)
+		s.push(1, first, marker, "x")
+		s.push(2, second, marker, "up")
+		time.Sleep(90 * time.Second)
+		if s.cluster.NamedAt("h", ago(0)) {
+			s.Error("it is still named")
+		}
+	})
+}

@@ -174,7 +174,11 @@ func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 func (r *Roster) tidy(p *Producer) {
 	// The producer sends nothing more if the failure that is over was another's, or if its target was removed.
 	recovered := r.mended() && slices.ContainsFunc(p.failures, func(f failure) bool { return !f.open() })
-	if p.state == Absent && slices.ContainsFunc(p.series, func(s series) bool { return s.status == overdue || s.status == failing && recovered }) {
+	waits := func(s series) bool {
+		unread := r.mended() && s.status < overdue && s.has(stale) && s.replica != 0 // See isApart.
+		return s.status == overdue || s.status == failing && recovered || unread
+	}
+	if p.state == Absent && slices.ContainsFunc(p.series, waits) {
 		r.review(p, false)
 	}
 	r.forget(p)
