@@ -483,6 +483,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
 - [The simulation's oracle did not know that a sign-off names a scrape that was due](the-oracle-knew-no-scrape-missed-at-a-sign-off.md)
+- [The simulation's oracle overlooked a producer whose only sample was refused](the-oracle-overlooked-a-producer-with-nothing-saved.md)
 - [A failing job whose runs are new pods never paged](the-runs-of-a-failing-job-never-paged.md)
 - [The shard marked a series stale that its target still had](the-shard-marked-a-series-that-was-alive.md)
 - [`count(up)` as the size of a fleet forgot the dead, and true alerts resolved](the-size-of-a-fleet-forgot-its-dead.md)

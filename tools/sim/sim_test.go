@@ -148,27 +148,34 @@ func TestOnRaft(t *testing.T) {
 
 // These seeds once failed. They mean other runs whenever the scenario changes, and then only add to the rest.
 func TestSeedsThatFoundBugs(t *testing.T) {
-	for _, seed := range []uint64{1520, 1809, 3046, 3288, 4256, 4950, 5484, 6267, 7420, 10481, 10547, 7701057, 7701442, 7800520, 8300071, 8400686, 8401408, 8401574, 8402661, 9900058, 16000754, 16001414, 16002215, 16003069, 91000541, 91000592, 92000842, 92001056, 92001540, 92002839, 93100242, 93101193} {
+	for _, seed := range []uint64{1520, 1809, 3046, 3288, 4256, 4950, 5484, 6267, 7420, 10481, 10547, 7701057, 7701442, 7800520, 8300071, 8400686, 8401408, 8401574, 8402661, 9900058, 16000754, 16001414, 16002215, 16003069, 29001621, 29001852, 91000541, 91000592, 92000842, 92001056, 92001540, 92002839, 93100242, 93101193} {
 		if _, err := runSeed(t, seed); err != nil {
 			t.Errorf("seed %d %v", seed, err)
 		}
 	}
 }
 
-func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
-	_, err := runSeed(t, 16001244)
-	if err != nil && !strings.Contains(err.Error(), "is said to have a gap") {
-		t.Fatal(err)
+// showing runs a seed, which may fail only with a symptom.
+func showing(t *testing.T, seed uint64, symptom string) error {
+	_, err := runSeed(t, seed)
+	if err != nil && !strings.Contains(err.Error(), symptom) {
+		t.Fatalf("seed %d %v", seed, err)
 	}
-	testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", err)
+	return err
+}
+
+func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
+	testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", showing(t, 16001244, "is said to have a gap"))
+	testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", showing(t, 29000091, "shown is false"))
 }
 
 func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
-	_, err := runSeed(t, 16005679)
-	if err != nil && !strings.Contains(err.Error(), "but the saved samples give") {
-		t.Fatal(err)
+	for _, seed := range []uint64{16005679, 29000087, 29001362, 29001659} {
+		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "but the saved samples give"))
 	}
-	testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", err)
+	for _, seed := range []uint64{27000195, 29000701} {
+		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "it would pass for a reset"))
+	}
 }
 
 func TestAFourthPauseOfTheSameLengthIsNamed(t *testing.T) {

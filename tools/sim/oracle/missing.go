@@ -100,6 +100,14 @@ func (v *view) mayBeReal(hole batch.Span) bool {
 // producer's other series are missing too.
 func (v *view) silentUntil(missed batch.Span) int64 {
 	until := missed.To
+	if heard := v.log[v.heard[len(v.heard)-1].position].clock; len(v.saved) == 0 && heard < missed.To {
+		// It has no other series, and is silent until it is retired. That is at the first entry after its time, however late.
+		retired := slices.IndexFunc(v.log, func(m moment) bool { return m.clock > heard+v.limits.Retire })
+		if retired < 0 {
+			return batch.Forever
+		}
+		return max(until, v.log[retired].clock)
+	}
 	for _, s := range v.saved {
 		for _, hole := range s.holes() {
 			end := hole.To
