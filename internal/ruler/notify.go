@@ -97,7 +97,8 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
 	notifying, s.outbox = notifying || len(s.ledger.States) == 0, nil
 	switch since := now.Sub(s.resentAt); {
-	case notifying && since > retryEvery && s.sender.failed.Swap(false):
+	// After a failure, or another server's turn, Alertmanager may lack the end of any alert that has yet to lapse there.
+	case notifying && since > retryEvery && (s.sender.failed.Swap(false) || s.resentAt.IsZero() && !s.cfg.Plain):
 		occurrences, s.resentAt = append(occurrences, activeOccurrences(s.ledger, now.Add(-validFor))...), now
 	case notifying && s.cfg.Plain && now.Sub(s.plainAt) > retryEvery:
 		occurrences, s.plainAt = append(occurrences, s.plainlyDue(now)...), now
@@ -177,7 +178,7 @@ func (s *notifyLoop) othersDecide(ctx context.Context, now time.Time) bool {
 // activeOccurrences returns the alerts that have resolved since a time, and then all that fire.
 func activeOccurrences(l *alert.Ledger, since time.Time) (all []*alert.Occurrence) {
 	for _, e := range l.Ended {
-		if e.Pages() && e.EndedAt > since.UnixMilli() {
+		if e.Pages() && max(e.EndedAt, e.ResolvedAt) > since.UnixMilli() {
 			all = append(all, e)
 		}
 	}
@@ -253,7 +254,7 @@ func (s *notifyLoop) noteLate(occurrences []*alert.Occurrence, now time.Time) {
 	}
 	maps.DeleteFunc(s.replayUntil, func(_ string, until time.Time) bool { return !until.After(now) })
 	for _, e := range occurrences {
-		if e.RaisedAt != 0 && e.EndedAt != 0 {
+		if e.WasLate() {
 			if until := time.UnixMilli(e.RaisedAt).Add(min(millis(e.EndedAt-e.FiredAt), longestReplay)); until.After(s.replayUntil[e.Key()]) {
 				s.replayUntil[e.Key()] = until
 			}

@@ -2,8 +2,10 @@ package ruler
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -164,5 +166,72 @@ func TestAnAlertIsNotResolvedWhileAnotherRuleFiresIt(t *testing.T) {
 		d.load(file, "groups: []")
 		d.outbox = append(d.outbox, d.ledger.Ended...) // The desk has emptied it.
 		expect("without the "+file+" rule", file == "new")
+	}
+}
+
+// firstPost returns what a server posts as it begins to notify. It has been told of nothing that the ledger did before.
+func (d *desk) firstPost() (alerts []notifier.Alert) {
+	posted := make(chan []notifier.Alert, 100)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []notifier.Alert
+		must(0, json.NewDecoder(r.Body).Decode(&alerts))
+		posted <- alerts
+	}))
+	defer endpoint.Close()
+	d.cfg.Name, d.opened, d.alerting = "a", time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
+	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
+	defer s.sender.close()
+	d.record(alert.Record{Server: "a"})
+	d.confirmed.Store(int64(time.Since(d.opened) + time.Hour)) // However slow this machine is.
+	s.round(d.t.Context(), time.UnixMilli(d.Now()))
+	return slices.DeleteFunc(<-posted, func(a notifier.Alert) bool { return a.Name() == "Always" })
+}
+
+// briefly loads a rule that is true for its first steps, and one that makes sure that there is something to post.
+func (d *desk) briefly(interval string, seconds int64) {
+	d.load("f", fmt.Sprintf("groups: [{name: g, interval: %s, rules: [{alert: Brief, expr: vector(time()) <= %d}, {alert: Always, expr: vector(1)}]}]", interval, epoch/1000+seconds))
+}
+
+func TestTheNextServerSendsAResolutionThatAlertmanagerMayLack(t *testing.T) {
+	for name, c := range map[string]struct {
+		untilCommitted, untilTakeover time.Duration
+		sent                          bool
+	}{
+		"it ended early in an outage":           {20 * time.Minute, 0, true},
+		"rules stood still while it was resent": {2 * time.Hour, 0, true},
+		"it ended just before an outage":        {time.Minute, 20 * time.Minute, true},
+		"Alertmanager has let it lapse":         {time.Minute, 61 * time.Minute, false},
+	} {
+		d := newDesk(t, epoch)
+		d.briefly("1m", 60)
+		for _, wait := range []time.Duration{time.Minute, c.untilCommitted, c.untilTakeover} {
+			d.Advance(wait)
+			d.catchUp()
+		}
+		if alerts := d.firstPost(); c.sent != (len(alerts) == 1 && alerts[0].ResolvedAt(time.UnixMilli(d.Now()))) {
+			t.Errorf("%s: it posts %v", name, alerts)
+		}
+	}
+}
+
+func TestAnAlertThatIsOverBeforeItIsRaisedIsSentAsFiringHoweverShortTheDelay(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.briefly("2s", 8)
+	d.Advance(12 * time.Second)
+	d.catchUp()
+	if alerts := d.firstPost(); len(alerts) != 1 || alerts[0].EndsAt.UnixMilli() != d.Now()+8000 {
+		t.Errorf("an alert of 8 s is posted as %v", alerts)
+	}
+}
+
+func TestAnAlertThatWasRaisedALittleLateResolvesAtOnce(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.briefly("2s", 8)
+	for _, wait := range []time.Duration{7 * time.Second, 4 * time.Second} {
+		d.Advance(wait)
+		d.catchUp()
+	}
+	if alerts := d.firstPost(); len(alerts) != 1 || alerts[0].EndsAt.UnixMilli() != epoch+10_000 {
+		t.Errorf("it is posted as %v", alerts)
 	}
 }

@@ -175,6 +175,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
 - [A target that was removed from a collector ended late, and was named as absent until then](a-removed-target-ended-late.md)
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](a-request-that-hangs-names-its-host.md)
+- [A resolution was dropped if another server began to notify after a long outage](a-resolution-was-dropped-after-an-outage.md)
 - [A failure seemed to be over when its collector restarted](a-restart-ended-a-failure.md)
 - [A collector's restart erased the outage of a target whose timestamps are tracked](a-restart-erased-a-tracked-outage.md)
 - [A rollback of all volumes stayed unnamed if the servers restarted before a collector called](a-restart-forgot-a-rollback.md)
@@ -197,6 +198,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A server went over to the other side of two recoveries, and took its side's only copy of a shard](a-server-changed-sides.md)
 - [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)
 - [A share by a label that only one metric has paged for the healthy tenants](a-share-by-a-label-of-one-metric-paged.md)
+- [An alert of a few seconds in a short outage was sent only as resolved](a-short-alert-in-a-short-outage.md)
 - [A short last episode in a catch-up could lose the page of a long one before it](a-short-episode-hid-a-long-one.md)
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
 - [A sign-off just after a restart hid the scrape that the restart had missed](a-sign-off-hid-a-missed-scrape.md)

@@ -65,6 +65,13 @@ type Occurrence struct {
 	Expr     string
 	Interval int64
 	EndedAt  int64 `json:",omitempty"`
+	// ResolvedAt is the ledger's time when that step was decided, which is much later after an outage. Format 4 has none.
+	ResolvedAt int64 `json:",omitempty"`
+}
+
+// WasLate reports whether the alert has ended, and had come to page late.
+func (e *Occurrence) WasLate() bool {
+	return e.EndedAt != 0 && (e.RaisedAt-e.FiredAt > lateAfter || e.EndedAt <= e.RaisedAt)
 }
 
 // OccurrenceOf describes an alert that has not ended.
@@ -197,11 +204,11 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 		l.States[d.Rule] = &waiting
 		return true
 	}
-	present, raisedAt := l.Now, int64(0)
+	present, committedAt := l.Now, int64(0)
 	if mended { // A rule that waits for late producers is not behind for that.
-		present, raisedAt = l.Now-d.StalenessBound, l.Now
+		present, committedAt = l.Now-d.StalenessBound, l.Now
 	}
-	next, fired, ended := s.next(r, d, present, raisedAt)
+	next, fired, ended := s.next(r, d, present, committedAt)
 	l.States[d.Rule] = next
 	steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval)
 	if d.Lost {
@@ -212,14 +219,14 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 	for _, a := range fired {
 		e.Notify = append(e.Notify, OccurrenceOf(r, a))
 	}
-	l.end(r, ended, d.Step, e)
+	l.end(r, ended, d.Step, committedAt, e)
 	return true
 }
 
-func (l *Ledger) end(r *rule.Rule, alerts []Alert, at int64, e *Effects) {
+func (l *Ledger) end(r *rule.Rule, alerts []Alert, at, committedAt int64, e *Effects) {
 	for _, a := range alerts {
 		occurrence := OccurrenceOf(r, a)
-		occurrence.EndedAt = at
+		occurrence.EndedAt, occurrence.ResolvedAt = at, committedAt
 		l.Ended, l.endedBytes = append(l.Ended, occurrence), l.endedBytes+a.Size()
 		if a.Pages() {
 			e.Notify = append(e.Notify, occurrence)
@@ -237,7 +244,7 @@ func (l *Ledger) edit(edit *Edit, mended bool, e *Effects) {
 	for _, r := range old.Rules {
 		s := l.States[r.ID]
 		if !r.Records && set.Alerting[r.ID] == nil {
-			l.end(r, s.Alerts, max(l.Now, s.Last+1), e)
+			l.end(r, s.Alerts, max(l.Now, s.Last+1), 0, e)
 			delete(l.States, r.ID)
 		}
 	}
