@@ -39,7 +39,7 @@ func (a *attempt) lost(yield func(int, batch.Span) bool) {
 func (a *attempt) warnOfLoss() {
 	read := batch.Span{From: batch.Forever, To: batch.Never}
 	note := func(span batch.Span) {
-		if !a.query.onlyAlerts && a.readsAnyOf(span) {
+		if !a.query.onlyAlerts && (a.readsAnyOf(span) || a.past != nil && a.past.restsOn(span)) {
 			read = batch.Span{From: min(read.From, span.From), To: max(read.To, span.To)}
 		}
 	}

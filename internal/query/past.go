@@ -141,7 +141,7 @@ func eachSelector(e parser.Expr, g engine.Grid, visit func(whole parser.Expr, s 
 	}
 }
 
-// aim empties the selections, and sets their times for g. It reports whether any of those is archived.
+// aim empties the selections, and sets their times for g. It reports whether any of those is archived, or was left out by a deletion.
 func (p *past) aim(expr parser.Expr, g engine.Grid, minCoverage float64) (archived bool) {
 	for _, one := range p.selectors {
 		one.Selection = archive.Selection{Matchers: one.Matchers, Instant: one.Instant, MinCoverage: minCoverage, Times: engine.Grid{End: -1}}
@@ -157,7 +157,7 @@ func (p *past) aim(expr parser.Expr, g engine.Grid, minCoverage float64) (archiv
 		}
 		offset := s.OriginalOffset.Milliseconds()
 		one.Times = engine.Grid{Start: g.Start - offset - m.Range.Milliseconds() + 1, End: g.End - offset, Step: g.Step}
-		archived = archived || one.Times.Start < one.archive.Next()
+		archived = archived || one.Times.Start < one.archive.Next() || one.Times.Start <= one.archive.Deleted
 	})
 	return archived
 }
@@ -329,6 +329,16 @@ func (p *past) gaps() (all []string) {
 		}
 	}
 	return all
+}
+
+// restsOn reports whether the steps that are read were computed from the samples of some of a span.
+func (p *past) restsOn(span batch.Span) bool {
+	for _, one := range p.selectors {
+		if slices.ContainsFunc(one.Samples, func(s archive.Span) bool { return span.From < s.To && span.To >= s.From }) {
+			return true
+		}
+	}
+	return false
 }
 
 // readsRawBefore is readsBefore for a query of which some selectors need no raw samples.

@@ -24,21 +24,27 @@ func (e *Engine) Record(ctx context.Context, req Request) (*archive.Contents, *A
 	return c, answer, nil
 }
 
-// record notes who is absent at which steps, and what would be withheld.
+// record notes how far the steps read, who is absent at which, and what would be withheld.
 func (a *attempt) record(c *archive.Contents) error {
 	a.narrow()
-	if a.evidence.Missing == 0 || a.grid.Len() == 0 {
+	if a.grid.Len() == 0 {
 		return nil
 	}
 	rule, g := a.coverageRule(), a.grid
 	if rule == nil {
 		return errors.New("its coverage cannot be judged")
 	}
+	window, _ := rule.Windows(engine.Grid{Start: g.End, End: g.End})
+	if window.From <= window.To {
+		c.Back, c.Ahead = g.End-window.From, window.To-g.End
+	}
+	if a.evidence.Missing == 0 {
+		return nil
+	}
 	c.Usual, _ = rule.Withhold(&a.query.selectorState.coverage, a.completeness, c.Least, g)
 	c.Usual = append(c.Usual, a.byValue...)
 	c.Strict, _ = rule.Withhold(&a.query.selectorState.coverage, a.completeness, 1, g)
 	// An absence bears on the steps whose windows overlap it. The last step's say how far those reach.
-	window, _ := rule.Windows(engine.Grid{Start: g.End, End: g.End})
 	for p := range a.completeness.Absent {
 		for _, m := range p.Missing {
 			span := batch.Span{From: m.From, To: batch.Forever}

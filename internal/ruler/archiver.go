@@ -381,6 +381,9 @@ func (a *archiving) blockOf(ctx context.Context, rules *rule.Recordings, c *arch
 		}
 		c.NoteBetween(own.Series, g)
 	}
+	if a.cfg.Format() < format.Mended {
+		c.Back, c.Ahead = 0, 0
+	}
 	b.Data = c.Encode()
 	if len(b.Data) > maxBlockBytes {
 		return b, errors.New("it has too many series; aggregate further")

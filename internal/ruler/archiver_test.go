@@ -570,3 +570,47 @@ func TestAnArchiveTakesInAnImportThatNoServerLivedToSee(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepWhoseWindowHasLostTimeWarnsOfItFromTheArchiveToo(t *testing.T) {
+	for shard := range 2 {
+		d := newArchiveDesk(t)
+		d.load("rules", retainedRule("1m", "sum(increase(requests_total[5m]))"))
+		d.Shards[shard].Lose(batch.Span{From: epoch + 22*archiveMinute, To: epoch + 23*archiveMinute})
+		d.Advance(time.Second)
+		check := func(when string) {
+			for expr, want := range map[string]bool{`r offset 36m`: false, `r offset 30m`: true, `max_over_time(r[2m] offset 29m)`: true, `r offset 25m`: false} {
+				warnings := fmt.Sprint(must(d.Ask(expr, minutes(56, 56, 0), querytest.MinCoverage(0))).Warnings)
+				if strings.Contains(warnings, "may have lost") != want {
+					t.Errorf("%s, %s has the warnings %s", when, expr, warnings)
+				}
+			}
+		}
+		check("as a view")
+		d.archiveAll()
+		check("archived")
+		d.load("rules", retainedRule("1m", "sum(load)"))
+		check("edited")
+	}
+}
+
+func TestTheLastStepsOfADeletedRuleAreNotShownAsEmpty(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	d.load("rules", `groups: []`)
+	for range 3 {
+		d.Advance(time.Minute)
+		d.load("other", `groups: [{name: g, rules: [{record: other, expr: load}]}]`)
+	}
+	for _, expr := range []string{`r`, `sum(r) or vector(0)`, `count_over_time(r[20m])`} {
+		if got, err := d.Ask(expr, minutes(58, 58, 0)); err == nil || !strings.Contains(err.Error(), "lacks steps") {
+			t.Errorf("%s is %v: %v", expr, got.Value, err)
+		}
+	}
+	if got := must(d.Ask(`sum(r) or vector(0)`, minutes(61, 61, 0))); len(vectorOf(got)) != 1 || len(got.Warnings) > 0 {
+		t.Errorf("after the deletion it is %v, with the warnings %q", got.Value, got.Warnings)
+	}
+	d.load("rules", retainedRule("1m", "sum by (depot) (load)"))
+	if got := must(d.Ask(`count_over_time(r[20m])`, minutes(58, 58, 0))); len(vectorOf(got)) != 3 || vectorOf(got)[0].F != 20 {
+		t.Errorf("once the rule is back, it has %v steps", got.Value)
+	}
+}

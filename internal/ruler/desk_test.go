@@ -59,7 +59,7 @@ func alone(t testing.TB) *filestore.Store {
 func newDesk(t testing.TB, start int64) *desk {
 	rig := querytest.New(t, 2, start)
 	r := &Ruler{
-		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t)},
+		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t), Format: format.Newest},
 		ledger: alert.NewLedger(), applied: make(chan struct{}),
 	}
 	r.alerting, r.metrics = must(Settings{Alertmanagers: []string{"http://nobody"}}.alertingConfig()), newMetrics(r)

@@ -236,6 +236,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
 - [The archive of a rule whose selector has two metrics took in no import](an-archive-of-two-metrics-took-no-import.md)
 - [An archive overlooked what was sent under the recorded names that its rule uses](an-archive-overlooked-sent-series.md)
+- [An archived step whose window had lost time lacked the warning of that](an-archived-step-after-lost-time-was-clean.md)
 - [In an upgrade, an emptied server of the old version kept the new ones from starting](an-emptied-old-server-stopped-the-new-ones.md)
 - [A target that a source on the network dropped while its collector was down stayed absent](an-empty-source-left-its-last-target-absent.md)
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](an-ending-in-a-backlog-hid-later-holes.md)
@@ -481,6 +482,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A template could resolve its alert, or grow without bound](templates-disturb-alerts.md)
 - [Two tests passed or failed by the phase of the clock](tests-that-depended-on-the-grid.md)
 - [Five tests could fail though Vouch was right](tests-that-failed-by-luck.md)
+- [The steps of a deleted rule that had yet to be archived were empty, and not withheld](the-last-steps-of-a-deleted-rule-were-empty.md)
 - [The ledger asked for a target half a minute after its removal](the-ledger-asked-for-a-removed-target.md)
 - [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)

@@ -95,6 +95,8 @@ type Archive struct {
 	Blocks              []Block
 	// Mixed is set if the name's rules have different intervals, of which Interval is then the common step.
 	Mixed bool `json:",omitempty"`
+	// Deleted is when the name's last rule went, or 0. No view has the steps from the last block until then.
+	Deleted int64 `json:",omitempty"`
 
 	// Samples have come for the steps from Revised on, which are to be evaluated again; it is 0 if none have. RevisedAt is the position
 	// of the last record that said so. Watched has a position for each shard, up to which somebody has looked for such samples.

@@ -20,6 +20,8 @@ import (
 type Contents struct {
 	Series   promql.Matrix `json:"-"` // over all saved samples, with nothing withheld
 	Required int
+	// Back and Ahead are how far before and after a step its rule read samples. Format 4 has neither.
+	Back, Ahead int64 `json:",omitempty"`
 	// Expired counts the first steps, which read from beyond the retention. Such contents are never archived.
 	Expired int       `json:"-"`
 	Absent  []Absence `json:",omitempty"`

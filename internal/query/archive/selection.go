@@ -28,6 +28,7 @@ type Selection struct {
 	Absent   []certificate.Absent // oldest first, and perhaps several times each
 	Withheld []coverage.Withheld  // by the times of the points, gaps included
 	Gaps     []Span
+	Samples  []Span // for each block, the time whose raw samples made the steps that are read
 
 	index map[string]int // of Series, by labels
 }
@@ -55,6 +56,7 @@ func (s *Selection) Read(ctx context.Context, a *Archive, load Loader) error {
 			return err
 		}
 	}
+	s.addGap(a.Next(), a.Deleted)
 	return nil
 }
 
@@ -106,6 +108,9 @@ func (s *Selection) Add(ctx context.Context, c *Contents, b Block, until int64) 
 		return span, span.From <= span.To
 	}
 	s.addGap(b.From, b.From+int64(c.Expired)*b.Step-1)
+	if span, read := reach(b.From, b.To); read {
+		s.Samples = append(s.Samples, Span{span.From - (span.From-b.From)%b.Step - c.Back + 1, span.To + c.Ahead})
+	}
 	for _, a := range c.Absent {
 		if _, read := reach(a.From, a.To); read {
 			s.Absent = append(s.Absent, a.Absent)

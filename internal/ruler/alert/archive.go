@@ -90,6 +90,9 @@ func (l *Ledger) adjustArchives(before *rule.Set, mended bool) {
 		a, rules := *old, l.rules.Recordings
 		if rules.Has(name) {
 			a.Interval, a.Mixed = rules.Interval(name, mended)
+			a.Deleted = 0
+		} else if mended && before.Recordings.Has(name) {
+			a.Deleted = l.Now
 		}
 		if retention := rules.Retention(name); retention > a.Retention || retention > 0 && (!mended || lowered(before, l.rules, name, a.Retention)) {
 			a.Retention = retention
