@@ -3,6 +3,7 @@ package rawstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/storage/rawstore/bundle"
+	"vouch/tools/testkit"
 )
 
 func TestOpenFindsExactlyWhatWasMarked(t *testing.T) {
@@ -288,4 +290,37 @@ func TestASampleFromTheFutureAgesNoOther(t *testing.T) {
 	f.compact()
 	f.db.expire(time.Now().Add(notice))
 	f.check()
+}
+
+// horizonAfterImport fills the room with hours 100 to 106, and then imports hours 0 to 4. It returns the horizon in hours.
+func horizonAfterImport(t *testing.T, whileScraping bool) int64 {
+	f := start(t)
+	f.hours(100, 101)
+	f.db.cfg.RetentionBytes = f.db.segments[0].Size * 13 / 2
+	f.hours(101, 106)
+	for h := range int64(4) {
+		if whileScraping {
+			f.add(point{0, 106*hour + h})
+		}
+		f.hours(h, h+1)
+	}
+	return (f.db.Horizon() + 60_000) / hour
+}
+
+func TestTheLimitOnSizeDropsImportedHistoryBeforeNewerSamples(t *testing.T) {
+	if horizon := horizonAfterImport(t, false); horizon != 4 {
+		t.Errorf("samples are whole from hour %d", horizon)
+	}
+}
+
+func TestAnImportBesideLiveSamplesPushesNoNewerOnesOut(t *testing.T) {
+	horizon := horizonAfterImport(t, true)
+	if horizon > 104 {
+		t.Errorf("the newest two hours are not whole, but only those from %d on", horizon)
+	}
+	var err error
+	if horizon > 100 {
+		err = fmt.Errorf("samples are whole from hour %d", horizon)
+	}
+	testkit.KnownIssue(t, "an-import-pushes-newer-samples-out", err)
 }

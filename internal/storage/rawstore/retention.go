@@ -1,6 +1,7 @@
 package rawstore
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"slices"
@@ -96,7 +97,8 @@ func (db *DB) doom(now time.Time) {
 	}
 	// A leap of the cluster's time may be a mistake, so it deletes nothing. But the horizon goes along, as the roster forgets gaps by that time.
 	surely := now.Add(-db.cfg.Clock.Leapt(db.cfg.Retention)).UnixMilli()
-	for _, s := range db.segments {
+	// Imported history is written after newer samples, and goes before them.
+	for _, s := range slices.SortedStableFunc(slices.Values(db.segments), func(a, b *stored) int { return cmp.Compare(a.Span.Last, b.Span.Last) }) {
 		old := db.cfg.Retention > 0 && s.Span.Last < newest-db.cfg.Retention.Milliseconds()
 		if old {
 			db.horizon.Store(max(db.Horizon(), s.Span.Last+1))
