@@ -259,7 +259,7 @@ func TestAShortEpisodeInACatchUpDoesNotHideALongOneBeforeIt(t *testing.T) {
 		return []*alert.Occurrence{{Alert: a}, {Alert: a, EndedAt: epoch + to}}
 	}
 	for _, last := range [][]*alert.Occurrence{episode(255_000, 270_000), episode(290_000, 300_000)} { // The second is in time.
-		s.replayUntil = nil
+		s.replays = nil
 		s.noteLate(append(episode(0, 240_000), last...), now)
 		if a := s.notification(last[1], now); !a.EndsAt.Equal(now.Add(4 * time.Minute)) {
 			t.Errorf("at %s, it ends at %s", now, a.EndsAt)

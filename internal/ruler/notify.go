@@ -48,7 +48,7 @@ type notifyLoop struct {
 	resentAt    time.Time            // zero while another server notifies
 	plainAt     time.Time            // when plain notifications were last looked through
 	plainSentAt map[string]time.Time // by alert
-	replayUntil map[string]time.Time // by alert: how long it is to be shown, if it was raised late and has ended
+	replays     map[string]replay    // by alert
 	longUnknown *notifier.Alert
 	unknownAt   time.Time // when that was sent
 
@@ -75,15 +75,17 @@ func (r *Ruler) notify(ctx context.Context) {
 	var own sync.WaitGroup
 	own.Go(func() { r.reportOwn(ctx, sender) })
 	s := notifyLoop{Ruler: r, sender: sender, plainSentAt: map[string]time.Time{}}
-	busy := func(l *alert.Ledger) bool {
-		return len(l.States)+len(r.outbox) > 0 || s.longUnknown != nil || l.Mismatch.Fires(r.now())
-	}
-	for r.await(ctx, busy) == nil && pause.Until(ctx, r.news, notifyEvery) {
+	for r.await(ctx, s.busy) == nil && pause.Until(ctx, r.news, notifyEvery) {
 		if r.cfg.Clock.Doubt() == nil { // An end that is dated too early would resolve an alert.
 			s.round(ctx, r.cfg.Clock.Now())
 		}
 	}
 	own.Wait() // Deferred, this would hold up a panic for ever, in a server that looks well and pages nobody.
+}
+
+// busy reports whether there may be something to send. It is called with the lock held.
+func (s *notifyLoop) busy(l *alert.Ledger) bool {
+	return len(l.States)+len(s.outbox)+len(s.replays) > 0 || s.longUnknown != nil || l.Mismatch.Fires(s.now())
 }
 
 func (s *notifyLoop) round(ctx context.Context, now time.Time) {
@@ -93,7 +95,7 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	}
 	current, notifying := s.confirmedLately(), s.notifying() || standsIn
 	s.mu.Lock()
-	occurrences := s.outbox
+	occurrences := append(s.endReplays(now), s.outbox...)
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
 	notifying, s.outbox = notifying || len(s.ledger.States) == 0, nil
 	switch since := now.Sub(s.resentAt); {
@@ -178,7 +180,7 @@ func (s *notifyLoop) othersDecide(ctx context.Context, now time.Time) bool {
 // activeOccurrences returns the alerts that have resolved since a time, and then all that fire.
 func activeOccurrences(l *alert.Ledger, since time.Time) (all []*alert.Occurrence) {
 	for _, e := range l.Ended {
-		if e.Pages() && max(e.EndedAt, e.ResolvedAt) > since.UnixMilli() {
+		if e.Pages() && max(shownUntil(e), e.ResolvedAt) > since.UnixMilli() {
 			all = append(all, e)
 		}
 	}
@@ -245,25 +247,51 @@ func (s *notifyLoop) notification(e *alert.Occurrence, now time.Time) *notifier.
 	return a
 }
 
-// noteLate lets an alert that was raised late, as while rules catch up, last for as long as it would have. Alertmanager pages
+// A replay is an alert that has ended, and is still to be shown as firing.
+type replay struct {
+	until time.Time
+	last  *alert.Occurrence
+}
+
+// shownUntil lets an alert that was raised late, as while rules catch up, last for as long as it would have. Alertmanager pages
 // nobody for one that it has known only as resolved, or only between two flushes of its group.
-// It keeps one alert for a set of labels, so the longest of several episodes counts.
+func shownUntil(e *alert.Occurrence) int64 {
+	return max(e.EndedAt, e.RaisedAt+min(e.EndedAt-e.FiredAt, longestReplay.Milliseconds()))
+}
+
+// noteLate finds the replays. Alertmanager keeps one alert for a set of labels, so the longest of several episodes counts.
 func (s *notifyLoop) noteLate(occurrences []*alert.Occurrence, now time.Time) {
-	if s.replayUntil == nil {
-		s.replayUntil = map[string]time.Time{}
+	if s.replays == nil {
+		s.replays = map[string]replay{}
 	}
-	maps.DeleteFunc(s.replayUntil, func(_ string, until time.Time) bool { return !until.After(now) })
 	for _, e := range occurrences {
-		if e.WasLate() {
-			if until := time.UnixMilli(e.RaisedAt).Add(min(millis(e.EndedAt-e.FiredAt), longestReplay)); until.After(s.replayUntil[e.Key()]) {
-				s.replayUntil[e.Key()] = until
-			}
+		if e.EndedAt == 0 {
+			continue
+		}
+		until := s.replays[e.Key()].until
+		if own := time.UnixMilli(shownUntil(e)); e.WasLate() && own.After(until) {
+			until = own
+		}
+		if until.After(now) {
+			s.replays[e.Key()] = replay{until, e}
 		}
 	}
 }
 
+// endReplays returns those whose time is up. They must be sent again, since Alertmanager
+// does not bring the end of a firing alert forward, unless it is told of one that is past.
+func (s *notifyLoop) endReplays(now time.Time) (over []*alert.Occurrence) {
+	for key, r := range s.replays {
+		if !r.until.After(now) {
+			over = append(over, r.last)
+			delete(s.replays, key)
+		}
+	}
+	return over
+}
+
 func (s *notifyLoop) endOf(e *alert.Occurrence, now time.Time) time.Time {
-	if until := s.replayUntil[e.Key()]; until.After(now) {
+	if until := s.replays[e.Key()].until; until.After(now) {
 		return until
 	}
 	return time.UnixMilli(e.EndedAt)

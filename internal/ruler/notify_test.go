@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 
 	"vouch/internal/promql/engine"
@@ -70,6 +71,44 @@ func TestTheNotifyingServerRetriesAndReportsUnknownRules(t *testing.T) {
 	d.catchUp()
 	round(time.Second, "b")
 	expect("VouchRulesUnknown", true)
+}
+
+// Alertmanager never brings the end of a firing alert forward, unless it is told of one that is past.
+func TestAnAlertThatWasMadeToLastIsResolvedWhenItsTimeIsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		behind    time.Duration
+		takesOver bool
+	}{
+		"in time for a resend": {behind: 3 * time.Minute},
+		"too old for a resend": {behind: resendEnded - time.Second},
+		"by another server":    {behind: resendEnded - time.Second, takesOver: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var resolved atomic.Bool
+			d := newDesk(t, epoch)
+			ended := &alert.Occurrence{EndedAt: epoch - c.behind.Milliseconds(), Alert: alert.Alert{
+				Instance: alert.Instance{Labels: labels.FromStrings("alertname", "Late")}, FiredAt: epoch - c.behind.Milliseconds() - 40_000, RaisedAt: epoch}}
+			endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				var alerts []notifier.Alert
+				must(0, json.NewDecoder(r.Body).Decode(&alerts))
+				resolved.Store(alerts[len(alerts)-1].EndsAt.UnixMilli() == ended.EndedAt)
+			}))
+			defer endpoint.Close()
+			d.opened, d.alerting = time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
+			d.ledger.Ended = []*alert.Occurrence{ended}
+			s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
+			defer s.sender.close()
+			for _, second := range []int64{0, 31, 41} {
+				if second == 41 || !c.takesOver {
+					s.round(t.Context(), time.UnixMilli(epoch+second*1000))
+				}
+				if second < 40 && !c.takesOver && !s.busy(d.ledger) {
+					t.Error("with no rule left, the loop would rest before that")
+				}
+			}
+			eventually(t, "it is resolved", resolved.Load)
+		})
+	}
 }
 
 func TestPlainNotificationsAreAsPrometheusSendsThem(t *testing.T) {
