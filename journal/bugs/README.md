@@ -326,6 +326,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
 - [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
 - [URLs and headers that never ended took a server to four times its memory](heads-outside-memory.md)
+- [The pods of `TestAHealthyFleet` were not always healthy](healthy-pods-lost-an-export.md)
 - [A histogram could have buckets that no float falls into](histogram-indexes.md)
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
 - [A series with one live sample learned no interval from its imported history](history-gave-a-young-series-no-interval.md)
