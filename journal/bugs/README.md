@@ -44,6 +44,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
 - [An import that does not fit in `--retention-bytes` pushes newer samples out](an-import-pushes-newer-samples-out.md)
+- [History that a limit refuses can withhold the groups of its producer's other jobs](refused-history-withholds-another-job.md)
 - [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
 - [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
 - [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
@@ -494,6 +495,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A failing job whose runs are new pods never paged](the-runs-of-a-failing-job-never-paged.md)
 - [The shard marked a series stale that its target still had](the-shard-marked-a-series-that-was-alive.md)
 - [The limit on size dropped newer samples before imported history](the-size-limit-dropped-newer-samples-first.md)
+- [The simulation's collector never said that it had yet to reach a target](the-simulated-collector-told-of-no-unreached-target.md)
 - [`count(up)` as the size of a fleet forgot the dead, and true alerts resolved](the-size-of-a-fleet-forgot-its-dead.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"vouch/tools/faults/produced"
+	"vouch/tools/testkit"
 )
 
 // defaultFleets is enough to reach every trouble.
@@ -93,7 +94,7 @@ func TestSeedsOfAFleetThatOnceFailed(t *testing.T) {
 		9500164: true, 9500304: true, 9500774: true, 9500902: true, 9501864: true, 9512119: true, 9520754: true, 9520823: true, 9531041: true,
 		9540004: true, 9541740: true, 9541783: true, 9604778: true, 9701179: true, 9702180: true, 9702236: true, 9801319: true, 9900297: true,
 		11100195: true, 11102498: true, 11401319: true, 11501457: true, 11601155: true, 12004264: true, 13004128: true, 13004482: true,
-		13100425: true} {
+		13100425: true, 28000234: true} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if _, err := runFleet(t, seed, untidy); err != nil {
@@ -107,4 +108,12 @@ func TestAHostWhoseRequestHangsInACrashedServerIsNotNamed(t *testing.T) {
 	if _, err := runFleet(t, 14100147, true); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestRefusedHistoryWithholdsOnlyItsOwnJob(t *testing.T) {
+	_, err := runFleet(t, 28000654, true)
+	if err != nil && !strings.Contains(err.Error(), "map[job:db] is withheld") {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "refused-history-withholds-another-job", err)
 }

@@ -170,7 +170,7 @@ func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
 }
 
 func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
-	for _, seed := range []uint64{16005679, 29000087, 29001362, 29001659} {
+	for _, seed := range []uint64{16005679, 29000087, 29001362, 29001659, 29003370} {
 		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "but the saved samples give"))
 	}
 	for _, seed := range []uint64{27000195, 29000701} {

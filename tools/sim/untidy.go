@@ -30,13 +30,14 @@ type quirks struct {
 	honored bool    // its series have a job of their own, as with honor_labels
 	shares  *source // whose collector scrapes it, if it has none of its own
 
-	began    int64 // the time of its first samples
-	imported bool
-	dated    bool       // a scrape has had its own timestamps
-	reloaded bool       // its next scrape has another turn
-	turning  bool       // and that has yet to come
-	loop     *collector // that made its last scrape in this turn
-	failedAt int64      // the first of the scrapes that have failed since that collector started, or 0
+	began     int64 // the time of its first samples
+	imported  bool
+	dated     bool       // a scrape has had its own timestamps
+	reloaded  bool       // its next scrape has another turn
+	turning   bool       // and that has yet to come
+	loop      *collector // that made its last scrape in this turn
+	reachedBy *collector // that last scraped it with success
+	failedAt  int64      // the first of the scrapes that have failed since that collector started, or 0
 }
 
 // stampedMargin covers what a collector and the roster add to a lag for jitter and rounding.
@@ -94,6 +95,10 @@ func (s *source) account(samples []stream.Sample) {
 		s.scraped = has
 	}
 	s.loop, s.turning = c, false
+	if !failed {
+		s.reachedBy = c
+	}
+	s.owner().tellUnreached()
 	others := slices.ContainsFunc(s.sources, func(job *source) bool { return job.owner() == s.owner() && !job.gone })
 	if others && len(scrape.Samples)+len(scrape.Lacking) == 0 { // It went before this collector began. A real one would expect its others, and not sign off.
 		return
@@ -101,8 +106,16 @@ func (s *source) account(samples []stream.Sample) {
 	c.advance([]stream.Scrape{scrape})
 }
 
+// tellUnreached has a collector say whether it has a target with honor_labels that it has yet to reach.
+func (s *source) tellUnreached() {
+	s.collector.sequencer.UnknownTarget = slices.ContainsFunc(s.sources, func(job *source) bool {
+		return job.owner() == s && job.honored && !job.gone && job.reachedBy != s.collector
+	})
+}
+
 // recall is for a collector that starts. If it has its folder, it knows its targets' series, and tells of their failures first.
 func (s *source) recall(kept bool) {
+	s.tellUnreached()
 	var failing stream.Scrape
 	for _, job := range s.sources {
 		if job.owner() != s {

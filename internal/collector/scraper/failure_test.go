@@ -877,3 +877,33 @@ func TestATargetWhoseTimestampsAreTrackedIsFailingIfItFailsJustAsItMoves(t *test
 		}
 	})
 }
+
+// The first new collector dies before it has sealed a scrape, so only a later one can show what the target lacks. Those fail too.
+func TestAFailingTargetIsNotEndedThoughItsCollectorLosesItsFolderTwice(t *testing.T) {
+	for _, name := range []string{"x", "x@h", "x@pod"} {
+		for _, lives := range []time.Duration{100 * time.Millisecond, 2 * time.Second, 10 * time.Second} {
+			for _, first := range []time.Duration{0, 50 * time.Second} {
+				t.Run(fmt.Sprint(name, lives, first), func(t *testing.T) {
+					withSite(t, func(s *site) {
+						s.job.HonorLabels = name != "x"
+						s.discover("1m", "/").run(4, name)
+						s.loseFolder("")
+						s.list()
+						began := ago(0)
+						time.Sleep(time.Minute)
+						l := s.discover("1m", "/")
+						l.interval = lives
+						l.fail(1)
+						s.loseFolder("")
+						s.list()
+						time.Sleep(3*time.Minute - lives - first)
+						l = s.discover("1m", "/")
+						time.Sleep(first)
+						l.fail(10)
+						s.expectNamedThroughout(named(name).Get("instance"), began+1000, ago(5*time.Second))
+					})
+				})
+			}
+		}
+	}
+}
