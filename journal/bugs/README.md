@@ -98,6 +98,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
+- [A server skipped the end of an unreleased build's log if its `server.json` had been deleted](a-drafts-log-was-skipped.md)
 - [A drain never ended if the server that was to take over left first](a-drain-lost-its-only-heir.md)
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
 - [A target that moved from a Prometheus to a slower collector that could not reach it was a clean zero](a-failing-target-that-leaves-a-prometheus.md)

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	checkpointFormat         = 11 // 9 and 10 were in no release, and are refused
+	checkpointFormat         = 12
+	draftCheckpointFormat    = 11 // was in no release, but its backups can be restored; 9 and 10 are refused
 	unmendedCheckpointFormat = 8
 )
 
@@ -196,10 +197,10 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	r := New(label)
 	d := labelDecoder{Decoder: codec.NewDecoder(checkpoint), pool: &r.shapes}
 	format := d.Byte()
-	if format != checkpointFormat && format != unmendedCheckpointFormat && format != oldCheckpointFormat {
+	if !slices.Contains([]byte{checkpointFormat, draftCheckpointFormat, unmendedCheckpointFormat, oldCheckpointFormat}, format) {
 		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
 	}
-	r.unmended = format != checkpointFormat
+	r.unmended, r.draft = format < draftCheckpointFormat, format == draftCheckpointFormat
 	if had := d.Text(); had != label {
 		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
 	}

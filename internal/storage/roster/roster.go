@@ -41,6 +41,7 @@ func (s State) String() string { return [...]string{"absent", "live", "retired",
 type Roster struct {
 	label        string
 	unmended     bool // see mended
+	draft        bool // see Draft
 	limits       Limits
 	overrides    []override     // of the limits
 	noted        absenceBuilder // absences of the producer in hand
@@ -143,7 +144,7 @@ func (r *Roster) Mend() {
 		r.producers[i].recatalog = true
 		r.touch(r.producers[i])
 	}
-	r.unmended = false
+	r.unmended, r.draft = false, false
 }
 
 // mended reports whether the log has had a record in format.Mended. Until then a replica of the version before may be
@@ -152,6 +153,9 @@ func (r *Roster) mended() bool { return !r.unmended }
 
 // Mended is for the shard, which goes by the same rule.
 func (r *Roster) Mended() bool { return r.mended() }
+
+// Draft reports whether it is from the checkpoint of a build that had other rules for format.Mended, and has had no record of ours since.
+func (r *Roster) Draft() bool { return r.draft }
 
 // Begin moves to the next log record, and declares absent whoever is overdue by its time.
 func (r *Roster) Begin(position uint64, logTime int64) {

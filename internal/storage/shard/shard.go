@@ -117,7 +117,7 @@ func (s *Shard) Begin(position uint64, logTime int64) {
 
 // Mend comes first of all for a record in format.Mended. That format's rules hold from this record on, whatever later ones are in.
 func (s *Shard) Mend() {
-	if !s.roster.Mended() && s.Publish() == nil {
+	if (!s.roster.Mended() || s.roster.Draft()) && s.Publish() == nil {
 		s.roster.Mend()
 	}
 }

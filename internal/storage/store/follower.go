@@ -158,7 +158,7 @@ func (s *Store) MetDraft() bool { return s.metDraft.Load() }
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)
-	if errors.Is(err, errDraftRecord) && !f.core.Roster().Mended() {
+	if errors.Is(err, errDraftRecord) && (!f.core.Roster().Mended() || f.core.Roster().Draft()) {
 		f.store.metDraft.Store(true)
 		return err
 	} else if errors.Is(err, format.ErrNewer) {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -18,6 +19,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/clock"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
@@ -341,6 +344,27 @@ func TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt(t *testin
 			t.Error("nothing keeps the format from rising")
 		}
 		wantUnavailable(t, n)
+	}
+}
+
+func TestADraftsRecordStopsAReplicaThatStartsFromItsCheckpoint(t *testing.T) {
+	for _, oursFirst := range []bool{false, true} {
+		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: "instance"})
+		must(t, err)
+		defer db.Close()
+		checkpoint := shard.New("instance", db).Checkpoint()
+		checkpoint[0] = 11
+		core, err := shard.Restore("instance", db, checkpoint)
+		must(t, err)
+		if oursFirst { // As after a restore.
+			core.Mend()
+		}
+		f := &follower{replica: &replica{store: new(Store), logger: slog.New(slog.DiscardHandler)}, core: core}
+		draft := new(record).appendHeader(nil)
+		draft[0] = 4
+		if err := f.applyRecord(shardlog.Entry{Position: 1, Data: draft}); errors.Is(err, errDraftRecord) == oursFirst {
+			t.Errorf("with a record of ours first: %t, it returns %v", oursFirst, err)
+		}
 	}
 }
 
