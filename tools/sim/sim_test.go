@@ -170,12 +170,16 @@ func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
 }
 
 func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
-	for _, seed := range []uint64{16005679, 29000087, 29001362, 29001659, 29003370} {
+	for _, seed := range []uint64{16005679, 29000087, 29001362, 29001659, 29003370, 29004122, 29004163} {
 		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "but the saved samples give"))
 	}
 	for _, seed := range []uint64{27000195, 29000701} {
 		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "it would pass for a reset"))
 	}
+}
+
+func TestAHostWithTwoCollectorsIsCompleteUpToItsSeal(t *testing.T) {
+	testkit.KnownIssue(t, "two-collectors-with-one-folder-withhold-early", showing(t, 29004816, "shown is false"))
 }
 
 func TestAFourthPauseOfTheSameLengthIsNamed(t *testing.T) {
