@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
@@ -108,7 +109,12 @@ func forMoves(t *testing.T, adjust func(r *rand.Rand, old, next *turn), check fu
 func (s *site) hides(at int64) bool {
 	saved := s.cluster.Saved()[named("x").String()].Floats
 	saved = slices.DeleteFunc(saved, func(p promql.FPoint) bool { return p.T > at })
-	return len(saved) > 0 && value.IsStaleNaN(saved[len(saved)-1].F) && !s.cluster.NamedAt("h", at)
+	return len(saved) > 0 && value.IsStaleNaN(saved[len(saved)-1].F) && !s.namedForX(at)
+}
+
+// namedForX asks about x alone, since h may be named for its up, which no query for x would show.
+func (s *site) namedForX(at int64) bool {
+	return s.cluster.NamedFor(labels.MustNewMatcher(labels.MatchEqual, "__name__", "x"), "h", at)
 }
 
 func TestATargetThatMovesToOrFromAPrometheusIsNeverCleanAndAbsent(t *testing.T) {

@@ -279,11 +279,13 @@ func (c *Cluster) Repaired() bool { return c.read(always).Repaired > 0 }
 
 var always = batch.Span{From: batch.Never, To: batch.Forever}
 
-func (c *Cluster) read(times batch.Span) roster.Completeness {
+func (c *Cluster) read(times batch.Span) roster.Completeness { return c.readOf(everything, times) }
+
+func (c *Cluster) readOf(series *labels.Matcher, times batch.Span) roster.Completeness {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	reading := roster.Completeness{Watermark: batch.Forever}
-	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{everything})})
+	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{series})})
 	_, err := c.shard.Roster().Read(scope, c.shard.Position(), roster.Demand{Reads: times}, &reading)
 	c.check(err)
 	return reading
@@ -308,8 +310,13 @@ func (c *Cluster) NamedIn(producer string, times batch.Span) (state string) {
 
 // NamedAt reports whether an answer for one step names a producer. One that was retired before that step is not named.
 func (c *Cluster) NamedAt(producer string, step int64) bool {
+	return c.NamedFor(everything, producer, step)
+}
+
+// NamedFor is like NamedAt, for an answer about only some series.
+func (c *Cluster) NamedFor(series *labels.Matcher, producer string, step int64) bool {
 	times := batch.Span{From: step - 1, To: step}
-	reading := c.read(times)
+	reading := c.readOf(series, times)
 	reading.Narrow(times, step)
 	for a := range reading.Absent {
 		if a.ID == producer {
