@@ -218,6 +218,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A collector that was stopped just after an outage left its spool unsent](a-stopping-collector-waited-out-its-retry.md)
 - [A recovery came to nothing if its survivor restarted before it heard](a-survivor-that-restarted-missed-its-recovery.md)
 - [A target whose timestamps had caught up was withheld for a time that it had samples for](a-target-that-caught-up-was-withheld.md)
+- [A target that left discovery, returned and left again ended late](a-target-that-flapped-ended-late.md)
 - [A target that went while a Prometheus and a collector both scraped it stayed in clean answers](a-target-that-goes-during-a-move.md)
 - [A target that went while a pair of Prometheus servers and a collector all scraped it could stay in clean answers](a-target-that-goes-from-a-pair-and-a-collector.md)
 - [A target that dates its own samples was named while healthy, and clean while failing](a-target-with-its-own-timestamps-was-misjudged.md)
@@ -225,6 +226,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)
 - [A failed scrape of a third replica passed for an ending](a-third-replicas-failure-was-an-ending.md)
 - [A token with more connections than its share kept a port from taking new ones](a-token-over-its-share-held-up-newcomers.md)
+- [A target with `track_timestamps_staleness` was clean and absent for seconds as it moved to a Prometheus](a-tracked-move-left-a-short-hole.md)
 - [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
 - [A reboot in mid-move and one lost disk stopped a log until `vouch recover`](a-vote-given-up-after-a-reboot.md)
 - [A server that woke from a suspension made a collector drop its spool](a-woken-server-made-collectors-drop-their-spools.md)

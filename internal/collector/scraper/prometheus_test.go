@@ -315,3 +315,51 @@ func TestATargetThatAPairEndsInTurnsIsNotNamedAfterwards(t *testing.T) {
 		}
 	})
 }
+
+// The collector says that the series has ended, and sends its marker only some seconds later. The next push may come before both.
+func TestATargetWhoseTimestampsAreTrackedMovesToAPrometheus(t *testing.T) {
+	for _, replicas := range [][]batch.HAReplica{{0}, {1, 2}} {
+		for after := 200 * time.Millisecond; after < 5*time.Second; after += 1100 * time.Millisecond {
+			atEachPhase(t, func(s *site) {
+				s.job.TrackTimestampsStaleness = true
+				var wg sync.WaitGroup
+				for n, replica := range replicas {
+					wg.Go(func() {
+						from := 20*time.Second + after + time.Duration(n)*1700*time.Millisecond
+						s.asPrometheus(replica, time.Duration(n)*time.Second, turn{from: from, until: 100 * time.Second, interval: 5 * time.Second})
+					})
+				}
+				l, start := s.discover("5s", "/"), ago(0)
+				for range 7 {
+					l.scrape(1, pageOf("tracked", "x"))
+				}
+				s.list()
+				wg.Wait()
+				for at := start; at < start+90_000; at += 100 {
+					if s.hides(at) {
+						s.Errorf("it is hidden at %d ms, with %v pushing %v after the collector", at-start, replicas, after)
+						break
+					}
+				}
+				time.Sleep(time.Minute)
+				s.expectEnded("x")
+			})
+		}
+	}
+}
+
+// The first loop's last commit comes when the second has been stopped too.
+func TestATargetThatFlapsAndGoesEndsAtTheFirstScrapeThatWasNotMade(t *testing.T) {
+	withSite(t, func(s *site) {
+		const interval = 15 * time.Second
+		var wg sync.WaitGroup
+		wg.Go(func() { s.asCollector(turn{until: 3*interval + time.Second, interval: interval}, "x") })
+		s.asCollector(turn{from: 4*interval - 5*time.Second, until: 4*interval + 5*time.Second, interval: interval}, "x")
+		wg.Wait()
+		time.Sleep(time.Minute)
+		saved := s.cluster.Saved()[named("x").String()].Floats
+		if n := len(saved); !value.IsStaleNaN(saved[n-1].F) || saved[n-1].T != saved[n-2].T+interval.Milliseconds() {
+			s.Errorf("it ends with %v", saved[n-2:])
+		}
+	})
+}

@@ -33,8 +33,7 @@ const (
 // targetOf returns what is known of a target. The caller holds mu.
 func (s *sink) targetOf(scraped *scrape.Target) *target {
 	if s.targets[scraped] == nil {
-		builder := labels.NewBuilder(labels.EmptyLabels())
-		id := identity{s.withExternal(scraped.Labels(builder), builder), xxhash.Sum64String(scraped.URL().String())}
+		id := s.identityOf(scraped)
 		interval, _ := model.ParseDuration(scraped.GetValue(model.ScrapeIntervalLabel)) // The library has checked it.
 		t := &target{
 			identity: id, scraped: scraped, born: s.reviews, home: s.home, interval: time.Duration(interval).Milliseconds(),
@@ -54,12 +53,24 @@ func (s *sink) targetOf(scraped *scrape.Target) *target {
 	return s.targets[scraped]
 }
 
+func (s *sink) identityOf(scraped *scrape.Target) identity {
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	return identity{s.withExternal(scraped.Labels(builder), builder), xxhash.Sum64String(scraped.URL().String())}
+}
+
 // orphanOf returns a target if it has been removed and is waiting to end. Its loop commits once more, two intervals after its last
 // scrape. If that passed for its return, its markers would be dated only then, and it would be missed until that time. The caller holds mu.
 func (s *sink) orphanOf(scraped *scrape.Target) *target {
 	if s.targets[scraped] != nil {
 		return nil
-	} else if i := slices.IndexFunc(s.orphans, func(o *target) bool { return o.scraped == scraped }); i >= 0 {
+	}
+	// One that has been scraped and is not known has been removed. The target may have come and gone again since, with another loop.
+	var id identity
+	former := !scraped.LastScrape().IsZero()
+	if former {
+		id = s.identityOf(scraped)
+	}
+	if i := slices.IndexFunc(s.orphans, func(o *target) bool { return o.scraped == scraped || former && o.identity == id }); i >= 0 {
 		return s.orphans[i]
 	}
 	return nil

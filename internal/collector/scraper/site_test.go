@@ -177,6 +177,7 @@ func (l *loop) scrape(up float64, page []exposed) {
 			add(e.name, cmp.Or(e.stamp, now.UnixMilli()), map[bool]float64{false: 1}[e.zero])
 		}
 	}
+	l.target.Report(now, l.takes, nil)
 	add("up", now.UnixMilli(), up)
 	add("scrape_samples_post_metric_relabeling", now.UnixMilli(), float64(len(page)))
 	if err := a.Commit(); err != nil {

@@ -104,7 +104,9 @@ func (r *Roster) dropRemovals(in *Intake) {
 			return false
 		}
 		recent := s.last > marker.T-max(int64(n.Interval), s.interval())-p.times.Overdue.Milliseconds()
-		moved := removed && marker.isMarker() && (s.stream != in.number || s.pushes > 0) && recent
+		// The note that ends a stamped series makes it this collector's again, though its newest sample may be a pusher's.
+		outlived := s.has(stamped) && s.said(pusherHas) && p.isPushedAt(marker.T) && marker.T <= s.last
+		moved := removed && marker.isMarker() && (s.stream != in.number || s.pushes > 0 || outlived) && recent
 		if removed && marker.isMarker() && s.last > marker.T-lookback && s.status < failing && !s.has(stale|stamped) {
 			switch c := p.collectorOf(s); {
 			case s.stream != in.number && c != nil && s.pushes == 0: // Its interval may still be that of the old collector.
