@@ -167,6 +167,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
 - [A server whose clocks had both stood still took the time of its pause for now](a-paused-server-answered-for-the-past.md)
 - [A pod that had been replaced under a second ago was counted beside its successor](a-pod-replaced-a-moment-ago-was-counted-twice.md)
+- [A pod that returned to a pair, and failed its first scrape, was named for all the time it had been gone](a-pod-that-returned-to-a-pair-was-named.md)
 - [A pod that stopped before its agent paged as down after a deploy](a-pod-that-stopped-before-its-agent-paged.md)
 - [A pusher that took a series over from a collector could keep the collector's interval](a-pusher-kept-its-collectors-interval.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)

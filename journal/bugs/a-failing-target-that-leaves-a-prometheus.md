@@ -15,4 +15,4 @@ In simulated time it showed too if the next sender came only after the removal, 
 
 **Test.** `TestATargetIsFailingIfItMovesFromAPrometheusToASlowerCollectorThatCannotReachIt`, `TestATargetThatMovesToOrFromAPrometheusIsFailingIfItsNextSenderCannotReachIt` and `TestAFailingTargetIsStillFailingIfOnlyOneOfAPairLetsItGo`. With a real Prometheus, 44 of 119 such targets were named before, and all after.
 
-**Cost.** It is part of format 5. A series that ended between the pusher's last scrape and the collector's zero is named as failing. So is the time for which a target was gone, if it is back within five minutes and another sender or replica finds it failing. A target is [still clean until its next sender has reported it, and with `honor_labels` for longer](a-failing-target-that-is-moved-in-haste.md).
+**Cost.** It is part of format 5. A series that ended between the pusher's last scrape and the collector's zero is named as failing. So is the time for which a target was gone, if it is back within five minutes and another sender finds it failing, or a replica that [has not let it go](a-pod-that-returned-to-a-pair-was-named.md). A target is [still clean until its next sender has reported it, and with `honor_labels` for longer](a-failing-target-that-is-moved-in-haste.md).

@@ -363,3 +363,23 @@ func TestATargetThatFlapsAndGoesEndsAtTheFirstScrapeThatWasNotMade(t *testing.T)
 		}
 	})
 }
+
+// A pod is back under its labels, and fails its first scrapes as it starts. For a replica that has never let it go, it has moved.
+func TestATargetThatAPairHasLetGoIsNotNamedForThatTimeWhenItReturns(t *testing.T) {
+	for _, next := range []batch.HAReplica{1, 2, 3} {
+		for _, delay := range []time.Duration{0, 4 * time.Second} {
+			atEachPhase(t, func(s *site) {
+				const interval = 15 * time.Second
+				start := ago(0)
+				var wg sync.WaitGroup
+				wg.Go(func() { s.asPrometheus(1, delay, turn{until: 5 * interval, interval: interval}) })
+				wg.Go(func() { s.asPrometheus(2, 0, turn{from: 2 * time.Second, until: 5 * interval, interval: interval}) })
+				s.asPrometheus(next, 0, turn{9 * interval, 12 * interval, interval, 1})
+				wg.Wait()
+				if named := s.cluster.NamedAt("h", start+7*interval.Milliseconds()); named != (next == 3) {
+					s.Errorf("when it is back for replica %d, that it is named for the time it was gone is %v", next, named)
+				}
+			})
+		}
+	}
+}

@@ -73,6 +73,11 @@ func (r *Roster) elect(in *Intake) {
 	}
 	tag := uint8(replica%255) + 1 // A series has room for no more.
 	away := r.awayAround(in)
+	for _, s := range in.Samples {
+		if p.series[s.Series].standbyDown == tag {
+			in.wasDown.add(s.Series)
+		}
+	}
 	in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool {
 		state := &p.series[s.Series]
 		if state.standbyDown == tag && !s.isZero() {
@@ -80,6 +85,7 @@ func (r *Roster) elect(in *Intake) {
 		}
 		if state.last != batch.Never && state.replica != replica {
 			p.held = append(p.held, heldSample{s, replica})
+			failing := state.standbyDown == tag && state.said(covered)
 			if state.said(covered) && !s.isMarker() {
 				r.noteOutlived(state, s, away[s.Series])
 			}
@@ -90,8 +96,10 @@ func (r *Roster) elect(in *Intake) {
 				in.standby = append(in.standby, s)
 			}
 			// Each replica meets a failure at a scrape of its own, and only that leaves markers.
-			if state.has(isUp) && s.isZero() && state.standbyDown != tag && r.mended() {
+			if state.has(isUp) && s.isZero() && !failing && r.mended() {
 				r.listFailure(in, listedFailure{from: s.T, to: batch.Forever})
+			}
+			if state.has(isUp) && (s.isZero() || s.isMarker()) && r.mended() {
 				state.standbyDown = tag
 			}
 			return true

@@ -61,8 +61,9 @@ type Intake struct {
 	endings  map[lateEnding]bool
 	// exportPace is the interval of an OTLP export's series. It is 0 until it is needed, and -1 if they have none.
 	exportPace int64
-	standby    []Sample // the zeros of ups that follow another replica
-	marked     []Sample // the stale markers that the shard has added; see forgotten.go
+	wasDown    seriesSet // the ups whose standbyDown was this replica's before the batch
+	standby    []Sample  // the zeros of ups that follow another replica
+	marked     []Sample  // the stale markers that the shard has added; see forgotten.go
 
 	left      seriesSet // by a collector that signs off, to another stream; see moved.go
 	successor uint8     // that stream

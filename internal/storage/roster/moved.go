@@ -19,7 +19,8 @@ func (in *Intake) takesOver(zero *Sample) bool {
 	if in.batch.Imported || zero.T > up.last+up.usual(0)+endAfter {
 		return false
 	} else if in.batch.Kind == batch.Push {
-		return up.has(stale) && in.isFromOther(up)
+		returns := in.wasDown.has(zero.Series) && !up.said(covered) // Its own replica had let the target go too.
+		return up.has(stale) && in.isFromOther(up) && !returns
 	}
 	_, first := in.noteOn(zero, batch.Scraped)
 	return in.meetsPush(up) || in.changesCollector(up) && (first || up.has(stale) || up.wasLeft())

@@ -45,7 +45,7 @@ type series struct {
 	pushes uint8 // of its samples in a row that others have sent in place of its collector, or onlyImported
 	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
 
-	standbyDown uint8 // of an up: the tag of the last replica that sent a 0 without being followed, until that sends a 1
+	standbyDown uint8 // of an up: the tag of the last replica that sent a 0 or a marker without being followed, until that sends a 1
 	words       lastWords
 }
 
