@@ -37,6 +37,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
 - [A stand-in's last post can reach Alertmanager after a newer one](a-stand-ins-last-post-comes-late.md)
 - [A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals](a-stray-sample-halves-a-first-gap.md)
+- [A target that is removed just as one of a pair restarts can page as dead](a-target-that-goes-as-one-of-a-pair-restarts.md)
 - [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [`absent({team="x"})` pages though a recording rule has that label](absent-with-no-name-paged-falsely.md)
 - [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)

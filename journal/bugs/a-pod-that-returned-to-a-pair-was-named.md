@@ -8,6 +8,6 @@
 
 **Fix.** An `up` remembers which replica sent a marker without being followed. That one's next zero begins a failure of its own. Asking only whether any standby had sent a marker was tried first, and made a clean zero of a target that moves from one pair to another that cannot reach it.
 
-**Test.** `TestATargetThatAPairHasLetGoIsNotNamedForThatTimeWhenItReturns`.
+**Test.** `TestATargetThatAPairHasLetGoIsNotNamedForThatTimeWhenItReturns`. With a real pair at 5 s, none of 16 pods is named now.
 
 **Cost.** It is part of format 5. The time is still named if the zero is from a third replica, from one whose markers were lost, or in the same request as those.

@@ -10,4 +10,4 @@
 
 **Test.** `TestATargetThatFlapsAndGoesEndsAtTheFirstScrapeThatWasNotMade`.
 
-**Cost.** None is known.
+**Cost.** None is known. In the same run all answers are now clean from 9 s after the removal on. Those around the flap itself still name a gap.

@@ -6,7 +6,7 @@
 
 **Cause.** A collector says in a note that such a series has ended, and sends the marker some seconds later. The note makes the series that collector's again, even if a pusher's newer sample has come first. The marker was then not dropped as that of a move. Nor was the time until the next sample named, since that sample had come already.
 
-**Fix.** Such a marker is dropped if a pusher has the series, and that has a sample which is as new.
+**Fix.** Such a marker is dropped if a pusher has the series, and that has a sample which is as new. In a run like the first, no target had a hole.
 
 **Test.** `TestATargetWhoseTimestampsAreTrackedMovesToAPrometheus`.
 

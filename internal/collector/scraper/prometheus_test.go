@@ -383,3 +383,23 @@ func TestATargetThatAPairHasLetGoIsNotNamedForThatTimeWhenItReturns(t *testing.T
 		}
 	}
 }
+
+// The first replica is restarted after its last scrape, and so sends no markers. The second's are dated just after that scrape.
+func TestATargetThatGoesAsOneOfAPairRestartsIsNotNamedAfterwards(t *testing.T) {
+	withSite(t, func(s *site) {
+		const interval = 15 * time.Second
+		var wg sync.WaitGroup
+		wg.Go(func() { s.asPrometheus(2, 0, turn{from: 5 * time.Second, until: 7 * interval, interval: interval}) })
+		for range 8 {
+			s.push(1, ago(0), 1, "up", "x")
+			time.Sleep(interval)
+		}
+		wg.Wait()
+		time.Sleep(10 * time.Minute)
+		var symptom error
+		if s.cluster.NamedAt("h", ago(0)) || s.cluster.Pages("h") {
+			symptom = errors.New("it is taken for dead")
+		}
+		testkit.KnownIssue(s, "a-target-that-goes-as-one-of-a-pair-restarts", symptom)
+	})
+}
