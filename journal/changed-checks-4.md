@@ -20,6 +20,6 @@ Each row is the verdict of a tester who did not write the change. Changes that o
 | `TestOnlyAnAlertmanagersAnswerCountsAsADelivery` and `TestABlockIsReadWholeWhateverTimesItClaims` | Stricter. |
 | `TestNoLackSwaysTheseFormsOfRule` | As strict. The form that was fixed is now a passing test. |
 | The seeded bugs `backup-lacks-newest`, `no-dedup` and `stream-vouches` | As strict. Each was run, and caught. |
-| The scripts that [the sixth check](promise-check-6.md) mended | Three are as strict. That for absence no longer asks an instant query about OTLP, and that for `--retention-bytes` no longer tries a bulk load, after which it had seen 5.2 MB against 4 MiB. **That for rival recoveries had dropped a case that failed,** which is now [a known issue](bugs/rivals-that-removed-each-other.md). |
+| The scripts that [the sixth check](promise-check-6.md) mended | Three are as strict. That for absence no longer asks an instant query about OTLP, and that for `--retention-bytes` no longer tries a bulk load, after which it had seen 5.2 MB against 4 MiB. **That for rival recoveries had dropped a case that failed,** which was [a bug, and has since been fixed](bugs/rivals-that-removed-each-other.md). |
 | `TestATargetThatGoesWhileAPrometheusAndACollectorHaveItIsNotCounted` | Stricter in its demands and its orders. Its pusher now sends one more series. |
 | The two tests of selectors with no name | Weaker, since [the fix that they showed was undone](bugs/absent-with-no-name-paged-falsely.md). One is now expected to fail, and the other expects a warning as it did before. |

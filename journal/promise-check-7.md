@@ -55,6 +55,6 @@ None of over 6,000 clean sums of 24 pushers was wrong, while servers failed. All
 ## What was not checked
 
 - Any commit after `72699019`, real power cuts, real agents, a real Alertmanager, a process two formats apart, and any fleet of real size.
-- A second reader found that the scripts no longer check two things. One is a bulk load against `--retention-bytes`. The other is [two recovered sides that remove each other](bugs/rivals-that-removed-each-other.md), which is a known issue, so P116 does not hold in full.
+- A second reader found that the scripts no longer check two things. One is a bulk load against `--retention-bytes`. The other is [two recovered sides that remove each other](bugs/rivals-that-removed-each-other.md), which was then a known issue, so P116 did not hold in full.
 - P3, P28, P55, P56, P64 and P65 are checked only as P1 and P12 are, and P88 as P90 and P118.
 - The recorder's runs had no TLS. Up to about 10% of a run's points had too many samples in doubt to be checked.

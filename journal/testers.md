@@ -21,7 +21,7 @@ Each has its entry in [the bugs](bugs), which says who found it. The machine's l
 
 - With a partition, an emptied disk and a dead server, rival recoveries can stall. `vouch recover` then waits for a server that is running. [This has since been reproduced.](bugs/a-recovery-waited-for-a-running-server.md)
 - After a recovery whose survivor had restarted before it heard of it, two shards needed a second one. [This is now a known issue.](bugs/a-recovery-after-a-reboot-can-need-a-second.md)
-- A target with `track_timestamps_staleness` that failed just as it moved was clean for a moment. So were two plain ones that moved to a longer interval. The first [shows in simulated time](bugs/a-failing-target-that-is-moved-in-haste.md), and the second did not.
+- A target with `track_timestamps_staleness` that failed just as it moved was clean for a moment. So were two plain ones that moved to a longer interval. The first showed in simulated time, and no longer does (`TestATargetWhoseTimestampsAreTrackedIsFailingIfItFailsJustAsItMoves`). The second did not show there.
 - A pod whose first sample arrives after a later pod's can go unpaired for a second, in which a rule sees both it and the one that it replaces.
 - Under a load of 200, `honor_labels` targets that failed during a move or a sign-off beside a Prometheus were clean zeros, some at equal intervals. [One such move shows in simulated time.](bugs/a-failing-target-that-is-moved-in-haste.md)
 

@@ -44,12 +44,12 @@ func TestATargetThatDiscoveryDroppedWhileItsCollectorWasDownEnds(t *testing.T) {
 		s.stop()
 		s.list()
 		s.start()
+		s.answer() // That is not enough while the file is missing.
 		time.Sleep(time.Minute)
 		s.expectMarkers("x", 0)
 		if err := os.WriteFile(list, []byte("[]"), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		s.answer()
 		time.Sleep(3 * time.Second) // The file's targets take a moment to reach the scrape manager.
 		s.expectMarkers("x", 0)
 		time.Sleep(15 * time.Second)
@@ -215,6 +215,26 @@ func TestASourceHasAnsweredOnlyOnceAllOfItsPartsHave(t *testing.T) {
 			eventually(t, "all have answered", func() bool { return sources.haveAnswered("j", part{}) })
 		})
 	}
+}
+
+func TestOneSourcesAnswerDoesNotStandForAnothers(t *testing.T) {
+	f := func(want bool, answering int, all ...discovery.Config) {
+		t.Helper()
+		sources := watchedSources{}.next([]*config.ScrapeConfig{{JobName: "j", ServiceDiscoveryConfigs: all}})
+		for _, source := range sources["j"][:answering] {
+			source.note([]*targetgroup.Group{{Source: "node/h", Targets: []model.LabelSet{{model.AddressLabel: "h"}}}})
+		}
+		if got := sources.haveAnswered("j", part{}); got != want {
+			t.Errorf("got %t", got)
+		}
+	}
+	nodes, static, url := &kubernetes.SDConfig{Role: kubernetes.RoleNode}, discovery.StaticConfig{}, &httpsd.SDConfig{}
+	f(true, 0, static)
+	f(false, 0, nodes)
+	f(true, 1, nodes)
+	f(false, 1, static, nodes)
+	f(false, 1, nodes, url)
+	f(true, 2, nodes, url)
 }
 
 func TestANameThatCannotBeResolvedIsNoAnswer(t *testing.T) {
