@@ -164,14 +164,21 @@ func (n *namesakes) check(f *givenFile, left []string, replace bool) error {
 		return nil
 	}
 	had := n.loaded[f.name]
+	unsure := func(other string) error {
+		return fmt.Errorf("cannot tell whether %s is a new version of the loaded %s; if it is, apply it by that path or delete that one, and if not, apply both in one command or rename it",
+			f.path, other)
+	}
 	for _, other := range left {
 		follows := f.follows(n.loaded[other])
 		// The name of a file that is known by its base name does not say in which folder it was.
-		mayBeBase := other == n.base && f.name != f.path && (follows || !f.follows(had))
-		if had == nil && follows || had != nil && mayBeBase {
-			return fmt.Errorf("cannot tell whether %s is a new version of the loaded %s; if it is, apply it by that path or delete that one, and if not, apply both in one command or rename it",
-				f.path, other)
+		mayBeBase := other == n.base && (had == nil || f.name != f.path && (follows || !f.follows(had)))
+		if had == nil && follows || mayBeBase {
+			return unsure(other)
 		}
+	}
+	// Many teams have a folder such as rules/, so folders alone are too little for --replace to go by.
+	if byFolders := f.name != f.path && f.name != f.absolute && f.name != n.base; byFolders && !f.follows(had) {
+		return unsure(f.name)
 	}
 	if had != nil && !replace && !f.follows(had) {
 		return fmt.Errorf("%s would replace the loaded %s, and lacks most of its rules: %s; rename it to keep both, or give --replace",

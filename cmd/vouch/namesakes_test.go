@@ -87,8 +87,7 @@ func TestARuleFileFromAnotherCheckoutIsNotLoadedBesideItsLastVersion(t *testing.
 	f("/1/a/r.yml=A /1/b/r.yml=A", "2/b/r.yml=A", "/1/b/r.yml")
 	f("/1/a/r.yml=A /1/b/r.yml=A", "2/a/r.yml=A 2/b/r.yml=A 2/c/r.yml=A", "/1/a/r.yml /1/b/r.yml 2/c/r.yml")
 	f("a/x/r.yml=A b/x/r.yml=A", "2/a/x/r.yml=A 2/b/x/r.yml=A", "a/x/r.yml b/x/r.yml")
-	f("/1/a/r.yml=A /1/b/r.yml=B", "2/a/r.yml=C", "refused: --replace")
-	f("/1/a/r.yml=A /1/b/r.yml=B", "2/a/r.yml=C", "/1/a/r.yml", "--replace")
+	f("/1/a/r.yml=A /1/b/r.yml=B", "2/a/r.yml=C", "refused: cannot tell")
 	f("/1/a/r.yml=A /1/b/r.yml=B", "2/c/r.yml=C", "r.yml")
 
 	// One of the namesakes is known by its base name.
@@ -110,4 +109,26 @@ func TestARuleFileFromAnotherCheckoutIsNotLoadedBesideItsLastVersion(t *testing.
 
 	// Patterns that overlap give one file twice.
 	f("r.yml=A", "a/r.yml=A ./a/r.yml=A b/r.yml=B", "r.yml b/r.yml")
+}
+
+func TestARuleFileWhoseRulesAreMostlyNewIsNotNamedByAGuess(t *testing.T) {
+	f := func(loaded, applied, want string, flags ...string) {
+		t.Helper()
+		if got := applyOver(t, loaded, applied, flags...); got != want && !(want == "refused" && strings.Contains(got, "cannot tell")) {
+			t.Errorf("%s over %s: got %q, want %q", applied, loaded, got, want)
+		}
+	}
+	// Many teams have a folder of one name.
+	f("a/rules/r.yml=A b/r.yml=B", "c/rules/r.yml=C", "refused", "--replace")
+	f("rules/r.yml=A b/r.yml=B", "c/rules/r.yml=C b/r.yml=B", "refused", "--replace")
+	f("a/rules/r.yml=A b/r.yml=B", "a/rules/r.yml=C", "a/rules/r.yml", "--replace")
+	f("a/rules/r.yml=A b/r.yml=B", "a/rules/r.yml=A c/rules/r.yml=C", "a/rules/r.yml c/rules/r.yml")
+
+	// The first team's file was applied alone at first.
+	f("r.yml=ABX b/r.yml=Z", "a/r.yml=CDX b/r.yml=Z", "refused")
+	f("r.yml=A b/r.yml=Z", "a/r.yml=C b/r.yml=Z", "refused", "--replace")
+	f("r.yml=A", "a/r.yml=C b/r.yml=Z", "refused")
+	f("r.yml=A b/r.yml=Z", "r.yml=C", "r.yml", "--replace")
+	f("r.yml=A b/r.yml=Z", "a/r.yml=A c/r.yml=C", "r.yml c/r.yml")
+	f("r.yml=A b/r.yml=Z c/r.yml=C", "b/r.yml=Z c/r.yml=C", "b/r.yml c/r.yml")
 }

@@ -271,6 +271,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Any 400 counted as a delivery, so one server with a wrong scheme muted every page](any-400-counted-as-a-delivery.md)
 - [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
 - [An edit of any recording rule ended the corrections of every alerting rule](any-edit-of-a-recording-rule-ended-all-corrections.md)
+- [`vouch rules apply` guessed wrong at two kinds of file whose rules were mostly new](apply-guessed-the-names-of-rewritten-files.md)
 - [`vouch rules apply` loaded its files one by one, and rules ran on what lay between](apply-loaded-files-one-by-one.md)
 - [`vouch rules apply` from another checkout loaded files of one base name a second time](apply-loaded-namesakes-twice.md)
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
