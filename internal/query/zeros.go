@@ -207,7 +207,7 @@ func isSilence(p roster.Absentee, m roster.Missing) bool {
 	if m.Of == nil {
 		return whollySilent(p)
 	}
-	return m.Of.Cause == roster.Gap || m.Of.Cause == roster.Overdue && m.Of.Open() && !m.Of.Imported()
+	return !m.Of.Imported() && (m.Of.Cause == roster.Gap || m.Of.Cause == roster.Overdue && m.Of.Open())
 }
 
 // silentUps returns the selected `up` series of the targets of which nothing came.

@@ -44,11 +44,15 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 		r.cfg.Logger.Error("skipping an unreadable record of the alerts' log; check `vouch rules`, and report this as a bug", "position", raw.Position, "err", err)
 		e = entry{}
 	}
-	if slices.Contains(r.breaks, raw.Position-1) {
+	afterBreak := slices.Contains(r.breaks, raw.Position-1)
+	if afterBreak {
 		r.keepUnlisted(e.Time)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if afterBreak {
+		r.ledger.Break()
+	}
 	r.ledger.Doubt.Note(raw.Data, e.Time)
 	effects := r.ledger.Apply(raw.Position, e.Time, &e.Record)
 	r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10)

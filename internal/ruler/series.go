@@ -162,6 +162,8 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 		began := l.Began
 		if s.First > began+alert.Silence {
 			began = s.First // It may have been added only then.
+		} else if !heard {
+			began = max(began, l.Lost.To) // A backup may be restored onto new servers.
 		}
 		until := func(end int64, up float64) { t.add(valueSpan{began, end, presenceEvery, up}) }
 		until(l.Began+alert.Silence, 1)
@@ -170,7 +172,7 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 				until(gap.From, 1)
 				until(gap.To, 0)
 			}
-			until(s.Heard+alert.Silence, 1)
+			until(l.DownFrom(s), 1)
 		}
 		until(ongoing, 0)
 		all = append(all, t)

@@ -189,8 +189,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A rollback of all volumes stayed unnamed if the servers restarted before a collector called](a-restart-forgot-a-rollback.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
+- [A restore paged for hosts that only an import had sent](a-restore-paged-for-imported-hosts.md)
 - [After a restore, every target that had been removed since the backup paged as a dead host](a-restore-paged-for-removed-targets.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
+- [A restore raised `VouchServerDown` for every server](a-restore-took-all-servers-for-down.md)
 - [A retired host made good an outage in a group that it had left before](a-retired-host-made-good-a-group-that-it-had-left.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)
 - [A pusher that jitters was absent, or had a clean loss, just after a late sample](a-rhythm-left-a-late-sample-without-an-interval.md)

@@ -94,6 +94,7 @@ type Ledger struct {
 	Archives    archive.Set `json:",omitempty"`
 	Servers     map[string]Server
 	Began       int64 // since when there have been alerting rules, and so heartbeats
+	Lost        Span  `json:",omitzero"` // the time of the last Break
 
 	// The versions of the rule files that servers have had on their disks, oldest first, and the last of each server.
 	Versions []uint64          `json:",omitempty"`
@@ -150,6 +151,9 @@ type Effects struct {
 // Apply takes in the next record.
 func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	l.Position, l.Now = position, max(l.Now, logTime)
+	if l.Lost.To == undated && logTime != 0 {
+		l.Lost.To = l.Now
+	}
 	if r.Server != "" {
 		l.hear(r)
 	}

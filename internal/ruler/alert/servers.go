@@ -2,6 +2,7 @@ package alert
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,6 +16,8 @@ const (
 	maxGaps = 32
 	// forgetAfter keeps servers that have been replaced from piling up.
 	forgetAfter = 24 * 3600_000
+	// undated is the end of lost time until a record has a time.
+	undated = math.MaxInt64 - Silence
 )
 
 // A Server is what the stream shows of one.
@@ -30,7 +33,7 @@ func (l *Ledger) hear(r *Record) {
 	if !known {
 		maps.DeleteFunc(l.Servers, func(_ string, s Server) bool { return s.Heard < l.Now-forgetAfter })
 	}
-	s = s.heartbeat(l.Now, r.Able)
+	s = s.heartbeat(l.Now, l.DownFrom(s), r.Able)
 	s.Mute = r.Mute
 	if r.Leaving {
 		s.Heard -= Silence + 1 // The others need not wait for it.
@@ -38,14 +41,29 @@ func (l *Ledger) hear(r *Record) {
 	l.Servers[r.Server] = s
 }
 
-func (s Server) heartbeat(now int64, able bool) Server {
+func (s Server) heartbeat(now, downFrom int64, able bool) Server {
 	if s.First == 0 {
 		s.First = now
-	} else if now > s.Heard+Silence {
-		s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)-maxGaps+1):]), Span{s.Heard + Silence, now})
+	} else if now > downFrom {
+		s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)-maxGaps+1):]), Span{downFrom, now})
 	}
 	s.Heard, s.Able = now, able
 	return s
+}
+
+// Break comes before the first record after a restore or a recovery. The heartbeats since the last are lost with all else.
+func (l *Ledger) Break() {
+	if l.Members.Changed != 0 { // A ledger of format 4 has no members, and must not have this.
+		l.Lost = Span{l.Now, undated}
+	}
+}
+
+// DownFrom returns when a server is taken for dead unless it is heard again. Lost time does not count against one that was live before it.
+func (l *Ledger) DownFrom(s Server) int64 {
+	if s.Heard+Silence < l.Lost.From {
+		return s.Heard + Silence
+	}
+	return max(s.Heard, l.Lost.To) + Silence
 }
 
 // Live returns the servers that have been heard of lately, and those of them that can evaluate

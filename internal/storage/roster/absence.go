@@ -50,7 +50,7 @@ type absenceSpan struct {
 	interval   int64 // how far one sample that turns up makes it good; 0 if none can
 	untimed    bool  // its series had one sample each, so nobody knows that more were due. It does not count against coverage
 	unproven   bool  // later samples may show that nothing was missing; see revisit
-	imported   bool  // it is open, and its series have come only by an import
+	imported   bool  // it is open or was left by a restore, and its series had come only by an import
 	merged     bool  // it stands for several, so a new outage may begin anywhere in it
 	ahead      bool  // it is the gap that its series will leave at their new pace; see slowed
 	tentative  bool  // its series' next samples will confirm it or take it back; see rhythm.go

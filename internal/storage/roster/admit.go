@@ -264,6 +264,7 @@ func (r *Roster) LoseUntil(restored int64) {
 		for i := range p.series {
 			if s := &p.series[i]; s.status != ended {
 				e := p.missingOf(int32(i), Gap, restored)
+				e.imported = s.imported()
 				if !p.steady(s) {
 					// Its interval may be a pause, and says neither when a sample was due nor which makes that good.
 					e.From, e.interval, e.untimed = min(e.From, max(s.last, min(p.seal, r.clock))), 0, false
