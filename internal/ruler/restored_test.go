@@ -10,6 +10,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestATargetThatHasOnlyBeenImportedPagesNobodyAfterARestore(t *testing.T) {
@@ -63,5 +64,24 @@ func TestTimeThatARestoreHasLostIsNoOutageOfTheServers(t *testing.T) {
 			run(1000, "first", "new", "slow")
 			wantTold(t, s.heard, "firing Down dead at 135", "firing Down left at 925")
 		})
+	}
+}
+
+func TestRulesThatCatchUpAtOnceAfterARestorePageNobody(t *testing.T) {
+	s := newStory(t, `alert: Never, expr: 'vector(0) > 1'`)
+	heartbeat := alert.Record{Server: "a", Able: true, Members: []string{"a"}}
+	s.record(heartbeat)
+	s.until(10, 0, "")
+	s.Jump(s.Now() + 180_000)
+	s.breaks = []uint64{s.ledger.Position}
+	s.record(heartbeat)
+	var symptom error
+	if cause := s.ledger.UnknownRules(s.Now()).Cause; cause != "" {
+		symptom = fmt.Errorf("before they have had a moment to catch up, the rules are %s", cause)
+	}
+	testkit.KnownIssue(t, "a-restore-pages-until-the-rules-catch-up", symptom)
+	s.catchUp()
+	if cause := s.ledger.UnknownRules(s.Now()).Cause; cause != "" {
+		t.Errorf("they have caught up, and are %s", cause)
 	}
 }
