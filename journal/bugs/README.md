@@ -26,6 +26,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [After a restore, a target that was removed since the backup pages if no collector repeats that](a-restore-loses-a-removal.md)
 - [A restore pages `VouchRulesUnknown` until the rules have caught up](a-restore-pages-until-the-rules-catch-up.md)
+- [After a restore, a target that was removed since the backup pages as a dead host](a-restore-loses-a-removal.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
 - [A rule file that is made to swell can exhaust a server's memory](a-rule-file-made-to-swell.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)
@@ -191,7 +192,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [A restore paged for hosts that only an import had sent](a-restore-paged-for-imported-hosts.md)
-- [After a restore, every target that had been removed since the backup paged as a dead host](a-restore-paged-for-removed-targets.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
 - [A restore raised `VouchServerDown` for every server](a-restore-took-all-servers-for-down.md)
 - [A retired host made good an outage in a group that it had left before](a-retired-host-made-good-a-group-that-it-had-left.md)

@@ -1,11 +1,12 @@
-# After a restore, a target that was removed since the backup pages if no collector repeats that (open)
+# After a restore, a target that was removed since the backup pages as a dead host (open)
 
-**How it showed.** A collector's last targets were removed after a backup, and the collector was stopped. After the restore, they were taken for dead hosts.
+**How it showed.** Two of a collector's four targets were removed after a backup. A minute after that was restored, `up == 0` paged for both, and a sum was refused as incomplete.
 
-**Found by.** A developer, while fixing [the common case](a-restore-paged-for-removed-targets.md).
+**Found by.** A tester of the operator's tools.
 
-**Cause.** The removal is lost with the rest of that time. Only a collector that still runs on its folder, and still has some target, repeats it, and only for a host that it has let go altogether. A Prometheus that pushes never does.
+**Cause.** Their stale markers and sign-offs had been acknowledged, and were lost. The restored shard knows them as live producers that have fallen silent, just like hosts that have died.
 
-**Fix.** None is possible where the sender is gone or is not ours: a host that was removed and one that died leave the same log. Excusing all that have not been heard since the restore would keep a host that died in the same disaster from paging. A collector could repeat the removal of one of a host's several targets, but would have to keep the series of each, and that was not tried. Its `up` is given up after five minutes.
+**Fix.** One was built, and undone. A collector remembered its sign-offs and repeated them after a restore, and nobody was paged. But a tester found that it also ended targets that had only moved. If those were failing, or their new collector had died, they were clean zeros and paged nobody, which is worse.
+A collector would have to know whether a target had a successor, which no verdict tells it. Where the sender is gone or is a Prometheus, no fix is possible: excusing all that have not been heard since the restore would excuse the hosts that died in the same disaster.
 
-**Test.** `TestATargetThatWentWithItsCollectorBeforeARestorePagesNobody`, which is expected to fail.
+**Test.** `TestATargetWhoseRemovalARestoreHasLostPagesNobody` in `internal/collector/scraper`, which is expected to fail. `TestAHostThatMovedAndDiedInTheTimeThatARestoreHasLostPages` shows what the fix broke.

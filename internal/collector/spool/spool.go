@@ -1,8 +1,7 @@
 // Package spool keeps batches on disk while the cluster is away, within a limit, and remembers
 // which times it had to give up.
 //
-// The file "stream" identifies the collector, and "signed-off" has the producers that it has lately let go.
-// Each producer has a folder of segments, and a file "lost" if it has lost anything:
+// The file "stream" identifies the collector. Each producer has a folder of segments, and a file "lost" if it has lost anything:
 //
 //	segment <id>_<from>: record...
 //	record:              length (4) | CRC-32C of the rest (4) | from (8) | to (8) | batch

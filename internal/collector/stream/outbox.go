@@ -83,7 +83,6 @@ type Request struct {
 	kind    batch.Kind
 	probe   bool
 	era     uint64
-	epoch   uint64 // of a Retire
 	segment uint64 // of the spool, for a Resend
 }
 
@@ -199,7 +198,7 @@ func (o *outbox) choose(now time.Time) *Request {
 
 func (o *outbox) single(b batch.Batch) *Request {
 	b.Producer, b.Stream = o.producer, o.spool.Stream()
-	return &Request{kind: b.Kind, Encoded: [][]byte{b.AppendTo(nil)}, era: o.era, epoch: b.Epoch}
+	return &Request{kind: b.Kind, Encoded: [][]byte{b.AppendTo(nil)}, era: o.era}
 }
 
 func (o *outbox) sequenced() *Request {

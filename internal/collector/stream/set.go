@@ -79,11 +79,8 @@ type Set struct {
 	stopping chan struct{} // closed, under mu, when they are to finish
 	wg       sync.WaitGroup
 
-	stopRepeating context.CancelFunc
-
-	mu       sync.Mutex // guards the rest, and what is in the inboxes
-	inboxes  map[string]*inbox
-	signOffs signOffs
+	mu      sync.Mutex // guards inboxes and what is in them
+	inboxes map[string]*inbox
 }
 
 // An inbox is where scrapes meet a stream.
@@ -102,12 +99,8 @@ func Start(cluster Cluster, sp *spool.Spool, logger *slog.Logger) *Set {
 	s := &Set{
 		cluster: cluster, spool: sp, logger: logger, place: rand.Float64(),
 		stopping: make(chan struct{}), inboxes: map[string]*inbox{},
-		signOffs: signOffs{byProducer: sp.SignOffs(), wake: make(chan struct{}, 1)},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	ctx, stop := context.WithCancel(s.ctx)
-	s.stopRepeating = stop
-	s.wg.Go(func() { s.keepSignOffs(ctx) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, producer := range sp.Producers() {
@@ -122,11 +115,9 @@ func (s *Set) Stop(grace time.Duration) {
 	s.mu.Lock()
 	close(s.stopping)
 	s.mu.Unlock()
-	s.stopRepeating()
 	defer s.cancel()
 	defer time.AfterFunc(grace, s.cancel).Stop()
 	s.wg.Wait()
-	s.saveSignOffs()
 }
 
 // Clock gives the time by which scrapes must be dated.

@@ -130,8 +130,6 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 	last := r.verdicts[len(r.verdicts)-1]
 	if r.request.kind == batch.Sequenced && last.Outcome == batch.Saved {
 		s.set.hear(s.inbox, last)
-	} else if r.request.kind == batch.Open || r.request.kind == batch.Retire {
-		s.set.follow(s.producer, r.request, last)
 	}
 	if !s.fetching && s.WantsPlan(last, s.set.Clock().Now()) {
 		s.fetching = true

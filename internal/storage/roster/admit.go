@@ -57,8 +57,6 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 			r.retire(p, r.clock)
 		}
 		r.revise(p, unrevised)
-	case b.Kind == batch.Retire && b.Epoch >= c.epoch && r.mayHaveLostEnd(p, number):
-		take = p
 	case b.Kind == batch.Retire && b.Epoch == c.epoch:
 		r.signOff(p, number)
 	case b.Epoch < c.epoch:

@@ -192,31 +192,6 @@ func (p *Producer) failingSince(ups []int32, lacked int64) int64 {
 	return 0
 }
 
-// lastBreak is the time of the last restore, or of the last point at which the log may have lost records.
-func (r *Roster) lastBreak() int64 { return int64(max(r.epochFloor, r.doubtFloor)) }
-
-// mayHaveLostEnd reports whether a collector still has series of a producer, and has said nothing of them since such a break.
-// If it signs off then, or repeats that it has, their stale markers were among what was lost.
-func (r *Roster) mayHaveLostEnd(p *Producer, stream uint8) bool {
-	if !r.mended() || stream == 0 {
-		return false
-	}
-	c, at := &p.streams[stream-1], r.lastBreak()
-	return max(c.heard, c.opened) < at && at <= r.clock && p.hasSeriesOf(stream)
-}
-
-// markSignedOff writes those markers again. They are dated at the break, so that all of the lost time stays a gap.
-// A series that somebody else has sent since has only moved.
-func (r *Roster) markSignedOff(in *Intake) {
-	at, c := max(r.lastBreak(), r.clock-r.limits.Late.Milliseconds()), in.stream
-	c.sealed, c.failing = max(c.sealed, at), nil
-	in.Producer.eachOf(in.number, func(i int32, s *series) {
-		if s.status != ended && s.last < r.lastBreak() {
-			in.mark(i, at)
-		}
-	})
-}
-
 // mark adds a stale marker to the batch. A stamped series is judged by notes, so it gets one of those too.
 func (in *Intake) mark(i int32, at int64) {
 	p := in.Producer

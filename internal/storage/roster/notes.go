@@ -35,11 +35,7 @@ func (r *Roster) readNotes(in *Intake) {
 	r.readSignOff(in)
 	r.noteRemovals(in)
 	r.dropRemovals(in)
-	if in.batch.Kind == batch.Retire {
-		r.markSignedOff(in)
-	} else {
-		r.markForgotten(in)
-	}
+	r.markForgotten(in)
 }
 
 func compareNotes(a, b batch.Note) int {
