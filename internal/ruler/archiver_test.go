@@ -614,3 +614,24 @@ func TestTheLastStepsOfADeletedRuleAreNotShownAsEmpty(t *testing.T) {
 		t.Errorf("once the rule is back, it has %v steps", got.Value)
 	}
 }
+
+// ruleOfDepot is one of several that record r, each for its own label.
+func ruleOfDepot(depot string) string {
+	return fmt.Sprintf(`groups: [{name: g, interval: 1m, rules: [{record: r, expr: 'count(load{depot="%s"})', labels: {vouch_retention: 30d, of: %[1]s}}]}]`, depot)
+}
+
+func TestTheLastStepsOfOneOfANamesRulesAreNotLeftOutOnceItIsDeleted(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.load("rules", ruleOfDepot("d0"))
+	d.load("other", ruleOfDepot("d2"))
+	d.archiveAll()
+	d.load("other", `groups: []`)
+	if got := vectorOf(must(d.Ask(`sum(r)`, minutes(40, 40, 0)))); len(got) != 1 || got[0].F != 6 {
+		t.Errorf("an archived step is %v", got)
+	}
+	var wrong error
+	if got, err := d.Ask(`sum(r)`, minutes(58, 58, 0)); err == nil && len(vectorOf(got)) > 0 && vectorOf(got)[0].F != 6 {
+		wrong = fmt.Errorf("a step before the deletion is %v, with the warnings %q", got.Value, got.Warnings)
+	}
+	testkit.KnownIssue(t, "one-of-a-names-rules-is-deleted", wrong)
+}

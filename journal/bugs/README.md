@@ -62,6 +62,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
 - [The last values of replaced pods can delay a page or a resolution by five minutes](old-pods-delay-a-page.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
+- [If one of several rules of an archived name is deleted, its last steps are left out of clean answers](one-of-a-names-rules-is-deleted.md)
 - [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](one-of-a-pair-ends-a-series.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
