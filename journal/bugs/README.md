@@ -514,6 +514,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
 - [Under honor_labels, a second failure was clean if the recovery before it arrived late](two-failures-passed-for-one.md)
+- [Two jobs on one URL had wrong sums when their labels changed](two-jobs-on-one-url-were-relabelled-as-one.md)
 - [Two pauses of over a day in a row passed for an interval of a day](two-long-pauses-passed-for-a-daily-interval.md)
 - [Two disks that were lost as a log's voters changed forked it in silence](two-lost-disks-forked-a-changing-group.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)

@@ -127,8 +127,8 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 			listed && sources.haveAnswered(t.job, cmp.Or(t.part, partByLabels(jobs[t.job], t.labels))))
 		// If only its labels have changed, its series must end at the very scrape at which the new ones begin, or both would be counted.
 		removed := t.last != 0 || sure && t.unsure != 0 && s.streams.Clock().Now().UnixMilli() > t.unsure+leastWait
-		if renamed := others.newcomers[s.endpointOf(t)]; renamed != nil && removed && t.waited == 0 {
-			s.passOn(t, renamed)
+		if newcomers := others.newcomers[s.endpointOf(t)]; newcomers != nil && removed && t.waited == 0 {
+			s.passOn(t, t.pickFrom(newcomers))
 			return true
 		}
 		return s.end(t, sure, others) && t.empty()
@@ -212,8 +212,8 @@ func (s *sink) passOn(t, successor *target) {
 
 // A survey is what a review knows of the targets that are being scraped.
 type survey struct {
-	successors map[identity]*target // with no URL, for one whose own URL has changed
-	newcomers  map[endpoint]*target // those that have had one scrape at most
+	successors map[identity]*target   // with no URL, for one whose own URL has changed
+	newcomers  map[endpoint][]*target // those that have had one scrape at most
 	byProducer map[string][]*target
 	unscraped  bool // one has yet to show its series
 }
@@ -227,12 +227,12 @@ type endpoint struct {
 func (s *sink) endpointOf(t *target) endpoint { return endpoint{t.labels.Get(s.ProducerLabel), t.url} }
 
 func (s *sink) surveyOf(active map[*target]bool) survey {
-	v := survey{successors: map[identity]*target{}, newcomers: map[endpoint]*target{}, byProducer: map[string][]*target{}}
+	v := survey{successors: map[identity]*target{}, newcomers: map[endpoint][]*target{}, byProducer: map[string][]*target{}}
 	for t := range active {
 		t.mu.Lock()
 		v.successors[t.identity], v.successors[identity{labels: t.labels}], v.unscraped = t, t, v.unscraped || t.last == 0
 		if t.last == 0 || t.first {
-			v.newcomers[s.endpointOf(t)] = t
+			v.newcomers[s.endpointOf(t)] = append(v.newcomers[s.endpointOf(t)], t)
 		}
 		for _, producer := range t.producers {
 			v.byProducer[producer] = append(v.byProducer[producer], t)
@@ -240,6 +240,24 @@ func (s *sink) surveyOf(active map[*target]bool) survey {
 		t.mu.Unlock()
 	}
 	return v
+}
+
+// pickFrom returns the newcomer that has most of an orphan's labels, since several jobs may scrape one endpoint.
+// That one goes to the back, so that orphans which labels do not tell apart get one each.
+func (t *target) pickFrom(newcomers []*target) *target {
+	shared := func(other *target) (n int) {
+		t.labels.Range(func(l labels.Label) {
+			if other.labels.Get(l.Name) == l.Value {
+				n++
+			}
+		})
+		return n
+	}
+	best := slices.MaxFunc(newcomers, func(a, b *target) int { return shared(a) - shared(b) })
+	i := slices.Index(newcomers, best)
+	copy(newcomers[i:], newcomers[i+1:])
+	newcomers[len(newcomers)-1] = best
+	return best
 }
 
 func (v survey) has(producer string, l labels.Labels) bool {

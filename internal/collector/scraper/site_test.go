@@ -159,7 +159,8 @@ func (l *loop) named(name string) labels.Labels {
 	if strings.Contains(name, "@") {
 		return named(name)
 	}
-	return labels.NewBuilder(named(name)).Set("instance", l.target.GetValue("instance")).Set("team", l.target.GetValue("team")).Labels()
+	return labels.NewBuilder(named(name)).Set("instance", l.target.GetValue("instance")).
+		Set("team", l.target.GetValue("team")).Set("rack", l.target.GetValue("rack")).Labels()
 }
 
 // scrape does what the library does, which writes no stale markers for this sink, and then waits until the next is due.
