@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -44,5 +45,89 @@ func TestTwoTargetsOfOneURLEachPassTheirSeriesToTheirOwnSuccessor(t *testing.T) 
 				t.Errorf("%v begin at 0s and %v, and the old series end at %v", teams, turn, ends)
 			}
 		})
+	}
+}
+
+func TestAFailingTargetWhoseLabelsChangeStaysNamedUntilItRecoversOrGoes(t *testing.T) {
+	restart := func(s *site) {
+		s.stop()
+		s.start()
+	}
+	// Each gives the target other labels, and returns its new loop.
+	changes := map[string]func(s *site, relabel func(team string) *loop) *loop{
+		"once": func(_ *site, relabel func(string) *loop) *loop { return relabel("b") },
+		"twice": func(_ *site, relabel func(string) *loop) *loop {
+			relabel("b").fail(2)
+			return relabel("c")
+		},
+		"twice before a scrape": func(_ *site, relabel func(string) *loop) *loop {
+			relabel("b")
+			return relabel("c")
+		},
+		"and back": func(_ *site, relabel func(string) *loop) *loop {
+			relabel("b").fail(2)
+			return relabel("")
+		},
+		"in a restart": func(s *site, relabel func(string) *loop) *loop {
+			restart(s)
+			return relabel("b")
+		},
+		"before a restart": func(s *site, relabel func(string) *loop) *loop {
+			relabel("b").fail(2)
+			restart(s)
+			return relabel("b")
+		},
+	}
+	for name, change := range changes {
+		for _, interval := range []time.Duration{2 * time.Second, 15 * time.Second} {
+			for _, kind := range []string{"plain", "dated", "tracked"} {
+				for _, end := range []string{"recovers", "recovers at once", "goes"} {
+					t.Run(fmt.Sprint(name, "/", interval, "/", kind, "/", end), func(t *testing.T) {
+						withSite(t, func(s *site) {
+							s.job.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{}}
+							s.job.TrackTimestampsStaleness = kind == "tracked"
+							relabel := func(team string) *loop {
+								l := s.loopOfTeam(team, interval)
+								s.list(l.target)
+								time.Sleep(interval * 3 / 5)
+								return l
+							}
+							succeed := func(l *loop, scrapes int) {
+								for range scrapes {
+									x := exposed{name: "x"}
+									if kind != "plain" {
+										x.stamp = time.Now().UnixMilli() - 300
+									}
+									l.scrape(1, []exposed{x})
+								}
+							}
+							l := relabel("")
+							succeed(l, 5)
+							failed, minute := time.Now().UnixMilli(), int(time.Minute/interval)
+							l.fail(3)
+							l = change(s, relabel)
+							if end != "recovers at once" {
+								l.fail(8 * minute)
+							}
+							// The loop's own series would have it named in any case, so this asks about x alone.
+							x := labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")
+							for step := failed + 1000; step < time.Now().UnixMilli()-1000; step += 1000 {
+								if !s.cluster.NamedFor(x, "h", step) {
+									t.Errorf("it is not named %d ms into its failure", step-failed)
+									break
+								}
+							}
+							if end == "goes" {
+								s.list()
+								time.Sleep(time.Minute)
+							} else {
+								succeed(l, minute)
+							}
+							s.expectNamed("h", "")
+						})
+					})
+				}
+			}
+		}
 	}
 }

@@ -127,7 +127,15 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 			listed && sources.haveAnswered(t.job, cmp.Or(t.part, partByLabels(jobs[t.job], t.labels))))
 		// If only its labels have changed, its series must end at the very scrape at which the new ones begin, or both would be counted.
 		removed := t.last != 0 || sure && t.unsure != 0 && s.streams.Clock().Now().UnixMilli() > t.unsure+leastWait
-		if newcomers := others.newcomers[s.endpointOf(t)]; newcomers != nil && removed && t.waited == 0 {
+		newcomers := others.newcomers[s.endpointOf(t)]
+		if newcomers == nil && t.last == 0 { // While we waited to be sure, its successor may have failed several times.
+			newcomers = others.unreached[s.endpointOf(t)]
+		}
+		if newcomers != nil && removed && t.waited == 0 {
+			// The old up is about to end, and with it the failure that it has shown. Series that go on failing need one of their own.
+			for _, state := range t.series {
+				state.marked = false
+			}
 			s.passOn(t, t.pickFrom(newcomers))
 			return true
 		}
@@ -214,6 +222,7 @@ func (s *sink) passOn(t, successor *target) {
 type survey struct {
 	successors map[identity]*target   // with no URL, for one whose own URL has changed
 	newcomers  map[endpoint][]*target // those that have had one scrape at most
+	unreached  map[endpoint][]*target // those that have had more, which all failed
 	byProducer map[string][]*target
 	unscraped  bool // one has yet to show its series
 }
@@ -227,12 +236,15 @@ type endpoint struct {
 func (s *sink) endpointOf(t *target) endpoint { return endpoint{t.labels.Get(s.ProducerLabel), t.url} }
 
 func (s *sink) surveyOf(active map[*target]bool) survey {
-	v := survey{successors: map[identity]*target{}, newcomers: map[endpoint][]*target{}, byProducer: map[string][]*target{}}
+	v := survey{successors: map[identity]*target{}, newcomers: map[endpoint][]*target{}, unreached: map[endpoint][]*target{}, byProducer: map[string][]*target{}}
 	for t := range active {
 		t.mu.Lock()
 		v.successors[t.identity], v.successors[identity{labels: t.labels}], v.unscraped = t, t, v.unscraped || t.last == 0
+		e := s.endpointOf(t)
 		if t.last == 0 || t.first {
-			v.newcomers[s.endpointOf(t)] = append(v.newcomers[s.endpointOf(t)], t)
+			v.newcomers[e] = append(v.newcomers[e], t)
+		} else if !t.reached {
+			v.unreached[e] = append(v.unreached[e], t)
 		}
 		for _, producer := range t.producers {
 			v.byProducer[producer] = append(v.byProducer[producer], t)
