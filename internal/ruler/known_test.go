@@ -117,3 +117,22 @@ func TestBothEpisodesOfAnAlertInOneCatchUpAreSent(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "two-episodes-in-one-catch-up", differs(starts, 15, 45))
 }
+
+func TestAnAlertThatBeginsAndEndsJustAfterTheNotifyingServerDiesIsSentAsFiring(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.briefly("1s", 1)
+	d.record(alert.Record{Server: "0"}) // It notifies, and this is its last heartbeat.
+	for range 4 {
+		d.Advance(time.Second)
+		d.catchUp()
+	}
+	alerts := d.firstPost()
+	if len(alerts) != 1 {
+		t.Fatalf("the next server posts %v", alerts)
+	}
+	var symptom error
+	if alerts[0].ResolvedAt(time.UnixMilli(d.Now())) {
+		symptom = fmt.Errorf("the first that Alertmanager hears of %s is its end", alerts[0].Labels)
+	}
+	testkit.KnownIssue(t, "a-short-alert-while-the-notifier-changes", symptom)
+}

@@ -177,10 +177,11 @@ func (s *notifyLoop) othersDecide(ctx context.Context, now time.Time) bool {
 	return recent()
 }
 
-// activeOccurrences returns the alerts that have resolved since a time, and then all that fire.
+// activeOccurrences returns the alerts that have resolved since a time, and then all that fire. One that resolved before a restore or a
+// recovery may have fired again in the time that was lost, and Alertmanager would take the old end for that episode's.
 func activeOccurrences(l *alert.Ledger, since time.Time) (all []*alert.Occurrence) {
 	for _, e := range l.Ended {
-		if e.Pages() && max(shownUntil(e), e.ResolvedAt) > since.UnixMilli() {
+		if e.Pages() && max(shownUntil(e), e.ResolvedAt) > since.UnixMilli() && max(e.EndedAt, e.ResolvedAt) > l.Lost.From {
 			all = append(all, e)
 		}
 	}

@@ -274,3 +274,28 @@ func TestAnAlertThatWasRaisedALittleLateResolvesAtOnce(t *testing.T) {
 		t.Errorf("it is posted as %v", alerts)
 	}
 }
+
+// The alert may have fired again since the backup, and Alertmanager would take the old end for that episode's.
+func TestAResolutionFromBeforeARestoreIsNotSentAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		seconds int64
+		sent    int
+	}{
+		"the backup has the end":      {60, 0},
+		"it ends after the lost time": {240, 1},
+	} {
+		d := newDesk(t, epoch)
+		d.briefly("1m", c.seconds)
+		d.record(alert.Record{Members: []string{"a"}})
+		for minute := range 6 {
+			if minute == 2 {
+				d.breaks = []uint64{d.ledger.Position}
+			}
+			d.Advance(time.Minute)
+			d.catchUp()
+		}
+		if alerts := d.firstPost(); len(d.ledger.Ended) != 1 || len(alerts) != c.sent {
+			t.Errorf("%s: %d alerts have ended, and it posts %v", name, len(d.ledger.Ended), alerts)
+		}
+	}
+}

@@ -36,6 +36,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A series that goes just after a scrape was saved in part can be named for five minutes](a-series-in-a-part-of-a-scrape.md)
 - [A series that comes back makes good an outage from the time when it was away](a-series-that-comes-back-makes-an-outage-good.md)
 - [A share of healthy targets is held back if failing scrapes alone make it too low](a-share-of-healthy-targets-is-held-back.md)
+- [An alert that begins and ends in the 3 s after the notifying server dies is sent only as resolved](a-short-alert-while-the-notifier-changes.md)
 - [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
 - [A stand-in's last post can reach Alertmanager after a newer one](a-stand-ins-last-post-comes-late.md)
 - [A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals](a-stray-sample-halves-a-first-gap.md)
@@ -195,6 +196,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [A restore paged for hosts that only an import had sent](a-restore-paged-for-imported-hosts.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
+- [A restore sent the backup's resolution of an alert that had fired again since](a-restore-sent-an-old-resolution.md)
 - [A restore raised `VouchServerDown` for every server](a-restore-took-all-servers-for-down.md)
 - [A retired host made good an outage in a group that it had left before](a-retired-host-made-good-a-group-that-it-had-left.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)
