@@ -439,6 +439,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A Pushgateway's failure was clean if its up and its markers went through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A failed scrape of a Pushgateway was clean](pushgateway-failure.md)
 - [A pushed target with `honor_labels` that failed at a new address was clean](pushgateway-failure-at-a-new-address.md)
+- [A pushed target that failed at a new address was a clean zero](pushed-target-fails-at-a-new-address.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
 - [The count of a long rate of a gauge histogram differed from Prometheus's](long-rate-of-a-gauge-histogram.md)
 - [One failed read at a start set a shard's store aside, and a second deleted it](read-error-at-start-discarded-store.md)

@@ -44,6 +44,9 @@ type priorScrape struct {
 
 func (p priorScrape) key() int64 { return p.at<<1 | int64(bit(p.marker)) }
 
+// unscrapedFrom is the earliest time of a marker that no scrape before the failure has left.
+func (p priorScrape) unscrapedFrom() int64 { return p.at + int64(bit(!p.marker)) }
+
 func priorScrapeOf(key int64) priorScrape { return priorScrape{key >> 1, key&1 != 0} }
 
 // scrapeBefore takes an up's zero, and the samples that precede it in its batch.

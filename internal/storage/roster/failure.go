@@ -126,8 +126,16 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			case !fails && sample.isZero():
 				current, fails = len(p.failures), true
 				var last priorScrape
-				if in.speaksOfOthers() {
+				if in.batch.Kind == batch.Push && !in.batch.Imported {
 					last = s.scrapeBefore(samples[:i], sample.T)
+				}
+				if last.at != 0 { // The markers of its old address may have been read as endings.
+					change(last.unscrapedFrom(), sample.T)
+				}
+				if last == (priorScrape{s.last, true}) {
+					if n := p.cutShort(sample.Series); n >= 0 { // It was failing there too.
+						change(p.failures[n].from, sample.T)
+					}
 				}
 				addAfter(last, up, sample.T, batch.Forever)
 				if s.last == batch.Never && i == 0 { // Its first zeros may be lost.

@@ -169,6 +169,9 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 		by += interval + jitter(interval)
 	}
 	until = t.recoveryBy(own, at, by)
+	if later := t.recoveryAtNewAddress(own, until); later > until && c == nil && t.holeEnd(own, at) < at { // A lost up is judged below.
+		until = later
+	}
 	// Labels can point to the wrong target, so they outweigh a failure of that very time only if it was that target's turn too.
 	switch ends, began := t.began[at]; {
 	case began && !itsTurn:
@@ -294,6 +297,19 @@ func (t *targetIndex) recoveryBy(ups []int32, at, by int64) int64 {
 		all := t.failuresOf[up]
 		if n := sort.Search(len(all), func(n int) bool { return all[n].from > by }); n > 0 {
 			until = max(until, all[n-1].to)
+		}
+	}
+	return until
+}
+
+// recoveryAtNewAddress takes the time of a marker, or of the end of its failure. If the next that some ups show of their
+// target is a failure out of turn, it returns the end of that, since no scrape has shown the series to be gone.
+func (t *targetIndex) recoveryAtNewAddress(ups []int32, until int64) int64 {
+	for _, up := range ups {
+		all := t.failuresOf[up]
+		n := sort.Search(len(all), func(n int) bool { return all[n].from > until })
+		for ; n < len(all) && all[n].follows.at != 0 && all[n].follows.unscrapedFrom() <= until; n++ {
+			until = max(until, all[n].to)
 		}
 	}
 	return until

@@ -1,0 +1,90 @@
+package scraper
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"vouch/internal/wire/batch"
+)
+
+// A story is what a Prometheus pushes of h after eight good scrapes, 10 s apart. Times count from the last of those.
+type story []struct {
+	sent, dated int // in seconds
+	value       float64
+	names       []string
+}
+
+var onlyUp, onlyX, upAndX = []string{"up"}, []string{"x"}, []string{"up", "x"}
+
+// tell goes on with the story's last push every 10 s, if that is no marker, until 10 minutes have passed.
+func (s *site) tell(replica batch.HAReplica, pushes story) {
+	for range 8 {
+		time.Sleep(10 * time.Second)
+		s.push(replica, ago(0), 1, upAndX...)
+	}
+	for last := pushes[len(pushes)-1]; last.value >= 0 && last.sent < 600; pushes = append(pushes[:len(pushes):len(pushes)], last) {
+		last.sent, last.dated = last.sent+10, last.dated+10
+	}
+	start := time.Now()
+	for _, p := range pushes {
+		time.Sleep(time.Until(start.Add(time.Duration(p.sent) * time.Second)))
+		s.push(replica, ago(time.Duration(p.sent-p.dated)*time.Second), p.value, p.names...)
+	}
+}
+
+// forStories runs each for a lone Prometheus and for a pair. check gets the time of the first replica's last good scrape.
+func forStories(t *testing.T, stories map[string]story, check func(s *site, last int64)) {
+	for name, pushes := range stories {
+		for _, replicas := range [][]batch.HAReplica{{0}, {1}, {1, 2}} {
+			t.Run(fmt.Sprint(name, replicas), func(t *testing.T) {
+				atEachPhase(t, func(s *site) {
+					var wg sync.WaitGroup
+					last := ago(-80 * time.Second)
+					for _, replica := range replicas {
+						wg.Go(func() { s.tell(replica, pushes) })
+						time.Sleep(3300 * time.Millisecond)
+					}
+					time.Sleep(11 * time.Minute)
+					wg.Wait()
+					check(s, last)
+				})
+			})
+		}
+	}
+}
+
+// The markers of the old address have the time of its next turn. The up gets one too, unless a scrape of the new address is saved by then.
+func TestAPushedTargetThatFailsAtANewAddressIsNamed(t *testing.T) {
+	forStories(t, map[string]story{
+		"before the old turn": {{7, 7, 0, onlyUp}, {17, 17, 0, onlyUp}, {21, 10, marker, onlyX}, {27, 27, 0, onlyUp}},
+		"after the old turn":  {{13, 13, 0, onlyUp}, {21, 10, marker, onlyX}, {23, 23, 0, onlyUp}},
+		"the up is queued":    {{21, 10, marker, onlyX}, {24, 13, 0, onlyUp}},
+		"it hangs":            {{21, 10, marker, upAndX}, {23, 13, 0, onlyUp}},
+		"it was gone":         {{21, 10, marker, upAndX}, {27, 27, 0, onlyUp}},
+		"it had failed":       {{10, 10, marker, onlyX}, {10, 10, 0, onlyUp}, {31, 20, marker, onlyUp}, {47, 47, 0, onlyUp}},
+	}, func(s *site, last int64) {
+		for at := last + 15_000; at < last+570_000; at += 5000 {
+			if s.hides(at) {
+				s.Fatalf("it is hidden %d ms after its last value", at-last)
+			}
+		}
+	})
+}
+
+func TestWhatEndsAroundANewAddressIsNotNamed(t *testing.T) {
+	forStories(t, map[string]story{
+		"the target is removed":    {{21, 10, marker, upAndX}},
+		"the new address lacks it": {{13, 13, 1, onlyUp}, {21, 10, marker, onlyX}, {23, 23, 1, onlyUp}},
+		"it comes back without it": {{21, 10, marker, upAndX}, {27, 27, 1, onlyUp}},
+		"it had ended":             {{10, 10, marker, onlyX}, {10, 10, 1, onlyUp}, {27, 27, 0, onlyUp}},
+		"it was gone for long":     {{21, 10, marker, upAndX}, {57, 57, 0, onlyUp}},
+	}, func(s *site, last int64) {
+		for at := last + 15_000; at < last+570_000; at += 5000 {
+			if s.namedForX(at) {
+				s.Fatalf("it is named %d ms after its last value", at-last)
+			}
+		}
+	})
+}
