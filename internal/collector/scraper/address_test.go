@@ -1,12 +1,17 @@
 package scraper
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // A story is what a Prometheus pushes of h after eight good scrapes, 10 s apart. Times count from the last of those.
@@ -86,5 +91,25 @@ func TestWhatEndsAroundANewAddressIsNotNamed(t *testing.T) {
 				s.Fatalf("it is named %d ms after its last value", at-last)
 			}
 		}
+	})
+}
+
+func TestAPushedTargetThatFailsUnderNewLabelsIsNamed(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.tell(0, story{{21, 10, marker, upAndX}})
+		up := labels.NewBuilder(named("up")).Set("zone", "b").Labels()
+		for range 12 {
+			b := batch.Batch{Producer: "h", Kind: batch.Push}
+			b.Samples.Add(up, []promql.FPoint{{T: ago(8 * time.Second), F: 0}}, nil)
+			if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
+				s.Error(err)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		var symptom error
+		if s.hides(ago(30 * time.Second)) {
+			symptom = errors.New("nobody is named")
+		}
+		testkit.KnownIssue(s, "pushed-target-fails-under-new-labels", symptom)
 	})
 }
