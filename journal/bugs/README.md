@@ -11,10 +11,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
-- [A target that moves to a slower sender whose scrapes have failed so far is clean for up to an interval](a-move-to-a-slower-sender-that-has-failed.md)
 - [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
+- [A target that moves can be clean and absent for a moment if its next sender fails just then](a-next-sender-that-fails-leaves-a-short-hole.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
@@ -164,6 +164,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After a move, late samples of a series with one sender were left out](a-move-cost-other-jobs-their-late-samples.md)
 - [A target that moved was clean if its old scraper let it go before the new one's next scrape](a-move-outran-the-new-collector.md)
 - [A target that moved to a slower Prometheus was absent until that one's next scrape](a-move-to-a-slower-prometheus.md)
+- [A target that moved to a slower sender whose scrapes had failed so far was clean for up to an interval](a-move-to-a-slower-sender-that-has-failed.md)
 - [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](a-moved-target-learned-half-its-interval.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)

@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -11,17 +12,16 @@ import (
 )
 
 // forSlowMoves has a target leave a sender at 5 s after 200 s, for one at a minute whose first scrape is at some time, and fails.
-func forSlowMoves(t *testing.T, move func(s *site, replicas []batch.HAReplica, first time.Duration) error) (symptom error) {
+func forSlowMoves(t *testing.T, move func(s *site, replicas []batch.HAReplica, first time.Duration) error) {
 	for _, replicas := range [][]batch.HAReplica{{0}, {1}, {1, 2}} {
-		for first := 81300 * time.Millisecond; first < 140*time.Second; first += 4 * time.Second {
+		for first := 81400 * time.Millisecond; first < 140*time.Second; first += 4 * time.Second {
 			withSite(t, func(s *site) {
 				if err := move(s, replicas, first); err != nil {
-					symptom = fmt.Errorf("with replicas %v and a first scrape after %v: %w", replicas, first, err)
+					s.Errorf("with replicas %v and a first scrape after %v: %v", replicas, first, err)
 				}
 			})
 		}
 	}
-	return symptom
 }
 
 func (s *site) asReplicas(wg *sync.WaitGroup, replicas []batch.HAReplica, t turn) {
@@ -32,25 +32,58 @@ func (s *site) asReplicas(wg *sync.WaitGroup, replicas []batch.HAReplica, t turn
 	}
 }
 
+// moveToAPrometheus is such a move from a collector, to a Prometheus whose scrapes fail from some time on.
+func (s *site) moveToAPrometheus(replicas []batch.HAReplica, first, failsAt time.Duration) error {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	start := ago(0)
+	s.asReplicas(&wg, replicas, turn{first, 400 * time.Second, time.Minute, failsAt})
+	wg.Go(func() { s.asCollector(turn{until: 200 * time.Second, interval: 5 * time.Second}, "x") })
+	for time.Sleep(200 * time.Second); ago(0) < start+300_000; time.Sleep(2 * time.Second) {
+		if s.hides(ago(0)) {
+			return fmt.Errorf("it is hidden after %d ms", ago(0)-start)
+		}
+	}
+	return nil
+}
+
+// The Prometheus has never reached the target, or only at its first scrape.
 func TestATargetThatMovesToASlowerPrometheusThatHasFailedIsNeverCleanAndAbsent(t *testing.T) {
-	testkit.KnownIssue(t, "a-move-to-a-slower-sender-that-has-failed", forSlowMoves(t, func(s *site, replicas []batch.HAReplica, first time.Duration) error {
+	for _, failsAt := range []time.Duration{1, 140 * time.Second} {
+		forSlowMoves(t, func(s *site, replicas []batch.HAReplica, first time.Duration) error {
+			return s.moveToAPrometheus(replicas, first, failsAt)
+		})
+	}
+}
+
+// Each of its zeros is refused, as a second value for the time of one of the collector's scrapes.
+func TestATargetThatMovesToAPrometheusThatFailsAtTheCollectorsOwnTimesIsNeverCleanAndAbsent(t *testing.T) {
+	for _, first := range []time.Duration{89300 * time.Millisecond, 109300 * time.Millisecond, 129300 * time.Millisecond} {
+		withSite(t, func(s *site) {
+			testkit.KnownIssue(s, "a-next-sender-that-fails-leaves-a-short-hole", s.moveToAPrometheus([]batch.HAReplica{0}, first, 1))
+		})
+	}
+}
+
+// The markers of the Prometheus's removal arrive just after those of the collector's first failure.
+func TestATargetWhoseNextSenderFailsJustAsItMovesIsNeverCleanAndAbsent(t *testing.T) {
+	withSite(t, func(s *site) {
 		var wg sync.WaitGroup
 		defer wg.Wait()
 		start := ago(0)
-		s.asReplicas(&wg, replicas, turn{first, 400 * time.Second, time.Minute, 1})
-		wg.Go(func() { s.asCollector(turn{until: 200 * time.Second, interval: 5 * time.Second}, "x") })
-		for time.Sleep(200 * time.Second); ago(0) < start+300_000; time.Sleep(2 * time.Second) {
-			if s.hides(ago(0)) {
-				return fmt.Errorf("it is hidden after %d ms", ago(0)-start)
-			}
+		wg.Go(func() { s.asPrometheus(0, 3*time.Second, turn{until: 200 * time.Second, interval: 15 * time.Second}) })
+		s.asCollector(turn{108 * time.Second, 400 * time.Second, time.Minute, 200 * time.Second}, "x")
+		var symptom error
+		if s.hides(start + 227_000) {
+			symptom = errors.New("it stays hidden just before that failure")
 		}
-		return nil
-	}))
+		testkit.KnownIssue(s, "a-next-sender-that-fails-leaves-a-short-hole", symptom)
+	})
 }
 
 // The collector fails twice while the Prometheus has the target, and then succeeds.
 func TestATargetThatMovesToASlowerCollectorThatHasFailedIsNeverCleanAndAbsent(t *testing.T) {
-	testkit.KnownIssue(t, "a-move-to-a-slower-sender-that-has-failed", forSlowMoves(t, func(s *site, replicas []batch.HAReplica, first time.Duration) error {
+	forSlowMoves(t, func(s *site, replicas []batch.HAReplica, first time.Duration) error {
 		var wg sync.WaitGroup
 		defer wg.Wait()
 		start := ago(0)
@@ -65,12 +98,12 @@ func TestATargetThatMovesToASlowerCollectorThatHasFailedIsNeverCleanAndAbsent(t 
 			}
 		}
 		return nil
-	}))
+	})
 }
 
 // The Prometheus has all of the collector's series, as a real one does, and the collector fails once more after that has left.
 func TestALastValueIsNotCleanOnceTheSlowerCollectorThatItMovesToHasFailed(t *testing.T) {
-	testkit.KnownIssue(t, "a-move-to-a-slower-sender-that-has-failed", forSlowMoves(t, func(s *site, replicas []batch.HAReplica, first time.Duration) error {
+	forSlowMoves(t, func(s *site, replicas []batch.HAReplica, first time.Duration) error {
 		var wg sync.WaitGroup
 		defer wg.Wait()
 		for n, replica := range replicas {
@@ -96,5 +129,20 @@ func TestALastValueIsNotCleanOnceTheSlowerCollectorThatItMovesToHasFailed(t *tes
 			}
 		}
 		return nil
-	}))
+	})
+}
+
+// The wait for the Prometheus is taken back when that lets the target go without having reached it.
+func TestATargetThatGoesBeforeItsNextSenderHasReachedItIsNotNamedAfterwards(t *testing.T) {
+	forSlowMoves(t, func(s *site, replicas []batch.HAReplica, first time.Duration) error {
+		var wg sync.WaitGroup
+		s.asReplicas(&wg, replicas, turn{first, 200 * time.Second, time.Minute, 1})
+		s.asCollector(turn{until: 200 * time.Second, interval: 5 * time.Second}, "x")
+		wg.Wait()
+		time.Sleep(time.Minute)
+		if s.namedForX(ago(0)) {
+			return errors.New("it is still named")
+		}
+		return nil
+	})
 }

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -143,25 +144,72 @@ func (r *Roster) awaitOther(p *Producer, marker Sample) {
 	s := &p.series[marker.Series]
 	pushed, scraped := s.said(pusherHas) && p.isPushedAt(marker.T), s.said(collectorHas) && s.has(stamped)
 	if marker.T > s.last && (pushed || scraped) {
-		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: marker.T - 1, To: p.sharedUntil + maxInterval}}, marker.Series)
-		s.say(awaited, true)
+		r.await(p, marker)
 	}
+}
+
+// awaitFailed does the same if the other sender has only the target's up, and reports whether it has. The marker is then to be saved.
+func (r *Roster) awaitFailed(p *Producer, other lastWords, marker Sample, targets func() *targetIndex) bool {
+	if s := &p.series[marker.Series]; !marker.isMarker() || marker.T <= s.last || s.status >= failing || s.has(stale) {
+		return false
+	}
+	_, tries := p.triedBy(other, marker.Series, marker.T, targets)
+	if tries {
+		r.await(p, marker)
+	}
+	return tries
+}
+
+func (r *Roster) await(p *Producer, marker Sample) {
+	r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: marker.T - 1, To: p.sharedUntil + maxInterval}}, marker.Series)
+	p.series[marker.Series].say(awaited, true)
+}
+
+// triedBy returns a series' up if one of some senders has that and not the series, and the target has failed lately. A sender whose
+// scrapes fail shows nothing else, and each 1 from a quicker one ends its failure. So only its next up can tell what became of the series.
+func (p *Producer) triedBy(senders lastWords, i int32, at int64, targets func() *targetIndex) (up int32, tries bool) {
+	if s := &p.series[i]; s.has(isUp|stamped) || s.said(senders) || !p.isPushedAt(at) {
+		return 0, false
+	}
+	own := targets().of(i)
+	if len(own) != 1 || !p.series[own[0]].said(senders) {
+		return 0, false
+	}
+	lately := func(f failure) bool { return f.to > at-maxInterval }
+	return own[0], p.series[own[0]].standbyDown != 0 || slices.ContainsFunc(targets().failuresOf[own[0]], lately)
 }
 
 // endWaits cuts that time short at the series' next value, and takes it back if the other has let the series go too.
 func (r *Roster) endWaits(in *Intake) {
+	p := in.Producer
+	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
 	waits := func(e absenceSpan) bool { return e.isBlindGap() && !e.merged && e.To > r.clock }
 	r.revisit(in, waits, func(e absenceSpan, i int32) absenceSpan {
-		n, _ := slices.BinarySearchFunc(in.Samples, Sample{Series: i, T: e.From + 2}, bySeriesThenTime)
-		switch s := &in.Producer.series[i]; {
-		case !s.said(awaited):
-		case n < len(in.Samples) && in.Samples[n].Series == i && !in.Samples[n].isMarker():
-			e.To, s.words = min(e.To, in.Samples[n].T-1), s.words&^awaited
-		case !s.said(pusherHas | collectorHas):
+		s := &p.series[i]
+		if !s.said(awaited) {
+			return e
+		}
+		next, came := in.valueAfter(i, e.From+1)
+		up, tries := p.triedBy(pusherHas|collectorHas, i, e.From+1, targets)
+		if tries && !came {
+			next, came = in.valueAfter(up, e.From+1)
+		}
+		if came {
+			e.To, s.words = min(e.To, next-1), s.words&^awaited
+		} else if !tries && !s.said(pusherHas|collectorHas) {
 			e.To, s.words = e.From, s.words&^awaited
 		}
 		return e
 	})
+}
+
+// valueAfter returns the time of a batch's first sample of a series after a time, unless that is a marker.
+func (in *Intake) valueAfter(i int32, at int64) (_ int64, found bool) {
+	n, _ := slices.BinarySearchFunc(in.Samples, Sample{Series: i, T: at + 1}, bySeriesThenTime)
+	if n == len(in.Samples) || in.Samples[n].Series != i || in.Samples[n].isMarker() {
+		return 0, false
+	}
+	return in.Samples[n].T, true
 }
 
 // hearPusher notes which series a pusher has beside a collector. It comes before elect, since a standby's samples show that as well as any.

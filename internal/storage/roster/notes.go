@@ -96,7 +96,7 @@ func (r *Roster) dropRemovals(in *Intake) {
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		n, removed := in.noteOn(&marker, batch.Removed)
 		s := &p.series[marker.Series]
-		if successor == 0 && s.endsBoth(marker.T, pusherGone) {
+		if successor == 0 && (removed && r.awaitFailed(p, pusherHas, marker, targets) || s.endsBoth(marker.T, pusherGone)) {
 			return false
 		}
 		recent := s.last > marker.T-max(int64(n.Interval), s.interval())-p.times.Overdue.Milliseconds()
@@ -140,10 +140,14 @@ func (r *Roster) dropStrayMarkers(in *Intake) {
 	})
 	// A pusher that is much quicker has all of a collector's series between two of its scrapes.
 	outrun := sync.OnceValue(func() bool { return collector() != 0 && !p.hasSeriesOf(collector()) })
+	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		s := &p.series[marker.Series]
 		if marker.isMarker() || marker.T > s.last { // An older value, such as one that a standby had held, may well follow the marker.
 			s.say(pusherGone, marker.isMarker())
+		}
+		if marker.isMarker() && collector() != 0 && r.awaitFailed(p, collectorHas, marker, targets) {
+			return false
 		}
 		if s.endsBoth(marker.T, collectorGone) || s.pushes > 0 && !s.said(collectorHas) { // A collector that is failing marks it only once.
 			return false
