@@ -50,6 +50,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
 - [An import that does not fit in `--retention-bytes` pushes newer samples out](an-import-pushes-newer-samples-out.md)
 - [A pushed target that fails under new labels is a clean zero](pushed-target-fails-under-new-labels.md)
+- [A dated series is clean and absent if its labels change and change back before its timestamp moves](labels-that-change-back-hide-a-dated-sample.md)
 - [A silent host that had two collectors with copies of one folder can be withheld a step early](two-collectors-with-one-folder-withhold-early.md)
 - [History that a limit refuses can withhold the groups of its producer's other jobs](refused-history-withholds-another-job.md)
 - [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
@@ -183,6 +184,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [`vouch recover` told the operator to start a server that was running, or to do without it](a-recovery-waited-for-a-running-server.md)
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
+- [A target that dates its samples was still counted twice when its labels changed](a-relabelled-dated-target-was-counted-twice.md)
 - [A failing target whose labels changed became a clean zero](a-relabelled-failing-target-was-a-clean-zero.md)
 - [A target whose labels changed was counted twice for a while](a-relabelled-target-was-counted-twice.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)

@@ -1,13 +1,17 @@
 package scraper
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/discovery"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/scrape"
+
+	"vouch/tools/testkit"
 )
 
 // loopOfTeam returns a loop of the target h with a label for its team. It has yet to be listed.
@@ -129,5 +133,60 @@ func TestAFailingTargetWhoseLabelsChangeStaysNamedUntilItRecoversOrGoes(t *testi
 				}
 			}
 		}
+	}
+}
+
+func TestATargetThatDatesItsSamplesIsNotCountedTwiceWhenItsLabelsChange(t *testing.T) {
+	for _, tracks := range []bool{false, true} {
+		withSite(t, func(s *site) {
+			s.job.ServiceDiscoveryConfigs, s.job.TrackTimestampsStaleness = discovery.Configs{discovery.StaticConfig{}}, tracks
+			old, renamed := s.loopOfTeam("a", 15*time.Second), s.loopOfTeam("b", 15*time.Second)
+			for _, l := range []*loop{old, renamed} {
+				s.list(l.target)
+				time.Sleep(2 * time.Second)
+				for range 5 {
+					l.scrape(1, []exposed{{name: "x", stamp: ago(3 * time.Second)}})
+				}
+			}
+			saved := s.cluster.Saved()
+			before, begins := saved[old.named("x").String()].Floats, saved[renamed.named("x").String()].Floats[0].T
+			if last := before[len(before)-1]; !value.IsStaleNaN(last.F) || last.T != begins {
+				t.Errorf("the old series' last point is %v, %d ms after the new one's first", last.F, last.T-begins)
+			}
+			s.expectEverNamed("h", "")
+		})
+	}
+}
+
+func TestADatedSeriesIsThereOnceItsLabelsHaveChangedBack(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.job.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{}}
+		var l *loop
+		x := exposed{name: "x", stamp: ago(time.Second)}
+		for _, team := range []string{"a", "b", "a"} {
+			l = s.loopOfTeam(team, 15*time.Second)
+			s.list(l.target)
+			time.Sleep(2 * time.Second)
+			for range 3 {
+				l.scrape(1, []exposed{x})
+			}
+		}
+		var symptom error
+		all := s.cluster.Saved()[l.named("x").String()].Floats
+		if value.IsStaleNaN(all[len(all)-1].F) && !s.cluster.NamedAt("h", ago(10*time.Second)) {
+			symptom = errors.New("it is clean and absent")
+		}
+		testkit.KnownIssue(s, "labels-that-change-back-hide-a-dated-sample", symptom)
+	})
+}
+
+func TestANewNameKeepsWhatTheTargetsLabelsDidNotGive(t *testing.T) {
+	of := func(pairs ...string) *target {
+		return &target{identity: identity{labels: labels.FromStrings(pairs...)}}
+	}
+	old, renamed := of("job", "j", "team", "a", "dropped", "d"), of("job", "j", "team", "b", "dropped", "d", "rack", "r")
+	got := old.nameUnder(renamed, labels.FromStrings("job", "honored", "team", "a", "own", "o"))
+	if want := labels.FromStrings("job", "honored", "team", "b", "own", "o", "rack", "r"); got != want {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

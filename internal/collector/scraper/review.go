@@ -132,11 +132,15 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 			newcomers = others.unreached[s.endpointOf(t)]
 		}
 		if newcomers != nil && removed && t.waited == 0 {
-			// The old up is about to end, and with it the failure that it has shown. Series that go on failing need one of their own.
-			for _, state := range t.series {
+			successor := t.pickFrom(newcomers)
+			for l, state := range t.series {
+				// The old up is about to end, and with it the failure that it has shown. Series that go on failing need one of their own.
 				state.marked = false
+				if state.stamped > 0 {
+					state.becomes = t.nameUnder(successor, cmp.Or(state.becomes, l))
+				}
 			}
-			s.passOn(t, t.pickFrom(newcomers))
+			s.passOn(t, successor)
 			return true
 		}
 		return s.end(t, sure, others) && t.empty()
@@ -270,6 +274,22 @@ func (t *target) pickFrom(newcomers []*target) *target {
 	copy(newcomers[i:], newcomers[i+1:])
 	newcomers[len(newcomers)-1] = best
 	return best
+}
+
+// nameUnder returns the labels that one of a target's series would have as its successor's.
+func (t *target) nameUnder(successor *target, l labels.Labels) labels.Labels {
+	b := labels.NewBuilder(successor.labels)
+	t.labels.Range(func(own labels.Label) {
+		if !l.Has(own.Name) { // Metric relabeling has dropped it.
+			b.Del(own.Name)
+		}
+	})
+	l.Range(func(l labels.Label) {
+		if t.labels.Get(l.Name) != l.Value {
+			b.Set(l.Name, l.Value)
+		}
+	})
+	return b.Labels()
 }
 
 func (v survey) has(producer string, l labels.Labels) bool {

@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -73,9 +74,10 @@ type series struct {
 	failedAt int64 // the first that has lacked one since without its having ended, or 0
 	newest   int64 // of its samples in this run
 	behind   *setback
-	marked   bool  // this run has told of its failure
-	doubted  bool  // its samples may be among those that are dropped
-	stamped  uint8 // counts down from stampedFor
+	becomes  labels.Labels // what it is called since its target's labels changed, if its target dates it
+	marked   bool          // this run has told of its failure
+	doubted  bool          // its samples may be among those that are dropped
+	stamped  uint8         // counts down from stampedFor
 }
 
 // A setback is that of a series whose target dates a sample before one that it has already.
@@ -154,6 +156,7 @@ func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
 			}
 			t.lack(found.of(l.Get(s.ProducerLabel)), l, t.last, batch.Failed)
 		default:
+			t.giveWay(found.of(l.Get(s.ProducerLabel)), l)
 			t.lack(found.of(l.Get(s.ProducerLabel)), l, t.last, batch.Gone)
 		}
 	}
@@ -164,6 +167,18 @@ func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
 		t.usuallyDropped, t.changed = t.dropped, true
 	}
 	s.handOver(t, hold, found, t.last, t.last+t.interval)
+}
+
+// giveWay ends a dated series at the first sample that it has under other labels. Its usual marker would be
+// later than that, or there would be none, and both would be counted.
+func (t *target) giveWay(scrape *stream.Scrape, l labels.Labels) {
+	s := t.series[l]
+	next := t.series[s.becomes]
+	if next == nil || next.newest == 0 || s.marked && t.tracks {
+		return
+	}
+	at := max(next.newest, cmp.Or(s.newest, next.newest)+1) // An earlier run may have had that very sample.
+	scrape.Samples, s.marked = append(scrape.Samples, stream.Sample{Labels: l, T: at, F: math.Float64frombits(value.StaleNaN)}), true
 }
 
 // lack gives a series that a scrape does not have its stale marker, or its note, or both. Unless it is failing, it has ended.
