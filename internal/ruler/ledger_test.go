@@ -250,6 +250,19 @@ func TestAnAlertOfAnOutageLastsAsLongIfItEndsJustAfterIt(t *testing.T) {
 	}
 }
 
+func TestALateAlertResolvesAtOnceIfItsRuleIsRemoved(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]`)
+	d.Advance(2 * time.Minute)
+	d.catchUp()
+	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Remove: []string{"f"}}})
+	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(d.Now()+1000)
+	s.noteLate(d.ledger.Ended, now)
+	if a := s.notification(d.ledger.Ended[0], now); a.EndsAt.After(now) {
+		t.Errorf("it lasts for %s more", a.EndsAt.Sub(now))
+	}
+}
+
 // Alertmanager looks at a group that it has notified of only every few minutes, so it could miss the last episode alone.
 func TestAShortEpisodeInACatchUpDoesNotHideALongOneBeforeIt(t *testing.T) {
 	d := newDesk(t, epoch)

@@ -140,6 +140,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A producer label that an operator had written with `echo` was ignored](a-label-with-a-newline-was-ignored.md)
 - [A snapshot of the alerts that version 0.2 had written too large could not be loaded](a-large-snapshot-of-0-2-was-refused.md)
 - [An alert that was raised late, and had ended, could go on firing for an hour](a-late-alert-fired-for-an-hour.md)
+- [A late alert fired for an hour if the last rule was deleted and the servers then restarted](a-late-alert-outlived-its-rule.md)
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A failure whose zeros came late ended with the last of them, though its `up` was missing after that](a-late-failure-ended-at-its-last-zero.md)
 - [A late reply replaced a collector's newer receipts](a-late-reply-replaced-newer-receipts.md)

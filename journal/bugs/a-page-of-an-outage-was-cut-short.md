@@ -10,4 +10,4 @@
 
 **Test.** `TestAnAlertOfAnOutageLastsAsLongWhicheverServerSendsIt` and `TestAnAlertOfAnOutageLastsAsLongIfItEndsJustAfterIt` in `internal/ruler`.
 
-**Cost.** An alert that pages late and lasts under 5 minutes resolves as much later, even if its rule is removed meanwhile. The ledger has a new field in format 5, and in format 4 no alert is made to last, as in version 0.2.
+**Cost.** An alert that pages late and lasts under 5 minutes resolves as much later. The ledger has a new field in format 5, and in format 4 no alert is made to last, as in version 0.2.

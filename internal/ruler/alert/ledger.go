@@ -248,7 +248,11 @@ func (l *Ledger) edit(edit *Edit, mended bool, e *Effects) {
 	for _, r := range old.Rules {
 		s := l.States[r.ID]
 		if !r.Records && set.Alerting[r.ID] == nil {
-			l.end(r, s.Alerts, max(l.Now, s.Last+1), 0, e)
+			alerts := slices.Clone(s.Alerts)
+			for i := range alerts {
+				alerts[i].RaisedAt = 0 // It is not made to last: with no rule left, a server that restarts would never resolve it.
+			}
+			l.end(r, alerts, max(l.Now, s.Last+1), 0, e)
 			delete(l.States, r.ID)
 		}
 	}
