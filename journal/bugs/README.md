@@ -11,6 +11,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
 - [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
+- [A host that has only refused series left counts as retired, so windows over its earlier losses are clean](a-host-with-only-refused-series-retires.md)
 - [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)

@@ -1,6 +1,6 @@
 # A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals (open)
 
-**How it showed.** A series was pushed every minute. After its second sample, somebody pushed one for the time halfway between the two. Half of each later minute was then named as a gap. No answer was wrong. A later gap does the same if the stray sample comes before its end, as in seed 16003019 of `TestSeeds`. In seed 29000091 those steps were withheld.
+**How it showed.** A series was pushed every minute. After its second sample, somebody pushed one for the time halfway between the two. Half of each later minute was then named as a gap. No answer was wrong. A later gap does the same if the stray sample comes before its end, as in seeds 16003019 and 17700090 of `TestSeeds`. In seed 29000091 those steps were withheld.
 
 **Found by.** The simulation, in a developer's sweep of seeds.
 

@@ -117,3 +117,11 @@ func TestRefusedHistoryWithholdsOnlyItsOwnJob(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "refused-history-withholds-another-job", err)
 }
+
+func TestAHostWhoseOtherJobIsRefusedHasNotRetired(t *testing.T) {
+	_, err := runFleet(t, 73000036, true)
+	if err != nil && !strings.Contains(err.Error(), `not named: {cluster="east", instance="db-5", job="db"`) {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "a-host-with-only-refused-series-retires", err)
+}

@@ -165,12 +165,14 @@ func showing(t *testing.T, seed uint64, symptom string) error {
 }
 
 func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
-	testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", showing(t, 16001244, "is said to have a gap"))
+	for _, seed := range []uint64{16001244, 17700090} {
+		testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", showing(t, seed, "is said to have a gap"))
+	}
 	testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", showing(t, 29000091, "shown is false"))
 }
 
 func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
-	for _, seed := range []uint64{16005679, 29000087, 29001362, 29001659, 29003370, 29004122, 29004163} {
+	for _, seed := range []uint64{16005679, 29000087, 29001362, 29001659, 29003370, 29004122, 29004163, 73000054} {
 		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "but the saved samples give"))
 	}
 	for _, seed := range []uint64{27000195, 29000701} {
