@@ -17,6 +17,8 @@ These are the changes since `79cd8899`. Each row is the verdict of a tester who 
 | The `finishing` exporter of `tools/absence` | **A narrower workload,** with the same demands. A pod whose export is cancelled has lost a sample, so the test was wrong to call it healthy. That loss can still be clean, which is [a known issue](bugs/losses-that-look-healthy.md) with an expected failure, though no test now has the real SDK cause it. The change does not explain [the stall that was seen with it](bugs/healthy-pods-lost-an-export.md). |
 | `TestAHolderWhoseReadsHangIsNotWaitedFor` | As strict. It raced with itself for the one place in a queue. Its wait takes no simulated time, and its limits are the same. |
 | `Lost` in `shardtest` | As strict. It now gives an epoch, as a real cluster does, so a stream can open while it lasts. |
+| The tests of a removal that a restore has lost | Weaker, since [the fix that they showed was undone](bugs/a-restore-loses-a-removal.md). Its simplest case is now expected to fail, and a passing test has the story that the fix broke. None is older than that fix. |
+| `TestARuleFileFromAnotherCheckoutIsNotLoadedBesideItsLastVersion` | As strict. One case is reversed on purpose: `--replace` no longer lets the command guess a name, and a new test demands that refusal. |
 | The scraper's `hides` | Stricter. A name for `up` alone no longer excuses a hidden series. |
 | `TestTwoRecoveriesThatHaveRemovedEachOtherKnowOfEachOther` | Stricter. All six members must know, after a restart too. The test carries the new questions between them itself, and one in `shardlog` has the real network do so. |
 | `TestASlowFirstReplyLeavesNoScrapeMisdated` | Stricter. Its old case is one of sixteen. |

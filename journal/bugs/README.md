@@ -25,7 +25,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A recovery must be run again if its survivor has rebooted, and restarts before it hears of it](a-recovery-after-a-reboot-can-need-a-second.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
-- [After a restore, a target that was removed since the backup pages if no collector repeats that](a-restore-loses-a-removal.md)
 - [A restore pages `VouchRulesUnknown` until the rules have caught up](a-restore-pages-until-the-rules-catch-up.md)
 - [After a restore, a target that was removed since the backup pages as a dead host](a-restore-loses-a-removal.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
