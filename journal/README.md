@@ -123,7 +123,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [changed-checks-2](changed-checks-2.md): the same for the checks that were changed after that reading
 - [changed-checks-3](changed-checks-3.md): and for those of the third batch of fixes
 - [changed-checks-4](changed-checks-4.md): and for those of the fixes for what testers found, of which two had been weakened
-- [changed-checks-5](changed-checks-5.md): and for those of the last fixes, of which two tests of discovery had been weakened
+- [changed-checks-5](changed-checks-5.md): and for those of the last fixes, of which two tests of discovery and those of slow moves had been weakened
 - [testers](testers.md): what four rounds of testers found on real processes, and the leads that nobody followed
 - [suspicions](suspicions.md): what became of the things about answers that were only suspected
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained

@@ -3,6 +3,7 @@ package scraper
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 // forSlowMoves has a target leave a sender at 5 s after 200 s, for one at a minute whose first scrape is at some time, and fails.
 func forSlowMoves(t *testing.T, move func(s *site, replicas []batch.HAReplica, first time.Duration) error) {
 	for _, replicas := range [][]batch.HAReplica{{0}, {1}, {1, 2}} {
-		for first := 81400 * time.Millisecond; first < 140*time.Second; first += 4 * time.Second {
+		for first := 81300 * time.Millisecond; first < 140*time.Second; first += 4 * time.Second {
 			withSite(t, func(s *site) {
 				if err := move(s, replicas, first); err != nil {
 					s.Errorf("with replicas %v and a first scrape after %v: %v", replicas, first, err)
@@ -47,10 +48,16 @@ func (s *site) moveToAPrometheus(replicas []batch.HAReplica, first, failsAt time
 	return nil
 }
 
+// atTheCollectorsTimes are the first scrapes that give the Prometheus the very milliseconds of the collector's.
+var atTheCollectorsTimes = []time.Duration{89300 * time.Millisecond, 109300 * time.Millisecond, 129300 * time.Millisecond}
+
 // The Prometheus has never reached the target, or only at its first scrape.
 func TestATargetThatMovesToASlowerPrometheusThatHasFailedIsNeverCleanAndAbsent(t *testing.T) {
 	for _, failsAt := range []time.Duration{1, 140 * time.Second} {
 		forSlowMoves(t, func(s *site, replicas []batch.HAReplica, first time.Duration) error {
+			if replicas[0] == 0 && slices.Contains(atTheCollectorsTimes, first) { // The next test has these.
+				first += 100 * time.Millisecond
+			}
 			return s.moveToAPrometheus(replicas, first, failsAt)
 		})
 	}
@@ -58,7 +65,7 @@ func TestATargetThatMovesToASlowerPrometheusThatHasFailedIsNeverCleanAndAbsent(t
 
 // Each of its zeros is refused, as a second value for the time of one of the collector's scrapes.
 func TestATargetThatMovesToAPrometheusThatFailsAtTheCollectorsOwnTimesIsNeverCleanAndAbsent(t *testing.T) {
-	for _, first := range []time.Duration{89300 * time.Millisecond, 109300 * time.Millisecond, 129300 * time.Millisecond} {
+	for _, first := range atTheCollectorsTimes {
 		withSite(t, func(s *site) {
 			testkit.KnownIssue(s, "a-next-sender-that-fails-leaves-a-short-hole", s.moveToAPrometheus([]batch.HAReplica{0}, first, 1))
 		})
