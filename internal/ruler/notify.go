@@ -177,15 +177,24 @@ func (s *notifyLoop) othersDecide(ctx context.Context, now time.Time) bool {
 	return recent()
 }
 
-// activeOccurrences returns the alerts that have resolved since a time, and then all that fire. One that resolved before a restore or a
-// recovery may have fired again in the time that was lost, and Alertmanager would take the old end for that episode's.
+// activeOccurrences returns the alerts that have resolved since a time, and then all that fire.
 func activeOccurrences(l *alert.Ledger, since time.Time) (all []*alert.Occurrence) {
 	for _, e := range l.Ended {
-		if e.Pages() && max(shownUntil(e), e.ResolvedAt) > since.UnixMilli() && max(e.EndedAt, e.ResolvedAt) > l.Lost.From {
+		if e.Pages() && max(shownUntil(e), e.ResolvedAt) > since.UnixMilli() && stillOver(l, e) {
 			all = append(all, e)
 		}
 	}
 	return append(all, firingOccurrences(l, func(labels.Labels) bool { return true })...)
+}
+
+// stillOver holds back an end from before a restore or a recovery until its rule has caught up. The alert may have
+// fired again in the time that was lost, and Alertmanager would take the old end for that episode's.
+func stillOver(l *alert.Ledger, e *alert.Occurrence) bool {
+	s := l.States[e.Rule]
+	if s == nil || max(e.EndedAt, e.ResolvedAt) > l.Lost.From {
+		return true
+	}
+	return s.Last > l.Lost.To && !slices.ContainsFunc(s.Alerts, func(a alert.Alert) bool { return labels.Equal(a.Labels, e.Labels) })
 }
 
 // stillFiring returns the alerts that fire with the labels of one that has ended. To Alertmanager they are

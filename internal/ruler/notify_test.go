@@ -275,14 +275,16 @@ func TestAnAlertThatWasRaisedALittleLateResolvesAtOnce(t *testing.T) {
 	}
 }
 
-// The alert may have fired again since the backup, and Alertmanager would take the old end for that episode's.
-func TestAResolutionFromBeforeARestoreIsNotSentAgain(t *testing.T) {
+// The alert may have fired again since the backup, and Alertmanager would take the old end for that episode's. Or it may never have got that end.
+func TestAResolutionFromBeforeARestoreIsSentOnlyOnceItsRuleHasCaughtUp(t *testing.T) {
 	for name, c := range map[string]struct {
-		seconds int64
-		sent    int
+		seconds  int64
+		caughtUp bool
+		sent     int
 	}{
-		"the backup has the end":      {60, 0},
-		"it ends after the lost time": {240, 1},
+		"the backup has the end":      {60, false, 0},
+		"and the alert is still over": {60, true, 1},
+		"it ends after the lost time": {240, true, 1},
 	} {
 		d := newDesk(t, epoch)
 		d.briefly("1m", c.seconds)
@@ -292,6 +294,10 @@ func TestAResolutionFromBeforeARestoreIsNotSentAgain(t *testing.T) {
 				d.breaks = []uint64{d.ledger.Position}
 			}
 			d.Advance(time.Minute)
+			d.record(alert.Record{})
+			if minute == 2 && !c.caughtUp {
+				break
+			}
 			d.catchUp()
 		}
 		if alerts := d.firstPost(); len(d.ledger.Ended) != 1 || len(alerts) != c.sent {

@@ -67,6 +67,22 @@ func TestTimeThatARestoreHasLostIsNoOutageOfTheServers(t *testing.T) {
 	}
 }
 
+func TestAServerThatWasNeverHeardStaysDownThroughARecovery(t *testing.T) {
+	s := newStory(t, `alert: Down, expr: 'label_replace(vouch_server_up, "instance", "$1", "server", "(.*)") == 0', for: 2m`)
+	members := []string{"dead", "first"}
+	s.cfg.Members = func() []string { return members }
+	for s.second < 400 {
+		if s.second == 200 {
+			s.second += 30
+			s.Jump(s.Now() + 30_000)
+			s.breaks = []uint64{s.ledger.Position}
+		}
+		s.record(alert.Record{Server: "first", Able: true, Members: members})
+		s.until(s.second+1, 0, "")
+	}
+	wantTold(t, s.heard, "firing Down dead at 125")
+}
+
 func TestRulesThatCatchUpAtOnceAfterARestorePageNobody(t *testing.T) {
 	s := newStory(t, `alert: Never, expr: 'vector(0) > 1'`)
 	heartbeat := alert.Record{Server: "a", Able: true, Members: []string{"a"}}

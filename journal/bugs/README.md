@@ -182,6 +182,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
 - [A ramp that had ended passed for a trend, and confirmed a false page](a-ramp-that-had-ended-passed-for-a-trend.md)
 - [A ratio of two recorded names never paged while hosts were missing](a-ratio-of-recorded-names-never-paged.md)
+- [After a recovery, an alert that had just resolved went on firing, and its next episode paged nobody](a-recovery-dropped-unsent-resolutions.md)
+- [A recovery resolved `VouchServerDown` for a server that was still dead](a-recovery-forgot-a-dead-server.md)
 - [`vouch recover` told the operator to start a server that was running, or to do without it](a-recovery-waited-for-a-running-server.md)
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)

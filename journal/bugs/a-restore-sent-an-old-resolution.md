@@ -6,8 +6,8 @@
 
 **Cause.** Recent resolutions are sent again, unless the ledger has the same alert firing. The restored ledger knew nothing of the later episode, and Alertmanager lets any end replace what it has.
 
-**Fix.** A resolution that was decided before a restore or a recovery is not sent again after it.
+**Fix.** A resolution that was decided before a restore or a recovery is held back until its rule has caught up, and has no such alert. At first it was [dropped](a-recovery-dropped-unsent-resolutions.md).
 
-**Test.** `TestAResolutionFromBeforeARestoreIsNotSentAgain` in `internal/ruler`.
+**Test.** `TestAResolutionFromBeforeARestoreIsSentOnlyOnceItsRuleHasCaughtUp` in `internal/ruler`.
 
-**Cost.** If Alertmanager never got such a resolution, the alert stays firing there until it lapses, within an hour. So does one whose later episode ended unannounced in the time that was lost. A ledger of format 4 does not note a restore, and sends them as before. An end among the last steps that the backup had samples for, but had yet to decide, is new to the restored cluster, and is sent.
+**Cost.** If Alertmanager never got such a resolution, it comes late, and not at all if it is by then over 15 minutes old. The alert then lapses within an hour. A ledger of format 4 does not note a restore, and sends them as before. An end among the last steps that the backup had samples for, but had yet to decide, is new to the restored cluster, and is sent.

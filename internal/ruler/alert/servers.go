@@ -55,6 +55,11 @@ func (s Server) heartbeat(now, downFrom int64, able bool) Server {
 func (l *Ledger) Break() {
 	if l.Members.Changed != 0 { // A ledger of format 4 has no members, and must not have this.
 		l.Lost = Span{l.Now, undated}
+		for _, name := range l.Members.Current() { // One that has never been heard is down, unlike one that only the restored cluster has.
+			if _, heard := l.Servers[name]; !heard && l.Began != 0 {
+				l.Servers[name] = Server{First: l.Began, Heard: l.Began}
+			}
+		}
 	}
 }
 
