@@ -52,6 +52,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A pushed target that fails under new labels is a clean zero](pushed-target-fails-under-new-labels.md)
 - [A dated series is clean and absent if its labels change and change back before its timestamp moves](labels-that-change-back-hide-a-dated-sample.md)
 - [A silent host that had two collectors with copies of one folder can be withheld a step early](two-collectors-with-one-folder-withhold-early.md)
+- [A new pusher whose history is imported before its second sample can be withheld for a moment](an-import-before-a-second-sample.md)
 - [History that a limit refuses can withhold the groups of its producer's other jobs](refused-history-withholds-another-job.md)
 - [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
 - [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)

@@ -125,3 +125,11 @@ func TestAHostWhoseOtherJobIsRefusedHasNotRetired(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "a-host-with-only-refused-series-retires", err)
 }
+
+func TestAnImportBeforeASecondSampleWithholdsNothing(t *testing.T) {
+	_, err := runFleet(t, 32001829, true)
+	if err != nil && !strings.Contains(err.Error(), "map[job:web] is withheld") {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "an-import-before-a-second-sample", err)
+}
