@@ -49,8 +49,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
 - [An import that does not fit in `--retention-bytes` pushes newer samples out](an-import-pushes-newer-samples-out.md)
-- [A pushed target that fails under new labels is a clean zero](pushed-target-fails-under-new-labels.md)
 - [A dated series is clean and absent if its labels change and change back before its timestamp moves](labels-that-change-back-hide-a-dated-sample.md)
+- [A pushed target that fails under another job or instance is a clean zero](pushed-target-fails-under-another-name.md)
 - [A silent host that had two collectors with copies of one folder can be withheld a step early](two-collectors-with-one-folder-withhold-early.md)
 - [A new pusher whose history is imported before its second sample can be withheld for a moment](an-import-before-a-second-sample.md)
 - [History that a limit refuses can withhold the groups of its producer's other jobs](refused-history-withholds-another-job.md)
@@ -448,6 +448,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A failed scrape of a Pushgateway was clean](pushgateway-failure.md)
 - [A pushed target with `honor_labels` that failed at a new address was clean](pushgateway-failure-at-a-new-address.md)
 - [A pushed target that failed at a new address was a clean zero](pushed-target-fails-at-a-new-address.md)
+- [A pushed target that failed under new labels was a clean zero](pushed-target-fails-under-new-labels.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
 - [The count of a long rate of a gauge histogram differed from Prometheus's](long-rate-of-a-gauge-histogram.md)
 - [One failed read at a start set a shard's store aside, and a second deleted it](read-error-at-start-discarded-store.md)

@@ -145,8 +145,7 @@ func (r *Roster) endGaps(in *Intake) {
 	})
 }
 
-// wasAway reports whether one of some ups was away in a span.
-func (t *targetIndex) wasAway(ups []int32, span batch.Span) bool {
+func (t *targetIndex) awayTimes(up int32) []awayTime {
 	if t.awayUps == nil {
 		t.awayUps = map[int32][]awayTime{}
 		for _, a := range t.away {
@@ -155,8 +154,13 @@ func (t *targetIndex) wasAway(ups []int32, span batch.Span) bool {
 			}
 		}
 	}
+	return t.awayUps[up]
+}
+
+// wasAway reports whether one of some ups was away in a span.
+func (t *targetIndex) wasAway(ups []int32, span batch.Span) bool {
 	return slices.ContainsFunc(ups, func(up int32) bool {
-		return slices.ContainsFunc(t.awayUps[up], func(a awayTime) bool { return a.last < span.To && a.next-1 > span.From })
+		return slices.ContainsFunc(t.awayTimes(up), func(a awayTime) bool { return a.last < span.To && a.next-1 > span.From })
 	})
 }
 
