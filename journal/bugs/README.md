@@ -449,6 +449,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A pushed target with `honor_labels` that failed at a new address was clean](pushgateway-failure-at-a-new-address.md)
 - [A pushed target that failed at a new address was a clean zero](pushed-target-fails-at-a-new-address.md)
 - [A pushed target that failed under new labels was a clean zero](pushed-target-fails-under-new-labels.md)
+- [Samples that were lost just after a failure were clean, if its first zero was lost too](samples-lost-after-a-lost-zero.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
 - [The count of a long rate of a gauge histogram differed from Prometheus's](long-rate-of-a-gauge-histogram.md)
 - [One failed read at a start set a shard's store aside, and a second deleted it](read-error-at-start-discarded-store.md)

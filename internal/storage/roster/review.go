@@ -201,7 +201,11 @@ func (v *review) readMarker(i int32) bool {
 	s := &v.series[i]
 	c := v.collectorOf(s)
 	outcome, recovered := v.scrapeOf(i)
-	queued := outcome == scrapeFailed && c == nil && (v.mended() || len(v.targets()) > 0)
+	failed := outcome == scrapeFailed
+	if outcome == scrapeUnknown && v.mended() { // Its up was missing, and may have come back as 0.
+		failed = recovered > max(s.last, v.indexed().holeEnd(v.indexed().of(i), s.last)+1)
+	}
+	queued := failed && c == nil && (v.mended() || len(v.targets()) > 0)
 	switch {
 	case outcome == scrapeAwaited && s.status == failing: // It stays as it is until that up comes.
 		return false
