@@ -20,6 +20,8 @@ These are the changes since `79cd8899`. Each row is the verdict of a tester who 
 | The tests of a removal that a restore has lost | Weaker, since [the fix that they showed was undone](bugs/a-restore-loses-a-removal.md). Its simplest case is now expected to fail, and a passing test has the story that the fix broke. None is older than that fix. |
 | `TestARuleFileFromAnotherCheckoutIsNotLoadedBesideItsLastVersion` | As strict. One case is reversed on purpose: `--replace` no longer lets the command guess a name, and a new test demands that refusal. |
 | `forSlowMoves`, whose three expected failures are now plain | **Weaker.** Every first scrape was put off by 100 ms as they became plain, since one of them still failed at the old times. Only three of its cases needed that, and they are [a known issue](bugs/a-next-sender-that-fails-leaves-a-short-hole.md) with an expected failure. All the others have their old times again, and pass. |
+| `TestAPushedTargetThatFailsUnderNewLabelsIsNamed` | Stricter. It was rewritten as it became plain, and its old script passes too. |
+| The test of a resolution from before a restore | One case is reversed on purpose: the resolution is sent once its rule has caught up. A new case demands that it is not sent before. |
 | The scraper's `hides` | Stricter. A name for `up` alone no longer excuses a hidden series. |
 | `TestTwoRecoveriesThatHaveRemovedEachOtherKnowOfEachOther` | Stricter. All six members must know, after a restart too. The test carries the new questions between them itself, and one in `shardlog` has the real network do so. |
 | `TestASlowFirstReplyLeavesNoScrapeMisdated` | Stricter. Its old case is one of sixteen. |
