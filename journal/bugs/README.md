@@ -53,6 +53,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A pushed target that fails under another job or instance is a clean zero](pushed-target-fails-under-another-name.md)
 - [A silent host that had two collectors with copies of one folder can be withheld a step early](two-collectors-with-one-folder-withhold-early.md)
 - [A new pusher whose history is imported before its second sample can be withheld for a moment](an-import-before-a-second-sample.md)
+- [A collector that comes back with a backlog and signs off at once hides the scrapes that it missed](a-sign-off-before-a-first-seal.md)
+- [A target whose collector stops before its first scrape is not named for long, though its history is imported](an-imported-target-that-was-never-scraped.md)
 - [History that a limit refuses can withhold the groups of its producer's other jobs](refused-history-withholds-another-job.md)
 - [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
 - [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)

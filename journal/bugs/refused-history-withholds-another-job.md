@@ -1,6 +1,6 @@
 # History that a limit refuses can withhold the groups of its producer's other jobs (open)
 
-**How it showed.** In untidy fleet 28000654, a host was over its limit, and its history was imported and refused. Its `up` had the job `db` and its other series `db-exported`. In `sum by (job)` of those others, the group `db` was withheld for the imported time, though it had no such series. No answer was wrong.
+**How it showed.** In untidy fleet 28000654, a host was over its limit, and its history was imported and refused. Its `up` had the job `db` and its other series `db-exported`. In `sum by (job)` of those others, the group `db` was withheld for the imported time, though it had no such series. No answer was wrong. Fleet 31000850 shows the same.
 
 **Found by.** The simulation, in a developer's sweep of seeds.
 

@@ -111,11 +111,13 @@ func TestAHostWhoseRequestHangsInACrashedServerIsNotNamed(t *testing.T) {
 }
 
 func TestRefusedHistoryWithholdsOnlyItsOwnJob(t *testing.T) {
-	_, err := runFleet(t, 28000654, true)
-	if err != nil && !strings.Contains(err.Error(), "map[job:db] is withheld") {
-		t.Fatal(err)
+	for seed, job := range map[uint64]string{28000654: "db", 31000850: "web"} {
+		_, err := runFleet(t, seed, true)
+		if err != nil && !strings.Contains(err.Error(), "map[job:"+job+"] is withheld") {
+			t.Fatal(err)
+		}
+		testkit.KnownIssue(t, "refused-history-withholds-another-job", err)
 	}
-	testkit.KnownIssue(t, "refused-history-withholds-another-job", err)
 }
 
 func TestAHostWhoseOtherJobIsRefusedHasNotRetired(t *testing.T) {
@@ -132,4 +134,20 @@ func TestAnImportBeforeASecondSampleWithholdsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	testkit.KnownIssue(t, "an-import-before-a-second-sample", err)
+}
+
+func TestASignOffBeforeAFirstSealNamesTheMissedScrapes(t *testing.T) {
+	_, err := runFleet(t, 31004566, true)
+	if err != nil && !strings.Contains(err.Error(), `not named: {job="db"}`) {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "a-sign-off-before-a-first-seal", err)
+}
+
+func TestAnImportedTargetIsNamedUntilItsFirstScrape(t *testing.T) {
+	_, err := runFleet(t, 31000989, true)
+	if err != nil && !strings.Contains(err.Error(), `instance="web-3", job="probe", lane="a"} at 1800000840000 is nothing`) {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "an-imported-target-that-was-never-scraped", err)
 }
