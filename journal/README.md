@@ -118,6 +118,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [promise-check-5](promise-check-5.md): the check during the last batch of fixes, on 51 seeds, with an upgrade, TLS, failing calls and two Alertmanagers, and 15 more promises
 - [promise-check-6](promise-check-6.md): the check of all 120 promises before the last fixes, on 30 seeds, with four new bugs
 - [promise-check-7](promise-check-7.md): all 120 promises again after the fixes for what testers found, on 12 seeds, with one new bug
+- [promise-check-8](promise-check-8.md): the check after the last fixes, on 12 seeds, with two known issues and one breach that is still open
 - [small-print](small-print.md): the limits of 0.2 that took back a promise, and what became of each
 - [changed-checks](changed-checks.md): a second reading of the checks that changed in 0.3.0, and which of them are weaker than they should be
 - [changed-checks-2](changed-checks-2.md): the same for the checks that were changed after that reading
