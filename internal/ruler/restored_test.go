@@ -101,3 +101,30 @@ func TestRulesThatCatchUpAtOnceAfterARestorePageNobody(t *testing.T) {
 		t.Errorf("they have caught up, and are %s", cause)
 	}
 }
+
+// The alert has fired again since the backup, and is still true. Its host has yet to reach the restored cluster.
+func TestARestoreResolvesNoAlertOfAHostThatHasYetToSendAgain(t *testing.T) {
+	s := newStory(t, `alert: Hot, expr: load > 0`, `alert: Always, expr: vector(1)`)
+	s.record(alert.Record{Members: []string{"a"}})
+	s.until(30, 5, `load{instance="h"} 1`)
+	s.until(60, 5, `load{instance="h"} 0`)
+	s.second += 30
+	for _, shard := range s.Shards {
+		shard.Restored(s.Now() + 30_000)
+	}
+	s.Jump(s.Now() + 30_000)
+	s.Restart()
+	s.breaks = []uint64{s.ledger.Position}
+	s.record(alert.Record{})
+	s.until(135, 0, "")
+	if _, state := s.named("Hot"); len(s.ledger.Ended) != 1 || !state.Withheld {
+		t.Fatalf("%d alerts have ended, and the rule's state is %+v", len(s.ledger.Ended), state)
+	}
+	var symptom error
+	for _, a := range s.firstPost() {
+		if a.Name() == "Hot" {
+			symptom = fmt.Errorf("nothing is known of the host, and the backup's resolution of %v is sent", a.Labels)
+		}
+	}
+	testkit.KnownIssue(t, "a-restore-resolves-a-late-senders-alert", symptom)
+}

@@ -27,6 +27,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
 - [A restore pages `VouchRulesUnknown` until the rules have caught up](a-restore-pages-until-the-rules-catch-up.md)
 - [After a restore, a target that was removed since the backup pages as a dead host](a-restore-loses-a-removal.md)
+- [A restore can resolve a true alert whose host has yet to send again](a-restore-resolves-a-late-senders-alert.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
 - [A rule file that is made to swell can exhaust a server's memory](a-rule-file-made-to-swell.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Recent resolutions are sent again, unless the ledger has the same alert firing. The restored ledger knew nothing of the later episode, and Alertmanager lets any end replace what it has.
 
-**Fix.** A resolution that was decided before a restore or a recovery is held back until its rule has caught up, and has no such alert. At first it was [dropped](a-recovery-dropped-unsent-resolutions.md).
+**Fix.** A resolution that was decided before a restore or a recovery is held back until its rule has caught up, and has no such alert. At first it was [dropped](a-recovery-dropped-unsent-resolutions.md). It is [still sent if its host has yet to send again](a-restore-resolves-a-late-senders-alert.md).
 
 **Test.** `TestAResolutionFromBeforeARestoreIsSentOnlyOnceItsRuleHasCaughtUp` in `internal/ruler`.
 

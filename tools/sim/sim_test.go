@@ -172,10 +172,10 @@ func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
 }
 
 func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
-	for _, seed := range []uint64{16005679, 29000087, 29001362, 29001659, 29003370, 29004122, 29004163, 73000054} {
+	for _, seed := range []uint64{770027, 16005679, 29000087, 29001362, 29001659, 29003370, 29004122, 29004163, 73000054} {
 		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "but the saved samples give"))
 	}
-	for _, seed := range []uint64{27000195, 29000701} {
+	for _, seed := range []uint64{770088, 27000195, 29000701} {
 		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "it would pass for a reset"))
 	}
 }
