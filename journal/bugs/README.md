@@ -4,6 +4,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 
 ## Open
 
+- [A target that a collector and only one of a pair let go is clean and absent for up to an interval](a-collector-and-one-of-a-pair-let-a-target-go.md)
 - [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
@@ -13,11 +14,13 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A host that has only refused series left counts as retired, so windows over its earlier losses are clean](a-host-with-only-refused-series-retires.md)
 - [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
+- [A healthy target that moves from a collector to a slower Prometheus can be named as a gap in every interval](a-move-to-a-slower-prometheus-is-named.md)
 - [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A target that moves can be clean and absent for a moment if its next sender fails just then](a-next-sender-that-fails-leaves-a-short-hole.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
+- [A pod that leaves discovery for over an interval and comes back failing is clean and absent](a-pod-that-comes-back-failing.md)
 - [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
 - [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
 - [A query with a pattern for names lacks `ALERTS`](a-query-by-a-pattern-lacks-alerts.md)
