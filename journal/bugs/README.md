@@ -54,10 +54,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
 - [An import that does not fit in `--retention-bytes` pushes newer samples out](an-import-pushes-newer-samples-out.md)
 - [A dated series is clean and absent if its labels change and change back before its timestamp moves](labels-that-change-back-hide-a-dated-sample.md)
-- [A pushed target that fails under another job or instance is a clean zero](pushed-target-fails-under-another-name.md)
+- [A pushed target that fails under new labels is a clean zero](pushed-target-fails-under-new-labels.md)
 - [A silent host that had two collectors with copies of one folder can be withheld a step early](two-collectors-with-one-folder-withhold-early.md)
 - [A new pusher whose history is imported before its second sample can be withheld for a moment](an-import-before-a-second-sample.md)
-- [A collector that comes back with a backlog and signs off at once hides the scrapes that it missed](a-sign-off-before-a-first-seal.md)
 - [A target whose collector stops before its first scrape is not named for long, though its history is imported](an-imported-target-that-was-never-scraped.md)
 - [History that a limit refuses can withhold the groups of its producer's other jobs](refused-history-withholds-another-job.md)
 - [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
@@ -230,6 +229,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An alert of a few seconds in a short outage was sent only as resolved](a-short-alert-in-a-short-outage.md)
 - [A short last episode in a catch-up could lose the page of a long one before it](a-short-episode-hid-a-long-one.md)
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
+- [A collector that came back with a backlog and signed off at once hid the scrapes that it had missed](a-sign-off-before-a-first-seal.md)
 - [A sign-off just after a restart hid the scrape that the restart had missed](a-sign-off-hid-a-missed-scrape.md)
 - [A collector that had seen two clusters joined one as soon as the other was silent](a-silent-cluster-lost-the-roll-call.md)
 - [A slow first reply left the scrapes of a collector with a wrong clock some seconds off](a-slow-first-reply-misdates-scrapes.md)
@@ -454,7 +454,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A failed scrape of a Pushgateway was clean](pushgateway-failure.md)
 - [A pushed target with `honor_labels` that failed at a new address was clean](pushgateway-failure-at-a-new-address.md)
 - [A pushed target that failed at a new address was a clean zero](pushed-target-fails-at-a-new-address.md)
-- [A pushed target that failed under new labels was a clean zero](pushed-target-fails-under-new-labels.md)
 - [Samples that were lost just after a failure were clean, if its first zero was lost too](samples-lost-after-a-lost-zero.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
 - [The count of a long rate of a gauge histogram differed from Prometheus's](long-rate-of-a-gauge-histogram.md)

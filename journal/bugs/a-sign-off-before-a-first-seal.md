@@ -1,4 +1,4 @@
-# A collector that comes back with a backlog and signs off at once hides the scrapes that it missed (open)
+# A collector that came back with a backlog and signed off at once hid the scrapes that it had missed
 
 **How it showed.** In untidy fleet 31004566, a collector was cut off for 25 s and then killed. Its only target was removed while it was down. It came back, sent its backlog and signed off.
 A step after the first scrape that it had missed was clean, with the values of the scrape before. We have not tried this with real processes.
@@ -8,7 +8,8 @@ A step after the first scrape that it had missed was clean, with the values of t
 **Cause.** [A sign-off names a scrape that was due before it](a-sign-off-hid-a-missed-scrape.md), and is dated by its collector's last seal. No seal is sent while there is a backlog, and this collector had no target left to make another.
 So the sign-off had the time of the last seal before it was cut off, and no scrape was due by then.
 
-**Fix.** None is in this release. In `Roster.signOff`, we tried dating a sign-off no earlier than the opening of its epoch if that has had no batch. This fleet then passed, and so did the tests of `roster`, `query` and `tools/sim`.
-But that changes what a log entry does, and was found too late to be reviewed and put through the fault tests. It is the first thing to try.
+**Fix.** If its epoch has had no batch, a sign-off is dated no earlier than the opening of that epoch. This was the last fix of all, and nobody has tried to break it.
 
-**Test.** `TestASignOffBeforeAFirstSealNamesTheMissedScrapes` in `tools/sim`, which is expected to fail.
+**Test.** `TestASignOffBeforeAFirstSealNamesTheMissedScrapes` in `tools/sim`.
+
+**Cost.** It takes format 5. The time in which such a collector was away is named, even if its targets had gone at the start of it.

@@ -137,11 +137,9 @@ func TestAnImportBeforeASecondSampleWithholdsNothing(t *testing.T) {
 }
 
 func TestASignOffBeforeAFirstSealNamesTheMissedScrapes(t *testing.T) {
-	_, err := runFleet(t, 31004566, true)
-	if err != nil && !strings.Contains(err.Error(), `not named: {job="db"}`) {
+	if _, err := runFleet(t, 31004566, true); err != nil {
 		t.Fatal(err)
 	}
-	testkit.KnownIssue(t, "a-sign-off-before-a-first-seal", err)
 }
 
 func TestAnImportedTargetIsNamedUntilItsFirstScrape(t *testing.T) {

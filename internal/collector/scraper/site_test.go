@@ -148,9 +148,6 @@ func page(names ...string) (all []exposed) {
 }
 
 func named(name string) labels.Labels {
-	if metric, zone, moved := strings.Cut(name, "/"); moved {
-		return labels.FromStrings("__name__", metric, "instance", "h", "job", "j", "zone", zone)
-	}
 	metric, producer, other := strings.Cut(name, "@")
 	if !other {
 		return labels.FromStrings("__name__", metric, "instance", "h", "job", "j")

@@ -77,8 +77,12 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 
 // signOff ends one collector's series, where its last seal left them.
 func (r *Roster) signOff(p *Producer, stream uint8) {
-	at := min(p.streams[stream-1].sealed, r.clock)
+	c := &p.streams[stream-1]
+	at := min(c.sealed, r.clock)
 	if r.mended() {
+		if c.seq == 0 { // It has come back and made no seal, so the last one says nothing of the time in which it was away.
+			at = max(at, c.opened)
+		}
 		r.bequeath(p, stream)
 	}
 	p.eachOf(stream, func(i int32, s *series) {

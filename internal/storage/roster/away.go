@@ -145,7 +145,8 @@ func (r *Roster) endGaps(in *Intake) {
 	})
 }
 
-func (t *targetIndex) awayTimes(up int32) []awayTime {
+// wasAway reports whether one of some ups was away in a span.
+func (t *targetIndex) wasAway(ups []int32, span batch.Span) bool {
 	if t.awayUps == nil {
 		t.awayUps = map[int32][]awayTime{}
 		for _, a := range t.away {
@@ -154,13 +155,8 @@ func (t *targetIndex) awayTimes(up int32) []awayTime {
 			}
 		}
 	}
-	return t.awayUps[up]
-}
-
-// wasAway reports whether one of some ups was away in a span.
-func (t *targetIndex) wasAway(ups []int32, span batch.Span) bool {
 	return slices.ContainsFunc(ups, func(up int32) bool {
-		return slices.ContainsFunc(t.awayTimes(up), func(a awayTime) bool { return a.last < span.To && a.next-1 > span.From })
+		return slices.ContainsFunc(t.awayUps[up], func(a awayTime) bool { return a.last < span.To && a.next-1 > span.From })
 	})
 }
 

@@ -169,8 +169,7 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 		by += interval + jitter(interval)
 	}
 	until = t.recoveryBy(own, at, by)
-	later := t.recoveryUnderNewLabels(i, t.recoveryAtNewAddress(own, until), by-at)
-	if later > until && c == nil && t.holeEnd(own, at) < at { // A lost up is judged below.
+	if later := t.recoveryAtNewAddress(own, until); later > until && c == nil && t.holeEnd(own, at) < at { // A lost up is judged below.
 		until = later
 	}
 	// Labels can point to the wrong target, so they outweigh a failure of that very time only if it was that target's turn too.
@@ -312,33 +311,6 @@ func (t *targetIndex) recoveryAtNewAddress(ups []int32, until int64) int64 {
 		for ; n < len(all) && all[n].follows.at != 0 && all[n].follows.unscrapedFrom() <= until; n++ {
 			until = max(until, all[n].to)
 		}
-	}
-	return until
-}
-
-// recoveryUnderNewLabels is the same for a target whose labels have changed. That shows as the removal of one up, give or take
-// some slack, and the beginning of another with the series' job and instance. If that begins as 0, it returns the end of that failure.
-func (t *targetIndex) recoveryUnderNewLabels(i int32, until, slack int64) int64 {
-	if len(t.failuresOf) == 0 {
-		return until
-	}
-	l, interval := t.name(i), t.series[i].usual(firstInterval)
-	ups := t.withLabel[jobLabel{l.Get(model.JobLabel), model.InstanceLabel, l.Get(model.InstanceLabel)}]
-	isThen := func(at int64) bool { return until-slack <= at && at <= until+slack }
-	removed := func(up int32) bool { // It is back if the change has been undone.
-		return t.series[up].has(stale) && isThen(t.series[up].last) ||
-			slices.ContainsFunc(t.awayTimes(up), func(a awayTime) bool { return isThen(a.last) })
-	}
-	succeeds := func(up int32) bool { // A removal's markers are dated an interval after the last scrape.
-		all, first := t.failuresOf[up], t.series[up].first
-		return len(all) > 0 && all[0].from == first && all[0].to > until && until-interval-slack < first && first <= until+3*interval
-	}
-	for until != batch.Forever && len(ups) <= maxCompared {
-		n := slices.IndexFunc(ups, succeeds)
-		if n < 0 || len(ups) > 1 && !slices.ContainsFunc(ups, removed) { // If it is alone, the old up has been forgotten.
-			break
-		}
-		until = t.recoveryAtNewAddress(ups[n:n+1], t.failuresOf[ups[n]][0].to)
 	}
 	return until
 }
