@@ -32,6 +32,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After a restore, a target that was removed since the backup pages as a dead host](a-restore-loses-a-removal.md)
 - [A restore can resolve a true alert whose host has yet to send again](a-restore-resolves-a-late-senders-alert.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
+- [A rollback of all volumes is not named as lost time if the servers are back within a second](a-rollback-within-a-second.md)
 - [A rule file that is made to swell can exhaust a server's memory](a-rule-file-made-to-swell.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)
 - [While 1,600 dashboards open at once, answers from summaries take over 100 ms](a-rush-of-dashboards-slows-summaries.md)

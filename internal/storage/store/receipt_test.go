@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // saveForReceipt has a sample acknowledged, as a collector would.
@@ -127,6 +129,17 @@ func TestASilenceHoldsNoRecord(t *testing.T) {
 	if lost, _ := s.around(batch.Span{From: 5000, To: 5010}); lost != (batch.Span{}) {
 		t.Errorf("%v is taken for silent", lost)
 	}
+}
+
+func TestAReceiptFromJustBeforeTheServersReturnShowsARollback(t *testing.T) {
+	var s silences
+	s.resume(1000, nil)
+	s.hear(60_000)
+	var symptom error
+	if lost, _ := s.around(batch.Span{From: 59_500, To: 59_510}); lost == (batch.Span{}) {
+		symptom = errors.New("it is taken for sound")
+	}
+	testkit.KnownIssue(t, "a-rollback-within-a-second", symptom)
 }
 
 func TestTheTimeOfAnEmptyEntryOfTheLogIsDoubtedThoughTheStoreRestarts(t *testing.T) {
