@@ -111,6 +111,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [fault-check-4](fault-check-4.md): all scenarios and seeded bugs during the fixes of 0.3.0, with three failures, and the state of the checks that had been loosened
 - [fault-check-5](fault-check-5.md): the scenarios, the reproductions and twelve recorded runs after the third batch of fixes, with one scenario that fails on speed
 - [fault-check-6](fault-check-6.md): the scenarios and the reproductions after the fixes for what testers found, with one failure of each
+- [fault-check-7](fault-check-7.md): the scenarios, the reproductions and the long runs after the last fixes, with one scenario that fails on speed
 - [promise-check-1](promise-check-1.md): the independent check of the promises during the fixes of 0.3.0, with each breach and what was not checked
 - [promise-check-2](promise-check-2.md): the same check repeated after those fixes, with a second reading of the breaches that were put down to the recorder
 - [promise-check-3](promise-check-3.md): the check before the last fixes, which also covers PromQL against Prometheus, overload, many rules and retention by size
