@@ -55,12 +55,12 @@ func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
 }
 
 func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
-	readme := read(t, "../README.md")
+	issues, _, _ := strings.Cut(read(t, "known-issues.md"), "\n## Limits")
 	entries, _ := filepath.Glob("../journal/bugs/*.md")
 	for _, entry := range entries {
 		title, _, _ := strings.Cut(read(t, entry), "\n")
-		if open, listed := strings.HasSuffix(title, "(open)"), strings.Contains(readme, entry[len("../"):]); open != listed {
-			t.Errorf("%s: its title says open: %t; the README lists it: %t", entry, open, listed)
+		if open, listed := strings.HasSuffix(title, "(open)"), strings.Contains(issues, entry); open != listed {
+			t.Errorf("%s: its title says open: %t; known-issues.md lists it above its limits: %t", entry, open, listed)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/refusal"
-	"vouch/tools/testkit"
 )
 
 // anOldCut returns an answer from summaries, after which a late sample has changed the sum.
@@ -40,12 +39,14 @@ func TestACutGivesTheSameAnswerUnderAnyLaterPlan(t *testing.T) {
 	}
 }
 
-func TestACutOutlivesTheRestartOfEveryServer(t *testing.T) {
+func TestACutIsRefusedOnceEveryServerHasRestarted(t *testing.T) {
 	r, first := anOldCut(t)
 	r.Restart()
 	a, err := refresh(r, `sum(x)`, querytest.At(epoch), certificate.Auto, first.Certificate.Cut)
 	if err == nil && string(a.Data) != string(first.Data) {
 		t.Fatalf("got %s, want %s", a.Data, first.Data)
 	}
-	testkit.KnownIssue(t, "restarts-end-cuts", onlyRefusedAs(t, refusal.CutExpired, err))
+	if onlyRefusedAs(t, refusal.CutExpired, err) == nil {
+		t.Error("the cut is answered; take the limit out of docs/known-issues.md")
+	}
 }

@@ -1,122 +1,37 @@
 # Bugs since version 0.2
 
-Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. [The README](../../README.md#known-issues) has the open ones, worst first.
-
-## Open
-
-- [A target that a collector and only one of a pair let go is clean and absent for up to an interval](a-collector-and-one-of-a-pair-let-a-target-go.md)
-- [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
-- [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
-- [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
-- [A failing target is clean if it leaves its collector before the next has reported it](a-failing-target-that-is-moved-in-haste.md)
-- [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
-- [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
-- [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
-- [A host that has only refused series left counts as retired, so windows over its earlier losses are clean](a-host-with-only-refused-series-retires.md)
-- [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
-- [A healthy target that moves from a collector to a slower Prometheus can be named as a gap in every interval](a-move-to-a-slower-prometheus-is-named.md)
-- [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
-- [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
-- [A target that moves can be clean and absent for a moment if its next sender fails just then](a-next-sender-that-fails-leaves-a-short-hole.md)
-- [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
-- [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
-- [A pod that leaves discovery for over an interval and comes back failing is clean and absent](a-pod-that-comes-back-failing.md)
-- [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
-- [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
-- [A query with a pattern for names lacks `ALERTS`](a-query-by-a-pattern-lacks-alerts.md)
-- [A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole](a-raised-interval-leaves-a-hole.md)
-- [A recovery must be run again if its survivor has rebooted, and restarts before it hears of it](a-recovery-after-a-reboot-can-need-a-second.md)
-- [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
-- [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
-- [A restore pages `VouchRulesUnknown` until the rules have caught up](a-restore-pages-until-the-rules-catch-up.md)
-- [After a restore, a target that was removed since the backup pages as a dead host](a-restore-loses-a-removal.md)
-- [A restore can resolve a true alert whose host has yet to send again](a-restore-resolves-a-late-senders-alert.md)
-- [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
-- [A rollback of all volumes is not named as lost time if the servers are back within a second](a-rollback-within-a-second.md)
-- [A rule file that is made to swell can exhaust a server's memory](a-rule-file-made-to-swell.md)
-- [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)
-- [While 1,600 dashboards open at once, answers from summaries take over 100 ms](a-rush-of-dashboards-slows-summaries.md)
-- [Where two senders of one series meet, a sample that got a 2xx can be left out](a-sample-between-two-senders-is-left-out.md)
-- [An alerting rule on a selector with no name lacks the recorded series that merely keep its label](a-selector-with-no-name-in-a-rule.md)
-- [A series that goes just after a scrape was saved in part can be named for five minutes](a-series-in-a-part-of-a-scrape.md)
-- [A series that comes back makes good an outage from the time when it was away](a-series-that-comes-back-makes-an-outage-good.md)
-- [A share of healthy targets is held back if failing scrapes alone make it too low](a-share-of-healthy-targets-is-held-back.md)
-- [An alert that begins and ends in the 3 s after the notifying server dies is sent only as resolved](a-short-alert-while-the-notifier-changes.md)
-- [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
-- [A stand-in's last post can reach Alertmanager after a newer one](a-stand-ins-last-post-comes-late.md)
-- [A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals](a-stray-sample-halves-a-first-gap.md)
-- [A target that is removed just as one of a pair restarts can page as dead](a-target-that-goes-as-one-of-a-pair-restarts.md)
-- [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
-- [`absent({team="x"})` pages though a recording rule has that label](absent-with-no-name-paged-falsely.md)
-- [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)
-- [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
-- [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
-- [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
-- [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
-- [An import that does not fit in `--retention-bytes` pushes newer samples out](an-import-pushes-newer-samples-out.md)
-- [A dated series is clean and absent if its labels change and change back before its timestamp moves](labels-that-change-back-hide-a-dated-sample.md)
-- [A pushed target that fails under new labels is a clean zero](pushed-target-fails-under-new-labels.md)
-- [A silent host that had two collectors with copies of one folder can be withheld a step early](two-collectors-with-one-folder-withhold-early.md)
-- [A new pusher whose history is imported before its second sample can be withheld for a moment](an-import-before-a-second-sample.md)
-- [A target whose collector stops before its first scrape is not named for long, though its history is imported](an-imported-target-that-was-never-scraped.md)
-- [History that a limit refuses can withhold the groups of its producer's other jobs](refused-history-withholds-another-job.md)
-- [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
-- [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
-- [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
-- [The last values of dead hosts can delay a page on a mean or a ratio by five minutes](dead-hosts-delay-a-page-on-a-mean.md)
-- [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
-- [Missing hosts still sway some rules on a share, or on a load per live host](forms-of-rule-that-a-lack-still-sways.md)
-- [Hosts whose samples wait behind one flooding host can page](hosts-behind-one-flooding-host.md)
-- [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
-- [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
-- [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
-- [The last values of replaced pods can delay a page or a resolution by five minutes](old-pods-delay-a-page.md)
-- [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
-- [If one of several rules of an archived name is deleted, its last steps are left out of clean answers](one-of-a-names-rules-is-deleted.md)
-- [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](one-of-a-pair-ends-a-series.md)
-- [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
-- [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
-- [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
-- [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
-- [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
-- [Thousands of rules that are confirmed from raw samples make each other's pages late](quick-confirmations-delay-pages.md)
-- [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
-- [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
-- [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
-- [Two senders of one counter can still fake a reset, if the shard cannot tell that there are two](senders-that-cannot-be-told-apart.md)
-- [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
-- [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
-- [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
-- [A large graph, or an alerting rule, judges old steps without the series that are forgotten](too-much-is-forgotten-to-look-up.md)
-- [Of two episodes of one alert in one catch-up, only the last is sent](two-episodes-in-one-catch-up.md)
-- [Two servers that are paused together, with all their clocks, vouch for each other's leases](two-machines-paused-together.md)
-
-## Fixed
+Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost.
+An entry's title says whether it is still open, and [the known issues](../../docs/known-issues.md) list those that are.
 
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)
 - [A browser test's click could miss the button that verifies](a-click-missed-the-verify-button.md)
 - [A change was made though its client had closed its TLS, and `/-/reload` did not look for its client at all](a-close-of-tls-alone-did-not-stop-a-change.md)
 - [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)
+- [A target that a collector and only one of a pair let go is clean and absent for up to an interval](a-collector-and-one-of-a-pair-let-a-target-go.md)
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
 - [`count(up == 0 or ok == 0) > 0` did not page for dead hosts for five minutes](a-count-of-alternatives-missed-dead-hosts.md)
 - [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)
+- [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [An import brought back deleted samples if the last block's `maxTime` was damaged](a-damaged-end-of-a-block-undid-a-deletion.md)
 - [One flipped bit in a collector's label file deleted its whole spool](a-damaged-label-file-cost-the-spool.md)
 - [A damaged replica that had to replay a deletion stayed out for minutes](a-damaged-replica-waited-for-a-checkpoint.md)
 - [A dark depot paged for the others' share of a total](a-dark-depot-raised-the-share-of-the-others.md)
+- [The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host](a-dead-agent-beside-a-prober.md)
 - [A dead host counted as complete in a join, once its partner there had ended](a-dead-host-was-complete-in-a-join.md)
 - [On an overloaded server, a dead host's page waited for every rule that needs raw samples](a-dead-hosts-page-waited-for-all-rules.md)
 - [A pushed target that failed and was then removed could stay named as absent](a-dead-pod-was-named-after-its-removal.md)
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](a-dead-pushers-turns-held-answers-back.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
+- [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
 - [A server skipped the end of an unreleased build's log if its `server.json` had been deleted](a-drafts-log-was-skipped.md)
 - [A drain never ended if the server that was to take over left first](a-drain-lost-its-only-heir.md)
 - [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
+- [A failing target is clean if it leaves its collector before the next has reported it](a-failing-target-that-is-moved-in-haste.md)
 - [A target that moved from a Prometheus to a slower collector that could not reach it was a clean zero](a-failing-target-that-leaves-a-prometheus.md)
 - [A failing target that was moved to another collector became a clean zero](a-failing-target-that-moved-was-a-clean-zero.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](a-failure-in-history-ended-with-its-batch.md)
@@ -135,9 +50,14 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After a short gap in all hosts, too high a load was held back for a whole window](a-gap-held-back-a-load-for-a-window.md)
 - [An old outage became a clean dip, since its gap was forgotten before its samples](a-gap-was-forgotten-before-its-samples.md)
 - [A sum of gauges against a multiple of the live hosts paged for a dead one](a-gauge-per-live-host-paged-for-a-dead-one.md)
+- [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
+- [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
+- [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
+- [A host that has only refused series left counts as retired, so windows over its earlier losses are clean](a-host-with-only-refused-series-retires.md)
 - [After a crash, a plan full of hostile queries held up the servers and their dashboards](a-hostile-plan-slows-a-restart.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](a-hosts-failures-named-other-producers.md)
+- [A pusher that jitters and makes its interval longer by just a half keeps a gap there](a-jittery-pusher-that-slows-by-a-half.md)
 - [A pusher that jitters had losses that were clean, and gaps where it had lost nothing](a-jittery-pusher-was-misjudged.md)
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
 - [Once a server had joined, going back to earlier rule files by restarts never took effect](a-joined-server-kept-rules-from-going-back.md)
@@ -172,23 +92,35 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A missing host's falling gauge was kept flat, and that confirmed a false alert](a-missing-hosts-falling-gauge-was-kept-flat.md)
 - [After a move, late samples of a series with one sender were left out](a-move-cost-other-jobs-their-late-samples.md)
 - [A target that moved was clean if its old scraper let it go before the new one's next scrape](a-move-outran-the-new-collector.md)
+- [A healthy target that moves from a collector to a slower Prometheus can be named as a gap in every interval](a-move-to-a-slower-prometheus-is-named.md)
 - [A target that moved to a slower Prometheus was absent until that one's next scrape](a-move-to-a-slower-prometheus.md)
 - [A target that moved to a slower sender whose scrapes had failed so far was clean for up to an interval](a-move-to-a-slower-sender-that-has-failed.md)
 - [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](a-moved-target-learned-half-its-interval.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
 - [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
+- [In a flood of new queries, one that summaries could answer may be refused](a-new-text-is-refused-in-a-flood.md)
+- [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
+- [A target that moves can be clean and absent for a moment if its next sender fails just then](a-next-sender-that-fails-leaves-a-short-hole.md)
 - [The page for an alert of an outage was lost if the servers came back one after another](a-page-of-an-outage-was-cut-short.md)
+- [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
+- [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](a-pattern-with-no-file-kept-removed-targets.md)
 - [A node that was paused while it waited for a client's close carried out a deletion when it woke](a-pause-in-the-wait-for-a-close.md)
 - [A server whose clocks had both stood still answered without acknowledged samples](a-pause-of-both-clocks-outstayed-the-lease.md)
 - [A server whose clocks had both stood still took the time of its pause for now](a-paused-server-answered-for-the-past.md)
 - [A pod that had been replaced under a second ago was counted beside its successor](a-pod-replaced-a-moment-ago-was-counted-twice.md)
+- [A pod that leaves discovery for over an interval and comes back failing is clean and absent](a-pod-that-comes-back-failing.md)
 - [A pod that returned to a pair, and failed its first scrape, was named for all the time it had been gone](a-pod-that-returned-to-a-pair-was-named.md)
 - [A pod that stopped before its agent paged as down after a deploy](a-pod-that-stopped-before-its-agent-paged.md)
+- [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
+- [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
 - [A pusher that took a series over from a collector could keep the collector's interval](a-pusher-kept-its-collectors-interval.md)
+- [A query with a pattern for names lacks `ALERTS`](a-query-by-a-pattern-lacks-alerts.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
+- [A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole](a-raised-interval-leaves-a-hole.md)
 - [A ramp that had ended passed for a trend, and confirmed a false page](a-ramp-that-had-ended-passed-for-a-trend.md)
 - [A ratio of two recorded names never paged while hosts were missing](a-ratio-of-recorded-names-never-paged.md)
+- [A recovery must be run again if its survivor has rebooted, and restarts before it hears of it](a-recovery-after-a-reboot-can-need-a-second.md)
 - [After a recovery, an alert that had just resolved went on firing, and its next episode paged nobody](a-recovery-dropped-unsent-resolutions.md)
 - [A recovery resolved `VouchServerDown` for a server that was still dead](a-recovery-forgot-a-dead-server.md)
 - [`vouch recover` told the operator to start a server that was running, or to do without it](a-recovery-waited-for-a-running-server.md)
@@ -201,48 +133,68 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A reload that changed a source of discovery ended its healthy targets](a-reload-of-discovery-ended-healthy-targets.md)
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
 - [A target that was removed from a collector ended late, and was named as absent until then](a-removed-target-ended-late.md)
+- [A replica whose reads hung passed for a busy one, and held up the queries and rules of healthy servers](a-replica-whose-reads-hung-passed-for-a-busy-one.md)
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](a-request-that-hangs-names-its-host.md)
+- [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A resolution was dropped if another server began to notify after a long outage](a-resolution-was-dropped-after-an-outage.md)
 - [A failure seemed to be over when its collector restarted](a-restart-ended-a-failure.md)
 - [A collector's restart erased the outage of a target whose timestamps are tracked](a-restart-erased-a-tracked-outage.md)
 - [A rollback of all volumes stayed unnamed if the servers restarted before a collector called](a-restart-forgot-a-rollback.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
+- [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
+- [After a restore, a target that was removed since the backup pages as a dead host](a-restore-loses-a-removal.md)
 - [A restore paged for hosts that only an import had sent](a-restore-paged-for-imported-hosts.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
+- [A restore pages `VouchRulesUnknown` until the rules have caught up](a-restore-pages-until-the-rules-catch-up.md)
+- [A restore can resolve a true alert whose host has yet to send again](a-restore-resolves-a-late-senders-alert.md)
 - [A restore sent the backup's resolution of an alert that had fired again since](a-restore-sent-an-old-resolution.md)
 - [A restore raised `VouchServerDown` for every server](a-restore-took-all-servers-for-down.md)
 - [A retired host made good an outage in a group that it had left before](a-retired-host-made-good-a-group-that-it-had-left.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](a-returning-collectors-series-ended-early.md)
 - [A pusher that jitters was absent, or had a clean loss, just after a late sample](a-rhythm-left-a-late-sample-without-an-interval.md)
+- [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
+- [A rollback of all volumes is not named as lost time if the servers are back within a second](a-rollback-within-a-second.md)
+- [A rule file that is made to swell can exhaust a server's memory](a-rule-file-made-to-swell.md)
+- [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)
+- [While 1,600 dashboards open at once, answers from summaries take over 100 ms](a-rush-of-dashboards-slows-summaries.md)
+- [Where two senders of one series meet, a sample that got a 2xx can be left out](a-sample-between-two-senders-is-left-out.md)
 - [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
+- [An alerting rule on a selector with no name lacks the recorded series that merely keep its label](a-selector-with-no-name-in-a-rule.md)
 - [A series that only a collector's delayed request had was named for five minutes](a-series-in-a-delayed-request.md)
+- [A series that goes just after a scrape was saved in part can be named for five minutes](a-series-in-a-part-of-a-scrape.md)
 - [A series that OTLP exports had in bursts passed for a slow one, and its losses were clean](a-series-that-came-in-bursts-passed-for-a-slow-one.md)
+- [A series that comes back makes good an outage from the time when it was away](a-series-that-comes-back-makes-an-outage-good.md)
 - [A series that went just after its collector had lost its sample ended too early](a-series-that-goes-after-a-lost-sample.md)
 - [Losses were clean just after a pushed series had been given up](a-series-that-was-given-up-lost-its-interval.md)
 - [An outage was clean if its series was given up while its next sample was on the way](a-series-that-was-given-up-too-soon-was-clean.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
-- [A replica whose reads hung passed for a busy one, and held up the queries and rules of healthy servers](a-replica-whose-reads-hung-passed-for-a-busy-one.md)
-- [A server whose reads hung kept its rules, and they did not page](a-server-that-could-not-evaluate-kept-its-rules.md)
 - [A server went over to the other side of two recoveries, and took its side's only copy of a shard](a-server-changed-sides.md)
+- [A server whose reads hung kept its rules, and they did not page](a-server-that-could-not-evaluate-kept-its-rules.md)
 - [The time before a marker of the shard's was clean if the target was failing](a-shards-marker-hid-the-time-before-it.md)
 - [A share by a label that only one metric has paged for the healthy tenants](a-share-by-a-label-of-one-metric-paged.md)
+- [A share of healthy targets is held back if failing scrapes alone make it too low](a-share-of-healthy-targets-is-held-back.md)
 - [An alert of a few seconds in a short outage was sent only as resolved](a-short-alert-in-a-short-outage.md)
+- [An alert that begins and ends in the 3 s after the notifying server dies is sent only as resolved](a-short-alert-while-the-notifier-changes.md)
 - [A short last episode in a catch-up could lose the page of a long one before it](a-short-episode-hid-a-long-one.md)
 - [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
 - [A collector that came back with a backlog and signed off at once hid the scrapes that it had missed](a-sign-off-before-a-first-seal.md)
 - [A sign-off just after a restart hid the scrape that the restart had missed](a-sign-off-hid-a-missed-scrape.md)
+- [A sign-off soon after a move from a Prometheus leaves its hosts named](a-sign-off-soon-after-a-move.md)
 - [A collector that had seen two clusters joined one as soon as the other was silent](a-silent-cluster-lost-the-roll-call.md)
 - [A slow first reply left the scrapes of a collector with a wrong clock some seconds off](a-slow-first-reply-misdates-scrapes.md)
 - [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
 - [A sum of smoothed gauges against a multiple of the live hosts paged for a dead one](a-smoothed-gauge-per-live-host-paged.md)
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)
+- [A stand-in's last post can reach Alertmanager after a newer one](a-stand-ins-last-post-comes-late.md)
 - [A step of all clocks stopped a cluster for as long as one server was dead](a-step-of-all-clocks-waited-for-a-dead-server.md)
 - [A collector that was stopped just after an outage left its spool unsent](a-stopping-collector-waited-out-its-retry.md)
+- [A stray sample in the very middle of a pushed series' first gap has it named for up to ten intervals](a-stray-sample-halves-a-first-gap.md)
 - [A recovery came to nothing if its survivor restarted before it heard](a-survivor-that-restarted-missed-its-recovery.md)
 - [A target whose timestamps had caught up was withheld for a time that it had samples for](a-target-that-caught-up-was-withheld.md)
 - [A target that left discovery, returned and left again ended late](a-target-that-flapped-ended-late.md)
+- [A target that is removed just as one of a pair restarts can page as dead](a-target-that-goes-as-one-of-a-pair-restarts.md)
 - [A target that went while a Prometheus and a collector both scraped it stayed in clean answers](a-target-that-goes-during-a-move.md)
 - [A target that went while a pair of Prometheus servers and a collector all scraped it could stay in clean answers](a-target-that-goes-from-a-pair-and-a-collector.md)
 - [A target that dates its own samples was named while healthy, and clean while failing](a-target-with-its-own-timestamps-was-misjudged.md)
@@ -257,25 +209,36 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A collector that started alone with a wrong clock dropped all that it had scraped](a-wrong-clock-at-the-start-cost-the-spool.md)
 - [A wrong clock at boot deleted the spool of the run before](a-wrong-clock-deleted-an-earlier-runs-spool.md)
 - [One start with a wrong flag, on a damaged `server.json`, had the right flag refused for good](a-wrong-flag-was-written-over-a-damaged-identity.md)
+- [A cluster that has followed a jump of all the fleet's clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [A change that its client had given up took effect when a paused server woke](abandoned-changes-took-effect-late.md)
 - [A rule on the absence of `up` never fired](absent-up-never-pages.md)
+- [`absent({team="x"})` pages though a recording rule has that label](absent-with-no-name-paged-falsely.md)
 - [An alert that began and ended while rules caught up paged nobody](alert-within-a-catch-up.md)
 - [A CA file that was missing at the start silenced a server for good](alertmanager-ca-late.md)
 - [A clean answer about `ALERTS` changed under its own cut](alerts-change-under-a-cut.md)
 - [An alert resolved as more of its hosts went dark, or came back with a gap](alerts-resolved-as-more-hosts-went-dark.md)
+- [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)
 - [A server answered by rules that an acknowledged edit had replaced](an-acknowledged-rule-was-unseen.md)
 - [An acknowledged set was unseen on other servers, or not yet planned](an-acknowledged-set-was-unseen.md)
+- [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
 - [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
 - [The archive of a rule whose selector has two metrics took in no import](an-archive-of-two-metrics-took-no-import.md)
 - [An archive overlooked what was sent under the recorded names that its rule uses](an-archive-overlooked-sent-series.md)
 - [An archived step whose window had lost time lacked the warning of that](an-archived-step-after-lost-time-was-clean.md)
+- [Rules ignore an edge's results if its external labels are on the rule's inputs too](an-edge-that-looks-like-a-copy.md)
 - [In an upgrade, an emptied server of the old version kept the new ones from starting](an-emptied-old-server-stopped-the-new-ones.md)
 - [A target that a source on the network dropped while its collector was down stayed absent](an-empty-source-left-its-last-target-absent.md)
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](an-ending-in-a-backlog-hid-later-holes.md)
+- [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
+- [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
+- [A new pusher whose history is imported before its second sample can be withheld for a moment](an-import-before-a-second-sample.md)
 - [An import brought back samples that were deleted from the end of a long block](an-import-brings-back-the-end-of-a-long-block.md)
 - [History that an import left out for the retention was a clean zero](an-import-cut-by-the-retention-was-clean.md)
 - [An import into a cluster in format 4 was misjudged for good](an-import-during-the-upgrade-lost-its-notes.md)
+- [An import that does not fit in `--retention-bytes` pushes newer samples out](an-import-pushes-newer-samples-out.md)
 - [An archive missed an import if all servers crashed within a second of it, and could not replay it in time](an-import-that-no-archive-saw.md)
+- [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
+- [A target whose collector stops before its first scrape is not named for long, though its history is imported](an-imported-target-that-was-never-scraped.md)
 - [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
 - [After an upgrade, a rule with `@ end()` inside a subquery froze its alerts and held up every edit](an-old-rule-froze-alerts-and-edits.md)
@@ -306,12 +269,14 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A recovery that blanked one batch of a collector gave up all its later ones](blanked-batch-took-later-ones.md)
 - [A recovery blanked the snapshot of the plan or the alerts, and no query was answered again](blanked-snapshot-stopped-all-queries.md)
 - [The bodies of requests were outside `--memory`](bodies-outside-memory.md)
+- [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
 - [In a flood, connections were closed under their next request](busy-connections-reset.md)
 - [Summaries and caches outlived an import](caches-outlived-an-import.md)
 - [A rule on `ALERTS` was decided wrongly when it caught up](catch-up-misreads-alerts.md)
 - [Some checks could not fail in CI, and others had been loosened](checks-that-could-not-fail.md)
 - [Confirming alerts held true pages back for 15 minutes](confirming-held-true-pages.md)
 - [Confirming an alert read the whole fleet's samples, and was given up under load](confirming-read-the-whole-fleet.md)
+- [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [A backup or a refill could come from the replica that had dropped most](copies-came-from-the-smallest-replica.md)
 - [Some results of a Prometheus with the same rules were counted twice](copies-of-recorded-series-count-twice.md)
 - [Copying a large result stalled every other query](copying-a-large-result-stalled-the-others.md)
@@ -322,7 +287,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One damaged small file kept a server down](damaged-identity-kept-a-server-down.md)
 - [Dark hosts raised pages that they could explain, and ended one that they had raised](dark-hosts-sway-partial-rules.md)
 - [With the example for Alertmanager, any dead host muted every page that was held back](dead-host-mutes-held-back-pages.md)
+- [The last values of dead hosts can delay a page on a mean or a ratio by five minutes](dead-hosts-delay-a-page-on-a-mean.md)
 - [The documented recovery from two dead machines never ended](dead-machines-never-replaced.md)
+- [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [`vouch rules delete` said "Deleted" for a name that no file had](deleted-a-rule-file-that-was-not-there.md)
 - [A deleted series came back from the standby of a pair](deleted-series-returns-from-standby.md)
 - [A deletion missed the summaries whose samples the retention had dropped](deletion-missed-summaries-past-retention.md)
@@ -351,6 +318,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Failures beyond the 64th were forgotten](failures-beyond-64.md)
 - [A series' first gap was judged by the pace of other series](first-gap.md)
 - [Three fixes could be taken out without a test failing](fixes-had-no-test-that-failed.md)
+- [Missing hosts still sway some rules on a share, or on a load per live host](forms-of-rule-that-a-lack-still-sways.md)
 - [Lowering the retention did not free full disks](full-disks-not-freed.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
@@ -363,6 +331,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A series with one live sample learned no interval from its imported history](history-gave-a-young-series-no-interval.md)
 - [The two sources could differ with nothing wrong, and the canary would page](honest-sources-differed.md)
 - [Hosts whose samples waited behind a few refused ones could page](hosts-behind-a-few-refused-ones-paged.md)
+- [Hosts whose samples wait behind one flooding host can page](hosts-behind-one-flooding-host.md)
 - [Two hosts could make up a receipt, and one host's true receipt was not believed](hosts-made-up-receipts.md)
 - [Nothing warned that the hosts' tokens were about to expire](hosts-tokens-expired-unannounced.md)
 - [Hosts that had only one operand of a join made its group look complete](hosts-with-one-operand-made-a-group-complete.md)
@@ -378,7 +347,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A server that had joined kept the flags of that day for ever](joined-server-kept-its-first-flags.md)
 - [A server was admitted, and then could not start](joiner-admitted-and-could-not-start.md)
 - [A collector that was killed at its first scrape forgot the run before](killed-at-first-scrape-forgot-the-run-before.md)
+- [A dated series is clean and absent if its labels change and change back before its timestamp moves](labels-that-change-back-hide-a-dated-sample.md)
 - [One host could make the alerts' snapshot unreadable](large-alerts-brick-a-server.md)
+- [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
 - [One ending in imported history made every later failure and hole of its series clean](late-ending-hid-later-holes.md)
 - [A late stale marker was dropped though no collector had its series at that time](late-marker-beneath-a-collector.md)
 - [A rule that waited over 15 minutes for its producers fired and was never sent](late-rule-never-pages.md)
@@ -389,7 +360,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Learned regular expressions stopped the summaries of every shard](learned-regexes-stalled-summaries.md)
 - [An alert on the load per live host fired, and stayed, while a target's scrapes failed](load-per-live-host-stuck-while-scrapes-failed.md)
 - [A damaged entry stopped a log for good, and `vouch recover` refused to help](log-stuck-on-damage.md)
+- [The count of a long rate of a gauge histogram differed from Prometheus's](long-rate-of-a-gauge-histogram.md)
 - [Lookups lacked the recorded series that had been brief](lookups-lack-recorded-series.md)
+- [A pusher's loss is clean if a healthy sender could have sent the same](losses-that-look-healthy.md)
 - [A pusher's lost samples were clean after two gaps, or if it came back off its schedule](lossy-pusher.md)
 - [A lost cold index never came back from the replica that had sent it](lost-cold-index-never-repaired.md)
 - [A failing target was clean five minutes after its collector had lost its folder](lost-folder-made-a-failure-clean.md)
@@ -400,6 +373,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
 - [Many failing targets of one producer stopped its shard](many-failing-targets.md)
+- [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
 - [Descriptions of metrics filled servers and gateways, and only one of each metric was kept](metadata-fills-memory.md)
 - [`metadata?limit_per_metric=-1` gave nothing](metadata-without-a-limit-per-metric.md)
 - [Two wrong clocks of five set the time after a reboot, and so muted every page](minority-of-clocks-set-the-time.md)
@@ -414,15 +388,21 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [If the first server could not reach Alertmanager, nobody paged](notifier-cut-off.md)
 - [A panic in the notifier was swallowed, and no rule paged again](notifier-panic-swallowed.md)
 - [An outage was no longer withheld once it was forgotten or merged](old-outages-shown-as-zero.md)
+- [The last values of replaced pods can delay a page or a resolution by five minutes](old-pods-delay-a-page.md)
 - [An Alertmanager that had been out of reach got old posts after new ones](old-posts-reached-alertmanager-last.md)
 - [The old receipts that a collector keeps could name a loss that was none, or mark one again](old-receipts-named-a-loss-again.md)
 - [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](one-bad-disk-can-need-a-recovery.md)
+- [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
 - [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
 - [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](one-odd-gap-unsettled-a-pace.md)
+- [If one of several rules of an archived name is deleted, its last steps are left out of clean answers](one-of-a-names-rules-is-deleted.md)
+- [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](one-of-a-pair-ends-a-series.md)
 - [When one of a pair let go of a target, it was a clean zero for good until the other's next scrape](one-of-a-pair-left-a-clean-zero.md)
 - [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](one-of-a-pair-was-behind-the-others-ending.md)
+- [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
+- [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
 - [One server of this build made the log of an unreleased build useless to both](one-server-ruined-a-drafts-cluster.md)
 - [After a restart, a slow Consul service or Kubernetes namespace had its healthy targets ended](one-slow-service-ended-its-targets.md)
@@ -434,8 +414,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One bad OTLP point dropped the rest of its metric, which then became a clean 0](otlp-bad-point-drops-good-ones.md)
 - [An OTLP point without a time cost half a second, and the whole push](otlp-point-without-a-time.md)
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
+- [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
+- [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A pair's backlog was counted twice for ten scrapes after its interval was raised](pair-backlog-doubled-after-a-longer-interval.md)
 - [A pair whose interval was raised was counted twice from then on](pair-doubled-by-a-longer-interval.md)
 - [A sample that was held for a failover was dropped if nothing followed it](pair-drops-held-samples.md)
@@ -448,16 +430,18 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A full server kept adding producers, and one host had the limits of 65,536](producers-pass-memory.md)
 - [A Prometheus that let go of a target hid the samples of its new collector](pushed-markers-hid-a-collectors-samples.md)
 - [Samples that were sent under one of Vouch's own names got into its answers](pushed-samples-under-own-names.md)
+- [A pushed target that failed at a new address was a clean zero](pushed-target-fails-at-a-new-address.md)
+- [A pushed target that fails under new labels is a clean zero](pushed-target-fails-under-new-labels.md)
 - [New and removed targets of a Prometheus paged as dead](pushed-targets-page-as-dead.md)
 - [Many replicas, resources or attributes in one push cost by their square](pushes-that-cost-by-the-square.md)
 - [When a shard lost its majority, pushes for the others could wait long enough to be named](pushes-wait-when-another-shard-is-lost.md)
+- [A pushed target with `honor_labels` that failed at a new address was clean](pushgateway-failure-at-a-new-address.md)
+- [A Pushgateway's failure is clean until its up has arrived](pushgateway-failure-before-its-up.md)
 - [A Pushgateway's failure was clean if its up and its markers went through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A failed scrape of a Pushgateway was clean](pushgateway-failure.md)
-- [A pushed target with `honor_labels` that failed at a new address was clean](pushgateway-failure-at-a-new-address.md)
-- [A pushed target that failed at a new address was a clean zero](pushed-target-fails-at-a-new-address.md)
-- [Samples that were lost just after a failure were clean, if its first zero was lost too](samples-lost-after-a-lost-zero.md)
+- [Thousands of rules that are confirmed from raw samples make each other's pages late](quick-confirmations-delay-pages.md)
+- [A bare range of a recorded name lacks what was sent under it](ranges-of-recorded-and-sent-series.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
-- [The count of a long rate of a gauge histogram differed from Prometheus's](long-rate-of-a-gauge-histogram.md)
 - [One failed read at a start set a shard's store aside, and a second deleted it](read-error-at-start-discarded-store.md)
 - [A read error that passed lost samples for good](read-error-lost-samples.md)
 - [Receipts named time that was not lost, and missed a single server's emptied disk](receipts-named-time-that-was-not-lost.md)
@@ -468,6 +452,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A recovery discarded a whole shard because one of its files was missing](recovery-discarded-a-store-for-one-file.md)
 - [A recovery looked only at logs, and discarded the stores that did not fit](recovery-ignored-checkpoints.md)
 - [A recovery stopped a restored server whose backup had been deleted](recovery-stopped-restored-servers.md)
+- [History that a limit refuses can withhold the groups of its producer's other jobs](refused-history-withholds-another-job.md)
 - [Hosts that we had turned away paged as dead](refused-hosts-paged-as-dead.md)
 - [A sample that was too old was named for minutes after the next had been saved](refused-sample-outlasted-the-next.md)
 - [Series that a limit refused withheld groups that have no samples](refused-series-withhold-empty-groups.md)
@@ -487,15 +472,19 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Small requests swelled a hundredfold as they were decoded, and lists as they were encoded](requests-that-swelled.md)
 - [A server that restarted with old rule files took the cluster's rules back](restart-reverts-rules.md)
 - [A server that started without a majority told nobody](restarted-survivor-silent.md)
+- [A cut ends early once every server that knew it has restarted](restarts-end-cuts.md)
 - [A forgotten flag, a restore or a server that had joined earlier shortened the retention](retention-shortened-by-nobody.md)
 - [Of two sides that had each recovered, one was dropped with the samples that it had acknowledged](rival-recoveries-dropped-acknowledged-samples.md)
 - [Two sides that had recovered and removed each other both went on](rivals-that-removed-each-other.md)
 - [A rolled-back volume, an emptied disk and a lagging third server forked the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
+- [Samples that were lost just after a failure were clean, if its first zero was lost too](samples-lost-after-a-lost-zero.md)
+- [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
 - [A collector whose servers were of two clusters sent to either](seeds-of-two-clusters.md)
 - [Some simulated runs named or withheld too much](seeds-that-name-too-much.md)
 - [Selectors with no name and lookups by a pattern lacked recorded series, and a rule's `@ end()` meant the query's](selectors-without-a-name-lacked-recorded-series.md)
+- [Two senders of one counter can still fake a reset, if the shard cannot tell that there are two](senders-that-cannot-be-told-apart.md)
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](sent-alerts-are-hidden.md)
 - [A series that was sent under a recorded name was missed just beyond its rule's window](sent-series-beyond-a-rules-window.md)
 - [A series that went while its collector lost its folder was named for five minutes](series-that-goes-with-a-lost-folder.md)
@@ -507,12 +496,14 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
 - [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)
+- [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [One push of histograms with no bucket in common stalled a shard](sparse-histograms-stalled-shard.md)
 - [`vouch status` said only "catching up" of a shard that waited for a dead server](status-hid-the-source-of-a-move.md)
 - [A server passed queries to whoever answered at a peer's address](stranger-at-a-peers-address.md)
 - [Any newcomer could be taken for the successor of a dead host](stranger-replaces-a-dead-host.md)
 - [After a restart, summaries lacked dropped samples and no longer warned of the retention](summaries-lost-retention-warning.md)
 - [Summaries lost the sign of a histogram's zero](summaries-lost-the-sign-of-a-histograms-zero.md)
+- [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [A template could resolve its alert, or grow without bound](templates-disturb-alerts.md)
@@ -522,21 +513,26 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The ledger asked for a target half a minute after its removal](the-ledger-asked-for-a-removed-target.md)
 - [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
+- [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
 - [The simulation's oracle did not know that a sign-off names a scrape that was due](the-oracle-knew-no-scrape-missed-at-a-sign-off.md)
 - [The simulation's oracle overlooked a producer whose only sample was refused](the-oracle-overlooked-a-producer-with-nothing-saved.md)
 - [A failing job whose runs are new pods never paged](the-runs-of-a-failing-job-never-paged.md)
 - [The shard marked a series stale that its target still had](the-shard-marked-a-series-that-was-alive.md)
-- [The limit on size dropped newer samples before imported history](the-size-limit-dropped-newer-samples-first.md)
 - [The simulation's collector never said that it had yet to reach a target](the-simulated-collector-told-of-no-unreached-target.md)
+- [The limit on size dropped newer samples before imported history](the-size-limit-dropped-newer-samples-first.md)
 - [`count(up)` as the size of a fleet forgot the dead, and true alerts resolved](the-size-of-a-fleet-forgot-its-dead.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
 - [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)
+- [A large graph, or an alerting rule, judges old steps without the series that are forgotten](too-much-is-forgotten-to-look-up.md)
 - [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
+- [A silent host that had two collectors with copies of one folder can be withheld a step early](two-collectors-with-one-folder-withhold-early.md)
+- [Of two episodes of one alert in one catch-up, only the last is sent](two-episodes-in-one-catch-up.md)
 - [Under honor_labels, a second failure was clean if the recovery before it arrived late](two-failures-passed-for-one.md)
 - [Two jobs on one URL had wrong sums when their labels changed](two-jobs-on-one-url-were-relabelled-as-one.md)
 - [Two pauses of over a day in a row passed for an interval of a day](two-long-pauses-passed-for-a-daily-interval.md)
 - [Two disks that were lost as a log's voters changed forked it in silence](two-lost-disks-forked-a-changing-group.md)
+- [Two servers that are paused together, with all their clocks, vouch for each other's leases](two-machines-paused-together.md)
 - [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
 - [Two sides that had each recovered without the other both went on answering](two-recoveries-both-answered.md)
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](two-senders-faked-a-counter-reset.md)

@@ -1,4 +1,4 @@
-# A push that is sent again after a deletion brings its samples back (open)
+# A push that is sent again after a deletion brings its samples back (a limit)
 
 **How it showed.** By reading. Sending a request again is meant to change nothing, and a deleted time is meant to be open to new samples.
 
@@ -9,4 +9,4 @@
 **Fix.** None is possible. In one history a sender repeats a request whose acknowledgement it never got. In another, an operator has deleted too much, and pushes the same samples on purpose. The shard gets the same bytes in both.
 Acknowledging and dropping them loses the operator's samples in silence. Refusing them does too, as senders drop what gets a 4xx, and nothing could then repair a deletion. Taking them loses nothing, and they can be deleted again.
 
-**Test.** `TestSendingAgainAfterADeletionChangesNothing` in `internal/query`, which is expected to fail.
+**Test.** `TestADeletionOutlastsAReplayedBatchAndNotARepeatedPush` in `internal/query`.

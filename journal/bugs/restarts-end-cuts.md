@@ -1,4 +1,4 @@
-# A cut ends early once every server that knew it has restarted (open)
+# A cut ends early once every server that knew it has restarted (a limit)
 
 **How it showed.** After all servers had restarted, a query at a cut of a few seconds before was refused as `cut_expired`. So it is once all three replicas of a shard have restarted or moved. No answer is wrong.
 
@@ -12,4 +12,4 @@ The log cannot be replayed from earlier, since that needs the raw samples as the
 
 A later plan ends no cut, and changes nothing in its answer. The certificate then has that plan's version, as it must say which one was used.
 
-**Test.** `TestACutOutlivesTheRestartOfEveryServer`, which is expected to fail, and `TestACutGivesTheSameAnswerUnderAnyLaterPlan`. Both are in `internal/query`.
+**Test.** `TestACutIsRefusedOnceEveryServerHasRestarted` and `TestACutGivesTheSameAnswerUnderAnyLaterPlan`. Both are in `internal/query`.
