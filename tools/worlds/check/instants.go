@@ -1,0 +1,164 @@
+package check
+
+import (
+	"slices"
+
+	"vouch/tools/worlds/world"
+)
+
+// lapse is how long a silent sender's word counts once others have carried on without it.
+const lapse = 300
+
+// answer checks each of the target's series, under whichever labels.
+func (o *oracle) answer(a world.Answer) {
+	shown := make([]int, o.Wide)
+	if a.Metric == world.Up {
+		shown = shown[:1]
+	}
+	for _, s := range a.Samples {
+		shown[s.Series.Index]++
+		switch t, ok := o.scrapeOf(s, a.Now); {
+		case !ok:
+			o.fail(Invented, "asked at %d: %v", a.Now, s)
+		case a.Caveat == "" && 2*(a.At-t) > 3*o.longest:
+			o.fail(Outdated, "asked at %d: %v is the value of %d", a.Now, s, t)
+		}
+	}
+	if a.Caveat != "" {
+		return
+	}
+	for index, n := range shown {
+		series := world.Series{Metric: a.Metric, Index: index}
+		if n > 0 && !o.someSender(func(sender int) bool { return o.shows(sender, series, n, a.At) }) {
+			o.fail(Surplus, "asked at %d: %d of %v at %d", a.Now, n, series, a.At)
+		}
+		for sender := range o.Senders {
+			if n == 0 && o.owes(sender, series, a) {
+				o.fail(Absent, "asked at %d: no %v at %d, which %s has", a.Now, series, a.At, world.Name(sender))
+			}
+		}
+	}
+}
+
+// scrapeOf returns the time of the newest saved sample that could have given an answer's value.
+func (o *oracle) scrapeOf(shown world.Sample, now int) (t int, ok bool) {
+	for sender, stored := range o.stored {
+		for _, s := range stored[shown.Series] {
+			if s.V == shown.V && s.T <= shown.T && o.saved(sender, s, now) {
+				t = max(t, s.T)
+				ok = true
+			}
+		}
+	}
+	return t, ok
+}
+
+// shows reports whether a sender's own Prometheus has a series n times, at some time in the last half interval.
+// A turn that one sender misses may be covered by another's that comes that much later.
+func (o *oracle) shows(sender int, series world.Series, n, at int) bool {
+	relabelled := series
+	relabelled.Relabelled = true
+	for t := at; t >= at-o.longest/2; t-- {
+		if visible(o.stored[sender][series], t)+visible(o.stored[sender][relabelled], t) >= n {
+			return true
+		}
+	}
+	return false
+}
+
+// visible is 1 if an instant query sees a series, and else 0.
+func visible(samples []world.Sample, t int) int {
+	for _, s := range slices.Backward(samples) {
+		if s.T > t {
+			continue
+		}
+		if s.V != world.Marker {
+			return 1
+		}
+		break
+	}
+	return 0
+}
+
+// owes reports whether a sender has a series at an answer's time, in every world that would have sent the same by then.
+func (o *oracle) owes(sender int, series world.Series, a world.Answer) bool {
+	if !o.has(o.turns[sender], series, a.At) {
+		return false
+	}
+	for twin := range o.twins(sender, a.Now) {
+		if !o.has(twin.Turns(sender), series, a.At) {
+			return false
+		}
+	}
+	return true
+}
+
+// has reports whether a sender with these turns has a series at a time: it has the target, and no
+// successful scrape has shown the series to be gone. While it fails or is down, another sender's scrape may show that.
+func (o *oracle) has(turns []world.Turn, series world.Series, at int) bool {
+	last, ok := lastTurn(turns, at, func(a world.Act) bool { return a != world.Down })
+	if !ok || last.Act == world.Removed || at > last.T+lapse {
+		return false
+	}
+	if final := turns[len(turns)-1]; at >= final.T+final.Interval { // An import is over.
+		return false
+	}
+	if !series.Exposed() || series.Index > 0 {
+		return true
+	}
+	own, scraped := lastTurn(turns, at, world.Act.Succeeds)
+	if scraped && own.Act == world.Ends {
+		return false
+	}
+	if scraped && at < own.T+own.Interval {
+		return true
+	}
+	return !slices.ContainsFunc(o.turns, func(others []world.Turn) bool {
+		other, ok := lastTurn(others, at, world.Act.Succeeds)
+		return ok && other.Act == world.Ends
+	})
+}
+
+func lastTurn(turns []world.Turn, at int, counts func(world.Act) bool) (world.Turn, bool) {
+	for _, turn := range slices.Backward(turns) {
+		if turn.T <= at && counts(turn.Act) {
+			return turn, true
+		}
+	}
+	return world.Turn{}, false
+}
+
+// caution checks that the history is clean where there is no reason for doubt.
+func (o *oracle) caution() {
+	if o.Restore != 0 {
+		return
+	}
+	whole := o.someSender(func(sender int) bool {
+		return o.everyAct(sender, world.OK) && o.Senders[sender].Kind != world.Import && o.Senders[sender].Then == 0
+	})
+	agreed := o.everySender(func(sender int) bool {
+		return o.everyAct(sender, world.OK, world.Fails, world.Down, world.Removed, world.Unsent)
+	})
+	// A counter that was read out of order is left out at a seam, and the hole is named.
+	inOrder := o.Reset == 0 && o.everySender(func(sender int) bool { return o.Senders[sender].Skew == 0 && o.Senders[sender].Slow == 0 })
+	gone := o.everySender(o.saidGoodbye)
+	for _, a := range o.History {
+		switch {
+		case a.Caveat == "":
+		case whole && agreed && inOrder:
+			o.fail(NamedWhole, "%s at %d: %s", a.Metric, a.At, a.Caveat)
+		case gone && a.At > o.Settled()+2*o.longest:
+			o.fail(NamedGone, "%s at %d: %s", a.Metric, a.At, a.Caveat)
+		}
+	}
+}
+
+// saidGoodbye reports whether a sender has removed the target, and ended every series that it had.
+func (o *oracle) saidGoodbye(sender int) bool {
+	for _, samples := range o.stored[sender] {
+		if last := samples[len(samples)-1]; last.V != world.Marker || o.Senders[sender].Kind != world.Collector && !o.saved(sender, last, o.End()) {
+			return false
+		}
+	}
+	return true
+}

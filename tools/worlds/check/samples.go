@@ -1,0 +1,135 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"vouch/tools/worlds/world"
+)
+
+// acknowledged returns the values that the cluster must have from a sender at the end, up to the horizon.
+func (o *oracle) acknowledged(sender int) map[world.Sample]bool {
+	values := map[world.Sample]bool{}
+	horizon, end := o.Horizon(), o.End()
+	for s := range o.heard[sender] {
+		if s.V != world.Marker && s.Series.Metric != world.Count && s.T <= horizon && o.saved(sender, s, end) {
+			values[s] = true
+		}
+	}
+	return values
+}
+
+// lanes checks that senders and values of __sender__ pair off, whatever those values are.
+func (o *oracle) lanes() {
+	unmatched := slices.Sorted(maps.Keys(o.Lanes))
+	for sender := range o.Senders {
+		want := o.acknowledged(sender)
+		i := slices.IndexFunc(unmatched, func(name string) bool {
+			lane := o.Lanes[name]
+			return len(lane) == len(want) && !slices.ContainsFunc(lane, func(s world.Sample) bool { return !want[s] })
+		})
+		if i >= 0 {
+			unmatched = slices.Delete(unmatched, i, i+1)
+		} else if len(want) > 0 {
+			o.fail(NotKept, "none of the lanes %q has just the %d samples of %s", unmatched, len(want), world.Name(sender))
+		}
+	}
+	if len(unmatched) > 0 {
+		o.fail(NotKept, "the lanes %q are nobody's", unmatched)
+	}
+}
+
+// published checks the samples that a plain selector has at the end.
+func (o *oracle) published() {
+	end := o.End()
+	previous := map[world.Series]world.Sample{}
+	falls := map[world.Series]int{}
+	for _, s := range o.Published {
+		if !o.someSender(func(sender int) bool { return o.saved(sender, s, end) }) {
+			o.fail(Invented, "%v", s)
+		}
+		before, ok := previous[s.Series]
+		previous[s.Series] = s
+		if !ok {
+			continue
+		}
+		oneSender := o.someSender(func(sender int) bool { return o.saved(sender, s, end) && o.saved(sender, before, end) })
+		if !oneSender && 2*(s.T-before.T) < o.shortest {
+			o.fail(Twice, "%v and %v", before, s)
+		}
+		if o.Counter == 1 && s.Series.Exposed() && s.V < before.V {
+			falls[s.Series]++
+		}
+		if falls[s.Series] > min(o.Reset, 1) {
+			o.fail(FalseReset, "%v and then %v", before, s)
+		}
+	}
+	if len(o.Senders) == 1 {
+		for s := range o.acknowledged(0) {
+			if !slices.Contains(o.Published, s) {
+				o.fail(Hidden, "%v", s)
+			}
+		}
+	}
+}
+
+// windows checks what count_over_time would say, where the target is scraped all the time under one set of labels.
+// It may be off by one from that of the fastest or the slowest sender.
+func (o *oracle) windows() {
+	unchanged := o.everySender(func(sender int) bool {
+		return o.everyAct(sender, world.OK, world.Fails, world.Down, world.Removed, world.Unsent)
+	})
+	held := o.someSender(func(sender int) bool {
+		return o.Senders[sender].Kind != world.Import && o.everyAct(sender, world.OK, world.Fails, world.Down, world.Unsent)
+	})
+	for _, w := range o.Windows {
+		if !w.Clean || !unchanged {
+			continue
+		}
+		n := 0
+		for _, s := range o.Published {
+			if s.Series == (world.Series{Metric: o.Metric()}) && w.From < s.T && s.T <= w.To {
+				n++
+			}
+		}
+		length := w.To - w.From
+		tooFew := held && w.To < o.Begin()+lapse && n < length/o.longest-1
+		if tooFew || n > (length+o.shortest-1)/o.shortest+1 {
+			o.fail(Miscounted, "%d samples after %d and up to %d", n, w.From, w.To)
+		}
+	}
+}
+
+// reads checks that answers stay as they were given.
+func (o *oracle) reads() {
+	for _, r := range o.Reads {
+		if again := r.AtCut; again != nil && (again.Watermark != r.Watermark || again.Caveat != r.Caveat || !slices.Equal(again.Samples, r.Samples)) {
+			o.fail(CutChanged, "the cut of %d had %v up to %d (%s), and later %v up to %d (%s)",
+				r.Now, r.Samples, r.Watermark, r.Caveat, again.Samples, again.Watermark, again.Caveat)
+		}
+		if r.Caveat != "" || !o.punctualFailover() {
+			continue
+		}
+		for _, s := range o.Published {
+			if s.Series.Exposed() && s.T <= r.Watermark && !slices.Contains(r.Samples, s) {
+				o.fail(Revised, "at %d the watermark was %d, and %v came later", r.Now, r.Watermark, s)
+			}
+		}
+	}
+	for _, s := range o.Summaries {
+		if s.Summarized != s.Exact {
+			o.fail(Unsummarized, "at %d, summaries have %q and raw samples %q", s.Now, s.Summarized, s.Exact)
+		}
+	}
+}
+
+// punctualFailover reports whether one sender has every scrape, and the others are never late and at most stop for good.
+func (o *oracle) punctualFailover() bool {
+	punctual := o.everySender(func(sender int) bool {
+		s := o.Senders[sender]
+		stopped := slices.IndexFunc(o.turns[sender], func(t world.Turn) bool { return t.Act != world.OK })
+		returns := stopped >= 0 && slices.ContainsFunc(o.turns[sender][stopped:], func(t world.Turn) bool { return t.Act.Succeeds() })
+		return s.Kind != world.Import && s.Lag == 0 && s.Then == 0 && !returns
+	})
+	return o.Restore == 0 && punctual && o.someSender(func(sender int) bool { return o.everyAct(sender, world.OK) })
+}

@@ -1,0 +1,88 @@
+package worlds
+
+import "strings"
+
+// A Family is the worlds whose names match some patterns. In a pattern, {a|b} is either a or b, and [ab] is short for that.
+type Family struct {
+	Name     string
+	Patterns []string
+}
+
+// Families are all that are enumerated.
+var Families = []Family{
+	{"single", []string{
+		"{pusher|replica}:[ofdrlgeu][ofdrlgeu][ofdrlge]{|,lag=25|,uplag=4|,uplag=-4} {|count=1}",
+	}},
+	{"pair", []string{
+		"replica:[ofdrlg][ofdrlg]{|,lag=25} replica:[ofdrlg][ofdrlg],phase=[37]",
+		"replica:[ofdrlg][ofdrlg] replica:[ofdrlg][ofdrlg],phase=[37],lag=25",
+		"replica:[ofdrlg][ofdrlg],uplag=4 replica:[ofdrlg][ofdrlg],phase=[37],uplag=4",
+		"replica:[ofdrlg][ofdrlg],uplag=-4 replica:[ofdrlg][ofdrlg],phase=[37],uplag=-4",
+	}},
+	{"turns", []string{
+		"replica:[ofdrlg][ofdrlg][ofdrlg]{|,lag=25|,uplag=4|,uplag=-4} replica:[ofdrlg][ofdrlg][ofdrlg],phase=[0357]{|,lag=25}",
+	}},
+	{"endings", []string{
+		"replica:[ofdreu][ofdre]{|,lag=25|,uplag=4} replica:[ofdreu][ofdre],phase=[37]{|,lag=25} wide=[12] {|count=1}",
+	}},
+	{"moved", []string{
+		"pusher:[olg][olgfr][olr],moves={-4|4}{|,uplag=4|,uplag=-4}",
+		"replica:[olg][olg],moves={-4|4} replica:[ofdlg][ofdlg],phase=[37],moves={-4|4}",
+	}},
+	{"unequal", []string{
+		"replica:[ofdrl][ofdrl]{|,lag=25} {replica|pusher}:[ofdrl][ofdrl],every={5|15|30},phase={3|4}{|,lag=25}",
+		"replica:[ofdr][ofdr],every=30 replica:[ofdr][ofdr],every={10|30},phase={3|14|26}{|,joins=1}",
+	}},
+	{"trio", []string{
+		"replica:[ofdrl][ofdr]{|,lag=25} replica:[ofdrl][ofdr],phase=3 {replica|pusher}:[ofdrl][ofdrl],phase=7{|,joins=1}",
+	}},
+	{"counters", []string{
+		"replica:[ofdr][ofd]{|,slow=8|,lag=25} replica:[ofd][od],phase=[37]{|,slow=8|,skew=20|,skew=50|,skew=-20} counter=1 {|reset=55|reset=68|reset=75|reset=85}",
+	}},
+	{"pieces", []string{
+		"pusher:[ofdrle][ofdrle] wide={3|50} spread=[15] {|count=1}",
+		"replica:[ofdrle][ofdrle] replica:[ofdrle][ofdrle],phase=[37] wide=4 spread=[15] {|count=1}",
+		"replica:[ofdrl] replica:[ofdrl],phase=[37] wide=50 spread=5 {|count=1}",
+	}},
+	{"via", []string{
+		"pusher:[ofdrle][ofdrle][ofr]{|,lag=25|,uplag=4|,uplag=-4} via=1 count=1",
+		"replica:[ofdre][ofdre]{|,lag=25|,uplag=4|,uplag=-4} replica:[ofdre][ofdre],phase=[37]{|,uplag=4} via=1 count=1",
+	}},
+	{"lapses", []string{
+		"replica:[ofdrl][ofdrle] {replica|pusher}:[ofdrl][ofdrle],phase=3 tail=400",
+	}},
+	{"restores", []string{
+		"pusher:[ofdrl][ofdrl][ofdrl] backup={65|75} restore={78|95}",
+		"replica:[ofdrl][ofdrl] replica:[ofdrl][ofdrl],phase=3{|,lag=25} backup={65|75} restore={78|95}",
+	}},
+	{"again", []string{
+		"replica:[ofdrlg][ofdrlg]{|,lag=25|,uplag=4} replica:[ofdrlg][ofdrlg],phase=[37] {repeat=1|repeat=17|restart=7}",
+	}},
+	{"summaries", []string{
+		"replica:[ofdrl][ofdrl]{|,lag=25} replica:[ofdrl][ofdrl],phase=[37]{|,lag=25} planned=1",
+	}},
+}
+
+// Names returns those of the family's worlds.
+func (f Family) Names() (names []string) {
+	for _, pattern := range f.Patterns {
+		names = expand(names, "", pattern)
+	}
+	return names
+}
+
+func expand(names []string, done, pattern string) []string {
+	open := strings.IndexAny(pattern, "{[")
+	end := strings.IndexAny(pattern, "}]")
+	if open < 0 || end < open {
+		return append(names, strings.Join(strings.Fields(done+pattern), " "))
+	}
+	separator := "|"
+	if pattern[open] == '[' {
+		separator = ""
+	}
+	for choice := range strings.SplitSeq(pattern[open+1:end], separator) {
+		names = expand(names, done+pattern[:open]+choice, pattern[end+1:])
+	}
+	return names
+}

@@ -1,0 +1,52 @@
+package world
+
+// A Record is what could be seen from outside while a world was played.
+type Record struct {
+	Deliveries []Delivery // in order
+	Live       []Answer   // to questions about the present
+	History    []Answer   // to questions at the end, about the past
+	Windows    []Window   // likewise
+	Reads      []Read     // of all samples, as time went by
+	Summaries  []Summary
+
+	Crash string // a panic or an unexpected error, after which nothing was recorded
+
+	Published []Sample            // what a plain selector has at the end, by time
+	Lanes     map[string][]Sample // what each value of __sender__ has
+}
+
+// A Delivery is a request that has reached the cluster.
+type Delivery struct {
+	Now, Sender int
+	Samples     []Sample
+	Refusal     string // "" if it was acknowledged
+}
+
+// An Answer is that to an instant query for a metric's name.
+type Answer struct {
+	Now     int
+	Metric  string
+	At      int      // the time that it is about, which the watermark may have moved back
+	Samples []Sample // with the time At
+	Caveat  string   // who is named or why it was refused, or "" if it is clean
+}
+
+// A Window says whether a query for the samples after From, and up to To, is clean.
+type Window struct {
+	From, To int
+	Clean    bool
+}
+
+// A Read is the exposed metric's samples up to a watermark.
+type Read struct {
+	Now, Watermark int
+	Samples        []Sample
+	Caveat         string
+	AtCut          *Read // the same query at the same cut, at the end; nil if the cut may have expired
+}
+
+// A Summary is one query's result from both sources, at one cut.
+type Summary struct {
+	Now               int
+	Summarized, Exact string
+}

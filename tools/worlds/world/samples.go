@@ -1,0 +1,171 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The metrics that a scraper adds.
+const (
+	Up    = "up"
+	Count = "scrape_samples_post_metric_relabeling"
+)
+
+// A Series is one of the target's.
+type Series struct {
+	Metric     string
+	Index      int
+	Relabelled bool
+}
+
+func (s Series) String() string {
+	name := s.Metric
+	if s.Index > 0 {
+		name += fmt.Sprint(s.Index)
+	}
+	if s.Relabelled {
+		name += "'"
+	}
+	return name
+}
+
+// Exposed reports whether the series is on the target's page.
+func (s Series) Exposed() bool { return s.Metric != Up && s.Metric != Count }
+
+// Marker is the value that stands for a stale marker.
+const Marker = -1
+
+// A Sample is a value or a marker.
+type Sample struct {
+	Series Series
+	T, V   int
+}
+
+func (s Sample) String() string {
+	if s.V == Marker {
+		return fmt.Sprintf("%v@%d=stale", s.Series, s.T)
+	}
+	return fmt.Sprintf("%v@%d=%d", s.Series, s.T, s.V)
+}
+
+// A Message is a sample on its way.
+type Message struct {
+	Sample
+	Due int // when it reaches the cluster. A collector decides that for itself
+}
+
+// Metric is the name of the series that the target exposes.
+func (w World) Metric() string {
+	if w.Counter == 1 {
+		return "x_total"
+	}
+	return "x"
+}
+
+// Page returns what a sender reads from the target at a turn.
+// The values rise with time until the reset, and no two scrapes have the same.
+func (w World) Page(sender int, turn Turn) (page []Sample) {
+	if !turn.Act.Succeeds() {
+		return nil
+	}
+	s := w.Senders[sender]
+	read := turn.T - s.Skew + s.Slow
+	v := 100_000 + 10*read + sender
+	if w.Reset != 0 && read >= w.Reset {
+		v = 10*(read-w.Reset+1) + sender
+	}
+	for i := range w.Wide {
+		if i > 0 || turn.Act != Ends {
+			page = append(page, Sample{Series{w.Metric(), i, turn.Act.Relabels()}, turn.T, v})
+		}
+	}
+	return page
+}
+
+// report returns the samples that the scraper adds to a page.
+func (w World) report(turn Turn, page []Sample) []Sample {
+	up := Sample{Series{Metric: Up, Relabelled: turn.Act.Relabels()}, turn.T, 0}
+	if turn.Act.Succeeds() {
+		up.V = 1
+	}
+	if w.Count == 0 {
+		return []Sample{up}
+	}
+	return []Sample{up, {Series{Metric: Count, Relabelled: turn.Act.Relabels()}, turn.T, len(page)}}
+}
+
+// Stored returns what a Prometheus in the sender's place would have in its own storage.
+//
+// A scrape loop marks the series that its last scrape had and this one lacks. A loop that is stopped marks all its
+// series as of its next turn, but only 1.1 intervals later, and not if another loop has written them by then or the process has gone.
+func (w World) Stored(sender int) (stored []Message) {
+	s := w.Senders[sender]
+	turns := w.Turns(sender)
+	var had []Sample // by the loop's last scrape
+	for i, turn := range turns {
+		if len(had) > 0 && !sameLoop(turns[i-1].Act, turn.Act) {
+			last, next := turns[i-1], turns[min(i+1, len(turns)-1)].Act
+			if turn.Act != Down && next != Down && !sameLoop(last.Act, next) {
+				t := last.T + last.Interval
+				for _, old := range had {
+					stored = append(stored, Message{Sample{old.Series, t, Marker}, t - s.Skew + last.Interval*11/10})
+				}
+			}
+			had = nil
+		}
+		if !turn.Act.Scrapes() {
+			continue
+		}
+		page := w.Page(sender, turn)
+		has := append(page, w.report(turn, page)...)
+		done := turn.T - s.Skew + s.Slow
+		for _, sample := range has {
+			stored = append(stored, Message{sample, done})
+		}
+		for _, old := range had {
+			if !slices.ContainsFunc(has, func(s Sample) bool { return s.Series == old.Series }) {
+				stored = append(stored, Message{Sample{old.Series, turn.T, Marker}, done})
+			}
+		}
+		had = has
+	}
+	return stored
+}
+
+func sameLoop(a, b Act) bool { return a.Scrapes() && b.Scrapes() && a.Relabels() == b.Relabels() }
+
+// Messages returns what a sender sends.
+func (w World) Messages(sender int) []Message {
+	s := w.Senders[sender]
+	turns := w.Turns(sender)
+	messages := slices.DeleteFunc(w.Stored(sender), func(m Message) bool {
+		return slices.ContainsFunc(turns, func(turn Turn) bool { return turn.Act == Unsent && turn.T == m.T })
+	})
+	for i := range messages {
+		m := &messages[i]
+		if s.Kind == Import {
+			m.Due = w.Settled() + s.Lag
+			continue
+		}
+		if w.Spread > 0 {
+			m.Due += Shuffle(m.Sample) % w.Spread
+		}
+		if m.T < w.Begin() {
+			continue
+		}
+		m.Due += s.Lag
+		if m.Series.Metric == Up {
+			m.Due += max(s.UpLag, 0)
+		} else {
+			m.Due += max(-s.UpLag, 0)
+		}
+	}
+	return messages
+}
+
+// Shuffle gives each sample an arbitrary rank, which is the same in every run.
+func Shuffle(s Sample) int {
+	h := uint64(s.T<<16+s.Series.Index<<8+len(s.Series.Metric)) * 0x9e3779b97f4a7c15
+	h = (h ^ h>>32) * 0x9e3779b97f4a7c15
+	return int(h >> 40)
+}

@@ -1,0 +1,123 @@
+package worlds
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"vouch/tools/worlds/check"
+	"vouch/tools/worlds/stage"
+	"vouch/tools/worlds/world"
+)
+
+var (
+	oneWorld = flag.String("world", "", "tell the story of the world with this name")
+	chosen   = flag.String("family", "", `enumerate these families, "all", or a pattern`)
+	sample   = flag.Int("sample", 0, "play only so many worlds of each family")
+	examples = flag.Int("examples", 4, "show so many worlds for each kind of failure")
+)
+
+// asserted are the families that have no failure, and of which quickSample worlds are played by default.
+var asserted []string
+
+const quickSample = 60
+
+func TestWorlds(t *testing.T) {
+	if *oneWorld != "" {
+		w, record, failures := judge(t, *oneWorld)
+		fmt.Print(Story(w, record))
+		for _, f := range failures {
+			t.Errorf("%s: %s", f.Kind, f.Detail)
+		}
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Nearly all is garbage.
+	families, names, size := Families, strings.Split(*chosen, ","), *sample
+	switch {
+	case *chosen == "":
+		names = asserted
+		size = cmp.Or(size, quickSample)
+	case strings.Contains(*chosen, ":"):
+		families = []Family{{"own", []string{*chosen}}}
+		names = []string{"own"}
+	}
+	for _, f := range families {
+		if *chosen == "all" || slices.Contains(names, f.Name) {
+			t.Run(f.Name, func(t *testing.T) { enumerate(t, sampleOf(f.Names(), size)) })
+		}
+	}
+}
+
+// sampleOf always picks the same names, or all if size is 0.
+func sampleOf(names []string, size int) []string {
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names[:min(cmp.Or(size, len(names)), len(names))]
+}
+
+func judge(t *testing.T, name string) (world.World, *world.Record, []check.Failure) {
+	w, err := world.Parse(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	record := stage.Play(t, w)
+	failures := check.Judge(w, record)
+	if orderly, differs := check.Orderly(w); differs && record.Crash == "" {
+		failures = append(failures, check.Compare(record, stage.Play(t, orderly))...)
+	}
+	return w, record, failures
+}
+
+type example struct{ name, detail string }
+
+func enumerate(t *testing.T, names []string) {
+	failures := make([][]check.Failure, len(names))
+	workers := runtime.GOMAXPROCS(0)
+	var wg sync.WaitGroup
+	for worker := range workers {
+		wg.Go(func() {
+			for i := worker; i < len(names); i += workers {
+				_, _, failures[i] = judge(t, names[i])
+			}
+		})
+	}
+	wg.Wait()
+
+	byKind := map[check.Kind][]example{}
+	wrong := 0
+	for i, found := range failures {
+		for _, f := range found {
+			byKind[f.Kind] = append(byKind[f.Kind], example{names[i], f.Detail})
+		}
+		if slices.ContainsFunc(found, func(f check.Failure) bool { return f.Kind[0] == 'W' }) {
+			wrong++
+		}
+	}
+	fmt.Printf("%s: %d worlds, %d with a wrong answer\n", t.Name(), len(names), wrong)
+	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
+		all := byKind[kind]
+		slices.SortFunc(all, func(a, b example) int { return cmp.Or(oddness(a.name)-oddness(b.name), cmp.Compare(a.name, b.name)) })
+		fmt.Printf("  %s: %d\n", kind, len(all))
+		for _, e := range all[:min(*examples, len(all))] {
+			fmt.Printf("      -world '%s'  %.200s\n", e.name, e.detail)
+		}
+		t.Fail()
+	}
+}
+
+// oddness puts the plainest worlds first: those with few settings, and few changes in their scripts.
+func oddness(name string) int {
+	w, _ := world.Parse(name) // It has been played.
+	n := strings.Count(name, "=")
+	for _, s := range w.Senders {
+		n += len(slices.Compact([]byte("o" + s.Script)))
+	}
+	return n
+}
