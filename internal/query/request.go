@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/archive"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
 	"vouch/internal/sched/exact"
 )
 
@@ -23,6 +24,8 @@ type Request struct {
 	Encode []byte
 	// Quiet marks a request that is no client's, so that nothing is learned from it.
 	Quiet bool
+	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
+	Reading reading.Reading
 	// Alerting asks for what an alerting rule needs. Nothing is left out of the value: Answer.Withheld says what would
 	// be, and Answer.Assessment what can be concluded there. And `up` is 0 for targets that died with their collectors.
 	Alerting bool
@@ -81,6 +84,10 @@ type Answer struct {
 	// Undecided has, for an alerting rule, the results that may or may not be there, each with all its labels and at one step.
 	// Those that are in Value too may be pages that are held back.
 	Undecided []coverage.Withheld
+	// Unknown has, in a reading, the groups that are computed from what no reading can supply, such as time that was lost.
+	Unknown []coverage.Withheld
+	// Away has the selected series that are missing at the At of the reading.
+	Away []reading.Lack
 	// LostUntil is, for an alerting rule, the end of the last time that it reads and that a restore or a recovery has lost.
 	LostUntil int64
 

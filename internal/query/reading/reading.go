@@ -1,0 +1,58 @@
+package reading
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// A Kind says what is assumed of the missing series.
+type Kind uint8
+
+// The kinds.
+const (
+	// None is what a client gets: the saved samples, less the groups that lack too much.
+	None Kind = iota
+	// Saved assumes nothing, but that the `up` of a silent target is 0.
+	Saved
+	// Gone has each missing series end at the turn that it missed.
+	Gone
+	// CarriedOn has it go on as it was going, and its host count as up. A gap that is over is joined up.
+	CarriedOn
+	// Unreachable has it go on too, but its host count as down.
+	Unreachable
+	// LeftOut is Unreachable, except that the series which are missing at [Reading.At] have no past either.
+	LeftOut
+	// Survivors is a much larger fleet, of hosts like those that have not been missing for [SurvivorsAfter] at [Reading.At].
+	Survivors
+)
+
+// SurvivorsAfter is how long a host must have been missing to be no survivor. Most that are merely late are back by then.
+const SurvivorsAfter = 45_000
+
+// A Reading is one assumption about the samples that are missing. The zero value is a client's.
+type Reading struct {
+	Kind
+	// At is the step that the kinds from Unreachable on are about. It is 0 for the others.
+	At int64
+}
+
+// For returns the reading that a selector gets, and its matchers without the mark that says so. One that is
+// asked whether its series are there gets None, since a dead host must be able to page.
+func (r Reading) For(matchers []*labels.Matcher) (Reading, []*labels.Matcher) {
+	if !slices.ContainsFunc(matchers, isMark) {
+		return r, matchers
+	}
+	return Reading{}, slices.DeleteFunc(slices.Clone(matchers), isMark)
+}
+
+// mark is on a label that no series has, so a store that does not know it passes over it.
+var mark = labels.MustNewMatcher(labels.MatchEqual, "__saved__", "")
+
+func isMark(m *labels.Matcher) bool { return m.Name == mark.Name }
+
+// A Lack is a series that is missing at [Reading.At].
+type Lack struct {
+	Series labels.Labels
+	Since  int64
+}
