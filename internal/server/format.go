@@ -20,8 +20,7 @@ type clusterFormat struct {
 func (s *server) Format() int { return int(s.format.current.Load()) }
 
 func (s *server) support() format.Support {
-	b := s.Backend()
-	return format.Support{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat || b != nil && b.Store.MetDraft(), Final: true}
+	return format.Support{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat, Final: true}
 }
 
 // reviewFormat raises the format if it is time.

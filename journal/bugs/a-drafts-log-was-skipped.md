@@ -8,4 +8,4 @@
 
 **Fix.** The checkpoint's version is 12. One of version 11 is still read, for the sake of backups, but a replica that starts from it stops at a draft's record.
 
-**Test.** `TestADraftsRecordStopsAReplicaThatStartsFromItsCheckpoint` in `internal/storage/store`.
+**Test.** None now. The code went when [format 6](../format-6.md) ended clusters of mixed versions.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a server holds the format, as with `--hold-format`.
 
-**Test.** `TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt` in `internal/storage/store` shows that the store tells. That the server then holds was seen only on real processes.
+**Test.** None now. The code went when [format 6](../format-6.md) ended clusters of mixed versions.
 
 **Cost.** Only the draft's build can go on with such a cluster.

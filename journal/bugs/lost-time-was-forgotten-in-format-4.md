@@ -8,4 +8,4 @@
 
 **Fix.** The store writes such spans to a file of its own before any checkpoint can pass them, and tells the other stores with its inventory, where an older version ignores them. Queries read them beside the roster's. A backup has the spans only if the roster still had them when the format rose.
 
-**Test.** `TestTimeThatWasLostInFormat4OutlastsARestartAndReachesOtherStores` in `storage/store`, and `TestTimeThatOnlyTheStoreKnowsToBeLostIsNamed` in `query`.
+**Test.** None now. The code went when [format 6](../format-6.md) ended clusters of mixed versions.

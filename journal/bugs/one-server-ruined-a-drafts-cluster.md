@@ -9,6 +9,6 @@
 **Fix.** A server says that its format is final, to its peers and in its folder. It does not start on a folder or beside a peer that has format 5 without saying so, and so never writes to such a log.
 The other way round, a draft's record that lies behind one of ours is skipped, since its own build never gets as far as applying it.
 
-**Test.** `TestAServerGivesWayToAPeerWithADraftOfItsFormat` and `TestAFolderWithADraftOfTheFormatIsLeftAlone` in `internal/server`, and `TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt` in `internal/storage/store`.
+**Test.** None now. The code went when [format 6](../format-6.md) ended clusters of mixed versions.
 
 **Cost.** `server.json` and the status have a new field. A server that tries to join such a cluster is admitted before it gives way, and must be removed.

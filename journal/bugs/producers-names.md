@@ -8,4 +8,4 @@
 
 **Fix.** A name of more than 16 KiB, which no series could carry, is refused before the log and again by the shard. A port must be spelled plainly. The directory has the first 256 bytes of a name. A producer with a longer name that format 4 let in is given a short one.
 
-**Test.** `TestAProducersNameIsBounded` in `internal/query`, `TestAProducersNameIsBoundedBeforeTheLog` in `internal/storage/store`, `TestHostsWithWrongClocksAreReportedUnderShortNames` in `internal/server/api`, `TestWhatFormat4LetInReplaysAndIsThenDropped` in `internal/storage/roster`, and `TestAHostWritesItsOwnPortsAndNothingElse` in `internal/wire/access`.
+**Test.** `TestAProducersNameIsBounded` in `internal/query`, `TestAProducersNameIsBoundedBeforeTheLog` in `internal/storage/store`, `TestHostsWithWrongClocksAreReportedUnderShortNames` in `internal/server/api`, and `TestAHostWritesItsOwnPortsAndNothingElse` in `internal/wire/access`.

@@ -8,6 +8,6 @@
 
 **Fix.** It was raised to 4, and to 5 for the fixes after `79cd8899`. A replica of an earlier build in format 5 stops at the first such record, and one of this build stops at a record of version 3 or 4, [unless one of its own came before](one-server-ruined-a-drafts-cluster.md). Version 0.2 writes neither.
 
-**Test.** `TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt` in `internal/storage/store`.
+**Test.** None now. The code went when [format 6](../format-6.md) ended clusters of mixed versions.
 
 **Cost.** A cluster that has run an unreleased build in format 5 cannot be upgraded. One of `79cd8899` can be backed up and restored.

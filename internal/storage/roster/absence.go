@@ -116,9 +116,9 @@ func (n *absenceBuilder) add(e absenceSpan, series int32) {
 }
 
 // addUnlisted can keep each job's series to themselves. Described together, one job would seem to have the other's metrics.
-func (n *absenceBuilder) addUnlisted(e absenceSpan, abridged labels.Labels, byJob bool) {
+func (n *absenceBuilder) addUnlisted(e absenceSpan, abridged labels.Labels) {
 	job := []string{abridged.Get(model.JobLabel)}
-	n.findAmong(e, func(a *Absence) bool { return !byJob || a.mayJoin(job) }).include(abridged)
+	n.findAmong(e, func(a *Absence) bool { return a.mayJoin(job) }).include(abridged)
 }
 
 // mayJoin reports whether it has no unlisted series of other jobs than some.
@@ -183,7 +183,7 @@ func (s *series) missing(cause Cause, to int64) absenceSpan {
 func (t times) firstWait() int64 { return firstInterval + t.Overdue.Milliseconds() }
 
 // openAbsences are not kept, since they follow from the series. Those of refused series have an end, which may yet move.
-func (p *Producer) openAbsences(mended bool) (open absenceBuilder) {
+func (p *Producer) openAbsences() (open absenceBuilder) {
 	for i := range p.series {
 		open.add(p.slowedOf(int32(i)), int32(i))
 		switch s := &p.series[i]; s.status {
@@ -198,7 +198,7 @@ func (p *Producer) openAbsences(mended bool) (open absenceBuilder) {
 		}
 	}
 	for _, s := range p.refused {
-		open.addUnlisted(s.missing(batch.Forever), s.labels, mended)
+		open.addUnlisted(s.missing(batch.Forever), s.labels)
 	}
 	for _, a := range open {
 		a.included = labels.EmptyLabels()
@@ -213,9 +213,9 @@ func (r *Roster) record(p *Producer) {
 	}
 	all := slices.Clone(p.absences) // Readers hold the old list.
 	for _, a := range r.noted {
-		a.included, a.merged = labels.EmptyLabels(), a.merged || a.several && a.Cause == Gap && r.mended()
+		a.included, a.merged = labels.EmptyLabels(), a.merged || a.several && a.Cause == Gap
 		i := slices.IndexFunc(all, func(o *Absence) bool {
-			apart := r.mended() && a.unlisted != nil && !o.mayJoin(a.unlisted.valuesOf(model.JobLabel))
+			apart := a.unlisted != nil && !o.mayJoin(a.unlisted.valuesOf(model.JobLabel))
 			return o.absenceSpan == a.absenceSpan && !apart || a.episode && o.Cause == Limited && o.overlaps(a.Span)
 		})
 		if i >= 0 {
@@ -227,7 +227,7 @@ func (r *Roster) record(p *Producer) {
 	for len(all) > maxAbsences {
 		i, j := mostAlike(all, r.clock)
 		all[i] = all[i].merge(all[j])
-		all[i].merged = r.mended()
+		all[i].merged = true
 		all = slices.Delete(all, j, j+1)
 	}
 	r.noted = nil
@@ -272,7 +272,7 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 			for end < len(samples) && samples[end].Series == i {
 				end++
 			}
-			if !a.series.has(i) || r.mended() && p.series[i].missesTurn(a.absenceSpan, samples[first:end]) ||
+			if !a.series.has(i) || p.series[i].missesTurn(a.absenceSpan, samples[first:end]) ||
 				!r.shrink(p, r.timed(p, a.absenceSpan, i), samples[first:end]) {
 				continue
 			}
@@ -332,7 +332,7 @@ func (r *Roster) timed(p *Producer, e absenceSpan, i int32) absenceSpan {
 	}
 	e.interval = p.series[i].interval()
 	if p.series[i].gaps[1] == 0 { // Its one gap is this one, so what is left stands only until its next.
-		e.interval, e.unproven = min(cmp.Or(p.interval, firstInterval), firstInterval), r.mended()
+		e.interval, e.unproven = min(cmp.Or(p.interval, firstInterval), firstInterval), true
 	}
 	e.From, e.untimed = shortOf(e.From, e.interval), false
 	return e

@@ -22,7 +22,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 			return nil, batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf("there is no producer %q", b.Producer)}, 0
 		case b.Kind == batch.Retire || b.Kind == batch.Sequenced:
 			return nil, batch.Verdict{Outcome: batch.Gap}, 0
-		case r.mended() && len(b.Producer) > batch.MaxProducerBytes:
+		case len(b.Producer) > batch.MaxProducerBytes:
 			return nil, batch.Verdict{Outcome: batch.Invalid, Detail: batch.CheckProducer(b.Producer).Error()}, 0
 		case r.noRoomFor(b.Producer) == "":
 		case b.Kind == batch.Open: // Its collector keeps the samples, and asks again.
@@ -46,9 +46,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		if c.nonce != b.Seq || c.epoch == 0 {
 			c.epoch, c.seq, c.nonce = max(c.epoch, r.epochFloor, r.doubtFloor)+1, 0, b.Seq
 			p.foreign = max(p.foreign, p.through) // Another stream's partials may still count a sample that was refused as too far ahead.
-			if r.mended() {
-				c.opened = r.clock
-			}
+			c.opened = r.clock
 		}
 	case b.Kind == batch.Push || b.Kind == batch.Resend:
 		take = p
@@ -61,7 +59,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		r.signOff(p, number)
 	case b.Epoch < c.epoch:
 		v.Outcome = batch.Fenced
-	case b.Nonce != 0 && b.Nonce != c.nonce && r.mended():
+	case b.Nonce != 0 && b.Nonce != c.nonce:
 		v.Outcome = batch.Gap // Another cluster gave out its epoch, so its number says nothing.
 	case b.Epoch > c.epoch || b.Epoch == 0 || b.Seq > c.seq+1:
 		v.Outcome = batch.Gap // Applying it would hide the missing batch for good.
@@ -79,20 +77,18 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 func (r *Roster) signOff(p *Producer, stream uint8) {
 	c := &p.streams[stream-1]
 	at := min(c.sealed, r.clock)
-	if r.mended() {
-		if c.seq == 0 { // It has come back and made no seal, so the last one says nothing of the time in which it was away.
-			at = max(at, c.opened)
-		}
-		r.bequeath(p, stream)
+	if c.seq == 0 { // It has come back and made no seal, so the last one says nothing of the time in which it was away.
+		at = max(at, c.opened)
 	}
+	r.bequeath(p, stream)
 	p.eachOf(stream, func(i int32, s *series) {
-		if r.mended() && s.wasLeft() && s.status < failing && !s.has(stale) {
+		if s.wasLeft() && s.status < failing && !s.has(stale) {
 			// It was only left to this collector, which had no marker for it. It must be named while its last value is in answers.
 			s.stream, s.flags = 0, s.flags&^inherited
 			return
 		}
 		since, interval := at-s.lastScrape(), s.interval()
-		missed := r.mended() && s.has(unsealed) && interval > 0 && since > interval+jitter(interval)+s.slack()
+		missed := s.has(unsealed) && interval > 0 && since > interval+jitter(interval)+s.slack()
 		if s.status != expected { // The seal speaks for the others.
 			r.end(p, i, at)
 		} else if missed || s.skips(since, p.times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
@@ -217,7 +213,7 @@ func (r *Roster) advance(in *Intake) {
 	p, b, c := in.Producer, in.batch, in.stream
 	c.seq, c.heard = b.Seq, r.clock
 	c.held = 0
-	if r.mended() && b.Held <= maxDelay { // Beyond that it is no delay, but a collector that is stuck.
+	if b.Held <= maxDelay { // Beyond that it is no delay, but a collector that is stuck.
 		c.held = max(b.Held, 0)
 	}
 	if b.Seal <= r.clock+r.limits.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
@@ -239,8 +235,8 @@ func (r *Roster) advance(in *Intake) {
 // fewSpans joins a batch's lost spans if they are many, since each costs a pass over the producer's series. That names
 // more and never less. A collector sends one.
 func (r *Roster) fewSpans(p *Producer, lost []batch.Span) []batch.Span {
-	const most, formerlyEndless = 8, 1 << 24
-	if len(lost) <= most || !r.mended() && len(lost)*len(p.series) < formerlyEndless {
+	const most = 8
+	if len(lost) <= most {
 		return lost
 	}
 	all := batch.Span{From: batch.Forever, To: batch.Never}

@@ -58,9 +58,7 @@ func (r *Roster) noteReturn(in *Intake, sample *Sample) {
 // shrink notes what one series' late samples leave of an absence, if any of them is in it. A marker that ends the series
 // in the middle of a gap closes that until the series' next sample. Only an import is sure to know which that is.
 func (r *Roster) shrink(p *Producer, e absenceSpan, late []Sample) (touched bool) {
-	if !r.mended() {
-		return r.noted.addRest(e, late)
-	} else if last := late[len(late)-1]; e.merged && last.final && last.stated == 0 { // It says nothing of the other outages in there.
+	if last := late[len(late)-1]; e.merged && last.final && last.stated == 0 { // It says nothing of the other outages in there.
 		last.final = false
 		late = append(slices.Clone(late[:len(late)-1]), last)
 	}

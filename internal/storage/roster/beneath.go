@@ -24,12 +24,12 @@ func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
 			}
 			// History may have been scraped at another interval than the series is now.
 			interval := cmp.Or(int64(oldest.stated), medianGap(samples[from:to]), s.usual(firstInterval))
-			if own := s.scrapeInterval(); r.mended() && oldest.stated == 0 && hasRoom(interval, own) && !isSlower(samples[from:to], interval, own) {
+			if own := s.scrapeInterval(); oldest.stated == 0 && hasRoom(interval, own) && !isSlower(samples[from:to], interval, own) {
 				interval = own
 			}
 			r.shrink(p, absenceSpan{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
 		}
-		s.first, p.recatalog = oldest.T, p.recatalog || r.mended()
+		s.first, p.recatalog = oldest.T, true
 	}
 }
 

@@ -106,9 +106,9 @@ func (c *Catalog) Jobs() []labels.Labels {
 }
 
 // catalog reuses what it can of the last one, which may be nil.
-func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
+func (p *Producer) catalog(old *Catalog) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.names.List, entries: make([]catalogEntry, len(p.series)),
-		absences: slices.Concat(p.absences, p.openAbsences(mended)), times: p.times, renumbered: p.renumbered, forgotten: p.forgotten}
+		absences: slices.Concat(p.absences, p.openAbsences()), times: p.times, renumbered: p.renumbered, forgotten: p.forgotten}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
 	kept, pauses := 0, []*earlierPause(nil)
 	if old != nil && old.renumbered == c.renumbered {
@@ -125,16 +125,14 @@ func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
 			c.Common = intersect(c.Common, l)
 		}
 		c.entries[i].ended, c.entries[i].began, c.entries[i].pause = 0, 0, interlude{}
-		if first := p.series[i].first; mended && first != batch.Forever && first > p.earliest+startingTogether {
+		if first := p.series[i].first; first != batch.Forever && first > p.earliest+startingTogether {
 			c.entries[i].began = uint32((first + 999) / 1000)
 		}
 		if s := &p.series[i]; s.status == ended {
 			c.entries[i].ended = uint32(max(1, (s.last+999)/1000))
 		}
 	}
-	if mended {
-		c.addPauses(p, pauses)
-	}
+	c.addPauses(p, pauses)
 	return c
 }
 

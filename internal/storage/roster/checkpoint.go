@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	checkpointFormat         = 12
-	draftCheckpointFormat    = 11 // was in no release, but its backups can be restored; 9 and 10 are refused
-	unmendedCheckpointFormat = 8
+	checkpointFormat    = 12
+	checkpointOfFormat4 = 8
 )
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
@@ -32,11 +31,7 @@ func (l *Limits) durations() []*time.Duration {
 // Checkpoint encodes all that later records depend on. Replicas give the same bytes at a position.
 func (r *Roster) Checkpoint() []byte {
 	e := labelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
-	if r.mended() {
-		e.PutByte(checkpointFormat)
-	} else {
-		e.PutByte(unmendedCheckpointFormat)
-	}
+	e.PutByte(checkpointFormat)
 	e.PutUvarintStr(r.label)
 	e.PutUvarint64(r.position)
 	e.PutVarint64(r.clock)
@@ -52,25 +47,19 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutVarint64(r.pressedUntil[PressureHigh])
 	e.PutVarint64(r.pressedUntil[PressureCritical])
 	e.PutUvarint64(r.epochFloor)
-	if r.mended() {
-		putRevisedMinutes(&e.Encbuf, r.minutes)
-		putOutages(&e.Encbuf, r.outages)
-		putLosses(&e.Encbuf, r.lost)
-		e.PutUvarint64(r.doubtFloor)
-	}
+	putRevisedMinutes(&e.Encbuf, r.minutes)
+	putOutages(&e.Encbuf, r.outages)
+	putLosses(&e.Encbuf, r.lost)
+	e.PutUvarint64(r.doubtFloor)
 	r.encodeMetadata(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
 		e.PutUvarintStr(p.ID)
 		e.putNames(p.names.List)
 		p.encode(&e.Encbuf)
-		if r.mended() {
-			p.encodeDoubts(&e.Encbuf)
-		}
+		p.encodeDoubts(&e.Encbuf)
 	}
-	if r.mended() {
-		r.encodeHosts(&e.Encbuf)
-	}
+	r.encodeHosts(&e.Encbuf)
 	r.encodeHA(&e.Encbuf)
 	return e.Get()
 }
@@ -133,7 +122,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	}
 }
 
-// encodeDoubts adds what format.Mended keeps for the sake of samples that may yet come.
+// encodeDoubts adds what is kept for the sake of samples that may yet come.
 func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	e.PutVarint64(p.excusedUntil)
 	e.PutVarint64(p.sharedUntil)
@@ -197,10 +186,10 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	r := New(label)
 	d := labelDecoder{Decoder: codec.NewDecoder(checkpoint), pool: &r.shapes}
 	format := d.Byte()
-	if !slices.Contains([]byte{checkpointFormat, draftCheckpointFormat, unmendedCheckpointFormat, oldCheckpointFormat}, format) {
+	if !slices.Contains([]byte{checkpointFormat, checkpointOfFormat4, oldCheckpointFormat}, format) {
 		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
 	}
-	r.unmended, r.draft = format < draftCheckpointFormat, format == draftCheckpointFormat
+	current := format == checkpointFormat
 	if had := d.Text(); had != label {
 		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
 	}
@@ -215,13 +204,13 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.pressedUntil[PressureHigh], r.pressedUntil[PressureCritical] = d.Varint64(), d.Varint64()
 		r.epochFloor, readNames, decode = d.Uvarint64(), d.names, r.decodeProducer
 	}
-	if r.mended() {
+	if current {
 		r.minutes = readRevisedMinutes(&d.Decoder)
 		r.outages = readOutages(&d.Decoder)
 		r.lost, r.doubtFloor = readLosses(&d.Decoder), d.Uvarint64()
 	}
 	r.setLimits(limits)
-	r.decodeMetadata(&d.Decoder)
+	r.decodeMetadata(&d.Decoder, current)
 	for range d.Count() {
 		p := r.add(d.Text(), len(r.producers))
 		decode(p, readNames(), &d.Decoder)
@@ -229,38 +218,36 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 			return nil, errDamaged
 		}
 		p.decodeLists(&d.Decoder)
-		if r.mended() {
+		if current {
 			p.decodeDoubts(&d.Decoder)
 		}
 		r.classify(p, p.names.List)
 		r.account(p)
 	}
-	if r.mended() {
+	if current {
 		r.decodeHosts(&d.Decoder)
 	}
-	if r.decodeHA(&d.Decoder) != nil {
+	if r.decodeHA(&d.Decoder, current) != nil {
 		return nil, errDamaged
 	}
 	r.decodeLate(&d)
-	if r.mended() && d.Len() > 0 {
+	if current && d.Len() > 0 {
 		r.savedSilences = readOutages(&d.Decoder)
 	}
 	if d.End() != nil {
 		return nil, errDamaged
 	}
-	for i := 0; r.mended() && i < len(r.producers); i++ {
+	for i := 0; current && i < len(r.producers); i++ {
 		r.relistElsewhere(r.producers[i])
 	}
 	return r, nil
 }
 
 // AppendSilences adds, behind what AppendLate has, a few times of which the log has no record at all. They are for
-// the store to judge receipts by, and are here so that they go wherever the checkpoint does. Format 4 has no room for them.
+// the store to judge receipts by, and are here so that they go wherever the checkpoint does.
 func (r *Roster) AppendSilences(checkpoint []byte, spans []batch.Span) []byte {
 	e := encoding.Encbuf{B: checkpoint}
-	if r.mended() {
-		putOutages(&e, spans)
-	}
+	putOutages(&e, spans)
 	return e.Get()
 }
 

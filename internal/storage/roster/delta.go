@@ -17,8 +17,7 @@ import (
 type Delta []byte
 
 const (
-	deltaFormat         = 9 // 6 to 8 were in no release, and are refused
-	unmendedDeltaFormat = 5
+	deltaFormat = 9 // 6 to 8 were in no release, and are refused
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
 	maxDeltaBytes = 16 << 20
@@ -76,29 +75,21 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 // encode writes the update for a mirror that has the given producers, as they were at a position.
 func (b *update) encode(after uint64, has []published) Delta {
 	e := labelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, 32+24*len(b.items))}}
-	if b.mended {
-		e.PutByte(deltaFormat)
-	} else {
-		e.PutByte(unmendedDeltaFormat)
-	}
+	e.PutByte(deltaFormat)
 	e.PutUvarint64(after)
 	e.PutUvarint64(b.position)
 	e.PutVarint64(b.clock)
-	if b.mended {
-		putOutages(&e.Encbuf, b.outages)
-		putLosses(&e.Encbuf, b.lost)
-		putListed(&e.Encbuf, b.began, b.clock)
-		putRevisedMinutes(&e.Encbuf, b.minutes)
-	}
+	putOutages(&e.Encbuf, b.outages)
+	putLosses(&e.Encbuf, b.lost)
+	putListed(&e.Encbuf, b.began, b.clock)
+	putRevisedMinutes(&e.Encbuf, b.minutes)
 	e.PutUvarint(len(b.metadata))
 	for _, m := range b.metadata {
 		putMetadata(&e.Encbuf, m)
 	}
-	if b.mended {
-		e.PutUvarint(len(b.undescribed))
-		for _, m := range b.undescribed {
-			putMetadata(&e.Encbuf, m)
-		}
+	e.PutUvarint(len(b.undescribed))
+	for _, m := range b.undescribed {
+		putMetadata(&e.Encbuf, m)
 	}
 	e.PutUvarint(len(b.items))
 	for _, item := range b.items {
@@ -120,10 +111,10 @@ func (b *update) encode(after uint64, has []published) Delta {
 		if item.lateDelay > 0 {
 			e.PutUvarint(int(item.lateLag))
 		}
-		if b.mended && item.State == Absent {
+		if item.State == Absent {
 			e.PutUvarint64(uint64(item.excuse.until)<<1 | uint64(bit(item.excuse.fresh)))
 		}
-		e.putCatalog(old, item.catalog, b.mended)
+		e.putCatalog(old, item.catalog)
 	}
 	e.PutUvarint(len(b.revisions))
 	for _, v := range b.revisions {
@@ -145,7 +136,7 @@ func bit(set bool) byte {
 	return 0
 }
 
-func (e *labelEncoder) putCatalog(old, c *Catalog, mended bool) {
+func (e *labelEncoder) putCatalog(old, c *Catalog) {
 	kept := 0
 	switch {
 	case old == c:
@@ -178,28 +169,24 @@ func (e *labelEncoder) putCatalog(old, c *Catalog, mended bool) {
 	if old == nil || old.renumbered != c.renumbered {
 		old = new(Catalog)
 	}
-	e.putEndings(endings(c.entries, old.entries[:kept]), mended)
+	e.putEndings(endings(c.entries, old.entries[:kept]))
 	for _, d := range c.times.fields() {
 		e.PutVarint64(d.Milliseconds())
 	}
 	putAbsences(&e.Encbuf, c.absences, old.absences)
-	if mended {
-		putPauses(&e.Encbuf, c.pauses, old.pauses)
-	}
+	putPauses(&e.Encbuf, c.pauses, old.pauses)
 }
 
 // putEndings gives each as its difference from the one before, since series mostly end together.
-func (e *labelEncoder) putEndings(all []ending, mended bool) {
+func (e *labelEncoder) putEndings(all []ending) {
 	var before ending
 	e.PutUvarint(len(all))
 	for _, one := range all {
 		e.PutUvarint32(one.series - before.series)
 		e.PutVarint64(int64(one.ended) - int64(before.ended))
-		if mended {
-			e.PutVarint64(int64(one.began) - int64(before.began))
-			e.PutVarint64(int64(one.pause.left) - int64(before.pause.left))
-			e.PutVarint64(int64(one.pause.back) - int64(before.pause.back))
-		}
+		e.PutVarint64(int64(one.began) - int64(before.began))
+		e.PutVarint64(int64(one.pause.left) - int64(before.pause.left))
+		e.PutVarint64(int64(one.pause.back) - int64(before.pause.back))
 		before = one
 	}
 }

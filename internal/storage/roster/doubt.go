@@ -39,7 +39,7 @@ const (
 // Each replica applies the retention in its own time, so an old sample may be a replay on one and new on another. The
 // roster must be the same on both. So it takes every such sample as new, and only the raw store is spared the replays.
 func (r *Roster) Settle(in *Intake, lookUp LookUp) error {
-	meets := r.mended() && (in.Producer.leader != 0 || len(in.Producer.streams) > 0) && slices.ContainsFunc(in.Samples, func(s Sample) bool {
+	meets := (in.Producer.leader != 0 || len(in.Producer.streams) > 0) && slices.ContainsFunc(in.Samples, func(s Sample) bool {
 		state := &in.Producer.series[s.Series]
 		return s.Doubtful || in.isFromOther(state) || state.has(inherited)
 	})
@@ -61,13 +61,13 @@ func (r *Roster) Settle(in *Intake, lookUp LookUp) error {
 	}
 	p, kept, surelyKept := in.Producer, in.Samples[:0], r.surelyKept()
 	for _, s := range in.Samples {
-		old := r.mended() && s.Doubtful && s.T-s.reach() < surelyKept
+		old := s.Doubtful && s.T-s.reach() < surelyKept
 		in.unsure, s.replay = in.unsure || old, s.found != vacant
 		if s.found == conflicts {
 			in.refuse(in.nameForReason(s.Series), s.T, secondValue)
 		}
 		repeated := len(kept) > 0 && kept[len(kept)-1].Series == s.Series && kept[len(kept)-1].T == s.T
-		explains := r.mended() && in.batch.Imported && p.series[s.Series].has(isUp) // It is repeated for the batch's stale markers.
+		explains := in.batch.Imported && p.series[s.Series].has(isUp) // It is repeated for the batch's stale markers.
 		if s.found == misfit || s.replay && s.found != spared && (!old && !explains || repeated) {
 			continue
 		}

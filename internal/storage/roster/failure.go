@@ -397,10 +397,7 @@ func (p *Producer) closeFailures(at, clock int64) {
 
 // expireFailures drops those that no stale marker can be on its way for, or has yet to be held against.
 func (r *Roster) expireFailures(p *Producer) {
-	if !r.mended() {
-		p.expireFailuresUnmended(r.clock)
-		return
-	} else if len(p.failures) == 0 {
+	if len(p.failures) == 0 {
 		return
 	}
 	recent, marked := r.clock-CutLife.Milliseconds(), map[int64]bool{}

@@ -30,11 +30,10 @@ const maxHeldBuckets, maxReplicas = 1 << 20, 16
 type haState struct {
 	leader   batch.HAReplica
 	handover int64 // every later sample of a series is from its present replica
-	// pairedFrom is the time of the oldest sample from any replica. It is 0 if those came before format.Mended.
+	// pairedFrom is the time of the oldest sample from any replica. It is 0 if those came before format 5.
 	pairedFrom int64
 	held       []heldSample
-	heldDue    int64                   // the earliest time at which a series that has held samples expects its next
-	missed     map[int32]missedScrapes // by series
+	heldDue    int64 // the earliest time at which a series that has held samples expects its next
 }
 
 type heldSample struct {
@@ -65,12 +64,10 @@ func (r *Roster) Handovers() (batches []batch.Batch) {
 // elect leaves in an intake those of its replica's samples, new or held, that are to be saved.
 func (r *Roster) elect(in *Intake) {
 	p, replica := in.Producer, in.batch.HAReplica
-	if r.mended() {
-		if p.leader == 0 {
-			p.pairedFrom = batch.Forever
-		}
-		p.pairedFrom, p.missed = min(p.pairedFrom, in.Span(func(*Sample) bool { return true }).From), nil
+	if p.leader == 0 {
+		p.pairedFrom = batch.Forever
 	}
+	p.pairedFrom = min(p.pairedFrom, in.Span(func(*Sample) bool { return true }).From)
 	tag := uint8(replica%255) + 1 // A series has room for no more.
 	away := r.awayAround(in)
 	for _, s := range in.Samples {
@@ -89,25 +86,22 @@ func (r *Roster) elect(in *Intake) {
 			if state.said(covered) && !s.isMarker() {
 				r.noteOutlived(state, s, away[s.Series])
 			}
-			if r.mended() && (s.isMarker() || !state.has(stale) || s.T <= state.last) { // A value after the marker may be a new life.
+			if s.isMarker() || !state.has(stale) || s.T <= state.last { // A value after the marker may be a new life.
 				state.say(covered, !s.isMarker())
 			}
 			if state.has(isUp) && s.isZero() {
 				in.standby = append(in.standby, s)
 			}
 			// Each replica meets a failure at a scrape of its own, and only that leaves markers.
-			if state.has(isUp) && s.isZero() && !failing && r.mended() {
+			if state.has(isUp) && s.isZero() && !failing {
 				r.listFailure(in, listedFailure{from: s.T, to: batch.Forever})
 			}
-			if state.has(isUp) && (s.isZero() || s.isMarker()) && r.mended() {
+			if state.has(isUp) && (s.isZero() || s.isMarker()) {
 				state.standbyDown = tag
 			}
 			return true
 		}
-		if r.mended() || s.T > state.last || p.fill(s) {
-			return false
-		}
-		return s.T <= p.handover // It may be from another replica's time.
+		return false
 	})
 	e := r.newElection(p)
 	own, mixedUntil := len(in.Samples), p.handover
@@ -124,8 +118,6 @@ func (r *Roster) elect(in *Intake) {
 		case needed == neededIfMissed:
 			in.Samples, mixedUntil = append(in.Samples, p.asRival(h.Sample, e.interval(h))), max(mixedUntil, h.T)
 			contested.add(h.Series)
-		case needed == notNeeded && p.fill(h.Sample):
-			in.Samples, p.handover = append(in.Samples, h.Sample), max(p.handover, h.T)
 		case needed == notNeeded, needed == undecided && e.expired(due):
 		case needed != undecided && h.replica == replica && replica == p.leader:
 			in.Samples = append(in.Samples, h.Sample)
@@ -138,7 +130,7 @@ func (r *Roster) elect(in *Intake) {
 	for i, s := range in.Samples[:own] { // The series' own replica may send for a time that it had from another.
 		state := &p.series[s.Series]
 		mixed := !state.said(unmixed) || contested.has(s.Series)
-		if rival := p.asRival(s, 0); r.mended() && (s.T <= p.forgotten || mixed && s.T <= min(state.last, mixedUntil+int64(rival.rival)/2)) {
+		if rival := p.asRival(s, 0); s.T <= p.forgotten || mixed && s.T <= min(state.last, mixedUntil+int64(rival.rival)/2) {
 			in.Samples[i] = rival
 		}
 	}
@@ -200,9 +192,6 @@ func (r *Roster) awayAround(in *Intake) (away map[int32][]awayTime) {
 // holdsTooMuch shares the bounds among a host's ports once those are many, or one token would have them 65,536 times.
 func (r *Roster) holdsTooMuch(p *Producer) bool {
 	const fewPorts = 8
-	if !r.mended() {
-		return len(p.held) > leastHeld+heldPerSeries*len(p.series)
-	}
 	shares := 1 + r.hostOf(p.ID).producers/fewPorts
 	return len(p.held) > leastHeld/shares+heldPerSeries*len(p.series) || p.heldBuckets() > maxHeldBuckets/shares
 }
@@ -218,7 +207,7 @@ func (p *Producer) heldBuckets() (n int) {
 
 // isReplicaTooMany reports whether a batch's samples must be refused, because so many other replicas have some held.
 func (r *Roster) isReplicaTooMany(p *Producer, replica batch.HAReplica) bool {
-	if replica == 0 || replica == p.leader || !r.mended() {
+	if replica == 0 || replica == p.leader {
 		return false
 	}
 	others := make([]batch.HAReplica, 0, maxReplicas)
@@ -239,16 +228,12 @@ type election struct {
 	times     map[replicaSeries][]int64 // of the held samples, for the series that are slowing
 	revived   map[replicaSeries]int64   // the oldest held value that follows its series' stale marker
 	expired   func(due int64) bool      // there is no more time, or no more room, to wait for what was due
-	mended    bool
 }
 
 func (r *Roster) newElection(p *Producer) election {
 	crowded := r.holdsTooMuch(p)
-	e := election{Producer: p, intervals: p.heldIntervals(r.mended()), mended: r.mended(),
+	e := election{Producer: p, intervals: p.heldIntervals(),
 		expired: func(due int64) bool { return crowded || r.late(p, due) }}
-	if !e.mended {
-		return e
-	}
 	e.times, e.revived = map[replicaSeries][]int64{}, map[replicaSeries]int64{}
 	for _, h := range p.held {
 		s, key := &p.series[h.Series], h.key()
@@ -281,7 +266,7 @@ const (
 func (e election) weigh(h heldSample) (due int64, _ need) {
 	due, needed := e.weighSurely(h)
 	switch s := &e.series[h.Series]; {
-	case needed != undecided || !e.mended || !e.expired(due):
+	case needed != undecided || !e.expired(due):
 		return due, needed
 	case e.passed(h):
 		return due, neededIfMissed
@@ -310,13 +295,13 @@ func (e election) weighSurely(h heldSample) (due int64, _ need) {
 		return s.last, neededNow
 	case interval == 0, sameScrape && shown == 0 && own > maxInterval: // That may have been a pause.
 		return e.waitsUntil(h), undecided
-	case sameScrape && e.mended && own == 0 && h.T > s.last+cmp.Or(s.interval(), maxGap)/2: // The gap that was shown may be a hole.
+	case sameScrape && own == 0 && h.T > s.last+cmp.Or(s.interval(), maxGap)/2: // The gap that was shown may be a hole.
 		return e.waitsUntil(h), undecided
 	case sameScrape:
 		return 0, notNeeded
 	case own != 0 && s.isSlowGap(e.gapAfter(h, -1)): // By its former interval, it would change hands at every scrape.
 		interval = int64(s.gaps[0])
-	case e.mended && own != 0 && shown == 0:
+	case own != 0 && shown == 0:
 		interval = s.interval()
 	}
 	return s.last + interval + s.delay.millis(), neededWhenLate
@@ -326,7 +311,7 @@ func (e election) weighSurely(h heldSample) (due int64, _ need) {
 // was last shown. Twice the time since the series' last sample is then enough for one of the two, whatever their phases.
 func (e election) waitsUntil(h heldSample) int64 {
 	s := &e.series[h.Series]
-	if known := cmp.Or(s.interval(), int64(s.former)); e.mended && known != 0 {
+	if known := cmp.Or(s.interval(), int64(s.former)); known != 0 {
 		return max(h.T, s.heardAt()) + min(max(maxInterval, 2*known, 2*(h.T-s.last)), maxGap)
 	}
 	return h.T + maxGap
@@ -376,14 +361,14 @@ func (e election) likelyPace(h heldSample) int64 {
 	newest := int64(s.gaps[0])
 	before, after, scrapes := e.gapAfter(h, -1), e.gapAfter(h, 0), (newest+s.scrapeInterval()/2)/s.scrapeInterval()
 	shared, lone := similar(before, newest) || similar(after, newest), before+after == 0
-	if similar(s.interval(), newest) && e.mended && (s.alike > regularAfter || shared && scrapes >= 3 || lone && scrapes >= 6) {
+	if similar(s.interval(), newest) && (s.alike > regularAfter || shared && scrapes >= 3 || lone && scrapes >= 6) {
 		return newest
 	}
 	return 0
 }
 
-// passed reports whether a sample may be a rival. Before format.Mended none is.
-func (e election) passed(h heldSample) bool { return e.mended && h.T <= e.series[h.Series].last }
+// passed reports whether a sample may be a rival.
+func (e election) passed(h heldSample) bool { return h.T <= e.series[h.Series].last }
 
 // interval is that of a held sample's series, or 0 if neither replica has shown it.
 func (e election) interval(h heldSample) int64 {
@@ -421,10 +406,10 @@ func (h heldSample) key() replicaSeries { return replicaSeries{h.replica, h.Seri
 type intervalEstimate struct{ last, gap int64 }
 
 // heldIntervals finds the intervals that the held samples show, for the series that cannot be sure of their own.
-func (p *Producer) heldIntervals(mended bool) (intervals map[replicaSeries]intervalEstimate) {
+func (p *Producer) heldIntervals() (intervals map[replicaSeries]intervalEstimate) {
 	for _, h := range p.held {
 		s := &p.series[h.Series]
-		if own := s.ownInterval(); own != 0 && own <= maxInterval && (s.gaps[1] != 0 || !mended) {
+		if own := s.ownInterval(); own != 0 && own <= maxInterval && s.gaps[1] != 0 {
 			continue
 		}
 		if intervals == nil {
@@ -442,9 +427,6 @@ func (p *Producer) heldIntervals(mended bool) (intervals map[replicaSeries]inter
 
 // DropHeld drops the held samples that a deletion covers, which a handover would otherwise bring back.
 func (r *Roster) DropHeld(matchers []*labels.Matcher, span batch.Span) {
-	if !r.mended() {
-		return
-	}
 	for _, p := range r.producers {
 		p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
 			return span.From < h.T && h.T <= span.To && engine.Matches(matchers, p.name(h.Series))
@@ -455,9 +437,7 @@ func (r *Roster) DropHeld(matchers []*labels.Matcher, span batch.Span) {
 // holding returns the series that must not be forgotten, since they have held samples.
 func (r *Roster) holding(p *Producer) (series seriesSet) {
 	for _, h := range p.held {
-		if r.mended() {
-			series.add(h.Series)
-		}
+		series.add(h.Series)
 	}
 	return series
 }
@@ -465,7 +445,7 @@ func (r *Roster) holding(p *Producer) (series seriesSet) {
 // renumberHeld follows the series from their old positions in names to their present ones.
 func (p *Producer) renumberHeld(names shape.List) {
 	all := p.held
-	p.held, p.missed = nil, nil
+	p.held = nil
 	for _, h := range all {
 		if i, ok := p.Find(names.At(int(h.Series))); ok {
 			h.Series = i

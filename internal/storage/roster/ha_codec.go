@@ -1,9 +1,6 @@
 package roster
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/wire/batch"
@@ -20,21 +17,12 @@ func (r *Roster) encodeHA(e *encoding.Encbuf) {
 		e.PutUvarint32(uint32(p.leader))
 		e.PutVarint64(p.handover)
 		e.PutVarint64(p.heldDue)
-		if r.mended() {
-			e.PutVarint64(p.pairedFrom)
-		}
+		e.PutVarint64(p.pairedFrom)
 		for _, s := range p.series {
 			e.PutUvarint32(uint32(s.replica))
-			if r.mended() {
-				e.PutByte(bit(s.said(unmixed))<<1 | bit(s.said(covered)))
-			}
+			e.PutByte(bit(s.said(unmixed))<<1 | bit(s.said(covered)))
 		}
-		e.PutUvarint(len(p.missed))
-		for _, series := range slices.Sorted(maps.Keys(p.missed)) {
-			for _, n := range []int64{int64(series), p.missed[series].from, p.missed[series].to, p.missed[series].interval} {
-				e.PutVarint64(n)
-			}
-		}
+		e.PutUvarint(0) // holes, which only format 4 kept
 		var held batch.Batch
 		for i, h := range p.held {
 			held.Samples.Append(h.T, h.F, h.H)
@@ -48,7 +36,7 @@ func (r *Roster) encodeHA(e *encoding.Encbuf) {
 	}
 }
 
-func (r *Roster) decodeHA(d *codec.Decoder) error {
+func (r *Roster) decodeHA(d *codec.Decoder, current bool) error {
 	for d.Len() > 0 && d.Err() == nil {
 		index := d.Uvarint64()
 		if index == uint64(len(r.producers)) && d.Len() > 0 { // See AppendLate.
@@ -58,21 +46,19 @@ func (r *Roster) decodeHA(d *codec.Decoder) error {
 		}
 		p := r.producers[index]
 		p.haState = haState{leader: batch.HAReplica(d.Uvarint32()), handover: d.Varint64(), heldDue: d.Varint64()}
-		if r.mended() {
+		if current {
 			p.pairedFrom = d.Varint64()
 		}
 		for i := range p.series {
 			p.series[i].replica = batch.HAReplica(d.Uvarint32())
-			if r.mended() {
+			if current {
 				words := d.Byte()
 				p.series[i].say(covered, words&1 != 0)
 				p.series[i].say(unmixed, words&2 != 0)
 			}
 		}
-		p.missed = map[int32]missedScrapes{}
-		for range d.Count() {
-			series := int32(d.Varint64())
-			p.missed[series] = missedScrapes{d.Varint64(), d.Varint64(), d.Varint64()}
+		for range 4 * d.Count() { // holes, which only format 4 kept
+			d.Varint64()
 		}
 		var held batch.Batch
 		if p.leader == 0 || held.Decode(d.Bytes()) != nil {

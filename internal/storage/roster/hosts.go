@@ -91,7 +91,7 @@ func FindFullHosts(rosters []*Roster, limit int) (full FullHosts) {
 func (r *Roster) noteFullHosts(full FullHosts) {
 	maps.DeleteFunc(r.fullUntil, func(_ uint64, until int64) bool { return until <= r.clock })
 	for _, hash := range full {
-		if hash != 0 && r.mended() {
+		if hash != 0 {
 			r.fullUntil[hash] = r.clock + pressureLife
 		}
 	}
@@ -123,7 +123,6 @@ func (r *Roster) decodeHosts(d *codec.Decoder) {
 // noRoomFor says why a new producer cannot be added, or returns "".
 func (r *Roster) noRoomFor(producer string) string {
 	switch {
-	case !r.mended():
 	case r.under(PressureCritical) && r.total.unsaved >= maxUnsavedWhenFull:
 		return memoryIsFull
 	case r.hostOf(producer).unsaved >= maxUnsavedOfHost:
@@ -164,7 +163,7 @@ func (r *Roster) addOthers(like string, index int) *Producer {
 
 // shortenName replaces a producer whose name only format 4 took. It can have had no series, and what it was refused stays named.
 func (r *Roster) shortenName(old *Producer) {
-	if len(old.ID) <= batch.MaxProducerBytes || !r.mended() || len(old.series) > 0 {
+	if len(old.ID) <= batch.MaxProducerBytes || len(old.series) > 0 {
 		return
 	}
 	p := r.addOthers(fmt.Sprintf("%.100s… (%d)", old.ID, old.Index), old.Index)

@@ -149,7 +149,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
 				why = batch.CheckHistogram(s.H).Error()
-			case s.H != nil && r.mended() && batch.CheckBuckets(s.H) != nil:
+			case s.H != nil && batch.CheckBuckets(s.H) != nil:
 				why, limited = batch.CheckBuckets(s.H).Error(), true
 			case tooMany:
 				why, limited = fmt.Sprintf("its producer already has %d other replicas; give each sender one value of the replica label", maxReplicas), true
@@ -188,7 +188,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 	}
 	r.readNotes(in)
 	in.order()
-	if b.Imported && r.mended() {
+	if b.Imported {
 		in.readIntervals()
 		in.markRivals()
 	}
@@ -332,18 +332,8 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		}
 		state.ref, saved = ref, append(saved, *s)
 		in.revision = in.revision || s.T <= p.seal || p.state != Live
-		if !r.mended() && state.has(isUp) && s.T > state.last {
-			p.noteUpUnmended(s)
-		}
 	}
 	in.Samples = saved
-	if !r.mended() {
-		p.markFinalUnmended(saved)
-		in.filled = r.fill(p, saved)
-		r.noteBeneath(p, saved)
-		r.extendAll(in, 0, 0)
-		return
-	}
 	in.noteMixing()
 	failed, ups := r.noteFailures(in), in.upSpan()
 	r.followScrapes(in)
@@ -392,7 +382,7 @@ func (r *Roster) extendAll(in *Intake, among, wanted seriesFlags) {
 			if state.status == ended { // It must not be forgotten while cached points can depend on this revision.
 				state.hear(r.clock)
 			}
-			if r.mended() && s.isMarker() {
+			if s.isMarker() {
 				r.noteLateMarker(in, *s)
 			}
 		}
@@ -402,9 +392,6 @@ func (r *Roster) extendAll(in *Intake, among, wanted seriesFlags) {
 // extend makes a sample the newest of its series. first says that it is the batch's first to do so.
 func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	p, b, s := in.Producer, in.batch, &in.Producer.series[sample.Series]
-	if b.HAReplica != 0 && !r.mended() {
-		p.noteMissed(sample)
-	}
 	if len(p.refused) > 0 && (!s.timed() || s.last == batch.Never) { // A note may have given a new series its interval.
 		r.endRefused(p, r.brief(p.name(sample.Series)), sample.T)
 	}
@@ -414,7 +401,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		if settled { // Its timestamps are only learned from.
 			r.noted = nil
 		}
-		if r.mended() && b.Kind == batch.Push && !b.Imported && (s.status == ended || s.has(stale)) {
+		if b.Kind == batch.Push && !b.Imported && (s.status == ended || s.has(stale)) {
 			r.noteReturn(in, sample)
 		}
 		if !r.hasNextTurn(in, sample) && !r.holdToPace(in, sample) && (s.status > overdue || s.has(stale|leftOut) || young || gap > s.interval()*3/2) {
@@ -427,12 +414,12 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		switch {
 		case s.replica != b.HAReplica:
 			flags, p.handover = flags|inherited, max(p.handover, sample.T)
-			if r.mended() && s.replica != 0 && b.HAReplica != 0 {
+			if s.replica != 0 && b.HAReplica != 0 {
 				r.noteTakeover(s, sample)
 			}
-		case r.mended() && s.has(stale): // It was away, which says nothing of its interval.
-		case b.Kind != batch.Push && (s.stream != in.number || r.mended() && in.changesCollector(s)) && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
-		case b.Kind != batch.Push && s.pushes > 0 && s.gaps[0] != 0 && r.mended() && p.isSharedAt(sample.T):
+		case s.has(stale): // It was away, which says nothing of its interval.
+		case b.Kind != batch.Push && (s.stream != in.number || in.changesCollector(s)) && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
+		case b.Kind != batch.Push && s.pushes > 0 && s.gaps[0] != 0 && p.isSharedAt(sample.T):
 			s.rejoinGaps(gap)
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
 		case (b.Kind != batch.Push || in.isRemoteWrite() && s.former != 0) && !s.has(early) && s.returnsToSchedule(gap):
@@ -442,14 +429,14 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		case export && in.early && s.gaps[1] == 0 && gap < cmp.Or(int64(s.gaps[0]), p.interval): // It is too young to tell for itself.
 			s.gaps, s.flags = [2]int32{cmp.Or(s.gaps[0], int32(p.interval)), int32(gap)}, s.flags|early
 		case s.status != ended || !s.has(leftOut):
-			s.slow = r.mended() && s.isSlow(gap)
-			takesOver := r.mended() && s.pushes == strayPushes && p.collectorOf(s) != nil // It owes nothing to the collector's schedule.
+			s.slow = s.isSlow(gap)
+			takesOver := s.pushes == strayPushes && p.collectorOf(s) != nil // It owes nothing to the collector's schedule.
 			s.learnGap(gap, b.Kind == batch.Push, p.steady(s) && p.missingUntil <= s.last-2*s.interval() && !takesOver)
 			in.early = in.early || s.has(early)
 			if young && s.gaps[1] != 0 {
 				r.judgeFirstGap(in, sample)
 			}
-		case r.mended():
+		default:
 			s.learnReturn(gap)
 		}
 		if settled {
@@ -498,16 +485,15 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 	p, i := in.Producer, sample.Series
 	s, gap := &p.series[i], sample.T-p.series[i].last
 	onTime := s.usual(p.interval) * 3 / 2
-	if r.mended() { // One that is slower than the exports may simply have waited for the next.
-		onTime = min(onTime, s.usual(p.interval)+p.interval/2)
-	}
+	// One that is slower than the exports may simply have waited for the next.
+	onTime = min(onTime, s.usual(p.interval)+p.interval/2)
 	// An export that was held up says nothing of the next, which has overtaken it, and may rightly have left the series out.
-	heldUp := r.mended() && centisOf(r.clock-sample.T-p.interval/2) > s.lastDelay
+	heldUp := centisOf(r.clock-sample.T-p.interval/2) > s.lastDelay
 	if s.has(leftOut) && in.stream != nil && s.stream == in.number && gap <= onTime {
 		if !heldUp {
 			r.proveSplit(in) // It came on time after all.
 		}
-	} else if s.has(leftOut) && s.status == ended && r.mended() && in.stream != nil && s.stream == in.number && !in.stream.splits {
+	} else if s.has(leftOut) && s.status == ended && in.stream != nil && s.stream == in.number && !in.stream.splits {
 		p.unexplained.add(absenceSpan{Cause: Delayed, Span: s.missing(Gap, sample.T-1).Span, interval: s.interval()}, i)
 	}
 	long := p.times.Overdue.Milliseconds()
@@ -517,10 +503,10 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		long = min(long, stated*3/4)
 	}
 	switch {
-	case s.status == ended && s.has(stale) && !s.has(isUp) && r.mended() && r.targetsOf(in).givenUp(r.targetsOf(in).of(i), s.last):
+	case s.status == ended && s.has(stale) && !s.has(isUp) && r.targetsOf(in).givenUp(r.targetsOf(in).of(i), s.last):
 		r.noteMarker(in, i, s.last, sample.T)
 	case s.status == ended:
-		if s.has(stale) && !s.has(isUp) && r.mended() {
+		if s.has(stale) && !s.has(isUp) {
 			r.keepUnexplained(in, i, afterMarker(s.last, sample.T))
 		}
 		revive := func(all []*Absence) { // It had not ended after all, so later steps' windows lack that time too.
@@ -531,23 +517,18 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 			}
 		}
 		revive(p.absences)
-		if r.mended() { // A sample from before it was given up has just cut its absence short.
-			revive(r.noted)
-		}
+		// A sample from before it was given up has just cut its absence short.
+		revive(r.noted)
 	case s.has(stamped) && s.status == failing: // This sample has no note, as in a spool of the older format.
 		r.noted.add(s.missing(Failing, sample.T-1), i)
-	case s.has(stale) && r.mended():
+	case s.has(stale):
 		if !s.has(isUp) {
 			r.noteMarker(in, i, s.last, sample.T)
 		}
-	case s.has(stale):
-		if _, failed := p.failedUntilUnmended(i); failed && !s.has(isUp) {
-			r.noted.add(s.missing(Failing, sample.T-1), i)
-		}
-	case r.mended() && s.gaps[1] == 0 && s.gaps[0] != 0 && s.gaps[0] < oneRound && gap <= long: // A sender that has stalled sends two at once.
+	case s.gaps[1] == 0 && s.gaps[0] != 0 && s.gaps[0] < oneRound && gap <= long: // A sender that has stalled sends two at once.
 	case s.skips(gap, long), r.flaps(p, i, gap, long),
-		s.gaps[0] == 0 && (p.interval != 0 || r.mended() && in.batch.Kind == batch.Push) && gap > max(p.times.firstWait(), p.interval*3/2),
-		r.mended() && s.replica != in.batch.HAReplica && hasRoom(gap, s.interval()): // Each replica has a schedule of its own.
+		s.gaps[0] == 0 && (p.interval != 0 || in.batch.Kind == batch.Push) && gap > max(p.times.firstWait(), p.interval*3/2),
+		s.replica != in.batch.HAReplica && hasRoom(gap, s.interval()): // Each replica has a schedule of its own.
 		e := s.missing(Gap, sample.T-1)
 		e.unproven = s.former != 0
 		r.noted.add(e, i)

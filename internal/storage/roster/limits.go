@@ -159,7 +159,7 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 	switch {
 	case l.ByteSize() > maxSeriesBytes:
 		return fmt.Sprintf("its labels take more than %d KiB", maxSeriesBytes>>10)
-	case r.mended() && l.Len() > maxLabels:
+	case l.Len() > maxLabels:
 		return fmt.Sprintf("it has more than %d labels", maxLabels)
 	case r.under(PressureCritical):
 		return memoryIsFull
@@ -167,7 +167,7 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.active-ending)
 	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:
 		return fmt.Sprintf("its producer's labels already take %d KiB, the limit; drop some series or raise it", p.bytes>>10)
-	case r.mended() && (r.hostOf(p.ID).bytes+labelBytes(l) > r.limits.MaxLabelBytes || r.isFull(p.ID)):
+	case (r.hostOf(p.ID).bytes+labelBytes(l) > r.limits.MaxLabelBytes || r.isFull(p.ID)):
 		return fmt.Sprintf("the labels of its host's ports already take %d KiB, the limit; drop some series or raise it", r.limits.MaxLabelBytes>>10)
 	}
 	return ""

@@ -15,7 +15,7 @@ import (
 //
 // Where a loss is only possible and seldom real, the time is kept apart as doubted. Answers warn of it, and that is all.
 //
-// Nothing that the roster decides depends on it. So it is noted in any format, and saved and sent from format.Mended on. Until then the store sees to that.
+// Nothing that the roster decides depends on it.
 
 // maxLost bounds the spans. Beyond it the two oldest are merged.
 const maxLost = 32

@@ -74,7 +74,7 @@ func TestAFullServerRefusesOnlyNewSeriesAndSaysSo(t *testing.T) {
 		t.Errorf("a replica that restarts forgets the pressure: %v", err)
 	}
 	p := r.producers[0]
-	if limited := func(a *Absence) bool { return a.Cause == Limited }; len(p.series) != 2 || p.through != r.clock || !slices.ContainsFunc(p.openAbsences(true), limited) {
+	if limited := func(a *Absence) bool { return a.Cause == Limited }; len(p.series) != 2 || p.through != r.clock || !slices.ContainsFunc(p.openAbsences(), limited) {
 		t.Errorf("it has %d series, samples until %d ms ago, and absences %v", len(p.series), r.clock-p.through, p.absences)
 	}
 	minute(r, PressureNone, "a", "new")

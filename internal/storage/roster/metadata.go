@@ -55,9 +55,6 @@ func (s metadataSet) follow(b *update) {
 		s.remove(m)
 	}
 	for _, m := range b.metadata {
-		if !b.mended {
-			delete(s, m.Metric)
-		}
 		s.add(m)
 	}
 }
@@ -71,9 +68,7 @@ func (r *Roster) Metadata() []batch.Metadata {
 
 func (r *Roster) describe(metadata []batch.Metadata) {
 	for _, m := range metadata {
-		if !r.mended() {
-			r.describeUnmended(m)
-		} else if m, ok := m.Shortened(); ok {
+		if m, ok := m.Shortened(); ok {
 			r.addDescription(m, r.clock)
 			variants := r.metadata[m.Metric]
 			if oldest := slices.MinFunc(variants, r.byHearing); len(variants) > maxVariants || r.describedAt[oldest]+variantLife < r.clock {
@@ -81,17 +76,6 @@ func (r *Roster) describe(metadata []batch.Metadata) {
 			}
 			r.trimMetadata()
 		}
-	}
-}
-
-// describeUnmended is format 4's: the newest description of each metric stays for good, however long it is.
-func (r *Roster) describeUnmended(m batch.Metadata) {
-	const maxMetrics = 100_000
-	if old := r.metadata[m.Metric]; len(old) > 0 && old[0] != m {
-		r.dropDescription(old[0])
-	}
-	if len(r.metadata) < maxMetrics {
-		r.addDescription(m, 0)
 	}
 }
 
@@ -120,7 +104,7 @@ func (r *Roster) byHearing(a, b batch.Metadata) int {
 
 // trimMetadata frees a quarter of the room at a time, so that it seldom has to sort.
 func (r *Roster) trimMetadata() {
-	if r.metadataBytes <= maxMetadataBytes || !r.mended() {
+	if r.metadataBytes <= maxMetadataBytes {
 		return
 	}
 	type heard struct {
@@ -139,9 +123,6 @@ func (r *Roster) trimMetadata() {
 
 // newDescriptions returns those that have come since the last Publish, and have not gone again.
 func (r *Roster) newDescriptions() []batch.Metadata {
-	if !r.mended() {
-		return r.described
-	}
 	return slices.DeleteFunc(r.described, func(m batch.Metadata) bool {
 		_, kept := r.describedAt[m]
 		return !kept
@@ -153,17 +134,15 @@ func (r *Roster) encodeMetadata(e *encoding.Encbuf) {
 	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
 		for _, m := range r.metadata[name] {
 			putMetadata(e, m)
-			if r.mended() {
-				e.PutVarint64(r.describedAt[m])
-			}
+			e.PutVarint64(r.describedAt[m])
 		}
 	}
 }
 
-func (r *Roster) decodeMetadata(d *codec.Decoder) {
+func (r *Roster) decodeMetadata(d *codec.Decoder, current bool) {
 	for range d.Count() {
 		m, heard := readMetadata(d), int64(0)
-		if r.mended() {
+		if current {
 			heard = d.Varint64()
 		}
 		r.addDescription(m, heard)

@@ -39,14 +39,14 @@ func (m *Mirror) Position() uint64 { return m.roster.position }
 func (m *Mirror) Apply(delta Delta) error {
 	d := labelDecoder{Decoder: codec.NewDecoder(delta), pool: &m.shapes}
 	format := d.Byte()
-	if format != deltaFormat && format != unmendedDeltaFormat {
+	if format != deltaFormat {
 		return fmt.Errorf("a peer sends its roster in format %d, and this version of Vouch reads %d", format, deltaFormat)
 	}
 	r, after := m.roster, d.Uvarint64()
 	if after == 0 {
 		r = New(m.label)
 	}
-	b := d.update(r.published, format == deltaFormat)
+	b := d.update(r.published)
 	if d.End() != nil || after != r.position || b.position <= m.Position() {
 		return errDelta
 	}
@@ -64,21 +64,17 @@ func (m *Mirror) Apply(delta Delta) error {
 	return nil
 }
 
-func (d *labelDecoder) update(has []published, mended bool) (b update) {
-	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64(), mended: mended}
-	if mended {
-		b.outages = readOutages(&d.Decoder)
-		b.lost = readLosses(&d.Decoder)
-		b.began = readListed(&d.Decoder, b.clock)
-		b.minutes = readRevisedMinutes(&d.Decoder)
-	}
+func (d *labelDecoder) update(has []published) (b update) {
+	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64()}
+	b.outages = readOutages(&d.Decoder)
+	b.lost = readLosses(&d.Decoder)
+	b.began = readListed(&d.Decoder, b.clock)
+	b.minutes = readRevisedMinutes(&d.Decoder)
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
 	}
-	if mended {
-		for range d.Count() {
-			b.undescribed = append(b.undescribed, readMetadata(&d.Decoder))
-		}
+	for range d.Count() {
+		b.undescribed = append(b.undescribed, readMetadata(&d.Decoder))
 	}
 	known := uint64(len(has))
 	for range d.Count() {
@@ -102,11 +98,11 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 			item.lateLag = int32(d.Uvarint())
 		}
 		item.excuse = excuse{}
-		if mended && item.State == Absent {
+		if item.State == Absent {
 			packed := d.Uvarint64()
 			item.excuse = excuse{until: uint32(packed >> 1), fresh: packed&1 != 0}
 		}
-		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.forgotten, item.catalog, mended); !d.Require(item.State < Down && item.catalog != nil) {
+		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.forgotten, item.catalog); !d.Require(item.State < Down && item.catalog != nil) {
 			return b
 		}
 		b.items = append(b.items, item)
@@ -123,7 +119,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 }
 
 // catalog returns nil for one that does not fit the old.
-func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog, mended bool) *Catalog {
+func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *Catalog {
 	how := d.Byte()
 	if how == sameCatalog {
 		return old
@@ -145,28 +141,24 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog, m
 		shapes, c.entries = append(shapes, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: metricHash(metric)})
 	}
 	c.names = shape.NewList(c.Common, shapes)
-	if !d.endings(c.entries, mended) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
+	if !d.endings(c.entries) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
 	for _, field := range c.times.fields() {
 		*field = time.Duration(d.Varint64()) * time.Millisecond
 	}
 	c.absences = readAbsences(&d.Decoder, old.absences, len(c.entries))
-	if mended {
-		c.pauses = readPauses(&d.Decoder, old.pauses)
-	}
+	c.pauses = readPauses(&d.Decoder, old.pauses)
 	return c
 }
 
-func (d *labelDecoder) endings(into []catalogEntry, mended bool) (ok bool) {
+func (d *labelDecoder) endings(into []catalogEntry) (ok bool) {
 	var e ending
 	for range d.Count() {
 		e = ending{e.series + d.Uvarint32(), e.ended + uint32(d.Varint64()), e.began, e.pause}
-		if mended {
-			e.began += uint32(d.Varint64())
-			e.pause.left += uint32(d.Varint64())
-			e.pause.back += uint32(d.Varint64())
-		}
+		e.began += uint32(d.Varint64())
+		e.pause.left += uint32(d.Varint64())
+		e.pause.back += uint32(d.Varint64())
 		if int(e.series) >= len(into) {
 			return false
 		}

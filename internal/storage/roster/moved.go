@@ -215,7 +215,7 @@ func (in *Intake) valueAfter(i int32, at int64) (_ int64, found bool) {
 // hearPusher notes which series a pusher has beside a collector. It comes before elect, since a standby's samples show that as well as any.
 func (r *Roster) hearPusher(in *Intake) {
 	p := in.Producer
-	if !r.mended() || in.batch.Kind != batch.Push || in.batch.Imported || !p.hasCollector() {
+	if in.batch.Kind != batch.Push || in.batch.Imported || !p.hasCollector() {
 		return
 	}
 	for _, sample := range in.Samples {
@@ -291,7 +291,7 @@ func (t *targetIndex) isFailing(up int32) bool {
 // tellOfOthers adds to the verdict on a collector's batch that somebody else finds a target of its producer failing. With
 // honor_labels, that target's series can be in any shard, and only the collector that is letting it go knows which they are.
 func (r *Roster) tellOfOthers(p *Producer, b *batch.Batch, v *batch.Verdict) {
-	if !r.mended() || b.Kind != batch.Sequenced || len(p.failures) == 0 {
+	if b.Kind != batch.Sequenced || len(p.failures) == 0 {
 		return
 	}
 	number, _ := p.findStream(b)

@@ -19,10 +19,10 @@ const rounding = 500
 // readNotes keeps those of a batch's notes that can be used, with their series' places in the producer, and in order.
 // Each one's Before is then the interval that led to its scrape, whether or not the target's turn has moved.
 func (r *Roster) readNotes(in *Intake) {
-	if r.mended() && in.batch.Kind == batch.Push && !in.batch.Imported {
+	if in.batch.Kind == batch.Push && !in.batch.Imported {
 		r.dropStrayMarkers(in)
 	}
-	if !r.mended() || in.stream == nil || in.batch.Kind == batch.Push {
+	if in.stream == nil || in.batch.Kind == batch.Push {
 		return
 	}
 	for _, n := range in.batch.Samples.Notes {
@@ -201,7 +201,7 @@ func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
 		s.last, p.through, in.news = sample.T, max(p.through, sample.T), true
 		return
 	}
-	if in.batch.Imported && r.mended() {
+	if in.batch.Imported {
 		r.extendImported(in, sample, first)
 		return
 	}
@@ -379,21 +379,18 @@ func (p *Producer) delayOf(s *series) centis {
 // spool may be older than one that has come already, and so only adds to them.
 func (r *Roster) hearFailing(in *Intake) {
 	c, told := in.stream, in.batch.Failing
-	switch {
-	case c == nil || in.batch.Kind == batch.Push:
-	case !r.mended() && in.batch.Kind == batch.Sequenced:
-		c.failing = append(c.failing[:0], told[:min(len(told), maxFailures)]...)
-	case r.mended():
-		if in.batch.Kind == batch.Sequenced && in.knowsFailures() {
-			c.failing = c.failing[:0]
-		} else if in.batch.Kind == batch.Sequenced { // Only those of an earlier run are in doubt, however wrong its clock was.
-			c.failing = slices.DeleteFunc(c.failing, func(at int64) bool { return at > c.opened+r.limits.Ahead.Milliseconds() })
-		}
-		c.failing = append(c.failing, told...)
-		slices.Sort(c.failing)
-		c.failing = slices.Compact(c.failing)
-		c.failing = slices.Clone(c.failing[max(0, len(c.failing)-r.limits.MaxSeries):]) // Each has a series at least.
+	if c == nil || in.batch.Kind == batch.Push {
+		return
 	}
+	if in.batch.Kind == batch.Sequenced && in.knowsFailures() {
+		c.failing = c.failing[:0]
+	} else if in.batch.Kind == batch.Sequenced { // Only those of an earlier run are in doubt, however wrong its clock was.
+		c.failing = slices.DeleteFunc(c.failing, func(at int64) bool { return at > c.opened+r.limits.Ahead.Milliseconds() })
+	}
+	c.failing = append(c.failing, told...)
+	slices.Sort(c.failing)
+	c.failing = slices.Compact(c.failing)
+	c.failing = slices.Clone(c.failing[max(0, len(c.failing)-r.limits.MaxSeries):]) // Each has a series at least.
 }
 
 // knowsFailures reports whether the failures that a batch leaves out are over. A collector that has restarted may have forgotten

@@ -53,7 +53,7 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	if !s.has(leftOut) && (s.gaps[0] == 0 || in.stream != nil && s.alike == 0 && hasRoom(int64(s.former), s.interval())) {
 		s.former = 0
 	}
-	if s.former == 0 && !s.leavesPace(gap) || !r.mended() || s.has(leftOut) {
+	if s.former == 0 && !s.leavesPace(gap) || s.has(leftOut) {
 		return false
 	}
 	former := cmp.Or(int64(s.former), s.interval())
@@ -146,7 +146,7 @@ func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
 	if len(p.absences)+len(r.noted) > 0 {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
-	if r.mended() && in.isRemoteWrite() && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
+	if in.isRemoteWrite() && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
 		!s.has(stale|inherited) && (s.has(isUp) || r.targetsOf(in).of(i) != nil || r.targetsOf(in).hasTurns(s.last-first, gap)) {
 		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, interval: gap}, i)
 	}
@@ -211,13 +211,13 @@ func (in *Intake) isRemoteWrite() bool {
 // is not due as soon as the producer's quickest series. It is no more than a guess, so nothing is named by it.
 func (r *Roster) borrowPace(in *Intake, sample *Sample) {
 	p, s := in.Producer, &in.Producer.series[sample.Series]
-	if r.mended() && in.stream != nil && in.stream.exports {
+	if in.stream != nil && in.stream.exports {
 		if in.exportPace == 0 {
 			in.exportPace = cmp.Or(in.quickest(), -1)
 		}
 		s.former = int32(min(max(in.exportPace, 0), maxInterval))
 	}
-	if !r.mended() || !in.isRemoteWrite() || s.has(isUp) {
+	if !in.isRemoteWrite() || s.has(isUp) {
 		return
 	}
 	for _, i := range r.targetsOf(in).of(sample.Series) {

@@ -173,9 +173,9 @@ func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.
 func (r *Roster) tidy(p *Producer) {
 	// The producer sends nothing more if the failure that is over was another's, or if its target was removed.
-	recovered := r.mended() && slices.ContainsFunc(p.failures, func(f failure) bool { return !f.open() })
+	recovered := slices.ContainsFunc(p.failures, func(f failure) bool { return !f.open() })
 	waits := func(s series) bool {
-		unread := r.mended() && s.status < overdue && s.has(stale) && s.replica != 0 // See isApart.
+		unread := s.status < overdue && s.has(stale) && s.replica != 0 // See isApart.
 		return s.status == overdue || s.status == failing && recovered || unread
 	}
 	if p.state == Absent && slices.ContainsFunc(p.series, waits) {
@@ -183,7 +183,6 @@ func (r *Roster) tidy(p *Producer) {
 	}
 	r.forget(p)
 	r.account(p)
-	p.expireMissed(r.clock)
 	r.expireFailures(p)
 	r.expireUnexplained(p)
 	r.trimAway(p)
@@ -219,7 +218,7 @@ func (r *Roster) forget(p *Producer) {
 	recent := r.clock - CutLife.Milliseconds()
 	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(PressureHigh) && p.worthForgetting(recent)
 	heavy = heavy || p.state == Retired && p.complete <= recent && p.bytes > retiredLabelBytes
-	heavy = heavy || r.mended() && (r.hostOf(p.ID).bytes > r.limits.MaxLabelBytes/4 || r.isFull(p.ID)) && p.worthForgetting(recent)
+	heavy = heavy || (r.hostOf(p.ID).bytes > r.limits.MaxLabelBytes/4 || r.isFull(p.ID)) && p.worthForgetting(recent)
 	old := func(s series) bool { return s.status == ended && (s.last < horizon || heavy && s.heardAt() < recent) }
 	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an absence of unlisted series.
 	if !heavy && p.state == Retired && p.complete > recent || !slices.ContainsFunc(p.series, old) {
@@ -265,7 +264,7 @@ func (r *Roster) forget(p *Producer) {
 // witnesses picks the old series that a producer keeps after all, because nothing else would show that it fed their metric's
 // groups at old steps. That is one for each metric and job, the one that lasted longest, unless a series that stays had taken over from it.
 func (r *Roster) witnesses(p *Producer, old func(series) bool) (kept seriesSet) {
-	if !r.mended() || r.witnessRoom < witnessBytesOfOne || r.under(PressureHigh) || r.isFull(p.ID) {
+	if r.witnessRoom < witnessBytesOfOne || r.under(PressureHigh) || r.isFull(p.ID) {
 		return nil
 	}
 	type kind struct{ metric, job string }

@@ -101,7 +101,7 @@ type update struct {
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.began, nil}
+	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.began, nil}
 	r.began = nil
 	if !slices.Equal(r.outages, r.shownOutages) {
 		b.outages = r.outages
@@ -115,7 +115,7 @@ func (r *Roster) Publish() {
 			item.catalog = r.published[p.Index].catalog
 		}
 		if p.recatalog {
-			item.catalog = p.catalog(item.catalog, r.mended())
+			item.catalog = p.catalog(item.catalog)
 		}
 		b.items, p.touched, p.recatalog = append(b.items, item), false, false
 	}

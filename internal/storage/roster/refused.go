@@ -40,7 +40,7 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 	if s.T <= batch.Never || in.mayBeSaved(s) {
 		return
 	} else if s.isMarker() {
-		if !r.mended() || len(p.refused) == 0 || !in.hasFailure(s.T) {
+		if len(p.refused) == 0 || !in.hasFailure(s.T) {
 			r.endRefused(p, l, s.T)
 		}
 		return
@@ -57,7 +57,7 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 	switch i, known := p.findRefused(l); {
 	case known && s.T >= p.refused[i].first:
 		p.refused[i].last = max(p.refused[i].last, s.T)
-	case known && r.mended() && s.T+lookback >= p.refused[i].first:
+	case known && s.T+lookback >= p.refused[i].first:
 		p.refused[i].first = s.T
 	case !known && p != r.standIn && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
 		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, s.T, s.T}), r.refusedBytes+labelBytes(l)
@@ -108,7 +108,7 @@ func (r *Roster) reopenRefused(p *Producer, failed int64) {
 // that follow in its batch may show that, or a gap that it lies in. The series' own interval may only be a pause.
 func (r *Roster) nextTaken(p *Producer, refused Sample, following []int64, oldest int64) int64 {
 	next := batch.Forever
-	if !r.mended() || refused.Series < 0 {
+	if refused.Series < 0 {
 		return next
 	} else if len(following) > 0 && following[0] > refused.T && following[0] >= oldest {
 		next = following[0]
@@ -157,8 +157,8 @@ func (r *Roster) endRefused(p *Producer, l labels.Labels, t int64) {
 
 func (r *Roster) closeRefused(s refusedSeries, next int64) {
 	e := s.missing(next)
-	e.followed = r.mended() && e.To < s.last+lookback
-	r.noted.addUnlisted(e, s.labels, r.mended())
+	e.followed = e.To < s.last+lookback
+	r.noted.addUnlisted(e, s.labels)
 	r.refusedBytes -= labelBytes(s.labels)
 }
 
@@ -173,7 +173,7 @@ func (r *Roster) expireRefused(p *Producer) {
 		}
 	}
 	for _, a := range r.noted { // Each absence describes its series in some kilobytes, so a full server keeps fewer, and names more.
-		a.episode = a.episode || a.Cause == Limited && r.mended() && r.under(PressureHigh)
+		a.episode = a.episode || a.Cause == Limited && r.under(PressureHigh)
 	}
 	p.refused = kept
 	r.record(p)
@@ -220,7 +220,7 @@ func (r *Roster) hearUnsaved(p *Producer) {
 	all := p.absences
 	justEnded := func(s refusedSeries) bool { return p.heard < s.last+lookback && s.last+lookback <= r.clock }
 	if slices.ContainsFunc(p.refused, justEnded) { // Describing them takes far longer than a small batch may.
-		all = slices.Concat(all, p.openAbsences(r.mended()))
+		all = slices.Concat(all, p.openAbsences())
 	}
 	for _, a := range all {
 		if a.unlisted != nil && p.heard < a.To && a.To <= r.clock {

@@ -73,12 +73,10 @@ func (r *Roster) review(p *Producer, news bool) {
 	switch {
 	case p.active == 0 && len(p.series) > 0:
 		at := p.through
-		if r.mended() && p.hasOthersRecovered() { // It has sent nothing since its markers, and yet is missing for as long as that failure lasted.
+		if p.hasOthersRecovered() { // It has sent nothing since its markers, and yet is missing for as long as that failure lasted.
 			at = max(at, lastMissing(r.noted))
 		}
-		if r.mended() {
-			at = max(at, min(p.unscrapedUntil(r.noted), r.clock))
-		}
+		at = max(at, min(p.unscrapedUntil(r.noted), r.clock))
 		r.retire(p, at)
 		return
 	case p.state == Retired:
@@ -136,7 +134,7 @@ func (v *review) awaits(i int32) bool {
 
 // lead is how far a producer's seal may be ahead of a series that comes too late for summaries to wait for it. See seal.
 func (v *review) lead(s *series) int64 {
-	if delay := v.delayOf(s).millis(); v.mended() && delay > v.limits.Wait.Milliseconds() {
+	if delay := v.delayOf(s).millis(); delay > v.limits.Wait.Milliseconds() {
 		return delay
 	}
 	return 0
@@ -154,9 +152,6 @@ func (v *review) abandoned(s *series) bool {
 	}
 	usual := s.usual(v.interval)
 	since, away := max(s.heardAt()+usual, v.returned), int64(0)
-	if !v.mended() {
-		return v.through > s.last+usual+endAfter && v.now > max(since, v.listening)+endAfter
-	}
 	for _, outage := range v.outages { // Its sender could not have come through then.
 		away += max(0, outage.To-max(outage.From, since))
 	}
@@ -178,9 +173,6 @@ func (v *review) indexed() *targetIndex {
 }
 
 func (v *review) stillFails(i int32) bool {
-	if !v.mended() {
-		return v.stillFailsUnmended(i)
-	}
 	return len(v.failures) > 0 && v.indexed().stillFails(i)
 }
 
@@ -189,8 +181,6 @@ func (v *review) scrapeOf(i int32) (_ scrapeOutcome, recovered int64) {
 	switch s := &v.series[i]; {
 	case s.has(isUp):
 		return scrapeSucceeded, s.last
-	case !v.mended():
-		return v.scrapeOfUnmended(i)
 	default:
 		return v.indexed().scrapeAt(i, s.last)
 	}
@@ -202,16 +192,16 @@ func (v *review) readMarker(i int32) bool {
 	c := v.collectorOf(s)
 	outcome, recovered := v.scrapeOf(i)
 	failed := outcome == scrapeFailed
-	if outcome == scrapeUnknown && v.mended() { // Its up was missing, and may have come back as 0.
+	if outcome == scrapeUnknown { // Its up was missing, and may have come back as 0.
 		failed = recovered > max(s.last, v.indexed().holeEnd(v.indexed().of(i), s.last)+1)
 	}
-	queued := failed && c == nil && (v.mended() || len(v.targets()) > 0)
+	queued := failed && c == nil
 	switch {
 	case outcome == scrapeAwaited && s.status == failing: // It stays as it is until that up comes.
 		return false
 	case outcome == scrapeAwaited:
 		return true
-	case outcome == scrapeSucceeded && v.mended() && v.now < s.heardAt()+v.overdue*3/4 && v.indexed().isApart(i):
+	case outcome == scrapeSucceeded && v.now < s.heardAt()+v.overdue*3/4 && v.indexed().isApart(i):
 		// Its replica's up is not saved, so nothing shows that it has come. If that is 0, it should be here in a moment.
 		v.complete, v.next = min(v.complete, s.last-1+v.lead(s)), min(v.next, s.heardAt()-v.overdue/4)
 		v.timely = v.timely || s.status == expected
@@ -224,14 +214,14 @@ func (v *review) readMarker(i int32) bool {
 	case queued && v.now <= recovered+s.delay.millis()+v.overdue:
 		// Its target is back, and its sample may be in another of the sender's queues.
 		v.complete, v.next = min(v.complete, recovered-1+v.lead(s)), min(v.next, recovered+s.delay.millis())
-		v.timely = v.timely || v.mended() && v.state == Live // Or it has been removed, and that is no silence.
+		v.timely = v.timely || v.state == Live // Or it has been removed, and that is no silence.
 		v.setStatus(s, failing)
 		return false
 	default:
 		e := s.missing(Failing, recovered-1)
 		e.unproven = outcome == scrapeUnknown
 		v.noted.add(e, i)
-		if queued && v.mended() && v.indexed().unsureUntil(recovered) >= recovered {
+		if queued && v.indexed().unsureUntil(recovered) >= recovered {
 			// Nothing shows that the target was back by then. In order, the failure would have lasted through that hole in its up.
 			// This is a gap, so that the series' samples can take it back.
 			until := min(v.indexed().unsureUntil(recovered), recovered+endAfter)
@@ -240,9 +230,7 @@ func (v *review) readMarker(i int32) bool {
 		}
 		if queued { // Its queue may have stalled. But most have ended with a restart, so it is only named.
 			e = absenceSpan{Cause: Overdue, Span: batch.Span{From: recovered - 1, To: recovered + endAfter}, untimed: true}
-			if v.mended() {
-				e.interval = s.scrapeInterval()
-			}
+			e.interval = s.scrapeInterval()
 			v.noted.add(e, i)
 		}
 	}
@@ -255,7 +243,7 @@ func (v *review) readMarker(i int32) bool {
 func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool) {
 	if !live || s.status == overdue && s.added != v.position {
 		timely = v.now < due+v.overdue*3/4
-		if v.mended() && s.added == v.position && s.last == v.earliest { // A producer's first sample has no absence to recover from.
+		if s.added == v.position && s.last == v.earliest { // A producer's first sample has no absence to recover from.
 			timely = v.now <= due+v.overdue
 		}
 		return timely, !timely
@@ -363,9 +351,7 @@ func (r *Roster) retire(p *Producer, at int64) {
 	for i := range p.series {
 		r.end(p, int32(i), at)
 	}
-	if r.mended() {
-		p.closeFailures(at, r.clock)
-	}
+	p.closeFailures(at, r.clock)
 	p.seal, p.complete, p.arrivalStats = max(p.seal, p.through), at, arrivalStats{lateSeal: batch.Forever}
 	r.setState(p, Retired)
 	r.record(p)

@@ -23,7 +23,7 @@ type revisedMinute struct {
 }
 
 func (r *Roster) noteRevisedMinute(from int64) {
-	if !r.mended() || from == unrevised {
+	if from == unrevised {
 		return
 	}
 	all, minute := r.minutes, r.clock/60_000

@@ -76,7 +76,7 @@ func (y *rhythm) follow(gap int64) (turns int64) {
 func (r *Roster) hasNextTurn(in *Intake, sample *Sample) bool {
 	p, i, s := in.Producer, sample.Series, &in.Producer.series[sample.Series]
 	gap := sample.T - s.last
-	if !r.mended() || in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil ||
+	if in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil ||
 		p.rhythms == nil && (s.keepsTime(gap) || s.has(stale)) {
 		return false
 	}

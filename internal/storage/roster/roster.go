@@ -40,8 +40,6 @@ func (s State) String() string { return [...]string{"absent", "live", "retired",
 // A Roster is the producers of one shard.
 type Roster struct {
 	label        string
-	unmended     bool // see mended
-	draft        bool // see Draft
 	limits       Limits
 	overrides    []override     // of the limits
 	noted        absenceBuilder // absences of the producer in hand
@@ -118,7 +116,6 @@ type Roster struct {
 type publication struct {
 	position    uint64
 	clock       int64
-	mended      bool
 	transitions int // the end of the log of transitions
 }
 
@@ -130,32 +127,6 @@ func New(label string) *Roster {
 	r.setLimits(DefaultLimits())
 	return r
 }
-
-// NewUnmended is like New, for a log that may begin with records from before format.Mended.
-func NewUnmended(label string) *Roster {
-	r := New(label)
-	r.unmended = true
-	return r
-}
-
-// Mend puts the roster in format.Mended, for good. It comes before the Begin of a record in that format.
-func (r *Roster) Mend() {
-	for i := 0; r.unmended && i < len(r.producers); i++ { // Their catalogs now say when each series began.
-		r.producers[i].recatalog = true
-		r.touch(r.producers[i])
-	}
-	r.unmended, r.draft = false, false
-}
-
-// mended reports whether the log has had a record in format.Mended. Until then a replica of the version before may be
-// applying the same log, or may have saved a checkpoint of it. So the roster must do just what that one does, faults and all.
-func (r *Roster) mended() bool { return !r.unmended }
-
-// Mended is for the shard, which goes by the same rule.
-func (r *Roster) Mended() bool { return r.mended() }
-
-// Draft reports whether it is from the checkpoint of a build that had other rules for format.Mended, and has had no record of ours since.
-func (r *Roster) Draft() bool { return r.draft }
 
 // Begin moves to the next log record, and declares absent whoever is overdue by its time.
 func (r *Roster) Begin(position uint64, logTime int64) {

@@ -62,7 +62,7 @@ type hearing struct {
 
 // listen comes before any of a batch's samples are dropped as repeats, or held for a replica.
 func (r *Roster) listen(in *Intake) {
-	if !r.mended() || !in.isRemoteWrite() {
+	if !in.isRemoteWrite() {
 		return
 	}
 	p := in.Producer

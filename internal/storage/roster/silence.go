@@ -76,7 +76,7 @@ type TurnedAway [16]uint64
 
 // noteTurnedAway excuses no producer that fell silent by itself, so that it takes back no page.
 func (r *Roster) noteTurnedAway(list TurnedAway) {
-	if list == (TurnedAway{}) || !r.mended() {
+	if list == (TurnedAway{}) {
 		return
 	}
 	for _, p := range r.producers {
@@ -157,9 +157,6 @@ func (r *Roster) arrived(id string) int64 {
 
 // noteOutage records that the shard has taken no samples from a time until now.
 func (r *Roster) noteOutage(from int64) {
-	if !r.mended() {
-		return
-	}
 	earlier := r.outages
 	if last := len(earlier) - 1; last >= 0 && earlier[last].To >= from {
 		from, earlier = min(from, earlier[last].From), earlier[:last]

@@ -16,7 +16,7 @@ type stream struct {
 	heard int64 // the log time of its last news
 
 	epoch, seq, nonce uint64  // of a collector
-	opened            int64   // the log time at which its epoch began, or 0 if that was before format.Mended
+	opened            int64   // the log time at which its epoch began, or 0 if that was before format 5
 	sealed            int64   // what the collector has promised
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
@@ -51,10 +51,9 @@ func (r *Roster) addStream(p *Producer, b *batch.Batch) (uint8, *stream) {
 			p.streams[n].beside &^= streamBit(uint8(i + 1))
 		}
 	}
-	if r.mended() { // None that was here before has taken this one's place.
-		for n := range p.streams {
-			p.streams[n].beside |= streamBit(uint8(i + 1))
-		}
+	// None that was here before has taken this one's place.
+	for n := range p.streams {
+		p.streams[n].beside |= streamBit(uint8(i + 1))
 	}
 	p.streams[i] = stream{id: b.Stream, heard: r.clock, sealed: batch.Never, exports: b.Kind == batch.Push}
 	return uint8(i + 1), &p.streams[i]
@@ -90,7 +89,7 @@ func (r *Roster) join(in *Intake) {
 	}
 	r.hearFailing(in)
 	back := b.Kind == batch.Resend || b.Kind == batch.Sequenced && (b.Seq == 1 || r.clock > max(in.stream.heard, r.listening)+p.times.Overdue.Milliseconds())
-	if back && r.mended() { // Another stream may have kept the producer live. This one's series must not be given up before their first scrape.
+	if back { // Another stream may have kept the producer live. This one's series must not be given up before their first scrape.
 		p.returned = max(p.returned, r.clock-1)
 	}
 	if b.Kind != batch.Sequenced {
@@ -102,7 +101,7 @@ func (r *Roster) join(in *Intake) {
 	if p.lastCollector != b.Stream { // This collector's partials lack what another has sent.
 		p.lastCollector, p.foreign = b.Stream, max(p.foreign, p.through)
 		for n, other := range p.streams { // The last request of one that has died may have been held up, and its seal shows that.
-			if r.mended() && b.Seq > 1 && other.heard >= in.stream.heard && other.sealed+other.held > in.stream.opened {
+			if b.Seq > 1 && other.heard >= in.stream.heard && other.sealed+other.held > in.stream.opened {
 				in.stream.beside |= streamBit(uint8(n + 1))
 			}
 		}
@@ -116,12 +115,12 @@ func (r *Roster) leaveOut(in *Intake) {
 	for i := 0; p.interval == 0 && i < len(in.Samples); i++ { // This may be the export that shows it.
 		p.interval = p.series[in.Samples[i].Series].usual(0)
 	}
-	if !in.news || !in.stream.exports || in.stream.splits || in.refused > 0 && !r.mended() || in.unsure || p.interval == 0 {
+	if !in.news || !in.stream.exports || in.stream.splits || in.unsure || p.interval == 0 {
 		return
 	}
 	oldest := in.Span(func(*Sample) bool { return true }).From
 	every, first := batch.Forever, p.interval // the interval of the exports, and that of a series with one sample
-	if quickest := in.quickest(); r.mended() && quickest != 0 {
+	if quickest := in.quickest(); quickest != 0 {
 		every, first = quickest, max(first, min(quickest, maxInterval))
 	}
 	var had seriesSet // A series whose sample was refused has not been left out.
@@ -142,7 +141,7 @@ func (r *Roster) leaveOut(in *Intake) {
 			long = 0
 		}
 		// One late export makes the next gap short.
-		drifts := r.mended() && s.gaps[1] != 0 && s.interval() <= maxInterval && !s.skips(gap, long)
+		drifts := s.gaps[1] != 0 && s.interval() <= maxInterval && !s.skips(gap, long)
 		if gap > s.usual(first)*3/2 && !drifts { // The exports before this one are missing, and may have had it.
 			r.noted.add(s.missing(Overdue, oldest), i)
 		}

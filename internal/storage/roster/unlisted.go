@@ -58,9 +58,6 @@ const cutLabel = digestMark
 
 // brief returns what is remembered of a refused series.
 func (r *Roster) brief(l labels.Labels) labels.Labels {
-	if !r.mended() {
-		return abridged(cut(l, formerlyEndlessLabels, math.MaxInt))
-	}
 	return abridged(cut(l, maxRefusedLabels, maxUnlistedValue))
 }
 

@@ -29,7 +29,7 @@ func (v *review) succeeds(c *stream, s *series) bool {
 func (v *review) mayBeUnreached(i int32) bool {
 	s := &v.series[i]
 	c := v.collectorOf(s)
-	if !v.mended() || c == nil {
+	if c == nil {
 		return false
 	} else if v.hasUnknownTarget(s) {
 		return true
@@ -44,7 +44,7 @@ func (v *review) mayBeUnreached(i int32) bool {
 func (v *review) outlivesCollector(i int32) bool {
 	s := &v.series[i]
 	c := v.collectorOf(s)
-	if !v.mended() || c == nil || c.failures() == 0 || !v.silent(v.Producer, c) {
+	if c == nil || c.failures() == 0 || !v.silent(v.Producer, c) {
 		return false
 	}
 	t := v.indexed()

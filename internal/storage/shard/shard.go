@@ -55,11 +55,6 @@ func New(producerLabel string, raw Raw) *Shard {
 	return open(producerLabel, raw, roster.New(producerLabel))
 }
 
-// NewUnmended is like New, for a log that may begin with records from before format.Mended.
-func NewUnmended(producerLabel string, raw Raw) *Shard {
-	return open(producerLabel, raw, roster.NewUnmended(producerLabel))
-}
-
 // Restore returns a shard at the position of a checkpoint. raw must hold exactly the samples up
 // to that position.
 func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
@@ -112,13 +107,6 @@ func (s *Shard) Begin(position uint64, logTime int64) {
 		for _, b := range s.roster.Handovers() {
 			_, _, s.err = s.Admit(&b) // Its samples were acknowledged when they came.
 		}
-	}
-}
-
-// Mend comes first of all for a record in format.Mended. That format's rules hold from this record on, whatever later ones are in.
-func (s *Shard) Mend() {
-	if (!s.roster.Mended() || s.roster.Draft()) && s.Publish() == nil {
-		s.roster.Mend()
 	}
 }
 

@@ -131,12 +131,6 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if err := f.core.Publish(); err != nil {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
-	if roster := f.core.Roster(); !roster.Mended() && len(roster.Lost()) > 0 {
-		f.store.unsavedLosses.add(f.handle.index, roster.Lost())
-		if err := f.store.unsavedLosses.save(); err != nil { // No checkpoint may pass the break without it.
-			return fmt.Errorf("cannot save the time that was lost: %w", err)
-		}
-	}
 	f.advanced.raise()
 	if f.core.Roster().LastRevision() >= entries[0].Position {
 		f.revised.raise()
@@ -148,24 +142,13 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	return f.checkpointer.startIfDue()
 }
 
-// MetDraft reports whether a replica has stopped at the record of a draft. The format must then not rise, or the
-// draft's build, which alone can go on with that log, would stop at our records.
-func (s *Store) MetDraft() bool { return s.metDraft.Load() }
-
 // applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
 // What a build with other rules wrote is different: the others apply it, so this replica must stop.
-// But nobody applies a draft that lies behind one of our records, since its own build has stopped at that.
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)
-	if errors.Is(err, errDraftRecord) && (!f.core.Roster().Mended() || f.core.Roster().Draft()) {
-		f.store.metDraft.Store(true)
+	if errors.Is(err, format.ErrNewer) {
 		return err
-	} else if errors.Is(err, format.ErrNewer) {
-		return err
-	}
-	if r.mended {
-		f.core.Mend()
 	}
 	if until, blanked := f.blanks[e.Position-1]; blanked {
 		f.core.Restored(until)
@@ -180,7 +163,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		listened = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
 	}
 	f.core.Begin(e.Position, listened)
-	f.afterEmpty = len(e.Data) == 0 && f.core.Roster().Mended() && !f.followsBlanks()
+	f.afterEmpty = len(e.Data) == 0 && !f.followsBlanks()
 	if err != nil {
 		if len(e.Data) > 0 {
 			f.logger.Warn("skipping a log record that cannot be decoded, as every replica does; report this as a bug", "position", e.Position, "err", err)
@@ -249,7 +232,7 @@ func (f *follower) followsBlanks() bool {
 	position := f.core.Roster().Position()
 	for blank := range f.blanks {
 		if blank < position && !slices.ContainsFunc(f.breaks, func(end uint64) bool { return blank < end && end < position }) {
-			return f.core.Roster().Mended()
+			return true
 		}
 	}
 	return false

@@ -21,7 +21,6 @@ import (
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 // A lone node is one whose log can be closed, harmed and opened again.
@@ -229,34 +228,6 @@ func backupOf(t *testing.T, snapshot []byte, position uint64) *backup.Backup {
 	b, err := backup.Open(dir)
 	must(t, err)
 	return b
-}
-
-func TestTimeThatWasLostInFormat4OutlastsARestartAndReachesOtherStores(t *testing.T) {
-	t.Parallel()
-	n := startLone(t, func(cfg *Config) { cfg.Format = func() int { return format.Mended - 1 } })
-	n.saveAndLoseTheLogsEnd()
-	n.forceJoin()
-	noted := n.readers()[0].Roster().Lost()
-	n.close()
-	n.open()
-	if kept := n.store.Load().Lost(0); len(noted) == 0 || !slices.Equal(kept, noted) {
-		t.Errorf("%v was noted, and %v is left", noted, kept)
-	}
-	other := &Store{directory: directory{stores: map[string]*listing{}}}
-	other.unsavedLosses.load(t.TempDir())
-	heard := make(chan []byte, 1)
-	stop, err := n.cfg.Log.Listen(n.store.Load().topic(inventoryTopic), func(data []byte) {
-		select {
-		case heard <- data:
-		default:
-		}
-	})
-	must(t, err)
-	defer stop()
-	other.hearInventory(<-heard)
-	if !slices.Equal(other.Lost(0), noted) {
-		t.Errorf("another store has %v", other.Lost(0))
-	}
 }
 
 func TestAStoreWithARivalNeitherAnswersNorAcknowledges(t *testing.T) {

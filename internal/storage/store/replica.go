@@ -213,7 +213,7 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 		return nil, nil, err
 	}
 	if saved.Position == 0 {
-		core := shard.NewUnmended(cfg.ProducerLabel, db)
+		core := shard.New(cfg.ProducerLabel, db)
 		core.Tables().SetBudget(cfg.Budget)
 		return db, core, nil
 	}

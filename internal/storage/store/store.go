@@ -112,7 +112,6 @@ type Store struct {
 	unrelayed          share.Crowd   // the hosts for which there were too many relays
 	verdicts           [len(outcomeNames)]atomic.Uint64
 	refusingUntil      atomic.Int64 // one of our gateways has lately turned senders away
-	metDraft           atomic.Bool  // see MetDraft
 
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -19,12 +18,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/clock"
-	"vouch/internal/log/shardlog"
-	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -316,56 +312,6 @@ func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
 		})
 	}
 	wantUnavailable(t, n)
-}
-
-func TestADraftsRecordStopsAReplicaUnlessItsOwnBuildHasStoppedBeforeIt(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		format int
-		draft  byte
-	}{{format.Mended - 1, 3}, {format.Mended - 1, 4}, {format.Mended, 3}, {format.Mended, 4}} {
-		n := startCluster(t, 1, func(cfg *Config) { cfg.Shards, cfg.Format = 1, func() int { return c.format } })[0]
-		saved := n.save("before", 1)
-		draft := encodeRecord(record{batches: [][]byte{sample{"draft", saved[0].t}.encode()}})
-		draft[0] = c.draft
-		_, err := n.cfg.Log.Append(t.Context(), Streams(1)[0], draft)
-		must(t, err)
-		if c.format == format.Mended {
-			saved = append(saved, n.save("after", 1)...)
-			if got := n.samples(); len(got) != len(saved) {
-				t.Errorf("it has %v, want %v", got, saved)
-			}
-			continue
-		}
-		eventually(t, "the replica says why it has stopped", func() bool {
-			return strings.Contains(n.store.Load().Status().Shards[0].Error, "keep to that build")
-		})
-		if !n.store.Load().MetDraft() {
-			t.Error("nothing keeps the format from rising")
-		}
-		wantUnavailable(t, n)
-	}
-}
-
-func TestADraftsRecordStopsAReplicaThatStartsFromItsCheckpoint(t *testing.T) {
-	for _, oursFirst := range []bool{false, true} {
-		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: "instance"})
-		must(t, err)
-		defer db.Close()
-		checkpoint := shard.New("instance", db).Checkpoint()
-		checkpoint[0] = 11
-		core, err := shard.Restore("instance", db, checkpoint)
-		must(t, err)
-		if oursFirst { // As after a restore.
-			core.Mend()
-		}
-		f := &follower{replica: &replica{store: new(Store), logger: slog.New(slog.DiscardHandler)}, core: core}
-		draft := new(record).appendHeader(nil)
-		draft[0] = 4
-		if err := f.applyRecord(shardlog.Entry{Position: 1, Data: draft}); errors.Is(err, errDraftRecord) == oursFirst {
-			t.Errorf("with a record of ours first: %t, it returns %v", oursFirst, err)
-		}
-	}
 }
 
 func TestShardOutlivesItsDiskFailing(t *testing.T) {
