@@ -1,0 +1,147 @@
+package scrapes
+
+import (
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// maxCompared bounds the ups whose labels are compared with those of one series.
+const maxCompared = 8
+
+// members finds the targets that a series' labels point to, at a cost that does not grow with their number.
+// It is made when first needed, and again once the lane has another target. Targets are given by their places in the lane.
+type members struct {
+	names     []labels.Labels
+	withLabel map[jobLabel][]int32 // nil for a few targets
+}
+
+// A jobLabel with no name stands for the whole job.
+type jobLabel struct{ job, name, value string }
+
+// A targetList is a few targets. It can be compared, so series that have the same share their verdicts.
+type targetList struct {
+	n      uint8
+	places [maxCompared]int32
+}
+
+func (l *targetList) add(place int32) {
+	if l.n < maxCompared {
+		l.places[l.n] = place
+		l.n++
+	}
+}
+
+func (l *targetList) all() []int32 { return l.places[:l.n] }
+
+// Agree reports whether a series' labels allow it to come from the target of an up.
+func Agree(up, series labels.Labels) bool {
+	same := up.Get(model.JobLabel) == series.Get(model.JobLabel)
+	up.Range(func(l labels.Label) {
+		if same && l.Name != model.MetricNameLabel {
+			value := series.Get(l.Name)
+			same = value == "" || value == l.Value
+		}
+	})
+	return same
+}
+
+func (j *Judge) index() *members {
+	m := &j.lane.members
+	if len(m.names) == len(j.lane.targets) {
+		return m
+	}
+	for _, t := range j.lane.targets {
+		m.names = append(m.names, j.src.Labels(t.up))
+	}
+	if len(m.names) <= maxCompared {
+		return m
+	}
+	m.withLabel = map[jobLabel][]int32{}
+	for place, name := range m.names {
+		job := name.Get(model.JobLabel)
+		add := func(key jobLabel) { m.withLabel[key] = append(m.withLabel[key], int32(place)) }
+		add(jobLabel{job: job})
+		name.Range(func(l labels.Label) { add(jobLabel{job, l.Name, l.Value}) })
+	}
+	return m
+}
+
+// ofJob returns the targets of a job, using the room of a list for a few.
+func (m *members) ofJob(job string, few *targetList) []int32 {
+	if m.withLabel != nil {
+		return m.withLabel[jobLabel{job: job}]
+	}
+	for place, name := range m.names {
+		if name.Get(model.JobLabel) == job {
+			few.add(int32(place))
+		}
+	}
+	return few.all()
+}
+
+// labelled returns the targets that a series' labels agree with, or else the only one of its job.
+func (j *Judge) labelled(c Column) (own targetList) {
+	if len(j.lane.targets) == 0 {
+		return own
+	}
+	var few targetList
+	m, name := j.index(), j.src.Labels(c)
+	job := name.Get(model.JobLabel)
+	candidates := m.ofJob(job, &few)
+	if len(candidates) == 1 {
+		own.add(candidates[0])
+		return own
+	}
+	name.Range(func(l labels.Label) {
+		if len(candidates) <= maxCompared {
+			return
+		}
+		if fewer := m.withLabel[jobLabel{job, l.Name, l.Value}]; len(fewer) > 0 && len(fewer) < len(candidates) {
+			candidates = fewer
+		}
+	})
+	if len(candidates) > maxCompared {
+		return own
+	}
+	for _, place := range candidates {
+		if Agree(m.names[place], name) {
+			own.add(place)
+		}
+	}
+	return own
+}
+
+// successor returns the target that began, under other labels, once one had had its last scrape before a time, and when it began.
+// A target that was scraped by turns with the other is a second source, such as another cluster's, and no successor.
+func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, found bool) {
+	if len(j.lane.targets) == 1 {
+		return 0, 0, false
+	}
+	var few targetList
+	m := j.index()
+	family := m.ofJob(m.names[place].Get(model.JobLabel), &few)
+	if len(family) > maxFamily {
+		return 0, 0, false
+	}
+	last := j.lane.targets[place].turns.before(stopped)
+	for _, other := range family {
+		turns := j.lane.targets[other].turns
+		first := turns.after(last)
+		if was, had := turns.at(turns.before(last + 1)); other == place || had && was != Removed && !j.lapsedBefore(turns, last) {
+			continue
+		}
+		if is, has := turns.at(first); has && is != Removed && (!found || first < began) {
+			next, began, found = other, first, true
+		}
+	}
+	return next, began, found
+}
+
+// maxFamily is how many targets of one job and producer are taken for one whose labels change. More are a prober's.
+const maxFamily = 64
+
+// lapsedBefore reports whether a target had missed two turns by a time, as one does whose sender restarts with other labels.
+func (j *Judge) lapsedBefore(turns timeline[Outcome], at int64) bool {
+	last := turns.before(at + 1)
+	return (at-last)/2 > turns.stepBefore(last)
+}

@@ -1,0 +1,299 @@
+package scrapes
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+// Not every series that ends gets a stale marker: a scraper that restarts has forgotten the series, and a restore can lose the
+// marker. This file is for a series that has stopped without one. It has ended if a whole scrape lacks it, or its target was removed.
+
+const (
+	// CountName is the series in which a Prometheus states how many samples a scrape had.
+	CountName = "scrape_samples_post_metric_relabeling"
+	// maxWhole bounds a lane's spans of whole scrapes, and maxCounts the runs of a target's counts. The oldest go.
+	maxWhole, maxCounts = 8, 8
+)
+
+// reports are the series that a scraper adds to a scrape, and leaves out of its count.
+var reports = []string{"up", CountName, "scrape_duration_seconds", "scrape_samples_scraped", "scrape_series_added",
+	"scrape_timeout_seconds", "scrape_sample_limit", "scrape_body_size_bytes", "scrape_response_size_bytes"}
+
+// IsReport reports whether a scraper sends a series of that name at every scrape, even one that fails.
+func IsReport(name string) bool { return slices.Contains(reports, name) }
+
+// A count is one series of CountName.
+type count struct {
+	column Column
+	stated timeline[int32]
+}
+
+// A scrape is one turn of the target at a place.
+type scrape struct {
+	place int32
+	at    int64
+}
+
+// Counted takes a sample of CountName.
+func (l *Lane) Counted(c Column, at int64, samples int32) {
+	i, known := slices.BinarySearchFunc(l.counts, c, func(n count, c Column) int { return cmp.Compare(n.column, c) })
+	if !known {
+		l.counts = slices.Insert(l.counts, i, count{column: c})
+	}
+	stated := &l.counts[i].stated
+	stated.add(at, samples)
+	if extra := len(*stated) - maxCounts; extra > 0 {
+		*stated = slices.Delete(*stated, 0, extra)
+	}
+}
+
+// Whole takes an attesting sender's word that the lane has all of every scrape in a span.
+func (l *Lane) Whole(span batch.Span) {
+	if span.From >= span.To {
+		return
+	}
+	l.whole = slices.DeleteFunc(l.whole, func(s batch.Span) bool {
+		touches := s.From <= span.To && span.From <= s.To
+		if touches {
+			span = batch.Span{From: min(s.From, span.From), To: max(s.To, span.To)}
+		}
+		return touches
+	})
+	i, _ := slices.BinarySearchFunc(l.whole, span, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
+	l.whole = slices.Insert(l.whole, i, span)
+	l.whole = slices.Delete(l.whole, 0, max(0, len(l.whole)-maxWhole))
+}
+
+// A Lack is a scrape that surely did not have a series.
+type Lack struct {
+	At      int64
+	Outcome Outcome
+	// Dated says that the series' last sample had no timestamp of that target. Either its target dates it, or another sender had it.
+	Dated bool
+}
+
+// Lacks returns the first scrape after a time that proves a series not to have been there, given that the lane has no later sample of it.
+// If its labels fit several targets, each must show that.
+func (j *Judge) Lacks(c Column, last int64) (lack Lack, found bool) {
+	own := j.agreeing(c, last)
+	if own.n == 0 {
+		at, found := j.witnessed(c, last)
+		return Lack{At: at}, found
+	}
+	lack.Dated = true
+	for _, place := range own.all() {
+		turns := j.lane.targets[place].turns
+		at := j.firstProof(place, last)
+		if at == batch.Forever {
+			return Lack{}, false
+		}
+		if at > lack.At {
+			lack.At = at
+			lack.Outcome, _ = turns.at(at)
+		}
+		lack.Dated = lack.Dated && !turns.has(last)
+	}
+	return lack, true
+}
+
+// agreeing returns the targets that a series' labels agree with, and that had not been removed for good by its last sample. If some have that
+// sample's timestamp, it returns only those.
+func (j *Judge) agreeing(c Column, last int64) (own targetList) {
+	var onTime targetList
+	labelled := j.labelled(c)
+	for _, place := range labelled.all() {
+		turns := j.lane.targets[place].turns
+		final := turns[len(turns)-1]
+		switch {
+		case turns.has(last):
+			onTime.add(place)
+		case final.last < last && (final.value == Removed || j.lane.targets[place].givenUp != 0):
+		case Agree(j.index().names[place], j.src.Labels(c)):
+			own.add(place)
+		}
+	}
+	if onTime.n > 0 {
+		return onTime
+	}
+	return own
+}
+
+// firstProof returns a target's first turn after a time that is whole or a removal, or else batch.Forever.
+func (j *Judge) firstProof(place int32, after int64) int64 {
+	turns, first := j.lane.targets[place].turns, batch.Forever
+	for _, r := range turns[turns.search(after+1):] {
+		if r.value == Removed && r.first > after {
+			first = r.first
+			break
+		}
+	}
+	for _, span := range j.lane.whole {
+		if at := turns.after(max(after, span.From)); at <= span.To && turns.has(at) {
+			first = min(first, at)
+		}
+	}
+	stated := j.statedBy(place)
+	for n, at := 0, stated.after(after); n < maxCounts && at < first; n, at = n+1, stated.after(at) {
+		if j.meetsCount(scrape{place, at}) {
+			return at
+		}
+	}
+	return first
+}
+
+// statedBy returns a target's counts, which have the labels of its up.
+func (j *Judge) statedBy(place int32) timeline[int32] {
+	if j.stated == nil {
+		j.stated = map[uint64]timeline[int32]{}
+		for _, n := range j.lane.counts {
+			j.stated[targetKey(j.src.Labels(n.column))] = n.stated
+		}
+	}
+	return j.stated[targetKey(j.index().names[place])]
+}
+
+func targetKey(l labels.Labels) uint64 {
+	key, _ := l.HashWithoutLabels(nil)
+	return key
+}
+
+// meetsCount reports whether a scrape has succeeded, and the lane has as many of its samples as it states.
+func (j *Judge) meetsCount(s scrape) bool {
+	short, known := j.shortBy(s)
+	return known && short == 0
+}
+
+// shortBy returns how many more samples a successful scrape states than the lane has with its timestamp.
+func (j *Judge) shortBy(s scrape) (_ int, known bool) {
+	outcome, scraped := j.lane.targets[s.place].turns.at(s.at)
+	stated, counted := j.statedBy(s.place).at(s.at)
+	if !scraped || !counted || outcome != OK {
+		return 0, false
+	}
+	size, known := j.size(s)
+	return int(stated) - size, known
+}
+
+// maxSized bounds the scrapes that one Judge counts the series of, since each is a pass over the lane.
+const maxSized = 16
+
+// size counts the series that a scrape had, as far as their first and last samples and their breaks show. One whose sample of that
+// scrape was lost counts too, and is named for its gap. One that its target dates does not count, since nothing says which scrape had it.
+func (j *Judge) size(s scrape) (size int, known bool) {
+	if size, known = j.sizes[s]; known || len(j.sizes) == maxSized {
+		return size, known
+	}
+	turns, up := j.lane.targets[s.place].turns, j.index().names[s.place]
+	for c := range Column(j.src.Columns()) {
+		life := j.src.Life(c)
+		_, onTurn := turns.at(life.Last)
+		if life.First > s.at || life.Last < s.at || !onTurn || j.lane.pausedAt(c, s.at) {
+			continue
+		}
+		if name := j.src.Labels(c); Agree(up, name) && !IsReport(name.Get(model.MetricNameLabel)) {
+			size++
+		}
+	}
+	if j.sizes == nil {
+		j.sizes = map[scrape]int{}
+	}
+	j.sizes[s] = size
+	return size, true
+}
+
+func (l *Lane) pausedAt(c Column, at int64) bool {
+	return slices.ContainsFunc(l.pauses[c], func(p pause) bool { return p.At <= at && at < p.Next })
+}
+
+// Confirm is for a series that has not come back with its target. It reports whether the scrape of the
+// recovery has proved whole, in which case the series is named no further.
+func (j *Judge) Confirm(c Column, recovered int64) bool {
+	p, own := j.lane.open(c), j.agreeing(c, recovered)
+	if p == nil || own.n == 0 {
+		return false
+	}
+	for _, place := range own.all() {
+		if !j.meetsCount(scrape{place, recovered}) {
+			return false
+		}
+	}
+	p.gone = true
+	j.lane.changed = append(j.lane.changed, c)
+	return true
+}
+
+// witnessed is Lacks for a series whose up is another producer's. Another series of its job stands in for that.
+func (j *Judge) witnessed(c Column, last int64) (at int64, found bool) {
+	if len(j.lane.whole) == 0 {
+		return 0, false
+	}
+	if j.witnesses == nil {
+		j.findWitnesses()
+	}
+	w := j.witnesses[j.src.Labels(c).Get(model.JobLabel)]
+	for _, span := range j.lane.whole {
+		from := max(last, span.From)
+		if w.Last <= from {
+			break
+		}
+		if at = w.Last - (w.Last-from-1)/w.Interval*w.Interval; at <= span.To {
+			return max(at, w.First), true
+		}
+	}
+	return 0, false
+}
+
+// findWitnesses finds each job's newest series.
+func (j *Judge) findWitnesses() {
+	j.witnesses = map[string]Life{}
+	for c := range Column(j.src.Columns()) {
+		life := j.src.Life(c)
+		if life.Interval == 0 || life.Last > j.lane.sealed || j.lane.open(c) != nil {
+			continue
+		}
+		if job := j.src.Labels(c).Get(model.JobLabel); life.Last > j.witnesses[job].Last {
+			j.witnesses[job] = life
+		}
+	}
+}
+
+// Fails reports whether the target of a series that has stopped at a time, without a marker, is failing now, under any labels.
+// A scraper gives no marker to a series that its target dates, nor to one that it has not seen since it started.
+func (j *Judge) Fails(c Column, last int64) bool {
+	if len(j.failing()) == 0 {
+		return false
+	}
+	own := j.labelled(c)
+	for _, place := range own.all() {
+		next, _, found := j.successor(place, j.lane.targets[place].turns.last()+1)
+		if j.lane.targets[place].fails() || found && j.lane.targets[next].fails() {
+			return true
+		}
+	}
+	return own.n == 0 && slices.ContainsFunc(j.failing(), func(place int32) bool {
+		turns := j.lane.targets[place].turns
+		began := turns.since(len(turns) - 1)
+		// A collector that has come back without its folder no longer knows the series, however long it was away.
+		return began > last && (j.lane.Attested || turns.before(began) <= last+lookback/5)
+	})
+}
+
+// failing returns some of the targets that are failing now.
+func (j *Judge) failing() []int32 {
+	if j.down == nil {
+		j.down = []int32{}
+		for place := range j.lane.targets {
+			if j.lane.targets[place].fails() && len(j.down) < maxStrangers {
+				j.down = append(j.down, int32(place))
+			}
+		}
+	}
+	return j.down
+}
+
+func (t *target) fails() bool { return t.givenUp == 0 && t.turns[len(t.turns)-1].value == Failed }
