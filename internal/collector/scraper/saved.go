@@ -24,11 +24,6 @@ import (
 // cluster then marks the series that do not come back itself.
 const savedVersion = 1
 
-func homeOf(dir string) uint64 {
-	host, _ := os.Hostname() // Without either, the other still tells.
-	dir, _ = filepath.Abs(dir)
-	return xxhash.Sum64String(host + dir)
-}
 
 func (s *sink) path(t *target) string {
 	return filepath.Join(s.Dir, fmt.Sprintf("%016x%016x", labels.StableHash(t.labels), t.url))
