@@ -24,7 +24,6 @@ import (
 // cluster then marks the series that do not come back itself.
 const savedVersion = 1
 
-
 func (s *sink) path(t *target) string {
 	return filepath.Join(s.Dir, fmt.Sprintf("%016x%016x", labels.StableHash(t.labels), t.url))
 }

@@ -114,7 +114,8 @@ func (r *receiver) restart(t *testing.T) {
 	r.lane.Encode(&before)
 	d := codec.NewDecoder(before.B)
 	r.lane.Decode(&d, r.Columns())
-	if r.lane.Encode(&after); d.End() != nil || !bytes.Equal(before.B, after.B) {
+	r.lane.Encode(&after)
+	if d.End() != nil || !bytes.Equal(before.B, after.B) {
 		t.Fatalf("a checkpoint does not give the same lane: %v", d.Err())
 	}
 	r.take(nil)
@@ -125,7 +126,8 @@ func (r *receiver) named(c Column) string {
 	row := bytes.Repeat([]byte{'.'}, len(r.times))
 	for _, a := range r.lane.MissingOf(c) {
 		for turn, at := range r.times {
-			if at += 100; a.From < at && at <= a.To { // The older times of a target that jitters are only kept roughly.
+			at += 100 // The older times of a target that jitters are only kept roughly.
+			if a.From < at && at <= a.To {
 				row[turn] = "fsgu"[a.Cause]
 			}
 		}
@@ -248,7 +250,8 @@ func TestVerdictsAreRightAndTheSameInAnyOrder(t *testing.T) {
 			}
 		})
 		for piece := range slices.Chunk(cells, 1+rng.IntN(8)) {
-			if shuffled.take(piece); rng.IntN(20) == 0 {
+			shuffled.take(piece)
+			if rng.IntN(20) == 0 {
 				shuffled.restart(t)
 			}
 		}

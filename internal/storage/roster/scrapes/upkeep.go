@@ -69,7 +69,8 @@ func (l *Lane) trimPauses(src Source, now, blurred int64, keep func(Column, Abse
 			l.changed = append(l.changed, c)
 			return true
 		})
-		if l.pauses[c] = rest; len(rest) == 0 {
+		l.pauses[c] = rest
+		if len(rest) == 0 {
 			delete(l.pauses, c)
 		}
 	}
@@ -177,7 +178,8 @@ func (l *Lane) Settle(src Source, goes func(Column) bool, keep func(Column, Abse
 			}
 			return true
 		})
-		if l.pauses[c] = rest; len(rest) == 0 {
+		l.pauses[c] = rest
+		if len(rest) == 0 {
 			delete(l.pauses, c)
 		}
 	}

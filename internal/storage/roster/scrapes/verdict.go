@@ -160,9 +160,9 @@ func (d *derivation) followAll(own []int32) {
 		loose = bystander
 	}
 	ask := func(place int32) {
-		switch turns := d.lane.targets[place].turns; {
+		switch {
 		case slices.Contains(own, place):
-		case turns.has(d.At) || turns.has(d.Follows):
+		case d.sharesTime(place):
 			d.follow(place, byTime)
 		default:
 			d.follow(place, loose)
@@ -241,7 +241,7 @@ func (d *derivation) mayLackTurn(t *target, by tie, before, after int64) bool {
 	case step == batch.Forever:
 		return by >= byLabels
 	case by == byTime:
-		return d.At-before >= step/2
+		return d.At-before >= step/3
 	}
 	return d.At-before >= step-jitter(step) && after-before > step*3/2
 }
