@@ -36,6 +36,15 @@ var Families = []Family{
 	{"trio", []string{
 		"replica:[ofdrl][ofdr]{|,lag=25} replica:[ofdrl][ofdr],phase=3 {replica|pusher}:[ofdrl][ofdrl],phase=7{|,joins=1}",
 	}},
+	{"collectors", []string{
+		"collector:[ofdrlge][ofdrlge][ofdrlge]{|,lag=25} {|via=1}",
+		"collector:[ofdrl][ofdrlg]{|,lag=25} {collector|replica}:[ofdrl][ofdrlg],phase=[37]{|,joins=1|,lag=25|,every=30}",
+		"collector:[ofr][ofdr] collector:[ofr][ofdr],phase=[37]{|,joins=1} {via=1|planned=1|restart=7|backup=65 restore=95}",
+		"collector:[ofr][ofdr] replica:[ofr][ofdr],phase=3 replica:[ofr][ofdr],phase=7",
+	}},
+	{"imports", []string{
+		"import:[ofdrl][ofdrl][ofr],lag={0|30} {replica|pusher|collector}:[ofdr][ofdl][ol],phase=[37]{|,joins=1}{|,every=5}",
+	}},
 	{"counters", []string{
 		"replica:[ofdr][ofd]{|,slow=8|,lag=25} replica:[ofd][od],phase=[37]{|,slow=8|,skew=20|,skew=50|,skew=-20} counter=1 {|reset=55|reset=68|reset=75|reset=85}",
 	}},

@@ -100,8 +100,8 @@ func (o *oracle) has(turns []world.Turn, series world.Series, at int) bool {
 	if !ok || last.Act == world.Removed || at > last.T+lapse {
 		return false
 	}
-	if final := turns[len(turns)-1]; at >= final.T+final.Interval { // An import is over.
-		return false
+	if newest, _ := lastTurn(turns, at, func(world.Act) bool { return true }); at >= newest.T+newest.Interval && newest.Act != world.Down {
+		return false // One scrape loop has ended before the next begins, or an import is over.
 	}
 	if !series.Exposed() || series.Index > 0 {
 		return true

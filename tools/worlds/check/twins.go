@@ -8,7 +8,7 @@ import (
 	"vouch/tools/worlds/world"
 )
 
-// twins yields worlds in which a sender never took the target up again, and had sent exactly the same by now.
+// twins yields worlds in which a sender that was without the target or a series stayed so, and had sent exactly the same by now.
 // They are the only excuse for a clean answer that lacks a series: nobody can name what has left no trace.
 //
 // A sender that falls silent has also, for a while, sent the same as one that removed the target. That is
@@ -16,15 +16,28 @@ import (
 func (o *oracle) twins(sender, now int) iter.Seq[world.World] {
 	return func(yield func(world.World) bool) {
 		s := o.Senders[sender]
-		without := s.Joins == 1
+		never := o.World
+		never.Senders = slices.Clone(o.Senders)
+		never.Senders[sender].Joins = 1
+		never.Senders[sender].Script = strings.Repeat(string(world.Removed), len(s.Script))
+		if o.sendsTheSame(never, sender, now) && !yield(never) {
+			return
+		}
+		last := world.OK
+		if s.Joins == 1 {
+			last = world.Removed
+		}
 		for i, act := range []world.Act(s.Script) {
 			twin := o.World
 			twin.Senders = slices.Clone(o.Senders)
-			twin.Senders[sender].Script = s.Script[:i] + strings.Repeat(string(world.Removed), len(s.Script)-i)
+			twin.Senders[sender].Script = s.Script[:i] + strings.Repeat(string(last), len(s.Script)-i)
+			without := last == world.Removed || last == world.Ends
 			if without && o.sendsTheSame(twin, sender, now) && !yield(twin) {
 				return
 			}
-			without = act == world.Removed || without && act == world.Down
+			if act != world.Down {
+				last = act
+			}
 		}
 	}
 }

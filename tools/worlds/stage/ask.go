@@ -94,7 +94,10 @@ func caveat(a *query.Answer, err error) string {
 	for _, p := range a.Certificate.Producers.Absent {
 		named = append(named, p.ID+" "+p.State)
 	}
-	return cmp.Or(strings.Join(named, ", "), strings.Join(a.Warnings, " "))
+	if len(named) == 0 && len(a.Warnings) > 0 {
+		return fmt.Sprintf("%.40s...", a.Warnings[0]) // The rest may say how long a loss is known to have lasted, which grows.
+	}
+	return strings.Join(named, ", ")
 }
 
 func (s *stage) instant(metric string, t int) world.Answer {

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A cluster is the servers, as senders see them.
@@ -41,7 +42,7 @@ func (s *stage) newRig() *querytest.Rig {
 func (c *cluster) each(apply func(*querytest.Rig)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.backup != nil && c.stage.now() <= c.stage.Backup {
+	if c.backup != nil && c.stage.due() <= c.stage.Backup {
 		apply(c.backup)
 	}
 	apply(c.rig)
@@ -49,9 +50,6 @@ func (c *cluster) each(apply func(*querytest.Rig)) {
 
 func (c *cluster) tick(now int) {
 	s := c.stage
-	if now == s.Restore {
-		c.restore()
-	}
 	c.each(func(rig *querytest.Rig) {
 		if s.Restart != 0 && now%s.Restart == 0 {
 			rig.Restart()
@@ -95,6 +93,14 @@ func (c *cluster) Send(_ context.Context, encoded [][]byte) ([]batch.Verdict, er
 	return verdicts, nil
 }
 
-func (c *cluster) ProducerLabel() string { return querytest.Label }
-func (c *cluster) TurnedAway()           {}
-func (c *cluster) Clock() *clock.Clock   { return nil }
+func (c *cluster) Plan(_ context.Context, producer string) ([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return plan.Encode(c.rig.ShardOf(producer).Views(producer)), nil
+}
+
+func (c *cluster) Format() int             { return format.Newest() }
+func (c *cluster) ProducersPerServer() int { return 0 }
+func (c *cluster) ProducerLabel() string   { return querytest.Label }
+func (c *cluster) TurnedAway()             {}
+func (c *cluster) Clock() *clock.Clock     { return nil }

@@ -68,5 +68,5 @@ func (s *stage) push(sender int, gateway http.Handler, samples []world.Sample) {
 	if reply.Code/100 != 2 {
 		delivery.Refusal = fmt.Sprintf("%d %q", reply.Code, reply.Body)
 	}
-	s.record.Deliveries = append(s.record.Deliveries, delivery)
+	s.delivered(delivery)
 }

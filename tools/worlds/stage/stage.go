@@ -3,8 +3,10 @@
 package stage
 
 import (
+	"cmp"
 	"fmt"
 	"runtime/debug"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,8 +20,12 @@ type stage struct {
 	t       *testing.T
 	start   time.Time
 	cluster *cluster
-	record  world.Record
 	cuts    []string // of the record's reads
+	stops   []func() // the collectors
+	running sync.WaitGroup
+
+	mu     sync.Mutex // guards the record against senders' goroutines, which are at rest while the stage asks
+	record world.Record
 }
 
 // A player does a sender's part, and is called once a second.
@@ -30,11 +36,8 @@ func Play(t *testing.T, w world.World) (record *world.Record) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &stage{World: w, t: t, start: time.Now()}
 		record = &s.record
-		defer func() {
-			if cause := recover(); cause != nil {
-				record.Crash = fmt.Sprintf("%v\n%s", cause, debug.Stack())
-			}
-		}()
+		defer s.finish()
+		defer s.noteCrash()
 		s.cluster = newCluster(s)
 		s.play()
 	})
@@ -44,8 +47,15 @@ func Play(t *testing.T, w world.World) (record *world.Record) {
 func (s *stage) play() {
 	gateway := s.newGateway()
 	var players []player
-	for i := range s.Senders {
-		players = append(players, s.pusher(i, gateway))
+	for i, sender := range s.Senders {
+		switch sender.Kind {
+		case world.Collector:
+			players = append(players, s.collector(i))
+		case world.Import:
+			players = append(players, s.importer(i))
+		default:
+			players = append(players, s.pusher(i, gateway))
+		}
 	}
 	for now, end := 1, s.End(); now <= end; now++ {
 		time.Sleep(time.Second)
@@ -59,8 +69,43 @@ func (s *stage) play() {
 		if s.asksAt(now) {
 			s.askLive(now)
 		}
+		if now+1 == s.Restore {
+			s.cluster.restore()
+		}
 	}
 	s.askHistory()
+}
+
+func (s *stage) background(work func()) {
+	s.running.Go(func() {
+		defer s.noteCrash()
+		work()
+	})
+}
+
+// finish stops the collectors. What they send then comes after the last answer, and is not recorded.
+func (s *stage) finish() {
+	delivered := len(s.record.Deliveries)
+	for _, stop := range s.stops {
+		stop()
+	}
+	s.running.Wait()
+	s.record.Deliveries = s.record.Deliveries[:delivered]
+}
+
+// noteCrash is deferred, so that one world's panic is reported with its name and does not end the enumeration.
+func (s *stage) noteCrash() {
+	if cause := recover(); cause != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.record.Crash = cmp.Or(s.record.Crash, fmt.Sprintf("%v\n%s", cause, debug.Stack()))
+	}
+}
+
+func (s *stage) delivered(d world.Delivery) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.record.Deliveries = append(s.record.Deliveries, d)
 }
 
 // millis converts a world's time to the cluster's.
@@ -70,6 +115,9 @@ func (s *stage) millis(t int) int64 { return s.start.UnixMilli() + int64(t)*1000
 func (s *stage) seconds(millis int64) int { return int((millis - s.start.UnixMilli()) / 1000) }
 
 func (s *stage) now() int { return s.seconds(time.Now().UnixMilli()) }
+
+// due rounds the present up, to the first second whose answers see what arrives now.
+func (s *stage) due() int { return int((time.Since(s.start) + time.Second - 1) / time.Second) }
 
 func (s *stage) must(err error) {
 	if err != nil {

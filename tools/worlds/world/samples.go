@@ -62,9 +62,9 @@ func (w World) Metric() string {
 	return "x"
 }
 
-// Page returns what a sender reads from the target at a turn.
+// page returns what a sender reads from the target at a turn.
 // The values rise with time until the reset, and no two scrapes have the same.
-func (w World) Page(sender int, turn Turn) (page []Sample) {
+func (w World) page(sender int, turn Turn) (page []Sample) {
 	if !turn.Act.Succeeds() {
 		return nil
 	}
@@ -82,16 +82,17 @@ func (w World) Page(sender int, turn Turn) (page []Sample) {
 	return page
 }
 
-// report returns the samples that the scraper adds to a page.
-func (w World) report(turn Turn, page []Sample) []Sample {
+// Scrape returns the page, followed by the samples that the scraper adds.
+func (w World) Scrape(sender int, turn Turn) []Sample {
+	page := w.page(sender, turn)
 	up := Sample{Series{Metric: Up, Relabelled: turn.Act.Relabels()}, turn.T, 0}
 	if turn.Act.Succeeds() {
 		up.V = 1
 	}
-	if w.Count == 0 {
-		return []Sample{up}
+	if w.Count == 0 && w.Senders[sender].Kind != Collector {
+		return append(page, up)
 	}
-	return []Sample{up, {Series{Metric: Count, Relabelled: turn.Act.Relabels()}, turn.T, len(page)}}
+	return append(page, up, Sample{Series{Metric: Count, Relabelled: turn.Act.Relabels()}, turn.T, len(page)})
 }
 
 // Stored returns what a Prometheus in the sender's place would have in its own storage.
@@ -116,8 +117,7 @@ func (w World) Stored(sender int) (stored []Message) {
 		if !turn.Act.Scrapes() {
 			continue
 		}
-		page := w.Page(sender, turn)
-		has := append(page, w.report(turn, page)...)
+		has := w.Scrape(sender, turn)
 		done := turn.T - s.Skew + s.Slow
 		for _, sample := range has {
 			stored = append(stored, Message{sample, done})

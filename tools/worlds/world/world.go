@@ -76,7 +76,7 @@ type World struct {
 
 	Wide    int // how many series the target exposes
 	Spread  int // if not 0, each sample of a scrape has a request of its own, and they come in any order within so many seconds
-	Count   int // if 1, each scrape says how many samples it had
+	Count   int // if 1, each scrape says how many samples it had, as a collector's always does
 	Counter int // if 1, the series are counters
 	Reset   int // if not 0, they fall to zero at this time
 	Via     int // if 1, they have another instance than their up, as a Pushgateway's do
