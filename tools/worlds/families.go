@@ -25,6 +25,20 @@ var Families = []Family{
 	{"endings", []string{
 		"replica:[ofdreu][ofdre]{|,lag=25|,uplag=4} replica:[ofdreu][ofdre],phase=[37]{|,lag=25} wide=[12] {|count=1}",
 	}},
+	{"losses", []string{
+		"pusher:[ofupq][ofreupq][ofr]{|,uplag=4|,uplag=-4} {|count=1}",
+		"replica:[ofupq][odupq][od] replica:[ofdupq][oupq]o,phase=[37] {|count=1}",
+	}},
+	{"neighbours", []string{
+		"{pusher|collector}:[ofdrlge][ofdrlge][ofdr] beside=[123] {|count=1}",
+		"replica:[ofdrl][ofdrl] replica:[ofdrl][ofdrl],phase=[37] beside=[123]",
+	}},
+	{"intervals", []string{
+		"replica:[od][ofd],then={5|20|30} replica:[od][ofd],phase=[37]{|,then=5|,then=20|,then=30}{|,lag=25}",
+	}},
+	{"unlabelled", []string{
+		"pusher:[ofd][ofdr]{|,slow=8} pusher:[ofd][od],phase=[37]{|,slow=8|,skew=20|,skew=-20}{|,joins=1} counter=1",
+	}},
 	{"moved", []string{
 		"pusher:[olg][olgfr][olr],moves={-4|4}{|,uplag=4|,uplag=-4}",
 		"replica:[olg][olg],moves={-4|4} replica:[ofdlg][ofdlg],phase=[37],moves={-4|4}",

@@ -16,7 +16,7 @@ func Story(w world.World, r *world.Record) string {
 	_, longest := w.Intervals()
 	from := w.Begin() - longest
 
-	text.WriteString("The turns (o ok, f fails, d down, r removed, l relabelled, g relabelled and fails, e without x, u unsent):\n")
+	text.WriteString("The turns (o ok, f fails, d down, r removed, l relabelled, g relabelled and fails, e without x, u unsent, p x unsent, q up unsent):\n")
 	for i, s := range w.Senders {
 		fmt.Fprintf(&text, "  %s, %s:", world.Name(i), s.Kind)
 		for _, turn := range w.Turns(i) {

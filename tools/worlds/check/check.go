@@ -68,6 +68,10 @@ func Judge(w world.World, r *world.Record) []Failure {
 		o.heard = append(o.heard, map[world.Sample]int{})
 	}
 	o.deliveries()
+	if o.indistinct() {
+		o.cleanFalls()
+		return o.failures
+	}
 	for _, a := range slices.Concat(r.History, r.Live) {
 		o.answer(a)
 	}

@@ -20,7 +20,7 @@ func (o *oracle) answer(a world.Answer) {
 		switch t, ok := o.scrapeOf(s, a.Now); {
 		case !ok:
 			o.fail(Invented, "asked at %d: %v", a.Now, s)
-		case a.Caveat == "" && 2*(a.At-t) > 3*o.longest:
+		case a.Caveat == "" && o.outdated(s.Series, t, a.At) && !o.lingers(a):
 			o.fail(Outdated, "asked at %d: %v is the value of %d", a.Now, s, t)
 		}
 	}
@@ -29,7 +29,7 @@ func (o *oracle) answer(a world.Answer) {
 	}
 	for index, n := range shown {
 		series := world.Series{Metric: a.Metric, Index: index}
-		if n > 0 && !o.someSender(func(sender int) bool { return o.shows(sender, series, n, a.At) }) {
+		if (n > 1 || n == 1 && !o.lingers(a)) && !o.someSender(func(sender int) bool { return o.shows(sender, series, n, a.At) }) {
 			o.fail(Surplus, "asked at %d: %d of %v at %d", a.Now, n, series, a.At)
 		}
 		for sender := range o.Senders {
@@ -38,6 +38,33 @@ func (o *oracle) answer(a world.Answer) {
 			}
 		}
 	}
+}
+
+// outdated reports whether a value is shown past its turn. It may stand in for half an interval more, if some sender has a newer one by then.
+func (o *oracle) outdated(series world.Series, t, at int) bool {
+	limit := t + o.longest*3/2
+	if at <= t+o.longest || at > limit {
+		return at > limit
+	}
+	for _, heard := range o.heard {
+		for s := range heard {
+			if s.Series.Metric == series.Metric && s.Series.Index == series.Index && t < s.T && s.T <= limit {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// lingers reports whether a collector has just removed the target. Like a Prometheus, it shows the last values
+// until the scrape loop has ended, which takes 1.1 intervals. It then needs a review and a batch to say so.
+func (o *oracle) lingers(a world.Answer) bool {
+	const toSay = 10
+	return o.someSender(func(sender int) bool {
+		newest, _ := lastTurn(o.turns[sender], a.At, func(world.Act) bool { return true })
+		last, _ := lastTurn(o.turns[sender], a.At, world.Act.Scrapes)
+		return o.Senders[sender].Kind == world.Collector && newest.Act == world.Removed && a.Now <= last.T+last.Interval*21/10+toSay
+	})
 }
 
 // scrapeOf returns the time of the newest saved sample that could have given an answer's value.
@@ -137,7 +164,7 @@ func (o *oracle) caution() {
 		return o.everyAct(sender, world.OK) && o.Senders[sender].Kind != world.Import && o.Senders[sender].Then == 0
 	})
 	agreed := o.everySender(func(sender int) bool {
-		return o.everyAct(sender, world.OK, world.Fails, world.Down, world.Removed, world.Unsent)
+		return o.everyAct(sender, world.OK, world.Fails, world.Down, world.Removed, world.Unsent, world.PageUnsent, world.UpUnsent)
 	})
 	// A counter that was read out of order is left out at a seam, and the hole is named.
 	inOrder := o.Reset == 0 && o.everySender(func(sender int) bool { return o.Senders[sender].Skew == 0 && o.Senders[sender].Slow == 0 })

@@ -77,10 +77,10 @@ func (o *oracle) published() {
 // It may be off by one from that of the fastest or the slowest sender.
 func (o *oracle) windows() {
 	unchanged := o.everySender(func(sender int) bool {
-		return o.everyAct(sender, world.OK, world.Fails, world.Down, world.Removed, world.Unsent)
+		return o.everyAct(sender, world.OK, world.Fails, world.Down, world.Removed, world.Unsent, world.PageUnsent, world.UpUnsent)
 	})
 	held := o.someSender(func(sender int) bool {
-		return o.Senders[sender].Kind != world.Import && o.everyAct(sender, world.OK, world.Fails, world.Down, world.Unsent)
+		return o.Senders[sender].Kind != world.Import && o.everyAct(sender, world.OK, world.Fails, world.Down, world.Unsent, world.PageUnsent, world.UpUnsent)
 	})
 	for _, w := range o.Windows {
 		if !w.Clean || !unchanged {
@@ -132,4 +132,26 @@ func (o *oracle) punctualFailover() bool {
 		return s.Kind != world.Import && s.Lag == 0 && s.Then == 0 && !returns
 	})
 	return o.Restore == 0 && punctual && o.someSender(func(sender int) bool { return o.everyAct(sender, world.OK) })
+}
+
+// indistinct reports whether several senders push without a replica label. Each of their scrapes is then shown.
+func (o *oracle) indistinct() bool {
+	pushers := slices.DeleteFunc(slices.Clone(o.Senders), func(s world.Sender) bool { return s.Kind != world.Pusher })
+	return len(pushers) > 1
+}
+
+// cleanFalls checks what is promised even of those: no clean window has a reset that never happened.
+func (o *oracle) cleanFalls() {
+	for _, w := range o.Windows {
+		var before world.Sample
+		for _, s := range o.Published {
+			if s.Series != (world.Series{Metric: o.Metric()}) || s.T <= w.From || s.T > w.To {
+				continue
+			}
+			if w.Clean && o.Counter == 1 && o.Reset == 0 && s.V < before.V {
+				o.fail(FalseReset, "%v and then %v, in a clean window up to %d", before, s, w.To)
+			}
+			before = s
+		}
+	}
 }

@@ -19,7 +19,15 @@ import (
 
 const plannedStep = 5
 
-func (s *stage) plannedExpr() string { return "sum(" + s.Metric() + ")" }
+func (s *stage) plannedExpr() string { return "sum(" + s.selector(s.Metric()) + ")" }
+
+// selector leaves a neighbour's series out.
+func (s *stage) selector(metric string, matchers ...string) string {
+	if s.Beside != 0 {
+		matchers = append(matchers, world.Neighbours[s.Beside]+`!="other"`)
+	}
+	return metric + "{" + strings.Join(matchers, ",") + "}"
+}
 
 // asksAt picks every third second around the scripts, which meets each turn at another distance, and fewer in a long tail.
 func (s *stage) asksAt(t int) bool {
@@ -46,7 +54,7 @@ func (s *stage) askHistory() {
 		}
 		r.History = append(r.History, s.instant(s.Metric(), t), s.instant(world.Up, t))
 		if t%2 == 0 {
-			a, err := s.ask(fmt.Sprintf("count_over_time(%s[%ds])", s.Metric(), 4*longest), t, "")
+			a, err := s.ask(fmt.Sprintf("count_over_time(%s[%ds])", s.selector(s.Metric()), 4*longest), t, "")
 			r.Windows = append(r.Windows, world.Window{From: t - 4*longest, To: t, Clean: caveat(a, err) == ""})
 		}
 	}
@@ -59,10 +67,10 @@ func (s *stage) askHistory() {
 	s.compareSources(s.now())
 
 	names := fmt.Sprintf(`__name__=~"%s|up"`, s.Metric())
-	a, err := s.ask("{"+names+"}[1h]", s.Horizon(), "")
+	a, err := s.ask(s.selector("", names)+"[1h]", s.Horizon(), "")
 	s.must(err)
 	r.Published = s.samplesBySender(a)[""]
-	a, err = s.ask("{"+names+`,__sender__!=""}[1h]`, s.Horizon(), "")
+	a, err = s.ask(s.selector("", names, `__sender__!=""`)+"[1h]", s.Horizon(), "")
 	s.must(err)
 	r.Lanes = s.samplesBySender(a)
 }
@@ -101,7 +109,7 @@ func caveat(a *query.Answer, err error) string {
 }
 
 func (s *stage) instant(metric string, t int) world.Answer {
-	a, err := s.ask(metric, t, "")
+	a, err := s.ask(s.selector(metric), t, "")
 	answer := world.Answer{Now: s.now(), Metric: metric, At: t, Caveat: caveat(a, err)}
 	if err != nil {
 		return answer
@@ -117,7 +125,7 @@ func (s *stage) instant(metric string, t int) world.Answer {
 // read asks about a time ahead of now, since a watermark may lie there.
 func (s *stage) read(now int, cut string) (_ world.Read, atCut string) {
 	const ahead = 30
-	a, err := s.ask(s.Metric()+"[1h]", now+ahead, cut)
+	a, err := s.ask(s.selector(s.Metric())+"[1h]", now+ahead, cut)
 	read := world.Read{Now: now, Caveat: caveat(a, err)}
 	if err != nil {
 		return read, ""

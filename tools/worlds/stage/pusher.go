@@ -45,14 +45,34 @@ func (s *stage) pusher(sender int, gateway http.Handler) player {
 }
 
 func (s *stage) push(sender int, gateway http.Handler, samples []world.Sample) {
+	refusal := s.write(sender, gateway, samples, "")
+	s.delivered(world.Delivery{Now: s.now(), Sender: sender, Samples: samples, Refusal: refusal})
+}
+
+// neighbour plays a healthy target that has the same instance, and must vouch for nothing. No query selects it.
+func (s *stage) neighbour(gateway http.Handler) player {
+	healthy := s.World
+	healthy.Senders = []world.Sender{{}}
+	return func(now int) {
+		if now%10 == 5 {
+			s.write(0, gateway, healthy.Scrape(0, world.Turn{T: now, Act: world.OK}), world.Neighbours[s.Beside])
+		}
+	}
+}
+
+// write makes one request, in which a label may have the value "other", and returns the reply if that is no acknowledgement.
+func (s *stage) write(sender int, gateway http.Handler, samples []world.Sample, other string) (refusal string) {
 	var write prompb.WriteRequest
 	for _, sample := range samples {
-		set := s.labelsOf(sample.Series)
+		set := labels.NewBuilder(s.labelsOf(sample.Series))
 		if s.Senders[sender].Kind == world.Replica {
-			set = labels.NewBuilder(set).Set(replicaLabel, world.Name(sender)).Labels()
+			set.Set(replicaLabel, world.Name(sender))
+		}
+		if other != "" {
+			set.Set(other, "other")
 		}
 		write.Timeseries = append(write.Timeseries, prompb.TimeSeries{
-			Labels:  prompb.FromLabels(set, nil),
+			Labels:  prompb.FromLabels(set.Labels(), nil),
 			Samples: []prompb.Sample{{Timestamp: s.millis(sample.T), Value: valueOf(sample)}},
 		})
 	}
@@ -63,10 +83,8 @@ func (s *stage) push(sender int, gateway http.Handler, samples []world.Sample) {
 	request.RemoteAddr = fmt.Sprintf("127.0.0.%d:1", sender+1)
 	reply := httptest.NewRecorder()
 	gateway.ServeHTTP(reply, request)
-
-	delivery := world.Delivery{Now: s.now(), Sender: sender, Samples: samples}
 	if reply.Code/100 != 2 {
-		delivery.Refusal = fmt.Sprintf("%d %q", reply.Code, reply.Body)
+		return fmt.Sprintf("%d %q", reply.Code, reply.Body)
 	}
-	s.delivered(delivery)
+	return ""
 }

@@ -57,6 +57,9 @@ func (s *stage) play() {
 			players = append(players, s.pusher(i, gateway))
 		}
 	}
+	if s.Beside != 0 {
+		players = append(players, s.neighbour(gateway))
+	}
 	for now, end := 1, s.End(); now <= end; now++ {
 		time.Sleep(time.Second)
 		synctest.Wait()

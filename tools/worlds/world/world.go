@@ -41,9 +41,11 @@ const (
 	RelabelledFailing Act = 'g'
 	Ends              Act = 'e' // OK, but without the first series
 	Unsent            Act = 'u' // OK, but the sender drops the request
+	PageUnsent        Act = 'p' // it drops only the target's own samples
+	UpUnsent          Act = 'q' // it drops only up
 )
 
-const acts = "ofdrlgeu"
+const acts = "ofdrlgeupq"
 
 // Scrapes reports whether the sender contacts the target.
 func (a Act) Scrapes() bool { return a != Down && a != Removed }
@@ -53,6 +55,11 @@ func (a Act) Succeeds() bool { return a.Scrapes() && a != Fails && a != Relabell
 
 // Relabels reports whether the target has the further label.
 func (a Act) Relabels() bool { return a == Relabelled || a == RelabelledFailing }
+
+// drops reports whether a sample of the scrape is never sent.
+func (a Act) drops(s Series) bool {
+	return a == Unsent || a == PageUnsent && s.Exposed() || a == UpUnsent && s.Metric == Up
+}
 
 // A Sender scrapes the target. Its delays begin with its script.
 type Sender struct {
@@ -80,6 +87,7 @@ type World struct {
 	Counter int // if 1, the series are counters
 	Reset   int // if not 0, they fall to zero at this time
 	Via     int // if 1, they have another instance than their up, as a Pushgateway's do
+	Beside  int // if not 0, the first sender also pushes a healthy target of the same instance, which differs by one of Neighbours
 	Tail    int // how much longer than usual the world goes on
 
 	Repeat  int // if not 0, every request is sent again this much later
@@ -88,6 +96,9 @@ type World struct {
 	Restore int // and if this is not 0, restored then
 	Planned int // if 1, summaries are kept
 }
+
+// Neighbours are the labels by which another target may differ, counting from 1.
+var Neighbours = []string{1: "job", "cluster", "site"}
 
 var (
 	usualSender = Sender{Every: 10}
@@ -103,7 +114,7 @@ func (s *Sender) settings() map[string]*int {
 
 func (w *World) settings() map[string]*int {
 	return map[string]*int{
-		"wide": &w.Wide, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail,
+		"wide": &w.Wide, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail, "beside": &w.Beside,
 		"repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned,
 	}
 }
