@@ -61,7 +61,7 @@ func (o *oracle) outdated(series world.Series, t, at int) bool {
 func (o *oracle) lingers(a world.Answer) bool {
 	const toSay = 10
 	return o.someSender(func(sender int) bool {
-		newest, _ := lastTurn(o.turns[sender], a.At, func(world.Act) bool { return true })
+		newest, _ := lastTurn(o.turns[sender], a.At, func(a world.Act) bool { return a != world.Down })
 		last, _ := lastTurn(o.turns[sender], a.At, world.Act.Scrapes)
 		return o.Senders[sender].Kind == world.Collector && newest.Act == world.Removed && a.Now <= last.T+last.Interval*21/10+toSay
 	})
@@ -182,8 +182,11 @@ func (o *oracle) caution() {
 
 // saidGoodbye reports whether a sender has removed the target, and ended every series that it had.
 func (o *oracle) saidGoodbye(sender int) bool {
+	if s := o.Senders[sender]; s.Kind == world.Collector {
+		return world.Act(s.Script[len(s.Script)-1]) == world.Removed // It remembers its targets through a restart.
+	}
 	for _, samples := range o.stored[sender] {
-		if last := samples[len(samples)-1]; last.V != world.Marker || o.Senders[sender].Kind != world.Collector && !o.saved(sender, last, o.End()) {
+		if last := samples[len(samples)-1]; last.V != world.Marker || !o.saved(sender, last, o.End()) {
 			return false
 		}
 	}
