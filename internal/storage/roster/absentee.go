@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -77,7 +78,7 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 	a.interval, a.excuse = int64(p.interval), p.excuse
 	down := c.times.Down.Milliseconds()
 	for _, one := range c.absences {
-		a.Missing = append(a.Missing, Missing{one.counted(down), one})
+		a.Missing = append(a.Missing, Missing{one.Counted(down), one})
 	}
 	if p.State == Retired {
 		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
@@ -125,7 +126,7 @@ func (a *Absentee) lastConcerned(m Missing) int64 {
 	switch {
 	case m.Of.Cause == Overdue:
 		return min(a.retired, m.Of.To)
-	case m.Of.Cause == Limited, m.Of.isBlindGap():
+	case m.Of.Cause == Limited, m.Of.IsBlindGap():
 		// A producer retires when its saved series have ended, though their successors may go on being refused, or another sender be awaited.
 		return max(a.retired, m.Of.To)
 	}
@@ -163,7 +164,7 @@ func (a *Absentee) Describe() (state string, only labels.Labels) {
 		if i == 0 {
 			only = a.labelsOf(m.Of)
 		} else if other := a.labelsOf(m.Of); !labels.Equal(only, other) {
-			only = intersect(only, other)
+			only = absence.Intersect(only, other)
 		}
 	}
 	if labels.Equal(only, a.Common) {

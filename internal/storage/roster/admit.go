@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -92,7 +93,7 @@ func (r *Roster) signOff(p *Producer, stream uint8) {
 		if s.status != expected { // The seal speaks for the others.
 			r.end(p, i, at)
 		} else if missed || s.skips(since, p.times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
-			r.noted.add(s.missing(Overdue, at), i)
+			r.noted.Add(s.missing(Overdue, at), i)
 		}
 		p.setStatus(s, ended)
 	})
@@ -226,7 +227,7 @@ func (r *Roster) advance(in *Intake) {
 		p.foreign = max(p.foreign, lost.To)
 		p.eachOf(in.number, func(i int32, s *series) {
 			if s.status != ended || s.last > lost.From {
-				r.noted.add(absenceSpan{Cause: Gap, Span: lost}, i)
+				r.noted.Add(absence.Extent{Cause: Gap, Span: lost}, i)
 			}
 		})
 	}
@@ -262,12 +263,12 @@ func (r *Roster) LoseUntil(restored int64) {
 		for i := range p.series {
 			if s := &p.series[i]; s.status != ended {
 				e := p.missingOf(int32(i), Gap, restored)
-				e.imported = s.imported()
+				e.OnlyImported = s.imported()
 				if !p.steady(s) {
 					// Its interval may be a pause, and says neither when a sample was due nor which makes that good.
-					e.From, e.interval, e.untimed = min(e.From, max(s.last, min(p.seal, r.clock))), 0, false
+					e.From, e.Interval, e.Untimed = min(e.From, max(s.last, min(p.seal, r.clock))), 0, false
 				}
-				r.noted.add(e, int32(i))
+				r.noted.Add(e, int32(i))
 			}
 		}
 		p.foreign = max(p.foreign, restored)

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -33,8 +34,8 @@ type pushedHistory struct {
 	names    []labels.Labels
 	rows     [][]byte
 	healthy  bool
-	givenUp  seriesSet // the rows that were overdue for long enough to end, twice running
-	misled   seriesSet // those of them that have taken two long gaps in a row for their interval
+	givenUp  absence.Set // the rows that were overdue for long enough to end, twice running
+	misled   absence.Set // those of them that have taken two long gaps in a row for their interval
 }
 
 // A pushedChunk is one request: the turns from one up to another, of some series.
@@ -223,7 +224,7 @@ func (s *pushedShard) named(h *pushedHistory) (rows [][]byte) {
 				row[n] = 'w' // It is still waited for.
 			}
 			for _, a := range s.mirror.Roster().published[0].catalog.absences {
-				if known && a.Cause != Delayed && a.series.has(i) && a.From < h.time(n) && h.time(n) <= a.To && (a.Cause != Overdue || row[n] == ' ') {
+				if known && a.Cause != Delayed && a.Series.Has(i) && a.From < h.time(n) && h.time(n) <= a.To && (a.Cause != Overdue || row[n] == ' ') {
 					row[n] = "odflg"[a.Cause]
 				}
 			}
@@ -242,15 +243,15 @@ func (h *pushedHistory) noteMisled(s *pushedShard, row int32, points []promql.FP
 		}
 		x := p.series[i]
 		if x.status == ended && !x.has(stale) && x.gaps[0] > endAfter {
-			h.givenUp.add(row)
+			h.givenUp.Add(row)
 		}
 		last, gap, marked := x.last, int64(x.gaps[0]), x.has(stale)
 		for _, point := range points {
 			if point.T <= last {
 				continue
 			} else if !marked {
-				if h.givenUp.has(row) && min(gap, point.T-last) > h.interval {
-					h.misled.add(row)
+				if h.givenUp.Has(row) && min(gap, point.T-last) > h.interval {
+					h.misled.Add(row)
 				}
 				gap = point.T - last
 			}
@@ -309,7 +310,7 @@ func TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives(t *testing.T) {
 		for i, row := range h.rows {
 			before := problems
 			for n, state := range row {
-				if lacks := state == '?' || state == 'f' || state == 'F'; lacks && want[i][n] != ' ' && want[i][n] != 'w' && (got[i][n] == ' ' || got[i][n] == 'o' && want[i][n] != 'o' && state == '?') && !h.misled.has(int32(i)) {
+				if lacks := state == '?' || state == 'f' || state == 'F'; lacks && want[i][n] != ' ' && want[i][n] != 'w' && (got[i][n] == ' ' || got[i][n] == 'o' && want[i][n] != 'o' && state == '?') && !h.misled.Has(int32(i)) {
 					problem, problems = "a turn that lacks a sample is clean", problems+1
 				} else if h.healthy && len(h.rows) < crowd && got[i][n] != ' ' && want[i][n] == ' ' {
 					problem, problems = "a healthy series is named", problems+1

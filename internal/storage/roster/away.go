@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -57,26 +58,26 @@ func (r *Roster) noteReturn(in *Intake, sample *Sample) {
 
 // shrink notes what one series' late samples leave of an absence, if any of them is in it. A marker that ends the series
 // in the middle of a gap closes that until the series' next sample. Only an import is sure to know which that is.
-func (r *Roster) shrink(p *Producer, e absenceSpan, late []Sample) (touched bool) {
-	if last := late[len(late)-1]; e.merged && last.final && last.stated == 0 { // It says nothing of the other outages in there.
+func (r *Roster) shrink(p *Producer, e absence.Extent, late []Sample) (touched bool) {
+	if last := late[len(late)-1]; e.Merged && last.final && last.stated == 0 { // It says nothing of the other outages in there.
 		last.final = false
 		late = append(slices.Clone(late[:len(late)-1]), last)
 	}
 	for _, s := range late {
-		if s.final && s.stated == 0 && e.Cause == Gap && e.interval > 0 && e.From-e.interval/2 < s.T {
-			p.noteAway(s.Series, s.T, min(cmp.Or(s.resumes, batch.Forever), e.To+1), e.interval)
+		if s.final && s.stated == 0 && e.Cause == Gap && e.Interval > 0 && e.From-e.Interval/2 < s.T {
+			p.noteAway(s.Series, s.T, min(cmp.Or(s.resumes, batch.Forever), e.To+1), e.Interval)
 		}
 	}
-	if e.Cause == Overdue && e.interval > 0 { // The series had not ended before them, so later steps' windows lack that time too.
-		end := slices.IndexFunc(late, func(s Sample) bool { return s.isMarker() && s.T > e.From-e.interval/2 })
+	if e.Cause == Overdue && e.Interval > 0 { // The series had not ended before them, so later steps' windows lack that time too.
+		end := slices.IndexFunc(late, func(s Sample) bool { return s.isMarker() && s.T > e.From-e.Interval/2 })
 		if end < 0 {
 			end = len(late) - 1
 		}
 		gap := e
 		gap.Cause, gap.To = Gap, min(e.To, late[end].T)
-		r.noted.addRest(gap, late)
+		addRest(&r.noted, gap, late)
 	}
-	return r.noted.addRest(e, late)
+	return addRest(&r.noted, e, late)
 }
 
 // resumeGaps opens a gap wherever a late sample shows that its series was not away.
@@ -95,7 +96,7 @@ func (r *Roster) resumeGaps(in *Intake) (opened bool) {
 		}
 		p.away[n].next, p.recatalog, opened = late[0].T, p.recatalog || a.isLong(), true
 		interval := cmp.Or(int64(a.interval), p.series[a.series].scrapeInterval(), medianGap(late), firstInterval)
-		r.shrink(p, absenceSpan{Cause: Gap, Span: batch.Span{From: late[0].T - 1, To: a.next - 1}, interval: interval}, late)
+		r.shrink(p, absence.Extent{Cause: Gap, Span: batch.Span{From: late[0].T - 1, To: a.next - 1}, Interval: interval}, late)
 	}
 	return opened
 }
@@ -130,16 +131,16 @@ func (r *Roster) endGaps(in *Intake) {
 	if len(in.endings) == 0 {
 		return
 	}
-	r.revisit(in, func(e absenceSpan) bool { return e.Cause == Gap && e.interval > 0 && !e.merged }, func(e absenceSpan, i int32) absenceSpan {
-		marked := e.From - shortOf(0, e.interval)
+	r.revisit(in, func(e absence.Extent) bool { return e.Cause == Gap && e.Interval > 0 && !e.Merged }, func(e absence.Extent, i int32) absence.Extent {
+		marked := e.From - shortOf(0, e.Interval)
 		if !in.endings[lateEnding{i, marked}] {
 			return e
 		}
-		in.Producer.noteAway(i, marked, e.To+1, e.interval)
+		in.Producer.noteAway(i, marked, e.To+1, e.Interval)
 		if !in.Producer.series[i].has(isUp) {
 			r.keepUnexplained(in, i, afterMarker(marked, e.To+1))
 		}
-		return absenceSpan{}
+		return absence.Extent{}
 	})
 }
 
@@ -148,7 +149,7 @@ func (t *targetIndex) wasAway(ups []int32, span batch.Span) bool {
 	if t.awayUps == nil {
 		t.awayUps = map[int32][]awayTime{}
 		for _, a := range t.away {
-			if t.ups.has(a.series) {
+			if t.ups.Has(a.series) {
 				t.awayUps[a.series] = append(t.awayUps[a.series], a)
 			}
 		}

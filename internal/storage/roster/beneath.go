@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -27,7 +28,7 @@ func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
 			if own := s.scrapeInterval(); oldest.stated == 0 && hasRoom(interval, own) && !isSlower(samples[from:to], interval, own) {
 				interval = own
 			}
-			r.shrink(p, absenceSpan{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
+			r.shrink(p, absence.Extent{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, Interval: interval}, samples[from:to])
 		}
 		s.first, p.recatalog = oldest.T, true
 	}

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -47,8 +47,6 @@ type catalogEntry struct {
 
 func (e catalogEntry) active() bool { return e.ended == 0 }
 
-func metricHash(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
-
 // Base returns the first of the producer's catalogs that differs from this one only in its absences. What was
 // worked out about the series thus outlasts a gap. The base's own absences mean nothing.
 func (c *Catalog) Base() *Catalog { return cmp.Or(c.base, c) }
@@ -60,7 +58,7 @@ func (c *Catalog) follow(old *Catalog) bool {
 		return false
 	}
 	c.base, c.names, c.entries, c.pauses = old.Base(), old.names, old.entries, old.pauses
-	allUnlisted := func(a *Absence) bool { return a.unlisted != nil }
+	allUnlisted := func(a *Absence) bool { return a.Unlisted != nil }
 	return !slices.ContainsFunc(c.absences, allUnlisted) && !slices.ContainsFunc(old.absences, allUnlisted)
 }
 
@@ -83,7 +81,7 @@ func (c *Catalog) Jobs() []labels.Labels {
 	add := func(l labels.Labels) {
 		job := l.Get(model.JobLabel)
 		if others, known := byJob[job]; known {
-			l = intersect(others, l)
+			l = absence.Intersect(others, l)
 		}
 		byJob[job] = l
 	}
@@ -91,9 +89,9 @@ func (c *Catalog) Jobs() []labels.Labels {
 		add(c.names.At(i))
 	}
 	for _, a := range c.absences {
-		if c.names.Len() == 0 && a.unlisted != nil {
-			for _, job := range a.unlisted.valuesOf(model.JobLabel) {
-				add(labels.NewBuilder(a.unlisted.common()).Set(model.JobLabel, job).Labels())
+		if c.names.Len() == 0 && a.Unlisted != nil {
+			for _, job := range a.Unlisted.ValuesOf(model.JobLabel) {
+				add(labels.NewBuilder(a.Unlisted.Common()).Set(model.JobLabel, job).Labels())
 			}
 		}
 	}
@@ -118,11 +116,11 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 	for i := range p.series {
 		if i >= kept {
 			l := p.names.At(i)
-			c.entries[i] = catalogEntry{added: p.series[i].added, metric: metricHash(l.Get(model.MetricNameLabel))}
+			c.entries[i] = catalogEntry{added: p.series[i].added, metric: absence.MetricHash(l.Get(model.MetricNameLabel))}
 			if i == 0 {
 				c.Common = l
 			}
-			c.Common = intersect(c.Common, l)
+			c.Common = absence.Intersect(c.Common, l)
 		}
 		c.entries[i].ended, c.entries[i].began, c.entries[i].pause = 0, 0, interlude{}
 		if first := p.series[i].first; first != batch.Forever && first > p.earliest+startingTogether {
@@ -140,13 +138,13 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 // kilobytes, are made anew for each catalog, and are kept for a CutLife.
 func (c *Catalog) shareAbsences(old *Catalog) {
 	for i, a := range c.absences {
-		if a.unlisted == nil || slices.Contains(old.absences, a) {
+		if a.Unlisted == nil || slices.Contains(old.absences, a) {
 			continue
 		}
-		if j := slices.IndexFunc(old.absences, a.equal); j >= 0 {
+		if j := slices.IndexFunc(old.absences, a.Equal); j >= 0 {
 			c.absences[i] = old.absences[j]
-		} else if j := slices.IndexFunc(old.absences, func(o *Absence) bool { return a.unlisted.equal(o.unlisted) }); j >= 0 {
-			c.absences[i] = &Absence{absenceSpan: a.absenceSpan, series: a.series, unlisted: old.absences[j].unlisted}
+		} else if j := slices.IndexFunc(old.absences, func(o *Absence) bool { return a.Unlisted.Equal(o.Unlisted) }); j >= 0 {
+			c.absences[i] = &Absence{Extent: a.Extent, Series: a.Series, Unlisted: old.absences[j].Unlisted}
 		}
 	}
 }
@@ -155,11 +153,11 @@ func (c *Catalog) shareAbsences(old *Catalog) {
 func (c *Catalog) shared(name string) string {
 	value, known := c.Common.Get(name), c.names.Len() > 0
 	for _, a := range c.absences {
-		if a.unlisted == nil {
+		if a.Unlisted == nil {
 			continue
 		}
-		others := a.unlisted.valuesOf(name)
-		if len(others) != 1 || isDigest(others[0]) || known && others[0] != value {
+		others := a.Unlisted.ValuesOf(name)
+		if len(others) != 1 || absence.IsDigest(others[0]) || known && others[0] != value {
 			return ""
 		}
 		value, known = others[0], true
@@ -168,22 +166,4 @@ func (c *Catalog) shared(name string) string {
 }
 
 // labelsOf returns the labels that all of an absence's series have.
-func (c *Catalog) labelsOf(a *Absence) labels.Labels {
-	if known := a.common.Load(); known != nil {
-		return *known
-	}
-	common, first := labels.EmptyLabels(), a.unlisted == nil
-	if !first {
-		common = a.unlisted.common()
-	}
-	for i := range a.series.all {
-		l := c.names.At(int(i))
-		if first {
-			common, first = l, false
-		} else {
-			common = intersect(common, l)
-		}
-	}
-	a.common.Store(&common)
-	return common
-}
+func (c *Catalog) labelsOf(a *Absence) labels.Labels { return a.Common(c.names) }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -111,7 +112,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		e.PutVarint64(f.from)
 		e.PutVarint64(f.to)
 	}
-	putAbsences(e, p.absences, nil)
+	absence.AppendAll(e, p.absences, nil)
 	e.PutUvarint(len(p.lists))
 	for _, l := range p.lists {
 		e.PutUvarintBytes(l.digest[:])
@@ -146,7 +147,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 			e.PutByte(s.standbyDown)
 		}
 	}
-	putAbsences(e, p.unexplained, nil)
+	absence.AppendAll(e, p.unexplained, nil)
 	p.encodeAway(e)
 	p.encodeRhythms(e)
 	p.encodeCounts(e)
@@ -173,7 +174,7 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 			p.series[i].standbyDown = d.Byte()
 		}
 	}
-	p.unexplained = readAbsences(d, nil, len(p.series))
+	p.unexplained = absence.ReadAll(d, nil, len(p.series))
 	p.decodeAway(d)
 	p.decodeRhythms(d)
 	p.decodeCounts(d)
@@ -289,7 +290,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	for range d.Count() {
 		p.failures = append(p.failures, failure{up: readLabels(d), from: d.Varint64(), to: d.Varint64()})
 	}
-	r.setAbsences(p, readAbsences(d, nil, len(names)))
+	r.setAbsences(p, absence.ReadAll(d, nil, len(names)))
 }
 
 func (p *Producer) decodeLists(d *codec.Decoder) {
@@ -337,9 +338,9 @@ func (r *Roster) decodeOldProducer(p *Producer, names []labels.Labels, d *codec.
 		p.addSeries(l, s)
 	}
 	for range d.Count() {
-		gap := absenceSpan{Cause: Gap, Span: batch.Span{From: d.Varint64(), To: d.Varint64()}}
+		gap := absence.Extent{Cause: Gap, Span: batch.Span{From: d.Varint64(), To: d.Varint64()}}
 		for i := range names {
-			r.noted.add(gap, int32(i))
+			r.noted.Add(gap, int32(i))
 		}
 		r.record(p)
 	}

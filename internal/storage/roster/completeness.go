@@ -51,7 +51,7 @@ func (w window) concerns(a *Absentee, m Missing) bool {
 		return true
 	}
 	// Ending a series, or retiring a producer, frees the later steps whatever their windows.
-	return m.Of.overlaps(w.Span) && w.first <= a.lastConcerned(m)
+	return m.Of.Overlaps(w.Span) && w.first <= a.lastConcerned(m)
 }
 
 // names mostly knows from the absentee's latest absence, without looking at the absentee.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -16,7 +17,7 @@ import (
 type deletion struct {
 	position uint64
 	span     batch.Span
-	series   *unlistedSeries
+	series   *absence.Unlisted
 }
 
 // maxDeletions bounds the list. Beyond it the oldest are merged, which only ever covers more.
@@ -33,20 +34,14 @@ func (r *Roster) Distrust(through int64) {
 func (r *Roster) Delete(series []labels.Labels, span batch.Span) {
 	d := deletion{position: r.position, span: span}
 	for _, l := range series {
-		d.series = d.series.include(abridged(l))
+		d.series = d.series.Include(absence.Abridged(l))
 	}
 	r.noteDeletion(d)
 }
 
 // DeleteMatching is Delete for series that are known only by what selects them.
 func (r *Roster) DeleteMatching(matchers []*labels.Matcher, span batch.Span) {
-	series := &unlistedSeries{values: map[string][]string{}, more: true}
-	for _, m := range matchers {
-		if m.Type == labels.MatchEqual {
-			series.values[m.Name] = []string{abridge(m.Value)}
-		}
-	}
-	r.noteDeletion(deletion{r.position, span, series.shrink()})
+	r.noteDeletion(deletion{r.position, span, absence.Matching(matchers)})
 }
 
 func (r *Roster) noteDeletion(d deletion) {
@@ -70,7 +65,7 @@ func (r *Roster) listDeletions(more []deletion) {
 				first = 1
 			}
 			a, b := r.deletions[first], &r.deletions[first+1]
-			b.span, b.series = batch.Span{From: min(a.span.From, b.span.From), To: max(a.span.To, b.span.To)}, a.series.union(b.series)
+			b.span, b.series = batch.Span{From: min(a.span.From, b.span.From), To: max(a.span.To, b.span.To)}, a.series.Union(b.series)
 			r.deletions = slices.Delete(r.deletions, first, first+1)
 		}
 	}

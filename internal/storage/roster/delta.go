@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/storage/roster/absence"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 )
@@ -124,7 +126,7 @@ func (b *update) encode(after uint64, has []published) Delta {
 	for _, d := range b.deletions {
 		e.PutVarint64(d.span.From)
 		e.PutVarint64(d.span.To)
-		d.series.encode(&e.Encbuf, nil)
+		d.series.Encode(&e.Encbuf, nil)
 	}
 	return e.Get()
 }
@@ -173,7 +175,7 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 	for _, d := range c.times.fields() {
 		e.PutVarint64(d.Milliseconds())
 	}
-	putAbsences(&e.Encbuf, c.absences, old.absences)
+	absence.AppendAll(&e.Encbuf, c.absences, old.absences)
 	putPauses(&e.Encbuf, c.pauses, old.pauses)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -202,7 +203,7 @@ func (in *Intake) standbyFailures(open map[labels.Labels]int) (times []int64) {
 		}
 	}
 	for _, a := range slices.Concat(p.unexplained, p.absences) { // Its series may have gone over to the other since.
-		if a.awaitsUp() {
+		if a.AwaitsUp() {
 			reach = max(reach, a.To)
 		}
 	}
@@ -326,8 +327,8 @@ func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) (succeeded 
 	outcome, _ := t.scrapeAt(i, marked)
 	e := afterMarker(marked, next)
 	if outcome != scrapeSucceeded {
-		e.unproven = outcome != scrapeFailed
-		r.noted.add(e, i)
+		e.Unproven = outcome != scrapeFailed
+		r.noted.Add(e, i)
 	} else {
 		r.keepUnexplained(in, i, e)
 	}
@@ -344,35 +345,31 @@ func (t *targetIndex) resumed(marked, next, clock int64) {
 
 // clearMarkers takes back what was noted for markers in a span before their ups came, if those show no failure.
 func (r *Roster) clearMarkers(in *Intake, span batch.Span) {
-	work := len(in.Producer.series) * (1 + min(len(in.Samples), maxAbsences)) // One sample must not cost a pass for each absence.
-	r.revisit(in, func(e absenceSpan) bool {
-		return e.awaitsUp() && e.mayHaveMarkerIn(span)
-	}, func(e absenceSpan, i int32) absenceSpan {
+	work := len(in.Producer.series) * (1 + min(len(in.Samples), absence.MaxClosed)) // One sample must not cost a pass for each absence.
+	r.revisit(in, func(e absence.Extent) bool {
+		return e.AwaitsUp() && e.MayHaveMarkerIn(span)
+	}, func(e absence.Extent, i int32) absence.Extent {
 		if work--; work < 0 {
 			return e
 		}
 		switch outcome, _ := r.targetsOf(in).scrapeAt(i, e.From+1); outcome {
 		case scrapeSucceeded:
-			if e.merged && !r.targetsOf(in).allSucceeded(i, e.Span) {
+			if e.Merged && !r.targetsOf(in).allSucceeded(i, e.Span) {
 				break
 			}
 			r.keepUnexplained(in, i, e)
 			r.noteLateEnding(in, i, e.From+1)
 			e.To = e.From
 		case scrapeFailed:
-			e.unproven = false
+			e.Unproven = false
 		}
 		return e
 	})
 }
 
-func (e absenceSpan) mayHaveMarkerIn(span batch.Span) bool {
-	return e.overlaps(span) && (e.merged || span.From <= e.From)
-}
-
 // afterMarker is the time from a stale marker until its series' next sample, while that may or may not be a failure.
-func afterMarker(marked, next int64) absenceSpan {
-	return absenceSpan{Cause: Failing, Span: batch.Span{From: marked - 1, To: next - 1}, unproven: true}
+func afterMarker(marked, next int64) absence.Extent {
+	return absence.Extent{Cause: Failing, Span: batch.Span{From: marked - 1, To: next - 1}, Unproven: true}
 }
 
 // upSpan returns the times of the markers that a batch's ups may have news for. It comes before they extend their series.

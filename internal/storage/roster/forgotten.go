@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -35,7 +36,7 @@ type scrapeLog struct {
 // scrapesIn includes the samples that were refused, since those too show that their series is there.
 func scrapesIn(in *Intake) scrapeLog {
 	l, samples := scrapeLog{in.Producer, map[int32][]int64{}}, &in.batch.Samples
-	var mixed seriesSet
+	var mixed absence.Set
 	for _, n := range in.notes {
 		if n.Kind >= batch.Stamped {
 			l.inBatch[int32(n.Series)] = append(l.inBatch[int32(n.Series)], (n.T+rounding)/1000*1000)
@@ -46,10 +47,10 @@ func scrapesIn(in *Intake) scrapeLog {
 			l.inBatch[i] = samples.Times[from:to:to]
 		} else if i >= 0 && from < to {
 			l.inBatch[i] = append(l.inBatch[i], samples.Times[from:to]...)
-			mixed.add(i)
+			mixed.Add(i)
 		}
 	}
-	for i := range mixed.all {
+	for i := range mixed.All {
 		slices.Sort(l.inBatch[i])
 	}
 	return l
@@ -81,16 +82,16 @@ func (r *Roster) markForgotten(in *Intake) {
 	p, b := in.Producer, in.batch
 	// A collector states the interval at a target's first scrape, so the batches of one that carries on cost nothing here.
 	resumes := b.Kind == batch.Resend || b.Seq == 1 || slices.ContainsFunc(in.notes, func(n batch.Note) bool { return n.Kind == batch.Scraped })
-	lacked := func(a *Absence) bool { return a.Cause == Overdue && len(a.series) > 0 }
+	lacked := func(a *Absence) bool { return a.Cause == Overdue && len(a.Series) > 0 }
 	overtaken := slices.ContainsFunc(p.streams, func(c stream) bool { return c.opened > b.Seal })
 	if !resumes && !overtaken && !slices.ContainsFunc(p.unexplained, lacked) {
 		return
 	}
 	scrapes := scrapesIn(in)
 	for _, a := range p.unexplained {
-		if lacked(a) && a.unproven && a.interval == int64(in.number) {
-			a.merged = b.Kind != batch.Sequenced || !in.completes(a.To)
-			a.unproven = a.merged && b.Kind == batch.Sequenced && b.Seq > 1
+		if lacked(a) && a.Unproven && a.Interval == int64(in.number) {
+			a.Merged = b.Kind != batch.Sequenced || !in.completes(a.To)
+			a.Unproven = a.Merged && b.Kind == batch.Sequenced && b.Seq > 1
 		}
 	}
 	if resumes {
@@ -115,7 +116,7 @@ func (r *Roster) markForgotten(in *Intake) {
 	})
 	// The collector that made the scrape speaks for it, or else the one that has taken over the target from that.
 	speaks := func(a *Absence, i int32) bool {
-		if n := a.interval; n != int64(in.number) && (n < 1 || n > int64(len(p.streams)) || !silent(&p.streams[n-1])) {
+		if n := a.Interval; n != int64(in.number) && (n < 1 || n > int64(len(p.streams)) || !silent(&p.streams[n-1])) {
 			return false
 		} else if own := targets().of(i); own != nil {
 			return slices.ContainsFunc(own, whole)
@@ -132,7 +133,7 @@ func (r *Roster) markForgotten(in *Intake) {
 	})
 	// This is the time of a scrape that surely lacked a series. It is before a.To while there is none.
 	lacking := func(a *Absence, i int32) int64 {
-		if !a.merged {
+		if !a.Merged {
 			return a.To
 		}
 		ups := targets().of(i)
@@ -141,29 +142,29 @@ func (r *Roster) markForgotten(in *Intake) {
 		}
 		return newestWhole()
 	}
-	var marked seriesSet // Each batch of a scrape may have noted a series.
+	var marked absence.Set // Each batch of a scrape may have noted a series.
 	for _, a := range p.unexplained {
 		if !lacked(a) {
 			continue
 		}
-		for i := range slices.Clone(a.series).all {
+		for i := range slices.Clone(a.Series).All {
 			s := &p.series[i]
 			c, interval := p.collectorOf(s), s.usual(firstInterval)
 			switch {
-			case c == nil || marked.has(i) || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
+			case c == nil || marked.Has(i) || s.status >= failing || s.has(stale) || scrapes.newest(i) != a.From || a.To < r.clock-r.limits.Late.Milliseconds():
 			case b.Kind != batch.Sequenced || min(b.Seal, r.clock) < a.To+interval+jitter(interval)+2*s.slack():
 				continue
 			case c != in.stream && (!silent(c) || in.stream.beside&streamBit(s.stream) != 0), !speaks(a, i), lacking(a, i) < a.To:
 				continue // Another collector may yet have it.
 			case in.stream.fails(batch.UnknownTarget) && targets().of(i) == nil:
 				// Its witness may be of another target that was scraped in the same millisecond, so only a later scrape can lack it.
-				a.merged, a.unproven = true, false
+				a.Merged, a.Unproven = true, false
 				continue
 			default:
 				in.mark(i, cmp.Or(p.failingSince(targets().of(i), a.To), lacking(a, i)))
-				marked.add(i)
+				marked.Add(i)
 			}
-			a.series.remove(i)
+			a.Series.Remove(i)
 		}
 	}
 	if overtaken { // Only now, since these series are judged once the batch's samples have been taken.
@@ -259,16 +260,16 @@ func (r *Roster) noteLacking(in *Intake, scrapes scrapeLog) {
 		}
 		if known, asked := answers[q]; own == nil && slack == 0 && asked {
 			at = known
-		} else if own == nil && slack == 0 && len(answers) < maxNoted { // Each is a pass over the batch's series.
+		} else if own == nil && slack == 0 && len(answers) < absence.MaxNoted { // Each is a pass over the batch's series.
 			for w := range scrapes.inBatch {
 				at = max(at, witness(w))
 			}
 			answers[q] = at
 		}
 		if at != 0 && at <= r.clock+r.limits.Ahead.Milliseconds() {
-			e := absenceSpan{Cause: Overdue, Span: batch.Span{From: q.last, To: at}, interval: int64(in.number), merged: !in.completes(at)}
-			e.unproven = e.merged && in.batch.Kind == batch.Sequenced
-			p.unexplained.add(e, i)
+			e := absence.Extent{Cause: Overdue, Span: batch.Span{From: q.last, To: at}, Interval: int64(in.number), Merged: !in.completes(at)}
+			e.Unproven = e.Merged && in.batch.Kind == batch.Sequenced
+			p.unexplained.Add(e, i)
 		}
 	}
 }
@@ -303,7 +304,7 @@ func (r *Roster) noteOvertaken(in *Intake, scrapes scrapeLog) {
 		for _, w := range own {
 			times := scrapes.inBatch[w]
 			if n, _ := slices.BinarySearch(times, last-slack); n < len(times) && times[n] <= last+slack && overtook(w, last+slack) {
-				p.unexplained.add(absenceSpan{Cause: Overdue, Span: batch.Span{From: last, To: p.series[w].last}, interval: int64(p.series[w].stream), merged: true}, i)
+				p.unexplained.Add(absence.Extent{Cause: Overdue, Span: batch.Span{From: last, To: p.series[w].last}, Interval: int64(p.series[w].stream), Merged: true}, i)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -72,7 +73,7 @@ func (r *Roster) elect(in *Intake) {
 	away := r.awayAround(in)
 	for _, s := range in.Samples {
 		if p.series[s.Series].standbyDown == tag {
-			in.wasDown.add(s.Series)
+			in.wasDown.Add(s.Series)
 		}
 	}
 	in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool {
@@ -112,12 +113,12 @@ func (r *Roster) elect(in *Intake) {
 		p.leader = replica
 	}
 	p.heldDue = batch.Forever
-	var contested seriesSet // those that are offered another replica's samples just now
+	var contested absence.Set // those that are offered another replica's samples just now
 	p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
 		switch due, needed := e.weigh(h); {
 		case needed == neededIfMissed:
 			in.Samples, mixedUntil = append(in.Samples, p.asRival(h.Sample, e.interval(h))), max(mixedUntil, h.T)
-			contested.add(h.Series)
+			contested.Add(h.Series)
 		case needed == notNeeded, needed == undecided && e.expired(due):
 		case needed != undecided && h.replica == replica && replica == p.leader:
 			in.Samples = append(in.Samples, h.Sample)
@@ -129,7 +130,7 @@ func (r *Roster) elect(in *Intake) {
 	})
 	for i, s := range in.Samples[:own] { // The series' own replica may send for a time that it had from another.
 		state := &p.series[s.Series]
-		mixed := !state.said(unmixed) || contested.has(s.Series)
+		mixed := !state.said(unmixed) || contested.Has(s.Series)
 		if rival := p.asRival(s, 0); s.T <= p.forgotten || mixed && s.T <= min(state.last, mixedUntil+int64(rival.rival)/2) {
 			in.Samples[i] = rival
 		}
@@ -152,7 +153,7 @@ func (in *Intake) noteMixing() {
 // this one had it all along, it was that replica's loss, and its marker hides the series until this sample.
 func (r *Roster) noteTakeover(s *series, sample *Sample) {
 	if s.has(stale) && s.said(covered) && !sample.isMarker() && sample.T <= s.last+max(2*s.usual(firstInterval), lookback) {
-		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.last - 1, To: sample.T - 1}}, sample.Series)
+		r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: s.last - 1, To: sample.T - 1}}, sample.Series)
 	}
 	s.say(covered, !s.has(stale))
 }
@@ -167,7 +168,7 @@ func (r *Roster) noteOutlived(s *series, sample Sample, away []awayTime) {
 			if a.next-sample.T < interval/2 {
 				until = a.next
 			}
-			r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: a.last - 1, To: until - 1}}, sample.Series)
+			r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: a.last - 1, To: until - 1}}, sample.Series)
 		}
 	}
 }
@@ -435,9 +436,9 @@ func (r *Roster) DropHeld(matchers []*labels.Matcher, span batch.Span) {
 }
 
 // holding returns the series that must not be forgotten, since they have held samples.
-func (r *Roster) holding(p *Producer) (series seriesSet) {
+func (r *Roster) holding(p *Producer) (series absence.Set) {
 	for _, h := range p.held {
-		series.add(h.Series)
+		series.Add(h.Series)
 	}
 	return series
 }

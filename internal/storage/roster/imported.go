@@ -69,6 +69,3 @@ func (r *Roster) extendImported(in *Intake, sample *Sample, first bool) {
 		s.pushes = onlyImported
 	}
 }
-
-// Imported reports whether its series have come only by an import.
-func (e absenceSpan) Imported() bool { return e.imported }

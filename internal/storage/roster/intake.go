@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -42,7 +43,7 @@ type Intake struct {
 	names    []labels.Labels // of those, unless all are known
 	failures map[int64]bool  // nil until needed; see hasFailure
 	notes    []batch.Note    // by series, then time
-	stamped  seriesSet       // those that have notes on their scrapes
+	stamped  absence.Set     // those that have notes on their scrapes
 	refused  int
 	reasons  []string
 	stream   *stream // nil for remote write
@@ -61,17 +62,17 @@ type Intake struct {
 	endings  map[lateEnding]bool
 	// exportPace is the interval of an OTLP export's series. It is 0 until it is needed, and -1 if they have none.
 	exportPace int64
-	wasDown    seriesSet // the ups whose standbyDown was this replica's before the batch
-	standby    []Sample  // the zeros of ups that follow another replica
-	marked     []Sample  // the stale markers that the shard has added; see forgotten.go
+	wasDown    absence.Set // the ups whose standbyDown was this replica's before the batch
+	standby    []Sample    // the zeros of ups that follow another replica
+	marked     []Sample    // the stale markers that the shard has added; see forgotten.go
 
-	left      seriesSet // by a collector that signs off, to another stream; see moved.go
-	successor uint8     // that stream
+	left      absence.Set // by a collector that signs off, to another stream; see moved.go
+	successor uint8       // that stream
 
 	hearings []hearing // by series, if it is from remote write; see scrapecount.go
 	original bool      // it has a new sample of the replica that is followed
 
-	resumed map[int32][]absenceSpan // what stamped series have missed, until their next samples
+	resumed map[int32][]absence.Extent // what stamped series have missed, until their next samples
 }
 
 // A Sample is one that may be saved.
@@ -170,7 +171,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 				} else {
 					l = p.name(s.Series)
 				}
-				brief = r.brief(l)
+				brief = absence.Brief(l)
 			}
 			if in.refused == 0 {
 				r.refusal.Store(&Refusal{r.clock, b.Producer, why})
@@ -393,7 +394,7 @@ func (r *Roster) extendAll(in *Intake, among, wanted seriesFlags) {
 func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	p, b, s := in.Producer, in.batch, &in.Producer.series[sample.Series]
 	if len(p.refused) > 0 && (!s.timed() || s.last == batch.Never) { // A note may have given a new series its interval.
-		r.endRefused(p, r.brief(p.name(sample.Series)), sample.T)
+		r.endRefused(p, absence.Brief(p.name(sample.Series)), sample.T)
 	}
 	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
 	if s.last != batch.Never {
@@ -409,7 +410,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		}
 		// A collector that has changed its schedule around a restore may have taken the lost samples at any time.
 		if restored := int64(r.epochFloor); max(s.last, p.arrived) < restored && b.Kind != batch.Push && s.status != ended && !s.keepsTime(gap) {
-			r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.last, To: min(sample.T-1, restored)}}, sample.Series)
+			r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: s.last, To: min(sample.T-1, restored)}}, sample.Series)
 		}
 		switch {
 		case s.replica != b.HAReplica:
@@ -494,7 +495,7 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 			r.proveSplit(in) // It came on time after all.
 		}
 	} else if s.has(leftOut) && s.status == ended && in.stream != nil && s.stream == in.number && !in.stream.splits {
-		p.unexplained.add(absenceSpan{Cause: Delayed, Span: s.missing(Gap, sample.T-1).Span, interval: s.interval()}, i)
+		p.unexplained.Add(absence.Extent{Cause: Delayed, Span: s.missing(Gap, sample.T-1).Span, Interval: s.interval()}, i)
 	}
 	long := p.times.Overdue.Milliseconds()
 	if in.batch.Kind != batch.Push && s.delay == 0 { // A collector does not drift.
@@ -511,8 +512,8 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		}
 		revive := func(all []*Absence) { // It had not ended after all, so later steps' windows lack that time too.
 			for _, a := range all {
-				if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.series.has(i) {
-					r.noted.add(absenceSpan{Cause: Gap, Span: a.Span, interval: a.interval, untimed: a.untimed}, i)
+				if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.Series.Has(i) {
+					r.noted.Add(absence.Extent{Cause: Gap, Span: a.Span, Interval: a.Interval, Untimed: a.Untimed}, i)
 				}
 			}
 		}
@@ -520,7 +521,7 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		// A sample from before it was given up has just cut its absence short.
 		revive(r.noted)
 	case s.has(stamped) && s.status == failing: // This sample has no note, as in a spool of the older format.
-		r.noted.add(s.missing(Failing, sample.T-1), i)
+		r.noted.Add(s.missing(Failing, sample.T-1), i)
 	case s.has(stale):
 		if !s.has(isUp) {
 			r.noteMarker(in, i, s.last, sample.T)
@@ -530,8 +531,8 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		s.gaps[0] == 0 && (p.interval != 0 || in.batch.Kind == batch.Push) && gap > max(p.times.firstWait(), p.interval*3/2),
 		s.replica != in.batch.HAReplica && hasRoom(gap, s.interval()): // Each replica has a schedule of its own.
 		e := s.missing(Gap, sample.T-1)
-		e.unproven = s.former != 0
-		r.noted.add(e, i)
+		e.Unproven = s.former != 0
+		r.noted.Add(e, i)
 	}
 }
 
@@ -539,7 +540,7 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 func (r *Roster) flaps(p *Producer, i int32, gap, long int64) bool {
 	s := &p.series[i]
 	recent := func(a *Absence) bool { // Its interval is from before the outage. The series' own may since have had a scrape out of turn.
-		return a.To >= s.last-int64(s.gaps[0])-1 && a.Cause != Limited && a.series.has(i) && gap > a.interval*3/2
+		return a.To >= s.last-int64(s.gaps[0])-1 && a.Cause != Limited && a.Series.Has(i) && gap > a.Interval*3/2
 	}
 	return s.interval() > oneRound && gap > s.interval()*3/2+long &&
 		(slices.ContainsFunc(p.absences, recent) || slices.ContainsFunc(r.noted, recent))

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -113,7 +114,7 @@ func (d *labelDecoder) update(has []published) (b update) {
 		b.revisions = append(b.revisions, Revision{b.position, int32(index), b.clock - d.Varint64()})
 	}
 	for d.Len() > 0 && d.Err() == nil {
-		b.deletions = append(b.deletions, deletion{b.position, batch.Span{From: d.Varint64(), To: d.Varint64()}, readUnlisted(&d.Decoder, nil)})
+		b.deletions = append(b.deletions, deletion{b.position, batch.Span{From: d.Varint64(), To: d.Varint64()}, absence.ReadUnlisted(&d.Decoder, nil)})
 	}
 	return b
 }
@@ -138,7 +139,7 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	for range more {
 		l := d.labels()
 		metric := cmp.Or(l.Get(model.MetricNameLabel), c.Common.Get(model.MetricNameLabel))
-		shapes, c.entries = append(shapes, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: metricHash(metric)})
+		shapes, c.entries = append(shapes, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: absence.MetricHash(metric)})
 	}
 	c.names = shape.NewList(c.Common, shapes)
 	if !d.endings(c.entries) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
@@ -147,7 +148,7 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	for _, field := range c.times.fields() {
 		*field = time.Duration(d.Varint64()) * time.Millisecond
 	}
-	c.absences = readAbsences(&d.Decoder, old.absences, len(c.entries))
+	c.absences = absence.ReadAll(&d.Decoder, old.absences, len(c.entries))
 	c.pauses = readPauses(&d.Decoder, old.pauses)
 	return c
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -240,7 +241,7 @@ func (r *Roster) judgeFit(in *Intake, m meeting, s *Sample, saved []reading) {
 	case scraped && !s.Doubtful && in.batch.Kind != batch.Push: // It still shows that its collector has the target now.
 		s.found = spared
 	case ended && !scraped:
-		r.noted.add(absenceSpan{Cause: Gap, Span: hole, interval: m.interval}, s.Series)
+		r.noted.Add(absence.Extent{Cause: Gap, Span: hole, Interval: m.interval}, s.Series)
 		fallthrough
 	default:
 		s.found = misfit

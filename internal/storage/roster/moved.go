@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -20,7 +21,7 @@ func (in *Intake) takesOver(zero *Sample) bool {
 	if in.batch.Imported || zero.T > up.last+up.usual(0)+endAfter {
 		return false
 	} else if in.batch.Kind == batch.Push {
-		returns := in.wasDown.has(zero.Series) && !up.said(covered) // Its own replica had let the target go too.
+		returns := in.wasDown.Has(zero.Series) && !up.said(covered) // Its own replica had let the target go too.
 		return up.has(stale) && in.isFromOther(up) && !returns
 	}
 	_, first := in.noteOn(zero, batch.Scraped)
@@ -102,7 +103,7 @@ func (r *Roster) readSignOff(in *Intake) {
 		in.successor = successor
 		for _, n := range in.notes {
 			if left(n) {
-				in.left.add(int32(n.Series))
+				in.left.Add(int32(n.Series))
 			}
 		}
 		in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
@@ -126,7 +127,7 @@ func (r *Roster) readSignOff(in *Intake) {
 // passToSuccessor has the series whose markers were dropped awaited from the successor, once the batch's samples have been taken.
 // Should it not send them after all, they fall overdue and end.
 func (in *Intake) passToSuccessor() {
-	for i := range in.left.all {
+	for i := range in.left.All {
 		s := &in.Producer.series[i]
 		if s.stream != in.number || s.status >= failing || s.has(stale) {
 			continue
@@ -161,7 +162,7 @@ func (r *Roster) awaitFailed(p *Producer, other lastWords, marker Sample, target
 }
 
 func (r *Roster) await(p *Producer, marker Sample) {
-	r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: marker.T - 1, To: p.sharedUntil + maxInterval}}, marker.Series)
+	r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: marker.T - 1, To: p.sharedUntil + maxInterval}}, marker.Series)
 	p.series[marker.Series].say(awaited, true)
 }
 
@@ -183,8 +184,8 @@ func (p *Producer) triedBy(senders lastWords, i int32, at int64, targets func() 
 func (r *Roster) endWaits(in *Intake) {
 	p := in.Producer
 	targets := sync.OnceValue(func() *targetIndex { return r.indexTargets(p) })
-	waits := func(e absenceSpan) bool { return e.isBlindGap() && !e.merged && e.To > r.clock }
-	r.revisit(in, waits, func(e absenceSpan, i int32) absenceSpan {
+	waits := func(e absence.Extent) bool { return e.IsBlindGap() && !e.Merged && e.To > r.clock }
+	r.revisit(in, waits, func(e absence.Extent, i int32) absence.Extent {
 		s := &p.series[i]
 		if !s.said(awaited) {
 			return e
@@ -259,7 +260,7 @@ func (r *Roster) bequeath(p *Producer, from uint8) {
 		}
 	}
 	t := r.indexTargets(p)
-	for up := range t.ups.all {
+	for up := range t.ups.All {
 		if s := &p.series[up]; s.stream == from && other != 0 && t.isFailing(up) {
 			s.stream, s.flags = other, s.flags|unsealed
 		}

@@ -63,10 +63,10 @@ func (g *NaiveCompleteness) add(s *Scope, c *Catalog, p *Progress, matches bool,
 	a := Absentee{Catalog: c, State: Live, Through: p.Through, Delay: p.longestDelay(), Gone: batch.Forever, clock: clock, retired: batch.Forever}
 	down := c.times.Down.Milliseconds()
 	for _, one := range c.absences {
-		if !one.Open() && !one.overlaps(d.Reads) || !s.touches(c, one) {
+		if !one.Open() && !one.Overlaps(d.Reads) || !s.touches(c, one) {
 			continue
 		}
-		counted := one.counted(down)
+		counted := one.Counted(down)
 		if one.Cause == Delayed && !d.leavesDelayed(p) {
 			g.Watermark = min(g.Watermark, p.lateSeal())
 			continue
@@ -123,8 +123,8 @@ func (g *NaiveCompleteness) Narrow(windows batch.Span, first int64) {
 				return false
 			}
 			// Ending a series, or retiring a producer, frees the later steps whatever their windows.
-			missingStill := (m.Of.Cause == Limited || m.Of.isBlindGap()) && first <= m.Of.To
-			return !m.Of.overlaps(windows) || first > a.retired && !missingStill || m.Of.Cause == Overdue && first > m.Of.To
+			missingStill := (m.Of.Cause == Limited || m.Of.IsBlindGap()) && first <= m.Of.To
+			return !m.Of.Overlaps(windows) || first > a.retired && !missingStill || m.Of.Cause == Overdue && first > m.Of.To
 		})
 		if len(a.Missing) > 0 {
 			kept = append(kept, a)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -111,7 +112,7 @@ func (r *Roster) dropRemovals(in *Intake) {
 				}
 			case !moved && successor != 0 && p.isSharedAt(marker.T) && !s.has(inherited) && !fails(marker.Series):
 				moved, in.successor = true, successor
-				in.left.add(marker.Series)
+				in.left.Add(marker.Series)
 			}
 		}
 		if moved { // The collector's partials include it.
@@ -183,20 +184,20 @@ func (p *Producer) onSchedule(s *series, at int64) bool {
 // lacksScrape reports whether a time is before a series' first sample, or in one of its gaps. A marker hides nothing there.
 func (p *Producer) lacksScrape(i int32, at int64) bool {
 	return at < p.series[i].first || slices.ContainsFunc(p.absences, func(a *Absence) bool {
-		return a.Cause == Gap && !a.merged && a.From < at && at <= a.To && a.series.has(i)
+		return a.Cause == Gap && !a.Merged && a.From < at && at <= a.To && a.Series.Has(i)
 	})
 }
 
 // extendNoted is extend, for a sample on which there may be a note.
 func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
 	p, s := in.Producer, &in.Producer.series[sample.Series]
-	if in.stamped.has(sample.Series) {
+	if in.stamped.Has(sample.Series) {
 		if len(p.refused) > 0 && s.last == batch.Never {
-			r.endRefused(p, r.brief(p.name(sample.Series)), sample.T)
+			r.endRefused(p, absence.Brief(p.name(sample.Series)), sample.T)
 		}
 		r.reachSample(in, sample)
 		if s.status == failing && sample.isMarker() && s.last != batch.Never { // The open absence begins no sooner than the newest sample.
-			r.noted.add(s.missing(Failing, sample.T), sample.Series)
+			r.noted.Add(s.missing(Failing, sample.T), sample.Series)
 		}
 		s.last, p.through, in.news = sample.T, max(p.through, sample.T), true
 		return
@@ -234,11 +235,11 @@ func (r *Roster) followScrapes(in *Intake) {
 			}
 			continue
 		}
-		in.stamped.add(i)
+		in.stamped.Add(i)
 		switch second := (n.T + rounding) / 1000; {
 		case !s.has(stamped):
 			if s.has(stale) && s.status != ended { // Only that flag says that its open absence begins at its marker.
-				r.noted.add(s.missing(Failing, n.T-1), i)
+				r.noted.Add(s.missing(Failing, n.T-1), i)
 			}
 			s.flags, s.replica, s.pushes = s.flags&isUp|unsealed|stamped, 0, 0
 			// Until now it was heard when its samples arrived, which for an import or a backlog is long after their scrapes.
@@ -257,7 +258,7 @@ func (r *Roster) followScrapes(in *Intake) {
 			if own := r.targetsOf(in).of(i); own != nil && (r.targetsOf(in).recovery(own, n.T) > n.T || r.targetsOf(in).failingBy(own, in.number) >= 0) {
 				n.Kind = batch.Failed
 				if s.status < failing { // A marker of the shard's may come with the note, and the open absence would begin only at that.
-					r.noted.add(s.missing(Failing, n.T), i)
+					r.noted.Add(s.missing(Failing, n.T), i)
 				}
 			}
 		}
@@ -288,10 +289,10 @@ func (r *Roster) followScrapes(in *Intake) {
 }
 
 // noteUnscraped notes what a stamped series has missed, up to the scrape that has it again.
-func (r *Roster) noteUnscraped(in *Intake, i int32, missed absenceSpan) {
-	r.noted.add(missed, i)
+func (r *Roster) noteUnscraped(in *Intake, i int32, missed absence.Extent) {
+	r.noted.Add(missed, i)
 	if in.resumed == nil {
-		in.resumed = map[int32][]absenceSpan{}
+		in.resumed = map[int32][]absence.Extent{}
 	}
 	in.resumed[i] = append(in.resumed[i], missed)
 }
@@ -304,7 +305,7 @@ func (p *Producer) unscrapedUntil(noted []*Absence) int64 {
 		if a.Cause != Failing && a.Cause != Gap || a.To <= until {
 			continue
 		}
-		for i := range a.series.all {
+		for i := range a.Series.All {
 			if a.Cause == Failing || p.series[i].has(stamped) {
 				until = a.To
 				break
@@ -328,7 +329,7 @@ func (r *Roster) reachSample(in *Intake, sample *Sample) {
 		outages = outages[1:]
 		if s.last <= missed.To+r.limits.Ahead.Milliseconds() { // Else that one has left no pause.
 			missed.Span = batch.Span{From: max(missed.To, s.last), To: sample.T - 1}
-			r.noted.add(missed, sample.Series)
+			r.noted.Add(missed, sample.Series)
 			break
 		}
 	}
@@ -438,7 +439,7 @@ func (c *stream) fails(at int64) bool {
 func (v *review) stampedFails(i int32) bool {
 	c := v.collectorOf(&v.series[i])
 	if (c == nil || c.failures() == 0) && !v.stillFails(i) {
-		v.noted.add(v.series[i].missing(Failing, v.now), i)
+		v.noted.Add(v.series[i].missing(Failing, v.now), i)
 		return false
 	}
 	v.followCollector(c)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -71,7 +72,7 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	if s.has(stale) || s.status == ended {
 		return false
 	} else if !long && s.replica == in.batch.HAReplica && !s.has(inherited) {
-		r.noted.add(absenceSpan{Cause: Gap, Span: s.skippedTurn(gap, former, in.stream != nil), interval: former, unproven: true}, sample.Series)
+		r.noted.Add(absence.Extent{Cause: Gap, Span: s.skippedTurn(gap, former, in.stream != nil), Interval: former, Unproven: true}, sample.Series)
 	}
 	if !similar(gap, int64(s.gaps[0])) {
 		s.alike = 0
@@ -84,7 +85,7 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 		}
 		s.former, s.alike = 0, 0
 	case long:
-		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: sample.T - 1}, interval: former, unproven: true}, sample.Series)
+		r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: sample.T - 1}, Interval: former, Unproven: true}, sample.Series)
 	}
 	return long
 }
@@ -114,12 +115,12 @@ func (s *series) skippedTurn(gap, interval int64, export bool) batch.Span {
 }
 
 // missesTurn is the same for late samples. It reports whether a gap is just one turn of a series, and they have none for that.
-func (s *series) missesTurn(gap absenceSpan, late []Sample) bool {
-	turn := gap.From + jitter(gap.interval)
-	off := gap.To + 1 - turn - gap.interval
-	return gap.Cause == Gap && s.stream == 0 && s.replica == 0 && max(off, -off) <= jitter(gap.interval) &&
+func (s *series) missesTurn(gap absence.Extent, late []Sample) bool {
+	turn := gap.From + jitter(gap.Interval)
+	off := gap.To + 1 - turn - gap.Interval
+	return gap.Cause == Gap && s.stream == 0 && s.replica == 0 && max(off, -off) <= jitter(gap.Interval) &&
 		!slices.ContainsFunc(late, func(x Sample) bool {
-			return (x.T >= turn-outOfTurn(gap.interval) || x.stated != 0 || x.isMarker()) && x.T <= gap.To
+			return (x.T >= turn-outOfTurn(gap.Interval) || x.stated != 0 || x.isMarker()) && x.T <= gap.To
 		})
 }
 
@@ -148,7 +149,7 @@ func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
 	}
 	if in.isRemoteWrite() && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
 		!s.has(stale|inherited) && (s.has(isUp) || r.targetsOf(in).of(i) != nil || r.targetsOf(in).hasTurns(s.last-first, gap)) {
-		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, interval: gap}, i)
+		r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, Interval: gap}, i)
 	}
 }
 
@@ -156,7 +157,7 @@ func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
 // scraped though its labels are not its up's. It tries only the first few targets, as each series of a batch may ask.
 func (t *targetIndex) hasTurns(at, interval int64) bool {
 	tries := 16
-	for i := range t.ups.all {
+	for i := range t.ups.All {
 		if up := &t.series[i]; up.first <= at && up.turnAt(at) && similar(up.interval(), interval) {
 			return true
 		}
@@ -198,7 +199,7 @@ func (r *Roster) divideFirstGaps(in *Intake) {
 		in.prove(i, provenPace{interval: interval, first: whole})
 		divided.setInterval(interval)
 		if whole <= times.firstWait() && divided.skips(longest, times.Overdue.Milliseconds()) {
-			r.noted.addRest(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-whole, interval), To: s.last - 1}, interval: interval}, samples)
+			addRest(&r.noted, absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last-whole, interval), To: s.last - 1}, Interval: interval}, samples)
 		}
 	}
 }
@@ -242,9 +243,9 @@ func (p *Producer) firstPace(s *series) int64 { return max(p.interval, int64(s.f
 
 // slowed returns what a series will have missed, by its former interval, when its next sample comes.
 // Queries wait only until the first of those samples is overdue.
-func (s *series) slowed() (e absenceSpan) {
+func (s *series) slowed() (e absence.Extent) {
 	if former := int64(s.former); s.status <= overdue && !s.has(stale|leftOut) && hasRoom(s.interval(), former) {
-		e = absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: s.last + s.interval()}, interval: former, ahead: true}
+		e = absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: s.last + s.interval()}, Interval: former, Ahead: true}
 	}
 	return e
 }
@@ -279,24 +280,24 @@ func (r *Roster) clearGaps(in *Intake) {
 	if len(in.proven) == 0 {
 		return
 	}
-	r.revisit(in, func(e absenceSpan) bool { return e.untimed || e.unproven && e.Cause == Gap }, func(e absenceSpan, i int32) absenceSpan {
+	r.revisit(in, func(e absence.Extent) bool { return e.Untimed || e.Unproven && e.Cause == Gap }, func(e absence.Extent, i int32) absence.Extent {
 		pace, ok := in.proven[i]
-		began := e.From - shortOf(0, e.interval)
+		began := e.From - shortOf(0, e.Interval)
 		length := e.To + 1 - began
-		if e.untimed { // It may have been merged with those of other series.
+		if e.Untimed { // It may have been merged with those of other series.
 			length = pace.first
 		}
 		switch {
 		case !ok:
 		case pace.first == 0:
-			if !e.untimed && e.To > pace.since && length <= pace.interval*3/2 { // The gap that led to the new schedule is of any length.
-				return absenceSpan{}
+			if !e.Untimed && e.To > pace.since && length <= pace.interval*3/2 { // The gap that led to the new schedule is of any length.
+				return absence.Extent{}
 			}
 		case pace.interval > pace.first*3/2: // The second gap is the doubtful one.
 		case length <= pace.interval*3/2:
-			return absenceSpan{}
+			return absence.Extent{}
 		case e.Cause == Gap:
-			return absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(began, pace.interval), To: e.To}, interval: pace.interval}
+			return absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(began, pace.interval), To: e.To}, Interval: pace.interval}
 		}
 		return e
 	})

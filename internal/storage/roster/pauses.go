@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/codec"
 )
 
@@ -31,7 +32,7 @@ func (a interlude) compare(b interlude) int {
 // An earlierPause is one that is not the latest of any of its series. It never changes once published.
 type earlierPause struct {
 	interlude
-	series seriesSet
+	series absence.Set
 }
 
 func (a *earlierPause) equal(b *earlierPause) bool {
@@ -68,7 +69,7 @@ func (c *Catalog) addPauses(p *Producer, old []*earlierPause) {
 	}
 	for i, pause := range p.interludes {
 		if n, found := slices.BinarySearchFunc(kept, pause, interlude.compare); found && pause.left < c.entries[i].pause.left {
-			c.pauses[n].series.add(i)
+			c.pauses[n].series.Add(i)
 		}
 	}
 	for n, pause := range c.pauses {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -44,14 +45,14 @@ type Producer struct {
 	lastCollector   batch.Stream // the collector that sent its last sealed batch
 	names           shape.Set
 	series          []series
-	lists           []seriesList   // newest last
-	failures        []failure      // each target's in order
-	droppedFailures batch.Span     // covers those that were too many to keep
-	unexplained     absenceBuilder // see unexplained.go
-	away            []awayTime     // see away.go
-	absences        []*Absence     // the closed ones; replaced, never changed
-	rhythms         []rhythm       // by series; nil until a pushed one has jittered
-	counts          []scrapeCount  // by series; nil until a pushed one has had timestamps of its own
+	lists           []seriesList    // newest last
+	failures        []failure       // each target's in order
+	droppedFailures batch.Span      // covers those that were too many to keep
+	unexplained     absence.Builder // see unexplained.go
+	away            []awayTime      // see away.go
+	absences        []*Absence      // the closed ones; replaced, never changed
+	rhythms         []rhythm        // by series; nil until a pushed one has jittered
+	counts          []scrapeCount   // by series; nil until a pushed one has had timestamps of its own
 	haState
 	refused []refusedSeries // in order
 
@@ -226,7 +227,7 @@ func (r *Roster) forget(p *Producer) {
 	}
 	names, all, places, holding := p.names.List, p.series, make([]int32, len(p.series)), r.holding(p)
 	witnesses := r.witnesses(p, old)
-	goes, some := func(i int) bool { return old(all[i]) && !holding.has(int32(i)) && !witnesses.has(int32(i)) }, false
+	goes, some := func(i int) bool { return old(all[i]) && !holding.Has(int32(i)) && !witnesses.Has(int32(i)) }, false
 	for i := range all {
 		some = some || goes(i)
 	}
@@ -246,11 +247,11 @@ func (r *Roster) forget(p *Producer) {
 	p.renumberHeld(names)
 	var absences []*Absence
 	for _, a := range p.absences {
-		absences = append(absences, a.renumber(places, names))
+		absences = append(absences, a.Renumber(places, names))
 	}
 	r.setAbsences(p, absences)
 	for i, a := range p.unexplained {
-		p.unexplained[i] = &Absence{absenceSpan: a.absenceSpan, series: a.renumber(places, names).series}
+		p.unexplained[i] = &Absence{Extent: a.Extent, Series: a.Renumber(places, names).Series}
 	}
 	p.renumberAway(places)
 	p.renumberRhythms(places)
@@ -263,7 +264,7 @@ func (r *Roster) forget(p *Producer) {
 
 // witnesses picks the old series that a producer keeps after all, because nothing else would show that it fed their metric's
 // groups at old steps. That is one for each metric and job, the one that lasted longest, unless a series that stays had taken over from it.
-func (r *Roster) witnesses(p *Producer, old func(series) bool) (kept seriesSet) {
+func (r *Roster) witnesses(p *Producer, old func(series) bool) (kept absence.Set) {
 	if r.witnessRoom < witnessBytesOfOne || r.under(PressureHigh) || r.isFull(p.ID) {
 		return nil
 	}
@@ -288,7 +289,7 @@ func (r *Roster) witnesses(p *Producer, old func(series) bool) (kept seriesSet) 
 	room := min(r.limits.MaxLabelBytes/8, witnessBytesOfOne)
 	for _, i := range slices.Sorted(maps.Values(longest)) {
 		if size := labelBytes(p.name(int32(i))); size <= room {
-			kept.add(int32(i))
+			kept.Add(int32(i))
 			room, r.witnessRoom = room-size, r.witnessRoom-size
 		}
 	}
@@ -306,18 +307,4 @@ func (p *Producer) worthForgetting(by int64) bool {
 		n += int(bit(p.series[i].status == ended && p.series[i].heardAt() < by))
 	}
 	return 4*n >= len(p.series)
-}
-
-// renumber follows the series to their new places, and keeps those that have none as unlisted series.
-func (a *Absence) renumber(places []int32, names shape.List) *Absence {
-	moved := &Absence{absenceSpan: a.absenceSpan}
-	for i := range a.series.all {
-		if places[i] >= 0 {
-			moved.series.add(places[i])
-		} else {
-			moved.unlisted = moved.unlisted.include(abridged(names.At(int(i))))
-		}
-	}
-	moved.unlisted = moved.unlisted.union(a.unlisted)
-	return moved
 }

@@ -177,7 +177,7 @@ func (s *Scope) selected(a *Absentee) *Absentee {
 	var touches bool
 	return a.keeping(func(m Missing) bool {
 		// A producer's gaps are mostly of the same series.
-		if m.Of != nil && (last == nil || last.unlisted != m.Of.unlisted || !slices.Equal(last.series, m.Of.series)) {
+		if m.Of != nil && (last == nil || last.Unlisted != m.Of.Unlisted || !slices.Equal(last.Series, m.Of.Series)) {
 			last, touches = m.Of, s.touches(a.Catalog, m.Of)
 		}
 		return m.Of == nil || touches

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -146,7 +147,7 @@ func (r *Roster) show(b *update) {
 	if len(r.publications) == 0 {
 		r.unlisted = b.position
 		// Anything may have been deleted before the roster was opened.
-		r.listDeletions([]deletion{{b.position, batch.Span{From: batch.Never, To: batch.Forever}, &unlistedSeries{values: map[string][]string{}, more: true}}})
+		r.listDeletions([]deletion{{b.position, batch.Span{From: batch.Never, To: batch.Forever}, absence.Matching(nil)}})
 	}
 	r.listDeletions(b.deletions)
 	r.showLost(b.lost)
@@ -212,7 +213,7 @@ func (r *Roster) derive(was, now *published, position uint64) {
 				r.noteOrphans(now)
 			}
 		}
-		now.missingUntil, now.base = lastMissing(now.catalog.absences), now.catalog.Base()
+		now.missingUntil, now.base = absence.LastEnd(now.catalog.absences), now.catalog.Base()
 	}
 	now.absentee, now.transitionAt = absenteeOf(p.Index, now.catalog, &now.Progress), position
 	r.transitions.producers = append(r.transitions.producers, int32(p.Index))

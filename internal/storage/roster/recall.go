@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -43,7 +44,7 @@ func (s Selector) AboutMissing(list int, a *Absentee, m Missing) Question {
 
 // around returns the times in which each of an absence's series has a sample: its last before, or its first.
 func (m Missing) around() batch.Span {
-	return batch.Span{From: m.From - m.Of.interval - lookback, To: m.To + lookback}
+	return batch.Span{From: m.From - m.Of.Interval - lookback, To: m.To + lookback}
 }
 
 // EachForgotten visits the absences that are about forgotten series, until told to stop.
@@ -184,16 +185,16 @@ func (m *recalling) recall(list *ProducerList, series []Recalled, answered map[*
 
 // listing returns the absence with those that fit, of some series from a place in its catalog on, instead of its unlisted ones.
 func (m Missing) listing(series []Recalled, first int) *Absence {
-	listed, around := &Absence{absenceSpan: m.Of.absenceSpan}, m.around()
+	listed, around := &Absence{Extent: m.Of.Extent}, m.around()
 	for i, s := range series {
-		if s.First <= around.To && s.Last > around.From && m.Of.unlisted.mayHave(s.Labels) {
-			listed.series.add(int32(first + i))
+		if s.First <= around.To && s.Last > around.From && m.Of.Unlisted.MayHave(s.Labels) {
+			listed.Series.Add(int32(first + i))
 		}
 	}
-	if listed.series == nil { // Their samples may be gone, and yet in summaries.
+	if listed.Series == nil { // Their samples may be gone, and yet in summaries.
 		return m.Of
 	}
-	listed.series = listed.series.union(m.Of.series)
+	listed.Series = listed.Series.Union(m.Of.Series)
 	return listed
 }
 
@@ -205,11 +206,11 @@ func (c *Catalog) with(series []Recalled) *Catalog {
 	}
 	names := make([]labels.Labels, len(series))
 	for i, s := range series {
-		e := catalogEntry{metric: metricHash(s.Labels.Get(model.MetricNameLabel)), ended: uint32(max(1, (s.Last+999)/1000))}
+		e := catalogEntry{metric: absence.MetricHash(s.Labels.Get(model.MetricNameLabel)), ended: uint32(max(1, (s.Last+999)/1000))}
 		if s.First > c.Born+startingTogether {
 			e.began = uint32((s.First + 999) / 1000)
 		}
-		names[i], fuller.entries, fuller.Common = s.Labels, append(fuller.entries, e), intersect(fuller.Common, s.Labels)
+		names[i], fuller.entries, fuller.Common = s.Labels, append(fuller.entries, e), absence.Intersect(fuller.Common, s.Labels)
 	}
 	all := c.names.After(names)
 	fuller.names = shape.NewList(all.Common(), slices.Concat(all.Shapes()[len(names):], all.Shapes()[:len(names)]))

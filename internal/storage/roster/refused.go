@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -25,8 +26,8 @@ type refusedSeries struct {
 }
 
 // missing is for a series whose next sample is at a time.
-func (s refusedSeries) missing(next int64) absenceSpan {
-	return absenceSpan{Cause: Limited, Span: batch.Span{From: s.first - 1, To: min(max(s.last, next-1), s.last+lookback)}}
+func (s refusedSeries) missing(next int64) absence.Extent {
+	return absence.Extent{Cause: Limited, Span: batch.Span{From: s.first - 1, To: min(max(s.last, next-1), s.last+lookback)}}
 }
 
 func (p *Producer) findRefused(abridged labels.Labels) (int, bool) {
@@ -48,7 +49,7 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 		r.reopenRefused(p, s.T)
 	}
 	if s.Series >= 0 && (p.series[s.Series].timed() || s.T < p.series[s.Series].last) {
-		r.noteEpisode(s.T, min(p.series[s.Series].nextAfter(s.T), next-1)).series.add(s.Series)
+		r.noteEpisode(s.T, min(p.series[s.Series].nextAfter(s.T), next-1)).Series.Add(s.Series)
 		return
 	}
 	if i, known := p.findRefused(l); known && s.T > p.refused[i].last+lookback {
@@ -62,7 +63,7 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 	case !known && p != r.standIn && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
 		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, s.T, s.T}), r.refusedBytes+labelBytes(l)
 	default:
-		r.noteEpisode(s.T, s.T+lookback).include(l)
+		r.noteEpisode(s.T, s.T+lookback).Include(l)
 	}
 	p.recatalog = true
 	r.touch(p)
@@ -96,9 +97,9 @@ func (in *Intake) hasFailure(at int64) bool {
 func (r *Roster) reopenRefused(p *Producer, failed int64) {
 	for _, all := range [...][]*Absence{p.absences, r.noted} {
 		for _, a := range all {
-			if a.followed && a.To == failed-1 {
-				longer := r.noted.find(absenceSpan{Cause: Limited, Span: batch.Span{From: a.To, To: failed + lookback}})
-				longer.unlisted = a.unlisted.clone().union(longer.unlisted)
+			if a.Followed && a.To == failed-1 {
+				longer := r.noted.Find(absence.Extent{Cause: Limited, Span: batch.Span{From: a.To, To: failed + lookback}})
+				longer.Unlisted = a.Unlisted.Clone().Union(longer.Unlisted)
 			}
 		}
 	}
@@ -117,8 +118,8 @@ func (r *Roster) nextTaken(p *Producer, refused Sample, following []int64, oldes
 		next = min(next, refused.T+max(refused.T-s.first, p.interval)*3/2)
 	}
 	for _, a := range p.absences {
-		if a.Cause == Gap && a.interval > 0 && a.From < refused.T && refused.T <= a.To && a.series.has(refused.Series) {
-			next = min(next, refused.T+a.interval*3/2)
+		if a.Cause == Gap && a.Interval > 0 && a.From < refused.T && refused.T <= a.To && a.Series.Has(refused.Series) {
+			next = min(next, refused.T+a.Interval*3/2)
 		}
 	}
 	return next
@@ -137,13 +138,13 @@ func (s *series) timed() bool { return s.status != ended && s.gaps[0] != 0 }
 
 // noteEpisode notes a refusal that is not followed up. It makes one absence with all the refusals that it overlaps.
 func (r *Roster) noteEpisode(t, to int64) *Absence {
-	e := absenceSpan{Cause: Limited, Span: batch.Span{From: t - 1, To: to}}
-	if n := len(r.noted); n > 0 && r.noted[n-1].episode && r.noted[n-1].overlaps(e.Span) {
-		r.noted[n-1].absenceSpan = r.noted[n-1].hull(e)
+	e := absence.Extent{Cause: Limited, Span: batch.Span{From: t - 1, To: to}}
+	if n := len(r.noted); n > 0 && r.noted[n-1].Episode && r.noted[n-1].Overlaps(e.Span) {
+		r.noted[n-1].Extent = r.noted[n-1].Hull(e)
 		return r.noted[n-1]
 	}
-	a := r.noted.find(e)
-	a.episode = true
+	a := r.noted.Find(e)
+	a.Episode = true
 	return a
 }
 
@@ -157,8 +158,8 @@ func (r *Roster) endRefused(p *Producer, l labels.Labels, t int64) {
 
 func (r *Roster) closeRefused(s refusedSeries, next int64) {
 	e := s.missing(next)
-	e.followed = e.To < s.last+lookback
-	r.noted.addUnlisted(e, s.labels)
+	e.Followed = e.To < s.last+lookback
+	r.noted.AddUnlisted(e, s.labels)
 	r.refusedBytes -= labelBytes(s.labels)
 }
 
@@ -173,7 +174,7 @@ func (r *Roster) expireRefused(p *Producer) {
 		}
 	}
 	for _, a := range r.noted { // Each absence describes its series in some kilobytes, so a full server keeps fewer, and names more.
-		a.episode = a.episode || a.Cause == Limited && r.under(PressureHigh)
+		a.Episode = a.Episode || a.Cause == Limited && r.under(PressureHigh)
 	}
 	p.refused = kept
 	r.record(p)
@@ -188,13 +189,13 @@ func (p *Producer) hasRecentRefusals() bool {
 // or lost other series while they were being refused. They are not in its catalog, and no refusal shows them then.
 func (p *Producer) refusedMeanwhile(all []*Absence) (more []*Absence) {
 	for _, a := range all {
-		if a.Cause != Limited || a.unlisted == nil {
+		if a.Cause != Limited || a.Unlisted == nil {
 			continue
 		}
 		to := a.To
 		for _, other := range all {
 			failed := other.From == a.To // What has ended the refusals may be the stale marker of a scrape that failed.
-			if other.Cause != Limited && a.From < other.From && other.From <= a.To && (!a.followed || failed) {
+			if other.Cause != Limited && a.From < other.From && other.From <= a.To && (!a.Followed || failed) {
 				to = max(to, other.To)
 			}
 		}
@@ -202,7 +203,7 @@ func (p *Producer) refusedMeanwhile(all []*Absence) (more []*Absence) {
 			to = batch.Forever
 		}
 		if to > a.To {
-			more = append(more, &Absence{absenceSpan: absenceSpan{Cause: Limited, Span: batch.Span{From: a.From, To: to}}, unlisted: a.unlisted})
+			more = append(more, &Absence{Extent: absence.Extent{Cause: Limited, Span: batch.Span{From: a.From, To: to}}, Unlisted: a.Unlisted})
 		}
 	}
 	return more
@@ -223,9 +224,9 @@ func (r *Roster) hearUnsaved(p *Producer) {
 		all = slices.Concat(all, p.openAbsences())
 	}
 	for _, a := range all {
-		if a.unlisted != nil && p.heard < a.To && a.To <= r.clock {
-			longer := r.noted.find(absenceSpan{Cause: Limited, Span: batch.Span{From: a.From, To: r.clock}})
-			longer.unlisted = a.unlisted.clone().union(longer.unlisted)
+		if a.Unlisted != nil && p.heard < a.To && a.To <= r.clock {
+			longer := r.noted.Find(absence.Extent{Cause: Limited, Span: batch.Span{From: a.From, To: r.clock}})
+			longer.Unlisted = a.Unlisted.Clone().Union(longer.Unlisted)
 		}
 	}
 	p.heard, p.arrived = r.clock, r.clock
@@ -239,6 +240,6 @@ func (in *Intake) mayBeSaved(s Sample) bool {
 	}
 	// Any other absence stays as it is, and goes on naming the sample.
 	return !slices.ContainsFunc(p.absences, func(a *Absence) bool {
-		return a.untimed && a.From < s.T && s.T <= a.To && a.series.has(s.Series)
+		return a.Untimed && a.From < s.T && s.T <= a.To && a.Series.Has(s.Series)
 	})
 }

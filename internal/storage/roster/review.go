@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -74,7 +75,7 @@ func (r *Roster) review(p *Producer, news bool) {
 	case p.active == 0 && len(p.series) > 0:
 		at := p.through
 		if p.hasOthersRecovered() { // It has sent nothing since its markers, and yet is missing for as long as that failure lasted.
-			at = max(at, lastMissing(r.noted))
+			at = max(at, absence.LastEnd(r.noted))
 		}
 		at = max(at, min(p.unscrapedUntil(r.noted), r.clock))
 		r.retire(p, at)
@@ -103,7 +104,7 @@ func (v *review) awaits(i int32) bool {
 	s := &v.series[i]
 	switch {
 	case s.status == failing && v.outlivesCollector(i):
-		v.noted.add(s.missing(Failing, v.now), i)
+		v.noted.Add(s.missing(Failing, v.now), i)
 	case s.has(stale):
 		return v.readMarker(i)
 	case s.has(stamped) && s.status == failing:
@@ -122,7 +123,7 @@ func (v *review) awaits(i int32) bool {
 		if s.heardAt() > s.lastScrape()+maxDelay {
 			until = s.last + s.usual(0) + endAfter
 		}
-		v.noted.add(v.missingOf(i, Overdue, until), i)
+		v.noted.Add(v.missingOf(i, Overdue, until), i)
 	case !s.has(unsealed|isUp) && v.collectorOf(s).sealed > s.last+max(CutLife.Milliseconds(), 2*s.interval()):
 		// A target that stamps its own samples gets no stale markers, and an older collector sends no notes.
 	default:
@@ -219,19 +220,19 @@ func (v *review) readMarker(i int32) bool {
 		return false
 	default:
 		e := s.missing(Failing, recovered-1)
-		e.unproven = outcome == scrapeUnknown
-		v.noted.add(e, i)
+		e.Unproven = outcome == scrapeUnknown
+		v.noted.Add(e, i)
 		if queued && v.indexed().unsureUntil(recovered) >= recovered {
 			// Nothing shows that the target was back by then. In order, the failure would have lasted through that hole in its up.
 			// This is a gap, so that the series' samples can take it back.
 			until := min(v.indexed().unsureUntil(recovered), recovered+endAfter)
-			v.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: recovered - 1, To: until}, interval: s.usual(firstInterval)}, i)
+			v.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: recovered - 1, To: until}, Interval: s.usual(firstInterval)}, i)
 			recovered = until + 1
 		}
 		if queued { // Its queue may have stalled. But most have ended with a restart, so it is only named.
-			e = absenceSpan{Cause: Overdue, Span: batch.Span{From: recovered - 1, To: recovered + endAfter}, untimed: true}
-			e.interval = s.scrapeInterval()
-			v.noted.add(e, i)
+			e = absence.Extent{Cause: Overdue, Span: batch.Span{From: recovered - 1, To: recovered + endAfter}, Untimed: true}
+			e.Interval = s.scrapeInterval()
+			v.noted.Add(e, i)
 		}
 	}
 	v.setStatus(s, ended)
@@ -283,8 +284,8 @@ func (v *review) seal() {
 			if mark == batch.Never { // Its collector died before it had sealed anything, which is no fault of earlier steps.
 				mark = s.last
 			}
-		} else if ahead := p.slowedOf(int32(i)); ahead.ahead { // It may yet be back at its former pace, and then nobody has named it for nothing.
-			if sooner := due - s.usual(0) + ahead.interval - v.overdue/10; v.now <= sooner+v.overdue {
+		} else if ahead := p.slowedOf(int32(i)); ahead.Ahead { // It may yet be back at its former pace, and then nobody has named it for nothing.
+			if sooner := due - s.usual(0) + ahead.Interval - v.overdue/10; v.now <= sooner+v.overdue {
 				mark, due = min(mark, ahead.From), min(due, sooner)
 			}
 		}
@@ -336,9 +337,9 @@ func (r *Roster) end(p *Producer, i int32, at int64) {
 	case s.status == ended:
 		return
 	case s.status == failing:
-		r.noted.add(s.missing(Failing, at), i)
+		r.noted.Add(s.missing(Failing, at), i)
 	case s.status == overdue || p.state != Live:
-		r.noted.add(p.missingOf(i, Overdue, at), i)
+		r.noted.Add(p.missingOf(i, Overdue, at), i)
 	}
 	p.setStatus(&p.series[i], ended)
 }

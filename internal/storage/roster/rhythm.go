@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -99,7 +100,7 @@ func (r *Roster) hasNextTurn(in *Intake, sample *Sample) bool {
 		if !was.believed() || (was.inTurn == 0 && !was.tentative) || (was.inTurn > 0 && s.isPunctualWith(gap)) {
 			return false
 		}
-		p.recatalog = p.recatalog || s.slowed().ahead
+		p.recatalog = p.recatalog || s.slowed().Ahead
 		s.former, s.alike = y.interval/fine, 0 // A sample that strays is held to that, since two gaps of such a series say little.
 		return true
 	}
@@ -110,7 +111,7 @@ func (r *Roster) hasNextTurn(in *Intake, sample *Sample) bool {
 		// Series that are pushed together differ a little in their rhythms, and yet should share an absence.
 		interval := int64(was.interval) / fine
 		interval &^= 1<<max(0, bits.Len64(uint64(interval))-6) - 1
-		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last, interval), To: sample.T - 1}, interval: interval, tentative: true}, i)
+		r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last, interval), To: sample.T - 1}, Interval: interval, Tentative: true}, i)
 		y.tentative = true
 	}
 	return false
@@ -142,13 +143,13 @@ func (r *Roster) applyVerdicts(in *Intake) {
 	if len(in.verdicts) == 0 {
 		return
 	}
-	r.revisit(in, func(e absenceSpan) bool { return e.tentative }, func(e absenceSpan, i int32) absenceSpan {
+	r.revisit(in, func(e absence.Extent) bool { return e.Tentative }, func(e absence.Extent, i int32) absence.Extent {
 		all := in.verdicts[i]
 		n := sort.Search(len(all), func(n int) bool { return all[n].before > e.From })
 		if n < len(all) && !all[n].confirmed {
-			return absenceSpan{}
+			return absence.Extent{}
 		}
-		e.tentative = n == len(all)
+		e.Tentative = n == len(all)
 		return e
 	})
 }

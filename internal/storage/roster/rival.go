@@ -117,5 +117,5 @@ func (p *Producer) hasScrape(s *Sample, saved *scrapeTimes, d *doubts) bool {
 
 // lacksAt reports whether a series is known to lack a sample at about a time.
 func (p *Producer) lacksAt(series int32, t int64) bool {
-	return slices.ContainsFunc(p.absences, func(a *Absence) bool { return a.From-a.interval/2 < t && t <= a.To && a.series.has(series) })
+	return slices.ContainsFunc(p.absences, func(a *Absence) bool { return a.From-a.Interval/2 < t && t <= a.To && a.Series.Has(series) })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -41,8 +42,8 @@ func (s State) String() string { return [...]string{"absent", "live", "retired",
 type Roster struct {
 	label        string
 	limits       Limits
-	overrides    []override     // of the limits
-	noted        absenceBuilder // absences of the producer in hand
+	overrides    []override      // of the limits
+	noted        absence.Builder // absences of the producer in hand
 	position     uint64
 	clock        int64
 	pressedUntil [PressureCritical + 1]int64 // by pressure

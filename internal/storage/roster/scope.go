@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -32,7 +32,7 @@ type Selector struct {
 // NewSelector prepares a selector.
 func NewSelector(matchers []*labels.Matcher) Selector {
 	name := engine.MetricName(matchers)
-	return Selector{matchers: matchers, metric: metricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
+	return Selector{matchers: matchers, metric: absence.MetricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
 }
 
 // Timed returns the selector as one that passes over all series once a timer has run out.
@@ -113,7 +113,7 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 	}
 	shapes := c.names.Shapes()
 	for i, e := range c.entries {
-		if (!s.named || e.metric == s.metric) && (among == nil || among.series.has(int32(i))) &&
+		if (!s.named || e.metric == s.metric) && (among == nil || among.Series.Has(int32(i))) &&
 			(!s.timer.Tick() || engine.Matches(rest, shapes[i]) && !visit(i)) {
 			return
 		}
@@ -121,11 +121,11 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 }
 
 // mayMatch reports whether the selector may select one of some unlisted series, which may be nil.
-func (s Selector) mayMatch(u *unlistedSeries) bool {
-	return u != nil && (!s.named || u.hasMetric(s.metric)) && !slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool {
-		values := u.valuesOf(m.Name)
+func (s Selector) mayMatch(u *absence.Unlisted) bool {
+	return u != nil && (!s.named || u.HasMetric(s.metric)) && !slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool {
+		values := u.ValuesOf(m.Name)
 		return values != nil && !slices.ContainsFunc(values, func(v string) bool {
-			return m.Matches(v) || isDigest(v) && (m.Type != labels.MatchEqual || v == abridge(m.Value))
+			return m.Matches(v) || absence.IsDigest(v) && (m.Type != labels.MatchEqual || v == absence.Abridge(m.Value))
 		})
 	})
 }
@@ -134,7 +134,7 @@ func (s Selector) mayMatch(u *unlistedSeries) bool {
 func (s *Scope) touches(c *Catalog, a *Absence) (found bool) {
 	for _, sel := range s.selectors {
 		sel.each(c, a, func(int) bool { found = true; return false })
-		if found || sel.mayMatch(a.unlisted) {
+		if found || sel.mayMatch(a.Unlisted) {
 			return true
 		}
 	}
@@ -190,22 +190,13 @@ func (s Selector) Has(c *Catalog) (found bool) {
 	return found
 }
 
-// HasUnlisted reports whether an absence, which may be nil, is about series that are not in the catalog:
-// a limit kept them out, or they have been forgotten.
-func (a *Absence) HasUnlisted() bool { return a != nil && a.unlisted != nil }
-
 // SelectsRefused reports whether the selector may select one of those series. The absence may be nil.
-func (s Selector) SelectsRefused(a *Absence) bool { return a != nil && s.mayMatch(a.unlisted) }
+func (s Selector) SelectsRefused(a *Absence) bool { return a != nil && s.mayMatch(a.Unlisted) }
 
 // Refused returns the values that each label may have among those series, or nil for any. With more, they may
 // have further labels.
 func (s Selector) Refused(a *Absence) (values map[string][]string, more bool) {
-	values = maps.Clone(a.unlisted.values)
-	for name, have := range values {
-		if slices.ContainsFunc(have, isDigest) {
-			values[name] = nil
-		}
-	}
+	values, more = a.Unlisted.Values()
 	for _, m := range s.matchers {
 		if m.Type == labels.MatchEqual {
 			values[m.Name] = []string{m.Value}
@@ -213,7 +204,7 @@ func (s Selector) Refused(a *Absence) (values map[string][]string, more bool) {
 			values[m.Name] = slices.DeleteFunc(slices.Clone(values[m.Name]), func(v string) bool { return !m.Matches(v) })
 		}
 	}
-	return values, a.unlisted.more
+	return values, more
 }
 
 // All visits the selected series, ended or not.
@@ -237,14 +228,14 @@ func (s Selector) Ended(c *Catalog, since int64, visit func(l labels.Labels, las
 
 // CarriedOn visits the selected active series that are neither overdue nor failing, with the times at which they began.
 func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)) {
-	var stopped seriesSet
+	var stopped absence.Set
 	for _, a := range c.absences {
 		if a.Open() && a.Cause != Delayed {
-			stopped = stopped.union(a.series)
+			stopped = stopped.Union(a.Series)
 		}
 	}
 	s.each(c, nil, func(i int) bool {
-		if e := c.entries[i]; e.active() && !stopped.has(int32(i)) {
+		if e := c.entries[i]; e.active() && !stopped.Has(int32(i)) {
 			visit(c.names.At(i), max(c.Born, s.began(c, e)))
 		}
 		return true
@@ -266,7 +257,7 @@ func (s Selector) Stays(c *Catalog, visit func(labels.Labels, batch.Span)) {
 			life.From = int64(pause.back)*1000 - 1
 		}
 		for _, earlier := range c.pauses {
-			if earlier.series.has(int32(i)) {
+			if earlier.series.Has(int32(i)) {
 				skip(earlier.interlude)
 			}
 		}
@@ -426,7 +417,7 @@ func (s *Scope) match(c *Catalog, timer *meter.Timer) (series int32, since uint6
 			series, since = series+1, min(since, c.entries[i].added)
 			return true
 		})
-		onlyUnlisted = onlyUnlisted || slices.ContainsFunc(c.absences, func(a *Absence) bool { return sel.mayMatch(a.unlisted) })
+		onlyUnlisted = onlyUnlisted || slices.ContainsFunc(c.absences, func(a *Absence) bool { return sel.mayMatch(a.Unlisted) })
 	}
 	return series, since, onlyUnlisted && series == 0
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -79,7 +80,7 @@ func (r *Roster) listen(in *Intake) {
 // countHearings comes after a batch's ups have extended their series, and before its other samples do.
 func (r *Roster) countHearings(in *Intake) {
 	p := in.Producer
-	var doubts absenceBuilder
+	var doubts absence.Builder
 	repeated := false
 	for i, h := range in.hearings {
 		repeated = repeated || in.original && h.times > 0 && h.newest == p.series[i].last && !p.series[i].has(isUp)
@@ -108,21 +109,21 @@ func (r *Roster) countHearings(in *Intake) {
 		if was.behind > 0 && !stands && similar(int64(was.interval), int64(c.interval)) {
 			withdrawn[i] = was.since
 		}
-		doubts.add(doubt, i)
+		doubts.Add(doubt, i)
 		in.reopened = in.reopened || *c != was
-		p.recatalog = p.recatalog || s.status == overdue || s.slowed().ahead
+		p.recatalog = p.recatalog || s.status == overdue || s.slowed().Ahead
 	}
 	if len(withdrawn) > 0 {
-		r.revisit(in, func(e absenceSpan) bool { return e.Cause == Gap && !e.merged }, func(e absenceSpan, i int32) absenceSpan {
+		r.revisit(in, func(e absence.Extent) bool { return e.Cause == Gap && !e.Merged }, func(e absence.Extent, i int32) absence.Extent {
 			if since, ok := withdrawn[i]; ok && e.From == since {
-				return absenceSpan{}
+				return absence.Extent{}
 			}
 			return e
 		})
 	}
 	for _, a := range doubts {
-		for i := range a.series.all {
-			r.noted.add(a.absenceSpan, i)
+		for i := range a.Series.All {
+			r.noted.Add(a.Extent, i)
 		}
 	}
 }
@@ -188,7 +189,7 @@ func (c *scrapeCount) begin(s, up *series, now int64) {
 
 // count takes a batch's hearing of a series. original says that the batch has some new sample, and so is not one that is sent again.
 // It returns the gap to be named, if any. That replaces the one for which the series was named while it was behind, unless that stands.
-func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original bool) (doubt absenceSpan, stands bool) {
+func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original bool) (doubt absence.Extent, stands bool) {
 	interval, now, fresh := up.scrapeInterval(), max(up.latestTurn(clock), up.last), h.newest > s.last
 	// An up that has been held up seems to come from a late sender. But no sample is scraped before it is dated, or after it has come.
 	now = max(now, min(up.turnBefore(h.newest-clockSlack)+interval, up.turnBefore(clock+jitter(interval))))
@@ -225,7 +226,7 @@ func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original boo
 		steady := behind == int64(c.behind)
 		// The lost turn may be any since it fell behind, so each new sample until then lengthens the gap.
 		if h.settled, stands = trusted && c.strays == 0 && !steady, !trusted || !fresh; !stands {
-			doubt = absenceSpan{Cause: Gap, Span: batch.Span{From: c.since, To: up.turnBefore(h.newest) + interval - jitter(interval)}, interval: interval}
+			doubt = absence.Extent{Cause: Gap, Span: batch.Span{From: c.since, To: up.turnBefore(h.newest) + interval - jitter(interval)}, Interval: interval}
 			doubt.To = max(doubt.To, h.newest-1)
 		}
 		if fresh && (steady || h.newest > now-interval+jitter(interval)) || steady && !trusted { // No backlog is left, so the turns are lost.
@@ -240,7 +241,7 @@ func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original boo
 		c.delay = max(up.delay, centisOf(clock-now))
 	}
 	if fresh {
-		c.learn(s, up, h, h.settled && doubt.interval == 0)
+		c.learn(s, up, h, h.settled && doubt.Interval == 0)
 	}
 	// Timestamps that lag far are from a backlog, or so irregular that answers cannot wait for them. Either way they are in doubt.
 	h.settled = h.settled && c.lag <= usualLag
@@ -328,18 +329,18 @@ func (p *Producer) expectOf(i int32) (mark, due int64) {
 }
 
 // missingOf is the same for missing.
-func (p *Producer) missingOf(i int32, cause Cause, to int64) absenceSpan {
+func (p *Producer) missingOf(i int32, cause absence.Cause, to int64) absence.Extent {
 	e := p.series[i].missing(cause, to)
 	if c := p.countOf(i); c != nil {
-		e.From, e.interval, e.untimed = min(e.From, max(c.beforeNext(), p.series[i].last)), min(cmp.Or(e.interval, maxInterval), int64(c.interval)), false
+		e.From, e.Interval, e.Untimed = min(e.From, max(c.beforeNext(), p.series[i].last)), min(cmp.Or(e.Interval, maxInterval), int64(c.interval)), false
 	}
 	return e
 }
 
 // slowedOf is the same for slowed.
-func (p *Producer) slowedOf(i int32) absenceSpan {
+func (p *Producer) slowedOf(i int32) absence.Extent {
 	if p.countOf(i) != nil && p.series[i].replica == 0 {
-		return absenceSpan{}
+		return absence.Extent{}
 	}
 	return p.series[i].slowed()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -137,9 +138,9 @@ func (s *series) usual(otherwise int64) int64 {
 }
 
 // shortOf returns a time just before the sample that follows another, however the sender's timer jitters.
-func shortOf(t, interval int64) int64 { return t + interval - jitter(interval) }
+func shortOf(t, interval int64) int64 { return absence.ShortOf(t, interval) }
 
-func jitter(interval int64) int64 { return min(interval/10, 1000) }
+func jitter(interval int64) int64 { return absence.Jitter(interval) }
 
 // keepsTime reports whether a gap is a whole number of the series' intervals, or those are not known.
 func (s *series) keepsTime(gap int64) bool {

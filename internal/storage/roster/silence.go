@@ -97,7 +97,7 @@ func (r *Roster) Silence(p Absentee, m Missing) Silence {
 	if m.Of == nil {
 		due = max(due, m.From, shortOf(p.Through, p.interval))
 	} else {
-		due, s.To, s.Interval = max(due, m.Of.From), m.Of.To, m.Of.interval
+		due, s.To, s.Interval = max(due, m.Of.From), m.Of.To, m.Of.Interval
 	}
 	s.From = due + silentAfter
 	switch {
@@ -106,7 +106,7 @@ func (r *Roster) Silence(p Absentee, m Missing) Silence {
 	case s.To != batch.Forever || p.excuse.until == 0:
 	case m.Of == nil:
 		s.From = max(s.From, p.excuse.millis())
-	case m.Of.untimed:
+	case m.Of.Untimed:
 		s.From = max(s.From, p.excuse.millis(), m.Of.From+maxInterval+markersWithin)
 	default:
 		s.From = max(s.From, p.excuse.millis(), m.Of.From+removalWait(s.Interval))
@@ -132,12 +132,12 @@ func (r *Roster) clearOfOutages(from int64) int64 {
 
 // mayBePause reports whether a gap may be only the time between two scrapes of a slow job, or of one that has slowed down.
 func (c *Catalog) mayBePause(gap *Absence) bool {
-	return gap.untimed || gap.interval == 0 || slices.ContainsFunc(c.absences, func(next *Absence) bool {
-		if !next.ahead || !gap.ahead && !gap.unproven || !similar(gap.To-gap.From, next.To-next.From) {
+	return gap.Untimed || gap.Interval == 0 || slices.ContainsFunc(c.absences, func(next *Absence) bool {
+		if !next.Ahead || !gap.Ahead && !gap.Unproven || !similar(gap.To-gap.From, next.To-next.From) {
 			return false
 		}
-		for i := range gap.series.all {
-			if next.series.has(i) {
+		for i := range gap.Series.All {
+			if next.Series.Has(i) {
 				return true
 			}
 		}

@@ -3,6 +3,7 @@ package roster
 import (
 	"slices"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -123,14 +124,14 @@ func (r *Roster) leaveOut(in *Intake) {
 	if quickest := in.quickest(); quickest != 0 {
 		every, first = quickest, max(first, min(quickest, maxInterval))
 	}
-	var had seriesSet // A series whose sample was refused has not been left out.
+	var had absence.Set // A series whose sample was refused has not been left out.
 	for place := 0; in.refused > 0 && place < len(in.series); place++ {
 		if from, to := in.batch.Samples.Bounds(place); in.series[place] >= 0 && from < to {
-			had.add(in.series[place])
+			had.Add(in.series[place])
 		}
 	}
 	p.eachOf(in.number, func(i int32, s *series) {
-		if s.last > oldest || had.has(i) || s.status == ended || s.has(leftOut) {
+		if s.last > oldest || had.Has(i) || s.status == ended || s.has(leftOut) {
 			return
 		} else if usual := s.usual(0); usual*2/3 > every && oldest < shortOf(s.last, usual) { // It is slower, and not due yet.
 			return
@@ -143,7 +144,7 @@ func (r *Roster) leaveOut(in *Intake) {
 		// One late export makes the next gap short.
 		drifts := s.gaps[1] != 0 && s.interval() <= maxInterval && !s.skips(gap, long)
 		if gap > s.usual(first)*3/2 && !drifts { // The exports before this one are missing, and may have had it.
-			r.noted.add(s.missing(Overdue, oldest), i)
+			r.noted.Add(s.missing(Overdue, oldest), i)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -22,9 +23,9 @@ const maxCompared = 8
 // of its labels. Labels tell apart targets that are scraped at one time, and say which up is still to come.
 type targetIndex struct {
 	*Producer
-	noted *absenceBuilder
+	noted *absence.Builder
 
-	ups        seriesSet
+	ups        absence.Set
 	next       [2]int64             // just short of the first up that is still to come: of those pushed, and of those scraped
 	began      map[int64]recoveries // by the time of their first scrape
 	foreign    map[int64]*failure   // the same, of other producers' targets
@@ -64,7 +65,7 @@ func (r *Roster) indexTargets(p *Producer) *targetIndex {
 		began: map[int64]recoveries{}, foreign: map[int64]*failure{}, failuresOf: map[int32][]failure{}}
 	for i := range p.series {
 		if s := &p.series[i]; s.has(isUp) {
-			t.ups.add(int32(i))
+			t.ups.Add(int32(i))
 			if s.goesOn() && s.gaps[0] != 0 {
 				next := &t.next[bit(p.collectorOf(s) != nil)]
 				*next = min(*next, s.beforeNextScrape())
@@ -116,7 +117,7 @@ func (t *targetIndex) of(i int32) (own []int32) {
 		return nil
 	} else if t.withLabel == nil {
 		t.withLabel, t.namesOfUps = map[jobLabel][]int32{}, map[int32]labels.Labels{}
-		for up := range t.ups.all {
+		for up := range t.ups.All {
 			l := t.name(up)
 			job := l.Get(model.JobLabel)
 			t.namesOfUps[up], t.withLabel[jobLabel{job: job}] = l, append(t.withLabel[jobLabel{job: job}], up)
@@ -236,13 +237,13 @@ func (t *targetIndex) allSucceeded(i int32, span batch.Span) bool {
 
 // lacks reports whether one of some ups, or any if they are nil, has a hole in a span.
 func (t *targetIndex) lacks(ups []int32, span batch.Span) bool {
-	hole := func(a *Absence) bool { return a.Cause != Failing && a.overlaps(span) && t.isOf(a, ups) }
+	hole := func(a *Absence) bool { return a.Cause != Failing && a.Overlaps(span) && t.isOf(a, ups) }
 	return slices.ContainsFunc(t.absences, hole) || slices.ContainsFunc(*t.noted, hole)
 }
 
 // isOf reports whether an absence is of one of some ups, or of any if they are nil.
 func (t *targetIndex) isOf(a *Absence, ups []int32) bool {
-	return slices.ContainsFunc(ups, a.series.has) || ups == nil && a.series.meets(t.ups)
+	return slices.ContainsFunc(ups, a.Series.Has) || ups == nil && a.Series.Meets(t.ups)
 }
 
 // isApart reports whether a series follows one replica of a pair, and its up may follow the other.

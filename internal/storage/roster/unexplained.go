@@ -3,6 +3,7 @@ package roster
 import (
 	"slices"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -15,9 +16,9 @@ import (
 const unexplainedLife = 2 * 3600_000
 
 // keepUnexplained takes the time from a marker that was read as an ending until its series' next sample.
-func (r *Roster) keepUnexplained(in *Intake, i int32, e absenceSpan) {
+func (r *Roster) keepUnexplained(in *Intake, i int32, e absence.Extent) {
 	if in.batch.Kind == batch.Push && !in.batch.Imported && !r.targetsOf(in).speaksFor(i, e.Span) {
-		in.Producer.unexplained.add(e, i)
+		in.Producer.unexplained.Add(e, i)
 	}
 }
 
@@ -35,7 +36,7 @@ func (t *targetIndex) speaksFor(i int32, after batch.Span) bool {
 func (r *Roster) doubtMarkers(in *Intake, failed batch.Span) {
 	p, holes := in.Producer, batch.Span{From: batch.Forever, To: batch.Never}
 	for n, a := range slices.Concat(r.noted, p.absences) {
-		if isNew := n < len(r.noted); a.Cause == Gap && (isNew || failed.From <= a.To && a.To < failed.To) && a.series.meets(r.targetsOf(in).ups) {
+		if isNew := n < len(r.noted); a.Cause == Gap && (isNew || failed.From <= a.To && a.To < failed.To) && a.Series.Meets(r.targetsOf(in).ups) {
 			holes = batch.Span{From: min(holes.From, a.From), To: max(holes.To, a.To)}
 		}
 	}
@@ -60,13 +61,13 @@ func (r *Roster) doubtMarkers(in *Intake, failed batch.Span) {
 			p.setStatus(s, failing)
 			in.reopened, in.filled = true, true
 		} else {
-			r.noted.add(afterMarker(s.last, until), int32(i))
+			r.noted.Add(afterMarker(s.last, until), int32(i))
 		}
 	}
 	for _, a := range p.unexplained {
-		if a.Cause == Failing && !a.merged && a.mayHaveMarkerIn(holes) {
-			for i := range a.series.all {
-				r.noted.add(afterMarker(a.From+1, min(a.To+1, doubtedUntil(i, a.From+1))), i)
+		if a.Cause == Failing && !a.Merged && a.MayHaveMarkerIn(holes) {
+			for i := range a.Series.All {
+				r.noted.Add(afterMarker(a.From+1, min(a.To+1, doubtedUntil(i, a.From+1))), i)
 			}
 		}
 	}
@@ -78,17 +79,17 @@ func (r *Roster) explain(in *Intake, span batch.Span) {
 	p := in.Producer
 	work := 2 * len(p.series) // One sample must not cost a pass for each.
 	for _, a := range p.unexplained {
-		if a.Cause != Failing || !a.mayHaveMarkerIn(span) {
+		if a.Cause != Failing || !a.MayHaveMarkerIn(span) {
 			continue
 		}
-		for i := range slices.Clone(a.series).all {
+		for i := range slices.Clone(a.Series).All {
 			t := r.targetsOf(in)
-			if work--; work >= 0 && !a.merged && !t.mayHaveFailed(i, a.From+1) {
+			if work--; work >= 0 && !a.Merged && !t.mayHaveFailed(i, a.From+1) {
 				continue
 			}
-			r.noted.add(absenceSpan{Cause: Failing, Span: a.Span, merged: a.merged}, i)
+			r.noted.Add(absence.Extent{Cause: Failing, Span: a.Span, Merged: a.Merged}, i)
 			t.resumed(a.From+1, a.To+1, r.clock)
-			a.series.remove(i)
+			a.Series.Remove(i)
 			in.filled = true
 		}
 	}
@@ -100,12 +101,12 @@ func (r *Roster) proveSplit(in *Intake) {
 	p := in.Producer
 	in.stream.splits = true
 	p.unexplained = slices.DeleteFunc(p.unexplained, func(a *Absence) bool {
-		if a.Cause != Delayed || a.To+3*a.interval < p.through {
+		if a.Cause != Delayed || a.To+3*a.Interval < p.through {
 			return false
 		}
-		for i := range a.series.all {
+		for i := range a.Series.All {
 			if p.series[i].stream == in.number {
-				r.noted.add(absenceSpan{Cause: Gap, Span: a.Span, interval: a.interval}, i)
+				r.noted.Add(absence.Extent{Cause: Gap, Span: a.Span, Interval: a.Interval}, i)
 				in.filled = true
 			}
 		}
@@ -116,6 +117,6 @@ func (r *Roster) proveSplit(in *Intake) {
 func (r *Roster) expireUnexplained(p *Producer) {
 	clock := r.clock
 	p.unexplained = slices.DeleteFunc(p.unexplained, func(a *Absence) bool {
-		return len(a.series) == 0 || a.To+unexplainedLife < min(clock, p.through) || a.Cause == Delayed && a.To+3*a.interval < p.through
+		return len(a.Series) == 0 || a.To+unexplainedLife < min(clock, p.through) || a.Cause == Delayed && a.To+3*a.Interval < p.through
 	})
 }

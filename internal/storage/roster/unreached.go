@@ -83,10 +83,10 @@ func (v *review) comebacks() []comeback {
 	}
 	v.returns = []comeback{}
 	for _, a := range v.absences {
-		if a.Cause != Failing || a.merged {
+		if a.Cause != Failing || a.Merged {
 			continue
 		}
-		for i := range a.series.all {
+		for i := range a.Series.All {
 			s := &v.series[i]
 			if c := v.collectorOf(s); c != nil && s.status < failing && !s.has(stale) && !v.silent(v.Producer, c) {
 				v.returns = append(v.returns, comeback{a.From, c})

@@ -1,4 +1,4 @@
-package roster
+package absence
 
 import (
 	"cmp"
@@ -23,9 +23,9 @@ const (
 	formerlyEndlessLabels = 1024
 )
 
-// An unlistedSeries stands for series that a catalog has forgotten or never took, by the values that each label has
+// An Unlisted stands for series that a catalog has forgotten or never took, by the values that each label has
 // among them. Any selector that it does not rule out may match them. It never changes once published, and nil stands for none.
-type unlistedSeries struct {
+type Unlisted struct {
 	values  map[string][]string // in order, with "" if some series lack the label; nil if there are too many
 	more    bool                // the series may have labels that values lacks
 	metrics []uint32            // hashes of their names, in order; nil if there are too many
@@ -36,29 +36,29 @@ var lacksLabel = []string{""}
 // digestMark begins the hash that stands for a long value. A real value that began so would only match more selectors.
 const digestMark = "\x00"
 
-func abridge(value string) string {
+func Abridge(value string) string {
 	if len(value) <= maxUnlistedValue {
 		return value
 	}
 	return digestMark + strconv.FormatUint(xxhash.Sum64String(value), 36)
 }
 
-// abridged returns a copy of some labels that has hashes in place of the long values.
-func abridged(l labels.Labels) labels.Labels {
+// Abridged returns a copy of some labels that has hashes in place of the long values.
+func Abridged(l labels.Labels) labels.Labels {
 	if l.ByteSize() <= maxUnlistedValue {
 		return l.Copy()
 	}
 	b := labels.NewScratchBuilder(l.Len())
-	l.Range(func(l labels.Label) { b.Add(l.Name, abridge(l.Value)) })
+	l.Range(func(l labels.Label) { b.Add(l.Name, Abridge(l.Value)) })
 	return b.Labels()
 }
 
 // cutLabel stands for the labels that were cut off a series. Its value is a hash of them all, which tells the series from others.
 const cutLabel = digestMark
 
-// brief returns what is remembered of a refused series.
-func (r *Roster) brief(l labels.Labels) labels.Labels {
-	return abridged(cut(l, maxRefusedLabels, maxUnlistedValue))
+// Brief returns what is remembered of a refused series.
+func Brief(l labels.Labels) labels.Labels {
+	return Abridged(cut(l, maxRefusedLabels, maxUnlistedValue))
 }
 
 // cut keeps the metric's name, and as many other labels as there is room for whose names are not too long.
@@ -81,37 +81,37 @@ func cut(l labels.Labels, most, longest int) labels.Labels {
 	return b.Labels()
 }
 
-func isDigest(value string) bool { return strings.HasPrefix(value, digestMark) }
+func IsDigest(value string) bool { return strings.HasPrefix(value, digestMark) }
 
-// valuesOf returns nil if the label may have any value.
-func (u *unlistedSeries) valuesOf(name string) []string {
+// ValuesOf returns nil if the label may have any value.
+func (u *Unlisted) ValuesOf(name string) []string {
 	if values, known := u.values[name]; known || u.more {
 		return values
 	}
 	return lacksLabel
 }
 
-// common returns the labels that all of the series are known to have.
-func (u *unlistedSeries) common() labels.Labels {
+// Common returns the labels that all of the series are known to have.
+func (u *Unlisted) Common() labels.Labels {
 	b := labels.NewBuilder(labels.EmptyLabels())
 	for name, values := range u.values {
-		if len(values) == 1 && !isDigest(values[0]) {
+		if len(values) == 1 && !IsDigest(values[0]) {
 			b.Set(name, values[0])
 		}
 	}
 	return b.Labels()
 }
 
-func (u *unlistedSeries) hasMetric(hash uint32) bool {
+func (u *Unlisted) HasMetric(hash uint32) bool {
 	_, has := slices.BinarySearch(u.metrics, hash)
 	return has || u.metrics == nil
 }
 
-// mayHave reports whether a series fits the description.
-func (u *unlistedSeries) mayHave(l labels.Labels) bool {
-	fits := u.hasMetric(metricHash(l.Get(model.MetricNameLabel)))
+// MayHave reports whether a series fits the description.
+func (u *Unlisted) MayHave(l labels.Labels) bool {
+	fits := u.HasMetric(MetricHash(l.Get(model.MetricNameLabel)))
 	for name, values := range u.values {
-		fits = fits && (values == nil || slices.Contains(values, abridge(l.Get(name))))
+		fits = fits && (values == nil || slices.Contains(values, Abridge(l.Get(name))))
 	}
 	l.Range(func(l labels.Label) {
 		_, known := u.values[l.Name]
@@ -120,13 +120,13 @@ func (u *unlistedSeries) mayHave(l labels.Labels) bool {
 	return fits
 }
 
-// include adds a series by its abridged labels. Nobody else may have seen u yet.
-func (u *unlistedSeries) include(l labels.Labels) *unlistedSeries {
+// Include adds a series by its abridged labels. Nobody else may have seen u yet.
+func (u *Unlisted) Include(l labels.Labels) *Unlisted {
 	l = cut(l, formerlyEndlessLabels, math.MaxInt) // Format 4 has left longer ones in checkpoints.
 	var others []string                            // the values, in the series so far, of a label that is new
-	metric, grown := metricHash(l.Get(model.MetricNameLabel)), false
+	metric, grown := MetricHash(l.Get(model.MetricNameLabel)), false
 	if u == nil {
-		u, others = &unlistedSeries{values: map[string][]string{}, metrics: []uint32{metric}}, []string{}
+		u, others = &Unlisted{values: map[string][]string{}, metrics: []uint32{metric}}, []string{}
 	} else if !u.more {
 		others = lacksLabel
 	}
@@ -144,7 +144,7 @@ func (u *unlistedSeries) include(l labels.Labels) *unlistedSeries {
 			u.values[name], grown = unite(values, []string{strings.Clone(value)}, mostValues(name)), true
 		}
 	}
-	if !u.hasMetric(metric) {
+	if !u.HasMetric(metric) {
 		u.metrics = unite(u.metrics, []uint32{metric}, maxUnlistedMetrics)
 	}
 	if grown {
@@ -161,18 +161,18 @@ func mostValues(name string) int {
 	return maxUnlistedBytes
 }
 
-func (u *unlistedSeries) clone() *unlistedSeries {
-	return &unlistedSeries{maps.Clone(u.values), u.more, u.metrics}
+func (u *Unlisted) Clone() *Unlisted {
+	return &Unlisted{maps.Clone(u.values), u.more, u.metrics}
 }
 
-func (u *unlistedSeries) union(o *unlistedSeries) *unlistedSeries {
-	if u == nil || o == nil || u.equal(o) {
+func (u *Unlisted) Union(o *Unlisted) *Unlisted {
+	if u == nil || o == nil || u.Equal(o) {
 		return cmp.Or(u, o)
 	}
-	both := &unlistedSeries{values: maps.Clone(u.values), more: u.more || o.more, metrics: unite(u.metrics, o.metrics, maxUnlistedMetrics)}
+	both := &Unlisted{values: maps.Clone(u.values), more: u.more || o.more, metrics: unite(u.metrics, o.metrics, maxUnlistedMetrics)}
 	maps.Copy(both.values, o.values)
 	for name := range both.values {
-		both.values[name] = unite(u.valuesOf(name), o.valuesOf(name), mostValues(name))
+		both.values[name] = unite(u.ValuesOf(name), o.ValuesOf(name), mostValues(name))
 	}
 	return both.shrink()
 }
@@ -191,7 +191,7 @@ func unite[T cmp.Ordered](a, b []T, most int) []T {
 }
 
 // shrink gives up the labels that take most room, until the rest fit. Nobody else may have seen u yet.
-func (u *unlistedSeries) shrink() *unlistedSeries {
+func (u *Unlisted) shrink() *Unlisted {
 	const overhead = 16
 	for {
 		total, most, largest := 0, 0, ""
@@ -217,6 +217,45 @@ func (u *unlistedSeries) shrink() *unlistedSeries {
 	}
 }
 
-func (u *unlistedSeries) equal(o *unlistedSeries) bool {
+func (u *Unlisted) Equal(o *Unlisted) bool {
 	return u == o || u != nil && o != nil && u.more == o.more && slices.Equal(u.metrics, o.metrics) && maps.EqualFunc(u.values, o.values, slices.Equal)
+}
+
+// intersect returns the labels that two sets agree on.
+func Intersect(a, b labels.Labels) labels.Labels {
+	var differ []string
+	a.Range(func(l labels.Label) {
+		if b.Get(l.Name) != l.Value {
+			differ = append(differ, l.Name)
+		}
+	})
+	if differ == nil {
+		return a
+	}
+	return labels.NewBuilder(a).Del(differ...).Labels()
+}
+
+// Matching stands for series that are known only by what selects them. With no matchers, they may be any.
+func Matching(matchers []*labels.Matcher) *Unlisted {
+	u := &Unlisted{values: map[string][]string{}, more: true}
+	for _, m := range matchers {
+		if m.Type == labels.MatchEqual {
+			u.values[m.Name] = []string{Abridge(m.Value)}
+		}
+	}
+	return u.shrink()
+}
+
+// MetricHash stands for a metric's name.
+func MetricHash(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
+
+// Values returns those that each label may have, or nil for any, in a new map. With more, the series may have further labels.
+func (u *Unlisted) Values() (values map[string][]string, more bool) {
+	values = maps.Clone(u.values)
+	for name, have := range values {
+		if slices.ContainsFunc(have, IsDigest) {
+			values[name] = nil
+		}
+	}
+	return values, u.more
 }

@@ -1,0 +1,120 @@
+package absence
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// putAbsences gives each absence as its place, from 1, among those that the reader has, or in full after a 0.
+func AppendAll(e *encoding.Encbuf, all, known []*Absence) {
+	e.PutUvarint(len(all))
+	for _, a := range all {
+		place := slices.IndexFunc(known, a.Equal) + 1
+		e.PutUvarint(place)
+		if place > 0 {
+			continue
+		}
+		// No bit is left, so these take numbers that no cause has. Only a Gap can lie ahead or be tentative, and only Limited is followed.
+		cause := byte(a.Cause) + bit(a.Ahead) + 3*bit(a.Followed || a.Tentative)
+		e.PutByte(bit(a.Unproven)<<7 | bit(a.OnlyImported)<<6 | bit(a.Merged)<<5 | cause<<2 | bit(a.Untimed)<<1 | bit(a.Unlisted != nil))
+		for _, t := range []int64{a.From, a.To, a.Interval} {
+			e.PutVarint64(t)
+		}
+		e.PutUvarint(len(a.Series))
+		for _, word := range a.Series {
+			e.PutUvarint64(word)
+		}
+		if a.Unlisted != nil {
+			a.Unlisted.Encode(e, known)
+		}
+	}
+}
+
+// Encode refers to a known absence if it can, since an episode of refusals grows longer with every scrape.
+func (u *Unlisted) Encode(e *encoding.Encbuf, known []*Absence) {
+	place := slices.IndexFunc(known, func(a *Absence) bool { return u.Equal(a.Unlisted) }) + 1
+	e.PutUvarint(place)
+	if place > 0 {
+		return
+	}
+	e.PutByte(bit(u.more))
+	e.PutUvarint(len(u.values))
+	for _, name := range slices.Sorted(maps.Keys(u.values)) {
+		e.PutUvarintStr(name)
+		e.PutUvarint(len(u.values[name]))
+		for _, value := range u.values[name] {
+			e.PutUvarintStr(value)
+		}
+	}
+	e.PutUvarint(len(u.metrics))
+	for _, metric := range u.metrics {
+		e.PutUvarint32(metric)
+	}
+}
+
+func ReadUnlisted(d *codec.Decoder, known []*Absence) *Unlisted {
+	if place := d.UpTo(uint64(len(known))); place > 0 {
+		return known[place-1].Unlisted
+	}
+	u := &Unlisted{more: d.Byte() != 0, values: map[string][]string{}}
+	for range d.Count() {
+		name, values := d.Text(), []string(nil)
+		for range d.Count() {
+			values = append(values, d.Text())
+		}
+		u.values[name] = values
+	}
+	for range d.Count() {
+		u.metrics = append(u.metrics, d.Uvarint32())
+	}
+	return u
+}
+
+// ReadAll is for a producer with so many series.
+func ReadAll(d *codec.Decoder, known []*Absence, series int) (all []*Absence) {
+	for range d.Count() {
+		var a *Absence
+		if place := d.UpTo(uint64(len(known))); place > 0 {
+			a = known[place-1]
+		} else {
+			a = readAbsence(d, known)
+		}
+		n := len(a.Series)
+		d.Require(a.Cause <= Gap && (n == 0 || a.Series[n-1] != 0 && 64*(n-1)+bits.Len64(a.Series[n-1]) <= series))
+		all = append(all, a)
+	}
+	return all
+}
+
+func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
+	head := d.Byte()
+	a := &Absence{Extent: Extent{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0, false, false, false}}
+	switch a.Cause {
+	case Gap + 1:
+		a.Cause, a.Ahead = Gap, true
+	case Gap + 3:
+		a.Cause, a.Tentative = Gap, true
+	case Limited + 3:
+		a.Cause, a.Followed = Limited, true
+	}
+	for range d.Count() {
+		a.Series = append(a.Series, d.Uvarint64())
+	}
+	if head&1 != 0 {
+		a.Unlisted = ReadUnlisted(d, known)
+	}
+	return a
+}
+
+func bit(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}
