@@ -72,6 +72,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [read-proxy](read-proxy.md): one URL for queries, through a server's failure
 - [home-servers](home-servers.md): every server answering everything, or each expression at one
 - [alerts](alerts.md): alerts as decisions in a log
+- [outbox](outbox.md): every episode of an alert reaches Alertmanager
 - [partial-pages](partial-pages.md): paging on part of a group, and knowing a deploy from an outage
 - [recording-rules](recording-rules.md): recording rules as views
 - [rule-archives](rule-archives.md): recording rules that outlive their samples

@@ -26,7 +26,11 @@ func (r *Ruler) commit(ctx context.Context) {
 	defer r.leave(ctx)
 	var batch []*slot
 	for failing := false; r.awaitAlerting(ctx); {
-		record := alert.Record{Server: r.cfg.Name, Able: r.cfg.Able() && !r.sightless.Load(), Mute: r.mute()}
+		record := alert.Record{Server: r.cfg.Name, Able: r.cfg.Able() && !r.sightless.Load()}
+		r.notifier.Report(&record)
+		if r.cfg.Clock.Doubt() != nil {
+			record.Mute = "it does not know the time"
+		}
 		for _, s := range batch {
 			record.Decisions = append(record.Decisions, s.decisions...)
 		}
@@ -49,7 +53,9 @@ func (r *Ruler) leave(ctx context.Context) {
 	if rules := r.rules.Load(); rules != nil && len(rules.Alerting) > 0 {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 		defer cancel()
-		_, _ = r.append(ctx, &entry{Record: alert.Record{Server: r.cfg.Name, Leaving: true}}) // Else its silence does.
+		record := alert.Record{Server: r.cfg.Name, Leaving: true}
+		r.notifier.Report(&record)
+		_, _ = r.append(ctx, &entry{Record: record}) // Else its silence does.
 	}
 }
 

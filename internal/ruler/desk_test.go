@@ -62,7 +62,8 @@ func newDesk(t testing.TB, start int64) *desk {
 		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t), Format: format.Newest},
 		ledger: alert.NewLedger(), applied: make(chan struct{}),
 	}
-	r.alerting, r.metrics = must(Settings{Alertmanagers: []string{"http://nobody"}}.alertingConfig()), newMetrics(r)
+	r.metrics = newMetrics(r)
+	r.notifier = r.newNotifier()
 	r.evaluator = newEvaluator(r.cfg, labels.EmptyLabels())
 	rig.Engine.Derive(r)
 	d := &desk{Rig: rig, Ruler: r, t: t, slots: map[rule.ID]*slot{}}
@@ -74,11 +75,9 @@ func newDesk(t testing.TB, start int64) *desk {
 func (d *desk) record(r alert.Record) (bytes int) {
 	r.Format = format.Newest()
 	data := statelog.EncodeQuickly(&entry{Record: r, Time: d.Now()})
-	d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: data})
-	for _, e := range d.outbox {
+	for _, e := range d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: data}).Notify {
 		d.told = append(d.told, news(e.EndedAt != 0, e.Labels))
 	}
-	d.outbox = nil
 	return len(data)
 }
 

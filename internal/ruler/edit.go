@@ -79,8 +79,8 @@ func (r *Ruler) Delete(ctx context.Context, name string) error {
 	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Remove: []string{name}} })
 }
 
-// Reload makes the cluster's local files those that this server finds on its disk: all or none.
-func (r *Ruler) Reload(ctx context.Context) error {
+// reloadFiles makes the cluster's local files those that this server finds on its disk: all or none.
+func (r *Ruler) reloadFiles(ctx context.Context) error {
 	if len(r.cfg.Files) == 0 {
 		return Invalid{errors.New("this server was started without --rules; use PUT /api/v1/rules/files/<name>")}
 	}
@@ -279,7 +279,7 @@ func (s *foundFiles) load(ctx context.Context) error {
 	}
 	before := s.Ledger()
 	if !slices.Contains(before.Versions, s.version) {
-		return s.Reload(ctx)
+		return s.reloadFiles(ctx)
 	}
 	s.changed = s.changed || before.Disks[s.cfg.Name] != s.version
 	if err := s.noteDisk(ctx, s.version); err != nil {
@@ -288,7 +288,7 @@ func (s *foundFiles) load(ctx context.Context) error {
 	l := s.Ledger()
 	differs := func(name string) bool { return l.Disks[name] != s.version && !l.HasNoFiles(name) }
 	if s.changed && !slices.ContainsFunc(s.cfg.Members(), differs) {
-		return s.Reload(ctx)
+		return s.reloadFiles(ctx)
 	}
 	files, _ := readFiles(s.cfg.Files) // They were sound when the cluster had them.
 	if e := difference(l.Files, files); len(e.Put)+len(e.Remove) > 0 {
@@ -320,7 +320,7 @@ func (r *Ruler) noteDisk(ctx context.Context, version uint64) (err error) {
 // fingerprint is the same on all servers that have the same files. It reads them, since an edit may keep a file's size and time.
 func fingerprint(patterns []string) uint64 {
 	digest, top := xxhash.New(), root(patterns)
-	paths, _ := find(patterns) // Reload reports it, and any file that cannot be read.
+	paths, _ := find(patterns) // reloadFiles reports it, and any file that cannot be read.
 	for _, path := range paths {
 		absolute, _ := filepath.Abs(path)
 		content, err := os.ReadFile(path)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -46,7 +47,7 @@ var (
 type evaluator struct {
 	engine         *query.Engine
 	options        query.Options
-	externalLabels map[string]string
+	externalLabels *atomic.Pointer[map[string]string] // a reload changes them
 	externalURL    *url.URL
 	hurried        bool // it has no time to confirm an alert from many raw samples
 }
@@ -54,7 +55,9 @@ type evaluator struct {
 func newEvaluator(cfg Config, external labels.Labels) evaluator {
 	cfg.Options.Class = exact.Alert
 	parsed, _ := url.Parse(cfg.ExternalURL) // The settings have been checked.
-	return evaluator{cfg.Engine, cfg.Options, external.Map(), parsed, false}
+	e := evaluator{cfg.Engine, cfg.Options, new(atomic.Pointer[map[string]string]), parsed, false}
+	e.externalLabels.Store(new(external.Map()))
+	return e
 }
 
 func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
@@ -197,7 +200,7 @@ func (e *evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		if !strings.Contains(text, "{{") {
 			return text
 		}
-		data := template.AlertTemplateData(result.Metric.Map(), e.externalLabels, e.externalURL.String(), result)
+		data := template.AlertTemplateData(result.Metric.Map(), *e.externalLabels.Load(), e.externalURL.String(), result)
 		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}
 		expander := template.NewTemplateExpander(ctx, countRounds(variables+text), r.Name, data, model.Time(step), rounds.query(e), e.externalURL, nil)
 		expander.Funcs(rounds.funcs())

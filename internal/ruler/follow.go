@@ -7,14 +7,12 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/sched/pause"
 )
 
 const (
 	// A snapshot is due after this much backlog, which a restarted server replays in about a second.
 	snapshotBacklog = 250_000
 	recordWeight    = 50 // in decisions; so is a kilobyte
-	maxOutbox       = 100_000
 )
 
 // An entry of the stream is a record, or a part of a snapshot.
@@ -35,7 +33,7 @@ func (r *Ruler) follow(ctx context.Context) {
 	r.stream.Follow(ctx, statelog.Machine{Position: position, Apply: apply, Load: r.load}, r.cfg.Logger)
 }
 
-func (r *Ruler) apply(raw shardlog.Entry) {
+func (r *Ruler) apply(raw shardlog.Entry) alert.Effects {
 	var e entry
 	if len(raw.Data) == 0 {
 		r.cfg.Logger.Warn("the alerts' log may have lost records with a disk; check `vouch rules`", "position", raw.Position)
@@ -63,6 +61,7 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 		r.report(effects)
 	}
 	r.publish()
+	return effects
 }
 
 // Doubt says until when edits may have been lost with a disk.
@@ -85,9 +84,8 @@ func (r *Ruler) report(effects alert.Effects) {
 		r.cfg.Logger.Warn("late samples contradict past decisions; see /api/v1/alerts/corrections",
 			"count", len(effects.Corrected), "rule", c.Name, "series", c.Series, "was", c.Was, "is", c.Is)
 	}
-	if len(effects.Notify) > 0 && r.notifies() && len(r.outbox) < maxOutbox { // The next resend has the rest.
-		r.outbox = append(r.outbox, effects.Notify...)
-		pause.Nudge(r.news)
+	if len(effects.Notify) > 0 {
+		r.notifier.Wake()
 	}
 }
 
@@ -122,7 +120,7 @@ func (r *Ruler) load(snapshot []byte) error {
 	l.Restored()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.ledger, r.outbox = l, nil
+	r.ledger = l
 	r.publish()
 	return nil
 }

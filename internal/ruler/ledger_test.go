@@ -47,7 +47,10 @@ func TestAnEditDuringACatchUpLosesNoEvidence(t *testing.T) {
 	if _, s := d.named("A"); len(s.Alerts) != 1 || s.Alerts[0].Evidence == nil {
 		t.Errorf("the state is %+v", s)
 	}
-	(&notifyLoop{Ruler: d.Ruler}).notification(&alert.Occurrence{}, time.Now()) // as an earlier release may have left one
+	d.ledger.States[r.ID].Alerts[0].Evidence = nil // as an earlier release may have left it
+	if alerts := d.firstPost(); len(alerts) != 1 {
+		t.Errorf("without evidence, the post is %v", alerts)
+	}
 }
 
 func TestARuleThatWaitsLongForItsProducersPages(t *testing.T) {
@@ -194,27 +197,6 @@ func TestTemplatesNeitherResolveAnAlertNorFailItsRule(t *testing.T) {
 	}
 }
 
-func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
-	d := newDesk(t, epoch)
-	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(epoch+300_000)
-	fired := &alert.Occurrence{Alert: alert.Alert{FiredAt: epoch, RaisedAt: now.UnixMilli()}}
-	ended := &alert.Occurrence{Alert: fired.Alert, EndedAt: epoch + 90_000}
-	s.noteLate([]*alert.Occurrence{fired, ended}, now)
-	if a := s.notification(ended, now); !a.EndsAt.Equal(now.Add(90 * time.Second)) {
-		t.Errorf("at %s, it ends at %s", now, a.EndsAt)
-	}
-	if a := s.notification(ended, now.Add(2*time.Minute)); a.EndsAt.UnixMilli() != ended.EndedAt {
-		t.Errorf("afterwards, it ends at %s", a.EndsAt)
-	}
-
-	// Only this server is late, as after a freeze. Another has sent the alert and its end.
-	s, ended.RaisedAt = notifyLoop{Ruler: d.Ruler}, epoch+1000
-	s.noteLate([]*alert.Occurrence{ended}, now)
-	if a := s.notification(ended, now); a.EndsAt.UnixMilli() != ended.EndedAt {
-		t.Errorf("it is raised again until %s", a.EndsAt)
-	}
-}
-
 // lastsAfterAnOutage has the rules catch up on an alert that was true for some steps, and go on until it has ended. It returns how
 // long the alert then lasts from the catch-up, as sent by a server that has only a snapshot of the ledger.
 func lastsAfterAnOutage(t *testing.T, steps, missed int) time.Duration {
@@ -232,10 +214,7 @@ func lastsAfterAnOutage(t *testing.T, steps, missed int) time.Duration {
 	next := newDesk(t, d.Now())
 	must(0, json.Unmarshal(must(json.Marshal(d.ledger)), next.ledger))
 	next.ledger.Restored()
-	s, now := notifyLoop{Ruler: next.Ruler}, time.UnixMilli(d.Now())
-	ended := activeOccurrences(next.ledger, time.UnixMilli(epoch))
-	s.noteLate(ended, now)
-	return s.notification(ended[0], now).EndsAt.Sub(caughtUp)
+	return next.firstPost()[0].EndsAt.Sub(caughtUp)
 }
 
 func TestAnAlertOfAnOutageLastsAsLongWhicheverServerSendsIt(t *testing.T) {
@@ -252,31 +231,14 @@ func TestAnAlertOfAnOutageLastsAsLongIfItEndsJustAfterIt(t *testing.T) {
 
 func TestALateAlertResolvesAtOnceIfItsRuleIsRemoved(t *testing.T) {
 	d := newDesk(t, epoch)
-	d.load("f", `groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]`)
+	d.load("f", `groups: [{name: g, rules: [{alert: Late, expr: vector(1)}]}]`)
 	d.Advance(2 * time.Minute)
 	d.catchUp()
 	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Remove: []string{"f"}}})
-	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(d.Now()+1000)
-	s.noteLate(d.ledger.Ended, now)
-	if a := s.notification(d.ledger.Ended[0], now); a.EndsAt.After(now) {
+	d.Advance(time.Second)
+	now := time.UnixMilli(d.Now())
+	if a := d.firstPost()[0]; a.EndsAt.After(now) {
 		t.Errorf("it lasts for %s more", a.EndsAt.Sub(now))
-	}
-}
-
-// Alertmanager looks at a group that it has notified of only every few minutes, so it could miss the last episode alone.
-func TestAShortEpisodeInACatchUpDoesNotHideALongOneBeforeIt(t *testing.T) {
-	d := newDesk(t, epoch)
-	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(epoch+300_000)
-	episode := func(from, to int64) []*alert.Occurrence {
-		a := alert.Alert{FiredAt: epoch + from, RaisedAt: now.UnixMilli()}
-		return []*alert.Occurrence{{Alert: a}, {Alert: a, EndedAt: epoch + to}}
-	}
-	for _, last := range [][]*alert.Occurrence{episode(255_000, 270_000), episode(290_000, 300_000)} { // The second is in time.
-		s.replays = nil
-		s.noteLate(append(episode(0, 240_000), last...), now)
-		if a := s.notification(last[1], now); !a.EndsAt.Equal(now.Add(4 * time.Minute)) {
-			t.Errorf("at %s, it ends at %s", now, a.EndsAt)
-		}
 	}
 }
 

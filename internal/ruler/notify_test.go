@@ -1,12 +1,16 @@
 package ruler
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,152 +19,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/notify"
 )
-
-func TestTheNotifyingServerRetriesAndReportsUnknownRules(t *testing.T) {
-	var down atomic.Bool
-	posted := make(chan notifier.Alert, 100)
-	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var alerts []notifier.Alert
-		must(0, json.NewDecoder(r.Body).Decode(&alerts))
-		if down.Swap(false) {
-			w.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		for _, a := range alerts {
-			posted <- a
-		}
-	}))
-	defer endpoint.Close()
-	d := newDesk(t, epoch)
-	d.cfg.Name, d.opened, d.alerting = "b", time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
-	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
-	defer s.sender.close()
-	round := func(after time.Duration, live ...string) {
-		d.Advance(after)
-		for _, name := range live {
-			d.record(alert.Record{Server: name})
-		}
-		d.confirmed.Store(int64(time.Since(d.opened) + time.Hour)) // However slow this machine is.
-		s.round(t.Context(), time.UnixMilli(d.Now()))
-	}
-	expect := func(name string, resolved bool) {
-		t.Helper()
-		eventually(t, name+" is posted", func() bool { return len(posted) > 0 })
-		if a := <-posted; a.Name() != name || a.ResolvedAt(time.UnixMilli(d.Now())) != resolved {
-			t.Fatalf("got %+v, want %s", a, name)
-		}
-	}
-	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
-	d.Advance(15 * time.Second)
-	d.catchUp()
-	round(0, "a", "b")
-	if !s.resentAt.IsZero() {
-		t.Error("it speaks out of turn")
-	}
-
-	down.Store(true)
-	round(4*time.Second, "b") // It takes over.
-	eventually(t, "the post has failed", s.sender.failed.Load)
-	round(4*time.Second, "b")
-	expect("Always", false)
-
-	round(3*time.Minute, "b")
-	expect("VouchRulesUnknown", false)
-	expect("Always", false)
-	d.catchUp()
-	round(time.Second, "b")
-	expect("VouchRulesUnknown", true)
-}
-
-// Alertmanager never brings the end of a firing alert forward, unless it is told of one that is past.
-func TestAnAlertThatWasMadeToLastIsResolvedWhenItsTimeIsUp(t *testing.T) {
-	for name, c := range map[string]struct {
-		behind    time.Duration
-		takesOver bool
-	}{
-		"in time for a resend": {behind: 3 * time.Minute},
-		"too old for a resend": {behind: resendEnded - time.Second},
-		"by another server":    {behind: resendEnded - time.Second, takesOver: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var resolved atomic.Bool
-			d := newDesk(t, epoch)
-			ended := &alert.Occurrence{EndedAt: epoch - c.behind.Milliseconds(), Alert: alert.Alert{
-				Instance: alert.Instance{Labels: labels.FromStrings("alertname", "Late")}, FiredAt: epoch - c.behind.Milliseconds() - 40_000, RaisedAt: epoch}}
-			endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-				var alerts []notifier.Alert
-				must(0, json.NewDecoder(r.Body).Decode(&alerts))
-				resolved.Store(alerts[len(alerts)-1].EndsAt.UnixMilli() == ended.EndedAt)
-			}))
-			defer endpoint.Close()
-			d.opened, d.alerting = time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
-			d.ledger.Ended = []*alert.Occurrence{ended}
-			s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
-			defer s.sender.close()
-			for _, second := range []int64{0, 31, 41} {
-				if second == 41 || !c.takesOver {
-					s.round(t.Context(), time.UnixMilli(epoch+second*1000))
-				}
-				if second < 40 && !c.takesOver && !s.busy(d.ledger) {
-					t.Error("with no rule left, the loop would rest before that")
-				}
-			}
-			eventually(t, "it is resolved", resolved.Load)
-		})
-	}
-}
-
-func TestPlainNotificationsAreAsPrometheusSendsThem(t *testing.T) {
-	posted := make(chan []notifier.Alert, 100)
-	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var alerts []notifier.Alert
-		must(0, json.NewDecoder(r.Body).Decode(&alerts))
-		posted <- alerts
-	}))
-	defer endpoint.Close()
-	d := newDesk(t, epoch)
-	d.cfg.Name, d.cfg.Plain, d.opened, d.alerting = "a", true, time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
-	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender()), plainSentAt: map[string]time.Time{}}
-	defer s.sender.close()
-	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1), annotations: {a: b}}]}]")
-	for round := range 9 {
-		d.Advance(15 * time.Second)
-		d.catchUp()
-		d.record(alert.Record{Server: "a"})
-		d.confirmed.Store(int64(time.Since(d.opened) + time.Hour))
-		s.round(t.Context(), time.UnixMilli(d.Now()))
-		if round%4 != 0 { // Anything sent in between would come first, with an earlier end.
-			continue
-		}
-		if a := (<-posted)[0]; a.Annotations.String() != `{a="b"}` || a.EndsAt.UnixMilli() != d.Now()+4*60_000 {
-			t.Fatalf("round %d: got %+v", round, a)
-		}
-	}
-}
-
-func TestAThawedServerIsNotUnknownUnlessItStaysCutOff(t *testing.T) {
-	d := newDesk(t, epoch)
-	d.cfg.Name, d.opened, d.alerting = "b", time.Now().Add(-time.Hour), must(Settings{}.alertingConfig())
-	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
-	defer s.sender.close()
-	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
-	d.confirmed.Store(1) // A hour ago.
-	s.round(t.Context(), time.UnixMilli(d.Now()))
-
-	d.Advance(3 * time.Minute)
-	for awake := time.Duration(0); awake <= frozenAfter; awake += time.Second {
-		s.round(t.Context(), time.UnixMilli(d.Now()))
-		if s.longUnknown != nil {
-			t.Fatalf("%s after waking, it believes %v", awake, s.longUnknown)
-		}
-		d.Advance(time.Second)
-	}
-	s.round(t.Context(), time.UnixMilli(d.Now()))
-	if s.unknownAt.IsZero() {
-		t.Error("it is cut off, and does not say so")
-	}
-}
 
 func TestAlertsAreReadAtTheTimeAskedFor(t *testing.T) {
 	d := newDesk(t, epoch)
@@ -173,42 +33,18 @@ func TestAlertsAreReadAtTheTimeAskedFor(t *testing.T) {
 	}
 }
 
-func TestAnAlertIsNotResolvedWhileAnotherRuleFiresIt(t *testing.T) {
-	posted := make(chan []notifier.Alert, 100)
-	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var alerts []notifier.Alert
-		must(0, json.NewDecoder(r.Body).Decode(&alerts))
-		posted <- alerts
-	}))
-	defer endpoint.Close()
-	d := newDesk(t, epoch)
-	d.cfg.Name, d.opened, d.alerting = "a", time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
-	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
-	defer s.sender.close()
-	expect := func(when string, resolved bool) {
-		t.Helper()
-		d.Advance(time.Second)
-		d.confirmed.Store(int64(time.Since(d.opened) + time.Hour))
-		s.round(t.Context(), time.UnixMilli(d.Now()))
-		if alerts := <-posted; len(alerts) != 1 || alerts[0].ResolvedAt(time.UnixMilli(d.Now())) != resolved {
-			t.Fatalf("%s, it posts %+v", when, alerts)
-		}
-	}
-	for _, file := range []string{"old", "new"} {
-		d.load(file, "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
-	}
-	d.Advance(15 * time.Second)
-	d.catchUp()
-	d.record(alert.Record{Server: "a"})
-	expect("with both rules", false)
-	for _, file := range []string{"old", "new"} {
-		d.load(file, "groups: []")
-		d.outbox = append(d.outbox, d.ledger.Ended...) // The desk has emptied it.
-		expect("without the "+file+" rule", file == "new")
-	}
+// A stoppedServer is a desk's server at one moment.
+type stoppedServer struct {
+	ledger *alert.Ledger
+	now    int64
 }
 
-// firstPost returns what a server posts as it begins to notify. It has been told of nothing that the ledger did before.
+func (s stoppedServer) ReadLedger(read func(*alert.Ledger, int64)) { read(s.ledger, s.now) }
+func (stoppedServer) Unconfirmed() (time.Duration, bool)           { return 0, true }
+func (stoppedServer) NeverReady() bool                             { return false }
+func (stoppedServer) OwnAlerts() []alert.Alert                     { return nil }
+
+// firstPost returns what a server posts as it begins to notify. It has only the ledger.
 func (d *desk) firstPost() (alerts []notifier.Alert) {
 	posted := make(chan []notifier.Alert, 100)
 	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -217,13 +53,43 @@ func (d *desk) firstPost() (alerts []notifier.Alert) {
 		posted <- alerts
 	}))
 	defer endpoint.Close()
-	d.cfg.Name, d.opened, d.alerting = "a", time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
-	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
-	defer s.sender.close()
 	d.record(alert.Record{Server: "a"})
-	d.confirmed.Store(int64(time.Since(d.opened) + time.Hour)) // However slow this machine is.
-	s.round(d.t.Context(), time.UnixMilli(d.Now()))
+	n := notify.New(notify.Config{Name: "a", Server: stoppedServer{d.Ledger(), d.Now()}, Logger: quiet})
+	n.Configure(must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig()))
+	ctx, stop := context.WithCancel(d.t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { n.Run(ctx) })
 	return slices.DeleteFunc(<-posted, func(a notifier.Alert) bool { return a.Name() == "Always" })
+}
+
+func (d *desk) annotationsSent(name string) labels.Labels {
+	alerts := d.firstPost()
+	return alerts[slices.IndexFunc(alerts, func(a notifier.Alert) bool { return a.Name() == name })].Annotations
+}
+
+func TestAReloadTakesTheNewAlertmanagersAndExternalLabels(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.cfg.ConfigFile = filepath.Join(t.TempDir(), "prometheus.yml")
+	reload := func(text string) (heartbeat alert.Record, err error) {
+		must(0, os.WriteFile(d.cfg.ConfigFile, []byte(text), 0o644))
+		err = d.Reload(t.Context())
+		d.notifier.Report(&heartbeat)
+		return heartbeat, err
+	}
+	if h, err := reload("global: {external_labels: {site: north}}\nalerting: {alertmanagers: [{static_configs: [{targets: [nobody]}]}]}"); err != nil || !h.Notifies {
+		t.Fatalf("the heartbeat is %+v after %v", h, err)
+	}
+	if h, err := reload("alerting: {alertmanager: []}"); !errors.As(err, new(Invalid)) || !h.Notifies {
+		t.Errorf("a mistake gives %v, and the heartbeat %+v", err, h)
+	}
+	d.load("f", `groups: [{name: g, rules: [{alert: A, expr: vector(1), annotations: {site: "{{ $externalLabels.site }}"}}]}]`)
+	d.Advance(time.Minute)
+	d.catchUp()
+	if _, s := d.named("A"); s.Alerts[0].Annotations.Get("site") != "north" {
+		t.Errorf("the annotations are %s", s.Alerts[0].Annotations)
+	}
 }
 
 // briefly loads a rule that is true for its first steps, and one that makes sure that there is something to post.

@@ -12,7 +12,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
-	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
 )
 
@@ -99,9 +98,7 @@ func TestThoseWhoAreLeftPageForWhatTheMissingCannotExplain(t *testing.T) {
 	pods := six("p", func(i int, p *pod) { halfGone(i, p); p.failing, p.busy = span{0, 180}, span{0, 180} })
 	d, told := watchPods(t, pods, 120, errorsHigh, ratioHigh, trafficLow, loadHigh)
 	wantTold(t, told, "firing Errors at 30", "firing Load at 45", "firing Ratio at 60")
-	_, s := d.named("Ratio")
-	r, _ := d.named("Ratio")
-	notes := (&notifyLoop{Ruler: d.Ruler}).notification(alert.OccurrenceOf(r, s.Alerts[0]), time.Now()).Annotations
+	notes := d.annotationsSent("Ratio")
 	if !strings.Contains(notes.Get("vouch_partial"), "50%") || notes.Get("vouch_absent") != "p0, p1, p2" {
 		t.Errorf("the page says %s", notes)
 	}
@@ -227,8 +224,7 @@ func TestARuleWaitsForProducersThatAreAllLate(t *testing.T) {
 			slices.ContainsFunc(told, func(s string) bool { return strings.Contains(s, "Down") || strings.Contains(s, "Absent") }) {
 			t.Errorf("%d s late: told %q", delay, told)
 		}
-		r, s := d.named("Late")
-		notes := (&notifyLoop{Ruler: d.Ruler}).notification(alert.OccurrenceOf(r, s.Alerts[0]), time.Now()).Annotations
+		notes := d.annotationsSent("Late")
 		if declared := notes.Get("vouch_max_staleness") == "6m"; declared != (delay > 60) || notes.Get("vouch_absent") != "none" {
 			t.Errorf("%d s late: the page says %s", delay, notes)
 		}

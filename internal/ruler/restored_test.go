@@ -10,7 +10,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestATargetThatHasOnlyBeenImportedPagesNobodyAfterARestore(t *testing.T) {
@@ -83,25 +82,6 @@ func TestAServerThatWasNeverHeardStaysDownThroughARecovery(t *testing.T) {
 	wantTold(t, s.heard, "firing Down dead at 125")
 }
 
-func TestRulesThatCatchUpAtOnceAfterARestorePageNobody(t *testing.T) {
-	s := newStory(t, `alert: Never, expr: 'vector(0) > 1'`)
-	heartbeat := alert.Record{Server: "a", Able: true, Members: []string{"a"}}
-	s.record(heartbeat)
-	s.until(10, 0, "")
-	s.Jump(s.Now() + 180_000)
-	s.breaks = []uint64{s.ledger.Position}
-	s.record(heartbeat)
-	var symptom error
-	if cause := s.ledger.UnknownRules(s.Now()).Cause; cause != "" {
-		symptom = fmt.Errorf("before they have had a moment to catch up, the rules are %s", cause)
-	}
-	testkit.KnownIssue(t, "a-restore-pages-until-the-rules-catch-up", symptom)
-	s.catchUp()
-	if cause := s.ledger.UnknownRules(s.Now()).Cause; cause != "" {
-		t.Errorf("they have caught up, and are %s", cause)
-	}
-}
-
 // The alert has fired again since the backup, and is still true. Its host has yet to reach the restored cluster.
 func TestARestoreResolvesNoAlertOfAHostThatHasYetToSendAgain(t *testing.T) {
 	s := newStory(t, `alert: Hot, expr: load > 0`, `alert: Always, expr: vector(1)`)
@@ -120,11 +100,13 @@ func TestARestoreResolvesNoAlertOfAHostThatHasYetToSendAgain(t *testing.T) {
 	if _, state := s.named("Hot"); len(s.ledger.Ended) != 1 || !state.Withheld {
 		t.Fatalf("%d alerts have ended, and the rule's state is %+v", len(s.ledger.Ended), state)
 	}
-	var symptom error
 	for _, a := range s.firstPost() {
 		if a.Name() == "Hot" {
-			symptom = fmt.Errorf("nothing is known of the host, and the backup's resolution of %v is sent", a.Labels)
+			t.Errorf("nothing is known of the host, and the backup's resolution of %v is sent", a.Labels)
 		}
 	}
-	testkit.KnownIssue(t, "a-restore-resolves-a-late-senders-alert", symptom)
+	s.until(200, 5, `load{instance="h"} 0`)
+	if alerts := s.firstPost(); len(alerts) != 1 || !alerts[0].ResolvedAt(time.UnixMilli(s.Now())) {
+		t.Errorf("the host is back and cool, and the post is %v", alerts)
+	}
 }

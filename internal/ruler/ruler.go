@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/prometheus/config"
 
 	"vouch/internal/clock"
 	"vouch/internal/log/statelog"
 	"vouch/internal/query"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/notify"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/wire/refusal"
@@ -72,7 +72,7 @@ type Ruler struct {
 	cfg       Config
 	stream    statelog.Stream
 	breaks    []uint64 // the stream's
-	alerting  *config.Config
+	notifier  *notify.Notifier
 	evaluator evaluator
 	metrics   metrics
 	opened    time.Time
@@ -85,25 +85,22 @@ type Ruler struct {
 	share     atomic.Pointer[[]*slot]   // the rules that it owns
 	stoodIn   atomic.Pointer[time.Time] // when it last logged that it stands in for another
 
-	refused     atomic.Pointer[alert.Alert] // nil unless samples were refused lately
-	health      sync.Map                    // of recording rules: a Health by healthKey
-	archived    atomic.Pointer[archived]    // nil while no name has an archive
-	tended      atomic.Bool
-	undelivered sync.Map // by Alertmanager, the last deliveryFailure unless a success has followed
-	unarchived  sync.Map // by recorded name, why its steps are not being archived
+	refused    atomic.Pointer[alert.Alert] // nil unless samples were refused lately
+	health     sync.Map                    // of recording rules: a Health by healthKey
+	archived   atomic.Pointer[archived]    // nil while no name has an archive
+	tended     atomic.Bool
+	unarchived sync.Map // by recorded name, why its steps are not being archived
 
 	fast, slow, late         chan *slot
 	slowOnUp                 chan *slot // those of slow that read nothing but up
 	standInFast, standInSlow chan *slot
 	decided                  chan *slot
 	freed                    chan struct{} // a slot may have another step to take
-	news                     chan struct{} // there is something in the outbox
 
 	mu      sync.RWMutex // guards the rest; only the follower changes the ledger
 	ledger  *alert.Ledger
 	applied chan struct{} // closed and replaced whenever the ledger moves
 	backlog int           // decisions and records since the last snapshot
-	outbox  []*alert.Occurrence
 }
 
 // New shows the engine the ruler's series. Nothing else happens until Run.
@@ -114,18 +111,20 @@ func New(cfg Config) (*Ruler, error) {
 	}
 	cfg.ExternalURL = strings.TrimSuffix(cfg.ExternalURL, "/")
 	r := &Ruler{
-		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream}, alerting: alerting,
+		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream},
 		opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
 		evaluator: newEvaluator(cfg, alerting.GlobalConfig.ExternalLabels),
 		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), late: make(chan *slot, maxAlerting),
 		slowOnUp: make(chan *slot, maxAlerting), standInFast: make(chan *slot, maxAlerting), standInSlow: make(chan *slot, maxAlerting),
-		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
+		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1),
 	}
 	r.lease.reports, r.lease.wanted = map[string]report{}, make(chan struct{}, 1)
 	r.lease.held.Store(new(holding))
 	r.breaks = r.stream.Breaks()
 	r.share.Store(new([]*slot))
 	r.metrics = newMetrics(r)
+	r.notifier = r.newNotifier()
+	r.notifier.Configure(alerting)
 	r.barrier.Store(math.MaxUint64)
 	cfg.Engine.Derive(r)
 	return r, nil
@@ -154,7 +153,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.archive, r.tendFiles, r.watchRefusals} {
+	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notifier.Run, r.upkeep, r.checkRecordings, r.archive, r.tendFiles, r.watchRefusals} {
 		wg.Go(func() { loop(ctx) })
 	}
 }

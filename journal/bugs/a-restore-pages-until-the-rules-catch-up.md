@@ -1,4 +1,4 @@
-# A restore pages `VouchRulesUnknown` until the rules have caught up (open)
+# A restore pages `VouchRulesUnknown` until the rules have caught up
 
 **How it showed.** A backup that was three minutes old was restored, a few seconds after the old cluster had stopped. The alert was sent as a page, and was resolved a second later.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None yet. Counting the 2 minutes from the end of the lost time was tried, and ends this page. But the ledger cannot tell such a restore from a recovery after a real outage. In a test of an hour's stall, it withdrew the true page for 2 minutes after the break, while no rule was being decided. So it was not kept.
 
-**Test.** `TestRulesThatCatchUpAtOnceAfterARestorePageNobody` in `internal/ruler`, which is expected to fail.
+**Closed** by [the outbox](../outbox.md). For 30 s after the lost time the alert is not raised anew, and one that has been sent stays.
+
+**Test.** `TestRulesThatCatchUpAtOnceAfterARestorePageNobody` and `TestARecoveryWithdrawsNoPageForRulesThatAreStillStalled` in `internal/ruler/notify`.

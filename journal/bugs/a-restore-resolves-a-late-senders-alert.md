@@ -1,4 +1,4 @@
-# A restore can resolve a true alert whose host has yet to send again (open)
+# A restore can resolve a true alert whose host has yet to send again
 
 **How it showed.** An alert fired and resolved, a backup was taken, and the alert fired again and stayed true. The cluster was restored, and the host began to send 45 s later. A real Alertmanager announced a resolution 29 s after the restore, and paged again once the host was back, in 2 runs of 2.
 A host that sent at once was spared, and so was a late one with no episode before the backup.
@@ -9,4 +9,6 @@ A host that sent at once was spared, and so was a late one with no episode befor
 
 **Fix.** None was tried, for lack of time. `stillOver` might also hold the resolution back while the rule's last step is withheld or refused, which is untested. The fix that brought this back stays, since it ended a lost page, which is worse.
 
-**Test.** `TestARestoreResolvesNoAlertOfAHostThatHasYetToSendAgain` in `internal/ruler`, which is expected to fail.
+**Closed** by [the outbox](../outbox.md). The resolution waits for a step at which nothing was unknown.
+
+**Test.** `TestARestoreResolvesNoAlertOfAHostThatHasYetToSendAgain` in `internal/ruler`.

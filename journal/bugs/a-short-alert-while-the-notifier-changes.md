@@ -1,4 +1,4 @@
-# An alert that begins and ends in the 3 s after the notifying server dies is sent only as resolved (open)
+# An alert that begins and ends in the 3 s after the notifying server dies is sent only as resolved
 
 **How it showed.** Twelve rules with an interval of 1 s were true for one step, a second after the notifying server was killed. With a `group_wait` of 0, Alertmanager paged for 1, 7 and 1 of them in three tries. `ALERTS` had all twelve.
 
@@ -8,4 +8,6 @@
 
 **Fix.** One was built and not kept. A server that took over sent as firing each ended alert that was raised after the last heartbeat of the one before. That passed the test. But a server that stops in good order dates its last heartbeat 3 s back, so an ordinary restart then fired again the short alerts that it had already resolved. The ledger does not say what was sent. Even the lost page needs a `group_wait` that is shorter than the alert.
 
-**Test.** `TestAnAlertThatBeginsAndEndsJustAfterTheNotifyingServerDiesIsSentAsFiring` in `internal/ruler`, which is expected to fail.
+**Closed** by [the outbox](../outbox.md). The ledger now says what was sent.
+
+**Test.** `TestAnAlertThatBeginsAndEndsJustAfterTheNotifyingServerDiesIsSentAsFiring` in `internal/ruler/notify`.

@@ -1,4 +1,4 @@
-# An alert that ended over 15 minutes before its rule caught up is not sent (open)
+# An alert that ended over 15 minutes before its rule caught up is not sent
 
 **How it showed.** Rules stood still for 20 minutes, and one was true for the first 2. The alert is in `ALERTS`, and Alertmanager never heard of it.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None, by choice. Alertmanager notifies only of an alert that it has seen firing. So to send this one is to say that it fires now, which is false, and after a night's outage would wake somebody for each thing that has long been over. `VouchRulesUnknown` has paged for the outage itself after 2 minutes, if any server was running.
 
-**Test.** `TestAnAlertThatEndedLongBeforeItsRuleCaughtUpIsSent` in `internal/ruler`, which is expected to fail.
+**Closed** by [the outbox](../outbox.md). The episode is listed in a `VouchAlertsMissed`.
+
+**Test.** `TestAnAlertThatEndedLongBeforeItsRuleCaughtUpIsSent` in `internal/ruler/notify`.

@@ -28,8 +28,6 @@ const (
 	RecheckFor = 15 * 60_000
 	// pagesWithin is how far a rule may be behind, and still page.
 	pagesWithin = 15 * 60_000
-	// An alert is late if it comes to page so long after its step, or is over by then.
-	lateAfter = 15_000
 	// EstimateAfter is how long producers must have been missing before an estimate from the others pages.
 	// Most that are merely late are back by then.
 	EstimateAfter = 45_000
@@ -120,8 +118,8 @@ type Alert struct {
 	FiredAt  int64 `json:",omitempty"` // 0 while it is pending
 	// Held is set if it fired at a step that was long past, until its rule has caught up. Nobody is paged for history.
 	Held bool `json:",omitempty"`
-	// RaisedAt is the ledger's time when it came to page. Format 4 has none.
-	RaisedAt int64 `json:",omitempty"`
+	// Raised is the position at which the episode entered the Outbox, or 0 if it has not.
+	Raised uint64 `json:",omitempty"`
 	// RaisedPartial is set if it began, fired or was found true again without the producers that are still missing.
 	RaisedPartial bool `json:",omitempty"`
 
@@ -184,8 +182,8 @@ func (s *State) After(r *rule.Rule, d *Decision) *State {
 }
 
 // next returns the state after a decision that is committed now, and the alerts that it made page and end.
-// raisedAt is noted on those that come to page.
-func (s *State) next(r *rule.Rule, d *Decision, now, raisedAt int64) (_ *State, fired, ended []Alert) {
+// position is noted on those that come to page.
+func (s *State) next(r *rule.Rule, d *Decision, now int64, position uint64) (_ *State, fired, ended []Alert) {
 	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost, StalenessBound: d.StalenessBound}
 	if d.Withheld {
 		n.HeldBack, n.Missing = s.HeldBack, cmp.Or(d.Missing, s.Missing)
@@ -210,7 +208,8 @@ func (s *State) next(r *rule.Rule, d *Decision, now, raisedAt int64) (_ *State, 
 			a.FiredAt, a.Held, a.RaisedPartial = d.Step, true, a.Partial != nil
 		}
 		if a.Held && recent {
-			a.Held, a.RaisedAt = false, raisedAt
+			a.Held = false
+			a.Raised = position
 			fired = append(fired, a)
 		}
 		n.Alerts = append(n.Alerts, a)

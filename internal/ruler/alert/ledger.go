@@ -29,6 +29,9 @@ type Record struct {
 	Leaving bool   `json:",omitempty"`
 	// Mute says why the server's notifications do not get through, if they do not.
 	Mute string `json:",omitempty"`
+	// Notifies is set if the server has an Alertmanager. Receipts say what that has accepted from it.
+	Notifies bool     `json:",omitempty"`
+	Receipts Receipts `json:",omitempty"`
 	// Format is the cluster's, as the writer knew it. All servers apply the record by it, whatever their builds.
 	Format int `json:",omitempty"`
 	// Leaps are those of the writer's clock. They make no archived step older.
@@ -69,11 +72,6 @@ type Occurrence struct {
 	ResolvedAt int64 `json:",omitempty"`
 }
 
-// WasLate reports whether the alert has ended, and had come to page late.
-func (e *Occurrence) WasLate() bool {
-	return e.EndedAt != 0 && (e.RaisedAt-e.FiredAt > lateAfter || e.EndedAt <= e.RaisedAt)
-}
-
 // OccurrenceOf describes an alert that has not ended.
 func OccurrenceOf(r *rule.Rule, a Alert) *Occurrence {
 	return &Occurrence{Alert: a, Rule: r.ID, Expr: r.Expr, Interval: r.Group.Interval}
@@ -90,6 +88,7 @@ type Ledger struct {
 	States      map[rule.ID]*State
 	Ended       []*Occurrence // oldest first, like Corrections
 	Corrections []Correction
+	Outbox      Outbox      `json:",omitzero"`
 	Mismatch    *Mismatch   `json:",omitempty"` // the last
 	Archives    archive.Set `json:",omitempty"`
 	Servers     map[string]Server
@@ -118,6 +117,7 @@ func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.States, c.Servers = maps.Clone(l.States), maps.Clone(l.Servers)
 	c.Ended, c.Corrections = slices.Clip(l.Ended), slices.Clip(l.Corrections)
+	c.Outbox.Receipts = slices.Clip(l.Outbox.Receipts)
 	return &c
 }
 
@@ -189,6 +189,7 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	for _, c := range r.Corrections {
 		l.correct(c, &e)
 	}
+	l.noteReceipts(r.Receipts)
 	l.trimEnded()
 	return e
 }
@@ -212,7 +213,7 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 	if mended { // A rule that waits for late producers is not behind for that.
 		present, committedAt = l.Now-d.StalenessBound, l.Now
 	}
-	next, fired, ended := s.next(r, d, present, committedAt)
+	next, fired, ended := s.next(r, d, present, l.Position)
 	l.States[d.Rule] = next
 	steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval)
 	if d.Lost {
@@ -222,6 +223,7 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 	}
 	for _, a := range fired {
 		e.Notify = append(e.Notify, OccurrenceOf(r, a))
+		l.Outbox.Raised = l.Position
 	}
 	l.end(r, ended, d.Step, committedAt, e)
 	return true
@@ -229,6 +231,10 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 
 func (l *Ledger) end(r *rule.Rule, alerts []Alert, at, committedAt int64, e *Effects) {
 	for _, a := range alerts {
+		if a.Held { // It never came to page, and is to be listed.
+			a.Raised = l.Position
+			l.Outbox.Raised = l.Position
+		}
 		occurrence := OccurrenceOf(r, a)
 		occurrence.EndedAt, occurrence.ResolvedAt = at, committedAt
 		l.Ended, l.endedBytes = append(l.Ended, occurrence), l.endedBytes+a.Size()
@@ -250,7 +256,7 @@ func (l *Ledger) edit(edit *Edit, mended bool, e *Effects) {
 		if !r.Records && set.Alerting[r.ID] == nil {
 			alerts := slices.Clone(s.Alerts)
 			for i := range alerts {
-				alerts[i].RaisedAt = 0 // It is not made to last: with no rule left, a server that restarts would never resolve it.
+				alerts[i].Raised = 0 // It is not made to last: with no rule left, a server that restarts would never resolve it.
 			}
 			l.end(r, alerts, max(l.Now, s.Last+1), 0, e)
 			delete(l.States, r.ID)

@@ -25,6 +25,7 @@ type Server struct {
 	First, Heard int64
 	Able         bool
 	Mute         string `json:",omitempty"` // see Record
+	Notifies     bool   `json:",omitempty"`
 	Gaps         []Span `json:",omitempty"` // when it was taken for dead
 }
 
@@ -35,6 +36,7 @@ func (l *Ledger) hear(r *Record) {
 	}
 	s = s.heartbeat(l.Now, l.DownFrom(s), r.Able)
 	s.Mute = r.Mute
+	s.Notifies = r.Notifies
 	if r.Leaving {
 		s.Heard -= Silence + 1 // The others need not wait for it.
 	}

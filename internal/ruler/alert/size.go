@@ -51,9 +51,19 @@ func (s *State) trimRuns() {
 	}
 }
 
-// trimEnded forgets the alerts that ended first, until the rest are few, small and recent enough.
+// trimEnded forgets the alerts that ended first, until the rest are few, small and recent enough. An unsent one is never too old.
 func (l *Ledger) trimEnded() {
-	for len(l.Ended) > maxEnded || l.endedBytes > maxEndedBytes || len(l.Ended) > 0 && l.Ended[0].EndedAt < l.Now-keepEnded {
-		l.Ended, l.endedBytes = l.Ended[1:], l.endedBytes-l.Ended[0].Size()
+	for len(l.Ended) > 0 {
+		first := l.Ended[0]
+		full := len(l.Ended) > maxEnded || l.endedBytes > maxEndedBytes
+		owed := l.Outbox.owes(first)
+		if !full && (owed || first.EndedAt >= l.Now-keepEnded) {
+			return
+		}
+		if owed {
+			l.Outbox.overflow(l.Position)
+		}
+		l.Ended = l.Ended[1:]
+		l.endedBytes -= first.Size()
 	}
 }

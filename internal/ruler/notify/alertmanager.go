@@ -1,0 +1,178 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/go-openapi/strfmt"
+	"github.com/prometheus/alertmanager/api/v2/models"
+	promconfig "github.com/prometheus/common/config"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/config"
+	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/relabel"
+	"github.com/prometheus/prometheus/notifier"
+	"github.com/prometheus/sigv4"
+)
+
+const (
+	alertsInPost = 256       // as in Prometheus
+	bytesInPost  = 512 << 10 // but for its last alert; proxies often take 1 MiB
+	longestReply = 4096      // bytes that are read of the reply to a post
+)
+
+var emptyPost = []byte("[]")
+
+// An alertmanager is one address in the configuration.
+type alertmanager struct {
+	url      url.URL
+	cfg      *config.AlertmanagerConfig
+	external labels.Labels
+	relabel  []*relabel.Config // of alerts
+}
+
+func alertmanagersOf(alerting *config.Config) (all []*alertmanager) {
+	for _, cfg := range alerting.AlertingConfig.AlertmanagerConfigs {
+		for _, address := range urlsOf(cfg) {
+			all = append(all, &alertmanager{
+				url:      address,
+				cfg:      cfg,
+				external: alerting.GlobalConfig.ExternalLabels,
+				relabel:  slices.Concat(alerting.AlertingConfig.AlertRelabelConfigs, cfg.AlertRelabelConfigs),
+			})
+		}
+	}
+	return all
+}
+
+// urlsOf applies relabel_configs to the static targets.
+func urlsOf(cfg *config.AlertmanagerConfig) (all []url.URL) {
+	defaults := model.LabelSet{
+		model.SchemeLabel: model.LabelValue(cfg.Scheme),
+		pathLabel:         model.LabelValue(path.Join("/", cfg.PathPrefix, "api/v2/alerts")),
+	}
+	for _, found := range cfg.ServiceDiscoveryConfigs {
+		for _, group := range found.(discovery.StaticConfig) {
+			for _, target := range group.Targets {
+				b := labels.NewBuilder(labels.EmptyLabels())
+				for name, value := range group.Labels.Merge(target).Merge(defaults) {
+					b.Set(string(name), string(value))
+				}
+				kept := relabel.ProcessBuilder(b, cfg.RelabelConfigs...)
+				address := url.URL{Scheme: b.Get(model.SchemeLabel), Host: b.Get(model.AddressLabel), Path: b.Get(pathLabel)}
+				if kept && !slices.Contains(all, address) {
+					all = append(all, address)
+				}
+			}
+		}
+	}
+	return all
+}
+
+const pathLabel = "__alerts_path__"
+
+// destination is equal for Alertmanagers that are sent the same alerts.
+func (a *alertmanager) destination() string {
+	text, _ := json.Marshal(a.cfg.AlertRelabelConfigs) // It is plain data.
+	return string(text)
+}
+
+// newClient fails while a file that the configuration names cannot be read.
+func newClient(cfg *config.AlertmanagerConfig) (*http.Client, error) {
+	client, err := promconfig.NewClientFromConfig(cfg.HTTPClientConfig, "alertmanager", promconfig.WithDialContextFunc(dialToReset))
+	if err == nil && cfg.SigV4Config != nil {
+		client.Transport, err = sigv4.NewSigV4RoundTripper(cfg.SigV4Config, client.Transport)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return client, nil
+}
+
+// dialToReset keeps the kernel from delivering a post that has been given up, which it would try for minutes.
+func dialToReset(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if socket, ok := conn.(*net.TCPConn); ok {
+		_ = socket.SetLinger(0) // It fails only for one that is closed.
+	}
+	return conn, err
+}
+
+// post fails unless Alertmanager has taken the alerts, or never will.
+func (a *alertmanager) post(ctx context.Context, client *http.Client, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(a.cfg.Timeout))
+	defer cancel()
+	var conn net.Conn
+	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { conn = c.Conn }}
+	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodPost, a.url.String(), bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("User-Agent", "Vouch")
+	resp, err := client.Do(req)
+	if err != nil {
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn()
+		}
+		if conn != nil {
+			conn.Close() // HTTP/2 would keep it, with the post in it.
+		}
+		return err
+	}
+	reply, _ := io.ReadAll(io.LimitReader(resp.Body, longestReply)) // The status says enough without it.
+	resp.Body.Close()
+	// Alertmanager answers a list that it has taken in part with a 400 and a JSON string. For a list that it cannot parse it
+	// has an object, and a proxy has that or a page. Whatever else answers like that mostly does so to an empty post too.
+	blamesSomeAlert := resp.StatusCode == http.StatusBadRequest && bytes.HasPrefix(reply, []byte(`"`))
+	switch {
+	case blamesSomeAlert && !bytes.Equal(body, emptyPost):
+		return a.post(ctx, client, emptyPost)
+	case resp.StatusCode/100 != 2:
+		return fmt.Errorf("%s answers %s", a.url.Host, resp.Status)
+	case resp.Request != nil && resp.Request.Method != req.Method: // After most redirects, the client merely reads the page.
+		return fmt.Errorf("%s redirects to %s, which loses the alerts; give that address instead", a.url.Host, resp.Request.URL.Redacted())
+	}
+	return nil
+}
+
+// A payload is the alerts of one post.
+type payload struct {
+	alerts models.PostableAlerts
+	bytes  uint64
+}
+
+func (p *payload) full() bool { return len(p.alerts) >= alertsInPost || p.bytes >= bytesInPost }
+
+// add gives an alert the external labels that it lacks, and leaves it out if relabelling drops it.
+func (p *payload) add(to *alertmanager, a notifier.Alert) {
+	b := labels.NewBuilder(to.external)
+	a.Labels.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
+	if !relabel.ProcessBuilder(b, to.relabel...) {
+		return
+	}
+	p.bytes += a.Labels.ByteSize() + a.Annotations.ByteSize() + uint64(len(a.GeneratorURL))
+	p.alerts = append(p.alerts, &models.PostableAlert{
+		Alert:       models.Alert{Labels: b.Labels().Map(), GeneratorURL: strfmt.URI(a.GeneratorURL)},
+		Annotations: a.Annotations.Map(),
+		StartsAt:    strfmt.DateTime(a.StartsAt),
+		EndsAt:      strfmt.DateTime(a.EndsAt),
+	})
+}
+
+func (p *payload) encode() []byte {
+	body, _ := json.Marshal(p.alerts) // It is plain data.
+	return body
+}

@@ -1,0 +1,265 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vouch/internal/ruler/alert"
+	"vouch/internal/sched/pause"
+)
+
+const (
+	lookEvery  = 500 * time.Millisecond
+	leastRest  = 20 * time.Millisecond
+	retryEvery = time.Second
+	// A view is out of date after so long. And a post that has taken as long to fail has hung.
+	staleAfter = time.Second
+	// correctFor is how long a server that has stopped notifying still corrects what it has said.
+	correctFor = unknownValidFor * time.Millisecond
+	// muteFor is how long a failure counts if nothing is tried after it.
+	muteFor = time.Minute
+)
+
+// A link keeps one Alertmanager up to date. It has one post under way at a time.
+type link struct {
+	notifier     *Notifier
+	to           *alertmanager
+	destination  *destination
+	news         chan struct{}
+	failure      atomic.Pointer[failure] // the last, unless a success has followed
+	sent, errors prometheus.Counter
+
+	// The rest belongs to run.
+	client   *http.Client
+	told     map[string]word
+	lost     alert.Span // the ledger's, of which told speaks
+	role     role       // at the last look
+	spokeAt  time.Time  // when it last had the role to speak
+	resentAt time.Time  // whatever was accepted before this is due again
+	lag      int64      // see arrivedLate
+	wary     bool       // a post might hang, and arrive out of date
+}
+
+// A word is the last that a link has posted on one alert.
+type word struct {
+	*message
+	acceptedAt time.Time // zero if the post failed, and so may or may not have arrived
+}
+
+type failure struct {
+	err error
+	at  time.Time
+}
+
+func newLink(n *Notifier, to *alertmanager, a *destination) *link {
+	return &link{
+		notifier:    n,
+		to:          to,
+		destination: a,
+		news:        make(chan struct{}, 1),
+		sent:        n.sent.WithLabelValues(to.url.String()),
+		errors:      n.errors.WithLabelValues(to.url.String()),
+		told:        map[string]word{},
+	}
+}
+
+func (l *link) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		done, err := l.round(ctx)
+		switch {
+		case err != nil && ctx.Err() == nil:
+			if l.failure.Swap(&failure{err, time.Now()}) == nil {
+				l.notifier.cfg.Logger.Error("cannot notify Alertmanager; retrying", "alertmanager", l.to.url.String(), "err", err)
+			}
+			pause.For(ctx, retryEvery)
+		case done:
+			pause.For(ctx, leastRest+time.Duration(len(l.told))*5*time.Microsecond) // A look costs a few microseconds an alert.
+			pause.Until(ctx, l.news, lookEvery)
+		}
+	}
+	if l.client != nil {
+		l.client.CloseIdleConnections()
+	}
+}
+
+// mute says why the Alertmanager does not hear from this server, or is "".
+func (l *link) mute() string {
+	if f := l.failure.Load(); f != nil && time.Since(f.at) < muteFor {
+		return f.err.Error()
+	}
+	return ""
+}
+
+// round posts what is due. It is not done if it stopped in order to look at the ledger again.
+func (l *link) round(ctx context.Context) (done bool, err error) {
+	if l.client == nil {
+		if l.client, err = l.notifier.connect(l.to.cfg); err != nil {
+			return false, errors.Join(err, errors.New("check the files that --alerting-config names"))
+		}
+		l.failure.Store(nil)
+	}
+	began := time.Now()
+	v := l.look()
+	due := l.due(v)
+	if len(due) > 0 && l.wary { // An empty post does no harm however late it arrives.
+		if err := l.post(ctx, emptyPost); err != nil {
+			l.errors.Add(float64(len(due)))
+			return false, err
+		}
+		return false, nil
+	}
+	all := due
+	for len(due) > 0 && (due[0].owed || time.Since(began) < staleAfter) {
+		if due, err = l.postSome(ctx, due, v.now); err != nil {
+			break
+		}
+	}
+	if v.role >= standIn && (len(due) == 0 || !due[0].owed) {
+		if took := time.Since(began).Milliseconds(); arrivedLate(all, v.now, took) {
+			l.lag = 4 * took
+		} else {
+			l.destination.add(v.lost, alert.Receipt{Position: v.outbox.Raised, At: v.now + l.lag})
+			l.lag = 0
+		}
+	}
+	return len(due) == 0, err
+}
+
+// arrivedLate reports whether the posts have used up half of the time for which some episode was to be shown as firing.
+// That is no delivery, and the next post allows for the delay.
+func arrivedLate(posted []*message, now, took int64) bool {
+	return slices.ContainsFunc(posted, func(m *message) bool { return m.owed && m.endsAt > now && m.endsAt < now+2*took })
+}
+
+func (l *link) look() view {
+	correcting := time.Since(l.spokeAt) < correctFor
+	v := l.notifier.look(correcting)
+	speaks := v.role >= standIn || v.role == cutOff
+	// After a recovery, an alert that the ledger lacks need not have ended.
+	recovered := v.role != blind && v.lost != l.lost
+	if recovered || (!speaks && !correcting) {
+		maps.DeleteFunc(l.told, func(_ string, w word) bool { return !w.own })
+		l.lost = v.lost
+	}
+	if speaks {
+		l.spokeAt = time.Now()
+	}
+	if v.role == standIn && l.role != standIn { // What has stopped the server before this one may well stop this one too.
+		l.wary = true
+	}
+	l.role = v.role
+	return v
+}
+
+// wanted returns what the Alertmanager should hold, as far as a view shows it.
+func (l *link) wanted(v view) map[string]*message {
+	// The rules of a backup are stalled from the first moment. A page for an outage before a recovery stays, though.
+	if v.unknown.Cause == alert.Stalled && v.now-catchUpWithin < v.lost.To {
+		if _, told := l.told[keyOf(v.unknown.Alert("").Labels)]; !told && v.role != cutOff {
+			v.unknown = alert.UnknownRules{}
+		}
+	}
+	c := composer{view: v, lag: l.lag, externalURL: l.notifier.cfg.ExternalURL, receipts: l.destination.receiptsIn(v.lost)}
+	wanted := c.compose()
+	for _, a := range l.notifier.ownAlerts() {
+		if wanted[keyOf(a.Labels)] == nil {
+			c.addBuiltin(a, 0).own = true
+		}
+	}
+	for key, w := range l.told {
+		switch {
+		case wanted[key] != nil:
+		case w.own:
+			delete(l.told, key)
+		case v.role < follower: // The view lacks the alerts.
+		case w.endsAt == 0: // It is one of Vouch's own, or so many have ended that the ledger has forgotten it.
+			ended := *w.message
+			ended.endsAt = v.now
+			ended.owed = false
+			wanted[key] = &ended
+		case w.acceptedAt.IsZero() && w.endsAt > v.now-validFor:
+			wanted[key] = w.message
+		default:
+			delete(l.told, key)
+		}
+	}
+	return wanted
+}
+
+// due returns what is to be posted, the most urgent first.
+func (l *link) due(v view) []*message {
+	if time.Since(l.resentAt) >= resendEvery*time.Millisecond {
+		l.resentAt = time.Now()
+	}
+	var owed, changed, repeats []*message
+	for key, m := range l.wanted(v) {
+		last, told := l.told[key]
+		onlyCorrects := v.role == follower && !m.own
+		switch {
+		case onlyCorrects && (!told || (last.status == m.status && !last.acceptedAt.IsZero())):
+		case m.owed && !onlyCorrects:
+			owed = append(owed, m)
+		case !told || last.status != m.status || last.acceptedAt.IsZero():
+			changed = append(changed, m)
+		case m.repeated && last.acceptedAt.Before(l.repeatBefore(m)):
+			repeats = append(repeats, m)
+		}
+	}
+	slices.SortFunc(changed, func(a, b *message) int { return cmp.Compare(a.endsAt, b.endsAt) }) // Those that fire come first.
+	slices.SortFunc(repeats, func(a, b *message) int { return l.told[a.key].acceptedAt.Compare(l.told[b.key].acceptedAt) })
+	return slices.Concat(owed, changed, repeats)
+}
+
+func (l *link) repeatBefore(m *message) time.Time {
+	if l.notifier.cfg.Plain && m.episode != nil {
+		return time.Now().Add(-plainResendAfter * time.Millisecond)
+	}
+	return l.resentAt
+}
+
+// postSome posts as many messages as fit in one request, and returns those that are still due.
+func (l *link) postSome(ctx context.Context, due []*message, now int64) ([]*message, error) {
+	var p payload
+	taken := 0
+	for ; taken < len(due) && !p.full(); taken++ {
+		p.add(l.to, l.notifier.cfg.body(due[taken], now))
+	}
+	var err error
+	if len(p.alerts) > 0 { // Relabelling may have dropped them all.
+		err = l.post(ctx, p.encode())
+	}
+	var acceptedAt time.Time
+	if err == nil {
+		acceptedAt = time.Now()
+	}
+	for _, m := range due[:taken] {
+		l.told[m.key] = word{m, acceptedAt}
+	}
+	if err != nil {
+		l.errors.Add(float64(len(p.alerts)))
+		return due, err
+	}
+	l.sent.Add(float64(len(p.alerts)))
+	return due[taken:], nil
+}
+
+func (l *link) post(ctx context.Context, body []byte) error {
+	began := time.Now()
+	err := l.to.post(ctx, l.client, body)
+	if err == nil {
+		l.wary = false
+		l.failure.Store(nil)
+		return nil
+	}
+	l.wary = l.wary || time.Since(began) > staleAfter
+	l.resentAt = time.Now() // An Alertmanager that restarts forgets its alerts.
+	return err
+}

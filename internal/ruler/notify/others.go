@@ -1,0 +1,129 @@
+package notify
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/relabel"
+
+	"vouch/internal/ruler/alert"
+	"vouch/internal/sched/pause"
+)
+
+const (
+	unknownAfter = alert.UnknownAfter * time.Millisecond
+	// frozenAfter is a gap between two looks that means that the server was not running. It then has as
+	// long again to reach the others, before it takes itself for cut off.
+	frozenAfter   = 30 * time.Second
+	askTimeout    = 5 * time.Second
+	longestAlerts = 256 << 20 // bytes of an Alertmanager's list
+)
+
+// watchOthers finds out whether the server is alone: it has long been without a majority, and no other server seems to decide rules.
+// To a server that is behind, every rule looks stalled, so it says that only then.
+// It asks Alertmanager, which is the one place that both sides of a partition may reach.
+func (n *Notifier) watchOthers(ctx context.Context) {
+	var last, wokeAt, askedAt, othersAt time.Time
+	for pause.For(ctx, lookEvery) {
+		now := time.Now() // The cluster's clock stands still until it is set.
+		hasRules := false
+		n.cfg.Server.ReadLedger(func(l *alert.Ledger, clusters int64) {
+			now = time.UnixMilli(clusters)
+			hasRules = len(l.States) > 0
+		})
+		if now.Sub(last).Abs() > frozenAfter {
+			wokeAt = now
+		}
+		last = now
+		behind, _ := n.cfg.Server.Unconfirmed()
+		isolated := n.cfg.Server.NeverReady() || (hasRules && behind > unknownAfter && now.Sub(wokeAt) > frozenAfter)
+		if isolated && now.Sub(othersAt) >= unknownAfter && time.Since(askedAt) > resendEvery*time.Millisecond {
+			askedAt = time.Now()
+			othersAt = n.newestWatermark(ctx)
+		}
+		n.alone.Store(isolated && now.Sub(othersAt) >= unknownAfter)
+	}
+}
+
+func (n *Notifier) ownAlerts() []alert.Alert {
+	own := n.cfg.Server.OwnAlerts()
+	if n.alone.Load() && n.cfg.Server.NeverReady() {
+		own = append(own, alert.Unready(n.cfg.Name, n.cfg.ExternalURL))
+	}
+	return own
+}
+
+// newestWatermark returns how far the cluster had decided, by the alerts that its Alertmanagers hold.
+// One that cannot be asked counts for nothing: the caller then pages, which is the safe mistake.
+func (n *Notifier) newestWatermark(ctx context.Context) (newest time.Time) {
+	for _, l := range *n.links.Load() {
+		client, err := n.connect(l.to.cfg)
+		if err != nil {
+			continue
+		}
+		for _, a := range l.to.heldAlerts(ctx, client) {
+			if t := a.decided(); t.After(newest) {
+				newest = t
+			}
+		}
+		client.CloseIdleConnections()
+	}
+	return newest
+}
+
+// keptLabels returns the external labels that alerts still have when they arrive. A pair drops its replica label.
+func (a *alertmanager) keptLabels() labels.Labels {
+	kept := labels.NewBuilder(a.external)
+	for _, c := range a.relabel {
+		if c.Action == relabel.LabelDrop || c.Action == relabel.LabelKeep {
+			relabel.ProcessBuilder(kept, c)
+		}
+	}
+	return kept.Labels()
+}
+
+func (a *alertmanager) heldAlerts(ctx context.Context, client *http.Client) (alerts []heldAlert) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	ours := url.Values{}
+	a.keptLabels().Range(func(l labels.Label) { ours.Add("filter", fmt.Sprintf("%s=%q", l.Name, l.Value)) })
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, a.url.String(), nil)
+	if err != nil {
+		return nil
+	}
+	req.URL.RawQuery = ours.Encode()
+	req.Close = true
+	resp, err := client.Do(req)
+	if err != nil {
+		return nil
+	}
+	defer resp.Body.Close()
+	if json.NewDecoder(io.LimitReader(resp.Body, longestAlerts)).Decode(&alerts) != nil {
+		return nil
+	}
+	return alerts
+}
+
+type heldAlert struct {
+	Annotations  map[string]string
+	GeneratorURL string
+}
+
+// decided returns how far the alert's rule had got, or zero if it is none of ours. A plain notification says so only in its link.
+func (a heldAlert) decided() time.Time {
+	t, err := time.Parse(time.RFC3339, a.Annotations[watermarkNote])
+	if link, _ := url.Parse(a.GeneratorURL); err != nil && link != nil && strings.HasSuffix(link.Path, "/api/v1/query") {
+		if step, err := strconv.ParseFloat(link.Query().Get("time"), 64); err == nil {
+			return time.Unix(int64(step), 0)
+		}
+	}
+	return t
+}

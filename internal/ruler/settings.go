@@ -1,0 +1,61 @@
+package ruler
+
+import (
+	"fmt"
+	"log/slog"
+	"net/url"
+
+	promconfig "github.com/prometheus/common/config"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/config"
+	"github.com/prometheus/prometheus/discovery"
+)
+
+// alertingConfig joins the configuration file and the URLs.
+func (s Settings) alertingConfig() (cfg *config.Config, err error) {
+	quiet := slog.New(slog.DiscardHandler)
+	if s.ConfigFile == "" {
+		cfg, err = config.Load("", quiet)
+	} else {
+		cfg, err = config.LoadFile(s.ConfigFile, false, quiet)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot use --alerting-config: %w", err)
+	}
+	for _, am := range cfg.AlertingConfig.AlertmanagerConfigs {
+		for _, found := range am.ServiceDiscoveryConfigs {
+			if _, static := found.(discovery.StaticConfig); !static {
+				return nil, fmt.Errorf("--alerting-config finds Alertmanagers by %s; list them under static_configs", found.Name())
+			}
+		}
+	}
+	if _, err := httpURL(s.ExternalURL); err != nil && s.ExternalURL != "" {
+		return nil, fmt.Errorf("--external-url %w", err)
+	}
+	for _, text := range s.Alertmanagers {
+		u, err := httpURL(text)
+		if err != nil {
+			return nil, fmt.Errorf("--alertmanager %w", err)
+		}
+		cfg.AlertingConfig.AlertmanagerConfigs = append(cfg.AlertingConfig.AlertmanagerConfigs, alertmanagerAt(u))
+	}
+	return cfg, nil
+}
+
+func httpURL(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		return nil, fmt.Errorf("%q is not a URL such as http://127.0.0.1:9093", text)
+	}
+	return u, nil
+}
+
+func alertmanagerAt(u *url.URL) *config.AlertmanagerConfig {
+	am := config.DefaultAlertmanagerConfig
+	am.Scheme, am.PathPrefix = u.Scheme, u.Path
+	am.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{{Targets: []model.LabelSet{{model.AddressLabel: model.LabelValue(u.Host)}}}}}
+	if password, ok := u.User.Password(); ok {
+		am.HTTPClientConfig.BasicAuth = &promconfig.BasicAuth{Username: u.User.Username(), Password: promconfig.Secret(password)}
+	}
+	return &am
+}
