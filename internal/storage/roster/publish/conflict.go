@@ -1,0 +1,72 @@
+package publish
+
+import "cmp"
+
+// upWait is how long a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
+const upWait = 10_000
+
+// decidePushed publishes a value of a sender that does not scrape. No other sender's value stands for it.
+func (r *round) decidePushed(q queued, sample Sample) (due int64) {
+	interval := cmp.Or(r.intervalAt(q.lane, q.column, q.t), r.interval())
+	reach := around(q.t, 2*interval)
+	published := r.published(q.column, reach)
+	if there, taken := sampleAt(published, q.t); taken {
+		if !there.SameValue(sample) {
+			r.withhold(q, q.t, q.t+widestGap(interval), true)
+		}
+		return decided
+	}
+	if due := q.arrived + upWait; r.mayWait(q, due) && r.meetsScraper(q.column) && !r.fits(q, sample, interval) {
+		return due
+	}
+	_, after := neighbours(published, q.t)
+	r.publish(q, sample, min(after.T, reach.To+1))
+	r.nameConflict(q, interval)
+	r.queueEndings(q.column, q.t)
+	return decided
+}
+
+func (r *round) meetsScraper(i int32) bool {
+	for _, t := range r.columns[i].tracks {
+		if r.source.Sender(t.lane).Scrapes {
+			return true
+		}
+	}
+	return false
+}
+
+// nameConflict follows a value that is published. It names the time in which its sender and one that is no rival have written the series
+// by turns. Their values are of different things, so that neither a rate nor a sum over them means anything.
+func (r *round) nameConflict(q queued, interval int64) {
+	for _, other := range r.columns[q.column].tracks {
+		if other.lane == q.lane || r.areRivals(q.lane, other.lane) {
+			continue
+		}
+		// One sample that is pushed into a scraped series makes two changes, and is no conflict.
+		least := 2
+		if r.meetsScraper(q.column) {
+			least = 3
+		}
+		longer := max(interval, cmp.Or(r.source.Standing(other.lane, q.column).Interval, guessedInterval))
+		if changes := r.changesOfHands(q, other.lane, 2*longer); len(changes) >= least {
+			r.withhold(q, changes[0], changes[len(changes)-1]+widestGap(interval), true)
+		}
+	}
+}
+
+// changesOfHands returns the times, within reach of a value, at which its series passes between its lane and another.
+func (r *round) changesOfHands(q queued, other Lane, reach int64) (times []int64) {
+	owners := r.schedule.Of(r.source.Labels(q.column))
+	previous := ""
+	for _, s := range valuesOf(r.published(q.column, around(q.t, reach))) {
+		sender := owners.At(s.T)
+		if sender != r.name(q.lane) && sender != r.name(other) {
+			continue
+		}
+		if previous != "" && sender != previous {
+			times = append(times, s.T)
+		}
+		previous = sender
+	}
+	return times
+}

@@ -1,0 +1,177 @@
+package publish
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/wire/batch"
+)
+
+var staleNaN = math.Float64frombits(value.StaleNaN)
+
+// decideMarker ends a published series when no lane has it any longer, or when the answer has become the view of a lane that lacks it.
+// One sender's marker alone ends nothing: it may just have failed to reach the target.
+func (r *round) decideMarker(q queued) (due int64) {
+	if !q.inferred {
+		r.queueEndings(q.column, q.t)
+	}
+	reach := around(q.t, max(apart, 2*r.interval()))
+	published := r.published(q.column, reach)
+	before, after := neighbours(published, q.t)
+	if _, taken := sampleAt(published, q.t); taken {
+		return decided
+	} else if !before.isValue() {
+		return decided // If an earlier value is yet published, queueEndings brings this up again.
+	}
+	carriedOn := after.isValue() && after.T <= before.T+widestGap(r.interval()) && r.isRivals(q.lane, q.column, after.T)
+	own, due := r.stateAt(q.lane, q.column, q.t)
+	if own == none { // It may be in another piece of the lane's scrape.
+		due = q.arrived + turnWait
+	}
+	if carriedOn || own == has {
+		return decided
+	} else if r.mayWait(q, due) {
+		return due
+	}
+	if yield, due := r.othersYield(q, own); !yield {
+		due = max(due, q.arrived+turnWait) // The rest of either lane's scrape may be in another piece.
+		if r.mayWait(q, due) {
+			return due
+		}
+		return decided
+	}
+	r.publish(q, Sample{T: q.t, F: staleNaN}, min(after.T, reach.To+1))
+	r.schedule.assign(r.source.Labels(q.column), "", q.t, q.t+1) // If its lane has sent it, it is in the hidden series.
+	for _, other := range r.columns[q.column].tracks {
+		if state, _ := r.stateAt(other.lane, q.column, q.t); state != has || other.last <= q.t {
+			continue
+		}
+		if _, next := neighbours(r.sent(other.lane, q.column, reach), q.t); next.isValue() { // The marker hides what that lane has all along.
+			r.withhold(q, q.t, min(next.T, after.T), false)
+		}
+	}
+	return decided
+}
+
+// othersYield reports whether no other lane keeps a series in answers, which one lane does not have. That may change by due.
+func (r *round) othersYield(q queued, own state) (_ bool, due int64) {
+	// Silence alone proves nothing. A lane that is silent on a series has let it go only if it has others in its place.
+	proven := own <= ended
+	for _, other := range r.columns[q.column].tracks {
+		if other.lane == q.lane {
+			continue
+		}
+		rival := r.areRivals(q.lane, other.lane)
+		switch state, due := r.stateAt(other.lane, q.column, q.t); {
+		case rival && r.showsMore(q.lane, other.lane, q.t):
+			proven = true
+		case !state.holds():
+		case state == silent && rival && r.publishesTurn(q.lane, q.t, r.group.columns):
+		case state == has && rival && other.last <= q.t: // It may have sent its last.
+			interval := cmp.Or(r.source.Standing(other.lane, q.column).Interval, r.interval())
+			r.queueEnding(q.lane, q.column, other.last+interval)
+			return false, decided
+		default:
+			return false, due
+		}
+	}
+	return proven, decided
+}
+
+// showsMore reports whether a lane has published, for its scrape at t, a series of the group that another lane lacks.
+func (r *round) showsMore(lane, other Lane, t int64) bool {
+	var lacking []int32
+	for _, i := range r.doubtful(other, t) {
+		if state, _ := r.stateAt(other, i, t); !state.holds() {
+			lacking = append(lacking, i)
+		}
+	}
+	return r.publishesTurn(lane, t, lacking)
+}
+
+// publishesTurn reports whether a lane has published a value of any of some columns for its scrape at t.
+func (r *round) publishesTurn(lane Lane, t int64, columns []int32) bool {
+	scrape := around(t, r.interval()/2)
+	if w := r.group.writer(lane); w == nil || w.last <= scrape.From {
+		return false
+	}
+	for _, i := range columns {
+		if own := r.columns[i].track(lane); own == nil || own.last <= scrape.From {
+			continue
+		}
+		for _, s := range r.published(i, scrape) {
+			if s.isValue() && r.publisher(i, s.T) == r.name(lane) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// sweep follows a turn with which a lane may have changed whose view the group shows. It brings up the series that the lane may lack.
+func (r *round) sweep(lane Lane, t int64) {
+	turn := birth{r.group, lane, t}
+	if r.swept[turn] {
+		return
+	}
+	r.swept[turn] = true
+	for _, i := range r.doubtful(lane, t) {
+		c := &r.columns[i]
+		if c.last == batch.Never || c.ended && c.last <= t {
+			continue
+		}
+		standing := r.source.Standing(lane, i)
+		carriesOn := c.owner == lane && c.last <= t && standing.Open && !standing.Marker // If not, it will say so itself.
+		if !carriesOn && (c.owner == lane || r.areRivals(lane, c.owner)) {
+			r.queueEnding(lane, i, t)
+		}
+	}
+}
+
+// queueEndings brings up each lane's endings of a column after a time. They may have come while another lane still had the series.
+func (r *round) queueEndings(i int32, t int64) {
+	for _, own := range r.columns[i].tracks {
+		if own.closed > t {
+			r.queueEnding(own.lane, i, own.closed)
+		}
+		if own.last <= t || own.since <= t {
+			continue
+		}
+		for _, s := range r.sent(own.lane, i, batch.Span{From: t, To: t + apart}) {
+			if s.IsMarker() {
+				r.queueEnding(own.lane, i, s.T)
+			}
+		}
+		if r.source.Standing(own.lane, i).Marker {
+			r.queueEnding(own.lane, i, own.last)
+		}
+	}
+}
+
+// queueRivalsTurn brings up a value's series at the same or the next turn of a rival with another view.
+func (r *round) queueRivalsTurn(q queued, interval int64) {
+	next := batch.Span{From: q.t - interval/2 - 1, To: q.t + 2*interval}
+	if r.rivalTurns(r.group, q.lane).To <= next.From {
+		return
+	}
+	for _, i := range r.doubtful(q.lane, q.t) {
+		t, found := r.rivalsValue(q.lane, i, next)
+		for _, w := range r.group.writers {
+			if !found || r.name(w.lane) != r.publisher(i, t) {
+				continue
+			}
+			if state, _ := r.stateAt(w.lane, q.column, t); !state.holds() {
+				r.queueEnding(w.lane, q.column, t)
+			}
+		}
+	}
+}
+
+func (r *round) queueEnding(lane Lane, i int32, t int64) {
+	if e := (ending{lane, i, t}); !r.seen[e] {
+		r.seen[e] = true
+		r.queue = append(r.queue, queued{wait: wait{t: t, arrived: r.now, lane: lane, marker: true}, column: i, inferred: true})
+	}
+}

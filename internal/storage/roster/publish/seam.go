@@ -1,0 +1,109 @@
+package publish
+
+import (
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"vouch/internal/wire/batch"
+)
+
+// A scrape is dated when it begins, by its sender's clock, and its values are read later. So two senders' readings of a counter
+// can be dated in the wrong order, and rate takes the least fall for a reset. Nor is the absence of a fall enough: one real
+// reset shows twice if the old lane had seen it, and the new lane has yet to. So two lanes meet only where neither can happen.
+
+const (
+	// slowestClock bounds how far behind a sender's clock is taken to be.
+	slowestClock = 5 * 60_000
+	// A series of no declared type is a gauge if it has fallen leastFalls times within either lane's last gaugeSamples.
+	leastFalls, gaugeSamples = 2, 16
+)
+
+// A reading is a value, and who sent it.
+type reading struct {
+	Sample
+	sender string
+}
+
+// fits reports whether a value can stand between its published neighbours without faking a reset.
+func (r *round) fits(q queued, sample Sample, interval int64) bool {
+	doubt := r.doubt(q.column, interval)
+	own := reading{sample, r.name(q.lane)}
+	before, after := neighbours(valuesOf(r.published(q.column, around(q.t, doubt-1))), q.t)
+	if before.isValue() && !r.joins(q.column, reading{before, r.publisher(q.column, before.T)}, own, doubt, interval) {
+		return false
+	}
+	return !after.isValue() || r.joins(q.column, own, reading{after, r.publisher(q.column, after.T)}, doubt, interval)
+}
+
+// doubt is by how much two lanes' samples of a column can be dated in the wrong order. A slow clock shows as a delay.
+func (r *round) doubt(i int32, interval int64) int64 {
+	var delay int64
+	for _, t := range r.columns[i].tracks {
+		standing := r.source.Standing(t.lane, i)
+		delay = max(delay, standing.Delay)
+		interval = max(interval, min(standing.Interval, guessedInterval))
+	}
+	return r.ahead + interval + min(delay, slowestClock)
+}
+
+// joins reports whether one reading may follow another that is within doubt of it.
+func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
+	kind := r.kindOf(i, next.Sample)
+	if old.sender == next.sender || kind == model.MetricTypeGauge {
+		return true
+	}
+	falls := func(of reading, after int64) int {
+		return r.countFalls(of.sender, i, batch.Span{From: after, To: of.T}, doubt)
+	}
+	if kind == model.MetricTypeUnknown && max(falls(old, old.T-gaugeSamples*interval), falls(next, next.T-gaugeSamples*interval)) >= leastFalls {
+		return true
+	}
+	// A fall of the new lane within doubt may be one that the old lane saw up to doubt before that, and an interval.
+	if falls(old, old.T-3*doubt) > 0 {
+		return false
+	}
+	return !isFall(old.Sample, next.Sample) || falls(next, old.T-doubt) > 0
+}
+
+// kindOf is a counter, a gauge or unknown.
+func (r *round) kindOf(i int32, s Sample) model.MetricType {
+	name := r.source.Labels(i).Get(model.MetricNameLabel)
+	declared := r.source.Type(i)
+	cumulative := declared == model.MetricTypeHistogram || declared == model.MetricTypeSummary
+	switch {
+	case s.H != nil && s.H.CounterResetHint == histogram.GaugeType, declared == model.MetricTypeGaugeHistogram:
+		return model.MetricTypeGauge
+	case s.H != nil, declared == model.MetricTypeCounter, strings.HasSuffix(name, "_total"), strings.HasSuffix(name, "_bucket"):
+		return model.MetricTypeCounter
+	case cumulative && (strings.HasSuffix(name, "_count") || strings.HasSuffix(name, "_sum")):
+		return model.MetricTypeCounter
+	case name == "up", strings.HasPrefix(name, "scrape_"), declared != "" && declared != model.MetricTypeUnknown:
+		return model.MetricTypeGauge
+	}
+	return model.MetricTypeUnknown
+}
+
+// countFalls counts a sender's values in a span that are lower than its one before, which may be up to reach before the span.
+func (r *round) countFalls(sender string, i int32, span batch.Span, reach int64) (n int) {
+	values := valuesOf(r.sentBy(sender, i, batch.Span{From: span.From - reach, To: span.To}, r.stored))
+	for j := 1; j < len(values); j++ {
+		if values[j].T > span.From && isFall(values[j-1], values[j]) {
+			n++
+		}
+	}
+	return n
+}
+
+// isFall reports whether rate would see a reset between two values.
+func isFall(before, after Sample) bool {
+	if before.H == nil || after.H == nil {
+		return before.H == after.H && after.F < before.F
+	}
+	h := *after.H
+	if h.CounterResetHint == histogram.NotCounterReset { // That speaks of its neighbour in storage.
+		h.CounterResetHint = histogram.UnknownCounterReset
+	}
+	return h.DetectReset(before.H)
+}

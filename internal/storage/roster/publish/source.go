@@ -1,0 +1,99 @@
+package publish
+
+import (
+	"math"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/wire/batch"
+)
+
+// Label is on every hidden series, and has its sender's name.
+const Label = "__sender__"
+
+// Hidden returns the labels under which a sender's samples of a series are kept while they are not published.
+func Hidden(series labels.Labels, sender string) labels.Labels {
+	return labels.NewBuilder(series).Set(Label, sender).Labels()
+}
+
+// A Lane numbers one of a producer's senders. It is less than MaxLanes.
+type Lane uint8
+
+// MaxLanes bounds a producer's lanes.
+const MaxLanes = 64
+
+// nobody stands for no lane.
+const nobody Lane = MaxLanes
+
+// A Sender is who writes a lane.
+type Sender struct {
+	// Name is its value of Label. It is not empty, and no two lanes of one series have the same.
+	Name string
+	// Scrapes says that its samples are readings of a target, which another sender may read too.
+	Scrapes bool
+}
+
+// A Standing is what one lane has said of one series so far.
+type Standing struct {
+	First, Last int64 // the times of its oldest and newest samples. Last is batch.Never if it has none
+	Interval    int64 // 0 if it is not known
+	Delay       int64 // from a sample's time to its arrival, as a rule
+	Marker      bool  // the newest sample is a stale marker
+	Open        bool  // more values are owed: it has not ended or lapsed, and its target is not failing
+}
+
+// A Source is a producer, as its Splice sees it.
+type Source interface {
+	Labels(column int32) labels.Labels
+	// Group is the same for the series of one metric and target, and for no others.
+	Group(column int32) uint64
+	Type(column int32) model.MetricType
+	Sender(Lane) Sender
+	Standing(lane Lane, column int32) Standing
+	// Read returns the stored samples of a sender's hidden series in a span, in order, or those of the published
+	// series if sender is empty. The caller keeps them.
+	Read(column int32, sender string, span batch.Span) []Sample
+}
+
+// A Sample is a value or a stale marker.
+type Sample struct {
+	T int64
+	F float64
+	H *histogram.FloatHistogram
+}
+
+// IsMarker reports whether it is a stale marker.
+func (s Sample) IsMarker() bool {
+	if s.H != nil {
+		return value.IsStaleNaN(s.H.Sum)
+	}
+	return value.IsStaleNaN(s.F)
+}
+
+// SameValue reports whether two samples say the same, whatever their times.
+func (s Sample) SameValue(o Sample) bool {
+	switch {
+	case s.IsMarker() || o.IsMarker():
+		return s.IsMarker() && o.IsMarker()
+	case s.H != nil && o.H != nil: // Storage pads buckets to the shape of their neighbours.
+		return s.H.Copy().Compact(0).Equals(o.H.Copy().Compact(0))
+	}
+	return s.H == o.H && math.Float64bits(s.F) == math.Float64bits(o.F)
+}
+
+// A Decision is a sample to add to a published series, or else a time for which that series must be named.
+type Decision struct {
+	Column int32
+	Lane   Lane
+	Sample
+	// Withheld, unless it is empty, is a time in which the lane has the series, and the published series does not show that.
+	Withheld batch.Span
+	// Conflict says that the time is named because two sources wrote the series by turns.
+	Conflict bool
+}
+
+// Publishes reports whether the decision is to add its sample.
+func (d *Decision) Publishes() bool { return d.Withheld.From >= d.Withheld.To }

@@ -1,0 +1,38 @@
+package publish
+
+const (
+	// turnWait is how long a turn may be overdue before another lane supplies it. That is before its series counts as overdue.
+	turnWait = 7500
+	// guessedInterval stands for one that no lane has shown. It is Prometheus's default.
+	guessedInterval = 60_000
+	// apart is a distance at which the samples of two lanes have no bearing on each other.
+	apart = 15 * 60_000
+)
+
+// Two samples of different lanes are one scrape if they are within about half an interval. The bounds differ a little, and
+// none is a half. Otherwise jitter could make a replica that is half an interval from the other miss a hole on both sides.
+
+// leastGap is the shortest time from one lane's published value to another's.
+func leastGap(interval int64) int64 { return interval * 48 / 100 }
+
+// leastGapBefore is the same for a value that is put in before one that is published.
+func leastGapBefore(interval int64) int64 { return interval * 45 / 100 }
+
+// widestGap is the longest time between two values in which no scrape is missing.
+func widestGap(interval int64) int64 { return interval * 155 / 100 }
+
+// turnFor returns the turn, from one on, that stands for the same scrape as another lane's sample at t.
+func turnFor(t, turn, interval int64) int64 {
+	if beyond := t - turn - leastGap(interval); beyond >= 0 {
+		return turn + (beyond/interval+1)*interval
+	}
+	return turn
+}
+
+// shorter is the shorter of two intervals, of which either may be unknown.
+func shorter(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}

@@ -1,0 +1,81 @@
+package publish
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+// Renumber moves each column i to places[i], or forgets it if that is negative. old gives the labels by the former numbers.
+func (s *Splice) Renumber(places []int32, old func(int) labels.Labels) {
+	columns := s.columns
+	s.columns = make([]column, slices.Max(append(slices.Clip(places), -1))+1)
+	for _, g := range s.groups {
+		g.columns = g.columns[:0]
+	}
+	for i, c := range columns {
+		switch {
+		case c.group == nil:
+		case places[i] >= 0:
+			s.columns[places[i]] = c
+			s.enter(places[i], c.group.key)
+		default:
+			for len(c.waiting) > 0 {
+				s.remove(&c, 0)
+			}
+			if c.last != batch.Never { // This lets the series leave the schedule once its samples have expired.
+				s.schedule.assign(old(i), s.schedule.first, c.last+1, batch.Forever)
+			}
+		}
+	}
+	for key, g := range s.groups {
+		if len(g.columns) == 0 {
+			delete(s.groups, key)
+		}
+	}
+	s.urgent = nil
+	for i := range s.columns {
+		if s.columns[i].urgent {
+			s.urgent = append(s.urgent, int32(i))
+		}
+	}
+}
+
+// Release forgets a lane, whose number may then be given to another. What it has sent can still be read.
+func (s *Splice) Release(lane Lane) {
+	for i := range s.columns {
+		c := &s.columns[i]
+		for place, w := range slices.Backward(c.waiting) {
+			if w.lane == lane {
+				s.remove(c, place)
+			}
+		}
+		if own := c.track(lane); own != nil {
+			c.former = min(c.former, own.first)
+		}
+		c.tracks = slices.DeleteFunc(c.tracks, func(t track) bool { return t.lane == lane })
+		if c.owner == lane {
+			c.owner = nobody
+		}
+	}
+	for _, g := range s.groups {
+		g.writers = slices.DeleteFunc(g.writers, func(w writer) bool { return w.lane == lane })
+	}
+	for other := range s.rivals {
+		s.rivals[other] &^= 1 << lane
+		if Lane(other) == lane {
+			s.rivals[other] = 0
+		}
+	}
+}
+
+// Expire forgets who has published the samples before a time. It takes a pass over the schedule.
+func (s *Splice) Expire(before int64) { s.schedule.expire(before) }
+
+// Bytes is about how much memory it takes.
+func (s *Splice) Bytes() int {
+	const perColumn, perGroup, perSeries, perChange = 220, 160, 24, 96
+	return perColumn*len(s.columns) + perGroup*len(s.groups) + perSeries*len(s.schedule.series) + perChange*len(s.schedule.shared)
+}

@@ -1,0 +1,213 @@
+package publish
+
+import (
+	"cmp"
+
+	"vouch/internal/wire/batch"
+)
+
+// slowerLeader is by how much a leader's usual delay may exceed another lane's before that one takes over.
+const slowerLeader = 15_000
+
+// decideScraped publishes a scraper's value if its scrape is not published, its leader has had its chance,
+// the metric's series stay one sender's view, and no reset is faked.
+func (r *round) decideScraped(q queued, sample Sample) (due int64) {
+	interval := r.sharedInterval(q)
+	if interval == 0 {
+		// Whether it is the scrape of a published sample shows with either lane's next.
+		if due := q.arrived + guessedInterval + turnWait; r.columns[q.column].last != batch.Never && r.mayWait(q, due) {
+			return due
+		}
+		interval = guessedInterval
+	}
+	reach := around(q.t, 2*interval)
+	published := r.published(q.column, reach)
+	if r.isSupplied(q, published, interval) {
+		r.nameHidden(q, interval)
+		return decided
+	}
+	if due := r.leaderDue(q.wait, q.column, interval); r.mayWait(q, due) {
+		return due
+	}
+	before, after := neighbours(published, q.t)
+	if lacks, due := r.lacksView(q, interval); lacks && r.mayWait(q, due) {
+		return due
+	} else if lacks {
+		r.nameUnshown(q, published, interval)
+		if !before.IsMarker() && r.isShown(q.column, q.t) {
+			r.queueRivalsTurn(q, interval)
+		}
+		return decided
+	}
+	if !r.fits(q, sample, interval) {
+		from := q.t
+		if before.isValue() {
+			from = min(from, before.T+interval)
+		}
+		r.withhold(q, from, min(q.t+interval, after.T), false)
+		r.nameHidden(q, interval)
+		return decided
+	}
+	r.publish(q, sample, min(after.T, reach.To+1))
+	r.nameHidden(q, interval)
+	r.nameConflict(q, interval)
+	if !before.isValue() || r.publisher(q.column, before.T) != r.name(q.lane) {
+		r.sweep(q.lane, q.t)
+	}
+	if after.T-q.t > widestGap(interval) {
+		r.queueEndings(q.column, q.t)
+		r.queueRivalsTurn(q, interval)
+	}
+	return decided
+}
+
+// sharedInterval is the shortest of a lane's and those of its rivals that have the series at about its time. So the
+// quickest lane ends up leading, and no other finds room between its samples. It is 0 if none is known.
+func (r *round) sharedInterval(q queued) int64 {
+	interval := r.intervalAt(q.lane, q.column, q.t)
+	for _, other := range r.columns[q.column].tracks {
+		if !r.areRivals(q.lane, other.lane) || other.first > q.t+apart || other.last < q.t-apart {
+			continue
+		}
+		if rivals := r.intervalAt(other.lane, q.column, q.t); interval == 0 || other.last > q.t-2*max(interval, rivals) {
+			interval = shorter(interval, rivals)
+		}
+	}
+	return cmp.Or(interval, r.group.interval())
+}
+
+// isSupplied reports whether a rival has published a value's scrape, or its time is taken.
+func (r *round) isSupplied(q queued, published []Sample, interval int64) bool {
+	if _, taken := sampleAt(published, q.t); taken {
+		return true
+	}
+	rivals := func(s Sample) bool { return s.isValue() && r.isRivals(q.lane, q.column, s.T) }
+	before, after := neighbours(valuesOf(published), q.t)
+	noRoom := before.isValue() && after.T <= before.T+widestGap(interval)
+	return (noRoom || q.t < before.T+leastGap(interval)) && rivals(before) ||
+		(noRoom || after.T < q.t+leastGapBefore(interval)) && rivals(after)
+}
+
+// leaderDue is until when the leader of a column's group may yet supply a waiting value's scrape.
+func (s *Splice) leaderDue(w wait, i int32, interval int64) int64 {
+	c := &s.columns[i]
+	leader := s.leaderOver(c.group, w.lane)
+	if leader == nil {
+		return decided
+	} else if interval == 0 {
+		return w.arrived + turnWait
+	}
+	standing := s.source.Standing(leader.lane, i)
+	ownDelay := max(0, w.arrived-w.t)
+	switch {
+	case standing.Last > w.t-leastGap(interval): // It has spoken for that scrape.
+		return decided
+	case standing.Open && !standing.Marker:
+		return turnFor(w.t, standing.Last, interval) + min(standing.Delay, ownDelay+slowerLeader) + turnWait
+	case leader.last > w.t-2*interval: // The series may be new, and in its next scrape or another piece of its last.
+		return max(w.t, turnFor(w.t, min(leader.last, w.t), interval)) + min(ownDelay, slowerLeader) + turnWait
+	}
+	return decided
+}
+
+// lacksView reports whether a rival has published, for the same scrape, a series of the metric that a lane does not have.
+// Then the two differ in their labels or their targets, and showing both would be neither's answer. The series may come by due.
+func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
+	scrape := around(q.t, interval/2)
+	if r.rivalTurns(r.group, q.lane).To <= scrape.From {
+		return false, decided
+	}
+	for _, i := range r.doubtful(q.lane, q.t) {
+		if _, found := r.rivalsValue(q.lane, i, scrape); i == q.column || !found {
+			continue
+		}
+		switch state, due := r.stateAt(q.lane, i, q.t); {
+		case state == has:
+		case state == silent && r.shownTogether(q.column, i, q.t, interval): // Only one of the lane's queues is behind.
+		case state == none && q.arrived < q.t+holdingDelay:
+			return true, q.arrived + turnWait
+		default:
+			return true, due
+		}
+	}
+	return false, decided
+}
+
+// rivalsValue returns the time of the first value that a lane's rivals have published of a column in a span.
+func (r *round) rivalsValue(lane Lane, i int32, span batch.Span) (t int64, found bool) {
+	if r.columns[i].last <= span.From {
+		return 0, false
+	}
+	for _, s := range r.published(i, span) {
+		if s.isValue() && r.isRivals(lane, i, s.T) {
+			return s.T, true
+		}
+	}
+	return 0, false
+}
+
+// isShown reports whether a column's last published sample before t is a value.
+func (r *round) isShown(i int32, t int64) bool {
+	if c := &r.columns[i]; c.last < t {
+		return c.last != batch.Never && !c.ended
+	}
+	last, _ := neighbours(r.published(i, around(t, apart)), t)
+	return last.isValue()
+}
+
+// shownTogether reports whether a column is in answers at t, and another has been ever since the first one's last value.
+func (r *round) shownTogether(i, other int32, t, interval int64) bool {
+	last, _ := neighbours(r.published(i, around(t, apart)), t)
+	if !last.isValue() {
+		return false
+	}
+	since := r.published(other, batch.Span{From: last.T - widestGap(interval), To: t})
+	return len(since) > 0 && since[0].T <= last.T && len(valuesOf(since)) == len(since)
+}
+
+// previousValue returns the time of a lane's value one turn before a waiting one.
+func (r *round) previousValue(q queued, interval int64) (t int64, found bool) {
+	interval = cmp.Or(r.intervalAt(q.lane, q.column, q.t), interval)
+	previous, _ := neighbours(r.sent(q.lane, q.column, around(q.t, widestGap(interval))), q.t)
+	return previous.T, previous.isValue()
+}
+
+// nameUnshown names the time around a value that is not published because the answer is a rival's view. A lane's first value
+// of a series is let pass, since one of a healthy pair is always the first to see a change.
+func (r *round) nameUnshown(q queued, published []Sample, interval int64) {
+	from, found := r.previousValue(q, interval)
+	if !found {
+		return
+	}
+	before, after := neighbours(published, q.t)
+	if before.isValue() && after.T <= before.T+widestGap(interval) {
+		return
+	}
+	if before.isValue() {
+		from = max(from, min(q.t, before.T+interval))
+	} else {
+		from = max(from, before.T)
+	}
+	own := cmp.Or(r.intervalAt(q.lane, q.column, q.t), interval)
+	r.withhold(q, from, min(q.t+own, after.T), false)
+}
+
+// nameHidden names the time for which a published marker hides a series that a lane has had all along.
+func (r *round) nameHidden(q queued, interval int64) {
+	published := r.published(q.column, around(q.t, 3*interval))
+	if len(within(published, batch.Span{From: q.t - widestGap(interval), To: q.t})) == 0 { // It is as if a marker were there.
+		published = with(published, Sample{T: q.t, F: staleNaN})
+	}
+	for j, s := range published {
+		if !s.IsMarker() || s.T > q.t {
+			continue
+		}
+		until := q.t + interval
+		if j+1 < len(published) {
+			until = min(until, published[j+1].T)
+		}
+		if previous, found := r.previousValue(q, interval); found {
+			r.withhold(q, max(s.T, previous), until, false)
+		}
+	}
+}
