@@ -25,6 +25,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [placement](placement.md): producers in shards by hash, or by depot
 - [evaluating](evaluating.md): computing a producer's partials: kernels, or Prometheus's engine
 - [replicas](replicas.md): counting a pair of Prometheus servers once
+- [publishing](publishing.md): one series out of several senders, with no faked reset, and each sender readable alone
 - [stampedes](stampedes.md): keeping 40,000 collectors out of step
 - [fairness](fairness.md): making a write storm cost only those who make it
 - [recovery](recovery.md): draining a whole fleet's backlog after an outage
