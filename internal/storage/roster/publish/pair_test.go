@@ -39,7 +39,8 @@ func (w pair) messages() (all []message) {
 				}
 				if strings.ContainsRune(finds, series) {
 					all = append(all, m)
-				} else if m.F = stale; finds != "down" && strings.ContainsRune(had, series) {
+				} else if finds != "down" && strings.ContainsRune(had, series) {
+					m.F = stale
 					all = append(all, m)
 				}
 			}
@@ -152,7 +153,8 @@ func TestAFailoverBetweenPunctualSendersRevisesNothing(t *testing.T) {
 func TestAHealthyPairReadsNothing(t *testing.T) {
 	for phase := range int64(10) {
 		p := newProducer(named("x_total"))
-		if p.play(append(scrapes(0, 0, 610, 10), scrapes(1, 20+phase, 600, 10)...)); p.reads > 0 || len(p.published(0)) != 61 {
+		p.play(append(scrapes(0, 0, 610, 10), scrapes(1, 20+phase, 600, 10)...))
+		if p.reads > 0 || len(p.published(0)) != 61 {
 			t.Errorf("%d s apart: %d reads, %d samples", phase, p.reads, len(p.published(0)))
 		}
 	}
@@ -172,7 +174,8 @@ func TestALaneEndsASeriesOnlyIfItIsTheLastToHaveIt(t *testing.T) {
 	p.play(append(scrapes(0, 0, 100, 10), scrapes(1, 3, 100, 10)...))
 	for lane, at := range []int64{200, 110} {
 		p.splice.End(publish.Lane(lane), 0, at*second, 200*second)
-		if p.settle(200 * second); shows(p.published(0), 200*second) != (lane == 0) || !shows(p.published(0), 199*second) {
+		p.settle(200 * second)
+		if shows(p.published(0), 200*second) != (lane == 0) || !shows(p.published(0), 199*second) {
 			t.Errorf("after %d endings, published %v", lane+1, p.published(0))
 		}
 	}

@@ -103,7 +103,8 @@ func TestNoFailoverFakesAReset(t *testing.T) {
 		if calm && len(p.named[0]) > 0 {
 			faults = append(faults, "a calm failover is named")
 		}
-		if worlds++; len(p.named[0]) > 0 {
+		worlds++
+		if len(p.named[0]) > 0 {
 			gaps++
 		}
 		if len(faults) > 0 {
@@ -131,7 +132,8 @@ func TestOnlyWhatMayBeACounterIsHeldToItsSeam(t *testing.T) {
 		}
 		p := newProducer(named(metric))
 		p.kind = kind
-		if p.play(all); len(p.named[0]) > 0 != wantNamed {
+		p.play(all)
+		if len(p.named[0]) > 0 != wantNamed {
 			t.Errorf("%s of type %q is named for %v", metric, kind, p.named[0])
 		}
 	}
