@@ -74,6 +74,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [home-servers](home-servers.md): every server answering everything, or each expression at one
 - [alerts](alerts.md): alerts as decisions in a log
 - [outbox](outbox.md): every episode of an alert reaches Alertmanager
+- [two-readings](two-readings.md): deciding alerts by values, with the missing hosts gone and carried on
 - [partial-pages](partial-pages.md): paging on part of a group, and knowing a deploy from an outage
 - [recording-rules](recording-rules.md): recording rules as views
 - [rule-archives](rule-archives.md): recording rules that outlive their samples

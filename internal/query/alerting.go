@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/query/coverage"
@@ -12,8 +11,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
-
-// What is here serves Request.Alerting.
 
 // replacementsLife is how long one pass over the whole fleet is used.
 const replacementsLife = 1000
@@ -68,7 +65,7 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 	return f.found
 }
 
-// freshReplacements is Replacements for a step that changes an alert. A step is complete just as the last pod that it
+// freshReplacements is Replacements for a reading. A step is complete just as the last pod that it
 // waits for is found silent, or has sent its first sample. So a pass that is a moment old is apt to lack that very pod.
 func (a *attempt) freshReplacements() map[string]coverage.Replacement {
 	f := &a.replacements
@@ -78,39 +75,7 @@ func (a *attempt) freshReplacements() map[string]coverage.Replacement {
 	return a.Replacements(a.shards)
 }
 
-// assess says what would have been withheld from an alerting rule, and what it may conclude all the same.
-func (a *attempt) assess() {
-	a.narrow()
-	holes := a.holes()
-	if a.evidence.Missing == 0 && holes == nil || a.grid.Len() == 0 {
-		return
-	}
-	if rule := a.coverageRule(); rule != nil {
-		a.answer.Withheld, a.answer.Assessment = rule.Judge(&a.query.selectorState.coverage, a.excused(), a.alerting.MinCoverage, a.grid, holes)
-	}
-}
-
-// excused is the completeness report as an alerting rule sees it: nobody misses a pod that has a successor.
-func (a *attempt) excused() *roster.Completeness {
-	if a.completeness.Count() == 0 {
-		return a.completeness
-	}
-	return coverage.Excuse(a.completeness, a.Replacements(a.shards))
-}
-
-// sifted returns an alerting rule's expression without the withheld steps of its subqueries, or nil if it has none that matter.
-func (a *attempt) sifted() (parser.Expr, map[string]promql.Matrix) {
-	if a.alerting == nil || a.grid.Len() == 0 || a.completeness.Count() == 0 {
-		return nil, nil
-	}
-	rule := a.coverageRule()
-	if rule == nil || !rule.HasSubquery() {
-		return nil, nil
-	}
-	return rule.Sifted(&a.query.selectorState.coverage, a.excused(), a.alerting.MinCoverage, a.grid)
-}
-
-// holes returns what an alerting rule lacks besides its producers' samples, or nil if that is nothing: steps of
+// holes returns what a reading lacks besides its producers' samples, or nil if that is nothing: steps of
 // an archive, samples that were dropped for room or lost in a restore, and the series of a recording rule that fails.
 func (a *attempt) holes() coverage.Holes {
 	lost := a.lostHoles()

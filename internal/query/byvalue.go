@@ -100,11 +100,3 @@ func oneOf(name string, values []string, most int) []*labels.Matcher {
 	}
 	return []*labels.Matcher{among}
 }
-
-// assessValues holds an alerting rule back from those groups.
-func (a *attempt) assessValues() {
-	if len(a.byValue) > 0 && len(a.answer.Withheld) == 0 {
-		a.answer.Assessment = a.coverageRule().Assess(&a.query.selectorState.coverage, a.excused(), a.grid)
-	}
-	a.answer.Withheld = append(a.answer.Withheld, a.byValue...)
-}

@@ -2,60 +2,82 @@ package query
 
 import (
 	"context"
-	"errors"
 	"slices"
 
-	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/sched/exact"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
-// To confirm an alert, a fleet's raw samples need not be read. Summaries are merged from what each producer gives alone. So
-// the share of the few that have gaps is taken out again, and what they would have given without the gaps is put in.
+// For a reading, a fleet's raw samples need not be read. Summaries are merged from what each producer gives alone. So
+// the share of those that lack samples is taken out again, and their share in the reading is put in.
 
-var errNoExchange = errors.New("the summaries cannot do without the missing producers")
+// smallExchange is how many samples of this server's own shards may be read for that without a turn in the exact budget.
+const smallExchange = 50_000
 
 // An exchange is that for one placeholder.
 type exchange struct {
 	kind   summary.Kind
 	shares []map[string]*groupShare // by step, and by the group's key
-	// rough says that the outcome may differ from that of the raw samples. A sketch has its error, and a minimum that
-	// was a missing producer's does not tell that of the others. They are then left out of it.
-	rough bool
 }
 
 // A groupShare is what the producers with gaps give to one group at one step.
 type groupShare struct{ saved, filled summary.State }
 
-// summarizeFilled is evaluateFilled from the summaries that have just answered the query.
-func (a *attempt) summarizeFilled(ctx context.Context, expr parser.Expr, f *filling) (_ promql.Vector, rough bool, _ error) {
-	expr, filled := f.apply(expr, f.theirs)
+// exchanges returns those for the request's reading, by the placeholders' names, or nil if it needs none.
+func (a *attempt) exchanges(ctx context.Context) (map[string]*exchange, error) {
+	expr, err := a.layReading()
+	if err != nil || a.overlay == nil {
+		return nil, err
+	}
 	// This split has the same placeholders, but for siblings. Its selectors have the query's own lists, and say which see no made-up sample.
 	v := a.variant.query.Variant
 	own, err := plan.SplitVariant(expr, a.cfg.ProducerLabel, plan.Variant{Exact: v.Exact, Ranks: v.Ranks})
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	placeholders := slices.DeleteFunc(slices.Clone(a.variant.Placeholders), func(h *plan.Placeholder) bool { return h.Sibling })
 	if !slices.EqualFunc(placeholders, own.Placeholders, func(h, o *plan.Placeholder) bool { return h.Part.Merge.Kind == o.Part.Merge.Kind }) {
-		return nil, false, errNoExchange
+		a.evidence.Inexact = "an estimate of a count cannot do without the missing producers"
+		return nil, errCheck
 	}
+	holding, cost := a.holding(a.overlay.Producers()), a.overlay.Cost()
+	if cost > smallExchange || holding.anyElsewhere() {
+		if a.req.Source == certificate.Summary {
+			return nil, refusal.New(refusal.Unplanned, "the reading has to wait for the missing producers' raw samples; use source=auto")
+		}
+		if err := a.metered.Meter.Admit(ctx, cost); err != nil {
+			return nil, err
+		}
+		ctx = exact.WithClaim(ctx, a.claim(cost/int64(len(holding))))
+	}
+	saved := a.overlay.Theirs(a.rawAtCut(holding))
 	all := map[string]*exchange{}
 	for i, h := range own.Placeholders {
-		if all[placeholders[i].Name], err = newExchange(ctx, h.Part, h.Grid(a.grid), f.theirs, filled); err != nil {
-			return nil, false, err
+		if all[placeholders[i].Name], err = newExchange(ctx, h.Part, h.Grid(a.grid), saved, a.overlay.On(saved)); err != nil {
+			return nil, a.expired(err)
 		}
 	}
-	r, err := a.evaluate(ctx, false, all)
-	for _, x := range all {
-		rough = rough || x.rough
+	return all, nil
+}
+
+// holding returns the shards that have some producers.
+func (a *attempt) holding(producers []string) (found sources) {
+	has := make([]bool, len(a.shards))
+	for _, id := range producers {
+		if i := batch.ShardOf(id, len(a.shards)); !has[i] {
+			has[i] = true
+			found = append(found, source{Reader: a.shards[i], position: a.cut.positions[i], elsewhere: elsewhere(a.shards[i])})
+		}
 	}
-	return samplesOf(r.value), rough || r.bounds != nil, err
+	return found
 }
 
 func newExchange(ctx context.Context, part *plan.Part, g engine.Grid, saved, filled storage.Queryable) (*exchange, error) {
@@ -106,24 +128,23 @@ func (x *exchange) groups(yield func(string) bool) {
 	}
 }
 
-// apply changes the groups' states at a step. x may be nil.
-func (x *exchange) apply(step int, stateOf func(key string) *summary.State) error {
+// apply changes the groups' states at a step. x may be nil. It reports false if a share cannot be taken out:
+// a minimum that was a missing producer's does not tell that of the others.
+func (x *exchange) apply(step int, stateOf func(key string) *summary.State) bool {
 	if x == nil {
-		return nil
+		return true
 	}
 	for key, share := range x.shares[step] {
 		s := stateOf(key)
-		s.Include(&share.filled) // This comes first, since it may give an extreme that the other does not take away.
-		if x.kind != summary.Value && (share.saved.Empty() || s.Retract(share.saved.AppendTo(nil))) {
+		if x.kind == summary.Value { // A series is one producer's alone, and a threshold may have kept it out.
+			s.Reset(x.kind)
+			s.Include(&share.filled)
 			continue
 		}
-		extreme := x.kind == summary.Min || x.kind == summary.Max
-		if x.kind != summary.Value && !extreme { // A series is one producer's alone, and a threshold may have kept it out.
-			return errNoExchange
+		s.Include(&share.filled) // This comes first, since it may give an extreme that the other does not take away.
+		if !share.saved.Empty() && !s.Retract(share.saved.AppendTo(nil)) {
+			return false
 		}
-		x.rough = x.rough || extreme
-		s.Reset(x.kind)
-		s.Include(&share.filled)
 	}
-	return nil
+	return true
 }

@@ -5,21 +5,22 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/reading"
 )
 
 // Random hosts lose many samples, and two fall silent.
-func TestGapsAreFilledAlikeFromSummariesAndFromRawSamples(t *testing.T) {
+func TestAReadingIsAlikeFromSummariesAndFromRawSamples(t *testing.T) {
 	t.Parallel()
-	changed := 0
+	changed := map[reading.Kind]int{}
 	for seed := range uint64(10) {
 		const end = querytest.Epoch + 10*60_000
 		rng, rig := rand.New(rand.NewPCG(seed, 0)), querytest.New(t, 3, querytest.Epoch)
@@ -40,51 +41,31 @@ func TestGapsAreFilledAlikeFromSummariesAndFromRawSamples(t *testing.T) {
 			rig.SetPlan(plan.Query{Expr: expr, Step: 15 * time.Second, Range: 5 * time.Minute, Variant: plan.Variant{Exact: true, Each: rng.IntN(2) == 0}})
 			rig.Backfill()
 			for _, g := range []engine.Grid{querytest.At(end), {Start: end - 120_000, End: end, Step: 15_000}} {
-				saved, summarized, raw, err := rig.Engine.FilledBothWays(t.Context(), expr, g)
-				if err != nil {
-					t.Errorf("seed %d: %s: %v", seed, expr, err)
-				} else if raw != nil {
-					got, want := querytest.Flatten(summarized), querytest.Flatten(raw)
-					if wrong := got.Differences(want, 1e-9); len(wrong) > 0 {
-						t.Errorf("seed %d: %s: %s", seed, expr, got.Describe(want, wrong[0]))
+				ask := func(r reading.Reading, source certificate.Source) (*query.Answer, error) {
+					return rig.Ask(expr, g, func(req *query.Request) { req.Reading, req.Source = r, source })
+				}
+				for _, r := range []reading.Reading{{Kind: reading.Gone}, {Kind: reading.CarriedOn}, {Kind: reading.LeftOut, At: end}, {Kind: reading.Survivors, At: end}} {
+					saved, savedErr := ask(reading.Reading{Kind: reading.Saved}, certificate.Auto)
+					raw, rawErr := ask(r, certificate.Exact)
+					if savedErr != nil || rawErr != nil {
+						continue
 					}
-					changed += min(1, len(querytest.Flatten(saved).Differences(want, 1e-9)))
+					summarized, err := ask(r, certificate.Auto)
+					if err != nil {
+						t.Errorf("seed %d: %s in %v: %v", seed, expr, r, err)
+					} else if summarized.Certificate.Source == certificate.Summary {
+						got, want := querytest.Flatten(summarized.Value), querytest.Flatten(raw.Value)
+						if wrong := got.Differences(want, 1e-9); len(wrong) > 0 {
+							t.Errorf("seed %d: %s in %v: %s", seed, expr, r, got.Describe(want, wrong[0]))
+						}
+						changed[r.Kind] += min(1, len(querytest.Flatten(saved.Value).Differences(want, 1e-9)))
+					}
 				}
 			}
 		}
 		rig.Close()
 	}
-	if changed < 100 {
-		t.Errorf("filling changed only %d answers", changed)
+	if changed[reading.CarriedOn] < 100 || changed[reading.Gone] < 50 {
+		t.Errorf("the readings changed only %v answers", changed)
 	}
-}
-
-// One host of six has fallen silent, and the rule has waited long for a worker. Summaries cannot answer it.
-func TestARuleThatReadsItsRawSamplesQuicklyIsConfirmedThoughItHasWaited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const end = querytest.Epoch + 5*60_000
-		rig := querytest.New(t, 2, querytest.Epoch)
-		for rig.Now() < end {
-			rig.Advance(15 * time.Second)
-			for host := range 6 {
-				if host > 0 || rig.Now() < end-45_000 {
-					rig.Push(querytest.Series(t, rig.Now(), 0, fmt.Sprintf(`x{instance="h%d"} %d`, host, (rig.Now()-querytest.Epoch)/100))...)
-				}
-			}
-		}
-		rig.Advance(4 * time.Second)
-		f := func(threshold int, distance time.Duration, undecided int) {
-			t.Helper()
-			rig.Distance = distance
-			a, err := rig.Ask(fmt.Sprint(`sum(rate(x[1m] @ end())) < `, threshold), querytest.At(end), querytest.MinCoverage(0.5),
-				func(r *query.Request) { r.Alerting, r.Confirm, r.Hurried = true, true, true })
-			if err != nil || len(engine.ToMatrix(a.Value)) != 1 || len(a.Undecided) != undecided {
-				t.Errorf("below %d, at a distance of %s: %v, of which %v is undecided (%v)", threshold, distance, a.Value, a.Undecided, err)
-			}
-		}
-		f(57, 50*time.Millisecond, 1)
-		f(61, 50*time.Millisecond, 0)
-		f(57, 300*time.Millisecond, 0) // It would hold up the others.
-		f(57, 200*time.Millisecond, 1)
-	})
 }

@@ -35,7 +35,7 @@ type placeholderValue struct {
 
 const pointBytes = 16
 
-// fill merges the blocks of a placeholder and its siblings, step by step. x is nil unless an alert is being confirmed.
+// fill merges the blocks of a placeholder and its siblings, step by step. x is nil unless a reading changes some samples.
 func (a *attempt) fill(first, end int, x *exchange) (placeholderValue, error) {
 	h, part, g := a.variant.Placeholders[first], &a.evidence.Parts[first], a.scratch.requests[first].Grid
 	f, m, n := placeholderValue{name: h.Name}, &a.scratch.merger, g.Len()
@@ -58,8 +58,9 @@ func (a *attempt) fill(first, end int, x *exchange) (placeholderValue, error) {
 		if err := a.charge(meter.Cost{Bytes: grown, Work: int64(m.Len())}); err != nil {
 			return f, err
 		}
-		if err := x.apply(step, func(key string) *summary.State { return &states[m.Group(key)] }); err != nil {
-			return f, err
+		if !x.apply(step, func(key string) *summary.State { return &states[m.Group(key)] }) {
+			a.evidence.Inexact = "the summaries cannot do without the missing producers"
+			return f, errCheck
 		}
 		losing := losers(h, states)
 		grown = 0

@@ -25,12 +25,6 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	if !a.usualLookback() {
 		e.Unplannable = errors.New("it sets its own lookback_delta")
 	}
-	if len(a.silentTargets()) > 0 {
-		e.Unplannable = errors.New("it is a rule on `up`, and some of its targets are silent")
-	}
-	if expr, _ := a.sifted(); expr != nil {
-		e.Unplannable = errors.New("it is a rule that must do without some withheld steps of a subquery")
-	}
 	if a.past != nil {
 		e.Unplannable = errArchived
 	}

@@ -72,7 +72,7 @@ func (a *attempt) readsAnyOf(span batch.Span) bool {
 	return span.From < windows.To && span.To > windows.From
 }
 
-// lostHoles gives an alerting rule the lost time that it reads. What is too high without those samples may still page.
+// lostHoles returns the lost time that the query reads.
 func (a *attempt) lostHoles() (holes []coverage.Withheld) {
 	for i, span := range a.lost {
 		if a.alerting.MinCoverage > 0 && a.query.need.Includes(i, len(a.shards)) && a.readsAnyOf(span) {
@@ -83,18 +83,15 @@ func (a *attempt) lostHoles() (holes []coverage.Withheld) {
 	return holes
 }
 
-// assessLoss is for a rule that asks whether series are there. No hole holds that back, but in time that was
+// doubtPresence is for a query that asks whether series are there. No hole holds that back, but in time that was
 // lost, or dropped for room, it is just what is not known.
-func (a *attempt) assessLoss() {
+func (a *attempt) doubtPresence() {
 	doubt := func(span batch.Span, weighs int64) {
 		rule := a.coverageRule()
 		if rule == nil || a.alerting.MinCoverage == 0 || !rule.AsksPresence() || !a.readsAnyOf(span) {
 			return
 		}
-		if unknown := rule.RestingOn(span, weighs, a.grid); len(unknown) > 0 {
-			a.answer.Withheld = append(a.answer.Withheld, unknown...)
-			a.answer.Assessment = coverage.Assessment{Missing: a.answer.Assessment.Missing, True: coverage.Unsure, False: coverage.Unsure}
-		}
+		a.answer.Unknown = append(a.answer.Unknown, rule.RestingOn(span, weighs, a.grid)...)
 	}
 	for i, span := range a.lost {
 		if a.query.need.Includes(i, len(a.shards)) {

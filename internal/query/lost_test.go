@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query"
-	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/reading"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
@@ -43,7 +43,7 @@ func TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen(t *testing.T) {
 						{`sum(errors) or vector(0)`, 300, false, false},
 						{`sum(errors offset 30m) < 1`, 1950, true, true},
 						{`sum(increase(errors[5m])) < 1`, 400, true, true},
-						{`sum(increase(errors[5m])) > 1`, 400, true, false},
+						{`sum(increase(errors[5m])) > 1`, 400, true, true},
 						{`sum(increase(errors[1d])) < 1`, 400, true, false},
 					} {
 						at := querytest.At(fromStart(c.at))
@@ -52,8 +52,8 @@ func TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen(t *testing.T) {
 						if err != nil || warned != c.warned {
 							t.Errorf("%s at %d has the warnings %q (%v)", c.expr, c.at, a.Warnings, err)
 						}
-						a, err = s.Ask(c.expr, at, func(r *query.Request) { r.Alerting = true })
-						if unknown := len(a.Withheld) > 0 && a.Assessment.True == coverage.Unsure; err != nil || unknown != c.unknown {
+						a, err = s.Ask(c.expr, at, func(r *query.Request) { r.Reading.Kind = reading.Gone })
+						if unknown := len(a.Unknown) > 0; err != nil || unknown != c.unknown {
 							t.Errorf("for a rule, %s at %d withholds %v (%v)", c.expr, c.at, a.Withheld, err)
 						}
 					}
@@ -126,9 +126,9 @@ func TestTimeThatIsOnlyDoubtedGivesAWarningAndNoMore(t *testing.T) {
 						t.Errorf("the answer at %d has the warnings %q (%v)", at, a.Warnings, err)
 					}
 					for _, rule := range []string{`absent(errors)`, `(sum(errors) or vector(0)) < 1`} {
-						a, err = s.Ask(rule, querytest.At(fromStart(at)), func(r *query.Request) { r.Alerting = true })
-						if err != nil || len(a.Withheld) > 0 {
-							t.Errorf("for a rule, %s at %d withholds %v (%v)", rule, at, a.Withheld, err)
+						a, err = s.Ask(rule, querytest.At(fromStart(at)), func(r *query.Request) { r.Reading.Kind = reading.Gone })
+						if err != nil || len(a.Withheld)+len(a.Unknown) > 0 {
+							t.Errorf("for a rule, %s at %d withholds %v and %v (%v)", rule, at, a.Withheld, a.Unknown, err)
 						}
 					}
 				}

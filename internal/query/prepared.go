@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -51,9 +52,9 @@ type prepared struct {
 
 	slices knownSlices // of forgotten series
 
-	adHocPlan   atomic.Pointer[adHocPlan]
-	confirmFrom atomic.Int64              // see confirmPause
-	emptyLook   atomic.Pointer[emptyLook] // the last, if it is a selector
+	adHocPlan atomic.Pointer[adHocPlan]
+	marked    atomic.Pointer[marked]    // nil until a reading needs it
+	emptyLook atomic.Pointer[emptyLook] // the last, if it is a selector
 
 	uses, usedAt atomic.Int64
 	ownBytes     int64
@@ -70,7 +71,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	if err != nil {
 		return nil, err
 	}
-	q := &prepared{expr: expr, up: upSelectors(expr), lists: lists, ownBytes: int64(4096+16*len(text)) + compiled}
+	q := &prepared{expr: expr, up: reading.UpSelectors(expr), lists: lists, ownBytes: int64(4096+16*len(text)) + compiled}
 	if lists != nil {
 		q.ownBytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + compiled
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,6 +15,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/archive"
+	"vouch/internal/query/reading"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
 	"vouch/internal/sched/meter"
@@ -51,7 +51,7 @@ type Config struct {
 	Saw func(key string, q plan.Query)
 	// WhyDropped, if not nil, says why a key will not be learned now, or is "".
 	WhyDropped func(key string) string
-	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
+	// Answered, if not nil, sees each answer from saved samples on its way out, with recorded names expanded. It must keep neither.
 	Answered func(*Request, *Answer)
 	// OnBug, if not nil, hears of each query that has panicked.
 	OnBug  func(expr string, _ *Bug)
@@ -73,7 +73,6 @@ type Engine struct {
 
 	fallbacks    exact.FallbackTracker
 	replacements fleetReplacements
-	hurriedFrom  atomic.Int64 // see confirmQuickly
 	prefetcher   prefetcher
 	firstLoads   chan struct{} // holds one for each that is under way
 
@@ -96,9 +95,13 @@ func New(cfg Config) *Engine {
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	ctx = lease.AskedAt(ctx, time.Now())
 	answer, err := e.answerOrSalvage(ctx, req)
-	if err == nil && req.Alerting && len(answer.doubted) > 0 {
-		return e.weighDoubted(ctx, req, answer)
+	if err != nil || req.Reading.Kind == reading.None {
+		return answer, err
 	}
+	if len(answer.doubted) > 0 {
+		answer, err = e.weighDoubted(ctx, req, answer)
+	}
+	answer.asked = new(req)
 	return answer, err
 }
 
@@ -152,7 +155,8 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
 	a.answer.Infos = append(a.answer.Infos, c.Info())
-	if a.doubt.reason() == "" && e.cfg.Answered != nil {
+	if a.doubt.reason() == "" && e.cfg.Answered != nil && a.overlay == nil {
+		a.req.Reading = reading.Reading{} // It has changed nothing.
 		e.cfg.Answered(&a.req, a.answer)
 	}
 	return a.answer, nil
@@ -189,16 +193,17 @@ type attempt struct {
 	every     int64       // between the steps that it can have
 	evidence  certificate.Evidence
 	withheld  withholding
-	unpaid    error         // why the budget did not allow for its coverage
-	byValue   withholding   // the part that judgeValues has found
-	rawTook   time.Duration // to evaluate it from raw samples, once it had its turn
+	unpaid    error            // why the budget did not allow for its coverage
+	byValue   withholding      // the part that judgeValues has found
+	overlay   *reading.Overlay // nil unless the request's reading changes some sample
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {
 	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
 	a.recorded, a.req.record = req.record, nil
-	if req.Alerting {
-		a.alerting, a.req.Alerting, a.req.MinCoverage = new(req.Options), false, 0
+	if req.Reading.Kind != reading.None {
+		a.alerting = new(req.Options)
+		a.req.MinCoverage = 0
 	}
 	a.answer.Certificate = certificate.Certificate{Plan: a.plan.Version, MaxStaleness: req.MaxStaleness.Seconds(), Error: certificate.NoError}
 	return a
@@ -222,6 +227,9 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err = a.admitSent(ctx); err != nil {
 		return err
 	}
+	if err = a.scaleForReading(ctx); err != nil {
+		return err
+	}
 	if t := a.query.expr.Type(); a.req.Grid.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return Invalid{errors.New("a range query must give a scalar or an instant vector, not a " + parser.DocumentedType(t))}
 	}
@@ -238,10 +246,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	a.answer.Certificate.Plan = a.plan.Version
 	defer a.release()
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
-		a.assess()
-		a.assessLoss()
-		a.assessValues()
-		err = a.confirm(ctx)
+		a.describeReading()
 	} else if err == nil && a.recorded != nil {
 		err = a.record(a.recorded)
 	}

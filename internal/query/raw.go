@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -56,8 +55,12 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		return err
 	}
 	if a.grid.Len() > 0 {
+		expr, err := a.layReading()
+		if err != nil {
+			return err
+		}
 		// `@ end()` and the like mean the request's own times, not the watermark.
-		expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+		expr, err = engine.Resolve(expr, a.req.Grid)
 		if err != nil {
 			return err
 		}
@@ -70,12 +73,10 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			}
 		}
 		var annos annotations.Annotations
-		began := time.Now()
 		ctx = exact.WithClaim(ctx, a.claim(sources.cost()/int64(max(1, len(sources)))))
-		if value, annos, err = a.evaluateOn(a.withRosters(ctx), expr, sources, nil); err != nil {
+		if value, annos, err = a.evaluateOn(a.withRosters(ctx), expr, sources); err != nil {
 			return err
 		}
-		a.rawTook = time.Since(began)
 		if err := a.chargeReply(value); err != nil {
 			return err
 		}

@@ -26,16 +26,6 @@ type Request struct {
 	Quiet bool
 	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
 	Reading reading.Reading
-	// Alerting asks for what an alerting rule needs. Nothing is left out of the value: Answer.Withheld says what would
-	// be, and Answer.Assessment what can be concluded there. And `up` is 0 for targets that died with their collectors.
-	Alerting bool
-	// Confirm asks, with Alerting, that Answer.Undecided have the changes to the rule's Alerts that missing samples explain.
-	Confirm bool
-	Alerts  []Alert
-	// Beside says that the expression is an Assessment's, which allows for the missing already. Confirm then only ends the series of replaced producers.
-	Beside bool
-	// Hurried says that other rules are waiting, so that it may confirm only from summaries, or if that is quick.
-	Hurried bool
 
 	prefetch      bool              // only the results cache is wanted
 	record        *archive.Contents // to be filled in for Engine.Record
@@ -80,7 +70,6 @@ type Answer struct {
 	Certificate     certificate.Certificate
 	BeyondRetention bool                // summaries may then have what the raw samples have lost
 	Withheld        []coverage.Withheld // all of it, however brief the certificate
-	Assessment      coverage.Assessment
 	// Undecided has, for an alerting rule, the results that may or may not be there, each with all its labels and at one step.
 	// Those that are in Value too may be pages that are held back.
 	Undecided []coverage.Withheld
@@ -88,9 +77,14 @@ type Answer struct {
 	Unknown []coverage.Withheld
 	// Away has the selected series that are missing at the At of the reading.
 	Away []reading.Lack
-	// LostUntil is, for an alerting rule, the end of the last time that it reads and that a restore or a recovery has lost.
+	// Settled says that no reading from Gone on can have another value.
+	Settled bool
+	// Missed has, in a reading, the absent producers that have no successor and are not yet presumed down.
+	Missed Few
+	// LostUntil is, in a reading, the end of the last time that it reads and that a restore or a recovery has lost.
 	LostUntil int64
 
+	asked   *Request        // if it was for a reading
 	doubted []labels.Labels // the marks of the sent series that may be copies
 }
 

@@ -20,19 +20,10 @@ import (
 // scatterCost is the estimate, in samples, from which an exact query is worth several cores.
 const scatterCost = 1_000_000
 
-// evaluateOn runs a resolved expression on the sources, whole or in pieces. filling may be nil.
-func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources, filling *filling) (parser.Value, annotations.Annotations, error) {
-	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
-	sifted, withheld := a.sifted()
-	if sifted != nil && (filling == nil || len(filling.gaps) == 0) { // With the gaps filled, all steps are whole.
-		expr, in.Placeholders = sifted, withheld
-	}
-	if filling != nil {
-		expr, in.Raw = filling.apply(expr, in.Raw)
-	}
-	if silent := a.silentTargets(); len(silent) > 0 {
-		expr, in.Raw = withoutZerosForPresence(expr), withZeros(in.Raw, silent)
-	} else if a.query.split != nil && sifted == nil && filling == nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
+// evaluateOn runs a resolved expression on the sources, whole or in pieces.
+func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
+	in := engine.Input{Raw: a.overlay.On(a.rawAtCut(from)), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
+	if a.query.split != nil && a.overlay == nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {

@@ -109,7 +109,11 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 	if m != nil {
 		return a.refresh(ctx, m)
 	}
-	r, err := a.evaluate(ctx, false, nil)
+	exchanges, err := a.exchanges(ctx)
+	if err != nil {
+		return err
+	}
+	r, err := a.evaluate(ctx, false, exchanges)
 	if err == nil {
 		a.annotate(r.annos)
 		a.bound(r.bounds)

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/batch"
@@ -163,8 +164,8 @@ func TestStepsThatWereNeverArchivedAreNotShownAsEmpty(t *testing.T) {
 			if answer := must(d.Ask(expr, g, querytest.MinCoverage(0))); !strings.Contains(fmt.Sprint(answer.Warnings), "lacks steps") {
 				t.Errorf("%s on %v has the warnings %q", expr, g, answer.Warnings)
 			}
-			alerting := must(d.Ask(expr, g, func(r *query.Request) { r.Alerting = true }))
-			if len(alerting.Withheld) == 0 {
+			alerting := must(d.Ask(expr, g, func(r *query.Request) { r.Reading.Kind = reading.Gone }))
+			if len(alerting.Unknown) == 0 {
 				t.Errorf("a rule would decide %s on %v", expr, g)
 			}
 		}
@@ -201,7 +202,7 @@ func TestStepsThatExpireWhileArchivingIsStuckAreWithheld(t *testing.T) {
 					t.Errorf("%s on %v: %v", expr, g, err)
 				}
 			}
-			if alerting := must(d.Ask(expr, minutes(55, 55, 0), func(r *query.Request) { r.Alerting = true })); len(alerting.Withheld) == 0 {
+			if alerting := must(d.Ask(expr, minutes(55, 55, 0), func(r *query.Request) { r.Reading.Kind = reading.Gone })); len(alerting.Unknown) == 0 {
 				t.Errorf("a rule would decide %s", expr)
 			}
 		}

@@ -128,8 +128,14 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 	}
 	took := time.Since(began).Microseconds() / int64(g.Len())
 	size, bytes := 0, 0
-	for i, at := range seen {
+	for i := range g.Len() {
 		if certificate.Seconds(g.At(i)) > answer.Certificate.Watermark || size >= maxRecord || bytes >= maxRecordBytes {
+			break
+		}
+		at, err := seen.observation(ctx, i, s)
+		if err != nil && found == nil {
+			return nil, rangeFailure(err, source)
+		} else if err != nil {
 			break
 		}
 		d := alert.Decision{Rule: r.ID, After: s.Last, Step: g.At(i), Took: took, StalenessBound: e.stalenessBound(answer)}

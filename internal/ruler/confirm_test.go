@@ -118,7 +118,7 @@ func TestAFailingTargetRaisesNoRuleOnTheOthersTotals(t *testing.T) {
 }
 
 // The drop at second 60 is real. If it ends, the missing host alone keeps the total low.
-func TestAPendingAlertIsConfirmedOnlyAsItBeginsAndFires(t *testing.T) {
+func TestAPendingAlertFiresOnlyIfItStaysTrueInBothReadings(t *testing.T) {
 	t.Parallel()
 	for until, want := range map[int64][]string{150: nil, 1000: {"firing Drop at 255"}} {
 		pods := six("p", func(i int, p *pod) {
@@ -127,11 +127,8 @@ func TestAPendingAlertIsConfirmedOnlyAsItBeginsAndFires(t *testing.T) {
 				p.dark = span{45, 1000}
 			}
 		})
-		d, told := watchPods(t, pods, 280, `alert: Drop, expr: 'sum(rate(requests_total{code="200"}[1m])) < 52', for: 3m`)
+		_, told := watchPods(t, pods, 280, `alert: Drop, expr: 'sum(rate(requests_total{code="200"}[1m])) < 52', for: 3m`)
 		wantTold(t, told, want...)
-		if want != nil && d.exact > 6 {
-			t.Errorf("%d steps were decided from raw samples", d.exact)
-		}
 	}
 }
 
@@ -167,10 +164,7 @@ func TestStepsThatAreCaughtUpAreWeighedLikeLiveOnes(t *testing.T) {
 // One host of two goes at second 0, and the other is overloaded from then on. Those that are left page as they would in a withheld group.
 func TestOneMissingHostHoldsBackNoEstimateForLong(t *testing.T) {
 	t.Parallel()
-	for how, want := range map[string][]string{
-		"dark":    {"firing Slow at 90", "firing Mean at 345"},
-		"failing": {"firing Mean at 45", "firing Slow at 90", "firing Waits at 150"},
-	} {
+	for _, how := range []string{"dark", "failing"} {
 		_, told := watchScript(t, 400, func(second int64, say func(string, ...any)) {
 			const text = "up{instance='%s'} %d\nload{instance='%[1]s'} %[3]v\nh{instance='%[1]s',le='1'} %[4]v\nh{instance='%[1]s',le='+Inf'} %[5]v"
 			served := 100 * (second + 1000)
@@ -188,7 +182,7 @@ func TestOneMissingHostHoldsBackNoEstimateForLong(t *testing.T) {
 		}, `alert: Mean, expr: avg(load) > 50`, `alert: Slow, expr: 'histogram_quantile(0.9, sum by (le) (rate(h[1m]))) >= 1'`,
 			`alert: Waits, expr: avg(load) > 50, for: 1m`, `alert: Held, expr: avg(load) > 50, annotations: {vouch_when_partial: hold}`,
 			`alert: Drop, expr: 'sum(rate(h{le="+Inf"}[1m])) < 150'`)
-		wantTold(t, told, want...)
+		wantTold(t, told, "firing Mean at 45", "firing Slow at 45", "firing Waits at 105")
 	}
 }
 
@@ -234,9 +228,8 @@ func TestACounterThatHadJustBeenResetIsTakenToGoOn(t *testing.T) {
 	}
 }
 
-// afterWaiting returns whether a step that one missing host sways is taken for true, once it has waited so long for a worker.
-// Reading raw samples takes at least the time that is given.
-func afterWaiting(t *testing.T, wait, reading time.Duration, expr string) bool {
+// takenForTrue returns whether a step that one missing host sways is taken for true. Reading raw samples takes at least the time that is given.
+func takenForTrue(t *testing.T, reading time.Duration, expr string) bool {
 	pods := six("p", func(i int, p *pod) {
 		if i == 0 {
 			p.dark = span{0, 1000}
@@ -249,11 +242,7 @@ func afterWaiting(t *testing.T, wait, reading time.Duration, expr string) bool {
 	d.ledger.States[r.ID] = &earlier
 	d.cfg.Clock = clock.NewCollector(func() (_, _ time.Duration) { return millis(d.Now()), 0 })
 	s := d.slot(r)
-	d.evaluate(t.Context(), s, certificate.Summary)
-	if s.decisions[0].Took != 0 {
-		t.Fatalf("summaries give %+v", s.decisions)
-	}
-	s.queued, d.Distance = s.queued.Add(-wait), reading
+	d.Distance = reading
 	d.evaluate(t.Context(), s, certificate.Auto)
 	return len(s.decisions[0].True) > 0
 }
@@ -269,7 +258,7 @@ func TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy(t *testing.T) {
 		`stddev(rate(requests_total[1m])) > 1`:               false,
 		`count(rate(requests_total[1m]) > 9) * 2 < 12`:       false,
 	} {
-		if afterWaiting(t, time.Minute, 0, expr) != isTrue {
+		if takenForTrue(t, 0, expr) != isTrue {
 			t.Errorf("%s is not taken to be %t", expr, isTrue)
 		}
 	}
@@ -278,13 +267,14 @@ func TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy(t *testing.T) {
 // dropFromRawSamples cannot be answered from summaries.
 const dropFromRawSamples = `sum(rate(requests_total[1m] @ end())) < 57`
 
-// slowly is too long a reading of raw samples to be repeated while other rules wait.
-const slowly = 260 * time.Millisecond
-
-func TestALongQueueOfConfirmationsHoldsNoPageUp(t *testing.T) {
+func TestOneMissingHostRaisesNoAlertThoughRawSamplesAreSlow(t *testing.T) {
 	t.Parallel()
-	if afterWaiting(t, 0, slowly, dropFromRawSamples) || !afterWaiting(t, time.Minute, slowly, dropFromRawSamples) {
-		t.Error("it is not the long wait that ends confirming")
+	const slowly = 260 * time.Millisecond
+	if takenForTrue(t, slowly, dropFromRawSamples) {
+		t.Error("the missing host has raised it")
+	}
+	if !takenForTrue(t, slowly, strings.Replace(dropFromRawSamples, "57", "61", 1)) {
+		t.Error("what is true in both readings is not taken for true")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/rule"
 )
 
 func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
@@ -118,7 +119,7 @@ func TestAPatternHasRecordedSeriesInAnyFunction(t *testing.T) {
 	if a := must(d.Ask(info, querytest.At(epoch))); vectorOf(a)[0].Metric.Get("rack") != "r1" || len(a.Warnings) != 1 {
 		t.Errorf("info gives %v with the warnings %q", a.Value, a.Warnings)
 	}
-	if _, err := d.evaluator.ask(t.Context(), info, querytest.At(epoch), "auto", time.Minute); err == nil {
+	if _, err := d.evaluator.ask(t.Context(), &rule.Rule{Spec: &rule.Spec{Expr: info}}, querytest.At(epoch), "auto", time.Minute); err == nil {
 		t.Error("an alerting rule is decided without the recorded series")
 	}
 }

@@ -22,7 +22,10 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/decide"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/exact"
 	"vouch/internal/wire/refusal"
@@ -49,36 +52,24 @@ type evaluator struct {
 	options        query.Options
 	externalLabels *atomic.Pointer[map[string]string] // a reload changes them
 	externalURL    *url.URL
-	hurried        bool // it has no time to confirm an alert from many raw samples
 }
 
 func newEvaluator(cfg Config, external labels.Labels) evaluator {
 	cfg.Options.Class = exact.Alert
 	parsed, _ := url.Parse(cfg.ExternalURL) // The settings have been checked.
-	e := evaluator{cfg.Engine, cfg.Options, new(atomic.Pointer[map[string]string]), parsed, false}
+	e := evaluator{cfg.Engine, cfg.Options, new(atomic.Pointer[map[string]string]), parsed}
 	e.externalLabels.Store(new(external.Map()))
 	return e
 }
 
-func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
-	return e.engine.Query(ctx, e.request(expr, g, source, maxStaleness))
-}
-
-func (e *evaluator) request(expr string, g engine.Grid, source certificate.Source, maxStaleness time.Duration) query.Request {
-	req := query.Request{Expr: expr, Grid: g, Options: e.options, Quiet: true, Alerting: true}
-	req.Source, req.MaxStaleness = source, maxStaleness
-	return req
-}
-
-// askRule asks a rule's own query, for the steps that follow a state.
-func (e *evaluator) askRule(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
-	req := e.request(r.Expr, g, source, maxStaleness)
-	req.Confirm, req.Hurried = r.WhenPartial() != rule.Fire, e.hurried
-	for i := range s.Alerts {
-		a := &s.Alerts[i]
-		waits := a.TrueSince != 0 && g.End-a.ActiveAt-a.Paused < r.For
-		req.Alerts = append(req.Alerts, query.Alert{Series: a.Series, Steady: a.FiredAt != 0 || waits, RaisedPartial: a.RaisedPartial})
+// ask takes the first reading of a rule.
+func (e *evaluator) ask(ctx context.Context, r *rule.Rule, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
+	req := query.Request{Expr: r.Expr, Grid: g, Options: e.options, Quiet: true, Reading: reading.Reading{Kind: reading.Gone}}
+	if e.takesOneReading(r) {
+		req.Reading.Kind = reading.Saved
 	}
+	req.Source = source
+	req.MaxStaleness = maxStaleness
 	return e.engine.Query(ctx, req)
 }
 
@@ -96,9 +87,14 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	began := time.Now()
 	d := alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
 	answer, seen, err := e.see(ctx, r, s, engine.Grid{Start: d.Step, End: d.Step}, source)
-	refused, isRefusal := errors.AsType[*refusal.Error](err)
 	// An instant query that is too early is answered for an earlier time.
-	early := err == nil && answer.Certificate.Watermark < certificate.Seconds(d.Step) || isRefusal && refused.Reason == refusal.Stale
+	early := err == nil && answer.Certificate.Watermark < certificate.Seconds(d.Step)
+	var at observation
+	if err == nil && !early {
+		at, err = seen.observation(ctx, 0, s)
+	}
+	refused, isRefusal := errors.AsType[*refusal.Error](err)
+	early = early || (isRefusal && refused.Reason == refusal.Stale)
 	d.StalenessBound = e.stalenessBound(answer)
 	switch {
 	case early && d.StalenessBound != s.StalenessBound: // Every server must know that the wait is no stall.
@@ -107,7 +103,7 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	case early, errors.Is(err, context.Canceled):
 		return d, errNotYet
 	case err == nil:
-		err = e.observe(ctx, r, s, seen[0], &d)
+		err = e.observe(ctx, r, s, at, &d)
 	case !isRefusal:
 	case source == certificate.Summary:
 		return d, errNeedsExact
@@ -123,25 +119,18 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 
 // observeAll fills in a decision from all the results, or fails.
 func (e *evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State, at observation, d *alert.Decision) error {
-	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(at.results) > limit {
-		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(at.results), limit)
+	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(at.True) > limit {
+		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(at.True), limit)
 	}
-	seen, bytes := make(map[string]bool, len(at.results)), 0
+	seen, bytes := make(map[string]bool, len(at.True)), 0
 	known := map[string]bool{}
 	for i := 0; at.full && i < len(s.Alerts); i++ {
 		known[s.Alerts[i].Key()] = true
 	}
-	for _, result := range at.results {
-		result, partial, taken := at.weigh(result)
-		paging := func(a alert.Alert) bool { return a.FiredAt != 0 && labels.Equal(a.Series, result.Metric) }
-		if !taken {
-			d.HeldBack = d.HeldBack || !slices.ContainsFunc(s.Alerts, paging) && (s.HeldBack || !at.recovering)
-			continue
-		} else if at.tooSoon(result.Metric, partial) && !slices.ContainsFunc(s.Alerts, paging) {
-			continue
-		}
-		instance := e.instance(ctx, r, s, result, d.Step, maxDecisionBytes/4/len(at.results))
-		instance.Partial = partial
+	d.HeldBack = holdsBackAPage(at.HeldBack, s) && (s.HeldBack || !at.recovering)
+	for _, result := range at.True {
+		instance := e.instance(ctx, r, s, result.Sample, d.Step, maxDecisionBytes/4/len(at.True))
+		instance.Partial = result.Partial
 		if at.full && !known[instance.Key()] {
 			d.HeldBack = true
 			continue
@@ -154,19 +143,15 @@ func (e *evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 		}
 		d.True, seen[instance.Key()] = append(d.True, instance), true
 	}
-	if d.Withheld = len(at.withheld) > 0 && r.WhenPartial() != rule.Fire || at.shed != nil || at.undecided != nil || d.HeldBack; d.Withheld {
+	if d.Withheld = at.short || len(at.Unknown) > 0 || d.HeldBack; d.Withheld {
 		for i := range s.Alerts {
-			if a := &s.Alerts[i]; !seen[a.Key()] && (at.unknown(r, a) || at.isUndecided(a.Series) || at.shed != nil && at.shed[string(a.Series.Bytes(nil))]) {
+			if a := &s.Alerts[i]; !seen[a.Key()] && at.Unknown.Has(a.Series) {
 				d.Unknown = append(d.Unknown, a.Key())
 			}
 		}
 		slices.Sort(d.Unknown)
-		missing := alert.SomeOf(at.assessment.Missing.First, at.assessment.Missing.Count)
-		if at.assessment.Missing.Count == 0 && at.undecided != nil {
-			missing = "a label that sets a recording rule's results apart from what is sent under its name"
-		}
-		if missing != s.Missing {
-			d.Missing = missing
+		if at.missing != s.Missing {
+			d.Missing = at.missing
 		}
 	}
 	if d.Size() > maxCompressedDecision && len(statelog.EncodeQuickly(d)) > maxCompressedDecision {
@@ -180,6 +165,17 @@ func (e *evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 		}
 	}
 	return nil
+}
+
+// holdsBackAPage reports whether any of some series has no alert that is firing already.
+func holdsBackAPage(held []labels.Labels, s *alert.State) bool {
+	var firing decide.Set
+	for i := 0; len(held) > 0 && i < len(s.Alerts); i++ {
+		if s.Alerts[i].FiredAt != 0 {
+			firing.Add(s.Alerts[i].Series)
+		}
+	}
+	return slices.ContainsFunc(held, func(series labels.Labels) bool { return !firing.Has(series) })
 }
 
 func vectorOf(answer *query.Answer) promql.Vector {
@@ -248,7 +244,11 @@ func (e *evaluator) review(ctx context.Context, r *rule.Rule, s *alert.State, fr
 	}
 	patient := *e
 	patient.options.Class = exact.Person // The present comes first.
-	answer, err := patient.askPatiently(ctx, r, s, g, certificate.Auto)
+	answer, seen, err := patient.see(ctx, r, s, g, certificate.Auto)
+	var disputed []coverage.Withheld
+	if err == nil {
+		disputed, err = seen.disputed(ctx)
+	}
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && refused.Reason != refusal.Incomplete {
 		return nil, err
 	} else if err != nil {
@@ -257,5 +257,5 @@ func (e *evaluator) review(ctx context.Context, r *rule.Rule, s *alert.State, fr
 	if answer.Certificate.Watermark < certificate.Seconds(g.End) {
 		return nil, errNotYet
 	}
-	return s.Review(r, g, engine.ToMatrix(answer.Value), slices.Concat(answer.Withheld, answer.Undecided)), nil
+	return s.Review(r, g, engine.ToMatrix(answer.Value), slices.Concat(answer.Withheld, answer.Unknown, answer.Undecided, disputed)), nil
 }

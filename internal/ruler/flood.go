@@ -6,9 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/prometheus/prometheus/promql"
-
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/decide"
 	"vouch/internal/ruler/rule"
 )
 
@@ -30,20 +29,23 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 	}
 	at.full = bytes > maxStateBytes
 	err := e.observeAll(ctx, r, s, at, d)
-	if !errors.Is(err, errTooLarge) && len(at.results) <= maxInstances && bytes <= maxDecisionBytes {
+	if !errors.Is(err, errTooLarge) && len(at.True) <= maxInstances && bytes <= maxDecisionBytes {
 		return err
 	}
-	floods := e.floods(s, at.results)
-	flooding := func(result promql.Sample) bool { return floods[result.Metric.Get(e.engine.ProducerLabel())] }
-	others := slices.DeleteFunc(slices.Clone(at.results), flooding)
-	if len(others) == len(at.results) {
+	floods := e.floods(s, at.True)
+	var others []decide.Result
+	for _, result := range at.True {
+		if floods[result.Metric.Get(e.engine.ProducerLabel())] {
+			at.Unknown.Add(result.Metric)
+		} else {
+			others = append(others, result)
+		}
+	}
+	if len(others) == len(at.True) {
 		return err
 	}
-	shed := map[string]bool{}
-	for _, result := range at.results {
-		shed[string(result.Metric.Bytes(nil))] = flooding(result)
-	}
-	at.results, at.shed, *d = others, shed, blank
+	at.True = others
+	*d = blank
 	if err := e.observeAll(ctx, r, s, at, d); err != nil {
 		return err
 	}
@@ -52,7 +54,7 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 }
 
 // floods returns the producers that flood a rule.
-func (e *evaluator) floods(s *alert.State, results promql.Vector) map[string]bool {
+func (e *evaluator) floods(s *alert.State, results []decide.Result) map[string]bool {
 	label, count, bytes := e.engine.ProducerLabel(), map[string]int{}, map[string]uint64{}
 	for _, result := range results {
 		count[result.Metric.Get(label)]++

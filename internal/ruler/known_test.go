@@ -44,16 +44,6 @@ func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T)
 	testkit.KnownIssue(t, "dead-pushed-targets-page-late", differs([]int{len(s.heard)}, 1))
 }
 
-func TestOneMissingHostRaisesNoAlertThatNeedsRawSamplesThoughTheyAreBusy(t *testing.T) {
-	t.Parallel()
-	testkit.KnownIssue(t, "alerts-that-cannot-be-confirmed", differs([]bool{afterWaiting(t, time.Minute, slowly, dropFromRawSamples)}, false))
-}
-
-func TestALongQueueOfQuickConfirmationsHoldsNoPageUp(t *testing.T) {
-	t.Parallel()
-	testkit.KnownIssue(t, "quick-confirmations-delay-pages", differs([]bool{afterWaiting(t, time.Minute, 0, dropFromRawSamples)}, true))
-}
-
 // The edge's only external label is one that the hosts here have too.
 func TestARuleSeesTheResultsOfAnEdgeThatSharesItsLabels(t *testing.T) {
 	t.Parallel()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 // losing is twenty hosts, of which some die from second 0 until another, or fail their scrapes. The memory of the others fills at second 20.
@@ -30,8 +29,8 @@ func TestACountOfAlternativesPagesForDeadHosts(t *testing.T) {
 		`alert: Any, expr: 'count(up == 0 or ok == 0) > 0'`,
 		`alert: Six, expr: 'count(ok == 0 or up == 0) >= 6'`,
 		`alert: Seven, expr: 'count(up == 0 or ok == 0) >= 7'`,
-		`alert: Fewer, expr: 'count(up == 0 or ok == 0) < 7'`) // The dead may be why it is so low.
-	wantTold(t, told, "firing Any at 30", "firing Six at 30", "resolved Any at 120", "resolved Six at 120")
+		`alert: Fewer, expr: 'count(up == 0 or ok == 0) < 7'`) // It is 6, whatever `ok` is on the dead hosts.
+	wantTold(t, told, "firing Any at 30", "firing Six at 30", "firing Fewer at 30", "resolved Any at 120", "resolved Six at 120", "resolved Fewer at 120")
 }
 
 // Ten pods with 100 connections each are replaced, one every 5 s, and leave no stale markers. Other rules
@@ -71,39 +70,50 @@ func TestAPodThatWasReplacedAMomentAgoChangesNoAlert(t *testing.T) {
 
 func TestTheLastValuesOfDeadHostsDelayNoPageOnAMean(t *testing.T) {
 	t.Parallel()
-	for expr, known := range map[string]bool{
-		`avg(memory) > 90`:                            true,
-		`sum(memory) / sum(ok) > 90`:                  true,
-		`count(up == 0 or ok == 0) / count(up) > 0.1`: true,
-		`avg(last_over_time(memory[30s])) > 90`:       false,
-	} {
+	for _, expr := range []string{`avg(memory) > 90`, `sum(memory) / sum(ok) > 90`, `count(up == 0 or ok == 0) / count(up) > 0.1`, `avg(last_over_time(memory[30s])) > 90`} {
 		_, told := watchScript(t, 330, losing(6, 1000, false), `alert: High, expr: '`+expr+`'`)
-		if !known {
-			wantTold(t, told, "firing High at 45")
-			continue
+		if differs(told, "firing High at 30") != nil && differs(told, "firing High at 45") != nil {
+			t.Errorf("%s: told %q", expr, told)
 		}
-		var at int
-		if _, err := fmt.Sscanf(fmt.Sprint(told), "[firing High at %d]", &at); err != nil {
-			t.Fatalf("%s: told %q", expr, told)
-		}
-		var late error
-		if at > 45 {
-			late = fmt.Errorf("%s pages at second %d", expr, at)
-		}
-		testkit.KnownIssue(t, "dead-hosts-delay-a-page-on-a-mean", late)
 	}
 }
 
-func TestAShareOfHealthyTargetsPagesForFailingScrapes(t *testing.T) {
+// The series may say that a host is healthy, or count its open connections, of which each has one. A host whose scrapes fail is unhealthy,
+// but may well keep its connection. The samples and the rule are the same in both worlds, so the page that is true in both is sent.
+func TestAShareOfHealthyTargetsIsHeldBackLikeALoadPerTarget(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []int{1, 6} {
-		d, told := watchScript(t, 120, losing(lost, 1000, true), `alert: Few, expr: 'sum(ok) / count(up) < 0.97'`)
-		if page := d.ledger.UnknownRules(d.Now()).Alert(""); len(told) == 0 && page.Labels.Get("severity") != "page" {
-			t.Errorf("nobody is paged in its place: %v", page)
+		world := func(value func(reached bool) int) (script func(int64, func(string, ...any)), sent *[]string) {
+			sent = new([]string)
+			return func(second int64, say func(string, ...any)) {
+				for i := range 20 {
+					reached := i >= lost || second < 0
+					text := fmt.Sprintf("up{instance='h%d'} 1\nm{instance='h%[1]d'} %d", i, value(reached))
+					if !reached {
+						text = fmt.Sprintf("up{instance='h%d'} 0", i)
+					}
+					if !reached && second == 0 {
+						text += fmt.Sprintf("\nm{instance='h%d'} stale", i)
+					}
+					*sent = append(*sent, text)
+					say("%s", text)
+				}
+			}, sent
 		}
-		testkit.KnownIssue(t, "a-share-of-healthy-targets-is-held-back", differs(told, "firing Few at 45"))
-
-		_, told = watchScript(t, 120, losing(lost, 1000, true), `alert: Few, expr: 'sum(ok) / count(up) < 0.97', annotations: {vouch_when_partial: fire}`)
+		health, ofHealth := world(func(reached bool) int { return map[bool]int{true: 1}[reached] })
+		load, ofLoad := world(func(bool) int { return 1 })
+		const few = `alert: Few, expr: 'sum(m) / count(up) < 0.97'`
+		for _, script := range []func(int64, func(string, ...any)){health, load} {
+			d, told := watchScript(t, 120, script, few)
+			wantTold(t, told)
+			if page := d.ledger.UnknownRules(d.Now()).Alert(""); page.Labels.Get("severity") != "page" || page.Labels.Get("cause") != "withheld" {
+				t.Errorf("nobody is paged in its place: %v", page)
+			}
+		}
+		if err := differs(*ofHealth, *ofLoad...); err != nil {
+			t.Errorf("the worlds can be told apart: %v", err)
+		}
+		_, told := watchScript(t, 120, health, few+`, annotations: {vouch_when_partial: fire}`)
 		wantTold(t, told, "firing Few at 0")
 	}
 }

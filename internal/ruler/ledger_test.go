@@ -17,6 +17,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/decide"
 )
 
 func TestDecisionsThatFollowAVoidOneAreVoid(t *testing.T) {
@@ -89,7 +90,7 @@ func TestAlertsTooLargeForTheLogFailTheirRule(t *testing.T) {
 	} {
 		at := observation{certificate: &certificate.Certificate{}}
 		for i := range 1400 {
-			at.results = append(at.results, promql.Sample{Metric: labels.FromStrings("junk", junk(), "n", fmt.Sprint(i))})
+			at.True = append(at.True, decide.Result{Sample: promql.Sample{Metric: labels.FromStrings("junk", junk(), "n", fmt.Sprint(i))}})
 		}
 		if err := d.evaluator.observe(t.Context(), r, s, at, &alert.Decision{}); err != errTooLarge {
 			t.Errorf("%s: got %v", name, err)
@@ -247,7 +248,7 @@ func (d *desk) decideOn(name string, results []labels.Labels) *alert.State {
 	r, s := d.named(name)
 	at, decision := observation{certificate: &certificate.Certificate{}}, alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
 	for _, l := range results {
-		at.results = append(at.results, promql.Sample{Metric: l})
+		at.True = append(at.True, decide.Result{Sample: promql.Sample{Metric: l}})
 	}
 	if err := d.evaluator.observe(d.t.Context(), r, s, at, &decision); err != nil {
 		decision.Refuse(err)

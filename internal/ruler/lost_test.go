@@ -12,6 +12,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/reading"
 	"vouch/internal/wire/batch"
 )
 
@@ -82,13 +83,13 @@ func TestLostTimeHoldsBackWhateverItCouldChange(t *testing.T) {
 	for range 600 {
 		expr, g := random(1+rng.IntN(3)), querytest.At(whole.Now())
 		want, err := whole.Ask(expr, g)
-		got, damagedErr := damaged.Ask(expr, g, func(r *query.Request) { r.Alerting = true })
+		got, damagedErr := damaged.Ask(expr, g, func(r *query.Request) { r.Reading.Kind = reading.Gone })
 		if err != nil || damagedErr != nil { // Series have met.
 			continue
 		}
 		open := func(a *query.Answer) (all []string) {
 			for _, s := range engine.ToMatrix(a.Value) {
-				if !slices.ContainsFunc(got.Withheld, func(w coverage.Withheld) bool { return w.Covers(s.Metric) }) {
+				if !slices.ContainsFunc(got.Unknown, func(w coverage.Withheld) bool { return w.Covers(s.Metric) }) {
 					all = append(all, s.String())
 				}
 			}
@@ -136,4 +137,21 @@ func TestLostTimePagesOnlyIfItHoldsAnAlertBackForLong(t *testing.T) {
 			t.Errorf("with a window of %s, it paged at %d, and not at %d", window, first, want)
 		}
 	}
+}
+
+// The host counts 1 a second throughout, and 90 s of its samples are lost. From then on it counts 5.
+func TestAWindowWithLostTimePagesOnlyForWhatIsTooHighAlready(t *testing.T) {
+	s := newStory(t, `alert: High, expr: 'sum(increase(x[5m])) > 400'`, `alert: Flipped, expr: '400 - sum(increase(x[5m])) < 0'`,
+		`alert: Few, expr: 'count_over_time(x[5m]) < 50 and on () vector(time()) > `+fmt.Sprint(epoch/1000+600)+`'`,
+		`alert: Fewer, expr: 'count_over_time(x[5m] offset 5m) - count_over_time(x[5m]) > 10'`)
+	for s.second < 780 {
+		if s.second == 600 {
+			s.second += 90
+			s.Jump(s.Now() + 90_000)
+			s.ShardOf("h").Lose(batch.Span{From: epoch + 600_000, To: s.Now()})
+		}
+		next := s.second + 5
+		s.until(next, 5, fmt.Sprint(`x{instance="h"} `, next+4*max(0, next-690)))
+	}
+	wantTold(t, s.heard, "firing High at 715", "firing Flipped at 715")
 }

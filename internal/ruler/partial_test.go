@@ -97,7 +97,7 @@ func TestThoseWhoAreLeftPageForWhatTheMissingCannotExplain(t *testing.T) {
 	t.Parallel()
 	pods := six("p", func(i int, p *pod) { halfGone(i, p); p.failing, p.busy = span{0, 180}, span{0, 180} })
 	d, told := watchPods(t, pods, 120, errorsHigh, ratioHigh, trafficLow, loadHigh)
-	wantTold(t, told, "firing Errors at 30", "firing Load at 45", "firing Ratio at 60")
+	wantTold(t, told, "firing Errors at 30", "firing Ratio at 30", "firing Load at 45")
 	notes := d.annotationsSent("Ratio")
 	if !strings.Contains(notes.Get("vouch_partial"), "50%") || notes.Get("vouch_absent") != "p0, p1, p2" {
 		t.Errorf("the page says %s", notes)

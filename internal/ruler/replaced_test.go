@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 // One target falls silent a minute after another has started.
@@ -101,10 +100,10 @@ func TestTheLastValuesOfReplacedPodsChangeNoAlert(t *testing.T) {
 
 func TestWhatTheNewPodsDoStillPagesDuringADeploy(t *testing.T) {
 	t.Parallel()
-	for _, hostDies := range []bool{false, true} {
+	for hostDies, page := range map[bool]string{false: "firing Many at 60", true: "firing Many at 75"} { // Without the dead host, the total is 1900 at second 30.
 		_, told := watchScript(t, 120, deploy(0, hostDies, func(isNew bool, _ int64) int { return map[bool]int{false: 100, true: 200}[isNew] }),
 			`alert: Many, expr: 'sum(connections) > 1950', for: 30s`, `alert: Own, expr: 'connections{instance=~".*4"} > 150'`)
-		wantTold(t, told, "firing Own new4 at 35", "firing Many at 60")
+		wantTold(t, told, "firing Own new4 at 35", page)
 	}
 }
 
@@ -125,15 +124,7 @@ func TestTheOneReportOfAReplacedPodStillPages(t *testing.T) {
 func TestTheLastValuesOfReplacedPodsDelayNoPage(t *testing.T) {
 	t.Parallel()
 	_, told := watchScript(t, 400, deploy(0, false, func(isNew bool, _ int64) int { return map[bool]int{false: 100}[isNew] }), `alert: Few, expr: 'sum(connections) < 350'`)
-	var at int
-	if _, err := fmt.Sscanf(strings.Join(told, ", "), "firing Few at %d", &at); err != nil {
-		t.Fatalf("told %q", told)
-	}
-	var late error
-	if at > 90 {
-		late = fmt.Errorf("it pages at second %d", at)
-	}
-	testkit.KnownIssue(t, "old-pods-delay-a-page", late)
+	wantTold(t, told, "firing Few at 60")
 }
 
 // Each run of a job is a new pod, which leaves no stale markers. Those that begin from second 0 on fail, and say so from some time into the run.
@@ -159,19 +150,39 @@ func TestTheRunsOfAFailingJobPage(t *testing.T) {
 	}
 }
 
-// Each pod is replaced as it ends, and leaves no stale markers.
-func TestAJobIsToldFromAPod(t *testing.T) {
+// Producers follow one another, and leave no stale markers. The series may be the state of a pod, which ends with the pod, or
+// the report of a job's run, which a rule counts on the lookback to keep. Both send the same, so each script has one outcome.
+func TestABriefSeriesIsTakenForAReportAndALongOneForAState(t *testing.T) {
 	t.Parallel()
-	_, told := watchScript(t, 300, func(second int64, say func(string, ...any)) {
-		say("connections{job='shop',instance='pod%d'} 100", (second+360)/60)
-		say("errors{job='cron',instance='run%d'} %d", (second+360)/180, (second+360)%180)
-	}, `alert: Many, expr: 'sum(connections) > 250'`, `alert: Failed, expr: 'errors > 160', for: 1m`)
-	for name, wanted := range map[string]bool{"Many": false, "Failed run1": true} {
-		var wrong error
-		if strings.Contains(strings.Join(told, ", "), "firing "+name) != wanted {
-			wrong = fmt.Errorf("%s is wrong in %q", name, told)
+	for _, c := range []struct {
+		lasts int64
+		value func(age int64) int64
+		rule  string
+		pages bool // as it should for a report, and should not for a state
+	}{
+		{60, func(int64) int64 { return 100 }, `alert: R, expr: 'sum(m) > 250'`, true},
+		{180, func(age int64) int64 { return age }, `alert: R, expr: 'm > 160', for: 1m`, false},
+	} {
+		const text = "m{job='j',instance='p%d'} %d"
+		pods := func(second int64) string {
+			return fmt.Sprintf(text, (second+360)/c.lasts, c.value((second+360)%c.lasts))
 		}
-		testkit.KnownIssue(t, "old-pods-delay-a-page", wrong)
+		runs := map[int64]string{}
+		for run := range int64(20) {
+			for age := range c.lasts {
+				runs[run*c.lasts+age-360] = fmt.Sprintf(text, run, c.value(age))
+			}
+		}
+		_, told := watchScript(t, 300, func(second int64, say func(string, ...any)) {
+			if pods(second) != runs[second] {
+				t.Fatalf("the worlds can be told apart at second %d", second)
+			}
+			say("%s", runs[second])
+		}, c.rule)
+		told = slices.DeleteFunc(told, func(page string) bool { return strings.Contains(page, " p0 ") }) // The script lacks its beginning.
+		if paged := len(told) > 0; paged != c.pages {
+			t.Errorf("%s told %q", c.rule, told)
+		}
 	}
 }
 

@@ -32,9 +32,6 @@ const (
 	exactWorkers = 16
 	// catchUpWorkers are so few that a live rule, or a person, is next in that budget's queue.
 	catchUpWorkers = 2
-	// confirmUntil is how long a rule may have waited for such a worker, and still have its alerts confirmed from many raw samples.
-	// An incident changes many rules at once, and neither their pages nor those of dead hosts may wait for all of that.
-	confirmUntil = 30 * time.Second
 )
 
 // A slot is a rule that this server owns or may stand in for. It goes from the scheduler to a worker to the committer,
@@ -52,7 +49,6 @@ type slot struct {
 	incomplete int64     // the last time at which its step was seen not to be complete
 	stride     int64     // while it catches up
 	dispatched time.Time // when it was last found ready
-	queued     time.Time // when summaries were last tried, and so since when it has waited for the exact path
 	decisions  []alert.Decision
 	before     map[rule.ID]progress // of the rules that it has waited for; see inTurn
 }
@@ -265,17 +261,14 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	}
 	now := r.now()
 	late := behind(s.rule, state, now)
-	evaluator := r.evaluator
 	if source == certificate.Summary {
-		s.queued = time.Now()
 		ctx = lease.AskedAt(ctx, s.dispatched) // Thousands are ready at once, and a few workers cannot wait for an echo for each.
 	}
-	evaluator.hurried = time.Since(s.queued) > confirmUntil
 	if _, builtin := watch.Builtin(); builtin {
 		source = certificate.Auto // It reads no raw samples.
 	}
 	var err error
-	s.decisions, err = evaluator.advance(ctx, s, state, source, now)
+	s.decisions, err = r.evaluator.advance(ctx, s, state, source, now)
 	switch {
 	case err == nil:
 		r.hand(r.decided, s)

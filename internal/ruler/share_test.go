@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"vouch/tools/testkit"
 )
 
 // depots has 12 hosts in three depots, and asks of each second how many requests a host has served and failed, if its samples come.
@@ -124,11 +122,9 @@ func TestNoLackSwaysTheseFormsOfRule(t *testing.T) {
 		{`sum(open) / sum(up) > 10.2`, oneDies(5), []string{"firing R", "resolved R"}},
 	} {
 		_, told := watchScript(t, 200, c.script, `alert: R, expr: '`+c.expr+`'`)
-		var wrong error
 		if !slices.EqualFunc(told, c.want, strings.HasPrefix) {
-			wrong = fmt.Errorf("%s: told %q, want %q", c.expr, told, c.want)
+			t.Errorf("%s: told %q, want %q", c.expr, told, c.want)
 		}
-		testkit.KnownIssue(t, "forms-of-rule-that-a-lack-still-sways", wrong)
 	}
 }
 
@@ -156,7 +152,7 @@ func TestALoadThatIsTooHighPagesJustAfterAGap(t *testing.T) {
 // Each host serves one tenant, whose label is not on its `up`. Those of t0 go dark at second 0, when those of t1 may stop serving.
 func TestAShareByALabelOfOneMetricIsLikeOneByDepot(t *testing.T) {
 	t.Parallel()
-	for stops, want := range map[bool][]string{false: {"firing Code at 45", "firing Reason at 45"}, true: {"firing Code at 45", "firing Reason at 45", "firing Starved at 60"}} {
+	for stops, want := range map[bool][]string{false: {"firing Code at 30", "firing Reason at 30"}, true: {"firing Code at 30", "firing Reason at 30", "firing Starved at 60"}} {
 		_, told := watchScript(t, 120, func(second int64, say func(string, ...any)) {
 			for i := range 12 {
 				served, who := 10*(second+1000), fmt.Sprintf("job='j',instance='h%d'", i)

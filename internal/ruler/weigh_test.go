@@ -135,17 +135,24 @@ func TestAnAlertRaisedByTheLastSamplesOfDarkHostsDoesNotResolve(t *testing.T) {
 	wantTold(t, told, "firing Errors at 30")
 }
 
+// Depot a goes dark at second 0, and two of the three hosts of depot b at 150. A fifth of the last one's requests fail from some second on.
+// If they always have, its ratio says nothing new of the depot.
 func TestAnEstimateWaitsForItsOwnGroup(t *testing.T) {
 	t.Parallel()
-	_, told := watchScript(t, 300, func(second int64, say func(string, ...any)) {
-		n := second + 1000
-		for host, last := range map[string]int64{"a1": 0, "a2": 0, "b1": 150, "b2": 150, "b3": 1000} {
-			if second <= last {
-				say("bad{instance=%q,depot=%q} %d\nall{instance=%[1]q,depot=%[2]q} %[4]d", host, host[:1], map[bool]int64{true: 2 * n}[host == "b3"], 10*n)
+	for failsFrom, want := range map[int64][]string{150: {"firing Ratio b at 210"}, -1000: nil} {
+		d, told := watchScript(t, 300, func(second int64, say func(string, ...any)) {
+			n, failed := second+1000, 2*max(0, second-failsFrom)
+			for host, last := range map[string]int64{"a1": 0, "a2": 0, "b1": 150, "b2": 150, "b3": 1000} {
+				if second <= last {
+					say("bad{instance=%q,depot=%q} %d\nall{instance=%[1]q,depot=%[2]q} %[4]d", host, host[:1], map[bool]int64{true: failed}[host == "b3"], 10*n)
+				}
 			}
+		}, `alert: Ratio, expr: 'sum by (depot) (rate(bad[15s])) / sum by (depot) (rate(all[15s])) > 0.1'`)
+		wantTold(t, told, want...)
+		if want == nil && !d.ledger.UnknownRules(d.Now()).HeldBack {
+			t.Error("nobody is told that a page is held back")
 		}
-	}, `alert: Ratio, expr: 'sum by (depot) (rate(bad[15s])) / sum by (depot) (rate(all[15s])) > 0.1'`)
-	wantTold(t, told, "firing Ratio b at 210")
+	}
 }
 
 // The archive has only the last hour of the rule's day.

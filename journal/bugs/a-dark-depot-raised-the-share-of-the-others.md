@@ -8,6 +8,6 @@
 
 **Fix.** The labels of the producers' targets are followed through each side. The lack cancels only if both sides put the same producers in a group with each absentee. A label that a join brings in is taken to divide them. A total with a term for each group cancels against a plain one only if the absentees' groups have nobody else, and a count against a rate only when no window is fading. Where whole groups are missing, a share that is too low in another is sure, and still pages.
 
-**Test.** `TestNoLackMovesAQuotientOfSteadyHosts` and `TestAShareStillPagesWhileADepotIsDark` in `internal/ruler`, and `TestWhatMissingProducersCanExplain` in `internal/query/coverage`.
+**Test.** `TestNoLackMovesAQuotientOfSteadyHosts` and `TestAShareStillPagesWhileADepotIsDark` in `internal/ruler`.
 
 **Cost.** While over a tenth of the whole is missing, a share that really is too high is held back, like any outcome that the missing could explain. So is one that is too low, if some group is only partly missing. `VouchRulesUnknown` says so. If the sides differ in a label of the targets, assessing the rule may take a pass over the producers. Labels that only some of a target's series have [followed](a-share-by-a-label-of-one-metric-paged.md).

@@ -8,6 +8,6 @@
 
 **Fix.** String arguments are passed over.
 
-**Test.** `TestAShareStillPagesWhileADepotIsDark` in `internal/ruler`, and `TestWhatMissingProducersCanExplain` in `internal/query/coverage`.
+**Test.** `TestAShareStillPagesWhileADepotIsDark` in `internal/ruler`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A result that the missing hosts could explain is weighed as in a withheld group, so an estimate from the others pages after 45 s. A series goes on rising only if the rule takes its rate, or it has risen four times in a row. A rule that has waited 30 s for a worker is not confirmed.
 
-**Test.** `TestOneMissingHostHoldsBackNoEstimateForLong`, `TestOneHostsShortGapRaisesNoEstimate`, `TestAGaugeThatHadJustRisenIsNotTakenToGoOnRising`, `TestACounterThatHadJustBeenResetIsTakenToGoOn` and `TestALongQueueOfConfirmationsHoldsNoPageUp` in `internal/ruler`.
+**Test.** `TestOneMissingHostHoldsBackNoEstimateForLong`, `TestOneHostsShortGapRaisesNoEstimate`, `TestAGaugeThatHadJustRisenIsNotTakenToGoOnRising`, `TestACounterThatHadJustBeenResetIsTakenToGoOn` and `TestOneMissingHostRaisesNoAlertThoughRawSamplesAreSlow` in `internal/ruler`.
 
 **Cost.** A rule that is not confirmed [can be swayed](alerts-that-cannot-be-confirmed.md).

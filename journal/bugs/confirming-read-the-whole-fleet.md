@@ -8,6 +8,6 @@
 
 **Fix.** Where summaries have answered, only the producers with gaps are read. Each part of the rule is evaluated on those twice, as saved and as filled, and the one result is exchanged for the other in the merged summaries. That takes 17 ms in the same fleet, and 0.4 s with 2,000 hosts missing, so it is done however long the rule has waited. Sketches, and a minimum or maximum that was a missing host's, give a rough outcome, which stands only if raw samples cannot be had. Samples that only show a trend no longer count against the limit of 2 million. [A little is left](alerts-that-cannot-be-confirmed.md).
 
-**Test.** `TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy` in `internal/ruler`. `TestGapsAreFilledAlikeFromSummariesAndFromRawSamples` in `internal/query` holds the two ways together on random queries.
+**Test.** `TestOneMissingHostRaisesNoAlertThoughTheExactPathIsBusy` in `internal/ruler`. `TestAReadingIsAlikeFromSummariesAndFromRawSamples` in `internal/query` holds the two ways together on random queries.
 
 **Cost.** A rule that has waited 30 s can take its worker for up to 10 s more. If one takes over half a second, no such rule is confirmed for a minute. While a rough outcome stands, a missing host's fading minimum can hide a host that is truly low. The page is then `VouchRulesUnknown`, until that has faded.

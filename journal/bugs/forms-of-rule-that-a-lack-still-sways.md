@@ -1,4 +1,4 @@
-# Missing hosts still sway some rules on a share, or on a load per live host (open)
+# Missing hosts still sway some rules on a share, or on a load per live host
 
 **How it showed.** In simulated time, with twelve steady hosts, of which a third went dark, or with twenty, of which one died.
 
@@ -11,11 +11,13 @@
 
 **Cause.** Whether a lack cancels in a ratio, and whether `up` is a number of hosts that share a load, is judged by the rule's form and by the labels of targets. Steps that change no alert are not confirmed.
 
-**Fix.** None. [The first](a-share-by-a-label-of-one-metric-paged.md) and [the third](a-smoothed-gauge-per-live-host-paged.md) were fixed in part, and for the rest these ways were weighed, and not built.
+**Earlier attempts.** None. [The first](a-share-by-a-label-of-one-metric-paged.md) and [the third](a-smoothed-gauge-per-live-host-paged.md) were fixed in part, and for the rest these ways were weighed, and not built.
 
 1. It is left where a host has several values of the label, the sides are of different metrics, one side selects a tenant, or the missing series have ended. There a tenant that only healthy hosts have looks just like a status code that only they have returned yet, so a page for errors would be held back with it.
 2. The dark hosts may be serving any amount, so the samples cannot settle it. Carrying them on, as is done for a few, would rest a page on made-up samples, which so far can only hold one back.
 3. It is left for all but a mean over at most 5 minutes. Any other range may be there to remember the dead, as in `sum(max_over_time(member[1h])) > 2 * sum(up)`, which must page.
 4. It would take a confirmation at every step, as for [replaced pods](old-pods-delay-a-page.md).
 
-**Test.** `TestNoLackSwaysTheseFormsOfRule` in `internal/ruler`, each of whose cases is expected to fail.
+**Fix.** [Two readings](../two-readings.md) closed all four. The first is false with the dark hosts carried on, and was already true of the others before. The second is true in both readings. The third is false once the dead host is counted as up, and also once its gauge is left out. The fourth is false in both.
+
+**Test.** `TestNoLackSwaysTheseFormsOfRule` and `FuzzEquivalentSpellingsPageAlike` in `internal/ruler`.

@@ -1,4 +1,4 @@
-# The last values of replaced pods can delay a page or a resolution by five minutes (open)
+# The last values of replaced pods can delay a page or a resolution by five minutes (a limit)
 
 **How it showed.** In simulated time. Pods were replaced, without stale markers, by ones that took no connections. `sum(connections) < 350` paged only once the old values had left the lookback, as it would in a Prometheus that is pushed to.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The markers that replaced pods left out are made up only at steps at which an alert would change. Here their last values keep it from changing.
 
-**Fix.** None. Making them up at every step would do, but takes a slot for raw samples at each step of each such rule, for as long as any deploy goes on. In a large fleet one always does, and rules that wait for those slots [go unconfirmed](alerts-that-cannot-be-confirmed.md). That was not measured.
+**Earlier attempts.** None. Making them up at every step would do, but takes a slot for raw samples at each step of each such rule, for as long as any deploy goes on. In a large fleet one always does, and rules that wait for those slots [go unconfirmed](alerts-that-cannot-be-confirmed.md). That was not measured.
 
 Nor can a job's report always be told from a pod's state. A series that lasted under two minutes, or is not `up` and changed only in its last two, gets no marker, so the last values of such pods can still raise an alert. Any other gets one, so the last value of a long run that the next soon replaces may be gone before a `for` is over.
 
-**Test.** `TestTheLastValuesOfReplacedPodsDelayNoPage` and `TestAJobIsToldFromAPod` in `internal/ruler`, which are expected to fail.
+**Fix.** [Every reading](../two-readings.md) has the markers, on top of summaries, so no page is delayed. What stays is a limit: a pod's state and a job's report can send the same samples.
+
+**Test.** `TestTheLastValuesOfReplacedPodsDelayNoPage` in `internal/ruler`. `TestABriefSeriesIsTakenForAReportAndALongOneForAState` has the twins.

@@ -16,10 +16,9 @@ const maxCounts = 64
 // cache gives the same answers. It saves most if all its completeness reports are of the same selectors. It is safe
 // for concurrent use.
 type Cache struct {
-	mu         sync.Mutex
-	counts     map[string]*producerCount
-	paired     *pairing
-	selections map[string]selection // by selector
+	mu     sync.Mutex
+	counts map[string]*producerCount
+	paired *pairing
 }
 
 func (m *Cache) producerCount(o *operand) *producerCount {
@@ -48,42 +47,8 @@ func (m *Cache) Sweep() {
 		return t.idle > idleSweeps
 	})
 	if len(m.counts) == 0 {
-		m.counts, m.paired, m.selections = nil, nil, nil
+		m.counts, m.paired = nil, nil
 	}
-}
-
-// A selection is the absentees that lack something which one selector does not select. There are seldom any.
-type selection struct {
-	lists    []*roster.ProducerList
-	doubtful map[*roster.Absentee]bool // replaced, never changed
-}
-
-func (m *Cache) doubtful(u *use, r *roster.Completeness) map[*roster.Absentee]bool {
-	key := u.selector.String()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	s := m.selections[key]
-	if len(s.lists) != len(r.Lists) {
-		s = selection{slices.Repeat([]*roster.ProducerList{{}}, len(r.Lists)), map[*roster.Absentee]bool{}}
-	}
-	own := sync.OnceFunc(func() { s.doubtful = maps.Clone(s.doubtful) })
-	for i, list := range r.Lists {
-		roster.Changes(s.lists[i].Absentees, list.Absentees, func(a *roster.Absentee, sign int) {
-			if sign < 0 && s.doubtful[a] {
-				own()
-				delete(s.doubtful, a)
-			} else if sign > 0 && slices.ContainsFunc(a.Missing, func(m roster.Missing) bool { return !u.selects(a.Catalog, m.Of) }) {
-				own()
-				s.doubtful[a] = true
-			}
-		})
-		s.lists[i] = list
-	}
-	if m.selections == nil {
-		m.selections = map[string]selection{}
-	}
-	m.selections[key] = s
-	return s.doubtful
 }
 
 // A pairing is the Replacements of a completeness report, with all that they depend on.

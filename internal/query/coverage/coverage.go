@@ -20,12 +20,8 @@ type Withheld struct {
 	Coverage float64
 	// Bare narrows the pattern to the result that has no labels: the zero of `or on() vector(0)`.
 	Bare bool
-
-	// The rest is for alerting rules.
-	Shard   Shard // narrows the pattern to the results of its producers
-	Since   int64 // the group has been withheld from this time on
-	Changed int64 // and none of its producers has gone after this one
-	Back    bool  // some of its producers are sending again, and lack only an earlier part of the window
+	// Shard narrows it to the results of that shard's producers.
+	Shard Shard
 }
 
 // Covers reports whether a series is withheld at the steps of w.
@@ -41,31 +37,19 @@ type Rule struct {
 	expr          parser.Expr
 	producerLabel string
 	operands      map[parser.Expr]*operand
-	hasSubquery   bool                                          // above its operands
-	countsValues  bool                                          // some operand is a count_values
-	alerting      bool                                          // gaps are weighed against their windows
-	forAlerts     func() *Rule                                  // the same, but alerting
-	leaveOut      func(*parser.SubqueryExpr, []Withheld, int64) // see climber
+	countsValues  bool // some operand is a count_values
 }
 
 // NewRule analyses an expression in which durations and @ are resolved.
 func NewRule(expr parser.Expr, producerLabel string) *Rule {
-	r := newRule(expr, producerLabel, false)
-	r.forAlerts = sync.OnceValue(func() *Rule { return newRule(expr, producerLabel, true) })
-	return r
-}
-
-func newRule(expr parser.Expr, producerLabel string, alerting bool) *Rule {
-	r := &Rule{expr: expr, producerLabel: producerLabel, operands: map[parser.Expr]*operand{}, alerting: alerting}
+	r := &Rule{expr: expr, producerLabel: producerLabel, operands: map[parser.Expr]*operand{}}
 	var find func(parser.Expr)
 	find = func(e parser.Expr) {
 		if judged(e) {
-			r.operands[e] = newOperand(e, producerLabel, alerting)
+			r.operands[e] = newOperand(e, producerLabel)
 			r.countsValues = r.countsValues || isCountValues(e)
 			return
 		}
-		_, isSubquery := e.(*parser.SubqueryExpr)
-		r.hasSubquery = r.hasSubquery || isSubquery
 		for _, child := range children(e) {
 			find(child)
 		}
@@ -110,18 +94,29 @@ func asksPresence(n parser.Node) bool {
 // Withhold returns what is withheld on g if groups need the share least of their producers. blank
 // says that some operand has no group left at any step.
 func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+	return r.withhold(cache, completeness, least, g, false)
+}
+
+// FallingShort returns the groups that lack too many producers at the steps of g themselves. Withhold
+// also has those that are computed from earlier steps of a subquery, at which they did.
+func (r *Rule) FallingShort(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid) []Withheld {
+	short, _ := r.withhold(cache, completeness, least, g, true)
+	return short
+}
+
+func (r *Rule) withhold(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid, latest bool) (withheld []Withheld, blank bool) {
 	if least == 0 {
 		return nil, false
 	}
 	// Pairing takes a pass over all the producers, and is needed only once a group falls short.
 	replacements := sync.OnceValue(func() *pairing { return cache.pairing(completeness, r.producerLabel) })
-	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
-		if completeness.Recall != nil && !r.alerting {
+	return r.spread(g, latest, func(o *operand, g engine.Grid) ([]Withheld, bool) {
+		if completeness.Recall != nil {
 			if found, blank, ok := o.strictly().withholdRecalling(cache, completeness, least, g); ok {
 				return found, blank
 			}
 		}
-		return cache.producerCount(o).withhold(completeness, replacements, least, g, r.alerting)
+		return cache.producerCount(o).withhold(completeness, replacements, least, g)
 	})
 }
 
@@ -130,10 +125,10 @@ func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least f
 const fewOperands, maxFollowed = 8, 1 << 17
 
 // spread follows what each operand withholds up to the query's results.
-func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
+func (r *Rule) spread(g engine.Grid, latest bool, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
 	operands, total := 0, 0
-	tooMany := func() bool { return !r.alerting && operands > fewOperands && total > maxFollowed }
-	withheld = climber{weighs: r.alerting, leaveOut: r.leaveOut, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
+	tooMany := func() bool { return !latest && operands > fewOperands && total > maxFollowed }
+	withheld = climber{latest: latest, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
 		o := r.operands[e]
 		if o == nil || len(o.sources) == 0 || tooMany() {
 			return nil, o != nil
@@ -165,9 +160,7 @@ func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withhe
 // A climber follows up through an expression what is withheld from the results of the nodes that leaf takes.
 type climber struct {
 	leaf   func(parser.Expr, engine.Grid) (_ []Withheld, taken bool)
-	weighs bool // a few withheld steps need not withhold a long subquery
-	// leaveOut, if not nil, hears of the steps that a subquery must do without for that.
-	leaveOut func(sq *parser.SubqueryExpr, steps []Withheld, every int64)
+	latest bool // only the last step of a subquery counts
 }
 
 // climb returns what is withheld from e's results.
@@ -179,17 +172,21 @@ func (c climber) climb(e parser.Expr, g engine.Grid) (found []Withheld) {
 		return found
 	}
 	if sq, ok := e.(*parser.SubqueryExpr); ok {
+		if c.latest {
+			sq = new(*sq)
+			sq.Range = min(sq.Range, cmp.Or(sq.Step, engine.SubqueryStep))
+		}
 		return outOfSubquery(c.climb(sq.Expr, engine.SubqueryGrid(g, sq)), sq, g)
 	}
 	for _, child := range children(e) {
-		below := c.below(e, child, g)
+		below := c.climb(child, g)
 		if len(below) == 0 {
 			continue
 		}
 		up, _ := upward(e, child)
 		for _, w := range below {
 			if zeroFills(e, child) {
-				found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true, Back: w.Back})
+				found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true})
 				continue
 			}
 			w.Pattern, w.Bare, w.Shard = up(w.Pattern), w.Bare && keepsBare(e), w.Shard.upward(e, child)
@@ -197,33 +194,6 @@ func (c climber) climb(e parser.Expr, g engine.Grid) (found []Withheld) {
 		}
 	}
 	return found
-}
-
-// below is climb for one of e's children.
-func (c climber) below(e, child parser.Expr, g engine.Grid) []Withheld {
-	call, isCall := e.(*parser.Call)
-	sq, isSubquery := engine.Unwrap(child).(*parser.SubqueryExpr)
-	if !c.weighs || !isCall || !isSubquery {
-		return c.climb(child, g)
-	}
-	inner := engine.SubqueryGrid(g, sq)
-	found, step := c.climb(sq.Expr, inner), max(inner.Step, 1)
-	if tolerates(call.Func.Name, sq) {
-		return weighed(found, sq, step, longestTail, g)
-	}
-	// The steps that are over are left out, and weighed. The others may yet be made good.
-	var over, rest []Withheld
-	for _, w := range found {
-		if sq.Timestamp == nil && w.To+step+sq.OriginalOffset.Milliseconds() <= g.Start {
-			over = append(over, w)
-		} else {
-			rest = append(rest, w)
-		}
-	}
-	if len(over) > 0 && c.leaveOut != nil {
-		c.leaveOut(sq, over, step)
-	}
-	return append(weighed(over, sq, step, longestTail, g), outOfSubquery(rest, sq, g)...)
 }
 
 // zeroFills reports whether e is `child or on() vector(...)`, whose other groups must not go

@@ -1,8 +1,7 @@
-// Package coverage decides which results of a query lack too many producers to be shown, and what
-// an alerting rule may conclude from them all the same.
+// Package coverage decides which results of a query lack too many producers to be shown.
 //
 // Ten pods serve a shop, and five fall silent. Within a minute, sum(rate(requests[1m])) has halved.
-// The number is right for the samples that were saved, and false of the shop. Three questions follow.
+// The number is right for the samples that were saved, and false of the shop. Two questions follow.
 //
 // Is the result shown? [Rule.Withhold] finds the groups that each absent producer would have fed,
 // and withholds those in which too small a share is complete: here 0.5, against a min_coverage of 0.9.
@@ -11,14 +10,6 @@
 //
 // Are the five really missing? If five new pods of the same job started as they stopped, it was a
 // deploy. [Replacements] pairs each old pod with one new one, and then nothing is withheld.
-//
-// May a rule page? If the halved sum is still "> 1000", the true one is as well. If it is "< 70", the
-// five may be the reason. [Rule.Assess] tells these apart by the bias of each part of the expression:
-//
-//	rate(errors[1m])           of a silent pod, it can only be too low
-//	sum(...)                   too low, and a total
-//	sum(errors) / sum(all)     both totals lack the same pods, so it is an estimate from the others
-//	... > 0.1                  a result is as good as that estimate
 //
 // None of this is worked out anew for each request. A [Cache] keeps a producer count for each operand: for each class of
 // producers that feed the same groups, a timeline of how many are missing and how many complete. The five pods
@@ -31,6 +22,6 @@
 //     value is looked at, so summary and exact answers are held to one rule by one piece of code. Only the
 //     groups of count_values go by values, and [Rule.ByValue] has those evaluated at the cut.
 //   - A cache changes no answer. naive_test.go has the same rule without one, and a fuzz test holds them together.
-//   - Knowing less is safe. A label that cannot be followed withholds more, a label that is not known to
-//     change in a deploy excuses nobody, and a function whose direction is not known holds an alert back.
+//   - Knowing less is safe. A label that cannot be followed withholds more, and a label that is not known to
+//     change in a deploy excuses nobody.
 package coverage

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/reading"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -373,7 +374,7 @@ func TestADeadAgentsUpStaysZeroBesideAProber(t *testing.T) {
 			}
 			say(`up{instance="a",job="probe"} 1`)
 		})
-		return describe(f.Ask(`sum by (job) (up)`, querytest.At(f.Now()), func(r *query.Request) { r.Alerting = true }))
+		return describe(f.Ask(`sum by (job) (up)`, querytest.At(f.Now()), func(r *query.Request) { r.Reading.Kind = reading.Gone }))
 	}
 	const want = "node=0 probe=1"
 	if got := upAt(28); got != want {

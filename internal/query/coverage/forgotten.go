@@ -25,7 +25,7 @@ func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least 
 		if mostlyCopies(report) {
 			counts = pairings
 		}
-		withheld, blank = counts.producerCount(o).withhold(report, func() *pairing { return pairings.pairing(report, o.producerLabel) }, least, g, false)
+		withheld, blank = counts.producerCount(o).withhold(report, func() *pairing { return pairings.pairing(report, o.producerLabel) }, least, g)
 	}
 	questions := append(o.aboutMissing(r, g), o.aboutPartners(r, g)...)
 	fuller := r.Recall(questions)

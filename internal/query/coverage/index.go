@@ -34,6 +34,9 @@ func NewIndex(withheld []Withheld) Index {
 	return x
 }
 
+// Len is the number of groups.
+func (x Index) Len() int { return len(x.withheld) }
+
 // Covering visits those that cover a series.
 func (x Index) Covering(l labels.Labels, visit func(Withheld)) {
 	for i := 0; x.byHash == nil && i < len(x.withheld); i++ {

@@ -16,10 +16,10 @@ func covered(complete, missing int, least float64) bool {
 func share(complete, missing int) float64 { return float64(complete) / float64(complete+missing) }
 
 // withhold returns the operand's groups that fall short. blank says that none is left at any step.
-func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid, alerting bool) (withheld []Withheld, blank bool) {
+func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	for allowance := int64(firstAllowance); ; allowance *= 4 {
 		e := &effort{allowance: allowance}
-		withheld, blank = t.withholdWithin(e, r, replacements, least, g, alerting)
+		withheld, blank = t.withholdWithin(e, r, replacements, least, g)
 		if e.Work > 0 && r.Pay != nil && !r.Pay(e.Cost) {
 			return []Withheld{{From: g.Start, To: g.At(g.Len() - 1)}}, true
 		} else if !e.overrun() {
@@ -29,7 +29,7 @@ func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pa
 }
 
 // withholdWithin gives nothing of use if it overruns.
-func (t *producerCount) withholdWithin(e *effort, r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid, alerting bool) (withheld []Withheld, blank bool) {
+func (t *producerCount) withholdWithin(e *effort, r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.fleet = followFleet(r, t.producerLabel)
@@ -47,7 +47,7 @@ func (t *producerCount) withholdWithin(e *effort, r *roster.Completeness, replac
 	dark := map[uint64]bool{} // by the pattern of the results
 	for _, group := range doubts {
 		before := len(withheld)
-		if withheld = group.judge(withheld, least, g, alerting); len(withheld) == before+1 {
+		if withheld = group.judge(withheld, least, g); len(withheld) == before+1 {
 			hash := group.pattern.hash()
 			dark[hash] = dark[hash] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
 		}
@@ -83,16 +83,15 @@ func (group *group) needs(least float64) float64 {
 	return least
 }
 
-// judge appends the runs of steps at which the group is withheld. For an alerting rule, a new one begins whenever
-// a further producer goes.
-func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, alerting bool) []Withheld {
-	running, wasAway := false, 0
+// judge appends the runs of steps at which the group is withheld.
+func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
+	running := false
 	for at, next := 0, 0; at < g.Len(); at = next {
-		complete, missing, replaced, back, through := 0, 0, 0, 0, batch.Forever
+		complete, missing, replaced, through := 0, 0, 0, batch.Forever
 		for _, c := range group.classes {
 			h, same := c.timeline.at(g.At(at))
 			complete, missing, through = complete+c.steady()+int(h.complete), missing+int(h.missing), min(through, same)
-			replaced, back = replaced+int(h.replaced), back+int(h.back)
+			replaced += int(h.replaced)
 		}
 		next, _ = stepsIn(g, max(through, g.At(at)), batch.Forever)
 		if group.own { // Its one producer may not have been counted.
@@ -105,10 +104,9 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, ale
 			running = false
 			continue
 		}
-		if !running || alerting && (missing-back > wasAway || (back > 0) != withheld[len(withheld)-1].Back) {
-			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1, Back: back > 0})
+		if !running {
+			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1})
 		}
-		wasAway = missing - back
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))
 	}

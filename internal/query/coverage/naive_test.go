@@ -1,11 +1,9 @@
 package coverage
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster"
@@ -24,7 +22,7 @@ func (r *Rule) NaiveWithhold(completeness *roster.Completeness, least float64, g
 		}
 	}
 	found := Replacements(completeness, r.producerLabel)
-	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
+	return r.spread(g, false, func(o *operand, g engine.Grid) ([]Withheld, bool) {
 		return twin{o, followFleet(completeness, r.producerLabel)}.naiveWithhold(l, func() map[string]Replacement { return found }, least, g)
 	})
 }
@@ -368,32 +366,4 @@ func (o twin) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
 			d.absentees[i].gone = stepAfter(g, slices.Max(lasts))
 		}
 	}
-}
-
-// Lacks says who is missing from each selector, as Assess finds that and as its twin does.
-func (r *Rule) Lacks(cache *Cache, completeness *roster.Completeness, g engine.Grid) (got, want string) {
-	a := assessor{completeness: completeness, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
-	a.inspect(r.expr, use{})
-	few := a.findAbsentees(cache)
-	var all []string
-	for _, u := range a.uses {
-		var found, ids []string
-		for _, p := range u.lacks {
-			found = append(found, p.ID)
-		}
-		reads, stale := u.reads(g), false
-		for p := range completeness.Absent {
-			over := func(m roster.Missing) bool { return resumed(m) && m.Of.To < reads.From+u.window }
-			away := slices.ContainsFunc(p.Missing, func(m roster.Missing) bool {
-				return !over(m) && m.From < m.To && m.From < reads.To && m.To > reads.From && u.selects(p.Catalog, m.Of)
-			})
-			if away || slices.ContainsFunc(p.Missing, func(m roster.Missing) bool { return over(m) && m.Of.To > reads.From && u.selects(p.Catalog, m.Of) }) {
-				ids, stale = append(ids, p.ID), stale || away && p.Through > reads.From
-			}
-		}
-		slices.Sort(found)
-		got, want, all = got+fmt.Sprint(found, u.stale), want+fmt.Sprint(ids, stale), append(all, ids...)
-	}
-	all = slices.Compact(slices.Sorted(slices.Values(all)))
-	return got + fmt.Sprint(few), want + fmt.Sprint(Few{all[:min(len(all), 5)], len(all)})
 }

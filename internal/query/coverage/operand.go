@@ -73,20 +73,20 @@ type source struct {
 	by       Pattern  // stands for the hops where they only pick labels: those with a value here, and "" for the rest
 	lag      int64    // at step t, it reads up to t-lag,
 	pinned   bool     // or, under @, always up to -lag
-	window   int64    // for an alerting rule, how far back from there its ranges reach
+	window   int64    // how far back from there its ranges reach
 	side     string   // see sideLabel; "" for those that give the operand's results
 	presence bool     // it selects `up`, against which nobody counts
 }
 
-func newOperand(e parser.Expr, producerLabel string, alerting bool) *operand {
+func newOperand(e parser.Expr, producerLabel string) *operand {
 	o := &operand{producerLabel: producerLabel, expr: e}
 	o.strictly = sync.OnceValue(func() *operand {
-		return (&operand{producerLabel: producerLabel, expr: e, strict: true}).analyse(alerting)
+		return (&operand{producerLabel: producerLabel, expr: e, strict: true}).analyse()
 	})
-	return o.analyse(alerting)
+	return o.analyse()
 }
 
-func (o *operand) analyse(alerting bool) *operand {
+func (o *operand) analyse() *operand {
 	e := o.expr
 	a, merges := e.(*parser.AggregateExpr)
 	if o.merges, o.grouped = merges, merges && !a.Without; o.grouped {
@@ -104,9 +104,7 @@ func (o *operand) analyse(alerting bool) *operand {
 		}
 		if !s.presence {
 			own := *s
-			if !alerting {
-				own.window = 0
-			}
+			own.window = 0
 			o.sources = append(o.sources, own)
 		}
 	}

@@ -455,7 +455,7 @@ type lack struct {
 func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	lacks := make([]lack, 0, 8)
 	for _, m := range a.Missing {
-		if m.Of != nil && m.Of.Open() || t.reaches(m.To) || resumed(m) && t.sees(m.Of.To) {
+		if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
 			lacks = append(lacks, lack{m, t.remember(t.partOf(a.Base(), m))})
 		}
 	}
@@ -565,15 +565,6 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, away []b
 		c.lacking += sign * producers
 	}
 	missing := union(t.missing(lacks), excused)
-	if after := t.tails(lacks, gone); len(after) > 0 {
-		for _, m := range missing {
-			c.timeline.add(m, stepCount{back: -1}, sign)
-		}
-		missing = union(append(missing, after...), excused)
-		for _, m := range missing {
-			c.timeline.add(m, stepCount{back: 1}, sign)
-		}
-	}
 	for _, m := range missing {
 		c.timeline.add(m, stepCount{missing: int32(producers)}, sign)
 	}
@@ -595,22 +586,6 @@ func (o *operand) missing(lacks []lack) (steps []batch.Span) {
 	return steps
 }
 
-// tails returns the steps up to gone at which a producer is back, and yet lacks too much of some window.
-func (o *operand) tails(lacks []lack, gone int64) (steps []batch.Span) {
-	for i := range o.sources {
-		s, gaps := &o.sources[i], []batch.Span(nil)
-		for _, l := range lacks {
-			if s.window > 0 && resumed(l.Missing) {
-				gaps = append(gaps, l.Of.Span)
-			}
-		}
-		for _, span := range tails(gaps, s.window, longestTail) {
-			steps = append(steps, s.steps(span))
-		}
-	}
-	return union(steps, gone)
-}
-
 // steps returns those at which the source reads up to a time in a span.
 func (s *source) steps(span batch.Span) batch.Span {
 	switch {
@@ -629,11 +604,6 @@ func (o *operand) lastStep(t int64) int64 {
 		last = min(last, o.sources[i].steps(batch.Span{From: t, To: batch.Forever}).From)
 	}
 	return last
-}
-
-// sees reports whether some step from the horizon on has a time in its window.
-func (t *producerCount) sees(to int64) bool {
-	return slices.ContainsFunc(t.sources, func(s source) bool { return s.window > 0 && to+s.lag+s.window >= t.horizon })
 }
 
 // reaches reports whether some step from the horizon on reads only up to a time, or less far.

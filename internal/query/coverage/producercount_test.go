@@ -99,9 +99,6 @@ func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 			if got != want {
 				t.Fatalf("%s on %+v with %g:\n got %s\nwant %s", p.expr, g, least, got, want)
 			}
-			if got, want := p.rule.Lacks(&caches[i%len(caches)], completeness, g); got != want {
-				t.Fatalf("%s on %+v lacks %s, want %s", p.expr, g, got, want)
-			}
 		}
 	})
 }

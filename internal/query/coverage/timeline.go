@@ -11,14 +11,14 @@ import (
 // A stepCount is of some absentees, at one step.
 type stepCount struct {
 	missing, complete int32
-	back              int32 // missing only from an earlier part of the window
-	replaced          int32 // by a successor that has shown no sign of feeding the group
-	present           int32 // not yet gone, whatever they lack
+
+	replaced int32 // by a successor that has shown no sign of feeding the group
+	present  int32 // not yet gone, whatever they lack
 }
 
 func (h stepCount) plus(o stepCount, sign int) stepCount {
 	n := int32(sign)
-	return stepCount{h.missing + n*o.missing, h.complete + n*o.complete, h.back + n*o.back, h.replaced + n*o.replaced, h.present + n*o.present}
+	return stepCount{h.missing + n*o.missing, h.complete + n*o.complete, h.replaced + n*o.replaced, h.present + n*o.present}
 }
 
 // A timeline is a count for every time that a step can have, and so serves any grid.

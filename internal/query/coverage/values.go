@@ -30,26 +30,21 @@ func (r *Rule) CountsValues() bool { return r.countsValues }
 // ByValue returns what must be withheld besides what Withhold gives.
 func (r *Rule) ByValue(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid, evaluate Evaluator) (_ []Withheld, err error) {
 	evaluated := 0
-	withheld, _ := r.spread(g, func(o *operand, g engine.Grid) (found []Withheld, _ bool) {
+	withheld, _ := r.spread(g, false, func(o *operand, g engine.Grid) (found []Withheld, _ bool) {
 		if !isCountValues(o.expr) || err != nil {
 			return nil, false
 		}
 		agg := o.expr.(*parser.AggregateExpr)
-		missing, _ := newRule(agg.Expr, r.producerLabel, false).Withhold(cache, completeness, least, g)
+		missing, _ := NewRule(agg.Expr, r.producerLabel).Withhold(cache, completeness, least, g)
 		if len(missing) == 0 {
 			return nil, false
 		} else if evaluated++; evaluated > mostByValue {
-			return newRule(agg, r.producerLabel, false).Withhold(cache, completeness, 1, g)
+			return NewRule(agg, r.producerLabel).Withhold(cache, completeness, 1, g)
 		}
 		found, err = r.byValue(agg, missing, least, g, evaluate)
 		return found, false
 	})
 	return withheld, err
-}
-
-// Assess is the assessment of Judge, for a rule of which only ByValue withholds anything.
-func (r *Rule) Assess(cache *Cache, completeness *roster.Completeness, g engine.Grid) Assessment {
-	return r.newAssessor(completeness, g).assess(cache)
 }
 
 func isCountValues(e parser.Expr) bool {
@@ -99,7 +94,7 @@ func (r *Rule) byValue(agg *parser.AggregateExpr, missing []Withheld, least floa
 				} else if pattern == nil {
 					pattern = patternOf(s.Metric).spelled(agg.Grouping)
 				}
-				withheld = append(withheld, Withheld{Pattern: pattern, From: p.T, To: p.T, Coverage: share(complete, t.producers), Since: p.T, Changed: p.T})
+				withheld = append(withheld, Withheld{Pattern: pattern, From: p.T, To: p.T, Coverage: share(complete, t.producers)})
 			}
 		}
 	}

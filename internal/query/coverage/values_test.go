@@ -12,6 +12,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/reading"
 )
 
 // Of 100 hosts, those with the version 1 are all dark, and so are two of the four with 2, one of the two with 3, and two of the rest.
@@ -60,7 +61,7 @@ func TestEachValueThatIsCountedHasItsOwnCoverage(t *testing.T) {
 			t.Errorf("got %s, %v", a.Data, err)
 		}
 	}
-	if a, err := f.Ask(`count_values("v", version)`, querytest.At(f.Now()), func(r *query.Request) { r.Alerting = true }); err != nil || len(a.Withheld) != 2 {
+	if a, err := f.Ask(`count_values("v", version)`, querytest.At(f.Now()), func(r *query.Request) { r.Reading.Kind = reading.Gone }); err != nil || len(a.Withheld) != 2 {
 		t.Errorf("a rule is held back from %v, %v", a.Withheld, err)
 	}
 }

@@ -7,21 +7,15 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
-// A graph withholds only the steps inside a gap. An alerting rule must do more: just after a gap, a rate is of a window
-// that is nearly empty, and says that traffic has dropped. But it must not be held back for as long as its window has
-// any of the gap, which may be days. So for a rule, gaps count while they are over a tenth of the window.
-const (
-	gapsInWindow = 10
-	// longestTail bounds how long a gap counts after its end, as being down bounds an absence.
-	longestTail = 15 * 60_000
-)
+// gapsInWindow says that holes count while they are over a tenth of a window. Just after one, a rate is of a window that is nearly
+// empty, and says that traffic has dropped. But a result must not be unknown for as long as its window has any of it, which may be days.
+const gapsInWindow = 10
 
 // tails returns the times after each of some gaps at which they still count against a window that ends then.
-func tails(gaps []batch.Span, window, longest int64) (after []batch.Span) {
+func tails(gaps []batch.Span, window int64) (after []batch.Span) {
 	gaps = union(gaps, batch.Forever)
 	// From oldest on, the gaps up to the latest are just over a tenth of the window.
 	oldest, sum := 0, int64(0)
@@ -30,7 +24,7 @@ func tails(gaps []batch.Span, window, longest int64) (after []batch.Span) {
 			sum -= gaps[oldest].To - gaps[oldest].From
 		}
 		if spare := sum - window/gapsInWindow; spare > 0 {
-			after = append(after, batch.Span{From: latest.To, To: min(gaps[oldest].From+spare+window-1, latest.To+longest)})
+			after = append(after, batch.Span{From: latest.To, To: gaps[oldest].From + spare + window - 1})
 		}
 	}
 	return after
@@ -52,30 +46,8 @@ func union(spans []batch.Span, limit int64) []batch.Span {
 	return all
 }
 
-// resumed reports whether something that was missing is over, and its series have gone on.
-func resumed(m roster.Missing) bool {
-	return m.Of != nil && !m.Of.Open() && m.Of.Cause != roster.Overdue && m.From < m.To
-}
-
-// tolerates reports whether a function of a subquery is about right though a tenth of the steps are not. A minimum
-// is not, nor a rate, which takes a sum that dips for a reset. But any is of samples that only stand in for later ones.
-func tolerates(function string, sq *parser.SubqueryExpr) bool {
-	if slices.Contains([]string{"avg_over_time", "sum_over_time", "count_over_time"}, function) {
-		return true
-	}
-	samples := true
-	parser.Inspect(sq.Expr, func(n parser.Node, _ []parser.Node) error {
-		switch n.(type) {
-		case *parser.MatrixSelector, *parser.SubqueryExpr, *parser.AggregateExpr:
-			samples = false
-		}
-		return nil
-	})
-	return samples
-}
-
-// weighed is outOfSubquery for an alerting rule. Each span stands for the time until a step after its last.
-func weighed(inner []Withheld, sq *parser.SubqueryExpr, step, longest int64, g engine.Grid) (outer []Withheld) {
+// weighed returns the steps of g at which holes count against the window of a subquery.
+func weighed(inner []Withheld, sq *parser.SubqueryExpr, g engine.Grid) (outer []Withheld) {
 	reader := source{}
 	reader.shift(sq.OriginalOffset.Milliseconds(), sq.Timestamp)
 	add := func(w Withheld, span batch.Span) {
@@ -91,11 +63,10 @@ func weighed(inner []Withheld, sq *parser.SubqueryExpr, step, longest int64, g e
 		after := inner[first]
 		for ; end < len(inner) && sameGroup(inner[first], inner[end]); end++ {
 			w := inner[end]
-			gaps, after.Coverage = append(gaps, batch.Span{From: w.From - 1, To: w.To + step - 1}), min(after.Coverage, w.Coverage)
+			gaps = append(gaps, batch.Span{From: w.From - 1, To: w.To})
 			add(w, gaps[len(gaps)-1])
 		}
-		after.Back = true
-		for _, span := range tails(gaps, sq.Range.Milliseconds(), longest) {
+		for _, span := range tails(gaps, sq.Range.Milliseconds()) {
 			add(after, span)
 		}
 	}

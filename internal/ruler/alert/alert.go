@@ -28,9 +28,6 @@ const (
 	RecheckFor = 15 * 60_000
 	// pagesWithin is how far a rule may be behind, and still page.
 	pagesWithin = 15 * 60_000
-	// EstimateAfter is how long producers must have been missing before an estimate from the others pages.
-	// Most that are merely late are back by then.
-	EstimateAfter = 45_000
 )
 
 // A Decision is what a server saw when it evaluated a rule. It holds for all the steps after After
@@ -120,8 +117,6 @@ type Alert struct {
 	Held bool `json:",omitempty"`
 	// Raised is the position at which the episode entered the Outbox, or 0 if it has not.
 	Raised uint64 `json:",omitempty"`
-	// RaisedPartial is set if it began, fired or was found true again without the producers that are still missing.
-	RaisedPartial bool `json:",omitempty"`
 
 	Paused       int64 `json:",omitempty"` // the time since ActiveAt that does not count towards `for`
 	TrueSince    int64 `json:",omitempty"` // 0 unless its last step was true,
@@ -203,9 +198,8 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64, position uint64) (_ *
 		holds[d.True[i].Key()] = &d.True[i]
 	}
 	keep := func(a Alert) {
-		tooSoon := a.Partial != nil && a.Partial.Estimate && d.Step-n.UnknownSince < EstimateAfter
-		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For && !tooSoon {
-			a.FiredAt, a.Held, a.RaisedPartial = d.Step, true, a.Partial != nil
+		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For {
+			a.FiredAt, a.Held = d.Step, true
 		}
 		if a.Held && recent {
 			a.Held = false
@@ -247,7 +241,6 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64, position uint64) (_ *
 }
 
 func (a *Alert) hold(instance *Instance, d *Decision) {
-	a.RaisedPartial = instance.Partial != nil && (a.RaisedPartial || a.TrueSince == 0)
 	a.Instance, a.Evidence, a.FalseSince, a.UnknownSince = *instance, d.Evidence, 0, 0
 	if a.TrueSince == 0 {
 		a.TrueSince = d.Step

@@ -14,6 +14,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/query/reading"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -44,7 +45,7 @@ func (a *API) targets(ctx context.Context, c *call, b *Backend) error {
 	now := a.Clock.Now().UnixMilli()
 	answer, err := b.Engine.Query(ctx, query.Request{
 		Expr: up.String() + map[string]string{"up": " != 0", "down": " == 0"}[health],
-		Grid: engine.Grid{Start: now, End: now}, Options: a.Defaults, Quiet: true, Alerting: true,
+		Grid: engine.Grid{Start: now, End: now}, Options: a.Defaults, Quiet: true, Reading: reading.Reading{Kind: reading.Saved},
 	})
 	if err != nil {
 		return err

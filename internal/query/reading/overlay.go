@@ -1,0 +1,237 @@
+package reading
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/query/coverage"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// A Fleet is what the rosters say of a query's producers at its cut.
+type Fleet struct {
+	ProducerLabel string
+	Completeness  *roster.Completeness
+	Replacements  map[string]coverage.Replacement
+	Excused       *roster.Completeness // without those that have been replaced
+	Silence       func(roster.Absentee, roster.Missing) roster.Silence
+	// Stores reports whether a selector reads the producers' series at all.
+	Stores func([]*labels.Matcher) bool
+	Now    int64
+}
+
+// An Overlay is what a reading changes in the samples that one query reads.
+type Overlay struct {
+	reading   Reading
+	reads     batch.Span
+	patches   map[string]*patch // by the labels' bytes
+	producers map[string]bool
+	theirs    *labels.Matcher
+	// The patches need the saved samples between these times, which may be more than the query does.
+	readsBackTo, readsOnTo int64
+}
+
+// A use is a selector in its place.
+type use struct {
+	matchers []*labels.Matcher
+	selector roster.Selector
+	marked   bool // it asks about presence
+	ranged   bool
+	counter  bool // the rate of its series is asked for
+	sloped   bool // their change is, up or down
+}
+
+// Lay returns the overlay for an expression that has been through [Mark], or nil if the reading changes nothing that it reads.
+func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) (_ *Overlay, err error) {
+	if r.Kind == Fuller || r.Kind == Emptied {
+		r.Kind = Gone
+	}
+	o := &Overlay{reading: r, reads: reads, readsBackTo: batch.Forever, readsOnTo: batch.Never}
+	ups, others := usesOf(marked, f)
+	if r.Kind == Gone {
+		o.addMarkers(others, f)
+	} else if r.Kind != Saved {
+		o.addCarried(ups, others, f)
+	}
+	if r.Kind != Saved {
+		for _, u := range slices.Concat(ups, others) {
+			o.addEndings(u, f)
+		}
+	}
+	if r.Kind != Survivors {
+		o.addZeros(ups, f)
+	}
+	if len(o.patches) == 0 {
+		return nil, nil
+	}
+	o.theirs, err = o.matchProducers(f.ProducerLabel)
+	return o, err
+}
+
+func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
+	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
+		s, ok := n.(*parser.VectorSelector)
+		if !ok || !f.Stores(s.LabelMatchers) {
+			return nil
+		}
+		u := use{
+			matchers: s.LabelMatchers,
+			selector: roster.NewSelector(s.LabelMatchers),
+			marked:   slices.ContainsFunc(s.LabelMatchers, isMark),
+			ranged:   slices.ContainsFunc(path, isRange),
+			counter:  slices.ContainsFunc(path, takesCounters),
+			sloped:   slices.ContainsFunc(path, takesSlope) || s.OriginalOffset != 0,
+		}
+		if isUp(s.LabelMatchers) {
+			ups = append(ups, u)
+		} else {
+			others = append(others, u)
+		}
+		return nil
+	})
+	return ups, others
+}
+
+func isRange(n parser.Node) bool {
+	_, ok := n.(*parser.MatrixSelector)
+	return ok
+}
+
+func takesCounters(n parser.Node) bool {
+	call, ok := n.(*parser.Call)
+	return ok && (call.Func.Name == "rate" || call.Func.Name == "irate" || call.Func.Name == "increase")
+}
+
+func takesSlope(n parser.Node) bool {
+	call, ok := n.(*parser.Call)
+	return ok && slices.Contains([]string{"delta", "idelta", "deriv", "predict_linear", "double_exponential_smoothing"}, call.Func.Name)
+}
+
+// eachGap visits what is missing from the time that the query reads. Nobody misses a pod that has a successor.
+func (o *Overlay) eachGap(f *Fleet, visit func(roster.Absentee, roster.Missing)) {
+	for p := range f.Excused.Absent {
+		for _, m := range p.Missing {
+			if isBack(m) && m.From < m.To {
+				m.Span = m.Of.Span // Between two samples, it can be filled however long it is.
+			}
+			if m.From < min(m.To, o.reads.To) && m.To > o.reads.From {
+				visit(p, m)
+			}
+		}
+	}
+}
+
+func isOpen(m roster.Missing) bool { return m.Of == nil || m.Of.Open() }
+
+// isBack reports whether series have gone on after a gap.
+func isBack(m roster.Missing) bool { return !isOpen(m) && m.Of.Cause != roster.Overdue }
+
+// addMarkers patches the silent series whose last values a selector would find in its lookback. A failed scrape has
+// left markers of its own, and a sender that is known to be late has not gone.
+func (o *Overlay) addMarkers(uses []use, f *Fleet) {
+	for _, u := range uses {
+		if u.marked || u.ranged {
+			continue
+		}
+		o.eachGap(f, func(p roster.Absentee, m roster.Missing) {
+			if isSilence(p, m) && m.From > o.reads.From {
+				u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.patchOf(p.ID, l).addGap(m.Span) })
+			}
+		})
+	}
+}
+
+// addCarried patches every missing series.
+func (o *Overlay) addCarried(ups, others []use, f *Fleet) {
+	others = slices.DeleteFunc(slices.Clone(others), func(u use) bool { return u.marked })
+	o.eachGap(f, func(p roster.Absentee, m roster.Missing) {
+		for _, u := range others {
+			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
+				series := o.carry(p, m, l)
+				series.counter = series.counter || u.counter
+				series.sloped = series.sloped || u.sloped
+			})
+		}
+	})
+	if o.reading.Kind == Unreachable || o.reading.Kind == LeftOut {
+		return
+	}
+	// A host whose load is made up is counted, even if its scrapes fail. One whose load is measured elsewhere,
+	// as by a load balancer, really is one fewer.
+	for _, up := range ups {
+		o.eachGap(f, func(p roster.Absentee, m roster.Missing) {
+			if up.marked || !o.producers[p.ID] {
+				return
+			}
+			up.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.carry(p, m, l) })
+			if m.Of != nil && m.Of.Cause == roster.Failing {
+				up.selector.Active(p.Catalog, func(l labels.Labels) {
+					if failsWith(l, others, p.Catalog, m.Of) {
+						o.carry(p, m, l).failing = true
+					}
+				})
+			}
+		})
+	}
+}
+
+func (o *Overlay) carry(p roster.Absentee, m roster.Missing, l labels.Labels) *patch {
+	series := o.patchOf(p.ID, l)
+	series.addGap(m.Span)
+	o.readsBackTo = min(o.readsBackTo, max(m.From, 0)-trendWithin)
+	o.readsOnTo = o.reads.To // A selector with an offset must see the gap joined up as the others do.
+	if at := o.reading.At; at != 0 && covers(m.Span, at) {
+		series.awaySince = min(series.awaySince, m.From)
+		series.longAway = at-series.awaySince >= SurvivorsAfter
+	}
+	return series
+}
+
+// failsWith reports whether a failure has a selected series of the job of an `up`.
+func failsWith(up labels.Labels, uses []use, c *roster.Catalog, failure *roster.Absence) (found bool) {
+	for _, u := range uses {
+		u.selector.Missing(c, failure, func(l labels.Labels) { found = found || l.Get(model.JobLabel) == up.Get(model.JobLabel) })
+	}
+	return found
+}
+
+func (o *Overlay) find(series labels.Labels) *patch {
+	var key [512]byte
+	return o.patches[string(series.Bytes(key[:0]))]
+}
+
+func (o *Overlay) patchOf(producer string, series labels.Labels) *patch {
+	if p := o.find(series); p != nil {
+		return p
+	}
+	if o.patches == nil {
+		o.patches = map[string]*patch{}
+		o.producers = map[string]bool{}
+	}
+	p := &patch{series: series, awaySince: batch.Forever}
+	o.patches[string(series.Bytes(nil))] = p
+	o.producers[producer] = true
+	return p
+}
+
+// Away returns the selected series that are missing at the reading's At. The overlay may be nil.
+func (o *Overlay) Away() (all []Lack) {
+	if o == nil {
+		return nil
+	}
+	for _, p := range o.patches {
+		if p.awaySince != batch.Forever {
+			all = append(all, Lack{p.series, p.awaySince})
+		}
+	}
+	return all
+}
+
+// Cost estimates the samples of the series that it changes, at the usual interval.
+func (o *Overlay) Cost() int64 {
+	return int64(len(o.patches)) * (1 + (o.reads.To-max(0, min(o.reads.From, o.readsBackTo)))/15_000)
+}

@@ -1,0 +1,79 @@
+package reading
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/wire/batch"
+)
+
+// A patch is what an overlay knows of one series.
+type patch struct {
+	series    labels.Labels
+	gaps      []batch.Span
+	counter   bool      // its rate is asked for
+	sloped    bool      // its change is, up or down
+	failing   bool      // it is an `up`, which has the zeros of failed scrapes in its gaps
+	silences  []silence // it is an `up`, which lacks its zeros
+	endsAt    int64     // when it gets the marker that its replaced producer left out, or 0
+	awaySince int64     // batch.Forever unless it is missing at the reading's At
+	longAway  bool      // it is no survivor
+}
+
+func (p *patch) addGap(gap batch.Span) {
+	if !slices.Contains(p.gaps, gap) {
+		p.gaps = append(p.gaps, gap)
+	}
+}
+
+func covers(s batch.Span, t int64) bool { return s.From < t && t <= s.To }
+
+// apply returns the series' samples in a reading, but for the zeros of an `up`. It uses their memory.
+func (p *patch) apply(saved []promql.Sample, kind Kind, reads batch.Span) []promql.Sample {
+	if p.endsAt != 0 {
+		saved = endAt(p.series.Get(model.MetricNameLabel), saved, p.endsAt)
+	}
+	leftOut := kind == LeftOut && p.awaySince != batch.Forever
+	switch {
+	case kind == None || len(p.gaps) == 0:
+		return saved
+	case kind == Gone, leftOut && isAlwaysOne(saved):
+		return p.markGaps(saved)
+	case leftOut, kind == Survivors && p.longAway:
+		return nil
+	}
+	if p.failing {
+		p.revive(saved)
+	}
+	return p.carryOn(saved, reads)
+}
+
+// isAlwaysOne is true of a series that carries labels, or says that its host is there. It has no value to leave out.
+func isAlwaysOne(saved []promql.Sample) bool {
+	return !slices.ContainsFunc(saved, func(s promql.Sample) bool { return s.F != 1 && !isMarker(s) })
+}
+
+// markGaps gives a series the markers that failed scrapes would have left.
+func (p *patch) markGaps(saved []promql.Sample) []promql.Sample {
+	for _, gap := range p.gaps {
+		next := slices.IndexFunc(saved, func(s promql.Sample) bool { return s.T > gap.From })
+		if next < 0 {
+			saved = append(saved, marker(gap.From+1))
+		} else if saved[next].T > gap.From+1 {
+			saved = slices.Insert(saved, next, marker(gap.From+1))
+		}
+	}
+	return saved
+}
+
+// revive makes the failed scrapes of an `up` succeed.
+func (p *patch) revive(up []promql.Sample) {
+	for i, s := range up {
+		if !isMarker(s) && slices.ContainsFunc(p.gaps, func(gap batch.Span) bool { return covers(gap, s.T) }) {
+			up[i].F = 1
+		}
+	}
+}

@@ -1,0 +1,202 @@
+package reading
+
+import (
+	"context"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/wire/batch"
+)
+
+// Producers returns, in order, those that have a series which the overlay changes.
+func (o *Overlay) Producers() []string { return slices.Sorted(maps.Keys(o.producers)) }
+
+func (o *Overlay) matchProducers(label string) (*labels.Matcher, error) {
+	ids := o.Producers()
+	if len(ids) == 1 {
+		return labels.NewMatcher(labels.MatchEqual, label, ids[0])
+	}
+	for i := range ids {
+		ids[i] = regexp.QuoteMeta(ids[i])
+	}
+	return labels.NewMatcher(labels.MatchRegexp, label, strings.Join(ids, "|"))
+}
+
+// Theirs narrows a store to the overlay's producers.
+func (o *Overlay) Theirs(saved storage.Queryable) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		q, err := saved.Querier(mint, maxt)
+		return narrowedQuerier{q, o.theirs}, err
+	})
+}
+
+// A narrowedQuerier adds a matcher to each selector.
+type narrowedQuerier struct {
+	storage.Querier
+	by *labels.Matcher
+}
+
+func (q narrowedQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	return q.Querier.Select(ctx, sorted, hints, append(slices.Clip(matchers), q.by)...)
+}
+
+// On returns a store as the reading has it. The overlay may be nil.
+func (o *Overlay) On(saved storage.Queryable) storage.Queryable {
+	if o == nil {
+		return saved
+	}
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		q, err := saved.Querier(min(mint, o.readsBackTo), max(maxt, o.readsOnTo))
+		return querier{q, o, storage.SelectHints{Start: mint, End: maxt}}, err
+	})
+}
+
+type querier struct {
+	storage.Querier
+	overlay *Overlay
+	whole   storage.SelectHints
+}
+
+func (q querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if hints == nil {
+		hints = &q.whole
+	}
+	o := q.overlay
+	reading, _ := o.reading.For(matchers)
+	patched := &patchedSet{overlay: o, kind: reading.Kind, reads: batch.Span{From: hints.Start - 1, To: hints.End}}
+	var silent []storage.Series // so that a target is found even if it has no saved sample here
+	if isUp(matchers) && reading.Kind != None && !engine.SelectsSentOnly(matchers) {
+		patched.zeros = true
+		silent = o.silent(matchers)
+	}
+	wider := storage.SelectHints{Start: min(hints.Start, o.readsBackTo), End: max(hints.End, o.readsOnTo)}
+	if len(silent) == 0 && wider.Start == hints.Start && wider.End == hints.End {
+		patched.SeriesSet = q.Querier.Select(ctx, sorted, hints, matchers...)
+		return patched
+	}
+	theirs := narrowedQuerier{q.Querier, o.theirs}.Select(ctx, true, &wider, matchers...)
+	patched.SeriesSet = merge(filteredSet{theirs, o, true}, &seriesList{rest: silent})
+	return merge(patched, filteredSet{q.Querier.Select(ctx, true, hints, matchers...), o, false})
+}
+
+func merge(sets ...storage.SeriesSet) storage.SeriesSet {
+	return storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
+}
+
+// silent returns, in order and without samples, the selected targets that have zeros.
+func (o *Overlay) silent(matchers []*labels.Matcher) (found []storage.Series) {
+	for _, p := range o.patches {
+		if len(p.silences) > 0 && engine.Matches(matchers, p.series) {
+			found = append(found, storage.NewListSeries(p.series, nil))
+		}
+	}
+	slices.SortFunc(found, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	return found
+}
+
+// A filteredSet has only the series that are patched, or only the others.
+type filteredSet struct {
+	storage.SeriesSet
+	overlay *Overlay
+	patched bool
+}
+
+func (s filteredSet) Next() bool {
+	for s.SeriesSet.Next() {
+		if found := s.overlay.find(s.At().Labels()) != nil; found == s.patched {
+			return true
+		}
+	}
+	return false
+}
+
+type patchedSet struct {
+	storage.SeriesSet
+	overlay *Overlay
+	kind    Kind
+	zeros   bool
+	reads   batch.Span
+}
+
+// At patches a series only when the engine comes to its samples.
+func (s *patchedSet) At() storage.Series {
+	series := s.SeriesSet.At()
+	p := s.overlay.find(series.Labels())
+	if p == nil {
+		return series
+	}
+	return &storage.SeriesEntry{Lset: p.series, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
+		it := series.Iterator(nil)
+		samples := drain(it)
+		if it.Err() != nil {
+			return it
+		}
+		samples = p.apply(samples, s.kind, s.reads)
+		if s.zeros && len(p.silences) > 0 {
+			samples = p.withZeros(samples, s.reads)
+		}
+		return iterate(samples, s.reads)
+	}}
+}
+
+func drain(it chunkenc.Iterator) (all []promql.Sample) {
+	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+		var s promql.Sample
+		if kind == chunkenc.ValFloat {
+			s.T, s.F = it.At()
+		} else if s.T, s.H = it.AtFloatHistogram(nil); value.IsStaleNaN(s.H.Sum) {
+			s = marker(s.T)
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+func iterate(samples []promql.Sample, reads batch.Span) chunkenc.Iterator {
+	var series promql.Series
+	for _, s := range samples {
+		switch {
+		case !covers(reads, s.T):
+		case s.H == nil:
+			series.Floats = append(series.Floats, promql.FPoint{T: s.T, F: s.F})
+		default:
+			series.Histograms = append(series.Histograms, promql.HPoint{T: s.T, H: s.H})
+		}
+	}
+	return promql.NewStorageSeries(series).Iterator(nil)
+}
+
+func marker(t int64) promql.Sample {
+	return promql.Sample{T: t, F: math.Float64frombits(value.StaleNaN)}
+}
+
+func isMarker(s promql.Sample) bool { return s.H == nil && value.IsStaleNaN(s.F) }
+
+// A seriesList is a series set that is in memory.
+type seriesList struct {
+	at   storage.Series
+	rest []storage.Series
+}
+
+func (l *seriesList) Next() bool {
+	if len(l.rest) == 0 {
+		return false
+	}
+	l.at, l.rest = l.rest[0], l.rest[1:]
+	return true
+}
+
+func (l *seriesList) At() storage.Series              { return l.at }
+func (*seriesList) Err() error                        { return nil }
+func (*seriesList) Warnings() annotations.Annotations { return nil }

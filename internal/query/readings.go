@@ -1,0 +1,139 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+// Reread asks the query of an answer that was in a reading again, at the same cut, with a change to its request.
+func (e *Engine) Reread(ctx context.Context, first *Answer, change func(*Request)) (*Answer, error) {
+	req := *first.asked
+	req.Cut = first.Certificate.Cut
+	change(&req)
+	answer, err := e.Query(ctx, req)
+	if answer.Certificate.Refused == refusal.CutExpired {
+		err = refusal.New(refusal.Unavailable, "the cut has ended between two readings; retry")
+	}
+	return answer, err
+}
+
+// A marked is a query's expression as readings evaluate it.
+type marked struct {
+	expr         parser.Expr
+	onlyPresence bool
+}
+
+func (q *prepared) forReadings() *marked {
+	m := q.marked.Load()
+	if m == nil {
+		m = new(marked)
+		m.expr, m.onlyPresence = reading.Mark(q.expr)
+		q.marked.Store(m)
+	}
+	return m
+}
+
+func (a *attempt) scaleForReading(ctx context.Context) (err error) {
+	if scaled := a.req.Reading.Scaled(a.query.expr, a.cfg.ProducerLabel); scaled != nil {
+		a.req.Expr = engine.Print(scaled)
+		a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, nil)
+	}
+	return err
+}
+
+// layReading sets the overlay for the attempt's cut and grid, and returns the expression to evaluate on it.
+func (a *attempt) layReading() (expr parser.Expr, err error) {
+	a.overlay = nil
+	if a.alerting == nil {
+		return a.query.expr, nil
+	}
+	expr = a.query.forReadings().expr
+	if a.completeness.Count() == 0 {
+		return expr, nil
+	}
+	a.narrow()
+	replacements := a.freshReplacements()
+	reads := a.reads(a.grid)
+	reads.To = min(reads.To, a.evidence.Watermark)
+	a.overlay, err = a.req.Reading.Lay(expr, reads, &reading.Fleet{
+		ProducerLabel: a.cfg.ProducerLabel,
+		Completeness:  a.completeness,
+		Replacements:  replacements,
+		Excused:       coverage.Excuse(a.completeness, replacements),
+		Silence: func(p roster.Absentee, m roster.Missing) roster.Silence {
+			return a.shards[batch.ShardOf(p.ID, len(a.shards))].Roster().Silence(p, m)
+		},
+		Stores: func(matchers []*labels.Matcher) bool { return !selectsOwn(matchers) },
+		Now:    max(a.cut.taken, a.grid.End),
+	})
+	return expr, err
+}
+
+// excused is the completeness report as a reading sees it: nobody misses a pod that has a successor.
+func (a *attempt) excused() *roster.Completeness {
+	if a.completeness.Count() == 0 {
+		return a.completeness
+	}
+	return coverage.Excuse(a.completeness, a.Replacements(a.shards))
+}
+
+// describeReading says what the value of a reading rests on, since nothing has been left out of it.
+func (a *attempt) describeReading() {
+	a.narrow()
+	a.answer.Away = a.overlay.Away()
+	a.answer.Settled = a.answer.Certificate.Producers.AbsentCount == 0 || a.query.forReadings().onlyPresence
+	holes := a.holes()
+	if (a.evidence.Missing == 0 && holes == nil) || a.grid.Len() == 0 {
+		return
+	}
+	rule := a.coverageRule()
+	if rule == nil {
+		return
+	}
+	if a.evidence.Missing > 0 {
+		excused := a.excused()
+		a.answer.Withheld = append(rule.FallingShort(&a.query.selectorState.coverage, excused, a.alerting.MinCoverage, a.grid), a.byValue...)
+		a.answer.Missed = missedIn(excused, a.reads(a.grid))
+	}
+	if holes != nil {
+		a.answer.Unknown = rule.FromHoles(holes, a.grid)
+		a.doubtPresence()
+	}
+}
+
+// A Few is the first of some IDs, in order, and how many there are in all.
+type Few struct {
+	First []string
+	Count int
+}
+
+// missedIn returns the producers that count against coverage at some time in a span.
+func missedIn(c *roster.Completeness, span batch.Span) (missed Few) {
+	const kept = 5
+	for _, list := range c.Lists {
+		listed := 0
+		for _, p := range list.Absentees {
+			counts := func(m roster.Missing) bool { return max(m.From, span.From) < min(m.To, span.To) && c.Concerns(p, m) }
+			if !slices.ContainsFunc(p.Missing, counts) {
+				continue
+			}
+			missed.Count++
+			if listed++; listed <= kept { // A list is by ID.
+				missed.First = append(missed.First, p.ID)
+			}
+		}
+	}
+	slices.Sort(missed.First)
+	missed.First = missed.First[:min(kept, len(missed.First))]
+	return missed
+}

@@ -1,0 +1,164 @@
+package decide
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/query/reading"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+)
+
+// A Question is one step of one rule.
+type Question struct {
+	Step, Interval int64
+	Alerts         []alert.Alert // that the rule has
+	Policy         rule.Policy
+	ProducerLabel  string
+	// Read evaluates the rule at a time. Every call is for the same cut.
+	Read func(r reading.Reading, at int64) (*View, error)
+}
+
+// An Outcome is the answer to a question. An alert that it does not list is false.
+type Outcome struct {
+	True    []Result
+	Unknown Set
+	// HeldBack has those of the unknown that may be pages.
+	HeldBack []labels.Labels
+}
+
+// A Result is a series for which the rule is true.
+type Result struct {
+	promql.Sample
+	Partial *alert.Partial // nil unless its group lacks too many producers, or it is true only of the survivors
+}
+
+type verdict uint8
+
+const (
+	isFalse verdict = iota
+	isTrue
+	trueOfSurvivors
+	unknown
+)
+
+func verdictOf(holds bool) verdict {
+	if holds {
+		return isTrue
+	}
+	return isFalse
+}
+
+// Step decides a step, given the rule's results with the missing hosts gone. Its errors are those of Read.
+//
+// A series that is no result there, and has no alert, stays false whatever the other readings say. So it needs none.
+func Step(q Question, gone *View) (o Outcome, _ error) {
+	s := step{Question: q, gone: gone}
+	for _, result := range gone.Results {
+		switch s.verdict(result.Metric, true) {
+		case isTrue:
+			o.True = append(o.True, Result{result, gone.partial(result.Metric)})
+		case trueOfSurvivors:
+			share, _ := s.now(reading.Survivors).share(result.Metric)
+			o.True = append(o.True, Result{result, &alert.Partial{Coverage: share, Estimate: true}})
+		case unknown:
+			o.Unknown.Add(result.Metric)
+			o.HeldBack = append(o.HeldBack, result.Metric)
+		}
+	}
+	for i := range q.Alerts {
+		a := &q.Alerts[i]
+		if gone.has(a.Series) || s.verdict(a.Series, false) != unknown {
+			continue
+		}
+		o.Unknown.Add(a.Series)
+		if a.FiredAt == 0 && !gone.Settled && s.carriedOn().has(a.Series) {
+			o.HeldBack = append(o.HeldBack, a.Series)
+		}
+	}
+	return o, s.err
+}
+
+// A step is a question on its way to an outcome.
+type step struct {
+	Question
+	gone  *View
+	views map[viewKey]*View
+	err   error // the first of Read. The verdicts are then of no use
+}
+
+type viewKey struct {
+	reading.Reading
+	time int64
+}
+
+func (s *step) view(r reading.Reading, at int64) *View {
+	key := viewKey{r, at}
+	if s.views == nil {
+		s.views = map[viewKey]*View{}
+	}
+	if s.views[key] == nil && s.err == nil {
+		s.views[key], s.err = s.Read(r, at)
+	}
+	if s.err != nil {
+		return s.gone
+	}
+	return s.views[key]
+}
+
+func (s *step) carriedOn() *View { return s.view(reading.Reading{Kind: reading.CarriedOn}, s.Step) }
+
+func (s *step) now(kind reading.Kind) *View {
+	return s.view(reading.Reading{Kind: kind, At: s.Step}, s.Step)
+}
+
+// verdict is the whole policy. ifGone says whether the series is a result with the missing hosts gone.
+func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
+	share, short := s.gone.share(series)
+	nobodyLeft := share == 0
+	holed := s.gone.doubts(series)
+	switch {
+	case s.Policy == rule.Fire:
+		return verdictOf(ifGone)
+	case s.Policy == rule.Hold && (short || holed), nobodyLeft && !ifGone, s.gone.Undecided.Has(series):
+		return unknown
+	case holed && ifGone && s.trueWhateverIsLost(series):
+		return isTrue
+	case holed:
+		return unknown
+	case s.gone.Settled, s.carriedOn().says(series, ifGone), s.presenceDecides(series, ifGone):
+		return verdictOf(ifGone)
+	case !ifGone:
+		return unknown
+	case !short && len(s.now(reading.Unreachable).Away) == 0 && s.carriedOn().says(series, false):
+		return isFalse // All are back, and it was only their gap that made it true.
+	case s.Policy != rule.Hold && !nobodyLeft && s.survivorsDecide(series):
+		return trueOfSurvivors
+	}
+	return unknown
+}
+
+// presenceDecides reports whether the missing hosts' being down gives an outcome, whatever is assumed of their other series.
+func (s *step) presenceDecides(series labels.Labels, outcome bool) bool {
+	unreachable := s.now(reading.Unreachable)
+	if !unreachable.says(series, outcome) {
+		return false
+	}
+	// An alert about a missing host itself, such as up == 0 and max_over_time(load[1h]) > 5, needs that host's past.
+	return unreachable.isAway(s.ProducerLabel, series.Get(s.ProducerLabel)) || s.now(reading.LeftOut).says(series, outcome)
+}
+
+// survivorsDecide reports whether the hosts that are left in a series' group have made it true since the others went.
+func (s *step) survivorsDecide(series labels.Labels) bool {
+	went, any := s.now(reading.Unreachable).firstAwayFrom(series)
+	if !any || s.Step-went < reading.SurvivorsAfter || !s.now(reading.Survivors).says(series, true) {
+		return false
+	}
+	stepsSince := (s.Step - went + s.Interval - 1) / s.Interval
+	return s.view(reading.Reading{Kind: reading.Survivors, At: s.Step}, s.Step-stepsSince*s.Interval).says(series, false)
+}
+
+// trueWhateverIsLost reports whether a series is a result because of what its windows have, and would be with more.
+func (s *step) trueWhateverIsLost(series labels.Labels) bool {
+	return s.carriedOn().has(series) && !s.now(reading.Emptied).has(series) && s.now(reading.Fuller).has(series)
+}

@@ -1,0 +1,32 @@
+// Package decide says which of a rule's alerts are true, false or unknown at a step, while hosts are missing.
+// It has no clock, and never looks at the rule's expression: it only compares the rule's results in several readings.
+//
+// # The problem
+//
+// Six hosts serve 10 requests a second each, and one falls silent. The rule sum(rate(x[1m])) < 55 becomes true.
+// If the host is only cut off, that page is false. Yet holding every alert while anybody is missing would silence a
+// large fleet for good.
+//
+// # The policy
+//
+// The rule is evaluated with the missing hosts gone, and with them carried on (package reading).
+//
+//	                          gone        carried on
+//	sum(rate(x[1m])) < 65     true (50)   true (60)     fires
+//	sum(rate(x[1m])) < 55     true        false         keeps its state
+//	sum(rate(x[1m])) < 45     false       false         resolves
+//
+// Where they agree, that decides. Where they differ, the alert is unknown and keeps its state. There are three exceptions.
+//
+//  1. That a host is out of reach is not in doubt. If its being down gives the same outcome whether its other series
+//     are carried on or left out, that outcome stands. So `up == 0 or x > 5` pages, and sum(x) / sum(up) > 10 does not.
+//  2. An overloaded survivor must page, though the values that are carried on keep a mean low. So after 45 s, an alert fires if
+//     it is true of any number of hosts like those that are left, and was not true of them when the others went.
+//  3. A group with nobody left resolves nothing. Nor does a window with time that is lost, where nobody can be carried on.
+//     That fires only what is too high already.
+//
+// # What must hold
+//
+//   - No alert changes on one reading. If another cannot be had, Step fails, and the step waits.
+//   - A reading is asked for only if its results can bear on the outcome. That saves work, and changes nothing.
+package decide

@@ -1,0 +1,134 @@
+package decide
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
+	"vouch/internal/ruler/alert"
+)
+
+// A View is a rule's results at one time, in one reading.
+type View struct {
+	Results   promql.Vector
+	Short     coverage.Index // the groups that lack too many producers
+	Unknown   coverage.Index // those that rest on what no reading can supply
+	Undecided Set            // the results that depend on whether some sent series are copies
+	Away      []reading.Lack
+	// Settled says that every reading has these results.
+	Settled bool
+
+	// These are worked out when first asked for.
+	results   Set
+	producers map[string]bool
+	groups    map[string]coverage.Index // of Away, by the names of a result's labels. From is when the first went
+}
+
+// A Set has series. The zero value is empty.
+type Set map[string]bool
+
+// Add puts a series in the set.
+func (s *Set) Add(series labels.Labels) {
+	if *s == nil {
+		*s = Set{}
+	}
+	(*s)[string(series.Bytes(nil))] = true
+}
+
+// Has reports whether a series is in the set.
+func (s Set) Has(series labels.Labels) bool { return len(s) > 0 && s[string(series.Bytes(nil))] }
+
+func (v *View) has(series labels.Labels) bool {
+	if v.results == nil {
+		for _, result := range v.Results {
+			v.results.Add(result.Metric)
+		}
+	}
+	return v.results.Has(series)
+}
+
+// Disputed returns the results that only one of two views has.
+func Disputed(a, b *View) promql.Vector {
+	return slices.DeleteFunc(slices.Concat(a.Results, b.Results), func(s promql.Sample) bool { return a.has(s.Metric) && b.has(s.Metric) })
+}
+
+func (v *View) doubts(series labels.Labels) (found bool) {
+	v.Unknown.Covering(series, func(coverage.Withheld) { found = true })
+	return found
+}
+
+// says reports whether the rule is known to be true, or known to be false, for a series.
+func (v *View) says(series labels.Labels, holds bool) bool {
+	return v.has(series) == holds && !v.doubts(series)
+}
+
+// share returns the least coverage among the groups that fall short and that a series is computed from, or 1 if there is none.
+func (v *View) share(series labels.Labels) (least float64, short bool) {
+	least = 1
+	v.Short.Covering(series, func(w coverage.Withheld) {
+		least = min(least, w.Coverage)
+		short = true
+	})
+	return least, short
+}
+
+func (v *View) partial(series labels.Labels) *alert.Partial {
+	if share, short := v.share(series); short {
+		return &alert.Partial{Coverage: share}
+	}
+	return nil
+}
+
+func (v *View) isAway(producerLabel, producer string) bool {
+	if v.producers == nil {
+		v.producers = map[string]bool{}
+		for _, lack := range v.Away {
+			v.producers[lack.Series.Get(producerLabel)] = true
+		}
+	}
+	return producer != "" && v.producers[producer]
+}
+
+// firstAwayFrom returns when the first series went that may be in a result's group, since none of its labels says otherwise.
+// The hosts that serve one tenant are no sample of those that served another.
+func (v *View) firstAwayFrom(result labels.Labels) (went int64, any bool) {
+	var names []string
+	engine.DropName(result).Range(func(l labels.Label) { names = append(names, l.Name) })
+	v.groupsBy(names).Covering(result, func(group coverage.Withheld) {
+		if !any || group.From < went {
+			went = group.From
+		}
+		any = true
+	})
+	return went, any
+}
+
+func (v *View) groupsBy(names []string) coverage.Index {
+	key := strings.Join(names, "\xff")
+	if index, ok := v.groups[key]; ok {
+		return index
+	}
+	var groups []coverage.Withheld
+	places := map[string]int{}
+	for _, lack := range v.Away {
+		own := lack.Series.MatchLabels(true, names...)
+		place, ok := places[string(own.Bytes(nil))]
+		if !ok {
+			place = len(groups)
+			places[string(own.Bytes(nil))] = place
+			groups = append(groups, coverage.Withheld{From: lack.Since})
+			own.Range(func(l labels.Label) { groups[place].Pattern = append(groups[place].Pattern, l) })
+		}
+		groups[place].From = min(groups[place].From, lack.Since)
+	}
+	if v.groups == nil {
+		v.groups = map[string]coverage.Index{}
+	}
+	v.groups[key] = coverage.NewIndex(groups)
+	return v.groups[key]
+}

@@ -1,0 +1,212 @@
+package ruler
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/decide"
+	"vouch/internal/ruler/rule"
+)
+
+// longestDelay is how much later than others a rule's producers may all be, and still be waited for.
+const longestDelay = 5 * time.Minute
+
+// An observation is what a rule sees at one step.
+type observation struct {
+	decide.Outcome
+	short       bool // some group lacks too many producers, or samples that no reading can supply
+	missing     string
+	certificate *certificate.Certificate
+	// recovering says that the step is in time that was lost, or soon after. Most rules then hold something back
+	// until their windows have filled again, and nobody can do anything about that.
+	recovering bool
+	full       bool // the rule has room for no further alert
+}
+
+// A sight is a rule's answers on some steps, at one cut.
+type sight struct {
+	*evaluator
+	rule      *rule.Rule
+	grid      engine.Grid
+	gone      *query.Answer
+	views     []decide.View // of that, by step
+	carriedOn []decide.View // nil until a step needs them
+}
+
+// see evaluates a rule on the steps of g, with the missing hosts gone. The answer has its certificate even beside an error.
+func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, *sight, error) {
+	answer, err := e.askPatiently(ctx, r, s, g, source)
+	if err != nil {
+		return answer, nil, err
+	}
+	return answer, &sight{evaluator: e, rule: r, grid: g, gone: answer, views: viewsOf(answer, g)}, nil
+}
+
+// takesOneReading reports whether a rule is to decide on the samples that there are, as Prometheus does.
+func (e *evaluator) takesOneReading(r *rule.Rule) bool {
+	return r.WhenPartial() == rule.Fire || e.options.MinCoverage == 0
+}
+
+// observation decides the step at a position in the grid, which follows a state.
+func (v *sight) observation(ctx context.Context, i int, s *alert.State) (observation, error) {
+	gone, step := &v.views[i], v.grid.At(i)
+	if v.takesOneReading(v.rule) {
+		gone.Settled = true
+	}
+	outcome, err := decide.Step(decide.Question{
+		Step:          step,
+		Interval:      v.rule.Group.Interval,
+		Alerts:        s.Alerts,
+		Policy:        v.rule.WhenPartial(),
+		ProducerLabel: v.engine.ProducerLabel(),
+		Read:          func(r reading.Reading, at int64) (*decide.View, error) { return v.read(ctx, r, at) },
+	}, gone)
+	return observation{
+		Outcome:     outcome,
+		short:       gone.Short.Len()+gone.Unknown.Len() > 0 && v.rule.WhenPartial() != rule.Fire,
+		missing:     v.missing(),
+		certificate: &v.gone.Certificate,
+		recovering:  step < v.gone.LostUntil+alert.UnknownAfter,
+	}, err
+}
+
+// read takes a further reading. The second is taken for all the steps at once. The others only break ties, and are of one step.
+func (v *sight) read(ctx context.Context, r reading.Reading, at int64) (_ *decide.View, err error) {
+	if r.Kind != reading.CarriedOn {
+		views, err := v.reread(ctx, r, engine.Grid{Start: at, End: r.At, Step: r.At - at})
+		if err != nil {
+			return nil, err
+		}
+		return &views[0], nil
+	}
+	if v.carriedOn == nil {
+		if v.carriedOn, err = v.reread(ctx, r, v.grid); err != nil {
+			return nil, err
+		}
+	}
+	return &v.carriedOn[positionOf(at, v.grid)], nil
+}
+
+func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([]decide.View, error) {
+	answer, err := v.engine.Reread(ctx, v.gone, func(req *query.Request) {
+		req.Reading = r
+		req.Grid = g
+		if r.Kind == reading.Survivors { // Their page says what share they are, however large.
+			req.MinCoverage = 1
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return viewsOf(answer, g), nil
+}
+
+// disputed returns the results that only one of the two readings has. They prove no decision wrong.
+func (v *sight) disputed(ctx context.Context) (found []coverage.Withheld, _ error) {
+	if v.gone.Settled || v.takesOneReading(v.rule) {
+		return nil, nil
+	}
+	carriedOn, err := v.reread(ctx, reading.Reading{Kind: reading.CarriedOn}, v.grid)
+	for i := range carriedOn {
+		for _, s := range decide.Disputed(&v.views[i], &carriedOn[i]) {
+			w := coverage.Withheld{From: s.T, To: s.T, Bare: s.Metric.IsEmpty()}
+			s.Metric.Range(func(l labels.Label) { w.Pattern = append(w.Pattern, l) })
+			found = append(found, w)
+		}
+	}
+	return found, err
+}
+
+// missing says what the rule lacks.
+func (v *sight) missing() string {
+	missed, absent := v.gone.Missed, v.gone.Certificate.Producers
+	if missed.Count == 0 && len(v.gone.Undecided) > 0 {
+		return "a label that sets a recording rule's results apart from what is sent under its name"
+	} else if missed.Count == 0 {
+		missed.Count = absent.AbsentCount
+		for _, p := range absent.Absent[:min(5, len(absent.Absent))] {
+			missed.First = append(missed.First, p.ID)
+		}
+	}
+	return alert.SomeOf(missed.First, missed.Count)
+}
+
+// askPatiently raises the bound on staleness for a rule that would otherwise wait for nobody, if that lets it see somebody.
+func (e *evaluator) askPatiently(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
+	if bound := r.MaxStaleness(); bound > 0 {
+		return e.ask(ctx, r, g, source, bound)
+	}
+	var usual *query.Answer
+	var err error
+	if s.StalenessBound == 0 {
+		usual, err = e.ask(ctx, r, g, source, e.options.MaxStaleness)
+		if !waitsForNobody(usual) {
+			return usual, err
+		}
+	} else { // Late producers have completed a step that is old enough, so only the present shows whether they are still late.
+		now := e.engine.Now()
+		if present, _ := e.ask(ctx, r, engine.Grid{Start: now, End: now}, certificate.Summary, e.options.MaxStaleness); present.Certificate.Producers.Required > 0 {
+			return e.ask(ctx, r, g, source, e.options.MaxStaleness)
+		}
+	}
+	patient, patientErr := e.ask(ctx, r, g, source, e.options.MaxStaleness+longestDelay)
+	if usual != nil && patient.Certificate.Producers.Required == 0 {
+		return usual, err
+	}
+	return patient, patientErr
+}
+
+func waitsForNobody(a *query.Answer) bool {
+	return a.Certificate.Producers.Required == 0 && a.Certificate.Producers.AbsentCount > 0
+}
+
+func positionOf(step int64, g engine.Grid) int { return int((step - g.Start) / max(g.Step, 1)) }
+
+// viewsOf takes an answer apart into its steps.
+func viewsOf(answer *query.Answer, g engine.Grid) []decide.View {
+	views := make([]decide.View, g.Len())
+	for i := range views {
+		views[i] = decide.View{Short: groupsAt(answer.Withheld, g.At(i)), Unknown: groupsAt(answer.Unknown, g.At(i)), Away: answer.Away, Settled: answer.Settled}
+	}
+	for _, w := range answer.Undecided {
+		if w.From >= g.Start { // An instant query that is too early is answered for an earlier time.
+			views[positionOf(w.From, g)].Undecided.Add(labels.New(w.Pattern...))
+		}
+	}
+	if g.Step == 0 {
+		views[0].Results = vectorOf(answer)
+		return views
+	}
+	add := func(s promql.Sample) {
+		at := &views[positionOf(s.T, g)]
+		at.Results = append(at.Results, s)
+	}
+	for _, series := range engine.ToMatrix(answer.Value) {
+		for _, p := range series.Floats {
+			add(promql.Sample{Metric: series.Metric, T: p.T, F: p.F})
+		}
+		for _, p := range series.Histograms {
+			add(promql.Sample{Metric: series.Metric, T: p.T, H: p.H})
+		}
+	}
+	return views
+}
+
+func groupsAt(groups []coverage.Withheld, step int64) coverage.Index {
+	var at []coverage.Withheld
+	for _, w := range groups {
+		if w.From <= step && step <= w.To {
+			at = append(at, w)
+		}
+	}
+	return coverage.NewIndex(at)
+}

@@ -1,0 +1,170 @@
+package ruler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A term is one quantity of a fleet, in several spellings.
+type term struct {
+	spellings []string // each has a place for a grouping
+	usual     float64  // of one host
+}
+
+var (
+	totals = []term{
+		{[]string{`sum %s (open)`, `sum %s (sum by (instance, depot) (open))`, `(sum %s (2 * open) / 2)`, `(-sum %s (-open))`, `sum %s (abs(open))`}, 10},
+		{[]string{`sum %s (rate(served[1m]))`, `(sum %s (increase(served[1m])) / 60)`, `sum %s (sum without (code) (rate(served[1m])))`,
+			`(sum %[1]s (rate(served{code="200"}[1m])) + sum %[1]s (rate(served{code="500"}[1m])))`}, 11},
+		{[]string{`sum %s (rate(served{code="500"}[1m]))`, `sum %s (rate(served{code!="200"}[1m]))`,
+			`(sum %[1]s (rate(served[1m])) - sum %[1]s (rate(served{code="200"}[1m])))`}, 1},
+		{[]string{`sum %s (max_over_time(open[1m]))`, `sum %s (max_over_time({__name__="open"}[60s]) * 1)`}, 10},
+		{[]string{`sum %s (up)`, `(sum %s (4 * up) / 4)`, `sum %s (up == bool 1)`}, 1},
+	}
+	levels = []term{
+		{[]string{`avg %s (open)`, `(sum %[1]s (open) / count %[1]s (open))`, `(-avg %s (-open))`}, 10},
+		{[]string{`max %s (open)`, `(-min %s (-open))`, `max %s (max by (instance, depot) (open))`}, 12},
+		{[]string{`min %s (rate(served{code="200"}[1m]))`, `(-max %s (-rate(served{code="200"}[1m])))`}, 8},
+	}
+)
+
+// randomSpellings returns expressions that are true at the same times, if nobody is missing.
+func randomSpellings(rng *rand.Rand, hosts int) (all []string) {
+	grouping, size := "", float64(hosts)
+	if rng.IntN(2) == 0 {
+		grouping, size = "by (depot)", size/2
+	}
+	spell := func(t term) string { return fmt.Sprintf(t.spellings[rng.IntN(len(t.spellings))], grouping) }
+	order := rng.Perm(len(totals))
+	a, b := totals[order[0]], totals[order[1]]
+	usual := a.usual / b.usual
+	forms := []string{`A / B > K`, `A > K * B`, `A / K > B`, `A - K * B > 0`, `K * B < A`, `B / A < 1 / K`, `(A > bool K * B) == 1`}
+	if kind := rng.IntN(4); kind < 2 {
+		usual = a.usual * size
+		forms = []string{`A > K`, `K < A`, `A - K > 0`, `-A < -K`, `A / K > 1`, `(A > bool K) == 1`, `A unless A <= K`}
+		if kind == 0 {
+			a = levels[rng.IntN(len(levels))]
+			usual = a.usual
+		}
+	}
+	limit, tooLow := usual*(0.95+0.4*rng.Float64()), rng.IntN(2) == 0
+	if tooLow {
+		limit = usual * (1.05 - 0.4*rng.Float64())
+	}
+	for _, form := range forms {
+		if tooLow {
+			form = strings.NewReplacer("<", ">", ">", "<").Replace(form)
+		}
+		all = append(all, strings.NewReplacer("A", spell(a), "B", spell(b), "K", fmt.Sprint(limit)).Replace(form))
+	}
+	return all
+}
+
+// randomFleet has hosts whose loads change for a while, unless it is steady. About half of them are silent, or fail their scrapes, for another.
+// One in each depot stays, so that no divisor is zero.
+func randomFleet(rng *rand.Rand, hosts int, steady bool) func(int64, func(string, ...any)) {
+	randomSpan := func() span {
+		from := 5 * rng.Int64N(30)
+		return span{from, from + 20 + 5*rng.Int64N(50)}
+	}
+	var scripts []func(int64, func(string, ...any))
+	for i := range hosts {
+		who := fmt.Sprintf("instance='h%d',depot='d%d'", i, i%2)
+		usual, changed, changes := 7+rng.IntN(7), 2+rng.IntN(24), randomSpan()
+		goes, fails, away := i >= 2 && rng.IntN(2) == 0, rng.IntN(2) == 0, randomSpan()
+		good, bad, wasAway := 10_000, 1000, false
+		scripts = append(scripts, func(second int64, say func(string, ...any)) {
+			const text = "up{%s} %d\nopen{%[1]s} %[3]v\nserved{%[1]s,code='200'} %[4]v\nserved{%[1]s,code='500'} %[5]v"
+			load, failing := usual, 5
+			if !steady && changes.has(second) {
+				load, failing = changed, 1+changed%11
+			}
+			good += 5 * load
+			bad += failing
+			isAway := goes && away.has(second)
+			switch {
+			case !isAway:
+				say(text, who, 1, load, good, bad)
+			case fails && !wasAway:
+				say(text, who, 0, "stale", "stale", "stale")
+			case fails:
+				say("up{%s} 0", who)
+			}
+			wasAway = isAway
+		})
+	}
+	return func(second int64, say func(string, ...any)) {
+		for _, script := range scripts {
+			script(second, say)
+		}
+	}
+}
+
+func FuzzEquivalentSpellingsPageAlike(f *testing.F) {
+	for seed := range uint64(6) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		rng := rand.New(rand.NewPCG(seed, 0))
+		hosts := 6 + 2*rng.IntN(5)
+		var families [][]string
+		var rules []string
+		for i := range 10 {
+			families = append(families, randomSpellings(rng, hosts))
+			for j, expr := range families[i] {
+				rules = append(rules, fmt.Sprintf("alert: R%d_%d_, expr: '%s'", i, j, expr))
+			}
+		}
+		_, told := watchScript(t, 360, randomFleet(rng, hosts, false), rules...)
+		pagesOf := func(i, j int) (pages []string) {
+			for _, page := range told {
+				if before, after, found := strings.Cut(page, fmt.Sprintf(" R%d_%d_", i, j)); found {
+					pages = append(pages, before+after)
+				}
+			}
+			slices.Sort(pages)
+			return pages
+		}
+		for i, family := range families {
+			for j, expr := range family {
+				if !slices.Equal(pagesOf(i, 0), pagesOf(i, j)) {
+					t.Errorf("seed %d:\n%s told %q\n%s told %q", seed, family[0], pagesOf(i, 0), expr, pagesOf(i, j))
+				}
+			}
+		}
+		if len(told) == 0 && seed < 6 {
+			t.Errorf("seed %d: nothing paged", seed)
+		}
+	})
+}
+
+// The hosts are unlike one another, and each goes on as ever, seen or not. So whatever a rule says at first stays true.
+func FuzzAbsencesAloneChangeNoAlert(f *testing.F) {
+	for seed := range uint64(6) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		rng := rand.New(rand.NewPCG(seed, 1))
+		hosts := 6 + 2*rng.IntN(5)
+		var rules []string
+		for len(rules) < 60 {
+			family := randomSpellings(rng, hosts)
+			if expr := family[rng.IntN(len(family))]; !strings.Contains(expr, "up") {
+				rules = append(rules, fmt.Sprintf("alert: R%d_, expr: '%s'", len(rules), expr))
+			}
+		}
+		_, told := watchScript(t, 480, randomFleet(rng, hosts, true), rules...)
+		for i, rule := range rules {
+			for _, page := range told {
+				if strings.Contains(page, fmt.Sprintf(" R%d_", i)) && !strings.HasSuffix(page, " at -105") {
+					t.Errorf("seed %d: %s: %s", seed, rule, page)
+				}
+			}
+		}
+	})
+}

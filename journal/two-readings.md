@@ -1,0 +1,59 @@
+# Deciding alerts by two readings
+
+## The problem
+
+Twenty hosts each report `open` as 10, and one dies. `sum(open) / sum(up) > 10.2` stayed silent, and `sum(open) / 10.2 > sum(up)` paged falsely.
+[The first design](partial-pages.md) worked out from a rule's syntax which way missing hosts could push it, and evaluated it again only if that analysis saw a risk, an alert was about to change, and there was time.
+Every new form of rule needed a new case, and six known issues came from the analysis or from the skipped evaluation.
+
+`FuzzEquivalentSpellingsPageAlike` measures it. It writes random rules in seven ways each, over fleets in which half the hosts go silent or fail for a while.
+
+| | spellings that paged unlike the first | seeds with any |
+| --- | --- | --- |
+| analysis of syntax | 60 of 1,200 | 14 of 20 |
+| two readings | 0 of 6,000 | 0 of 100 |
+
+## Options
+
+**1. Hold withheld groups, and decide the others as Prometheus does.** The simplest. In a throwaway patch it paged for one host's gap, and resolved alerts whose cause had gone dark.
+
+**2. Two readings that both have `up` at 0, with a missing series leaving all windows after 30 s.** Another throwaway patch. It changed 19 of the ruler's 182 tests.
+Two gained a false page. `count(x) < 3` and `count(up) < sum(wanted)` no longer paged, nothing paged over lost time, and a load per host near its threshold did not resolve.
+Neither reading was a world that can exist: one had the load of a host that is down, and the other forgot what a host did before it died. Its readings also depended on the step, so a range of steps could not be one query.
+
+**3. Two readings that are each a possible world.** Chosen. In *gone* the hosts are dead: stale markers and zeros, and nothing else. In *carried on* they are fine, `up` included.
+Both are the same at a step whatever else is asked, so catching up takes two range queries, and recorded steps can keep them. For a rule that reads only ranges, *gone* is the saved samples, and costs nothing.
+The first build changed 12 tests, of which three were known issues that stopped showing and three paged sooner. With the rule for lost time below, one page is held that was sent, and one is a step later.
+
+## The exceptions, and what each is for
+
+**Presence.** With `up` carried on, `up == 0 or x > 5` differs between the readings, and so does `sum(rate(x[1m])) / sum(up) > 10.5` while a dead host's rate fades. The first must page and the second must not.
+Values tell them apart: with the host down, the first is true both with `x` carried on and with `x` left out, and the second only with `x` carried on. That replaced the code that guessed whether a sum is a load.
+A series that is always 1 is not left out, since it only carries labels. Nor is anything left out of an alert about the missing host itself.
+
+**Survivors.** Without this, an overloaded survivor never raises a mean. Three conditions are needed, and each has a case that fails without it:
+
+| condition | else this pages falsely |
+| --- | --- |
+| not true of the same hosts when the others went | `sum(is_leader) == 0`; a mean, when the idle hosts are cut off; front ends over back ends |
+| true with each survivor counted 2^20 times | `sum(x) < 70`, if the survivors had 71 and dip to 69 while the fleet has 98. Option 2 had this hole |
+| some missing series fits the result's labels | one tenant's share of the whole, when another's hosts are dark. This was one of option 2's false pages |
+
+For the second, we first thought of evaluating the missing hosts alone, which needs no rewriting. That fails when most hosts are missing, since they then pass the threshold by themselves.
+
+**Lost time.** Option 2 left it unknown, which holds "too many errors" for most of a window after a restore. Now the functions that grow with their window are multiplied by 2^20 and by 0.
+A result that stays in the first and goes in the second is too high already. That is unsound for a difference of two windows, of which the hole takes different shares, so it applies only to rules with one window.
+
+## What stays syntax, and why
+
+We looked for a rule by values that makes `count(x) < 3` page: the outcome is the same whatever values the missing series have, and differs only when they are gone.
+It does tell `count(x) < 3` from `sum(x) < 57`. But it also holds for `sum by (instance) (rate(x[1m])) / count(rate(x[1m])) > k`, which is `10 / count(x) > k` on a steady host, and must not page for a dark depot.
+The two are true at just the same times, so no rule by values can part them. The narrow rule stays: a count that is compared directly sees saved samples.
+
+The same goes for `up`. `count(up) < sum(wanted)` must page for a silent host, and `sum(wanted) / count(up) > 1.1` must not. Firing if a rule is true either with or without the zeros, as option 2 did, fails on such pairs.
+All of this is in `query/reading/presence.go`.
+
+## A second reading that cannot matter
+
+No alert begins unless it is true with the hosts gone. So a rule with no result in that reading and no alert is false whatever the other says, and the other is not computed. That depends on no clock, and changes no outcome.
+The price is that an alert which is true only if the hosts carried on is not reported as held back. It rests on invented samples alone, so we would not have paged for it anyway.
