@@ -52,7 +52,7 @@ func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok && name == "" {
 		name = info.Main.Version
 	}
-	return fmt.Sprintf("%s, formats %d and %d", name, format.Oldest(), format.Newest())
+	return fmt.Sprintf("%s, formats %d to %d", name, format.Oldest, format.Current)
 }
 
 // arguments accepts from least to most arguments, or any number from least if most is negative.

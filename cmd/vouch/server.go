@@ -70,7 +70,6 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
 	// Holding the format lets every server go back to the version before. It is off so that an upgrade has no last step to forget, and
 	// since the fixes that need the new format wait for it. Turn it on while you try out an upgrade. Nothing was measured: journal/upgrades.md.
-	f.BoolVar(&cfg.HoldFormat, "hold-format", false, "keep the cluster in its format even once every server knows the next, so that all can still go back to the version before")
 	// With this, any two servers of three go on after a reboot, where they would wait for the third or for an operator. The time that
 	// saves was not measured. It is off because a volume that was rolled back could then vote acknowledged samples away. Turn it on
 	// if nobody and nothing ever restores the volumes from snapshots: journal/old-snapshots.md.

@@ -48,7 +48,7 @@ func (d *dating) ranThroughout() bool {
 }
 
 // redate moves a spooled batch in time, and leaves out the series that their targets have dated. It returns nil if nothing is left.
-func (d *dating) redate(encoded []byte, by int64, format int) []byte {
+func (d *dating) redate(encoded []byte, by int64) []byte {
 	var b batch.Batch
 	if b.Decode(encoded) != nil {
 		return nil
@@ -88,10 +88,10 @@ func (d *dating) redate(encoded []byte, by int64, format int) []byte {
 		return nil
 	}
 	if len(b.Samples.Ends) < len(names) {
-		b.MarkPartial()
+		b.Partial = true
 	}
 	b.Samples.Digest = b.Samples.SeriesList.Digest()
-	return batch.Rewrite(b.AppendTo(nil), format)
+	return b.AppendTo(nil)
 }
 
 // A loneRun is one that began without the cluster, and has spooled scrapes by a clock that nobody has checked since.

@@ -11,7 +11,6 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 	"vouch/tools/testkit"
 )
 
@@ -22,11 +21,11 @@ func TestRedatingMovesAllButWhatTargetsHaveDated(t *testing.T) {
 	b.Samples.Add(stamped, []promql.FPoint{{T: 5, F: 1}}, nil)
 	b.Samples.Add(plain, []promql.FPoint{{T: 10, F: 2}, {T: 20, F: 3}}, nil)
 	b.Samples.Notes = []batch.Note{{T: 10, Kind: batch.Stamped}, {T: 10, Series: 1, Interval: 10}}
-	if err := b.Decode(d.redate(b.AppendTo(nil), 1000, format.Newest())); err != nil {
+	if err := b.Decode(d.redate(b.AppendTo(nil), 1000)); err != nil {
 		t.Fatal(err)
 	}
 	names, _ := b.Samples.SeriesList.Decode()
-	got := fmt.Sprint(names, b.Samples.Times, b.Samples.Floats, b.Samples.Notes, b.Failing, b.Partial())
+	got := fmt.Sprint(names, b.Samples.Times, b.Samples.Floats, b.Samples.Notes, b.Failing, b.Partial)
 	if want := `[{__name__="plain"}] [1010 1020] [2 3] [{1010 0 10 0 0 0}] [1020] true`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -92,7 +92,7 @@ func mendSpool(ctx context.Context, cfg Config, link labelled, dating *dating, s
 	case link.Clock().Misdated() == link.misdated:
 	case off != 0 && dating.ranThroughout():
 		cfg.Logger.Warn("this host's clock was wrong when the collector started; correcting the times of what it has spooled since; check the time service", "by", off)
-		sp.RedateThisRun(off.Milliseconds(), func(encoded []byte) []byte { return dating.redate(encoded, off.Milliseconds(), link.Format()) })
+		sp.RedateThisRun(off.Milliseconds(), func(encoded []byte) []byte { return dating.redate(encoded, off.Milliseconds()) })
 	default:
 		dropping()
 		err = errors.Join(err, sp.DropThisRun())

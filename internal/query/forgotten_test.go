@@ -184,7 +184,7 @@ func TestAPartialSpoolDoesNotShowWhenASeriesWent(t *testing.T) {
 					spooled.Samples.Add(series.Metric, series.Floats, nil)
 				}
 				if partial {
-					spooled.MarkPartial()
+					spooled.Partial = true
 				}
 				s.Send(spooled)
 				s.Restart()
@@ -361,7 +361,7 @@ func (c *forgetfulCollector) cut(at, every int, pods []int) (parts []batch.Batch
 		b := &parts[i]
 		b.Producer, b.Stream, b.Kind = "a", c.stream, batch.Resend
 		if c.spools && len(parts) > 1 {
-			b.MarkPartial()
+			b.Partial = true
 		} else if !c.spools {
 			c.seq++
 			if i == len(parts)-1 {

@@ -50,8 +50,6 @@ type Config struct {
 	ForceJoin bool
 	// TrustVolume is the operator's word that Dir is never rolled back to a snapshot.
 	TrustVolume bool
-	// HoldFormat keeps the cluster from rising to a newer format.
-	HoldFormat bool
 	// UnsafeNoSync is the control of power-loss tests. It loses data.
 	UnsafeNoSync bool
 	Tuning

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,32 +13,32 @@ import (
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"vouch/internal/durable"
+	"vouch/internal/sched/pause"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
 )
 
-// firstReleaseFormat is that of 0.1, from which there is no rolling upgrade.
+// firstReleaseFormat is that of 0.1, whose folders no later version opens.
 const firstReleaseFormat = 2
 
 // An identity is what a folder's data was written under, and can only be read under.
 type identity struct {
 	Format  int    `json:"format"`
-	Final   bool   `json:"released_format,omitempty"` // see format.CheckFinal
 	Name    string `json:"name"`
 	Servers int    `json:"servers"` // when it was last started; only whether it was alone must stay
 	apiv1.Settings
 }
 
-func (c Config) identity(f int) identity {
+func (c Config) identity() identity {
 	if c.Joined != nil {
-		return identity{f, f >= format.Mended, c.Name, len(c.Joined.Members), c.Settings}
+		return identity{format.Current, c.Name, len(c.Joined.Members), c.Settings}
 	}
-	return identity{f, f >= format.Mended, c.Name, len(c.Members), c.Settings}
+	return identity{format.Current, c.Name, len(c.Members), c.Settings}
 }
 
 func (c Config) identityFile() string { return filepath.Join(c.Dir, "server.json") }
 
-// lockFolder takes the folder for this process, if it is new or was this server's, and returns its format.
+// lockFolder takes the folder for this process, if it is new or was this server's, and returns its format, or 0 if that is unknown.
 func (c Config) lockFolder(log *slog.Logger) (fileutil.Releaser, int, error) {
 	if err := durable.MkdirAll(c.Dir, 0o755); err != nil {
 		return nil, 0, fmt.Errorf("cannot use --dir: %w", err)
@@ -46,7 +47,7 @@ func (c Config) lockFolder(log *slog.Logger) (fileutil.Releaser, int, error) {
 	if err != nil {
 		return nil, 0, fmt.Errorf("cannot lock %s (%w); stop the server that uses it, or choose another --dir", c.Dir, err)
 	}
-	was := c.identity(format.Oldest())
+	var was identity
 	if err := c.checkIdentity(&was, log); err != nil {
 		return nil, 0, errors.Join(err, lock.Release())
 	}
@@ -70,13 +71,13 @@ func (c Config) checkIdentity(was *identity, log *slog.Logger) error {
 		return fmt.Errorf("cannot read %s (%w); if the flags are those that the folder was made with, delete that file", c.identityFile(), err)
 	case was.Name != c.Name || (was.Servers == 1) != c.alone():
 		return fmt.Errorf("%s belongs to %s in a cluster of %d, not to %s in one of %d; correct --name and --members or --join, or choose another --dir",
-			c.Dir, was.Name, was.Servers, c.Name, c.identity(0).Servers)
+			c.Dir, was.Name, was.Servers, c.Name, c.identity().Servers)
 	}
 	if was.Format <= firstReleaseFormat {
 		return fmt.Errorf("%s was written by Vouch 0.1, which no later version opens; stop the collectors and gateways, take a backup with 0.1, and start on an empty --dir with --restore", c.Dir)
 	}
 	whose := "the data in " + c.Dir
-	return cmp.Or(format.Check(format.Newest(), was.Format, whose), format.CheckFinal(was.Format, was.Final, whose), agree(c.Settings, was.Settings, whose))
+	return cmp.Or(format.Check(was.Format, format.Oldest, whose), agree(c.Settings, was.Settings, whose))
 }
 
 // hasLostIdentity reports whether the folder has data, and nothing that says what that was written under.
@@ -96,4 +97,13 @@ func agree(ours, theirs apiv1.Settings, whose string) error {
 }
 
 // markFolder makes the identity durable. It must precede any data.
-func (c Config) markFolder(f int) error { return writeJSON(c.identityFile(), c.identity(f)) }
+func (c Config) markFolder() error { return writeJSON(c.identityFile(), c.identity()) }
+
+// markFolderOnceServed writes a lost identity anew.
+func (s *server) markFolderOnceServed(ctx context.Context) {
+	for pause.For(ctx, probeEvery) {
+		if s.served.Load() && s.cfg.markFolder() == nil {
+			return
+		}
+	}
+}

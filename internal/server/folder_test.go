@@ -5,8 +5,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"vouch/internal/wire/format"
 )
 
 func TestAFolderOfTheFirstReleaseIsRefusedWithAdviceThatLosesNothing(t *testing.T) {
@@ -18,17 +16,5 @@ func TestAFolderOfTheFirstReleaseIsRefusedWithAdviceThatLosesNothing(t *testing.
 		if _, _, err := c.lockFolder(slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "stop the collectors and gateways, take a backup") {
 			t.Errorf("%s: %v", text, err)
 		}
-	}
-}
-
-func TestAFolderWithADraftOfTheFormatIsLeftAlone(t *testing.T) {
-	c := Config{Dir: t.TempDir(), Name: "a"}
-	draft := c.identity(format.Mended)
-	draft.Final = false
-	if err := writeJSON(c.identityFile(), draft); err != nil {
-		t.Fatal(err)
-	}
-	if _, _, err := c.lockFolder(slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "keep to that build") {
-		t.Errorf("opening it gives %v", err)
 	}
 }

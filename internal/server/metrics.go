@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/server/api"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 )
 
 // rolloutWait keeps a scrape short on a server that cannot read its shards, which is when it is most wanted.
@@ -29,7 +30,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for _, p := range g.members.others() {
 		r.gauge("vouch_peer_reachable", "1 if this server's last probe of another was answered.", bit(p.seen.Load().state != apiv1.Unreachable), "peer", p.Name)
 	}
-	r.gauge("vouch_format", "The format that the cluster is in.", float64(g.Format()))
+	r.gauge("vouch_format", "The format that the cluster is in.", format.Current)
 	r.gauge("vouch_memory_limit_bytes", "This server's --memory.", float64(g.cfg.Memory))
 	r.gauge("vouch_memory_kept_bytes", "What its series, summaries and caches take.", float64(g.memory.Kept()))
 	r.gauge("vouch_memory_pressure", "1 while ended series are forgotten early to save memory, and 2 while new ones are refused.", float64(g.pressure()))

@@ -110,26 +110,26 @@ func (s *server) isHome(expr string) bool {
 func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Support: s.support(), Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name, Outages: s.outages()}
+	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Formats: apiv1.Formats{Format: format.Current, Newest: format.Current}, Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name, Outages: s.outages()}
 	for _, m := range members {
-		state, support := s.stateOf(m.Name)
+		state, itsFormat := s.stateOf(m.Name)
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: state, Joining: m.Joining, Leaving: m.Leaving,
-			NewestFormat: support.Newest, HoldsFormat: support.Holds,
+			NewestFormat: itsFormat,
 		})
 	}
 	return status
 }
 
-func (s *server) stateOf(member string) (apiv1.State, format.Support) {
+func (s *server) stateOf(member string) (_ apiv1.State, itsFormat int) {
 	if member == s.cfg.Name {
-		return s.state(), s.support()
+		return s.state(), format.Current
 	}
 	if p := s.members.peer(member); p != nil {
 		seen := p.seen.Load()
-		return seen.state, seen.support
+		return seen.state, seen.format
 	}
-	return apiv1.Unreachable, format.Support{}
+	return apiv1.Unreachable, 0
 }
 
 // warmUp follows a server that has just started until it is ready for the first time.
@@ -142,7 +142,6 @@ func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 		}
 	}
 	s.served.Store(true)
-	s.reviewFormat()
 	s.log.Info("caught up with the log", "took", time.Since(began))
 
 	version, deadline := b.Control.Plan().Version, time.Now().Add(longestBackfill)

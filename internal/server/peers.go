@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -33,15 +33,13 @@ type peer struct {
 	client *http.Client
 	seen   atomic.Pointer[probeResult]
 	wanted chan struct{} // brings the next probe forward
-	// settled says that this server had a store before it met the peer, and so knows that the cluster has reached its own oldest format.
-	settled bool
 }
 
 // A probeResult's alive ends when the peer next fails to respond.
 type probeResult struct {
 	state   apiv1.State
 	holding int // shards
-	support format.Support
+	format  int
 	edited  *uint64 // as Directory.RulesEdited, if it is in our history
 	alive   context.Context
 	lose    context.CancelFunc
@@ -49,38 +47,41 @@ type probeResult struct {
 
 func (c Config) newPeer(m Member) *peer {
 	p := &peer{Member: m, wanted: make(chan struct{}, 1), url: c.urlOf(m), client: &http.Client{Transport: c.Port.Credentials.Transport(&http.Transport{}), Timeout: probeTimeout}}
-	_, err := os.Stat(filepath.Join(c.Dir, "store"))
-	p.settled = err == nil
 	p.seen.Store(unreachable())
 	return p
 }
 
 func unreachable() *probeResult {
 	alive, lose := context.WithCancel(context.Background())
-	return &probeResult{apiv1.Unreachable, 0, format.Support{}, nil, alive, lose}
+	return &probeResult{apiv1.Unreachable, 0, 0, nil, alive, lose}
 }
 
-// probe asks the peer for its state and its time. The only error is that it disagrees with our settings.
+// probe asks the peer for its state and its time. The only error is that it disagrees with our settings or format.
 // history is this server's, or empty while it has none.
 func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c *clock.Clock) (err error) {
 	last, asked := p.seen.Load(), time.Now()
 	if d, ok := p.directory(ctx); ok && !p.isStranger(d, history) {
-		theirs := d.Format
-		if p.settled { // The version before begins in an older format if its folder is empty, and rises only once it has served.
-			theirs = max(theirs, min(d.Newest, format.Oldest()))
-		}
-		if err = cmp.Or(format.Check(format.Newest(), theirs, p.Name), format.CheckFinal(d.Newest, d.Final, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
+		if err = cmp.Or(p.checkFormat(d.Formats), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
 			if d.History != history {
 				d.RulesEdited = nil
 			}
-			p.seen.Store(&probeResult{d.State, d.Owned, d.Support, d.RulesEdited, last.alive, last.lose})
+			p.seen.Store(&probeResult{d.State, d.Owned, d.Newest, d.RulesEdited, last.alive, last.lose})
 			return nil
 		}
 	}
 	p.seen.Store(unreachable())
 	last.lose()
 	return err
+}
+
+var errOlderPeer = errors.New("stop every server of the older version, and start it with this one")
+
+func (p *peer) checkFormat(theirs apiv1.Formats) error {
+	if theirs.Format < format.Current {
+		return fmt.Errorf("%s runs in format %d, and this server in %d; %w", p.Name, theirs.Format, format.Current, errOlderPeer)
+	}
+	return format.Check(theirs.Format, format.Oldest, p.Name)
 }
 
 // isStranger reports whether another server has the peer's address, or one of another cluster. It must be passed no request.
@@ -105,7 +106,7 @@ func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {
 }
 
 // watch probes a peer until ctx ends. Of two servers that disagree, one that has yet to serve
-// gives way, so a wrong flag on a new server cannot stop a working cluster.
+// gives way, so a wrong flag on a new server cannot stop a working cluster. None gives way to an older version.
 func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
 	answered, missed := time.Now(), false
@@ -119,7 +120,6 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 		if edited := p.seen.Load().edited; edited != nil && b != nil {
 			b.Ruler.Hear(p.Name, *edited, asked)
 		}
-		s.reviewFormat()
 		if p.seen.Load().state != apiv1.Unreachable {
 			if missed {
 				s.log.Info("a peer answers again", "peer", p.Name, "after", time.Since(answered))
@@ -129,11 +129,11 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 			s.log.Warn("a peer does not answer; check that it runs and can be reached, and stop no other server meanwhile", "peer", p.Name, "url", p.url)
 			missed = true
 		}
-		if err != nil && !s.served.Load() {
+		if err != nil && !s.served.Load() && !errors.Is(err, errOlderPeer) {
 			return err
 		}
 		if err != nil && !warned {
-			s.log.Error("a peer has other settings, and is ignored; give all servers the same --shards and --producer-label", "peer", p.Name, "err", err)
+			s.log.Error("a peer has other settings, and is ignored; give all servers the same version, --shards and --producer-label", "peer", p.Name, "err", err)
 		}
 		warned = err != nil
 	}

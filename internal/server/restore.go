@@ -18,9 +18,6 @@ import (
 // so every part looks for a newer state as it always does, and finds the backup's. That can be
 // interrupted and repeated, and a server that lacks the backup waits for a peer's copy.
 
-// oldestBackupFormat is the first whose pieces can still be read. Each part keeps a reader for its own.
-const oldestBackupFormat = 2
-
 func (c Config) streams() []string {
 	return append(store.Streams(c.Shards), control.Stream, ruler.Stream)
 }
@@ -35,8 +32,8 @@ func (c Config) openBackup() (*backup.Backup, map[string]uint64, error) {
 		return nil, nil, fmt.Errorf("cannot --restore: %w; a cluster that has been restored needs the flag no more", err)
 	}
 	whose, theirs := "the backup in "+c.Restore, apiv1.Settings{ProducerLabel: b.ProducerLabel, Shards: b.Shards}
-	if b.Format < oldestBackupFormat || b.Format > format.Newest() {
-		return nil, nil, format.Check(format.Newest(), b.Format, whose)
+	if err := format.Check(b.Format, format.OldestBackup, whose); err != nil {
+		return nil, nil, err
 	}
 	if err := agree(c.Settings, theirs, whose); err != nil {
 		return nil, nil, err

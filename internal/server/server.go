@@ -37,12 +37,14 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
+	"vouch/internal/sched/pause"
 	"vouch/internal/sched/spare"
 	"vouch/internal/server/api"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 )
 
 type server struct {
@@ -56,7 +58,6 @@ type server struct {
 	restore  *backup.Backup    // nil without --restore, like the next
 	bases    map[string]uint64 // its position in each stream
 
-	format     clusterFormat
 	backend    atomic.Pointer[api.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
 	backfilled atomic.Bool
@@ -98,12 +99,11 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	defer lock.Release()
 	s.cfg, s.members, s.clock, s.registry = cfg, newMembers(cfg), cfg.openClock(), prometheus.NewRegistry()
 	s.archives = &filestore.Store{Dir: filepath.Join(cfg.Dir, "archives"), Peers: s.members.otherURLs, Client: cfg.Port.Credentials.Client()}
-	s.format.current.Store(int64(folderFormat))
 	s.memory.Size, s.memory.Requests, s.memory.Caches = cfg.Memory, s.requestBytes, s.cacheBytes
 	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
 		return err
 	}
-	if err := s.meetPeers(ctx); err != nil {
+	if err := s.meetPeers(ctx, folderFormat); err != nil || ctx.Err() != nil {
 		return err
 	}
 	listener, err := cfg.Port.Listen(cfg.Listen)
@@ -112,9 +112,9 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	}
 	defer listener.Close()
 	cfg.reserve().draw()
-	s.format.unmarked = cfg.hasLostIdentity()
-	if !s.format.unmarked {
-		if err := cfg.markFolder(folderFormat); err != nil {
+	unmarked := cfg.hasLostIdentity()
+	if !unmarked {
+		if err := cfg.markFolder(); err != nil {
 			return fmt.Errorf("cannot write to --dir: %w", err)
 		}
 	}
@@ -141,6 +141,9 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { s.steerClock(ctx); return nil })
 	group.Go(func() error { s.saveClock(ctx); return nil })
 	group.Go(func() error { cfg.reserve().keep(ctx); return nil })
+	if unmarked {
+		group.Go(func() error { s.markFolderOnceServed(ctx); return nil })
+	}
 	err = group.Wait()
 	if errors.Is(err, shardlog.ErrRemoved) && s.Backend() != nil {
 		log.Info("drained, and removed from the cluster; its folder can be deleted")
@@ -150,12 +153,32 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 }
 
 // meetPeers catches settings that differ from the cluster's before they reach the disk or the log.
-func (s *server) meetPeers(ctx context.Context) error {
-	var probes errgroup.Group
-	for _, p := range s.members.others() {
-		probes.Go(func() error { return p.probe(ctx, s.cfg.Settings, "", s.clock) })
+//
+// While a server of an older version runs, one whose folder has yet to be upgraded waits, and can still go back.
+func (s *server) meetPeers(ctx context.Context, folderFormat int) error {
+	const triesPerWarning = 120
+	for tries := 0; ; tries++ {
+		var probes errgroup.Group
+		for _, p := range s.members.others() {
+			probes.Go(func() error {
+				err := p.probe(ctx, s.cfg.Settings, "", s.clock)
+				if errors.Is(err, errOlderPeer) && folderFormat == format.Current {
+					return nil
+				}
+				return err
+			})
+		}
+		err := probes.Wait()
+		if !errors.Is(err, errOlderPeer) {
+			return err
+		}
+		if tries%triesPerWarning == 0 {
+			s.log.Error("this server waits, and has changed nothing, because an older version is running; this upgrade needs one restart of all servers", "err", err)
+		}
+		if !pause.For(ctx, probeEvery) {
+			return nil
+		}
 	}
-	return probes.Wait()
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
@@ -195,7 +218,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, OtherStreams: []string{control.Stream, ruler.Stream},
 		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Rival: b.Log.Rival, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
-		Budget: cfg.planBudget(len(s.members.all())), Format: s.Format, Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
+		Budget: cfg.planBudget(len(s.members.all())), Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
 		WindowBytes:   cfg.Memory.Windows() / int64(cfg.shardsHeld(len(s.members.all()))),
 		RetentionFrom: cfg.originOf("retention"), RetentionBytesFrom: cfg.originOf("retention-bytes"), Joined: cfg.Joined != nil,
@@ -233,7 +256,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, Awake: b.Store.Awake, ArchiveFiles: s.archives,
 		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: b.Store.Retention, Horizon: b.Store.Horizon,
-		Format: s.Format, Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
+		Format: format.Newest, Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err

@@ -8,4 +8,4 @@
 
 **Fix.** A server that already has a store knows that the cluster is in format 4 or later. So it asks only that the peer's version knows that format.
 
-**Test.** `TestAnEmptiedServerOfTheVersionBeforeKeepsNoOtherFromStarting` in `internal/server`.
+**Test.** None now. The code went when [format 6](../format-6.md) ended clusters of mixed versions.

@@ -8,6 +8,6 @@
 
 **Fix.** An import's batches are not rewritten. The cluster refuses them until it is in format 5, and the importer says so after two minutes. A server of the version before calls them invalid instead. The importer took that for a verdict on their samples, and skipped them, so it now waits for that too.
 
-**Test.** `TestAnImportKeepsItsNotesAndWaitsForTheUpgrade` and `TestAnImportSkipsNothingThatAnOlderServerCannotRead`.
+**Test.** None now. The code went when [format 6](../format-6.md) ended clusters of mixed versions.
 
 **Cost.** This version's `vouch import` needs a cluster whose upgrade is done.

@@ -98,7 +98,7 @@ func (s *oldSite) awaitAll(scrapes float64) {
 	s.await(scrapes, oldEnd, `count_over_time(scrape_number[1h])`)
 	s.await(scrapes*(scrapes+1)/2, oldEnd, `sum_over_time(scrape_number[1h])`)
 	for path, want := range map[string]string{
-		"/api/v1/plan/sets/depots": "rate(parcels_total[1m])", "/api/v1/alerts": oldAlertBegan, "/metrics": fmt.Sprint("\nvouch_format ", format.Newest()),
+		"/api/v1/plan/sets/depots": "rate(parcels_total[1m])", "/api/v1/alerts": oldAlertBegan, "/metrics": fmt.Sprint("\nvouch_format ", format.Current),
 	} {
 		harness.Eventually(s.t, func() error {
 			reply, err := harness.Do(s.t.Context(), "GET", s.urls[0]+path, nil)

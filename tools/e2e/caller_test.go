@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
+	"vouch/internal/wire/format"
 	"vouch/tools/harness"
 	"vouch/tools/testkit"
 )
@@ -92,7 +93,7 @@ func (c caller) isHeardAt(port int) bool {
 	}
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(harness.Timeout))
-	fmt.Fprintf(conn, "\x00vouch log 1\n{\"From\":\"test\",\"To\":\"server-%d\"}\n", port%100)
+	fmt.Fprintf(conn, "\x00vouch log %d\n{\"From\":\"test\",\"To\":\"server-%d\"}\n", format.Current, port%100)
 	line, _ := bufio.NewReader(conn).ReadString('\n')
 	return line != ""
 }

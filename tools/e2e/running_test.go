@@ -117,9 +117,9 @@ func TestAWellClusterIsQuietAndShowsItsState(t *testing.T) {
 	p := c.Process("server-0")
 	identity, err := os.ReadFile(filepath.Join(p.Dir, "server.json"))
 	harness.Must(t, err)
-	harness.Must(t, os.WriteFile(filepath.Join(p.Dir, "server.json"), []byte(strings.Replace(string(identity), fmt.Sprint(`"format":`, format.Newest()), `"format":99`, 1)), 0o644))
+	harness.Must(t, os.WriteFile(filepath.Join(p.Dir, "server.json"), []byte(strings.Replace(string(identity), fmt.Sprint(`"format":`, format.Current), `"format":99`, 1)), 0o644))
 	output, _ := harness.Run(t, p.Argv...)
-	harness.Must(t, lacks(output, fmt.Sprint("has format 99, and this version of Vouch knows ", format.Oldest())))
+	harness.Must(t, lacks(output, fmt.Sprint("has format 99, and this version of Vouch knows ", format.Oldest)))
 }
 
 func TestApplyingARuleFileNamesTheRulesThatItReplaces(t *testing.T) {

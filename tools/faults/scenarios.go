@@ -20,7 +20,7 @@ type scenario struct {
 	demands         record.Demands
 	servers, shards int      // 3 and 8, if 0
 	flags           []string // for the servers
-	behind          int      // how many formats the build lacks that all processes begin on
+	older           bool     // all processes begin on the last release
 	short           bool
 	needsRoot       bool
 	smallDisks      bool

@@ -30,14 +30,14 @@ type stage struct {
 	load   *load.Load
 	record *record.Writer
 
-	vouch, dir        string
-	builds            []string // see buildOlder
-	port              int      // of the cluster to start; 0 if it runs elsewhere
-	long, isolated    bool
-	servers, gateways []string // at the start
-	fleet             []workload.Producer
-	targets           string
-	err               error // why the script did not test what it is meant to
+	vouch, dir         string
+	oldBuild, newBuild string // of an upgrade
+	port               int    // of the cluster to start; 0 if it runs elsewhere
+	long, isolated     bool
+	servers, gateways  []string // at the start
+	fleet              []workload.Producer
+	targets            string
+	err                error // why the script did not test what it is meant to
 }
 
 func newFleet(hosts, pushers int) []workload.Producer {
@@ -58,13 +58,15 @@ func play(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.buildOlder(chosen[0].behind); err != nil {
-		return err
+	if chosen[0].older {
+		if s.oldBuild, err = s.buildLastRelease(); err != nil {
+			return err
+		}
+		defer os.Remove(s.oldBuild)
+		s.newBuild = s.vouch
+		s.vouch = s.oldBuild
 	}
-	for _, older := range s.builds[1:] {
-		defer os.Remove(older)
-	}
-	s.vouch, s.fleet = s.builds[chosen[0].behind], newFleet(9, 6)
+	s.fleet = newFleet(9, 6)
 	s.servers, s.gateways = rig.Addresses(s.port, cmp.Or(chosen[0].servers, 3))
 	return s.perform(chosen[0])
 }

@@ -2,53 +2,57 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"vouch/tools/faults/rig"
 )
 
-// ofUpgrades are the scenarios that begin on an older build: the same source, less its newest formats.
+// lastRelease is the commit of the last version with an older format.
+const lastRelease = "58391f9b"
+
+// ofUpgrades are the scenarios that begin on the last release.
 var ofUpgrades = []scenario{
-	{name: "upgrade", about: "five servers are upgraded in turn, one goes back, and collectors come before and after", script: upgrade, behind: 1, servers: 5, shards: 10, demands: oneOfManyLost},
-	{name: "upgrade-twice", about: "a server and a collector fall two formats apart from the rest, and are refused", script: upgradeTwice, behind: 2},
+	{name: "upgrade", about: "one of five servers is upgraded and goes back, then all are, and collectors come before and after", script: upgrade, older: true, servers: 5, shards: 10},
+	{name: "upgrade-killed", about: "the servers are killed before an upgrade and in it, and one misses it", script: upgradeKilled, older: true},
 }
 
-// buildOlder makes s.builds, whose element n lacks n formats.
-func (s *stage) buildOlder(behind int) error {
-	s.builds = []string{s.vouch}
-	for n := 1; n <= behind; n++ {
-		s.builds = append(s.builds, fmt.Sprint(s.dir, "-vouch-", n))
-		if err := command(s.ctx, ".", "go", "build", "-o", s.builds[n], "-ldflags", fmt.Sprint("-X vouch/internal/wire/format.behind=", n), "vouch/cmd/vouch"); err != nil {
-			return err
-		}
+// buildLastRelease takes its source from the repository's history.
+func (s *stage) buildLastRelease() (binary string, _ error) {
+	source, err := os.MkdirTemp("", "vouch-release")
+	if err != nil {
+		return "", err
 	}
-	return nil
+	defer os.RemoveAll(source)
+	binary, err = filepath.Abs(s.dir + "-vouch-" + lastRelease)
+	if err != nil {
+		return "", err
+	}
+	if err := command(s.ctx, ".", "sh", "-c", `git archive "$0" | tar -x -C "$1"`, lastRelease, source); err != nil {
+		return "", err
+	}
+	return binary, command(s.ctx, source, "go", "build", "-trimpath", "-o", binary, "./cmd/vouch")
 }
 
-// install restarts the processes in turn on a build, each server once status says that it may stop.
-func (s *stage) install(behind int, processes ...*rig.Process) {
+// install restarts the processes in turn on a build.
+func (s *stage) install(build string, processes ...*rig.Process) {
 	for _, p := range processes {
-		if slices.Contains(s.Servers, p) {
-			s.settle()
-		}
 		s.Stop(p)
-		p.Binary = s.builds[behind]
+		p.Binary = build
 		s.Start(p)
 		s.wait(1)
 	}
 }
 
-// refusedOn starts a server on a build, which must stop and say why. It then gets its own back.
-func (s *stage) refusedOn(behind int, server *rig.Process, why string) {
-	own := server.Binary
-	s.settle()
-	s.Stop(server)
-	server.Binary = s.builds[behind]
+// refusedOnOldBuild starts a stopped server on the last release, which must stop and say why. It then gets the new build.
+func (s *stage) refusedOnOldBuild(server *rig.Process) {
+	server.Binary = s.oldBuild
 	s.StartExcused(server)
-	s.awaitLog(server, why)
+	s.awaitLog(server, "run a version that knows")
 	s.await(server.Name+" has stopped", func() bool { return !server.Running() })
-	server.Binary = own
+	server.Binary = s.newBuild
 	s.Start(server)
 }
 
@@ -65,35 +69,50 @@ func (s *stage) awaitFormat(want int) {
 
 func upgrade(s *stage) {
 	before := s.status(s.Servers[0]).Format
-	s.install(0, s.Hosts[0], s.Hosts[1], s.Gateways[0])
-	s.install(0, s.Servers[:4]...)
-	s.wait(15)
-	s.install(1, s.Servers[0])
+	s.install(s.newBuild, s.Hosts[0], s.Servers[0])
+	s.awaitLog(s.Servers[0], "an older version is running")
+	s.awaitLog(s.Hosts[0], "upgrade the servers first")
+	s.install(s.oldBuild, s.Servers[0])
 	s.awaitFormat(before)
-	s.install(0, s.Servers[4], s.Servers[0])
+	s.settle()
+	s.install(s.newBuild, s.Servers...)
 	s.awaitFormat(before + 1)
 
-	s.refusedOn(1, s.Servers[1], "run a version that knows")
+	s.settle()
+	s.Stop(s.Servers[1])
+	s.refusedOnOldBuild(s.Servers[1])
 	s.settle()
 	s.Kill(s.Servers[2])
 	s.Wipe(s.Servers[2])
 	s.revive(2)
 	s.awaitFormat(before + 1)
-	s.install(0, append(slices.Clone(s.Hosts[2:]), s.Gateways[1])...)
+	s.install(s.newBuild, append(slices.Clone(s.Hosts[2:]), s.Gateways[1])...)
 	s.settle()
 	s.lean(3)
 }
 
-// upgradeTwice forgets one host, which must keep its samples until it is upgraded.
-func upgradeTwice(s *stage) {
+// upgradeKilled leaves each replica with a checkpoint of its own, and a tail of the log to apply by the new rules.
+func upgradeKilled(s *stage) {
 	before := s.status(s.Servers[0]).Format
-	s.refusedOn(0, s.Servers[0], "upgrade one format at a time")
-	s.install(1, slices.Concat(s.Servers, s.Gateways, s.Hosts[1:])...)
+	for _, server := range s.Servers {
+		s.settle()
+		s.install(s.oldBuild, server)
+	}
+	s.settle()
+	s.wait(5)
+	for _, server := range s.Servers {
+		s.Kill(server)
+		server.Binary = s.newBuild
+	}
+	s.Start(s.Servers[0])
+	s.Start(s.Servers[1])
+	s.awaitLog(s.Servers[1], "converting the shard")
+	s.Kill(s.Servers[1])
+	s.Start(s.Servers[1])
+	s.awaitLog(s.Servers[0], "installed a peer's checkpoint")
+	s.wait(10)
+	s.refusedOnOldBuild(s.Servers[2])
 	s.awaitFormat(before + 1)
-	s.install(0, s.Servers...)
-	s.awaitFormat(before + 2)
-	s.awaitLog(s.Hosts[0], "upgrade the collector")
-	s.wait(15)
-	s.install(0, s.Hosts[0])
-	s.wait(15)
+	s.settle()
+	s.lean(2)
 }

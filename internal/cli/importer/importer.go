@@ -23,7 +23,6 @@ import (
 	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 const (
@@ -116,9 +115,6 @@ func send(ctx context.Context, link *uplink.Uplink, encoded []byte) (batch.Verdi
 	backoff := uplink.Backoff{First: 100 * time.Millisecond, Limit: 4 * time.Second}
 	for heard := time.Now(); ; {
 		verdicts, err := link.Send(ctx, [][]byte{encoded})
-		if err == nil && verdicts[0].Outcome == batch.Invalid && link.Format() < format.Mended { // The samples are fine, and must not be skipped.
-			err = errors.New("its servers are of an older version; upgrade them first")
-		}
 		switch {
 		case err == nil && (verdicts[0].Outcome == batch.Saved || verdicts[0].Outcome == batch.Invalid):
 			return verdicts[0], nil

@@ -41,9 +41,6 @@ func Status(w io.Writer, s apiv1.Status) {
 	if s.TimeUnknown != "" {
 		t.row("%s does not know the time: %s.", s.Self, s.TimeUnknown)
 	}
-	if s.Format < s.Newest {
-		t.row("The cluster is in format %d, and not yet in %d.%s", s.Format, s.Newest, formatAwaits(s))
-	}
 	for _, warning := range slices.Concat(s.LostEdits, s.MuteServers) {
 		t.row("Warning: %s.", warning)
 	}
@@ -51,20 +48,6 @@ func Status(w io.Writer, s apiv1.Status) {
 		t.row("Warning: %s.", f)
 	}
 	t.row("\n%s, by the label %q. %s", Count(s.Shards, "shard"), s.ProducerLabel, Replicas(s.Replicas))
-}
-
-func formatAwaits(s apiv1.Status) (why string) {
-	for _, server := range s.Servers {
-		switch {
-		case server.State == apiv1.Unreachable:
-			why += " " + server.Name + " has to answer."
-		case server.NewestFormat < s.Newest:
-			why += " " + server.Name + " has to be upgraded."
-		case server.HoldsFormat:
-			why += " " + server.Name + " has --hold-format."
-		}
-	}
-	return why
 }
 
 // Rollout writes how far the plan has got.

@@ -53,7 +53,7 @@ func TestAGatewayPassesOnAHostsPushConfined(t *testing.T) {
 			open.ServeHTTP(w, access.WithGrant(r, access.Grant{Role: role, Producer: "a"}))
 		})
 		g.write(http.StatusNoContent, "", sample(g.now, 0, "__name__", "up", "instance", "a"))
-		if b := g.cluster.Admitted()[0]; b.Confined() != want {
+		if b := g.cluster.Admitted()[0]; b.Confined != want {
 			t.Errorf("with a %s token it is %+v", role, b)
 		}
 	}

@@ -27,7 +27,6 @@ func TestAFailureOfAStampedSeriesIsNamedThoughSomeScrapesHaveNoNotes(t *testing.
 				time.Sleep(l.interval / 4)
 			case 'R':
 				s.stop()
-				s.cluster.Unheard()
 				s.start()
 				l = s.discover(interval, "/")
 			case '0':

@@ -25,7 +25,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 // A Fault is what happens to a request.
@@ -53,7 +52,6 @@ type Cluster struct {
 	plan     *plan.Plan
 	served   map[uint64][]*plan.View
 	fault    Fault
-	unheard  bool // see Unheard
 	delay    time.Duration
 	admitted []Admission
 }
@@ -93,7 +91,7 @@ func (c *Cluster) SetFault(f Fault) {
 	if c.fault == Lost {
 		c.shard.Restored(time.Now().UnixMilli())
 	}
-	c.fault, c.unheard = f, false
+	c.fault = f
 }
 
 // SetDelay holds back the replies to requests from now on.
@@ -123,23 +121,6 @@ func (c *Cluster) TurnedAway() {}
 
 // ProducersPerServer is as for uplink.Uplink.
 func (c *Cluster) ProducersPerServer() int { return 0 }
-
-// Format is as for uplink.Uplink.
-func (c *Cluster) Format() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.unheard {
-		return format.Oldest()
-	}
-	return format.Newest()
-}
-
-// Unheard is for a collector that starts while the cluster is away. It does not know the format until the next fault is set.
-func (c *Cluster) Unheard() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.unheard = true
-}
 
 // Clock is the machine's.
 func (c *Cluster) Clock() *clock.Clock { return nil }

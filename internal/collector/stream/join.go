@@ -61,7 +61,7 @@ func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined
 		if len(parts) > 0 {
 			b := batch.Batch{Producer: producer, Kind: batch.Resend, Stream: stream, Samples: batch.Join(parts...), Failing: failing}
 			if partial {
-				b.MarkPartial()
+				b.Partial = true
 			}
 			joined, parts, bytes, failing, partial, noted = append(joined, b.AppendTo(nil)), nil, 0, nil, false, false
 		}
@@ -85,7 +85,7 @@ func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined
 			size -= len(b.Samples.SeriesList)
 		}
 		parts, bytes, seriesList = append(parts, &b.Samples), bytes+size, b.Samples.Digest
-		failing, partial, noted = union(failing, b.Failing), partial || b.Partial(), noted || hasNotes
+		failing, partial, noted = union(failing, b.Failing), partial || b.Partial, noted || hasNotes
 	}
 	flush()
 	return joined

@@ -8,7 +8,6 @@ import (
 
 	"vouch/internal/collector/spool"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 const (
@@ -48,8 +47,6 @@ type outbox struct {
 	scraping bool
 	// stopped means that no more are to come only because the collector is stopping. Its targets are still there.
 	stopped bool
-	// format is the cluster's. While the servers can go back to the version before, the spool must allow that too.
-	format int
 	// era changes whenever an epoch is abandoned, even one that was never granted.
 	era uint64
 
@@ -87,7 +84,7 @@ type Request struct {
 }
 
 func newOutbox(producer string, q *spool.Queue, random *rand.Rand, logger *slog.Logger) *outbox {
-	return &outbox{producer: producer, spool: q, random: random, logger: logger, format: format.Newest(), nonce: newNonce(random), backlog: !q.Empty()}
+	return &outbox{producer: producer, spool: q, random: random, logger: logger, nonce: newNonce(random), backlog: !q.Empty()}
 }
 
 func newNonce(random *rand.Rand) uint64 { return random.Uint64() | 1 }
@@ -126,11 +123,8 @@ func (o *outbox) persist() {
 		q := &o.queue[i]
 		if span := spanOf(&q.batch.Samples); !q.spooled && span.From < span.To {
 			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Stream: o.spool.Stream(), Samples: q.batch.Samples, Failing: q.batch.Failing}
-			// An older format has no notes, and only those show a series whose timestamp stands still.
-			if q.divided || o.format < format.Mended && slices.ContainsFunc(plain.Samples.Notes, func(n batch.Note) bool { return n.Kind == batch.Stamped }) {
-				plain.MarkPartial()
-			}
-			o.spool.Append(batch.Rewrite(plain.AppendTo(nil), o.format), span)
+			plain.Partial = q.divided
+			o.spool.Append(plain.AppendTo(nil), span)
 		}
 		q.spooled = true
 	}

@@ -11,7 +11,6 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/promql/partial"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 const (
@@ -129,7 +128,7 @@ func (s *Sequencer) cut(now time.Time, seal, held int64) {
 		b.Failing = slices.Sorted(maps.Keys(s.failing))
 		maps.DeleteFunc(s.failing, func(_ int64, goOn int) bool { return goOn <= 0 })
 	}
-	if s.UnknownTarget && s.outbox.format >= format.Mended {
+	if s.UnknownTarget {
 		b.Failing = append(b.Failing, batch.UnknownTarget)
 	}
 	if !s.outbox.diverting(now) {

@@ -25,7 +25,6 @@ type Cluster interface {
 	Plan(ctx context.Context, producer string) ([]byte, error)
 	ProducersPerServer() int
 	Clock() *clock.Clock
-	Format() int
 }
 
 // A Sample is a histogram, or a float if H is nil.
@@ -210,7 +209,7 @@ func (s *Set) signsOff(in *inbox) bool {
 func (s *Set) hear(in *inbox, v batch.Verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	in.failsElsewhere, in.judged = v.FailsElsewhere(), s.Clock().Now().UnixMilli()
+	in.failsElsewhere, in.judged = v.FailsElsewhere, s.Clock().Now().UnixMilli()
 }
 
 // inbox starts the producer's stream if need be. The caller holds mu.

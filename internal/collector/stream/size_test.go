@@ -15,7 +15,6 @@ import (
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 // A breakingLine passes batches on until one has had a sample of a certain time.
@@ -112,12 +111,7 @@ func TestASeriesInTheLostHalfOfAScrapeIsNotTakenToHaveGone(t *testing.T) {
 	}
 }
 
-// A silentCluster has not told its format, as when a collector starts during an outage.
-type silentCluster struct{ *shardtest.Cluster }
-
-func (silentCluster) Format() int { return format.Nearest(0) }
-
-// The timestamp of x stands still, so only notes show that it is there, and a spool in the oldest format has none.
+// The timestamp of x stands still, so only notes show that it is there.
 func TestASpoolWithoutItsNotesDoesNotShowWhenASeriesWent(t *testing.T) {
 	const interval = 10 * time.Second
 	withHost(t, func(h *host) {
@@ -139,9 +133,9 @@ func TestASpoolWithoutItsNotesDoesNotShowWhenASeriesWent(t *testing.T) {
 		}
 		run(h.cluster, 3, x)
 		h.cluster.SetFault(shardtest.Away)
-		run(silentCluster{h.cluster}, 5, x)
+		run(h.cluster, 5, x)
 		had := time.Now().Add(-interval).UnixMilli()
-		run(silentCluster{h.cluster}, 0)
+		run(h.cluster, 0)
 		h.cluster.SetFault(shardtest.None)
 		run(h.cluster, 5)
 		if saved := h.cluster.Saved()[x.Labels.String()].Floats; len(saved) != 2 || saved[1].T <= had {

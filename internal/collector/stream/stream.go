@@ -61,7 +61,7 @@ func (s *stream) run() {
 	for {
 		now, last := s.set.Clock().Now(), s.set.stopped()
 		s.SignOff, s.UnknownTarget = last && s.set.signsOff(s.inbox), s.set.UnknownTarget.Load()
-		s.delay, s.outbox.format = cutDelay(s.set.place, s.set.cluster.ProducersPerServer()), s.set.cluster.Format()
+		s.delay = cutDelay(s.set.place, s.set.cluster.ProducersPerServer())
 		scrapes, limit := s.set.collect(s.inbox)
 		lower := stalled.limit(now, limit)
 		if s.outbox.scraping { // A limit would set an idle stream sealing.

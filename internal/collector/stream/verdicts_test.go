@@ -12,7 +12,6 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 type sendFunc func(context.Context, [][]byte) ([]batch.Verdict, error)
@@ -20,30 +19,19 @@ type sendFunc func(context.Context, [][]byte) ([]batch.Verdict, error)
 // A detour is a cluster whose requests go where the test says.
 type detour struct {
 	*shardtest.Cluster
-	send   atomic.Pointer[sendFunc]
-	format int
+	send atomic.Pointer[sendFunc]
 }
 
 func (d *detour) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
 	return (*d.send.Load())(ctx, encoded)
 }
 
-func (d *detour) Format() int { return d.format }
-
-func (d *detour) to(send sendFunc) {
-	d.send.Store(new(sendFunc(func(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
-		encoded = slices.Clone(encoded)
-		for i := range encoded {
-			encoded[i] = batch.Rewrite(encoded[i], d.format)
-		}
-		return send(ctx, encoded)
-	})))
-}
+func (d *detour) to(send sendFunc) { d.send.Store(&send) }
 
 // restartOnDetour starts the host again, with its requests going to send.
-func (h *host) restartOnDetour(clusterFormat int, send sendFunc) *detour {
+func (h *host) restartOnDetour(send sendFunc) *detour {
 	h.stop()
-	d, logger := &detour{Cluster: h.cluster, format: clusterFormat}, slog.New(slog.DiscardHandler)
+	d, logger := &detour{Cluster: h.cluster}, slog.New(slog.DiscardHandler)
 	d.to(send)
 	sp, err := spool.Open(h.dir, h.spoolLimit, time.Now().UnixMilli(), logger)
 	if err != nil {
@@ -54,9 +42,9 @@ func (h *host) restartOnDetour(clusterFormat int, send sendFunc) *detour {
 }
 
 func TestBatchesAreNotTakenForReplaysAfterAnotherClusterGaveOutTheEpoch(t *testing.T) {
-	f := func(clusterFormat int, before time.Duration) {
+	f := func(before time.Duration) {
 		withHost(t, func(h *host) {
-			d := h.restartOnDetour(clusterFormat, h.cluster.Send)
+			d := h.restartOnDetour(h.cluster.Send)
 			h.run(before)
 			d.to(shardtest.New(h.T, "instance").Send)
 			h.run(15 * time.Second)
@@ -67,9 +55,9 @@ func TestBatchesAreNotTakenForReplaysAfterAnotherClusterGaveOutTheEpoch(t *testi
 			h.expectAllSaved()
 		})
 	}
-	f(format.Partials, time.Minute)
+	f(time.Minute)
 	for before := 3 * time.Second; before < 30*time.Second; before += 3 * time.Second { // With one of these, the two clusters' numbers nearly meet.
-		f(format.Mended, before)
+		f(before)
 	}
 }
 
@@ -78,7 +66,7 @@ func TestASpoolIsKeptWhileItsTokenIsRefused(t *testing.T) {
 		withHost(t, func(h *host) {
 			h.cluster.SetFault(shardtest.Away)
 			h.run(30 * time.Second)
-			d := h.restartOnDetour(format.Mended, func(_ context.Context, encoded [][]byte) ([]batch.Verdict, error) {
+			d := h.restartOnDetour(func(_ context.Context, encoded [][]byte) ([]batch.Verdict, error) {
 				outcome := batch.Invalid
 				if probesPass > 0 {
 					outcome, probesPass = batch.Saved, 0
@@ -92,23 +80,6 @@ func TestASpoolIsKeptWhileItsTokenIsRefused(t *testing.T) {
 			h.expectAllSaved()
 		})
 	}
-}
-
-func TestASpoolStaysInTheFormatOfItsCluster(t *testing.T) {
-	withHost(t, func(h *host) {
-		h.restartOnDetour(format.Partials, h.cluster.Send)
-		h.cluster.SetFault(shardtest.Away)
-		now := time.Now().UnixMilli()
-		h.set.Hold(nil).Commit(map[string]*Scrape{h.name: {At: now, Interval: 1000, Samples: []Sample{h.sample("x", now, 1)}}})
-		h.stop()
-		sp, err := spool.Open(h.dir, h.spoolLimit, now, slog.New(slog.DiscardHandler))
-		if err != nil {
-			h.Fatal(err)
-		}
-		if _, encoded, _ := sp.Queue(h.name).Oldest(); len(encoded) != 1 || !batch.Fits(encoded[0], format.Partials) {
-			h.Errorf("the spool has %x", encoded)
-		}
-	})
 }
 
 func TestAnUpThatIsNoTargetsOwnDoesNotKeepItsStreamRunning(t *testing.T) {

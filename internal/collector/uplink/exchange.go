@@ -153,7 +153,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	if cluster, _ := r.allegiance.get(); cluster != "" {
 		req.Header[batch.ClusterHeader] = []string{cluster}
 	}
-	req.Header[format.Header] = []string{strconv.Itoa(r.writes())}
+	req.Header[format.Header] = []string{strconv.Itoa(format.Current)}
 	r.counters.requests.Add(1)
 	sent := time.Now()
 	resp, err := r.client.Do(req)
@@ -166,7 +166,6 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 		return nil, err
 	}
 	r.hearStatus(resp.StatusCode, reply)
-	r.hearFormat(resp.Header)
 	switch {
 	case err != nil:
 		return nil, err

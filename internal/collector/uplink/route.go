@@ -67,7 +67,6 @@ func (u *Uplink) routeFor(encoded []byte) *route {
 // Send returns a verdict for each batch, which may be batch.Unknown or batch.Busy. The cluster gets each producer's
 // batches in order. After an error, any of them may or may not have been saved. It keeps nothing of encoded.
 func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
-	encoded = u.forCluster(encoded)
 	if len(encoded) == 1 {
 		return u.routeFor(encoded[0]).send(ctx, encoded)
 	}

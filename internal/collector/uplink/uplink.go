@@ -47,8 +47,6 @@ type Uplink struct {
 	clock      *clock.Clock
 	misdated   chan struct{} // the clock may have been found wrong
 
-	clusterFormat atomic.Int64 // 0 until it is heard
-
 	retention          atomic.Int64
 	history            atomic.Value // a string
 	loadedReceipt      atomic.Value // likewise

@@ -124,11 +124,11 @@ func (r *diskProgress) code(c *coder) { c.numbers(&r.Member, &r.Disk, &r.Boot, &
 func (r *report) code(c *coder) {
 	r.diskProgress.code(c)
 	c.numbers(&r.BootCount, &r.Version)
-	c.flags(&r.Stalled, &r.Consents, &r.Mended)
+	c.flags(&r.Stalled, &r.Consents)
 	list(c, &r.Seen, (*diskProgress).code)
 	list(c, &r.Replicas, (*Replica).code)
 	c.bytes(&r.ClusterMetadata)
-	for i := 0; r.Mended && i < len(r.Replicas); i++ { // These come last, where a build of format 4 does not look.
+	for i := range r.Replicas {
 		c.numbers(&r.Replicas[i].Damaged, &r.Replicas[i].Checkpoint.Saved, &r.Replicas[i].Checkpoint.Applied)
 	}
 }

@@ -89,20 +89,12 @@ func (n *Node) isStuck(stream int) bool {
 	if checkpoint.Saved < log.Damaged && log.Damaged <= checkpoint.Applied { // The next checkpoint will cover it.
 		return false
 	}
-	return log.Stuck && n.firstUnmended() == "" || n.beginsAfter(stream, log, checkpoint.Applied)
+	return log.Stuck || n.beginsAfter(stream, log, checkpoint.Applied)
 }
 
 // beginsAfter reports whether a log cannot be followed from the best checkpoint, which is at a position.
 func (n *Node) beginsAfter(stream int, log Replica, checkpoint uint64) bool {
-	return n.isCheckpointed(stream) && checkpoint < log.Base.Position && n.firstUnmended() == ""
-}
-
-// firstUnmended names a member in touch whose build is of format 4, if there is one.
-func (n *Node) firstUnmended() string {
-	if i := slices.IndexFunc(n.peers, func(p *peer) bool { return n.inTouch(p) && !p.Mended }); i >= 0 {
-		return n.peers[i].name
-	}
-	return ""
+	return n.isCheckpointed(stream) && checkpoint < log.Base.Position
 }
 
 // lossOf joins the best checkpoint and the best log, or takes the checkpoint alone if the log adds nothing to it.
@@ -139,7 +131,7 @@ func (n *Node) lossOf(stream int, g group) Loss {
 	return loss
 }
 
-// checkLoss refuses a loss that may yet turn out smaller, or that not all members would understand.
+// checkLoss refuses a loss that may yet turn out smaller.
 func (n *Node) checkLoss(stream int, loss Loss) error {
 	for _, m := range n.Placement().Members {
 		if n.reported(m.Name, stream).hasUnsaved() {
@@ -147,10 +139,6 @@ func (n *Node) checkLoss(stream int, loss Loss) error {
 		}
 	}
 	log, survivor := n.bestReplica(stream)
-	damaged := log.Sure < log.Position && loss.Stream != PlacementStream
-	if old := n.firstUnmended(); old != "" && (loss.fork.Rebased || damaged) {
-		return fmt.Errorf("%s runs an older version, which would lose more of %s; upgrade it first", old, loss.Stream)
-	}
 	if loss.Blanked != 0 && !log.Stuck {
 		return fmt.Errorf("%s is still trying to read or to repair entries of %s; try again in a few seconds, and check its disk if this lasts", survivor, loss.Stream)
 	}

@@ -16,7 +16,6 @@ type report struct {
 	Version         uint64 // Of its placement.
 	Stalled         bool   // Its disk takes no writes.
 	Consents        bool   // See Config.Consent.
-	Mended          bool   // Its build knows format 5, and so tells of checkpoints and damage, and knows all the fields of a fork.
 	Seen            []diskProgress
 	Replicas        []Replica // By stream.
 	ClusterMetadata []byte    // Only if somebody may lack it.
@@ -66,7 +65,7 @@ func (n *Node) inTouch(p *peer) bool {
 }
 
 func (n *Node) report() {
-	r := &report{diskProgress: n.run, BootCount: n.bootCount, Version: n.Placement().Version, Stalled: n.stalled(), Consents: n.cfg.Consent, Mended: true, Seen: slices.Clone(n.seen)}
+	r := &report{diskProgress: n.run, BootCount: n.bootCount, Version: n.Placement().Version, Stalled: n.stalled(), Consents: n.cfg.Consent, Seen: slices.Clone(n.seen)}
 	r.Count = n.synced
 	r.Replicas = make([]Replica, len(n.replicas))
 	for stream := range n.replicas {

@@ -24,12 +24,14 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/format"
 )
 
-const (
-	// greeting begins every connection. No HTTP request can, and it ends with the version of all that follows.
-	greeting = "\x00vouch log 1\n"
+// greeting begins every connection. No HTTP request can, and it ends with the version of all that follows,
+// so servers that would apply a log by different rules never share one.
+var greeting = fmt.Sprintf("\x00vouch log %d\n", format.Current)
 
+const (
 	// MaxFrame is the size of the largest frame.
 	MaxFrame = 32 << 20
 

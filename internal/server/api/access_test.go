@@ -62,7 +62,7 @@ func TestAHostsPushReachesTheLogConfined(t *testing.T) {
 		for _, replica := range []batch.HAReplica{0, 300} {
 			b := batch.Batch{Producer: "a", HAReplica: replica}
 			permitted, _ := permit(access.Grant{Role: role, Producer: "a"}, [][]byte{b.AppendTo(nil)})
-			if err := b.Decode(permitted[0]); err != nil || b.Confined() != want || b.HAReplica != replica {
+			if err := b.Decode(permitted[0]); err != nil || b.Confined != want || b.HAReplica != replica {
 				t.Errorf("with a %s token it is %+v, %v", role, b, err)
 			}
 		}

@@ -38,8 +38,6 @@ type Node interface {
 	// Peers lists the other servers that are ready, in a random order.
 	Peers() []Peer
 	Status() apiv1.Status
-	// Format is the cluster's.
-	Format() int
 }
 
 // A Backend is the parts of a server that has started.

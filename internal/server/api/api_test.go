@@ -100,7 +100,6 @@ type starting struct{ peer Peer }
 func (*starting) Backend() *Backend    { return nil }
 func (*starting) Ready() bool          { return false }
 func (*starting) Status() apiv1.Status { return apiv1.Status{} }
-func (*starting) Format() int          { return 0 }
 func (s *starting) Peers() []Peer      { return []Peer{s.peer} }
 
 func TestARequestMakesOneHopAtMost(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,7 +26,8 @@ func (a *API) batches(c *call) error {
 	if err != nil {
 		return badRequest("cannot read the batches: %v", err)
 	}
-	if err := a.checkFormat(c, encoded); err != nil {
+	written, err := a.checkFormat(c)
+	if err != nil {
 		return refusal.New(refusal.Unavailable, "%v", err)
 	}
 	// A gateway that has turned senders away says so. One host may not keep the others from being declared absent.
@@ -47,7 +47,11 @@ func (a *API) batches(c *call) error {
 	}
 	a.noteSkew(c, encoded, verdicts)
 	a.tellTime(c)
-	c.send(http.StatusOK, binaryType, batch.AppendVerdicts(nil, verdicts))
+	appendVerdicts := batch.AppendVerdicts
+	if written < format.Current {
+		appendVerdicts = batch.AppendOldVerdicts
+	}
+	c.send(http.StatusOK, binaryType, appendVerdicts(nil, verdicts))
 	a.metrics.batches.Observe(time.Since(began).Seconds())
 	return nil
 }
@@ -101,26 +105,20 @@ func (a *API) forOwnCluster(next http.Handler) http.Handler {
 	})
 }
 
-// checkFormat keeps from the log what a replica might not read. It fails a request whole, so that the collector keeps its samples.
-func (a *API) checkFormat(c *call, encoded [][]byte) error {
-	cluster := a.Node.Format()
-	tellFormat(c, cluster)
-	if written, err := strconv.Atoi(c.r.Header.Get(format.Header)); err == nil {
-		if written < cluster {
-			a.metrics.oldFormat.Inc()
-		}
-		if err := format.CheckWriter(cluster, written); err != nil {
-			return err
-		}
+// checkFormat returns the format that a collector writes. It fails a request whole, so that the collector keeps its samples.
+func (a *API) checkFormat(c *call) (written int, _ error) {
+	tellFormat(c)
+	written, err := strconv.Atoi(c.r.Header.Get(format.Header))
+	if err != nil {
+		return format.Current, nil
 	}
-	// What is newer than this server too cannot reach the log, and gets a verdict of its own.
-	if slices.ContainsFunc(encoded, func(b []byte) bool { return !batch.Fits(b, cluster) && batch.Fits(b, format.Newest()) }) {
-		return format.CheckWriter(cluster, format.Newest())
+	if written < format.Current {
+		a.metrics.oldFormat.Inc()
 	}
-	return nil
+	return written, format.CheckWriter(written)
 }
 
-func tellFormat(c *call, cluster int) { c.w.Header()[format.Header] = []string{strconv.Itoa(cluster)} }
+func tellFormat(c *call) { c.w.Header()[format.Header] = []string{strconv.Itoa(format.Current)} }
 
 // submitPermitted refuses a request whole if its sender may submit none of it, so that a collector
 // with the wrong token keeps its spool. Otherwise one foreign batch must not hold up the rest.

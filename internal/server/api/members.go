@@ -80,8 +80,8 @@ func (a *API) join(ctx context.Context, c *call, b *Backend) error {
 	if err := c.decode(&j); err != nil {
 		return err
 	}
-	if err := format.Check(j.Format, a.Node.Format(), "the cluster"); err != nil {
-		return badRequest("%v", err)
+	if j.Format != format.Current {
+		return badRequest("the cluster has format %d, and the new server %d; run the same version of Vouch on all servers", format.Current, j.Format)
 	}
 	joined, err := b.Log.Join(ctx, placement.Member{Name: j.Name, Addr: j.LogAddr})
 	if err != nil {

@@ -19,7 +19,6 @@ import (
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -101,8 +100,6 @@ func (a *API) deleteSeries(ctx context.Context, c *call, b *Backend) error {
 	span := p.span()
 	if _, err := p.selectors(ctx); err != nil {
 		return err
-	} else if a.Node.Format() < format.Deletions {
-		return refusal.New(refusal.Unavailable, "nothing was deleted, as that needs the cluster in format %d; finish the upgrade first", format.Deletions)
 	}
 	if err := b.Store.Delete(ctx, store.Selection{Selectors: p.Values["match[]"], Span: span}); err != nil {
 		return refusal.New(refusal.Unavailable, "the series may be deleted in part: %v; send the request again", err)

@@ -44,7 +44,7 @@ func (a *API) lostEdits(of string, doubt statelog.Doubt) []string {
 
 func (a *API) describe() apiv1.Directory {
 	status := a.Node.Status()
-	d, places := apiv1.Directory{Settings: status.Settings, Support: status.Support, Turnover: status.Turnover, Self: status.Self}, map[string]int{}
+	d, places := apiv1.Directory{Settings: status.Settings, Formats: status.Formats, Turnover: status.Turnover, Self: status.Self}, map[string]int{}
 	for _, s := range status.Servers {
 		if !s.Joining && !s.Leaving {
 			places[s.Name], d.Servers = len(d.Servers), append(d.Servers, s.URL)
@@ -81,7 +81,7 @@ func (a *API) directory(c *call) error {
 		a.judgeReceipt(c.r, b)
 	}
 	a.tellTime(c)
-	tellFormat(c, d.Format)
+	tellFormat(c)
 	return c.sendJSON(d)
 }
 

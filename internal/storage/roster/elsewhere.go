@@ -88,7 +88,7 @@ func compareEndings(a, b bareEnding) int {
 // speaksOfOthers reports whether a batch may be a part of a scrape that had other producers' series too. Nothing that a
 // host's token sends goes into either list, or it could have others named, or crowd their failures out.
 func (in *Intake) speaksOfOthers() bool {
-	return in.batch.Kind == batch.Push && !in.batch.Imported && !in.batch.Confined()
+	return in.batch.Kind == batch.Push && !in.batch.Imported && !in.batch.Confined
 }
 
 func (r *Roster) listFailure(in *Intake, f listedFailure) {

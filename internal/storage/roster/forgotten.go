@@ -177,7 +177,7 @@ func (r *Roster) markForgotten(in *Intake) {
 func (in *Intake) completes(scrape int64) bool {
 	b := in.batch
 	if b.Kind == batch.Resend {
-		return !b.Partial()
+		return !b.Partial
 	}
 	return b.Seq > 1 && b.Seal > in.stream.sealed && b.Seal >= scrape
 }

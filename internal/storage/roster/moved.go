@@ -314,7 +314,7 @@ func (r *Roster) tellOfOthers(p *Producer, b *batch.Batch, v *batch.Verdict) {
 		}
 		return up.stream == number || up.wasLeft()
 	}) {
-		v.MarkFailsElsewhere()
+		v.FailsElsewhere = true
 	}
 }
 

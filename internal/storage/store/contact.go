@@ -38,7 +38,7 @@ func (s *Store) tickAfter(began time.Duration) time.Duration {
 }
 
 func (s *Store) needsEchoes() bool {
-	return !s.cfg.BarrierReads && s.cfg.mended() && len(s.cfg.Log.Members()) != 1
+	return !s.cfg.BarrierReads && len(s.cfg.Log.Members()) != 1
 }
 
 // Awake is for other leases than the shards'. It returns a time from which on this machine's clock has not missed so much

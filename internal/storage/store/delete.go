@@ -78,7 +78,7 @@ func (s *Store) appendDeletion(ctx context.Context, stream string, d Selection, 
 		} else if now() > began+lease.Term {
 			return fmt.Errorf("the log of %s has been too slow", stream)
 		}
-		r := record{mended: s.cfg.mended(), flags: isDeletion | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), deletion: d} // It must not move the producers' timers.
+		r := record{flags: isDeletion | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), deletion: d} // It must not move the producers' timers.
 		if err := s.cfg.Log.AppendBy(ctx, stream, barrier+deletionReach, r.appendHeader(nil)); !errors.Is(err, shardlog.ErrConflict) {
 			return err
 		}
@@ -87,7 +87,7 @@ func (s *Store) appendDeletion(ctx context.Context, stream string, d Selection, 
 
 // appendBarrier adds a record that changes nothing, not even the producers' timers.
 func (s *Store) appendBarrier(ctx context.Context, stream string) (position uint64, err error) {
-	barrier := record{mended: s.cfg.mended(), flags: fromMirror, time: s.cfg.Clock.Now().UnixMilli()}
+	barrier := record{flags: fromMirror, time: s.cfg.Clock.Now().UnixMilli()}
 	return s.cfg.Log.Append(ctx, stream, barrier.appendHeader(nil))
 }
 

@@ -30,8 +30,8 @@ type inventory struct {
 	Store    string              `json:"store"`
 	Replicas map[int]replicaInfo `json:"replicas"` // those that are open, by shard
 
-	Retention *retentionFlags      `json:"retention,omitempty"` // nil from a build before format.Mended
-	Lost      map[int][]batch.Span `json:"lost,omitempty"`      // see unsavedLosses
+	Retention *retentionFlags      `json:"retention,omitempty"`
+	Lost      map[int][]batch.Span `json:"lost,omitempty"` // see unsavedLosses
 }
 
 type replicaInfo struct {

@@ -217,7 +217,7 @@ func (f *follower) admit(encoded []byte) (d decision, err error) {
 	if b := &f.batch; d.verdict.Outcome == batch.Gap && b.Kind == batch.Sequenced && f.followsBlanks() {
 		// It was saved at the time, and only the batch before it is lost. Its collector will not send it again.
 		plain := batch.Batch{Producer: b.Producer, Kind: batch.Resend, Stream: b.Stream, Samples: b.Samples, Failing: b.Failing}
-		plain.MarkPartial() // The lost one may have had a part of its scrapes.
+		plain.Partial = true // The lost one may have had a part of its scrapes.
 		_, _, err = f.core.Admit(&plain)
 	}
 	if d.verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.

@@ -104,11 +104,9 @@ func (s *Store) JudgeReceipt(text string, genuine func() bool) (done bool) {
 	if genuine != nil && !genuine() {
 		return true
 	}
-	if s.cfg.mended() {
-		select {
-		case s.losses <- lost:
-		default: // The receipt will come again.
-		}
+	select {
+	case s.losses <- lost:
+	default: // The receipt will come again.
 	}
 	return false
 }
@@ -167,7 +165,7 @@ func (s *Store) recordLosses(ctx context.Context) {
 		case lost := <-s.losses:
 			s.cfg.Logger.Error("a collector has had samples acknowledged that the log lacks, so disks were emptied, rolled back or given up; "+
 				"answers name that time as lost; restore a backup if there is one, and repeat the changes of queries and rules since", "until", lost.To)
-			r := record{mended: true, flags: isLoss | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), lost: lost} // It must not move the producers' timers.
+			r := record{flags: isLoss | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), lost: lost} // It must not move the producers' timers.
 			data := r.appendHeader(nil)
 			var appends sync.WaitGroup
 			insist := func(stream string, data []byte) {

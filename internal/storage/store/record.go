@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -19,7 +20,7 @@ import (
 //
 // A record with no batches that is not a tick is a barrier. A deletion or a loss has a field of JSON in place of the limits.
 type record struct {
-	mended   bool // its writer was in format.Mended, which only the version shows
+	older    bool // it was written before the current format, and first applied by other rules
 	flags    recordFlags
 	nonce    uint64 // random; by it a writer knows its own records from an earlier incarnation's
 	time     int64  // when it was sent, by the cluster's clock
@@ -39,20 +40,17 @@ const (
 	hasOverQuota             // some of the batches are beyond their producers' usual shares
 	fromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
 	isDeletion
-	isLoss // a collector has shown that acknowledged samples are gone; from format.Mended on
+	isLoss // a collector has shown that acknowledged samples are gone
 )
 
 const (
-	recordVersion         = 5 // those between the two are drafts, from while format.Mended was being made and had other rules for a log
-	unmendedRecordVersion = 2
-	fixedHeader           = 18
-	headerRoom            = 4 << 10 // what a record leaves free for all that precedes its batches
+	recordVersion                    = format.Current
+	recordOfFormat4, recordOfFormat5 = 2, 5
+	fixedHeader                      = 18
+	headerRoom                       = 4 << 10 // what a record leaves free for all that precedes its batches
 )
 
-var (
-	errBadRecord   = errors.New("not a record of this version")
-	errDraftRecord = errors.New("a build between 0.2 and 0.3 wrote it, by other rules; keep to that build")
-)
+var errBadRecord = errors.New("not a record of this version")
 
 func (r *record) has(flag recordFlags) bool { return r.flags&flag != 0 }
 
@@ -63,9 +61,9 @@ func isOverQuota(src []byte) bool {
 
 // appendHeader appends all but the batches.
 func (r *record) appendHeader(dst []byte) []byte {
-	version := byte(unmendedRecordVersion)
-	if r.mended {
-		version = recordVersion
+	version := byte(recordVersion)
+	if r.older { // Only tests write those.
+		version = recordOfFormat5
 	}
 	dst = append(dst, version, byte(r.flags))
 	dst = binary.BigEndian.AppendUint64(dst, r.nonce)
@@ -90,14 +88,12 @@ func (r *record) decode(src []byte) error {
 	if len(src) > 0 && src[0] == recordVersion+1 {
 		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
 	}
-	if len(src) > 0 && unmendedRecordVersion < src[0] && src[0] < recordVersion {
-		return errDraftRecord
-	}
-	if len(src) < fixedHeader || src[0] != recordVersion && src[0] != unmendedRecordVersion {
+	if len(src) < fixedHeader || !slices.Contains([]byte{recordVersion, recordOfFormat5, recordOfFormat4}, src[0]) {
 		return errBadRecord
 	}
 	r.flags, r.nonce = recordFlags(src[1]), binary.BigEndian.Uint64(src[2:])
-	r.mended, r.time = src[0] == recordVersion, int64(binary.BigEndian.Uint64(src[10:]))
+	r.older = src[0] != recordVersion
+	r.time = int64(binary.BigEndian.Uint64(src[10:]))
 	d := codec.NewDecoder(src[fixedHeader:])
 	r.writer = d.Text()
 	if r.has(isTick) {

@@ -18,7 +18,7 @@ func encodeRecord(r record) []byte {
 var sampleRecords = []record{
 	{nonce: 1, writer: "barrier"},
 	{flags: isTick | isRefusing | claimsLease, nonce: 1 << 63, writer: "a", limits: roster.DefaultLimits()},
-	{mended: true, flags: isTick, writer: "b", limits: roster.DefaultLimits(), batches: [][]byte{[]byte("one"), {}, make([]byte, 300)}},
+	{flags: isTick, writer: "b", limits: roster.DefaultLimits(), batches: [][]byte{[]byte("one"), {}, make([]byte, 300)}},
 }
 
 func TestRecordRoundTrip(t *testing.T) {

@@ -34,7 +34,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 // Config describes a node's store. Shards and ProducerLabel must be the same on every node.
@@ -48,7 +47,6 @@ type Config struct {
 	Budget        tables.Budget // of the plan, in each shard; zero for the default
 	Spare         *spare.Cores  // for backfill; nil if the store need not share them
 
-	Format        func() int             // the cluster's; nil for the newest
 	Pressure      func() roster.Pressure // on this server's memory; may be nil
 	ExemplarBytes int                    // in each shard
 	WindowBytes   int64                  // that long windows may keep from step to step, in each shard; zero for the default
@@ -83,9 +81,6 @@ type Config struct {
 	Logger *slog.Logger
 	Clock  *clock.Clock
 }
-
-// mended reports whether every server can apply a record in format.Mended.
-func (c *Config) mended() bool { return c.Format == nil || c.Format() >= format.Mended }
 
 // Streams names the log's streams, one to a shard.
 func Streams(shards int) []string {

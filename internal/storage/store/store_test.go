@@ -301,7 +301,7 @@ func TestACopyThatWasBeingDeletedIsGoneAfterARestart(t *testing.T) {
 func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
 	t.Parallel()
 	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 2 })[0]
-	newerRecord, newerBatch := encodeRecord(record{mended: true}), batch.Probe("a")
+	newerRecord, newerBatch := encodeRecord(record{}), batch.Probe("a")
 	newerRecord[0]++
 	newerBatch[0] = 99
 	for shard, data := range [][]byte{newerRecord, encodeRecord(record{batches: [][]byte{newerBatch}})} {

@@ -12,7 +12,6 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
-	"vouch/internal/wire/format"
 	"vouch/tools/testkit"
 )
 
@@ -27,16 +26,9 @@ func (s *suspensions) gain(by time.Duration) {
 	}
 }
 
-// In format 4 no query waits for an echo, which would hide the lack of this check.
 func TestANodeThatWasSuspendedNeedsANewTick(t *testing.T) {
 	t.Parallel()
-	t.Run("format 4", func(t *testing.T) { needsANewTick(t, format.Mended-1) })
-	t.Run("format 5", func(t *testing.T) { needsANewTick(t, format.Mended) })
-}
-
-func needsANewTick(t *testing.T, version int) {
-	t.Parallel()
-	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Format = func() int { return version } })
+	nodes := startCluster(t, 3, nil)
 	nodes[0].readers()
 	for _, n := range nodes[1:] { // The lease of the first has seconds to run, and no later tick can come back.
 		n.stop()

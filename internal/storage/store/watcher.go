@@ -105,7 +105,6 @@ func (w *watcher) tick(ctx context.Context) {
 		}
 		limited, cancel := context.WithTimeout(ctx, appendWait)
 		header.time = cfg.Clock.Now().UnixMilli()
-		header.mended = cfg.mended()
 		position, err := cfg.Log.Append(limited, w.handle.stream, header.appendHeader(nil))
 		cancel()
 		if err != nil || position <= from { // A log that has gone back is in another history, and gives no lease.

@@ -206,7 +206,7 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	p = &recordInFlight{done: make(chan struct{}), header: record{mended: w.cfg.mended(), nonce: rand.Uint64(), time: w.cfg.Clock.Now().UnixMilli(), writer: w.cfg.Name, limits: w.cfg.Limits}}
+	p = &recordInFlight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.cfg.Clock.Now().UnixMilli(), writer: w.cfg.Name, limits: w.cfg.Limits}}
 	if w.sendable(t) {
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t

@@ -3,7 +3,6 @@ package apiv1
 
 import (
 	"vouch/internal/clock"
-	"vouch/internal/wire/format"
 )
 
 // Settings are what every server of a cluster must agree on, for as long as it holds data.
@@ -32,7 +31,7 @@ const (
 // Status is the cluster as one server sees it: the data of /api/v1/status/cluster.
 type Status struct {
 	Settings
-	format.Support
+	Formats
 	Replicas int            `json:"replicas"` // of each acknowledged sample in the log
 	Self     string         `json:"self"`
 	Servers  []ServerStatus `json:"servers"`
@@ -59,8 +58,7 @@ type ServerStatus struct {
 	URL   string `json:"url"`
 	State State  `json:"state"`
 
-	NewestFormat int  `json:"newest_format,omitempty"` // if it can be reached
-	HoldsFormat  bool `json:"holds_format,omitempty"`
+	NewestFormat int `json:"newest_format,omitempty"` // if it can be reached
 
 	Joining bool `json:"joining,omitempty"`
 	Leaving bool `json:"leaving,omitempty"`
@@ -69,7 +67,7 @@ type ServerStatus struct {
 // A Directory tells collectors, and other servers, how the cluster is laid out.
 type Directory struct {
 	Settings
-	format.Support
+	Formats
 	Retention Duration `json:"retention,omitzero"`
 	// History is as in Status. An import must not carry on in another.
 	History  string   `json:"history,omitempty"`
@@ -118,3 +116,9 @@ type Move struct {
 
 // PositionHeader comes with the pieces of a backup that are not a shard's. A shard's holds its position itself.
 const PositionHeader = "Vouch-Position"
+
+// Formats is what a server says of its format. The two differ only in a server of 0.3 or before, which could write two.
+type Formats struct {
+	Format int `json:"format"`
+	Newest int `json:"newest_format"`
+}

@@ -5,7 +5,6 @@ package batch
 
 import (
 	"math"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -48,12 +47,14 @@ const (
 type Batch struct {
 	Producer string
 	Kind     Kind
-	Epoch    uint64 // Sequenced and sign-off: as granted by Open. Push: see Confined
-	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch. Resend: see Partial
+	Epoch    uint64 // Sequenced and sign-off: as granted by Open
+	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch
 
 	Stream    Stream    // the collector or, for a Push that is a whole OTLP export, the resource
 	HAReplica HAReplica // Push: which of several senders of the same series it came from
 	Imported  bool      // Push: it is history from no replica, and may be as old as the retention
+	Confined  bool      // Push: its sender may write only one host, and so says nothing about other producers
+	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
 
 	Samples   Samples
 	Metadata  []Metadata
@@ -70,20 +71,9 @@ type Batch struct {
 	Partials []Partials // in order, for steps after the previous batch's seal, up to this one's
 }
 
-// UnknownTarget is last in a collector's Failing, from format.Mended on, while it has a target that it has not reached since it
+// UnknownTarget is last in a collector's Failing while it has a target that it has not reached since it
 // started, and whose series may be any producer's. Nothing that it sends then shows that a series has gone.
 const UnknownTarget = Forever
-
-// Confined reports whether a Push is from a sender that may write only one host, and so says nothing about other producers.
-// Its epoch tells, which a Push has no other use for, and which earlier versions ignore.
-func (b *Batch) Confined() bool { return b.Kind == Push && b.Epoch != 0 }
-
-// Partial reports whether a Resend may lack some series of its scrapes, as one that was divided does.
-// Its sequence number tells, which a Resend has no other use for, and which earlier versions ignore.
-func (b *Batch) Partial() bool { return b.Kind == Resend && b.Seq != 0 }
-
-// MarkPartial makes a Resend one that is Partial.
-func (b *Batch) MarkPartial() { b.Seq = 1 }
 
 // A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
 type Stream uint32
@@ -169,13 +159,6 @@ type Verdict struct {
 
 	// PlanTag changes whenever the part of the plan that can match the producer may have.
 	PlanTag uint64
+	// FailsElsewhere says that, after a Sequenced batch, one of the producer's ups is 0 by another sender's word.
+	FailsElsewhere bool
 }
-
-const failsElsewhere = " (another sender finds a target of this producer failing)"
-
-// FailsElsewhere reports whether, after a Sequenced batch, one of the producer's ups is 0 by another sender's word.
-// The end of the detail tells, which earlier versions read only if samples were refused.
-func (v Verdict) FailsElsewhere() bool { return strings.HasSuffix(v.Detail, failsElsewhere) }
-
-// MarkFailsElsewhere makes a verdict one that FailsElsewhere.
-func (v *Verdict) MarkFailsElsewhere() { v.Detail += failsElsewhere }

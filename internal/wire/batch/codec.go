@@ -14,25 +14,25 @@ const MaxBytes = 4 << 20
 
 // version leads every batch. Batches outlive the program that wrote them, in logs and spools, so
 // any change of format needs a new one.
-const version = 5
+const version = 6
 
-// Earlier versions are still read, so that an upgraded collector can send its spool, and the second and third are still
-// written. The first had no streams. It and the second had one block of partials, which is left empty and passed over.
-// The third lacks what format.Mended added. The fourth was in no release, and is the fifth without Note.Before.
-const firstVersion, secondVersion, thirdVersion = 1, 2, 3
+// The bits of a batch's flags.
+const (
+	importedFlag = 1 << iota
+	confinedFlag
+	partialFlag
+)
 
-// verdictsVersion leads every list of verdicts.
-const verdictsVersion = 2
-
-// replicaPush is the kind, on the wire, of a Push that has a Replica.
-const replicaPush = Retire + 1
-
-// importedPush is likewise that of one that is Imported.
-const importedPush = Retire + 2
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
 
 // AppendTo appends the batch's encoding to dst, with the series list's digest if Digest is zero:
 //
-//	version | producer | kind | replica, if the kind says so | epoch | seq | stream
+//	version | producer | kind | flags | replica | epoch | seq | stream
 //	digest | block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
@@ -40,19 +40,10 @@ const importedPush = Retire + 2
 //	block(exemplars), if there are any
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
-func (b *Batch) AppendTo(dst []byte) []byte { return b.appendIn(dst, format.Newest()) }
-
-func (b *Batch) appendIn(dst []byte, f int) []byte {
-	v := min(b.oldestVersion(), versionIn(f))
-	dst = appendBytes(append(dst, v), b.Producer)
-	switch {
-	case b.Imported:
-		dst = append(dst, byte(importedPush))
-	case b.HAReplica == 0:
-		dst = append(dst, byte(b.Kind))
-	default:
-		dst = binary.AppendUvarint(append(dst, byte(replicaPush)), uint64(b.HAReplica))
-	}
+func (b *Batch) AppendTo(dst []byte) []byte {
+	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
+	dst = appendBytes(append(dst, version), b.Producer)
+	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
 	dst = binary.AppendUvarint(dst, uint64(b.Stream))
 	dst = b.Samples.appendTo(dst)
@@ -66,28 +57,13 @@ func (b *Batch) appendIn(dst []byte, f int) []byte {
 		dst = binary.AppendVarint(dst, t)
 	}
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, b.Plan), b.Since)
-	if v == secondVersion {
-		return append(dst, 0, 0)
-	}
-	if v > thirdVersion {
-		dst = b.appendMended(dst)
-	}
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.Held), b.Nonce)
+	dst = appendNotes(dst, b.Samples.Notes)
 	dst = appendPartials(dst, b.Partials)
 	if len(b.Exemplars) > 0 {
 		dst = AppendExemplars(dst, b.Exemplars)
 	}
 	return dst
-}
-
-// appendMended writes what format.Mended added.
-func (b *Batch) appendMended(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.Held), b.Nonce)
-	return appendNotes(dst, b.Samples.Notes)
-}
-
-func (b *Batch) readMended(r *codec.Decoder) {
-	b.Held, b.Nonce = r.Varint64(), r.Uvarint64()
-	b.Samples.Notes = readNotes(r, len(b.Samples.Ends))
 }
 
 // Decode replaces b with the batch in src. It reuses b's slices, and the series list and the
@@ -98,7 +74,12 @@ func (b *Batch) Decode(src []byte) error {
 	h := readHeader(&r)
 	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.Uvarint64()
 	b.Imported, b.Stream, b.Failing, b.Exemplars = h.Imported, 0, b.Failing[:0], b.Exemplars[:0]
-	hasStreams := r.Err() == nil && src[0] != firstVersion
+	b.Confined = h.flags&confinedFlag != 0
+	b.Partial = h.flags&partialFlag != 0
+	if h.version <= fifthVersion {
+		b.moveOldFlags()
+	}
+	hasStreams := h.version != firstVersion
 	if hasStreams {
 		b.Stream = Stream(r.UpTo(math.MaxUint32))
 	}
@@ -115,10 +96,11 @@ func (b *Batch) Decode(src []byte) error {
 	}
 	b.Plan, b.Since = r.Uvarint64(), r.Varint64()
 	b.Held, b.Nonce = 0, 0
-	if r.Err() == nil && src[0] > thirdVersion {
-		b.readMended(&r)
+	if h.version > thirdVersion {
+		b.Held, b.Nonce = r.Varint64(), r.Uvarint64()
+		b.Samples.Notes = readNotes(&r, len(b.Samples.Ends))
 	}
-	if r.Err() == nil && src[0] <= secondVersion {
+	if h.version <= secondVersion {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()
 	} else {
 		b.Partials = readPartials(&r, b.Partials[:0])
@@ -150,6 +132,9 @@ type Header struct {
 	HAReplica HAReplica
 	Imported  bool
 	Epoch     uint64
+
+	version, flags byte
+	afterFlags     int // how many of the batch's bytes follow the flags
 }
 
 // HeaderOf reads an encoded batch's header. It succeeds for any batch that Decode takes.
@@ -162,18 +147,27 @@ func HeaderOf(encoded []byte) (Header, error) {
 // Confine makes an encoded Push one that is Confined, in place. It leaves any other batch as it is.
 func Confine(encoded []byte) {
 	r := codec.NewDecoder(encoded)
-	if h := readHeader(&r); r.Err() == nil && h.Kind == Push && h.Epoch == 0 {
-		encoded[len(encoded)-r.Len()-1] = 1 // The header ends with the epoch.
+	h := readHeader(&r)
+	switch {
+	case r.Err() != nil || h.Kind != Push:
+	case h.version > fifthVersion:
+		encoded[len(encoded)-h.afterFlags-1] |= confinedFlag
+	case h.Epoch == 0:
+		encoded[len(encoded)-r.Len()-1] = 1 // The header ends with the epoch; see moveOldFlags.
 	}
 }
 
 func readHeader(r *codec.Decoder) Header {
-	readVersion(r)
-	h := Header{Producer: r.Text(), Kind: Kind(r.Byte())}
-	if h.Kind == replicaPush {
-		h.Kind, h.HAReplica = Push, HAReplica(r.Uvarint64())
-	} else if h.Kind == importedPush {
-		h.Kind, h.Imported = Push, true
+	h := Header{version: readVersion(r), Producer: r.Text(), Kind: Kind(r.Byte())}
+	if h.version > fifthVersion {
+		h.flags = r.Byte()
+		h.afterFlags = r.Len()
+		h.Imported = h.flags&importedFlag != 0
+		h.HAReplica = HAReplica(r.UpTo(math.MaxUint32))
+		r.Require(h.Kind == Push || !h.Imported)
+		r.Require(h.HAReplica == 0 || (h.Kind == Push && !h.Imported))
+	} else {
+		h.readOldKind(r)
 	}
 	h.Epoch = r.Uvarint64()
 	if h.Kind > Retire {
@@ -182,12 +176,14 @@ func readHeader(r *codec.Decoder) Header {
 	return h
 }
 
-func readVersion(r *codec.Decoder) {
-	if v, known := r.Byte(), versionIn(format.Newest()); v > known {
-		r.Fail(fmt.Errorf("it has version %d and this program reads %d; %w", v, known, format.ErrNewer))
+func readVersion(r *codec.Decoder) byte {
+	v := r.Byte()
+	if v > version {
+		r.Fail(fmt.Errorf("it has version %d and this program reads %d; %w", v, version, format.ErrNewer))
 	} else {
 		r.Require(v >= firstVersion)
 	}
+	return v
 }
 
 func encodeMetadata(list []Metadata) (dst []byte) {

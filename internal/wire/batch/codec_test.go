@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
-	"vouch/internal/wire/format"
 )
 
 var awkward = []float64{
@@ -122,28 +121,52 @@ func TestTheFormatIsStable(t *testing.T) {
 	const first = "01016802020385998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020407000000"
 	const second = "0201680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020400070000020101"
 	const third = "0301680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020400070000"
-	want := "02" + third[2:] + "00" // It has no partials.
-	for _, earlier := range []string{first, second, third} {
+	const fifth = "0501680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e0102040007000000000000"
+	want := fmt.Sprintf("%x", b.AppendTo(nil))
+	for _, earlier := range []string{first, second, third, fifth} {
 		var old Batch
 		if encoded, _ := hex.DecodeString(earlier); old.Decode(encoded) != nil || fmt.Sprintf("%x", old.AppendTo(nil)) != want {
 			t.Errorf("version %s is read as %+v", earlier[:2], old)
 		}
 	}
-	if got := fmt.Sprintf("%x", b.AppendTo(nil)); got != want {
-		t.Fatalf("encoded as %s, want %s", got, want)
+	if sixth := "060168020000" + fifth[8:]; want != sixth {
+		t.Fatalf("encoded as %s, want %s", want, sixth)
 	}
 }
 
-func TestABatchLosesOnlyItsPartialsToAnOlderFormat(t *testing.T) {
-	const older = format.Partials - 1
-	for seed := range uint64(100) {
-		b := randomBatch(rand.New(rand.NewPCG(seed, 0)))
-		b.Partials = []Partials{{Step: 15_000, Digest: 1, Rows: []byte{1}}}
-		encoded := b.AppendTo(nil)
-		b.Partials = nil
-		got := Rewrite(encoded, older)
-		if Fits(encoded, older) || !Fits(got, older) || !bytes.Equal(got, b.AppendTo(nil)) || !bytes.Equal(Rewrite(encoded, format.Partials), encoded) {
-			t.Fatalf("seed %d: %x was rewritten as %x", seed, encoded, got)
+func TestTheFlagsOfAnOlderBatchAreRead(t *testing.T) {
+	const rest = "0085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020400070000"
+	f := func(kindEpochSeq string, confine bool, want string) {
+		t.Helper()
+		encoded, _ := hex.DecodeString("030168" + kindEpochSeq + rest)
+		if confine {
+			Confine(encoded)
+		}
+		var b Batch
+		for range 2 { // The second time, it is in the current version.
+			err := b.Decode(encoded)
+			if got := fmt.Sprint(b.Kind, b.HAReplica, b.Epoch+b.Seq, b.Imported, b.Confined, b.Partial); got != want || err != nil {
+				t.Errorf("%x is read as %s, %v; want %s", encoded, got, err, want)
+			}
+			encoded = b.AppendTo(nil)
+		}
+	}
+	f("000000", false, "0 0 0 false false false")
+	f("000000", true, "0 0 0 false true false")
+	f("05090100", false, "0 9 0 false true false")
+	f("060000", false, "0 0 0 true false false")
+	f("030001", true, "3 0 0 false false true")
+}
+
+func TestAnOlderCollectorGetsVerdictsThatItCanRead(t *testing.T) {
+	verdicts := []Verdict{{Outcome: Saved, Epoch: 2, Seq: 3, PlanTag: 4, FailsElsewhere: true}}
+	const want = "\x02\x01\x01\x02\x03\x00\x04\x39 (another sender finds a target of this producer failing)"
+	if got := AppendOldVerdicts(nil, verdicts); string(got) != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	for _, encoded := range [][]byte{[]byte(want), AppendVerdicts(nil, verdicts)} {
+		if got, err := DecodeVerdicts(encoded); !slices.Equal(got, verdicts) {
+			t.Errorf("%q is read as %v, %v", encoded, got, err)
 		}
 	}
 }
@@ -230,7 +253,7 @@ func TestRequestsAndVerdictsSurvive(t *testing.T) {
 			t.Errorf("a bad request of %d bytes was accepted", len(bad))
 		}
 	}
-	verdicts := []Verdict{{Outcome: Unknown}, {Saved, 1, 2, 3, "too old", math.MaxUint64}}
+	verdicts := []Verdict{{Outcome: Unknown}, {Saved, 1, 2, 3, "too old", math.MaxUint64, true}}
 	if got, err := DecodeVerdicts(AppendVerdicts(nil, verdicts)); err != nil || !slices.Equal(got, verdicts) {
 		t.Errorf("DecodeVerdicts = %v, %v", got, err)
 	}

@@ -7,8 +7,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-
-	"vouch/internal/wire/format"
 )
 
 // noted returns series with so many samples each, and a note whose interval tells which series it is on.
@@ -46,14 +44,6 @@ func TestNotesStayWithTheirSeries(t *testing.T) {
 		f(4, Join(&one, &other))
 		first, second := one.Halves()
 		f(3, first, second)
-	}
-}
-
-func TestAClusterInFormat4GetsABatchWithoutItsNotes(t *testing.T) {
-	encoded := Rewrite((&Batch{Kind: Sequenced, Nonce: 1, Held: 1, Samples: noted(1, 'a')}).AppendTo(nil), format.Partials)
-	var b Batch
-	if err := b.Decode(encoded); err != nil || !Fits(encoded, format.Partials) || len(b.Samples.Times) != 1 || b.Samples.Notes != nil {
-		t.Errorf("got %+v, %v", b, err)
 	}
 }
 

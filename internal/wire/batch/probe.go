@@ -11,5 +11,9 @@ func Probe(producer string) []byte {
 // IsProbe reports whether a batch with this header is a Probe.
 func IsProbe(h Header, encoded []byte) bool {
 	const mostBesidesProducer = 64
-	return h.Kind == Resend && len(encoded) < len(h.Producer)+mostBesidesProducer && bytes.Equal(encoded, Probe(h.Producer))
+	if h.Kind != Resend || len(encoded) >= len(h.Producer)+mostBesidesProducer {
+		return false
+	}
+	var b Batch // It may be in an older version.
+	return b.Decode(encoded) == nil && bytes.Equal(b.AppendTo(nil), Probe(h.Producer))
 }

@@ -72,23 +72,34 @@ const (
 	WitnessHeader = "Vouch-Witness"
 )
 
+// verdictsVersion leads every list of verdicts.
+const verdictsVersion = 6
+
+// The bits of a verdict's flags.
+const failsElsewhereFlag = 1
+
 // AppendVerdicts appends the encoding of a request's verdicts to dst.
 func AppendVerdicts(dst []byte, verdicts []Verdict) []byte {
 	dst = appendCount(append(dst, verdictsVersion), len(verdicts))
 	for _, v := range verdicts {
-		dst = append(dst, byte(v.Outcome))
-		for _, n := range [...]uint64{v.Epoch, v.Seq, uint64(v.Refused), v.PlanTag} {
-			dst = binary.AppendUvarint(dst, n)
-		}
-		dst = appendBytes(dst, v.Detail)
+		dst = append(v.appendCommon(dst), flagIf(v.FailsElsewhere, failsElsewhereFlag))
 	}
 	return dst
+}
+
+// appendCommon appends what every version of a verdict begins with.
+func (v Verdict) appendCommon(dst []byte) []byte {
+	dst = append(dst, byte(v.Outcome))
+	for _, n := range [...]uint64{v.Epoch, v.Seq, uint64(v.Refused), v.PlanTag} {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return appendBytes(dst, v.Detail)
 }
 
 // DecodeVerdicts undoes AppendVerdicts. The result shares no memory with src.
 func DecodeVerdicts(src []byte) ([]Verdict, error) {
 	r := codec.NewDecoder(src)
-	readVersion(&r)
+	isOld := readVersion(&r) <= oldVerdictsVersion
 	verdicts := make([]Verdict, r.CountOf(6))
 	for i := range verdicts {
 		verdicts[i] = Verdict{
@@ -99,6 +110,11 @@ func DecodeVerdicts(src []byte) ([]Verdict, error) {
 			PlanTag: r.Uvarint64(),
 			Detail:  r.Text(),
 		}
+		if isOld {
+			verdicts[i].moveOldFlags()
+			continue
+		}
+		verdicts[i].FailsElsewhere = r.Byte()&failsElsewhereFlag != 0
 	}
 	if err := r.End(); err != nil {
 		return nil, fmt.Errorf("cannot decode verdicts: %w", err)

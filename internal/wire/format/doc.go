@@ -1,30 +1,26 @@
-// Package format lets a fleet be upgraded one process at a time.
+// Package format numbers all that Vouch's processes exchange and keep.
 //
-// One number, the format, stands for every encoding that crosses a process or a restart. A build
-// knows two formats, its [Newest] and the one before. The cluster is in one format, and nobody writes
-// anything newer. It goes up by one when every server has said that it knows the next, and never down.
+// One number, the format, stands for every encoding that crosses a process or a restart, and for the rules by
+// which a shard applies its log. A build writes one format, [Current], and has one set of rules. It reads older
+// formats, so that stored data opens and collectors can be upgraded at any pace.
 //
 // # An example
 //
-// Three servers run a build that knows 2 and 3, and the cluster is in format 3.
+// Three servers and their collectors run a build of format 5.
 //
-//	server-0 is upgraded   it knows 3 and 4, and writes 3; it can still go back
-//	server-1 is upgraded   likewise
-//	a collector is, too    each reply tells it that the cluster is in 3, so it writes 3
-//	server-2 is upgraded   all know 4; each server writes that down, and then says so
-//	the other collectors   go on writing 3, which the servers read, until their own turn
+//	server-0 is upgraded   it finds older servers running, so it waits, and leaves its folder as it is
+//	the other two are      all three mark their folders as format 6, which the old build refuses from then on
+//	each shard             is converted by one replica, and the other two copy that (see package store)
+//	the collectors         go on writing format 5, which the servers read, until their own turn
 //
 // # What must hold
 //
-//  1. Nothing in a format is written before every server can read it. [Agree] decides when that is, and
-//     [CheckWriter] keeps a collector from putting anything newer into the log.
+//  1. Servers of different formats never share a log: the greeting in package mesh keeps them apart.
 //  2. A process that meets a format that it does not know stops or refuses, and discards nothing. Above
 //     all, a replica never skips a record that its peers can apply: see [ErrNewer].
 //
-// # Changing an encoding
+// # Changing an encoding, or a shard's rules
 //
-// Raise newest, if the last release already had it, and list the change there. Give the encoding a new
-// version, keep the reader for the old one, and write the old one while the cluster's format is older.
-// Package batch is the model. Whatever changes how a log is applied needs a new format too. The fault
-// suite's upgrade scenarios then run the two formats against each other.
+// Raise Current, if the last release already had it. Give the encoding a new version, and keep the reader for the old
+// one. Add what the last release wrote to the fixtures in tools/upgrades.
 package format

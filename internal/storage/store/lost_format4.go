@@ -14,8 +14,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// Format 4 has no room for lost time in a checkpoint, or in a mirror's feed. So what a shard notes before it is in
-// format.Mended is kept in a file, and passed on with the inventories. This can go once no retention reaches back to format 4.
+// Format 4 had no room for lost time in a checkpoint. So version 0.3, while its cluster was in that format, kept such time in a
+// file, which is still read, and passed on with the inventories. This can go once no retention reaches back to format 4.
 
 // unsavedLosses are those spans, by shard.
 type unsavedLosses struct {

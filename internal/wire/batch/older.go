@@ -1,0 +1,59 @@
+package batch
+
+import (
+	"strings"
+
+	"vouch/internal/wire/codec"
+)
+
+// Earlier versions of a batch are still read: logs and spools have them, and older collectors send them.
+// The first had no streams. It and the second had one block of partials, which is passed over. The third lacks Held, Nonce
+// and the notes. The fourth was in no release. The fifth was the last without flags.
+const firstVersion, secondVersion, thirdVersion, fifthVersion = 1, 2, 3, 5
+
+// readOldKind reads the two kinds that stood for a Push with a replica, and for an imported one.
+func (h *Header) readOldKind(r *codec.Decoder) {
+	const replicaPush, importedPush = 5, 6
+	switch h.Kind {
+	case replicaPush:
+		h.Kind = Push
+		h.HAReplica = HAReplica(r.Uvarint64())
+	case importedPush:
+		h.Kind = Push
+		h.Imported = true
+	}
+}
+
+// moveOldFlags takes two flags out of the numbers that stood for them.
+func (b *Batch) moveOldFlags() {
+	switch b.Kind {
+	case Push:
+		b.Confined = b.Epoch != 0
+		b.Epoch = 0
+	case Resend:
+		b.Partial = b.Seq != 0
+		b.Seq = 0
+	}
+}
+
+// Verdicts had no flags until format 6, and the end of the detail stood for FailsElsewhere.
+const (
+	oldVerdictsVersion = 2
+	oldFailsElsewhere  = " (another sender finds a target of this producer failing)"
+)
+
+// AppendOldVerdicts is AppendVerdicts for a collector of format 5 or before.
+func AppendOldVerdicts(dst []byte, verdicts []Verdict) []byte {
+	dst = appendCount(append(dst, oldVerdictsVersion), len(verdicts))
+	for _, v := range verdicts {
+		if v.FailsElsewhere {
+			v.Detail += oldFailsElsewhere
+		}
+		dst = v.appendCommon(dst)
+	}
+	return dst
+}
+
+func (v *Verdict) moveOldFlags() {
+	v.Detail, v.FailsElsewhere = strings.CutSuffix(v.Detail, oldFailsElsewhere)
+}
