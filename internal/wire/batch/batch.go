@@ -56,6 +56,10 @@ type Batch struct {
 	Confined  bool      // Push: its sender may write only one host, and so says nothing about other producers
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
 
+	Origin  uint32 // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it
+	Machine uint32 // Sequenced: if the producer's name is one like localhost, a hash of what its collector means by that. Otherwise 0
+	Turns   []Turn // Push, from a server: scrapes of other producers' targets that may have series of this one
+
 	Samples   Samples
 	Metadata  []Metadata
 	Exemplars []Exemplar
@@ -161,4 +165,8 @@ type Verdict struct {
 	PlanTag uint64
 	// FailsElsewhere says that, after a Sequenced batch, one of the producer's ups is 0 by another sender's word.
 	FailsElsewhere bool
+	// Ambiguous says that another collector means another machine by the producer's name; see Batch.Machine.
+	Ambiguous bool
+	// Succeeded says that, after a sign-off, another sender has the producer.
+	Succeeded bool
 }

@@ -21,6 +21,7 @@ const (
 	importedFlag = 1 << iota
 	confinedFlag
 	partialFlag
+	sourceFlag // it has an origin, a machine or turns
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -36,12 +37,14 @@ func flagIf(set bool, flag byte) byte {
 //	digest | block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
+//	origin | machine | turns, if a flag says so
 //	for each step with partials: step | block(view list) | its digest | rows
 //	block(exemplars), if there are any
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte {
 	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
+	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
 	dst = appendBytes(append(dst, version), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
@@ -59,6 +62,10 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, b.Plan), b.Since)
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.Held), b.Nonce)
 	dst = appendNotes(dst, b.Samples.Notes)
+	if flags&sourceFlag != 0 {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Origin)), uint64(b.Machine))
+		dst = AppendTurns(dst, b.Turns)
+	}
 	dst = appendPartials(dst, b.Partials)
 	if len(b.Exemplars) > 0 {
 		dst = AppendExemplars(dst, b.Exemplars)
@@ -99,6 +106,12 @@ func (b *Batch) Decode(src []byte) error {
 	if h.version > thirdVersion {
 		b.Held, b.Nonce = r.Varint64(), r.Uvarint64()
 		b.Samples.Notes = readNotes(&r, len(b.Samples.Ends))
+	}
+	b.Origin, b.Machine, b.Turns = 0, 0, nil
+	if h.flags&sourceFlag != 0 {
+		b.Origin = uint32(r.UpTo(math.MaxUint32))
+		b.Machine = uint32(r.UpTo(math.MaxUint32))
+		b.Turns = ReadTurns(&r)
 	}
 	if h.version <= secondVersion {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()

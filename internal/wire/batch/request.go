@@ -76,13 +76,18 @@ const (
 const verdictsVersion = 6
 
 // The bits of a verdict's flags.
-const failsElsewhereFlag = 1
+const (
+	failsElsewhereFlag = 1 << iota
+	ambiguousFlag
+	succeededFlag
+)
 
 // AppendVerdicts appends the encoding of a request's verdicts to dst.
 func AppendVerdicts(dst []byte, verdicts []Verdict) []byte {
 	dst = appendCount(append(dst, verdictsVersion), len(verdicts))
 	for _, v := range verdicts {
-		dst = append(v.appendCommon(dst), flagIf(v.FailsElsewhere, failsElsewhereFlag))
+		flags := flagIf(v.FailsElsewhere, failsElsewhereFlag) | flagIf(v.Ambiguous, ambiguousFlag) | flagIf(v.Succeeded, succeededFlag)
+		dst = append(v.appendCommon(dst), flags)
 	}
 	return dst
 }
@@ -114,7 +119,10 @@ func DecodeVerdicts(src []byte) ([]Verdict, error) {
 			verdicts[i].moveOldFlags()
 			continue
 		}
-		verdicts[i].FailsElsewhere = r.Byte()&failsElsewhereFlag != 0
+		flags := r.Byte()
+		verdicts[i].FailsElsewhere = flags&failsElsewhereFlag != 0
+		verdicts[i].Ambiguous = flags&ambiguousFlag != 0
+		verdicts[i].Succeeded = flags&succeededFlag != 0
 	}
 	if err := r.End(); err != nil {
 		return nil, fmt.Errorf("cannot decode verdicts: %w", err)

@@ -12,11 +12,13 @@ import (
 
 // Encode writes the lane's facts. Equal lanes give equal bytes.
 func (l *Lane) Encode(e *encoding.Encbuf) {
-	putFlags(e, l.Attested)
+	putFlags(e, l.Attested, l.feeds)
 	e.PutVarint64(l.sealed)
 	e.PutUvarint(len(l.targets))
 	for _, t := range l.targets {
-		e.PutUvarint(int(t.up))
+		e.PutVarint64(int64(t.up))
+		e.PutUvarint64(t.feed)
+		putFlags(e, t.bound)
 		e.PutVarint64(t.givenUp)
 		t.turns.encode(e)
 	}
@@ -45,7 +47,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 			e.PutVarint64(p.At - last.At)
 			e.PutVarint64(p.Next - last.Next)
 			e.PutVarint64(p.until - last.until)
-			putFlags(e, p.Proven, p.Inherited, p.gone)
+			putFlags(e, p.Proven, p.Inherited, p.Released, p.gone)
 			last = p
 		}
 	}
@@ -59,11 +61,14 @@ func (l *Lane) Decode(d *codec.Decoder, columns int) {
 		return Column(c)
 	}
 	*l = Lane{allChanged: true}
-	readFlags(d, &l.Attested)
+	readFlags(d, &l.Attested, &l.feeds)
 	l.sealed = d.Varint64()
 	for range d.Count() {
-		t := target{up: column(), givenUp: d.Varint64(), turns: decodeTimeline[Outcome](d)}
-		if d.Require(len(t.turns) > 0) {
+		t := target{up: Column(d.Varint64()), feed: d.Uvarint64()}
+		readFlags(d, &t.bound)
+		t.givenUp = d.Varint64()
+		t.turns = decodeTimeline[Outcome](d)
+		if d.Require(len(t.turns) > 0 && elsewhere <= t.up && int(t.up) < columns) {
 			l.targets = append(l.targets, t)
 		}
 	}
@@ -85,7 +90,7 @@ func (l *Lane) Decode(d *codec.Decoder, columns int) {
 			p.At += d.Varint64()
 			p.Next += d.Varint64()
 			p.until += d.Varint64()
-			readFlags(d, &p.Proven, &p.Inherited, &p.gone)
+			readFlags(d, &p.Proven, &p.Inherited, &p.Released, &p.gone)
 			all = append(all, p)
 		}
 		if d.Require(len(all) > 0) {

@@ -24,24 +24,28 @@ type Source interface {
 type Life struct {
 	First, Last int64 // the times of its oldest and newest samples. Last is batch.Never if it has none
 	Interval    int64 // 0 if it is not known
+	Marked      bool  // the newest is a stale marker
 }
 
 // An Outcome is what became of one scrape.
-type Outcome int32
+type Outcome = batch.ScrapeOutcome
 
 // The outcomes.
 const (
-	OK        Outcome = iota
-	Failed            // up was 0
-	Removed           // up got a stale marker
-	forgotten         // there were too many to keep, so it proves nothing
+	OK        = batch.ScrapeOK
+	Failed    = batch.ScrapeFailed
+	Removed   = batch.ScrapeRemoved
+	forgotten = Removed + 1 // there were too many to keep, so it proves nothing
 )
 
 // A target is one series of up.
 type target struct {
-	up      Column
+	up      Column // or elsewhere
+	feed    uint64 // if it is elsewhere, its batch.Turn.Target
+	bound   bool   // likewise; see batch.Turn.Binds
 	turns   timeline[Outcome]
-	givenUp int64 // when the roster stopped waiting for its next turn, or 0
+	origin  uint32 // see batch.Batch.Origin; that of its newest turn
+	givenUp int64  // when the roster stopped waiting for its next turn, or 0
 }
 
 // A Break is a time in which a series has no value.
@@ -51,7 +55,8 @@ type Break struct {
 	Next    int64 // the series' sample after it, or batch.Forever
 
 	Proven    bool // the series has ended, whatever any up says
-	Inherited bool // only another sender has had the series, and had let it go
+	Inherited bool // only another sender has had the series, so this one need not come to have it
+	Released  bool // that one had removed the target while it was healthy
 }
 
 // A pause is a Break and what has become known of it since.
@@ -75,6 +80,7 @@ type Lane struct {
 	words   []word             // in order
 	whole   []batch.Span       // in order; see Whole
 	sealed  int64
+	feeds   bool // see HasSeriesElsewhere
 
 	// The rest follows from the above.
 	kept       int   // pauses
@@ -90,17 +96,19 @@ func (l *Lane) find(up Column) (int, bool) {
 	return slices.BinarySearchFunc(l.targets, up, func(t target, up Column) int { return cmp.Compare(t.up, up) })
 }
 
-// HasTargets reports whether the sender has ever sent an up.
-func (l *Lane) HasTargets() bool { return len(l.targets) > 0 }
-
-// Scraped takes a sample of up.
-func (l *Lane) Scraped(up Column, at int64, outcome Outcome) {
+// Scraped takes a sample of up. It reports false if that only has its target go on as it was.
+func (l *Lane) Scraped(up Column, at int64, outcome Outcome) (changes bool) {
 	i, known := l.find(up)
 	if !known {
 		l.targets = slices.Insert(l.targets, i, target{up: up})
 		l.members = members{}
 	}
-	t := &l.targets[i]
+	return l.addTurn(&l.targets[i], at, outcome)
+}
+
+func (l *Lane) addTurn(t *target, at int64, outcome Outcome) (changes bool) {
+	last := len(t.turns) - 1
+	changes = last < 0 || at < t.turns[last].last || outcome != t.turns[last].value || t.givenUp != 0
 	routine := t.isRoutine(at, outcome, l.newest)
 	if at > t.turns.last() {
 		t.givenUp = 0
@@ -114,6 +122,7 @@ func (l *Lane) Scraped(up Column, at int64, outcome Outcome) {
 		l.allChanged = true
 	}
 	l.overlong = l.overlong || len(t.turns) > maxRuns+keptRuns
+	return changes
 }
 
 // isRoutine reports whether a turn only prolongs a run which has gone on for long enough since the newest pause to change no verdict.
@@ -127,6 +136,21 @@ func (t *target) isRoutine(at int64, outcome Outcome, newest int64) bool {
 	return earlier > newest && before == outcome && t.turns[len(t.turns)-1].value == outcome
 }
 
+// SetOrigin takes that of an up's newest sample.
+func (l *Lane) SetOrigin(up Column, origin uint32) {
+	if i, known := l.find(up); known {
+		l.targets[i].origin = origin
+	}
+}
+
+// Origin is 0 if it is not known.
+func (l *Lane) Origin(up Column) uint32 {
+	if i, known := l.find(up); known {
+		return l.targets[i].origin
+	}
+	return 0
+}
+
 // GiveUpTarget says that no more is expected of an up. Its next sample takes that back.
 func (l *Lane) GiveUpTarget(up Column, at int64) {
 	if i, known := l.find(up); known && l.targets[i].givenUp == 0 {
@@ -137,9 +161,9 @@ func (l *Lane) GiveUpTarget(up Column, at int64) {
 
 // Stop takes a stale marker, with as much as is known of the samples around it.
 func (l *Lane) Stop(c Column, b Break) {
-	l.Sample(c, b.At)
+	l.narrow(c, b.At)
 	all := l.pauses[c]
-	i, known := slices.BinarySearchFunc(all, b.At, func(p pause, at int64) int { return cmp.Compare(p.At, at) })
+	i, known := searchPauses(all, b.At)
 	if !known {
 		all = slices.Insert(all, i, pause{Break: b, until: batch.Forever})
 		l.kept++
@@ -162,10 +186,33 @@ func (l *Lane) Stop(c Column, b Break) {
 	l.changed = append(l.changed, c)
 }
 
-// Sample takes any sample that may lie beside a break. One that follows its series' newest value need not be told.
+// Sample takes any value that may lie beside a break. One that follows its series' newest value need not be told.
 func (l *Lane) Sample(c Column, at int64) {
 	all := l.pauses[c]
-	i, known := slices.BinarySearchFunc(all, at, func(p pause, at int64) int { return cmp.Compare(p.At, at) })
+	if i, known := searchPauses(all, at); known { // That break had no marker, and was none after all.
+		all[i].Next = at
+		l.changed = append(l.changed, c)
+	} else if len(all) > 0 {
+		l.narrow(c, at)
+	}
+}
+
+func searchPauses(all []pause, at int64) (int, bool) {
+	return slices.BinarySearchFunc(all, at, func(p pause, t int64) int { return cmp.Compare(p.At, t) })
+}
+
+// BreakAfter returns a series' first break from a time on.
+func (l *Lane) BreakAfter(c Column, at int64) (_ Break, found bool) {
+	if i, _ := searchPauses(l.pauses[c], at); i < len(l.pauses[c]) {
+		return l.pauses[c][i].Break, true
+	}
+	return Break{}, false
+}
+
+// narrow tells the breaks on either side of a sample of it.
+func (l *Lane) narrow(c Column, at int64) {
+	all := l.pauses[c]
+	i, known := searchPauses(all, at)
 	if known {
 		return
 	}
@@ -236,9 +283,9 @@ func (l *Lane) Sealed(at int64) {
 	}
 }
 
-// Review derives the verdicts that the facts since the last Review may have changed. It visits those of the series that are in a
-// break, in order, and reports whether Missing has changed.
-func (l *Lane) Review(src Source, visit func(Column, Verdict)) (changed bool) {
+// Review derives the verdicts that the facts since the last Review may have changed. It visits them in order, and
+// reports whether Missing has changed.
+func (l *Lane) Review(src Source, visit func(Column, Break, Verdict)) (changed bool) {
 	columns := l.changed
 	if l.allChanged {
 		columns = slices.AppendSeq(columns, maps.Keys(l.pauses))
@@ -259,9 +306,7 @@ func (l *Lane) Review(src Source, visit func(Column, Verdict)) (changed bool) {
 			} else {
 				named = append(named, v.Missing...)
 			}
-			if p.Next == batch.Forever {
-				visit(c, v)
-			}
+			visit(c, p.Break, v)
 		}
 		changed = l.name(c, named) || changed
 	}

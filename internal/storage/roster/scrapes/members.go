@@ -8,6 +8,9 @@ import (
 // maxCompared bounds the ups whose labels are compared with those of one series.
 const maxCompared = 8
 
+// noJob is the job of the targets that are other producers'.
+const noJob = "\xff"
+
 // members finds the targets that a series' labels point to, at a cost that does not grow with their number.
 // It is made when first needed, and again once the lane has another target. Targets are given by their places in the lane.
 type members struct {
@@ -51,7 +54,11 @@ func (j *Judge) index() *members {
 		return m
 	}
 	for _, t := range j.lane.targets {
-		m.names = append(m.names, j.src.Labels(t.up))
+		if t.up == elsewhere {
+			m.names = append(m.names, labels.FromStrings(model.JobLabel, noJob))
+		} else {
+			m.names = append(m.names, j.src.Labels(t.up))
+		}
 	}
 	if len(m.names) <= maxCompared {
 		return m
@@ -81,12 +88,15 @@ func (m *members) ofJob(job string, few *targetList) []int32 {
 
 // labelled returns the targets that a series' labels agree with, or else the only one of its job.
 func (j *Judge) labelled(c Column) (own targetList) {
-	if len(j.lane.targets) == 0 {
+	if len(j.lane.own()) == 0 {
 		return own
 	}
 	var few targetList
 	m, name := j.index(), j.src.Labels(c)
 	job := name.Get(model.JobLabel)
+	if job == noJob {
+		return own
+	}
 	candidates := m.ofJob(job, &few)
 	if len(candidates) == 1 {
 		own.add(candidates[0])
@@ -109,6 +119,15 @@ func (j *Judge) labelled(c Column) (own targetList) {
 		}
 	}
 	return own
+}
+
+// Ups appends the ups that a series' labels agree with, or else the only one of its job.
+func (j *Judge) Ups(dst []Column, c Column) []Column {
+	own := j.labelled(c)
+	for _, place := range own.all() {
+		dst = append(dst, j.lane.targets[place].up)
+	}
+	return dst
 }
 
 // successor returns the target that began, under other labels, once one had had its last scrape before a time, and when it began.

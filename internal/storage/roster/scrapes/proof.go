@@ -39,9 +39,22 @@ type scrape struct {
 	at    int64
 }
 
+func (l *Lane) findCount(c Column) (int, bool) {
+	return slices.BinarySearchFunc(l.counts, c, func(n count, c Column) int { return cmp.Compare(n.column, c) })
+}
+
+// IsCount reports whether Counted has had a series. It is asked for every sample.
+func (l *Lane) IsCount(c Column) bool {
+	if n := len(l.counts); n == 0 || c < l.counts[0].column || c > l.counts[n-1].column {
+		return false
+	}
+	_, known := l.findCount(c)
+	return known
+}
+
 // Counted takes a sample of CountName.
 func (l *Lane) Counted(c Column, at int64, samples int32) {
-	i, known := slices.BinarySearchFunc(l.counts, c, func(n count, c Column) int { return cmp.Compare(n.column, c) })
+	i, known := l.findCount(c)
 	if !known {
 		l.counts = slices.Insert(l.counts, i, count{column: c})
 	}
@@ -75,6 +88,8 @@ type Lack struct {
 	Outcome Outcome
 	// Dated says that the series' last sample had no timestamp of that target. Either its target dates it, or another sender had it.
 	Dated bool
+	// Witnessed says that the series has no up, and the scrape is that of another series of its job.
+	Witnessed bool
 }
 
 // Lacks returns the first scrape after a time that proves a series not to have been there, given that the lane has no later sample of it.
@@ -83,7 +98,7 @@ func (j *Judge) Lacks(c Column, last int64) (lack Lack, found bool) {
 	own := j.agreeing(c, last)
 	if own.n == 0 {
 		at, found := j.witnessed(c, last)
-		return Lack{At: at}, found
+		return Lack{At: at, Witnessed: true}, found
 	}
 	lack.Dated = true
 	for _, place := range own.all() {
@@ -99,6 +114,18 @@ func (j *Judge) Lacks(c Column, last int64) (lack Lack, found bool) {
 		lack.Dated = lack.Dated && !turns.has(last)
 	}
 	return lack, true
+}
+
+// Outlasts is like Lacks, but passes over the scrapes that failed.
+func (j *Judge) Outlasts(c Column, last int64) (lack Lack, found bool) {
+	lack, found = j.Lacks(c, last)
+	own := j.agreeing(c, last)
+	for _, place := range own.all() {
+		if turns := j.lane.targets[place].turns; found && lack.Outcome == Failed && turns.has(lack.At) {
+			lack, found = j.Lacks(c, turns.until(turns.search(lack.At))-1)
+		}
+	}
+	return lack, found && lack.Outcome != Failed
 }
 
 // agreeing returns the targets that a series' labels agree with, and that had not been removed for good by its last sample. If some have that
@@ -192,7 +219,7 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 	for c := range Column(j.src.Columns()) {
 		life := j.src.Life(c)
 		_, onTurn := turns.at(life.Last)
-		if life.First > s.at || life.Last < s.at || !onTurn || j.lane.pausedAt(c, s.at) {
+		if life.First > s.at || life.Last < s.at || !onTurn || life.Marked && life.Last == s.at || j.lane.pausedAt(c, s.at) {
 			continue
 		}
 		if name := j.src.Labels(c); Agree(up, name) && !IsReport(name.Get(model.MetricNameLabel)) {

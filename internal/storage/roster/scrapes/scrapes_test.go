@@ -106,7 +106,7 @@ func (r *receiver) take(cells []cell) {
 			r.lane.Sample(x.column, at)
 		}
 	}
-	r.lane.Review(r, func(c Column, v Verdict) { r.states[c] = v.State })
+	r.lane.Review(r, func(c Column, _ Break, v Verdict) { r.states[c] = v.State })
 }
 
 func (r *receiver) restart(t *testing.T) {
@@ -301,7 +301,7 @@ func TestAHealthyTargetIsOneRunAndNeedsNoReview(t *testing.T) {
 	allocations := testing.AllocsPerRun(100, func() {
 		at += interval
 		r.lane.Scraped(1, at, OK)
-		r.lane.Review(r, func(Column, Verdict) { t.Error("a break was judged again") })
+		r.lane.Review(r, func(Column, Break, Verdict) { t.Error("a break was judged again") })
 	})
 	if runs := len(r.lane.targets[0].turns); allocations > 0 || runs != 1 {
 		t.Errorf("%v allocations, and %d runs", allocations, runs)

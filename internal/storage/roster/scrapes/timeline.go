@@ -245,3 +245,13 @@ func (l timeline[V]) until(i int) int64 {
 	}
 	return batch.Forever
 }
+
+// lastWith returns the last time before one that has a value, or batch.Never.
+func (l timeline[V]) lastWith(v V, before int64) int64 {
+	for i := min(l.search(before), len(l)-1); i >= 0; i-- {
+		if l[i].value == v && l[i].first < before {
+			return l[i].floor(before - 1)
+		}
+	}
+	return batch.Never
+}

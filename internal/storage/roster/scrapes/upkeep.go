@@ -35,6 +35,7 @@ func (l *Lane) Trim(src Source, now int64, keep func(Column, Absence)) {
 	if len(l.pauses) > 0 {
 		l.trimPauses(src, now, blurred, keep)
 	}
+	l.trimElsewhere(now)
 	l.overlong = false
 	for i := range l.targets {
 		t := &l.targets[i]
@@ -126,9 +127,10 @@ func (l *Lane) trimWords(now int64, most int) {
 // Renumber follows the series to their new places, which are in the same order. Those that have -1 are
 // forgotten, so Settle must have been called for them. A Review must follow.
 func (l *Lane) Renumber(places []int32) {
-	l.targets = slices.DeleteFunc(l.targets, func(t target) bool { return places[t.up] < 0 })
-	for i := range l.targets {
-		l.targets[i].up = places[l.targets[i].up]
+	l.targets = slices.DeleteFunc(l.targets, func(t target) bool { return t.up != elsewhere && places[t.up] < 0 })
+	own := l.own()
+	for i := range own {
+		own[i].up = places[own[i].up]
 	}
 	l.counts = slices.DeleteFunc(l.counts, func(n count) bool { return places[n.column] < 0 })
 	for i := range l.counts {
@@ -161,7 +163,7 @@ func (l *Lane) adopt(c Column, all []pause) {
 // and passes what they are named for to keep.
 func (l *Lane) Settle(src Source, goes func(Column) bool, keep func(Column, Absence)) {
 	j := l.Judge(src)
-	anyUp := slices.ContainsFunc(l.targets, func(t target) bool { return goes(t.up) })
+	anyUp := slices.ContainsFunc(l.own(), func(t target) bool { return goes(t.up) })
 	for _, c := range slices.Sorted(maps.Keys(l.pauses)) {
 		if !anyUp && !goes(c) {
 			continue

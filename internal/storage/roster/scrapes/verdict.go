@@ -36,6 +36,8 @@ type Verdict struct {
 	Replaced int64
 	// Member says that no scrape has succeeded without the series, so it is still among its target's last known ones.
 	Member bool
+	// Bare says that none of the producer's own targets speaks for the series.
+	Bare bool
 }
 
 // A Cause says why a series is named.
@@ -53,6 +55,7 @@ const (
 type Absence struct {
 	Cause Cause
 	batch.Span
+	Interval int64 // of a Gap, if it is known
 }
 
 // A Judge derives verdicts. It remembers them, so it must not outlast a change to its lane.
@@ -155,6 +158,7 @@ func (d *derivation) sharesTime(place int32) bool {
 // followAll is for a series that has no timestamp of the targets that its labels point to.
 func (d *derivation) followAll(own []int32) {
 	loose := stranger
+	d.Bare = len(own) == 0
 	for _, place := range own {
 		d.follow(place, byLabels)
 		loose = bystander
@@ -164,7 +168,8 @@ func (d *derivation) followAll(own []int32) {
 		case slices.Contains(own, place):
 		case d.sharesTime(place):
 			d.follow(place, byTime)
-		default:
+			d.Bare = d.Bare && d.lane.targets[place].up == elsewhere
+		case d.lane.targets[place].isAwaited():
 			d.follow(place, loose)
 		}
 	}
@@ -205,7 +210,7 @@ func (d *derivation) follow(place int32, by tie) {
 	}
 	before, after := t.turns.before(d.At), t.turns.after(d.At)
 	next, _ := t.turns.at(after)
-	owed := d.mayLackTurn(t, by, before, after)
+	owed := t.isAwaited() && d.mayLackTurn(t, by, before, after)
 	switch {
 	case after == batch.Forever && owed && t.givenUp == 0:
 		d.wait()
@@ -273,7 +278,7 @@ func (d *derivation) wait() {
 // walk follows a target from one of its turns until a scrape succeeds. The series is unaccounted for since a time.
 func (d *derivation) walk(place int32, since, turn int64) {
 	member := true
-	starting := d.Inherited
+	starting := d.Released
 	for range maxRuns { // It is a bound for targets that succeed each other.
 		t := &d.lane.targets[place]
 		i := t.turns.search(turn)
@@ -340,7 +345,7 @@ func (d *derivation) afterRemoval(place int32, removed, back int64) (next int32,
 }
 
 func (d *derivation) recoverAfter(turn int64, starting bool) {
-	if starting {
+	if starting || d.Inherited {
 		d.Recovered = max(d.Recovered, turn)
 	} else {
 		d.recover(turn)
@@ -369,11 +374,14 @@ func (d *derivation) fail(cause Cause, from, until int64) {
 
 // name adds the part of the break from one time up to, and not including, another.
 func (d *derivation) name(cause Cause, from, until int64) {
-	a := Absence{cause, batch.Span{From: max(from, d.At) - 1, To: min(until, d.Next)}}
+	a := Absence{Cause: cause, Span: batch.Span{From: max(from, d.At) - 1, To: min(until, d.Next)}}
 	if a.To != batch.Forever {
 		a.To--
 	}
 	a.To = min(a.To, d.until)
+	if cause == Gap && d.Follows != batch.Never {
+		a.Interval = min(d.At-d.Follows, lookback)
+	}
 	if a.From < a.To && !slices.Contains(d.Missing, a) {
 		d.Missing = append(d.Missing, a)
 	}

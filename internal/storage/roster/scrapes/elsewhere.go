@@ -1,0 +1,189 @@
+package scrapes
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
+
+// This file is a lane's part in what concerns other lanes: targets that are other producers', and series that are other senders'.
+
+// elsewhere is the column of an up that is another producer's. Of such a target a lane has only the turns that it needs.
+const elsewhere Column = -1
+
+// maxElsewhere bounds those targets.
+const maxElsewhere = maxStrangers / 2
+
+// own returns the producer's own targets.
+func (l *Lane) own() []target {
+	first, _ := l.find(0)
+	return l.targets[first:]
+}
+
+// isAwaited reports whether the lane will hear of every turn that it needs.
+func (t *target) isAwaited() bool { return t.up != elsewhere || t.bound }
+
+// Hear takes a turn of another producer's target.
+func (l *Lane) Hear(turn batch.Turn) {
+	others := l.targets[:len(l.targets)-len(l.own())]
+	i, known := slices.BinarySearchFunc(others, turn.Target, func(t target, feed uint64) int { return cmp.Compare(t.feed, feed) })
+	if !known && len(others) == maxElsewhere {
+		return
+	}
+	if !known {
+		l.targets = slices.Insert(l.targets, i, target{up: elsewhere, feed: turn.Target})
+		l.members = members{}
+	}
+	l.targets[i].bound = l.targets[i].bound || turn.Binds
+	l.targets[i].turns.add(turn.At, turn.Outcome)
+	l.overlong = l.overlong || len(l.targets[i].turns) > maxRuns+keptRuns
+	l.allChanged = true
+}
+
+// Heard returns the turns that Hear has taken, as far as they are kept.
+func (l *Lane) Heard() (turns []batch.Turn) {
+	for _, t := range l.targets[:len(l.targets)-len(l.own())] {
+		for _, r := range t.turns {
+			for n := max(0, int64(r.gaps)-keptRuns); n <= int64(r.gaps); n++ {
+				turns = append(turns, batch.Turn{Target: t.feed, At: r.time(n), Outcome: r.value, Binds: t.bound})
+			}
+		}
+	}
+	return turns
+}
+
+// trimElsewhere drops the targets that no break can rest on, and that will have no more turns for the lane.
+func (l *Lane) trimElsewhere(now int64) {
+	oldest := now - breakLife
+	isOver := func(t target) bool {
+		return t.up == elsewhere && t.turns.last() < oldest && (!t.bound || t.turns[len(t.turns)-1].value == Removed)
+	}
+	if !slices.ContainsFunc(l.targets, isOver) {
+		return
+	}
+	for c := range l.named {
+		if all := l.pauses[c]; len(all) > 0 {
+			oldest = min(oldest, all[0].At-lookback)
+		}
+	}
+	l.targets = slices.DeleteFunc(l.targets, isOver)
+	l.members = members{}
+	l.allChanged = true
+}
+
+// Turns yields the first and the last turn of each of an up's runs that reach a time, and of the run before those.
+func (l *Lane) Turns(up Column, since int64, yield func(at int64, outcome Outcome)) {
+	i, known := l.find(up)
+	if !known {
+		return
+	}
+	turns := l.targets[i].turns
+	for _, r := range turns[max(turns.search(since)-1, len(turns)-2*exactRuns, 0):] {
+		if r.value != forgotten {
+			yield(r.first, r.value)
+			yield(r.time(max(int64(r.gaps)-1, 0)), r.value) // It shows the interval.
+			yield(r.last, r.value)
+		}
+	}
+}
+
+// An Outage is a target's latest failed scrapes.
+type Outage struct {
+	Up          Column
+	Reached     int64 // the last scrape before them that succeeded, or batch.Never
+	From, Until int64 // the first of them, and the turn after the last or batch.Forever
+}
+
+// Outages yields those that have lasted until a time.
+func (l *Lane) Outages(since int64) (all []Outage) {
+	for _, t := range l.own() {
+		i := len(t.turns) - 1
+		for i >= 0 && t.turns[i].value != Failed && t.turns[i].first >= since {
+			i--
+		}
+		if i >= 0 && t.turns[i].value == Failed && t.givenUp == 0 {
+			from := t.turns.since(i)
+			all = append(all, Outage{t.up, t.turns.lastWith(OK, from), from, t.turns.until(i)})
+		}
+	}
+	return all
+}
+
+// A Parting says what had become of a target by a time.
+type Parting struct {
+	Reached int64 // its last scrape that succeeded, or batch.Never
+	Removed int64 // when it was removed since, or 0
+	Healthy bool  // its last scrape succeeded
+}
+
+// PartingOf is for any up.
+func (l *Lane) PartingOf(up Column, at int64) Parting {
+	i, known := l.find(up)
+	if !known {
+		return Parting{Reached: batch.Never}
+	}
+	turns := l.targets[i].turns
+	p := Parting{Reached: turns.lastWith(OK, at+1)}
+	failed := turns.lastWith(Failed, at+1)
+	p.Healthy = p.Reached > failed
+	if removed := turns.lastWith(Removed, at+1); removed > max(p.Reached, failed) {
+		p.Removed = removed
+	}
+	return p
+}
+
+// ScrapedIn reports whether an up has a turn in a span.
+func (l *Lane) ScrapedIn(up Column, span batch.Span) bool {
+	i, known := l.find(up)
+	return known && l.targets[i].turns.after(span.From) <= span.To
+}
+
+// FailedAt reports whether a scrape is known to have failed at just some time.
+func (l *Lane) FailedAt(at int64) bool {
+	return l.ToldOf(at) != 0 || slices.ContainsFunc(l.targets, func(t target) bool {
+		outcome, found := t.turns.at(at)
+		return found && outcome == Failed
+	})
+}
+
+// HasFailed reports whether one of an up's latest runs is a failure.
+func (l *Lane) HasFailed(up Column) bool {
+	i, known := l.find(up)
+	if !known {
+		return false
+	}
+	turns := l.targets[i].turns
+	return slices.ContainsFunc(turns[max(0, len(turns)-2*exactRuns):], func(r run[Outcome]) bool { return r.value == Failed })
+}
+
+// HasSeriesElsewhere reports whether the lane's targets have ever, once settled, stated more samples than the lane has series, or had nothing but an up.
+// Other producers then have the rest, unless the sender drops it.
+func (l *Lane) HasSeriesElsewhere() bool { return l.feeds }
+
+// NoteSize takes the number of the lane's series that have not ended, but for those that are reports.
+func (l *Lane) NoteSize(series int) {
+	own := l.own()
+	if l.feeds || len(own) > maxCompared {
+		return
+	}
+	stated, settled := 0, false
+	for _, t := range own { // The rest of the newest scrape may be on its way, so this goes by the one before.
+		at := t.turns.before(t.turns.last())
+		if outcome, scraped := t.turns.at(at); !scraped || outcome != OK || t.givenUp != 0 || t.turns[len(t.turns)-1].value != OK {
+			continue
+		}
+		settled = true
+		for _, n := range l.counts {
+			count, _ := n.stated.at(at)
+			newest, _ := n.stated.at(n.stated.last())
+			stated += int(min(count, newest))
+		}
+	}
+	l.feeds = settled && (stated > series || series <= 0 && len(l.counts) == 0)
+}
+
+// IsFailing reports whether any of the producer's own targets is failing now.
+func (l *Lane) IsFailing() bool {
+	return slices.ContainsFunc(l.own(), func(t target) bool { return t.fails() })
+}
