@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -10,11 +9,11 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestAHostsPartialsCannotSpeakForAnother(t *testing.T) {
@@ -142,9 +141,64 @@ func TestAHostsPartialsWeighNoMoreThanItsSeries(t *testing.T) {
 }
 
 func TestAHostsPartialsHaveTheValuesOfItsSamples(t *testing.T) {
-	var symptom error
-	if summary, exact := lie(t, `sum(x)`, `x{instance="liar"} 666`); summary != exact {
-		symptom = fmt.Errorf("summaries say %s, and the samples %s", summary, exact)
+	for _, expr := range []string{`sum(x)`, `max(x)`, `min(x)`, `avg(x)`, `topk(1, x)`, `count(x > 5) or vector(0)`, `sum by (instance) (x)`} {
+		if summary, exact := lie(t, expr, `x{instance="liar"} 666`); summary != exact {
+			t.Errorf("%s: summaries say %s, and the samples %s", expr, summary, exact)
+		}
 	}
-	testkit.KnownIssue(t, "a-host-can-lie-about-its-own-values", symptom)
+	honest, _ := lie(t, `quantile(0.5, x)`, `x{instance="liar"} 1`)
+	if summary, _ := lie(t, `quantile(0.5, x)`, `x{instance="liar"} 666`); summary != honest {
+		t.Errorf("the sketch says %s, and that of an honest host %s", summary, honest)
+	}
+}
+
+// An audit finds it within 1,000 steps, but for a chance of under 1e-13.
+func TestAHostThatBeginsToLieLaterIsCaughtAndItsPastStepsAreCorrected(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	r.Declare(plan.Query{Expr: `sum(x)`, Step: 15 * time.Second, Range: 6 * time.Hour})
+	opened, shard := r.Send(&batch.Batch{Producer: "liar", Kind: batch.Open, Seq: 1}), r.Shards[0]
+	var seq uint64
+	step := func(claimed string) {
+		sealed := r.Now()
+		r.Advance(15 * time.Second)
+		seq++
+		version, views := shard.Views("liar")
+		b := &batch.Batch{Producer: "liar", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq, Seal: r.Now(), Plan: version, Since: batch.Never}
+		b.Partials = partial.NewEvaluator(views).Partials(querytest.Series(t, r.Now(), 0, `x{instance="liar"} `+claimed), 0, batch.Never, sealed, r.Now())
+		own := querytest.Series(t, r.Now(), 0, `x{instance="liar"} 1`)[0]
+		b.Samples.Add(own.Metric, own.Floats, nil)
+		r.Send(b)
+		r.Backfill()
+	}
+	graph := func(source certificate.Source) string {
+		a, err := r.Ask(`sum(x)`, engine.Grid{Start: epoch + 15_000, End: r.Now(), Step: 15_000}, querytest.From(source))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a.Value.String()
+	}
+	for range 100 {
+		step("1.0000000000000002") // Another processor may round so.
+	}
+	if disputes := shard.Tables().Disputes(); len(disputes) > 0 {
+		t.Fatalf("an honest host is disputed: %v", disputes)
+	}
+	for len(shard.Tables().Disputes()) == 0 && seq < 1100 {
+		step("666")
+	}
+	graph(certificate.Summary) // The results cache has the lies too.
+	for _, d := range shard.Tables().Disputes() {
+		shard.Begin(shard.Position()+1, r.Now())
+		shard.Distrust(d.Producer)
+		if err := shard.Publish(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	accepted := shard.Tables().Counts().Accepted
+	for range 100 {
+		step("666")
+	}
+	if got, want := graph(certificate.Summary), graph(certificate.Exact); got != want || shard.Tables().Counts().Accepted != accepted {
+		t.Errorf("summaries say %s, with the counts %+v", got, shard.Tables().Counts())
+	}
 }

@@ -287,6 +287,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { s.reloadOnSignal(ctx, b.Ruler) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })
+	running.Go(func() { b.Store.SettleDisputes(ctx, b.Ruler.ReportMismatch) })
 	running.Go(func() { s.warmUp(ctx, b) })
 	running.Go(func() {
 		select {

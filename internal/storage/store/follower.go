@@ -177,6 +177,10 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		f.core.Lose(r.lost)
 		return nil
 	}
+	if r.has(isDistrust) {
+		f.core.Distrust(r.distrusted)
+		return nil
+	}
 	f.silences.hear(listened)
 	ours := r.writer == f.store.cfg.Name
 	if !ours && f.caughtUp {

@@ -20,15 +20,16 @@ import (
 //
 // A record with no batches that is not a tick is a barrier. A deletion or a loss has a field of JSON in place of the limits.
 type record struct {
-	older    bool // it was written before the current format, and first applied by other rules
-	flags    recordFlags
-	nonce    uint64 // random; by it a writer knows its own records from an earlier incarnation's
-	time     int64  // when it was sent, by the cluster's clock
-	writer   string
-	limits   shard.Limits
-	deletion Selection
-	lost     batch.Span
-	batches  [][]byte
+	older      bool // it was written before the current format, and first applied by other rules
+	flags      recordFlags
+	nonce      uint64 // random; by it a writer knows its own records from an earlier incarnation's
+	time       int64  // when it was sent, by the cluster's clock
+	writer     string
+	limits     shard.Limits
+	deletion   Selection
+	lost       batch.Span
+	distrusted string // a producer
+	batches    [][]byte
 }
 
 type recordFlags uint8
@@ -40,7 +41,8 @@ const (
 	hasOverQuota             // some of the batches are beyond their producers' usual shares
 	fromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
 	isDeletion
-	isLoss // a collector has shown that acknowledged samples are gone
+	isLoss     // a collector has shown that acknowledged samples are gone
+	isDistrust // an audit has found a collector's partial wrong
 )
 
 const (
@@ -78,6 +80,8 @@ func (r *record) appendHeader(dst []byte) []byte {
 	} else if r.has(isLoss) {
 		lost, _ := json.Marshal(r.lost)
 		dst = appendField(dst, lost)
+	} else if r.has(isDistrust) {
+		dst = appendField(dst, []byte(r.distrusted))
 	}
 	return dst
 }
@@ -102,6 +106,8 @@ func (r *record) decode(src []byte) error {
 		d.Require(json.Unmarshal(d.Bytes(), &r.deletion) == nil)
 	} else if r.has(isLoss) {
 		d.Require(json.Unmarshal(d.Bytes(), &r.lost) == nil)
+	} else if r.has(isDistrust) {
+		r.distrusted = d.Text()
 	}
 	for d.Len() > 0 && d.Err() == nil {
 		r.batches = append(r.batches, d.Bytes())

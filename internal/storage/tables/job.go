@@ -71,6 +71,7 @@ type unit struct {
 	feeder   *feeder
 	position uint64
 	grid     engine.Grid
+	claim    *partial.StepStates // its collector's partial, if that is being audited
 }
 
 // scratch is the memory that jobs pass on to one another.
@@ -125,7 +126,7 @@ func (j *Job) plan() {
 	j.units, j.next = slices.Grow(j.units[:0], most), 0
 	add := func(p *piece, f *feeder, position uint64, first, last int64) {
 		if g := stepsReading(p.table, p.grid, first, last); g.Start <= g.End {
-			j.units = append(j.units, unit{p, f, position, g})
+			j.units = append(j.units, unit{piece: p, feeder: f, position: position, grid: g})
 		}
 	}
 	for _, p := range j.pieces {
@@ -184,7 +185,7 @@ func (j *Job) Step() (more bool) {
 		n++
 	}
 	j.next += n
-	p, isNew := units[0].feeder.producer, func(u unit) bool { return u.piece.stale == nil }
+	p, isNew := units[0].feeder.producer, func(u unit) bool { return u.piece.stale == nil && u.claim == nil }
 	anyNew := slices.ContainsFunc(units[:n], isNew)
 	for _, u := range units[:n] {
 		u.piece.probe.left--
@@ -355,6 +356,9 @@ func (j *Job) run(u unit) {
 	case j.outgrows(p, r):
 		p.err = errTooWide
 	default:
+		if u.claim != nil {
+			j.verify(u, r)
+		}
 		for _, note := range r.Annotations {
 			p.fresh.Note(note, u.grid)
 		}

@@ -55,9 +55,12 @@ func (j *Job) takeOffers(units []unit) []unit {
 	}
 	j.offers.reset(*offers, j.position)
 	mine := func(l labels.Labels) bool { return cmp.Or(l.Get(j.cfg.ProducerLabel), p.id) == p.id }
+	if j.auditIsDue(p) {
+		return j.audit(units, mine)
+	}
 	left := units[:0]
 	for _, u := range units {
-		for u.position == j.position && u.grid.Start <= u.grid.End && j.takeOffer(u, mine) {
+		for u.grid.Start <= u.grid.End && j.takeOffer(u, mine) {
 			u.grid.End -= u.grid.Step
 		}
 		if u.grid.Start <= u.grid.End {
@@ -69,26 +72,35 @@ func (j *Job) takeOffers(units []unit) []unit {
 
 // takeOffer merges the partial for a unit's last step, if that was computed from exactly the saved samples.
 func (j *Job) takeOffer(u unit, mine func(labels.Labels) bool) bool {
+	notes, ok := j.acceptOffer(u, mine, &u.piece.fresh)
+	for _, note := range notes {
+		u.piece.fresh.Note(note, engine.Grid{Start: u.grid.End, End: u.grid.End})
+	}
+	return ok
+}
+
+// acceptOffer adds such a partial to a sink, and returns the annotations that go with it.
+func (j *Job) acceptOffer(u unit, mine func(labels.Labels) bool, sink partial.Sink) (_ []partial.Annotation, ok bool) {
 	view, step := u.piece.table.view, u.grid.End
 	reader := j.offers.at(step)
-	if reader == nil {
-		return false
+	if reader == nil || u.position != j.position {
+		return nil, false
 	}
 	sent, found := reader.Find(view.ID)
 	if !found {
-		return false
+		return nil, false
 	}
-	task, floats, ok := j.task(u), false, step-view.Def.Reach >= j.offers.since
-	if ok {
-		floats, ok = j.offers.Accept(&task, sent, mine, &u.piece.fresh)
+	task, floats := j.task(u), false
+	if step-view.Def.Reach >= j.offers.since {
+		floats, ok = j.offers.Accept(&task, sent, mine, sink)
 	}
 	if !ok {
 		j.counts.rejected.Add(1)
-		return false
+		return nil, false
 	}
 	j.counts.accepted.Add(1)
-	for i := 0; floats && i < len(task.Annotations); i++ {
-		u.piece.fresh.Note(task.Annotations[i], engine.Grid{Start: step, End: step})
+	if !floats {
+		return nil, true
 	}
-	return true
+	return task.Annotations, true
 }

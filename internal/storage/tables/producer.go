@@ -30,6 +30,7 @@ type producer struct {
 	catalog     atomic.Pointer[catalog]
 	offers      atomic.Pointer[[]offer]
 	helped      atomic.Bool  // its newest steps came from its collector's partials alone
+	untilAudit  atomic.Int32 // jobs that may yet take its partials unchecked
 	offered     atomic.Int64 // the last step of any partial from its collector
 
 	// The last view list from its collector belongs to the goroutine that applies the log.

@@ -48,6 +48,7 @@ type Samples interface {
 // Tables are one shard's summaries. The goroutine that applies the log calls Added, Offered, Observe
 // and Publish, none of which waits for any work. Any goroutine may call the rest.
 type Tables struct {
+	disputes  sync.Map // a Dispute by producer
 	cfg       Config
 	opened    int64
 	changeLog changeLog
