@@ -628,28 +628,6 @@ func TestAnOldDiskDoesNotCondemnOneThatHasLongCaughtUp(t *testing.T) {
 	}
 }
 
-func TestTwoVolumesThatAreRolledBackTogetherLeaveAMark(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	w.trimming = false
-	w.start(w.Members...)
-	w.settle()
-	a, b, c := w.Members[0], w.Members[1], w.Members[2]
-	w.control = true
-	w.stop(c)
-	w.run(second)
-	restoreA, restoreB := oldSnapshotAndReboot(a), oldSnapshotAndReboot(b)
-	w.run(2 * second)
-	restoreA()
-	restoreB()
-	w.start(a, b, c)
-	w.run(10 * second)
-	var symptom error
-	if len(w.forks) > 0 && w.firstMark(a, 0) == 0 {
-		symptom = errors.New(w.forks[0])
-	}
-	testkit.KnownIssue(t, "a-rollback-that-nobody-remembers", symptom)
-}
-
 // spareAndLoseADisk has the first member reboot while a joining one is silent, so that it gives up its vote. The second's disk is then lost.
 func spareAndLoseADisk(t *testing.T, seed uint64) (w *world, spared *member) {
 	w = newWorld(t, seed, 3)

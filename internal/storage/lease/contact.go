@@ -11,8 +11,8 @@ import (
 // up by heartbeats that do not go through the log. Once all the others have lost contact with a node, it has no lease.
 //
 // A machine can be paused in such a way that all its clocks stand still. Nothing on it shows that its lease has run out. So each
-// query waits for an echo of a heartbeat that was sent after it began, and the lease is timed by the clock of the peer that
-// gave it. That is one round trip to whichever peer is quickest, with no disk and no log, and all waiting queries share it.
+// query waits for echoes of a heartbeat that was sent after it began, and the lease is timed by the clocks of a majority.
+// That is one round trip to the quicker half of the peers, with no disk and no log, and all waiting queries share it.
 
 const (
 	// HeartbeatEvery is how often each node sends one to all.
@@ -116,40 +116,61 @@ type Span struct {
 	Latest time.Duration
 }
 
-// Spans are those of several peers.
-type Spans []Span
+// Spans are those of a node's peers.
+type Spans struct {
+	all []Span
+	// others is how many peers make a majority with the node. Fewer may have been paused together with it.
+	others int
+}
 
-// Spans returns those of the named peers. Every node that acknowledges must count these among the members.
-func (c *Contacts) Spans(peers []string) (spans Spans) {
-	for _, name := range peers {
+// Spans returns those of the members, this node included. Every node that acknowledges must count these among the members.
+func (c *Contacts) Spans(members []string) Spans {
+	spans := Spans{others: len(members) / 2}
+	for _, name := range members {
 		if p := c.peers[name]; p != nil && p.echoed >= 0 {
-			spans = append(spans, Span{name, p.since, p.echoed + Silence - silenceMargin, p.echoed, p.last.Sent - min(p.leads[0], p.leads[1])})
+			spans.all = append(spans.all, Span{name, p.since, p.echoed + Silence - silenceMargin, p.echoed, p.last.Sent - min(p.leads[0], p.leads[1])})
 		}
 	}
+	slices.SortFunc(spans.all, func(a, b Span) int { return cmp.Compare(b.Echoed, a.Echoed) })
 	return spans
 }
 
-// Within returns a time from which on all readings of this node's clock were less than a term old, at most Term, when
-// a query began. Contact has been unbroken since. Until a peer has echoed, that is the query's own time, as for a barrier.
-func (s Spans) Within(term, began time.Duration) time.Duration {
-	since := began
-	for _, span := range s {
-		if span.Echoed >= began {
-			since = min(since, max(span.Since, span.Latest-term))
-		}
+// echoedSince counts the peers that have echoed for a query that began at a time, which are the first, and those that it still needs.
+func (s Spans) echoedSince(began time.Duration) (echoed, lacking int) {
+	for echoed < len(s.all) && s.all[echoed].Echoed >= began {
+		echoed++
 	}
-	return since
+	return echoed, max(1, s.others) - echoed
 }
 
-// Awaited names the peers that are likeliest to echo for a query that began at a time. There are none once one has, or if none is in contact.
+// Within returns a time from which on all readings of this node's clock were less than a term old, at most Term, when
+// a query began. Contact has been unbroken since. Until enough peers have echoed, that is the query's own time, as for a barrier.
+func (s Spans) Within(term, began time.Duration) time.Duration {
+	echoed, lacking := s.echoedSince(began)
+	if lacking > 0 {
+		return began
+	}
+	bounds := make([]time.Duration, 0, 16)
+	for _, span := range s.all[:echoed] {
+		bounds = append(bounds, max(span.Since, span.Latest-term))
+	}
+	slices.Sort(bounds)
+	return min(began, bounds[echoed+lacking-1])
+}
+
+// Awaited names the peers that are likeliest to echo for a query that began at a time. There are none once enough have, or if too few are in contact.
 func (s Spans) Awaited(began, now time.Duration) (peers []string) {
-	if slices.ContainsFunc(s, func(span Span) bool { return span.Echoed >= began }) {
+	echoed, lacking := s.echoedSince(began)
+	if lacking <= 0 {
 		return nil
 	}
-	for _, span := range slices.SortedFunc(slices.Values(s), func(a, b Span) int { return cmp.Compare(b.Echoed, a.Echoed) }) {
-		if now < span.Until && len(peers) < 2 { // One of them may have just died.
+	for _, span := range s.all[echoed:] {
+		if now < span.Until && len(peers) <= lacking { // One of them may have just died.
 			peers = append(peers, span.Peer)
 		}
+	}
+	if len(peers) < lacking {
+		return nil
 	}
 	return peers
 }
@@ -157,7 +178,7 @@ func (s Spans) Awaited(began, now time.Duration) (peers []string) {
 // TickAfter is Within for format 4, whose servers echo only with their next heartbeat. It has to trust this node's clock.
 func (s Spans) TickAfter(began time.Duration) time.Duration {
 	since := began
-	for _, span := range s {
+	for _, span := range s.all {
 		if began < span.Until {
 			since = min(since, span.Since)
 		}

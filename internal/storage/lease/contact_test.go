@@ -1,13 +1,10 @@
 package lease
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"vouch/tools/testkit"
 )
 
 // A network is nodes that send heartbeats. The first acknowledges, and the second answers queries.
@@ -205,9 +202,15 @@ func TestTwoNodesThatWerePausedTogetherHaveNoLease(t *testing.T) {
 	began := tick + step
 	peer.Hear(reader.Heartbeat(began), began)
 	reader.Hear(peer.Heartbeat(began), began)
-	var symptom error
-	if tick > reader.Spans(n.names).Within(Term, began) {
-		symptom = errors.New("the echo of one peer in three gives a lease")
+	if spans := reader.Spans(n.names); tick > spans.Within(Term, began) || len(spans.Awaited(began, began)) != 2 {
+		t.Error("the echo of one peer in three gives a lease, or ends the wait")
 	}
-	testkit.KnownIssue(t, "two-machines-paused-together", symptom)
+	for missed, third := range map[time.Duration]*Contacts{0: n.nodes[0], Term: n.nodes[3]} {
+		third.Hear(reader.Heartbeat(began), began+missed)
+		reader.Hear(third.Heartbeat(began+missed), began)
+		spans := reader.Spans([]string{reader.name, peer.name, third.name, "silent"})
+		if leased := tick > spans.Within(Term, began); leased != (missed == 0) {
+			t.Errorf("after a pause of %v, the lease holds: %t", missed, leased)
+		}
+	}
 }

@@ -225,12 +225,16 @@ func (s *silences) hear(t int64) {
 	}
 }
 
-// around returns the silence that a span lies well inside, or zero. If the replica has yet to get that far, known is false.
+// around returns the silence that a span lies inside, or zero. If the replica has yet to get that far, known is false.
 func (s *silences) around(span batch.Span) (_ batch.Span, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, silence := range s.spans {
-		if silence.From < span.From && span.From <= span.To && span.To < silence.To-clock.Tolerance.Milliseconds()/2 {
+		if silence.From < span.From && span.From <= span.To && span.To < silence.To {
+			// The silence may have been ended by a server whose clock is ahead, just before the record of this span.
+			if s.latest <= span.To+clock.Tolerance.Milliseconds()/2 {
+				return batch.Span{}, false
+			}
 			return silence, true
 		}
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // saveForReceipt has a sample acknowledged, as a collector would.
@@ -135,11 +133,20 @@ func TestAReceiptFromJustBeforeTheServersReturnShowsARollback(t *testing.T) {
 	var s silences
 	s.resume(1000, nil)
 	s.hear(60_000)
-	var symptom error
-	if lost, _ := s.around(batch.Span{From: 59_500, To: 59_510}); lost == (batch.Span{}) {
-		symptom = errors.New("it is taken for sound")
+	gone, slow := batch.Span{From: 59_500, To: 59_510}, batch.Span{From: 59_800, To: 59_810}
+	for _, span := range []batch.Span{gone, slow} {
+		if lost, known := s.around(span); known || lost != (batch.Span{}) {
+			t.Errorf("%v is judged while its record may yet come", span)
+		}
 	}
-	testkit.KnownIssue(t, "a-rollback-within-a-second", symptom)
+	s.hear(59_805) // from a server whose clock is behind
+	s.hear(61_000)
+	if lost, _ := s.around(gone); lost != (batch.Span{From: 1000, To: 59_805}) {
+		t.Errorf("the lost time is %v", lost)
+	}
+	if lost, known := s.around(slow); !known || lost != (batch.Span{}) {
+		t.Errorf("a sound receipt shows %v as lost", lost)
+	}
 }
 
 func TestTheTimeOfAnEmptyEntryOfTheLogIsDoubtedThoughTheStoreRestarts(t *testing.T) {
