@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,10 @@ import (
 func TestNoRuleFileIsAppliedUnaskedIfTheLoadedOnesCannotBeListed(t *testing.T) {
 	var changed atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/api/v1/rules/basis" {
+			fmt.Fprint(w, "{}")
+			return
+		}
 		changed.CompareAndSwap(false, r.Method != http.MethodGet)
 		http.Error(w, "no", http.StatusBadRequest)
 	}))
@@ -35,41 +40,6 @@ func TestNoRuleFileIsAppliedUnaskedIfTheLoadedOnesCannotBeListed(t *testing.T) {
 	err := apply("--replace")
 	if !changed.Load() {
 		t.Errorf("it was not sent with --replace, and the error is %v", err)
-	}
-}
-
-func TestAnOlderServerIsNotSentSeveralRuleFilesOneByOne(t *testing.T) {
-	var puts atomic.Int32
-	mux := http.NewServeMux()
-	succeed := func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, `{"status": "success", "data": {}}`) }
-	mux.HandleFunc("GET /api/v1/rules", succeed)
-	mux.HandleFunc("GET /api/v1/rules/files", succeed)
-	mux.HandleFunc("PUT /api/v1/rules/files/{name}", func(w http.ResponseWriter, r *http.Request) {
-		puts.Add(1)
-		succeed(w, r)
-	})
-	server := httptest.NewServer(mux)
-	defer server.Close()
-	apply := func(names ...string) error {
-		args := []string{"rules", "apply", "--server", server.URL}
-		for _, name := range names {
-			path := filepath.Join(t.TempDir(), name)
-			if err := os.WriteFile(path, []byte("groups: []"), 0o644); err != nil {
-				t.Fatal(err)
-			}
-			args = append(args, path)
-		}
-		cmd := rootCommand()
-		cmd.SetArgs(args)
-		cmd.SetOut(io.Discard)
-		cmd.SetErr(io.Discard)
-		return cmd.ExecuteContext(t.Context())
-	}
-	if err := apply("a.yml", "b.yml"); puts.Load() != 0 || err == nil || !strings.Contains(err.Error(), "upgraded server") {
-		t.Errorf("%d of two files were sent, and the error is %v", puts.Load(), err)
-	}
-	if err := apply("a.yml"); puts.Load() != 1 || err != nil {
-		t.Errorf("one file was sent %d times, and the error is %v", puts.Load(), err)
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/format"
 )
 
@@ -124,6 +125,9 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 			return fmt.Errorf("the rules were not changed; send the change again: %w", err)
 		}
 		before := r.Ledger()
+		if basis, given := access.Basis(ctx); given && before.Edited() > basis {
+			return access.ErrOvertaken
+		}
 		e := change(before.Rules())
 		e.Basis = before.Edited()
 		if len(e.Put)+len(e.Remove) == 0 {

@@ -60,12 +60,16 @@ func (c Client) Set(ctx context.Context, name string) (apiv1.Set, error) {
 
 // PutSet declares a set, in place of any with its name.
 func (c Client) PutSet(ctx context.Context, name string, set apiv1.Set) (apiv1.Version, error) {
-	return call[apiv1.Version](ctx, c, http.MethodPut, setPath(name), set)
+	body, err := json.Marshal(set)
+	if err != nil {
+		return apiv1.Version{}, err
+	}
+	return change[apiv1.Version](ctx, c, http.MethodPut, setPath(name), "application/json", body)
 }
 
 // DeleteSet takes a set out of the plan.
 func (c Client) DeleteSet(ctx context.Context, name string) (apiv1.Version, error) {
-	return call[apiv1.Version](ctx, c, http.MethodDelete, setPath(name), nil)
+	return change[apiv1.Version](ctx, c, http.MethodDelete, setPath(name), "application/json", nil)
 }
 
 // Learned lists up to limit of the learned queries whose text has search in it.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -14,37 +13,30 @@ import (
 
 // PutRules loads a Prometheus rule file, in place of any with its name.
 func (c Client) PutRules(ctx context.Context, name string, content []byte) error {
-	_, err := exchange[any](ctx, c, http.MethodPut, "rules/files/"+url.PathEscape(name), "application/yaml", content)
+	_, err := change[any](ctx, c, http.MethodPut, "rules/files/"+url.PathEscape(name), "application/yaml", content)
 	return err
 }
 
-// PutRuleFiles is PutRules for several files, by their names: all or none. An older server takes only one at a time.
-// They are not sent to it so, because rules would run on what lies between.
+// PutRuleFiles is PutRules for several files, by their names: all or none.
 func (c Client) PutRuleFiles(ctx context.Context, contents map[string][]byte) error {
-	var change apiv1.RuleChange
+	var all apiv1.RuleChange
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
-		change.Files = append(change.Files, apiv1.RuleFileContent{Name: name, Content: contents[name]})
+		all.Files = append(all.Files, apiv1.RuleFileContent{Name: name, Content: contents[name]})
 	}
-	if len(change.Files) == 1 {
-		return c.PutRules(ctx, change.Files[0].Name, change.Files[0].Content)
+	if len(all.Files) == 1 {
+		return c.PutRules(ctx, all.Files[0].Name, all.Files[0].Content)
 	}
-	body, err := json.Marshal(change)
+	body, err := json.Marshal(all)
 	if err != nil {
 		return err
 	}
-	status, body, err := c.send(ctx, http.MethodPost, "rules/files", "application/json", body)
-	if err != nil {
-		return err
-	} else if status == http.StatusMethodNotAllowed {
-		return errors.New("nothing was changed, as the server's version cannot load several files as one change; name an upgraded server with --server, or apply one file at a time")
-	}
-	_, err = decode[any](c, status, body)
+	_, err = change[any](ctx, c, http.MethodPost, "rules/files", "application/json", body)
 	return err
 }
 
 // DeleteRules removes a rule file.
 func (c Client) DeleteRules(ctx context.Context, name string) error {
-	_, err := call[any](ctx, c, http.MethodDelete, "rules/files/"+url.PathEscape(name), nil)
+	_, err := change[any](ctx, c, http.MethodDelete, "rules/files/"+url.PathEscape(name), "application/json", nil)
 	return err
 }
 

@@ -300,9 +300,9 @@ func TestALargePlanTakesInLearnedQueriesInAQuietStream(t *testing.T) {
 func TestAnEditThatWasGivenUpDoesNotUndoTheNext(t *testing.T) {
 	log := openLog(t)
 	slow, other := startNode(t, log), startNode(t, log)
-	f := func(set string, seen bool) error {
+	f := func(set string, ctx context.Context, seen bool) error {
 		gone := false
-		ctx := access.Awaited(t.Context(), func() bool {
+		ctx = access.Awaited(ctx, func() bool {
 			if gone {
 				return !seen
 			}
@@ -316,8 +316,17 @@ func TestAnEditThatWasGivenUpDoesNotUndoTheNext(t *testing.T) {
 		}
 		return nil
 	}
-	if err := f("a", true); err != nil {
+	if err := f("a", t.Context(), true); err != nil {
 		t.Error(err)
 	}
-	testkit.KnownIssue(t, "a-hang-up-that-is-not-seen", f("b", false))
+	if err := f("b", access.WithBasis(t.Context(), other.Basis()), false); err != nil {
+		t.Errorf("with a basis, and a hang-up that is not seen: %v", err)
+	}
+	// Without a basis, the server gets just what it would from a client that still waits, and is owed its change.
+	if f("c", t.Context(), false) == nil {
+		t.Error("the edit of a client that seems to wait is not made")
+	}
+	if _, err := slow.Put(access.WithBasis(t.Context(), slow.Basis()), "b", []plan.Query{sum(3)}); err != nil {
+		t.Errorf("with a current basis: %v", err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/wire/access"
 )
 
 const (
@@ -57,6 +58,13 @@ func (c *Control) Delete(ctx context.Context, set string) (version uint64, err e
 	return c.edit(ctx, edit{Set: set, Delete: true})
 }
 
+// Basis is how far this server has applied the stream; see access.WithBasis.
+func (c *Control) Basis() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state.Position
+}
+
 // validate returns a copy of queries with the defaults filled in.
 func validate(queries []plan.Query) ([]plan.Query, error) {
 	valid := make([]plan.Query, len(queries))
@@ -100,9 +108,13 @@ func (c *Control) edit(ctx context.Context, e edit) (version uint64, err error) 
 		return 0, fmt.Errorf("this server has not caught up with the control stream yet: %w", ctx.Err())
 	}
 	for {
+		began := c.Basis()
 		// If the first copy of an attempt was void, so is every other: trying again is safe.
 		if o := c.attempt(ctx, e); o.applied || o.err != nil {
 			return o.version, o.err
+		}
+		if basis, given := access.Basis(ctx); given && basis <= began {
+			return 0, access.ErrOvertaken
 		}
 	}
 }
@@ -112,6 +124,9 @@ func (c *Control) attempt(ctx context.Context, e edit) outcome {
 	met := make(chan outcome, 1)
 	c.mu.Lock()
 	e.ID, e.Basis = rand.Uint64(), c.state.Position
+	if basis, given := access.Basis(ctx); given {
+		e.Basis = min(e.Basis, basis)
+	}
 	c.waiters[e.ID] = met
 	c.mu.Unlock()
 	defer func() {

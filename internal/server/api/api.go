@@ -110,6 +110,7 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/plan/fallbacks", a.here(a.fallbacks))
 	mux.Handle("GET /api/v1/plan/learned", a.anywhere(listLearned))
 	mux.Handle("DELETE /api/v1/plan/learned/{id}", a.once(dropLearned))
+	mux.Handle("GET /api/v1/plan/basis", a.anywhere(planBasis))
 	mux.Handle("GET /api/v1/plan/sets", a.anywhere(listSets))
 	mux.Handle("GET /api/v1/plan/sets/{name}", a.anywhere(getSet))
 	mux.Handle("PUT /api/v1/plan/sets/{name}", a.once(putSet))
@@ -119,6 +120,7 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/alerts", a.anywhere(listAlerts))
 	mux.Handle("GET /api/v1/alerts/overview", a.anywhere(alertsOverview))
 	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))
+	mux.Handle("GET /api/v1/rules/basis", a.anywhere(withLedger(rulesBasis)))
 	mux.Handle("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
 	mux.Handle("POST /api/v1/rules/files", a.once(putRuleFiles))
 	mux.Handle("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))
@@ -250,7 +252,7 @@ func (c *call) beginChange() (context.Context, error) {
 	if err != nil {
 		return nil, refusal.New(refusal.Unavailable, "nothing was changed, as %v; send it again", err)
 	}
-	return ctx, nil
+	return c.withBasis(ctx)
 }
 
 func (a *API) store(w http.ResponseWriter, r *http.Request) {

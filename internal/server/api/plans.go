@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/meter"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -103,6 +105,9 @@ func checkSetName(c *call) error {
 }
 
 func changeFailed(err error) error {
+	if errors.Is(err, access.ErrOvertaken) {
+		return &failure{status: http.StatusPreconditionFailed, kind: "overtaken", message: err.Error()}
+	}
 	if isA[control.Invalid](err) {
 		return badRequest("%v", err)
 	}
