@@ -1,4 +1,4 @@
-# A change can take effect late if its server does not see the client hang up (open)
+# A change can take effect late if its server does not see the client hang up (a limit)
 
 **How it showed.** By reading, after [the fix for paused servers](abandoned-changes-took-effect-late.md). A server reads an edit, and is cut off from the log and from the client. The client gives up, and makes a later edit elsewhere. The network heals within the request's 30 s, and the log is back before the close of the connection has been sent again.
 The network can also deliver a request late, a deletion too, and then lose the close that follows it.
@@ -10,6 +10,9 @@ A gateway or a forwarding server can also be paused between its look at the conn
 
 **Fix.** None is possible without a word from the client, such as the version that it means to replace, and Prometheus's API has none. A time limit was tried, and is kept for deletions, since a second attempt takes over 6 s. A second edit takes milliseconds, so a limit that shut it out would refuse every edit that meets an election.
 
-**Test.** The second half of `TestAnEditThatWasGivenUpDoesNotUndoTheNext` in `query/control`, which is expected to fail.
 
 **Cost.** None.
+
+**Closed for Vouch's own commands,** which now send that word. It stays a limit for a client that does not. [The options](../witnesses.md).
+
+**Test.** `TestAnEditThatWasGivenUpDoesNotUndoTheNext` in `query/control`.

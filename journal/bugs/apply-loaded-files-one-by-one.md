@@ -8,6 +8,6 @@
 
 **Fix.** The command reads and checks all its files, and sends them in one request to `POST /api/v1/rules/files`. The server makes one edit of them or none, as it does for `--rules`. The log's record is the one that a reload has always written, so servers of the version before follow it. Such a server lacks the route, and the command then changes nothing and says so. A single file goes by the old route. `vouch up` loads its two example files in the same way. `vouch plan apply` already made one edit of its files.
 
-**Test.** `TestRuleFilesThatAreAppliedTogetherAreOneEdit` in `tools/e2e`, and `TestAnOlderServerIsNotSentSeveralRuleFilesOneByOne` in `cmd/vouch`. `TestFilesThatSwellTogetherAreRefused` in `internal/ruler` shows the bound on what one request may become.
+**Test.** `TestRuleFilesThatAreAppliedTogetherAreOneEdit` in `tools/e2e`. `TestFilesThatSwellTogetherAreRefused` in `internal/ruler` shows the bound on what one request may become.
 
 **Cost.** One bad file keeps out all the others of its command. The limits on one request and on one edit now hold for the files together. During an upgrade, several files can be applied only through an upgraded server. No format changes.
