@@ -39,6 +39,7 @@ type prepared struct {
 	up            [][]*labels.Matcher // those of them that name `up`
 	need          shard.Need
 	builtins      int // of the selectors
+	bySender      int // likewise, those on __sender__
 	onlyAlerts    bool
 	lacksAlerts   bool        // a pattern for names matches ALERTS
 	readsSaved    bool        // beside its builtins
@@ -80,6 +81,9 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if s, ok := node.(*parser.VectorSelector); ok {
 			q.selectors = append(q.selectors, producersOf(s.LabelMatchers))
+			if engine.SelectsSenders(s.LabelMatchers) {
+				q.bySender++
+			}
 			q.lacksAlerts = q.lacksAlerts || AlertsByPattern(s.LabelMatchers) != nil
 		} else if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" {
 			target := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")

@@ -137,6 +137,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	if c.Source == certificate.Exact && c.Certified == nil && a.past == nil {
 		a.noteFallback()
 	}
+	a.warnOfSenders()
 	a.warnOfLoss()
 	a.warnOfRetention()
 	if a.answer.BeyondRetention && a.unarchived {
@@ -245,6 +246,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
 	a.answer.Certificate.Plan = a.plan.Version
 	defer a.release()
+	a.showAllSent()
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
 		a.describeReading()
 	} else if err == nil && a.recorded != nil {

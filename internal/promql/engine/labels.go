@@ -54,3 +54,13 @@ const SentOnly = "__sent__"
 func SelectsSentOnly(selector []*labels.Matcher) bool {
 	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == SentOnly })
 }
+
+// SenderLabel is a label that no sender may use. A selector on it sees each sender's own samples, under that sender's name.
+const SenderLabel = "__sender__"
+
+// SelectsSenders reports whether a selector does. One that only asks for the label to be empty sees the ordinary series.
+func SelectsSenders(selector []*labels.Matcher) bool {
+	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool {
+		return m.Name == SenderLabel && (m.Type != labels.MatchEqual || m.Value != "")
+	})
+}

@@ -135,6 +135,9 @@ func summarizable(expr parser.Expr) (why error) {
 		switch n := node.(type) {
 		case *parser.VectorSelector:
 			at, ahead = n.Timestamp, n.Smoothed || n.OriginalOffset < 0
+			if engine.SelectsSenders(n.LabelMatchers) {
+				why = errors.New("it selects by " + engine.SenderLabel + ", and summaries have each scrape only once")
+			}
 		case *parser.SubqueryExpr:
 			at, ahead = n.Timestamp, n.OriginalOffset < 0
 		case *parser.Call:

@@ -98,8 +98,13 @@ func (a *API) deleteSeries(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
 	p.require("match[]")
 	span := p.span()
-	if _, err := p.selectors(ctx); err != nil {
+	selectors, err := p.selectors(ctx)
+	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(slices.Concat(selectors...), func(m *labels.Matcher) bool { return m.Name == engine.SenderLabel }) {
+		p.reject("match[]", "a series is deleted for all of its senders, so leave out %s", engine.SenderLabel)
+		return p.err
 	}
 	if err := b.Store.Delete(ctx, store.Selection{Selectors: p.Values["match[]"], Span: span}); err != nil {
 		return refusal.New(refusal.Unavailable, "the series may be deleted in part: %v; send the request again", err)

@@ -8,15 +8,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/wire/batch"
 )
 
-// Label is on every hidden series, and has its sender's name.
-const Label = "__sender__"
-
 // Hidden returns the labels under which a sender's samples of a series are kept while they are not published.
 func Hidden(series labels.Labels, sender string) labels.Labels {
-	return labels.NewBuilder(series).Set(Label, sender).Labels()
+	return labels.NewBuilder(series).Set(engine.SenderLabel, sender).Labels()
 }
 
 // A Lane numbers one of a producer's senders. It is less than MaxLanes.
@@ -30,7 +28,7 @@ const nobody Lane = MaxLanes
 
 // A Sender is who writes a lane.
 type Sender struct {
-	// Name is its value of Label. It is not empty, and no two lanes of one series have the same.
+	// Name is on its hidden series. It is not empty, and no two lanes of one series have the same.
 	Name string
 	// Scrapes says that its samples are readings of a target, which another sender may read too.
 	Scrapes bool
