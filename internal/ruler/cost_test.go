@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
+	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 )
@@ -70,5 +72,37 @@ func BenchmarkStep(b *testing.B) {
 			}
 		}
 		b.ReportMetric(float64(bytes), "log-B/op")
+	}
+}
+
+// BenchmarkReadings is one step of a rule on 1,000 hosts, or on five of them, in calm and with every third host silent for two minutes.
+func BenchmarkReadings(b *testing.B) {
+	for _, state := range []string{"calm", "dark"} {
+		d := newDesk(b, epoch)
+		var rules []string
+		for _, each := range []string{
+			`Rate%[1]s, expr: 'sum(rate(x{%[2]s}[1m])) < 0.1'`, `Gauge%[1]s, expr: 'y{%[2]s} > 2000'`, `Mean%[1]s, expr: 'avg(y{%[2]s}) > 2000'`,
+			`Firing%[1]s, expr: 'sum(rate(x{%[2]s}[1m])) > 0.1'`, `Raw%[1]s, expr: 'sum(rate(x{%[2]s}[1m] @ end())) > 0.1'`, `Down%[1]s, expr: 'sum(up{%[2]s}) < 1'`,
+		} {
+			rules = append(rules, fmt.Sprintf(each, "/fleet", ""), fmt.Sprintf(each, "/service", `service="s7"`))
+		}
+		rules = append(rules, `Held/fleet, expr: 'sum(rate(x[1m])) < 900'`)
+		d.load("f", "groups: [{name: g, rules: [{alert: "+strings.Join(rules, "}, {alert: ")+"}]}]")
+		for round := range 48 {
+			d.Advance(15 * time.Second)
+			for i := range 1000 {
+				if state == "calm" || round < 40 || i%3 > 0 {
+					d.Push(querytest.Series(b, d.Now(), 0, fmt.Sprintf("x{%s} %d\ny{%[1]s} %[3]d\nup{%[1]s} 1", fmt.Sprintf("instance='h%d',service='s%d'", i, i/5), 15*round, i))...)
+				}
+			}
+		}
+		for _, r := range d.rules.Load().Rules {
+			b.Run(r.Name+"/"+state, func(b *testing.B) {
+				s := &alert.State{Last: d.Now() - r.Group.Interval}
+				for b.Loop() {
+					must(d.evaluator.decide(b.Context(), r, s, certificate.Auto))
+				}
+			})
+		}
 	}
 }

@@ -37,17 +37,31 @@ const (
 )
 
 // BenchmarkRules measures the time from a step being complete to its decision being committed, by
-// the servers' own histograms, at rest, in a flood of one-off queries, and as a server is killed.
+// the servers' own histograms, and the cores that it takes.
 //
-//	GOMAXPROCS=4 go test -run '^$' -bench Rules -benchtime 1x ./tools/alerts
+//	GOMAXPROCS=4 go test -run '^$' -bench Rules -benchtime 1x -timeout 20m -v ./tools/alerts
 func BenchmarkRules(b *testing.B) {
-	c := harness.Up(b)
+	b.Run("faults", benchFaults)
+	b.Run("dark", benchDark)
+}
+
+// benchDark silences every third host, so that every rule lacks somebody.
+func benchDark(b *testing.B) {
+	var dark atomic.Bool
+	c := loadRules(b, func(host int) bool { return host%3 == 0 && dark.Load() })
+	calm := measure(b, "rest", c.Query, func() {})
+	going := measure(b, "going-dark", c.Query, func() { dark.Store(true) })
+	gone := measure(b, "dark", c.Query, func() {})
+	b.ReportMetric(max(going, gone)/calm, "dark/calm-cores")
+}
+
+// loadRules starts a cluster with the benchmark's hosts and rules.
+func loadRules(b *testing.B, silent func(host int) bool) *harness.Cluster {
+	c, ctx := harness.Up(b), b.Context()
 	var load sync.WaitGroup
-	ctx, stop := context.WithCancel(b.Context())
-	defer load.Wait()
-	defer stop()
+	b.Cleanup(load.Wait)
 	for host := range *benchHosts {
-		load.Go(func() { pushQueues(ctx, c.Push[0], host) })
+		load.Go(func() { pushQueues(ctx, c.Push[0], host, silent) })
 	}
 	pause.For(ctx, benchStep)
 	began := time.Now()
@@ -61,7 +75,14 @@ func BenchmarkRules(b *testing.B) {
 	})
 	b.Logf("planned after %s", time.Since(began))
 	pause.For(ctx, 2*benchStep)
+	return c
+}
 
+// benchFaults measures at rest, in a flood of one-off queries, and as a server is killed.
+func benchFaults(b *testing.B) {
+	c, ctx := loadRules(b, func(int) bool { return false }), b.Context()
+	var load sync.WaitGroup
+	b.Cleanup(load.Wait)
 	measure(b, "rest", c.Query, func() {})
 	var answered atomic.Int64
 	flooding, ebb := context.WithCancel(ctx)
@@ -87,7 +108,7 @@ func BenchmarkRules(b *testing.B) {
 }
 
 // measure starts and ends between two steps, so that it can count on every decision.
-func measure(b *testing.B, phase string, servers []string, fault func()) {
+func measure(b *testing.B, phase string, servers []string, fault func()) (cores float64) {
 	start := time.Now().Truncate(benchStep).Add(benchStep + 2*benchStep/3)
 	pause.For(b.Context(), time.Until(start))
 	before := scrape(b, servers)
@@ -96,6 +117,7 @@ func measure(b *testing.B, phase string, servers []string, fault func()) {
 	after := scrape(b, servers)
 	gained := func(name string) float64 { return after[name] - before[name] }
 
+	cores = gained("process_cpu_seconds_total") / time.Since(start).Seconds()
 	const delay = "vouch_rule_decision_seconds"
 	shares, total := map[float64]float64{}, gained(delay+"_count")
 	for name := range after {
@@ -111,7 +133,7 @@ func measure(b *testing.B, phase string, servers []string, fault func()) {
 	b.ReportMetric(under(0.99), phase+"-p99-s")
 	b.Logf("%s: mean %.3fs, p50 <= %gs, p99 <= %gs, all <= %gs; %g from exact data; servers: %.2f cores, %.0f MiB", phase,
 		gained(delay+"_sum")/total, under(0.5), under(0.99), under(1), gained("vouch_rule_exact_evaluations_total"),
-		gained("process_cpu_seconds_total")/time.Since(start).Seconds(), after["process_resident_memory_bytes"]/(1<<20))
+		cores, after["process_resident_memory_bytes"]/(1<<20))
 	checks := func(outcome string) float64 { return gained(`vouch_canary_checks_total{outcome="` + outcome + `"}`) }
 	b.Logf("%s: the canary agreed %g times and skipped %g, in %.2fs", phase, checks("agreed"), checks("skipped"), gained("vouch_canary_seconds_total"))
 	if checks("differed") > 0 {
@@ -124,6 +146,7 @@ func measure(b *testing.B, phase string, servers []string, fault func()) {
 	alerts, err := client.Client{URL: servers[0]}.Alerts(b.Context())
 	harness.Must(b, err)
 	b.Logf("%s: %g steps decided, %d alerts active", phase, decided, len(alerts))
+	return cores
 }
 
 // scrape adds up the servers' metrics.
@@ -168,7 +191,7 @@ func manyRules(n int) []byte {
 }
 
 // pushQueues is one host, which starts with five minutes of history.
-func pushQueues(ctx context.Context, gateway string, host int) {
+func pushQueues(ctx context.Context, gateway string, host int, silent func(host int) bool) {
 	var series []labels.Labels
 	for queue := range queues {
 		for _, name := range []string{"jobs_total", "failures_total", "depth"} {
@@ -178,7 +201,7 @@ func pushQueues(ctx context.Context, gateway string, host int) {
 	}
 	var unsent []harness.Sample
 	first := time.Now().Add(rand.N(benchStep))
-	for n, at := 0.0, first.Add(-5*time.Minute); pause.For(ctx, time.Until(at)); n, at = n+1, at.Add(benchStep) {
+	for n, at := 0.0, first.Add(-5*time.Minute); pause.For(ctx, time.Until(at)) && !silent(host); n, at = n+1, at.Add(benchStep) {
 		for i, l := range series {
 			unsent = append(unsent, harness.Sample{Labels: l, T: at.UnixMilli(), V: []float64{150 * n, n, 1000 * rand.Float64()}[i%3]})
 		}
