@@ -2,8 +2,10 @@ package query
 
 import (
 	"context"
+	"iter"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/certificate"
@@ -31,73 +33,125 @@ type exchange struct {
 // A groupShare is what the producers with gaps give to one group at one step.
 type groupShare struct{ saved, filled summary.State }
 
-// exchanges returns those for the request's reading, by the placeholders' names, or nil if it needs none.
-func (a *attempt) exchanges(ctx context.Context) (map[string]*exchange, error) {
-	expr, err := a.layReading()
-	if err != nil || a.overlay == nil {
-		return nil, err
+// A markedPlaceholder is one of a marked expression. Its selectors have the query's own lists, and say which see no made-up sample.
+type markedPlaceholder struct {
+	*plan.Placeholder
+	expr parser.Expr // of its part
+}
+
+// markedPlaceholders returns those that stand for the variant's, without siblings. It returns none if they do not correspond.
+func (a *attempt) markedPlaceholders() (all []markedPlaceholder, _ error) {
+	m := a.query.forReadings()
+	if known, ok := m.placeholders.Load(a.variant); ok {
+		return known.([]markedPlaceholder), nil
 	}
-	// This split has the same placeholders, but for siblings. Its selectors have the query's own lists, and say which see no made-up sample.
 	v := a.variant.query.Variant
-	own, err := plan.SplitVariant(expr, a.cfg.ProducerLabel, plan.Variant{Exact: v.Exact, Ranks: v.Ranks})
+	own, err := plan.SplitVariant(m.expr, a.cfg.ProducerLabel, plan.Variant{Exact: v.Exact, Ranks: v.Ranks})
 	if err != nil {
 		return nil, err
 	}
-	placeholders := slices.DeleteFunc(slices.Clone(a.variant.Placeholders), func(h *plan.Placeholder) bool { return h.Sibling })
-	if !slices.EqualFunc(placeholders, own.Placeholders, func(h, o *plan.Placeholder) bool { return h.Part.Merge.Kind == o.Part.Merge.Kind }) {
+	planned := slices.DeleteFunc(slices.Clone(a.variant.Placeholders), func(h *plan.Placeholder) bool { return h.Sibling })
+	if !slices.EqualFunc(planned, own.Placeholders, func(h, o *plan.Placeholder) bool { return h.Part.Merge.Kind == o.Part.Merge.Kind }) {
+		return nil, nil
+	}
+	for i, h := range own.Placeholders {
+		expr, err := engine.Parse(h.Part.Text)
+		if err != nil {
+			return nil, err
+		}
+		h.Name = planned[i].Name
+		all = append(all, markedPlaceholder{h, expr})
+	}
+	m.placeholders.Store(a.variant, all)
+	return all, nil
+}
+
+// exchanges returns those for the request's reading, by the placeholders' names, or nil if it needs none.
+func (a *attempt) exchanges(ctx context.Context) (map[string]*exchange, error) {
+	a.layReading()
+	if a.overlay == nil {
+		return nil, nil
+	}
+	placeholders, err := a.markedPlaceholders()
+	if err != nil {
+		return nil, err
+	} else if placeholders == nil {
 		a.evidence.Inexact = "an estimate of a count cannot do without the missing producers"
 		return nil, errCheck
 	}
-	holding, cost := a.holding(a.overlay.Producers()), a.overlay.Cost()
-	if cost > smallExchange || holding.anyElsewhere() {
-		if a.req.Source == certificate.Summary {
-			return nil, refusal.New(refusal.Unplanned, "the reading has to wait for the missing producers' raw samples; use source=auto")
-		}
-		if err := a.metered.Meter.Admit(ctx, cost); err != nil {
-			return nil, err
-		}
-		ctx = exact.WithClaim(ctx, a.claim(cost/int64(len(holding))))
-	}
-	saved := a.overlay.Theirs(a.rawAtCut(holding))
+	holding := a.holding(a.overlay.Producers())
 	all := map[string]*exchange{}
-	for i, h := range own.Placeholders {
-		if all[placeholders[i].Name], err = newExchange(ctx, h.Part, h.Grid(a.grid), saved, a.overlay.On(saved)); err != nil {
+	for _, h := range placeholders {
+		all[h.Name], err = a.sharedExchange(ctx, h, holding, func() (*exchange, error) { return a.newExchange(ctx, h, holding) })
+		if err != nil {
 			return nil, a.expired(err)
 		}
 	}
 	return all, nil
 }
 
+// admitExchange waits for a turn in the exact budget, unless the samples are few and at hand.
+func (a *attempt) admitExchange(ctx context.Context, holding sources) (context.Context, error) {
+	cost := a.overlay.Cost()
+	if cost <= smallExchange && !holding.anyElsewhere() {
+		return ctx, nil
+	}
+	if a.req.Source == certificate.Summary {
+		return nil, refusal.New(refusal.Unplanned, "the reading has to wait for the missing producers' raw samples; use source=auto")
+	}
+	return exact.WithClaim(ctx, a.claim(cost/int64(len(holding)))), a.metered.Meter.Admit(ctx, cost)
+}
+
 // holding returns the shards that have some producers.
-func (a *attempt) holding(producers []string) (found sources) {
+func (a *attempt) holding(producers iter.Seq[string]) (found sources) {
 	has := make([]bool, len(a.shards))
-	for _, id := range producers {
+	for id := range producers {
 		if i := batch.ShardOf(id, len(a.shards)); !has[i] {
 			has[i] = true
-			found = append(found, source{Reader: a.shards[i], position: a.cut.positions[i], elsewhere: elsewhere(a.shards[i])})
+			found = append(found, source{Reader: a.shards[i], index: i, position: a.cut.positions[i], elsewhere: elsewhere(a.shards[i])})
 		}
 	}
 	return found
 }
 
-func newExchange(ctx context.Context, part *plan.Part, g engine.Grid, saved, filled storage.Queryable) (*exchange, error) {
-	x := &exchange{kind: part.Merge.Kind, shares: make([]map[string]*groupShare, g.Len())}
-	err := x.add(ctx, part, g, saved, func(s *groupShare) *summary.State { return &s.saved })
-	if err == nil {
-		err = x.add(ctx, part, g, filled, func(s *groupShare) *summary.State { return &s.filled })
+func (a *attempt) newExchange(ctx context.Context, h markedPlaceholder, holding sources) (*exchange, error) {
+	ctx, err := a.admitExchange(ctx, holding)
+	if err != nil {
+		return nil, err
 	}
-	return x, err
+	saved, err := a.overlay.Theirs(a.rawAtCut(holding))
+	if err != nil {
+		return nil, err
+	}
+	g := h.Grid(a.grid)
+	x := &exchange{kind: h.Part.Merge.Kind, shares: make([]map[string]*groupShare, g.Len())}
+	if err := x.add(ctx, h, g, saved, func(s *groupShare) *summary.State { return &s.saved }); err != nil {
+		return nil, err
+	}
+	return x, x.add(ctx, h, g, a.overlay.On(saved), func(s *groupShare) *summary.State { return &s.filled })
+}
+
+// bytes estimates the memory that it takes.
+func (x *exchange) bytes() (n int64) {
+	const fixed = 400
+	var encoded []byte
+	for _, step := range x.shares {
+		for key, share := range step {
+			encoded = share.filled.AppendTo(share.saved.AppendTo(encoded[:0]))
+			n += int64(fixed + len(key) + 8*len(encoded))
+		}
+	}
+	return n + fixed
 }
 
 // add evaluates a part on some producers' samples, and adds its results to one side of the exchange.
-func (x *exchange) add(ctx context.Context, part *plan.Part, g engine.Grid, from storage.Queryable, side func(*groupShare) *summary.State) error {
-	expr, err := engine.Parse(part.Text)
-	if err != nil || g.Len() == 0 {
-		return err
+func (x *exchange) add(ctx context.Context, h markedPlaceholder, g engine.Grid, from storage.Queryable, side func(*groupShare) *summary.State) error {
+	if g.Len() == 0 {
+		return nil
 	}
-	value, _, err := engine.Eval(ctx, expr, g, engine.Input{Raw: from, MaxSamples: maxExactSamples})
+	value, _, err := engine.Eval(ctx, h.expr, g, engine.Input{Raw: from, MaxSamples: maxExactSamples})
 	for _, s := range samplesOf(value) {
-		step, key := (s.T-g.Start)/max(g.Step, 1), partial.Key(part.Merge.Group(s.Metric))
+		step, key := (s.T-g.Start)/max(g.Step, 1), partial.Key(h.Part.Merge.Group(s.Metric))
 		if x.shares[step] == nil {
 			x.shares[step] = map[string]*groupShare{}
 		}

@@ -14,3 +14,11 @@ func (e *Engine) HoldFirstLoads() (release func()) {
 		}
 	}
 }
+
+// PiecesRead counts the pieces that shards have evaluated for their complete producers, for an answer and its further readings.
+func (a *Answer) PiecesRead() (n int) {
+	for range a.asked.complete.Range {
+		n++
+	}
+	return n
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -69,6 +70,7 @@ type Engine struct {
 	cfg     Config
 	history uint64 // as cuts give it
 	cache   cache
+	shares  shareCache
 	derived Derived // nil if there are none
 
 	fallbacks    exact.FallbackTracker
@@ -94,6 +96,9 @@ func New(cfg Config) *Engine {
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	ctx = lease.AskedAt(ctx, time.Now())
+	if req.Reading.Kind != reading.None && req.complete == nil {
+		req.complete = new(sync.Map)
+	}
 	answer, err := e.answerOrSalvage(ctx, req)
 	if err != nil || req.Reading.Kind == reading.None {
 		return answer, err

@@ -55,12 +55,8 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		return err
 	}
 	if a.grid.Len() > 0 {
-		expr, err := a.layReading()
-		if err != nil {
-			return err
-		}
 		// `@ end()` and the like mean the request's own times, not the watermark.
-		expr, err = engine.Resolve(expr, a.req.Grid)
+		expr, err := engine.Resolve(a.layReading(), a.req.Grid)
 		if err != nil {
 			return err
 		}
@@ -102,6 +98,7 @@ func (a *attempt) claim(samples int64) exact.Claim {
 // A source is a shard that may have samples for a query, at the cut.
 type source struct {
 	shard.Reader
+	index     int
 	position  uint64
 	elsewhere bool
 	// Estimates of what the query decodes and computes there.
@@ -122,12 +119,13 @@ func (a *attempt) sources(reads batch.Span) (all sources) {
 	known := a.query.split != nil || !engine.CallsInfo(a.query.expr) // It selects as it runs.
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
 		s, position := a.shards[i], a.cut.positions[i]
-		if known && s.Roster().Lacks(scope, position, reads) {
+		patched := a.overlay != nil && len(a.completeness.Lists[i].Absentees) > 0 // A reading may make samples up.
+		if known && !patched && s.Roster().Lacks(scope, position, reads) {
 			continue
 		}
 		size := scope.Size(s.Roster())
 		minutes := float64(max(0, min(reads.To, size.Latest)-max(reads.From, size.Earliest))) / 60_000
-		all = append(all, source{s, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.grid.Len()),
+		all = append(all, source{s, i, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.grid.Len()),
 			cmp.Or(int64(size.Series)*60_000/max(1, size.PerMinute), 15_000)})
 	}
 	return all

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -31,6 +32,7 @@ func (e *Engine) Reread(ctx context.Context, first *Answer, change func(*Request
 type marked struct {
 	expr         parser.Expr
 	onlyPresence bool
+	placeholders sync.Map // []markedPlaceholder by *variant
 }
 
 func (q *prepared) forReadings() *marked {
@@ -52,20 +54,20 @@ func (a *attempt) scaleForReading(ctx context.Context) (err error) {
 }
 
 // layReading sets the overlay for the attempt's cut and grid, and returns the expression to evaluate on it.
-func (a *attempt) layReading() (expr parser.Expr, err error) {
+func (a *attempt) layReading() (expr parser.Expr) {
 	a.overlay = nil
 	if a.alerting == nil {
-		return a.query.expr, nil
+		return a.query.expr
 	}
 	expr = a.query.forReadings().expr
 	if a.completeness.Count() == 0 {
-		return expr, nil
+		return expr
 	}
 	a.narrow()
 	replacements := a.freshReplacements()
 	reads := a.reads(a.grid)
 	reads.To = min(reads.To, a.evidence.Watermark)
-	a.overlay, err = a.req.Reading.Lay(expr, reads, &reading.Fleet{
+	a.overlay = a.req.Reading.Lay(expr, reads, &reading.Fleet{
 		ProducerLabel: a.cfg.ProducerLabel,
 		Completeness:  a.completeness,
 		Replacements:  replacements,
@@ -76,7 +78,7 @@ func (a *attempt) layReading() (expr parser.Expr, err error) {
 		Stores: func(matchers []*labels.Matcher) bool { return !selectsOwn(matchers) },
 		Now:    max(a.cut.taken, a.grid.End),
 	})
-	return expr, err
+	return expr
 }
 
 // excused is the completeness report as a reading sees it: nobody misses a pod that has a successor.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -27,6 +28,7 @@ type Request struct {
 	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
 	Reading reading.Reading
 
+	complete      *sync.Map         // what the complete producers gave to earlier readings at its cut; see evaluateApart
 	prefetch      bool              // only the results cache is wanted
 	record        *archive.Contents // to be filled in for Engine.Record
 	salvaged      bool              // some recording rules in it are coverage.Unknown

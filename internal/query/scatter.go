@@ -23,7 +23,7 @@ const scatterCost = 1_000_000
 // evaluateOn runs a resolved expression on the sources, whole or in pieces.
 func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
 	in := engine.Input{Raw: a.overlay.On(a.rawAtCut(from)), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
-	if a.query.split != nil && a.overlay == nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
+	if a.query.split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {
@@ -52,21 +52,21 @@ func shipsLess(pieces []plan.Piece, from sources) bool {
 // scatter has each shard evaluate each piece where its samples are, and then evaluates the rest.
 // It is how a new dashboard gets its first answer before it has summaries.
 func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.Expr, from sources, in engine.Input) (parser.Value, annotations.Annotations, error) {
-	type result struct {
-		matrix promql.Matrix
-		annos  annotations.Annotations
-	}
-	results := make([]result, len(pieces)*len(from))
+	results := make([]pieceResult, len(pieces)*len(from))
 	sourceOf := func(i int) source { return from[i%len(from)] }
+	apart, err := a.setApart(from)
+	if err != nil {
+		return nil, nil, err
+	}
 	var held atomic.Int64
-	err := spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.helperFor(from.cost()), func(ctx context.Context, i int) (err error) {
+	err = spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.helperFor(from.cost()), func(ctx context.Context, i int) (err error) {
 		s, p := sourceOf(i), pieces[i/len(from)]
 		most := min(in.MaxSamples, 2*in.MaxSamples/len(results))
 		if p.Condense { // Its operand is gone before the others' results have come.
 			most = max(most, in.MaxSamples/8)
 		}
 		ctx = exact.WithClaim(ctx, a.claim((s.samples+s.points)/int64(len(pieces))))
-		results[i].matrix, results[i].annos, err = s.Evaluate(ctx, shard.Evaluation{
+		results[i], err = a.evaluateApart(ctx, s, apart[s.index], shard.Evaluation{
 			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
 			Grid: a.grid, Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
 		})

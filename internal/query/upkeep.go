@@ -41,7 +41,8 @@ func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
 		case <-ctx.Done():
 			return
 		case <-sweep.C:
-			e.cache.sweep(e.cfg.Now().UnixMilli())
+			e.cache.sweep(e.Now())
+			e.shares.sweep(e.Now())
 		case <-upkeep.C:
 			if p := e.cfg.Plan(); p != warmed {
 				if r, err := e.Rollout(ctx); err == nil && !r.Backfilling {

@@ -97,7 +97,7 @@ func benchFaults(b *testing.B) {
 			}
 		})
 	}
-	began = time.Now()
+	began := time.Now()
 	measure(b, "flood", c.Query, func() {})
 	b.Logf("the flood got %.0f answers a second", float64(answered.Load())/time.Since(began).Seconds())
 	ebb()

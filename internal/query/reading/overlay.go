@@ -2,6 +2,7 @@ package reading
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -30,7 +31,7 @@ type Overlay struct {
 	reads     batch.Span
 	patches   map[string]*patch // by the labels' bytes
 	producers map[string]bool
-	theirs    *labels.Matcher
+	theirs    func() (*labels.Matcher, error)
 	// The patches need the saved samples between these times, which may be more than the query does.
 	readsBackTo, readsOnTo int64
 }
@@ -46,7 +47,7 @@ type use struct {
 }
 
 // Lay returns the overlay for an expression that has been through [Mark], or nil if the reading changes nothing that it reads.
-func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) (_ *Overlay, err error) {
+func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) *Overlay {
 	if r.Kind == Fuller || r.Kind == Emptied {
 		r.Kind = Gone
 	}
@@ -66,10 +67,10 @@ func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) (_ *Overlay
 		o.addZeros(ups, f)
 	}
 	if len(o.patches) == 0 {
-		return nil, nil
+		return nil
 	}
-	o.theirs, err = o.matchProducers(f.ProducerLabel)
-	return o, err
+	o.theirs = sync.OnceValues(func() (*labels.Matcher, error) { return Among(f.ProducerLabel, slices.Sorted(o.Producers())) })
+	return o
 }
 
 func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
@@ -230,6 +231,9 @@ func (o *Overlay) Away() (all []Lack) {
 	}
 	return all
 }
+
+// Len is the number of series that it changes.
+func (o *Overlay) Len() int { return len(o.patches) }
 
 // Cost estimates the samples of the series that it changes, at the usual interval.
 func (o *Overlay) Cost() int64 {

@@ -31,18 +31,28 @@ func (p *patch) addGap(gap batch.Span) {
 
 func covers(s batch.Span, t int64) bool { return s.From < t && t <= s.To }
 
+// fate returns which of None, Gone, CarriedOn, LeftOut and Survivors treats this series as a kind does.
+func (p *patch) fate(kind Kind) Kind {
+	switch {
+	case len(p.gaps) == 0:
+		return None
+	case kind == Unreachable, kind == LeftOut && p.awaySince == batch.Forever, kind == Survivors && !p.longAway:
+		return CarriedOn
+	}
+	return kind
+}
+
 // apply returns the series' samples in a reading, but for the zeros of an `up`. It uses their memory.
 func (p *patch) apply(saved []promql.Sample, kind Kind, reads batch.Span) []promql.Sample {
 	if p.endsAt != 0 {
 		saved = endAt(p.series.Get(model.MetricNameLabel), saved, p.endsAt)
 	}
-	leftOut := kind == LeftOut && p.awaySince != batch.Forever
-	switch {
-	case kind == None || len(p.gaps) == 0:
+	switch fate := p.fate(kind); {
+	case fate == None:
 		return saved
-	case kind == Gone, leftOut && isAlwaysOne(saved):
+	case fate == Gone, fate == LeftOut && isAlwaysOne(saved):
 		return p.markGaps(saved)
-	case leftOut, kind == Survivors && p.longAway:
+	case fate == LeftOut, fate == Survivors:
 		return nil
 	}
 	if p.failing {

@@ -2,6 +2,7 @@ package reading
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"math"
 	"regexp"
@@ -19,26 +20,33 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// Producers returns, in order, those that have a series which the overlay changes.
-func (o *Overlay) Producers() []string { return slices.Sorted(maps.Keys(o.producers)) }
+// Producers yields those that have a series which the overlay changes.
+func (o *Overlay) Producers() iter.Seq[string] { return maps.Keys(o.producers) }
 
-func (o *Overlay) matchProducers(label string) (*labels.Matcher, error) {
-	ids := o.Producers()
-	if len(ids) == 1 {
-		return labels.NewMatcher(labels.MatchEqual, label, ids[0])
+// Among returns a matcher for some values of a label, of which there is at least one.
+func Among(label string, values []string) (*labels.Matcher, error) {
+	if len(values) == 1 {
+		return labels.NewMatcher(labels.MatchEqual, label, values[0])
 	}
-	for i := range ids {
-		ids[i] = regexp.QuoteMeta(ids[i])
+	quoted := make([]string, len(values))
+	for i, value := range values {
+		quoted[i] = regexp.QuoteMeta(value)
 	}
-	return labels.NewMatcher(labels.MatchRegexp, label, strings.Join(ids, "|"))
+	return labels.NewMatcher(labels.MatchRegexp, label, strings.Join(quoted, "|"))
+}
+
+// Narrowed returns a store that has only the series which a matcher takes.
+func Narrowed(saved storage.Queryable, by *labels.Matcher) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		q, err := saved.Querier(mint, maxt)
+		return narrowedQuerier{q, by}, err
+	})
 }
 
 // Theirs narrows a store to the overlay's producers.
-func (o *Overlay) Theirs(saved storage.Queryable) storage.Queryable {
-	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
-		q, err := saved.Querier(mint, maxt)
-		return narrowedQuerier{q, o.theirs}, err
-	})
+func (o *Overlay) Theirs(saved storage.Queryable) (storage.Queryable, error) {
+	theirs, err := o.theirs()
+	return Narrowed(saved, theirs), err
 }
 
 // A narrowedQuerier adds a matcher to each selector.
@@ -85,7 +93,11 @@ func (q querier) Select(ctx context.Context, sorted bool, hints *storage.SelectH
 		patched.SeriesSet = q.Querier.Select(ctx, sorted, hints, matchers...)
 		return patched
 	}
-	theirs := narrowedQuerier{q.Querier, o.theirs}.Select(ctx, true, &wider, matchers...)
+	among, err := o.theirs()
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	theirs := narrowedQuerier{q.Querier, among}.Select(ctx, true, &wider, matchers...)
 	patched.SeriesSet = merge(filteredSet{theirs, o, true}, &seriesList{rest: silent})
 	return merge(patched, filteredSet{q.Querier.Select(ctx, true, hints, matchers...), o, false})
 }
@@ -150,7 +162,8 @@ func (s *patchedSet) At() storage.Series {
 	}}
 }
 
-func drain(it chunkenc.Iterator) (all []promql.Sample) {
+func drain(it chunkenc.Iterator) []promql.Sample {
+	all := make([]promql.Sample, 0, 24) // A lookback at the usual interval, and a marker.
 	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 		var s promql.Sample
 		if kind == chunkenc.ValFloat {
@@ -164,7 +177,7 @@ func drain(it chunkenc.Iterator) (all []promql.Sample) {
 }
 
 func iterate(samples []promql.Sample, reads batch.Span) chunkenc.Iterator {
-	var series promql.Series
+	series := promql.Series{Floats: make([]promql.FPoint, 0, len(samples))}
 	for _, s := range samples {
 		switch {
 		case !covers(reads, s.T):

@@ -50,7 +50,12 @@ type Evaluation struct {
 
 // Evaluate runs an evaluation.
 func (s *Shard) Evaluate(ctx context.Context, e Evaluation) (promql.Matrix, annotations.Annotations, error) {
-	in := engine.Input{Raw: s.At(e.Position, e.Through), Lookback: e.Lookback, MaxSamples: e.MaxSamples, EverySample: e.EverySample, Apart: true}
+	return e.On(ctx, s.At(e.Position, e.Through))
+}
+
+// On runs the evaluation on the samples of some producers.
+func (e Evaluation) On(ctx context.Context, raw storage.Queryable) (promql.Matrix, annotations.Annotations, error) {
+	in := engine.Input{Raw: raw, Lookback: e.Lookback, MaxSamples: e.MaxSamples, EverySample: e.EverySample, Apart: true}
 	if agg, ok := e.Expr.(*parser.AggregateExpr); ok && e.Condense {
 		return engine.Condense(ctx, agg, e.Grid, in)
 	}
