@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/wire/batch"
@@ -122,7 +123,7 @@ func (a *attempt) heed(annos []partial.Annotation) {
 // placed ends a note on a metric with the place where the query takes its rate, as the engine does.
 func (a *attempt) placed(note string) string {
 	parser.Inspect(a.query.expr, func(n parser.Node, _ []parser.Node) error {
-		if c, ok := n.(*parser.Call); ok && (c.Func.Name == "rate" || c.Func.Name == "increase") {
+		if c, ok := n.(*parser.Call); ok && function.Extrapolates.In(c) {
 			for _, matchers := range parser.ExtractSelectors(c) {
 				if strings.HasSuffix(note, `"`+engine.MetricName(matchers)+`"`) {
 					note += " (" + c.Args[0].PositionRange().StartPosInput(a.req.Expr, 0) + ")"

@@ -3,11 +3,9 @@ package query
 import (
 	"fmt"
 	"slices"
-	"strings"
-
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -107,6 +105,5 @@ func (a *attempt) doubtPresence() {
 
 // foundPresent reports whether the rule is only an `absent`, and false. No further sample could change that.
 func (a *attempt) foundPresent() bool {
-	call, ok := engine.Unwrap(a.query.expr).(*parser.Call)
-	return ok && strings.HasPrefix(call.Func.Name, "absent") && len(engine.ToMatrix(a.answer.Value)) == 0
+	return function.Negates.In(engine.Unwrap(a.query.expr)) && len(engine.ToMatrix(a.answer.Value)) == 0
 }

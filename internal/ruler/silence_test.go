@@ -314,3 +314,32 @@ func TestTheSizeOfAFleetKeepsItsDead(t *testing.T) {
 		}
 	}
 }
+
+// The host's other job goes on. Nobody sends markers for the one that is removed, whether or not it was failing by then.
+func TestAJobThatIsRemovedWithoutMarkersIsNotDownForEver(t *testing.T) {
+	t.Parallel()
+	const node, app = "up{instance='h',job='node'} 1\nx{instance='h',job='node'} 1\n", "up{instance='h',job='app'} %d\nx{instance='h',job='app'} %v"
+	for _, failing := range []bool{false, true} {
+		d := newDesk(t, epoch)
+		d.load("f", `groups: [{name: g, interval: 1m, rules: [{alert: Down, expr: up == 0}]}]`)
+		for minute := range 30 * 60 {
+			d.Advance(time.Minute)
+			text := node
+			switch {
+			case minute >= 8:
+			case minute < 5 || !failing:
+				text += fmt.Sprintf(app, 1, 1)
+			case minute == 5:
+				text += fmt.Sprintf(app, 0, "stale")
+			default:
+				text += "up{instance='h',job='app'} 0"
+			}
+			d.Push(querytest.Series(t, d.Now(), 0, text)...)
+			d.catchUp()
+		}
+		_, state := d.named("Down")
+		if named := must(d.Ask(`sum(x)`, querytest.At(d.Now()))).Certificate.Producers.Absent; len(state.Alerts)+len(named) > 0 {
+			t.Errorf("failing: %t: the alerts are %v, and the absent %v", failing, state.Alerts, named)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/function"
 )
 
 // Prometheus's engine tells series and groups apart by an unkeyed 64-bit hash, and a sender can
@@ -31,8 +33,6 @@ func separateHashes(expr parser.Expr) (salted bool, err error) {
 	return true, err
 }
 
-var useLabelValues = []string{"label_replace", "label_join", "absent", "absent_over_time", "info", "histogram_quantiles", "sort_by_label", "sort_by_label_desc"}
-
 func addSalt(expr parser.Expr) (ok bool) {
 	switch n := expr.(type) {
 	case *parser.VectorSelector:
@@ -41,7 +41,7 @@ func addSalt(expr parser.Expr) (ok bool) {
 		}
 		return n.Series != nil
 	case *parser.Call:
-		ok = !slices.Contains(useLabelValues, n.Func.Name)
+		ok = !function.ReadsLabels.In(n)
 	case *parser.AggregateExpr:
 		ok = n.Op != parser.COUNT_VALUES && n.Op != parser.LIMIT_RATIO
 	default:
@@ -103,7 +103,7 @@ func distinctHashes(expr parser.Expr) (sets []labels.Labels, err error) {
 			sets = mapSets(sets, func(l labels.Labels) labels.Labels { return l.MatchLabels(m.On, m.MatchingLabels...) })
 		}
 	case *parser.Call:
-		if n.Func.Name == "histogram_quantile" || n.Func.Name == "histogram_fraction" {
+		if function.MergesBuckets.In(n) {
 			sets = mapSets(sets, func(l labels.Labels) labels.Labels { return l.MatchLabels(false, labels.BucketLabel) })
 		}
 	case *parser.UnaryExpr:

@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/function"
 	"vouch/internal/sched/meter"
 )
 
@@ -251,7 +252,7 @@ func (ev *evaluation) substituteWithin(expr parser.Expr, g Grid) (err error) {
 
 // readsItsSelector reports whether a call takes more from a selector of raw samples than its values.
 func readsItsSelector(call *parser.Call) bool {
-	if name := call.Func.Name; name != "timestamp" && name != "start_timestamp" && name != "absent" {
+	if !function.ReadsSelector.In(call) {
 		return false
 	}
 	selector, ok := Unwrap(call.Args[0]).(*parser.VectorSelector)

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/function"
 )
 
 var language = parser.NewParser(parser.Options{
@@ -156,7 +158,7 @@ func DependsOnGrid(expr parser.Expr) bool {
 	var depends bool
 	switch n := expr.(type) {
 	case *parser.Call:
-		depends = slices.Contains([]string{"start", "end", "step", "range"}, n.Func.Name)
+		depends = function.OfGrid.In(n)
 	case *parser.VectorSelector:
 		depends = n.StartOrEnd != 0 || durationVaries(n.OriginalOffsetExpr)
 	case *parser.MatrixSelector:

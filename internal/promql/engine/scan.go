@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/window"
 	"vouch/internal/sched/meter"
 )
@@ -38,14 +39,15 @@ type scan struct {
 	span     int64 // of a window
 	grid     Grid
 
-	call     *parser.Call // nil for a bare selector
-	function promql.FunctionCall
-	per      float64 // what an increase is divided by, in rate and increase
-	scalars  []promql.Vector
-	helper   promql.EvalNodeHelper
-	input    [1]promql.Series
-	annos    annotations.Annotations
-	windowed int64 // samples that functions were given, and that are not charged yet
+	call      *parser.Call // nil for a bare selector
+	function  promql.FunctionCall
+	per       float64 // what an increase is divided by, in rate and increase
+	keepsName bool
+	scalars   []promql.Vector
+	helper    promql.EvalNodeHelper
+	input     [1]promql.Series
+	annos     annotations.Annotations
+	windowed  int64 // samples that functions were given, and that are not charged yet
 
 	windows    *window.Call
 	aggregated bool // windows has been started
@@ -93,7 +95,7 @@ func (s *scan) startWindows() {
 // bind sets the selector if the call is one that a scan can make.
 func (s *scan) bind(call *parser.Call) {
 	name := call.Func.Name
-	if name == "absent_over_time" || !strings.HasSuffix(name, "_over_time") && !slices.Contains(windowFunctions, name) {
+	if !function.OfWindow.In(call) {
 		return
 	}
 	var over *parser.MatrixSelector
@@ -109,6 +111,7 @@ func (s *scan) bind(call *parser.Call) {
 	}
 	s.selector, s.span = over.VectorSelector.(*parser.VectorSelector), over.Range.Milliseconds()
 	s.call, s.function, s.helper.Out = call, Function(name), make(promql.Vector, 0, 1)
+	s.keepsName = function.KeepsName.In(call)
 	switch name {
 	case "rate":
 		s.per = over.Range.Seconds()
@@ -116,8 +119,6 @@ func (s *scan) bind(call *parser.Call) {
 		s.per = 1
 	}
 }
-
-var windowFunctions = []string{"rate", "irate", "increase", "delta", "idelta", "deriv", "predict_linear", "changes", "resets"}
 
 func (s *scan) recycle() {
 	*s = (scan{points: s.points, samples: s.samples, windows: s.windows})
@@ -286,10 +287,10 @@ func (s *scan) name(result promql.Series) promql.Series {
 	if s.call == nil {
 		return result
 	}
-	switch s.call.Func.Name {
-	case "last_over_time", "first_over_time":
+	switch {
+	case s.keepsName:
 		return result
-	case "rate", "increase":
+	case s.per != 0:
 		if name := result.Metric.Get(model.MetricNameLabel); DoubtfulCounter(name) && len(result.Floats) > 0 {
 			s.annos.Add(annotations.NewPossibleNonCounterInfo(name, s.call.Args[0].PositionRange()))
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/window"
 )
 
@@ -89,7 +90,7 @@ func StepWork(expr parser.Expr) (work int64) {
 		if _, ok := node.(*parser.VectorSelector); ok {
 			work = max(work, subqueryWork(path))
 		} else if m, ok := node.(*parser.MatrixSelector); ok && len(path) > 0 && m.Range.Milliseconds() < LongWindow {
-			if c, ok := path[len(path)-1].(*parser.Call); ok && c.Func.Name != "rate" && c.Func.Name != "increase" {
+			if c, ok := path[len(path)-1].(*parser.Call); ok && !function.Extrapolates.In(c) {
 				work = max(work, int64(m.Range/passTime))
 			}
 		}

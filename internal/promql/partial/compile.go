@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 )
 
 // A compiler turns the common shapes of expression into kernels. Wherever the engine might fail
@@ -79,7 +80,7 @@ func (c *compiler) selected(s *parser.VectorSelector) (series []int32, ok bool) 
 
 func (c *compiler) call(call *parser.Call) kernel {
 	switch {
-	case slices.Contains(pointFunctions, call.Func.Name):
+	case function.Pointwise.In(call):
 		return c.point(call)
 	case call.Func.Name == "histogram_quantile":
 		return c.buckets(call)

@@ -80,8 +80,6 @@ type pointKernel struct {
 	scalars []promql.Vector // the arguments after the first
 }
 
-var pointFunctions = []string{"abs", "ceil", "floor", "round", "sqrt", "exp", "ln", "log2", "log10", "sgn", "clamp", "clamp_min", "clamp_max"}
-
 func (k *pointKernel) width() int { return k.in.width() }
 
 func (k *pointKernel) labels(i int, series []labels.Labels) labels.Labels {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/window"
 )
 
@@ -45,7 +46,7 @@ type functionCache struct {
 func (k *rangeKernel) width() int { return len(k.series) }
 
 func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
-	if name := k.call.Func.Name; name == "last_over_time" || name == "first_over_time" {
+	if function.KeepsName.In(k.call) {
 		return series[k.series[i]]
 	}
 	return engine.DropName(series[k.series[i]])

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 )
 
 // maxLagSpread keeps `x / x offset 1w` from becoming one part, which would read the whole week.
@@ -48,13 +49,9 @@ func (p locality) local(e parser.Expr) bool {
 func Local(e parser.Expr, producerLabel string) bool { return locality(producerLabel).local(e) }
 
 func (p locality) localCall(c *parser.Call) bool {
-	switch c.Func.Name {
-	case "absent", "absent_over_time", "scalar", "sort", "sort_desc", "sort_by_label", "sort_by_label_desc":
+	const needsAll = function.Collapses | function.SortsByValue | function.SortsByLabel
+	if needsAll.In(c) || (function.WritesLabel.In(c) && p.is(c.Args[1])) {
 		return false
-	case "label_replace", "label_join", "histogram_quantiles": // They write the label that this argument names.
-		if p.is(c.Args[1]) {
-			return false
-		}
 	}
 	inputs := 0
 	for _, arg := range c.Args {
@@ -143,7 +140,7 @@ func summarizable(expr parser.Expr) (why error) {
 		case *parser.Call:
 			if n.Func.Name == "info" {
 				why = errors.New("info() chooses its series while it runs")
-			} else if n.Func.Name == "resets" && slices.ContainsFunc(path, skipsBuckets) { // Unlike rate, it does not warn of a gauge.
+			} else if n.Func.Name == "resets" && slices.ContainsFunc(path, skipsBuckets.In) { // Unlike rate, it does not warn of a gauge.
 				why = errors.New("it counts resets under a function that has the engine read histograms without their buckets")
 			}
 		}
@@ -180,7 +177,7 @@ func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
 		}
 		if (*e).Type() == parser.ValueTypeVector && local(*e) {
 			*e = inOrderOf(*e, placeholder(Piece{Expr: *e}, *e))
-		} else if c, ok := (*e).(*parser.Call); ok && readsStatsOnly(c.Func.Name) && !hasRange(c) {
+		} else if c, ok := (*e).(*parser.Call); ok && function.StatsOnly.In(c) && !hasRange(c) {
 			return // The engine finds counter resets in the selectors below, and warns if it then adds them up.
 		} else if agg, ok := (*e).(*parser.AggregateExpr); ok && engine.Condensable(agg) && local(agg.Expr) {
 			*e = engine.Conclude(agg, placeholder(Piece{Expr: agg, Condense: true}, agg.Expr))
@@ -192,16 +189,8 @@ func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
 	return pieces
 }
 
-// readsStatsOnly reports whether a function has the engine read histograms without their buckets.
-func readsStatsOnly(function string) bool {
-	return function == "histogram_count" || function == "histogram_sum" || function == "histogram_avg"
-}
-
-// skipsBuckets is true of those functions, and of the ones that look at no value at all.
-func skipsBuckets(n parser.Node) bool {
-	c, ok := n.(*parser.Call)
-	return ok && (readsStatsOnly(c.Func.Name) || c.Func.Name == "absent" || c.Func.Name == "timestamp" || c.Func.Name == "start_timestamp")
-}
+// skipsBuckets has the functions beneath which the engine reads histograms without their buckets.
+const skipsBuckets = function.StatsOnly | function.ReadsSelector
 
 // MayMistakeResets reports whether the pieces of an expression, which gave these annotations, may have found other resets than
 // the whole would. The engine finds a counter's by its buckets in any case. It finds a gauge's by the count alone if the
@@ -209,16 +198,15 @@ func skipsBuckets(n parser.Node) bool {
 func MayMistakeResets(expr parser.Expr, annos annotations.Annotations) bool {
 	for text := range annos {
 		if strings.HasPrefix(text, annotations.NativeHistogramNotCounterWarning.Error()) {
-			return calls(expr, readsStatsOnly)
+			return calls(expr, function.StatsOnly)
 		}
 	}
 	return false
 }
 
-func calls(e parser.Expr, wanted func(function string) bool) (found bool) {
+func calls(e parser.Expr, wanted function.Trait) (found bool) {
 	parser.Inspect(e, func(n parser.Node, _ []parser.Node) error {
-		c, is := n.(*parser.Call)
-		found = found || is && wanted(c.Func.Name)
+		found = found || wanted.In(n)
 		return nil
 	})
 	return found

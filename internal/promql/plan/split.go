@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/summary"
 )
 
@@ -167,16 +168,16 @@ func through(b *parser.BinaryExpr, t tolerance) tolerance {
 }
 
 func (s *splitter) call(c *parser.Call, t tolerance) parser.Expr {
-	switch name := c.Func.Name; {
-	case name == "absent" || name == "absent_over_time":
+	switch {
+	case function.Negates.In(c):
 		if arg := engine.Unwrap(c.Args[0]); s.local(arg) {
 			return s.absent(arg)
 		}
 		t = noBound
-	case readsStatsOnly(name):
+	case function.StatsOnly.In(c):
 		defer func(was bool) { s.statsOnly = was }(s.statsOnly)
 		s.statsOnly, t = true, noBound
-	case name == "sort" || name == "sort_desc":
+	case function.SortsByValue.In(c):
 	default:
 		t = noBound
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/storage/roster"
 )
 
@@ -75,7 +76,7 @@ func merges(a *parser.AggregateExpr) bool {
 
 // children leaves out what is only asked whether it is there, since a dead host must be able to page.
 func children(e parser.Expr) (all []parser.Expr) {
-	if asksPresence(e) {
+	if function.AsksPresence.In(e) {
 		return nil
 	} else if c, ok := e.(*parser.Call); ok && c.Func.Name == "info" {
 		return c.Args[:1]
@@ -84,11 +85,6 @@ func children(e parser.Expr) (all []parser.Expr) {
 		all = append(all, child.(parser.Expr))
 	}
 	return all
-}
-
-func asksPresence(n parser.Node) bool {
-	c, ok := n.(*parser.Call)
-	return ok && (c.Func.Name == "absent" || c.Func.Name == "absent_over_time" || c.Func.Name == "present_over_time")
 }
 
 // Withhold returns what is withheld on g if groups need the share least of their producers. blank
@@ -211,7 +207,7 @@ func zeroFills(e, child parser.Expr) bool {
 func keepsBare(e parser.Expr) bool {
 	switch n := e.(type) {
 	case *parser.Call:
-		return n.Func.Name != "scalar" && n.Func.Name != "label_replace" && n.Func.Name != "label_join"
+		return !(function.Collapses | function.WritesLabel).In(n)
 	case *parser.BinaryExpr:
 		return n.VectorMatching == nil || n.VectorMatching.Card == parser.CardOneToOne
 	}

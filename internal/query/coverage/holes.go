@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 )
 
 // Unknown is an expression with no results. It stands for those of a recording rule that fails.
@@ -24,7 +25,7 @@ func (r *Rule) FromHoles(holes Holes, g engine.Grid) []Withheld {
 	blind := false
 	parser.Inspect(r.expr, func(n parser.Node, path []parser.Node) error {
 		if e, ok := n.(parser.Expr); ok && isUnknown(e) {
-			blind = blind || slices.ContainsFunc(path, asksPresence)
+			blind = blind || slices.ContainsFunc(path, function.AsksPresence.In)
 		}
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/promql/function"
 	"vouch/internal/wire/batch"
 )
 
@@ -30,7 +31,7 @@ func (s Shard) upward(parent, child parser.Expr) Shard {
 			up = project(!n.Without, n.Grouping...)
 		}
 	case *parser.Call: // These may write the label, and whether they do depends on its value.
-		if name := n.Func.Name; name == "info" || (name == "label_replace" || name == "label_join") && text(n.Args[1]) == s.ProducerLabel {
+		if n.Func.Name == "info" || (function.WritesLabel.In(n) && text(n.Args[1]) == s.ProducerLabel) {
 			return Shard{}
 		}
 	}

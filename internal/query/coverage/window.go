@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/wire/batch"
 )
 
@@ -21,7 +22,7 @@ func (r *Rule) Windows(g engine.Grid) (windows batch.Span, first int64) {
 // AsksPresence reports whether the query has absent, absent_over_time or present_over_time.
 func (r *Rule) AsksPresence() (asks bool) {
 	parser.Inspect(r.expr, func(n parser.Node, _ []parser.Node) error {
-		asks = asks || n != nil && asksPresence(n)
+		asks = asks || n != nil && function.AsksPresence.In(n)
 		return nil
 	})
 	return asks

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -84,8 +85,8 @@ func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
 			selector: roster.NewSelector(s.LabelMatchers),
 			marked:   slices.ContainsFunc(s.LabelMatchers, isMark),
 			ranged:   slices.ContainsFunc(path, isRange),
-			counter:  slices.ContainsFunc(path, takesCounters),
-			sloped:   slices.ContainsFunc(path, takesSlope) || s.OriginalOffset != 0,
+			counter:  slices.ContainsFunc(path, function.OfCounter.In),
+			sloped:   slices.ContainsFunc(path, function.OfSlope.In) || s.OriginalOffset != 0,
 		}
 		if isUp(s.LabelMatchers) {
 			ups = append(ups, u)
@@ -100,16 +101,6 @@ func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
 func isRange(n parser.Node) bool {
 	_, ok := n.(*parser.MatrixSelector)
 	return ok
-}
-
-func takesCounters(n parser.Node) bool {
-	call, ok := n.(*parser.Call)
-	return ok && (call.Func.Name == "rate" || call.Func.Name == "irate" || call.Func.Name == "increase")
-}
-
-func takesSlope(n parser.Node) bool {
-	call, ok := n.(*parser.Call)
-	return ok && slices.Contains([]string{"delta", "idelta", "deriv", "predict_linear", "double_exponential_smoothing"}, call.Func.Name)
 }
 
 // eachGap visits what is missing from the time that the query reads. Nobody misses a pod that has a successor.

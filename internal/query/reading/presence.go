@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 )
 
 // Made-up samples must not answer the question whether there are samples. Values cannot tell which selectors ask that:
@@ -23,7 +24,7 @@ func Mark(expr parser.Expr) (marked parser.Expr, onlyPresence bool) {
 		s, ok := n.(*parser.VectorSelector)
 		switch {
 		case !ok || isUp(s.LabelMatchers):
-		case slices.ContainsFunc(path, asksPresence), isQuorum(s, path), lendsLabels(s, path):
+		case slices.ContainsFunc(path, function.AsksPresence.In), isQuorum(s, path), lendsLabels(s, path):
 			asking = append(asking, s)
 		default:
 			onlyPresence = false
@@ -37,11 +38,6 @@ func Mark(expr parser.Expr) (marked parser.Expr, onlyPresence bool) {
 }
 
 func isUp(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) == "up" }
-
-func asksPresence(n parser.Node) bool {
-	c, ok := n.(*parser.Call)
-	return ok && slices.Contains(ignoreValues[:3], c.Func.Name)
-}
 
 // isQuorum reports whether a selector's series are counted, and that count is compared, as in count(x) < 3.
 // Compared with the series' own values, as in sum(x) / 10 > count(x), it is half of a mean.
@@ -105,7 +101,7 @@ func upsWithoutZeros(expr parser.Expr) []*parser.VectorSelector {
 
 // dividesAnother reports whether a selector of `up` under these nodes gives the hosts over which another metric is spread.
 func dividesAnother(path []parser.Node) bool {
-	return !slices.ContainsFunc(path, asksPresence) && slices.ContainsFunc(path, func(n parser.Node) bool {
+	return !slices.ContainsFunc(path, function.AsksPresence.In) && slices.ContainsFunc(path, func(n parser.Node) bool {
 		b, ok := n.(*parser.BinaryExpr)
 		return ok && b.Op == parser.DIV && len(parser.ExtractSelectors(b.LHS)) > 0 && len(UpSelectors(b.LHS)) == 0
 	})
@@ -132,7 +128,7 @@ func questionOf(s *parser.VectorSelector, path []parser.Node) question {
 		switch n := n.(type) {
 		case *parser.Call:
 			counts, innermost = n.Func.Name == "count_over_time", n.Func.Name
-			if slices.Contains(ignoreValues, n.Func.Name) {
+			if (function.AsksPresence | function.AsksTime).In(n) {
 				q = whetherSent
 			}
 		case *parser.AggregateExpr:
@@ -165,8 +161,6 @@ func questionOf(s *parser.VectorSelector, path []parser.Node) question {
 	return q
 }
 
-var ignoreValues = []string{"absent", "absent_over_time", "present_over_time", "timestamp", "ts_of_first_over_time", "ts_of_last_over_time"}
-
 // pull returns 1 if more or later samples of a selector under these nodes can only help a comparison to make the rule true, and -1 if fewer can.
 // It returns 0 if that is not known, or if `up` is compared with `up`, where both must count the same targets.
 func pull(s *parser.VectorSelector, path []parser.Node) int {
@@ -177,7 +171,7 @@ func pull(s *parser.VectorSelector, path []parser.Node) int {
 		case *parser.AggregateExpr:
 			filters = filters && n.Op != parser.COUNT && n.Op != parser.SUM
 		case *parser.Call:
-			if n.Func.Name == "absent" || n.Func.Name == "absent_over_time" {
+			if function.Negates.In(n) {
 				sign = -sign
 			} else if n.Func.Name == "abs" && !filters {
 				return 0

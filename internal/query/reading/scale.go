@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/plan"
 )
 
@@ -20,16 +21,16 @@ const many = 1 << 20
 func (r Reading) Scaled(expr parser.Expr, producerLabel string) parser.Expr {
 	switch {
 	case r.Kind == Survivors:
-		return multiply(expr, many, func(e parser.Expr) bool { return addsUpProducers(e, producerLabel) })
+		return multiply(expr, many, func(e parser.Node) bool { return addsUpProducers(e, producerLabel) })
 	case r.Kind == Fuller && hasOneWindow(expr):
-		return multiply(expr, many, growsWithItsWindow)
+		return multiply(expr, many, function.GrowsWithWindow.In)
 	case r.Kind == Emptied && hasOneWindow(expr):
-		return multiply(expr, 0, growsWithItsWindow)
+		return multiply(expr, 0, function.GrowsWithWindow.In)
 	}
 	return nil
 }
 
-func multiply(expr parser.Expr, factor float64, such func(parser.Expr) bool) parser.Expr {
+func multiply(expr parser.Expr, factor float64, such func(parser.Node) bool) parser.Expr {
 	var visit func(*parser.Expr)
 	visit = func(e *parser.Expr) {
 		engine.EachChild(*e, visit)
@@ -42,11 +43,6 @@ func multiply(expr parser.Expr, factor float64, such func(parser.Expr) bool) par
 	return expr
 }
 
-func growsWithItsWindow(e parser.Expr) bool {
-	c, ok := e.(*parser.Call)
-	return ok && slices.Contains([]string{"rate", "increase", "changes", "resets", "count_over_time", "sum_over_time", "max_over_time"}, c.Func.Name)
-}
-
 // hasOneWindow reports whether all selectors read the same time, for their values. Only then does a hole take the same share of each.
 func hasOneWindow(expr parser.Expr) bool {
 	windows := map[[2]time.Duration]bool{}
@@ -56,7 +52,7 @@ func hasOneWindow(expr parser.Expr) bool {
 		if !ok {
 			return nil
 		}
-		plain = plain && s.Timestamp == nil && s.StartOrEnd == 0 && !slices.ContainsFunc(path, asksPresence)
+		plain = plain && s.Timestamp == nil && s.StartOrEnd == 0 && !slices.ContainsFunc(path, function.AsksPresence.In)
 		offset := s.OriginalOffset
 		var width time.Duration
 		for _, above := range path {
@@ -74,7 +70,7 @@ func hasOneWindow(expr parser.Expr) bool {
 	return plain && len(windows) == 1
 }
 
-func addsUpProducers(e parser.Expr, producerLabel string) bool {
+func addsUpProducers(e parser.Node, producerLabel string) bool {
 	total, ok := e.(*parser.AggregateExpr)
 	if !ok || !slices.Contains([]parser.ItemType{parser.SUM, parser.COUNT, parser.COUNT_VALUES}, total.Op) {
 		return false
