@@ -1,5 +1,3 @@
-//go:build !race
-
 package tables_test
 
 import (
@@ -9,13 +7,13 @@ import (
 	"vouch/internal/promql/plan"
 )
 
-// Costs are measured in real time. Under the race detector this view would pass the limit on one evaluation, and be closed.
 // So it is after a restart, when no table has been measured.
 func TestACostlyViewIsShedBeforeItHasBeenComputedInFull(t *testing.T) {
 	f := newFleet(t)
 	f.tables().Tend(false, 0.001)
+	f.tables().LetWorkTake(20 * time.Millisecond)
 	before := f.tables().Counts().Evaluated
-	f.Declare(plan.Query{Expr: `sum(mad_over_time(x[1m:3ms]))`, Step: step * time.Millisecond})
+	f.Declare(plan.Query{Expr: `sum(mad_over_time(x[1m]))`, Step: step * time.Millisecond})
 	f.scrape()
 	f.Backfill()
 	if s, n := f.tables().Status(), f.tables().Counts().Evaluated-before; s.Shed != 1 || s.Backfilling || n > 3 {

@@ -10,3 +10,12 @@ func (t *Tables) ReviewAsIf(step time.Duration) {
 	t.schedule.reviewAt = 0
 	t.review(t.clock())
 }
+
+// LetWorkTake makes each piece of a job's work seem to take a time.
+func (t *Tables) LetWorkTake(each time.Duration) {
+	var now time.Duration
+	t.stopwatch = func() time.Duration {
+		now += each
+		return now
+	}
+}

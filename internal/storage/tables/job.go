@@ -262,14 +262,14 @@ func (j *Job) evaluateTogether(units []unit) {
 	}
 	list.mu.Lock()
 	defer list.mu.Unlock()
-	began := elapsed()
+	began := j.stopwatch()
 	if err := j.load(units, list); err != nil {
 		for _, u := range units {
 			j.fail(u, err)
 		}
 		return
 	}
-	loaded := elapsed()
+	loaded := j.stopwatch()
 	share := (loaded - began) / time.Duration(len(units))
 	for i, u := range units {
 		if i > 0 && u.position != units[i-1].position {
@@ -281,7 +281,7 @@ func (j *Job) evaluateTogether(units []unit) {
 			}
 		}
 		j.run(u)
-		began, loaded = loaded, elapsed()
+		began, loaded = loaded, j.stopwatch()
 		u.piece.took += share + loaded - began
 		u.piece.probe.note(u, loaded-began)
 	}

@@ -48,7 +48,8 @@ type Samples interface {
 // Tables are one shard's summaries. The goroutine that applies the log calls Added, Offered, Observe
 // and Publish, none of which waits for any work. Any goroutine may call the rest.
 type Tables struct {
-	disputes  sync.Map // a Dispute by producer
+	stopwatch func() time.Duration // for jobs
+	disputes  sync.Map             // a Dispute by producer
 	cfg       Config
 	opened    int64
 	changeLog changeLog
@@ -142,7 +143,7 @@ type extent struct {
 
 // New returns empty tables for a shard that stands at a position.
 func New(cfg Config, position uint64, clock int64) *Tables {
-	t := &Tables{cfg: cfg, opened: clock, budget: DefaultBudget(),
+	t := &Tables{stopwatch: elapsed, cfg: cfg, opened: clock, budget: DefaultBudget(),
 		tables: map[plan.ID]*table{}, inputs: map[plan.ID]*input{}, loaded: map[plan.ID][]extent{}}
 	t.changeLog.start, t.roster.horizon = position, batch.Forever
 	t.Publish(position, clock)
