@@ -13,6 +13,9 @@ Every new form of rule needed a new case, and six known issues came from the ana
 | analysis of syntax | 60 of 1,200 | 14 of 20 |
 | two readings | 0 of 6,000 | 0 of 100 |
 
+`FuzzAbsencesAloneChangeNoAlert` runs such rules over steady hosts that are unlike one another, so any change of an alert is false. The analysis raised or resolved 214 times in 1,200 rules, and two readings never in 3,600.
+Steady hosts are just what carrying on assumes, so this shows that the policy is consistent, and not that the assumption is good.
+
 ## Options
 
 **1. Hold withheld groups, and decide the others as Prometheus does.** The simplest. In a throwaway patch it paged for one host's gap, and resolved alerts whose cause had gone dark.
@@ -40,6 +43,12 @@ A series that is always 1 is not left out, since it only carries labels. Nor is 
 | some missing series fits the result's labels | one tenant's share of the whole, when another's hosts are dark. This was one of option 2's false pages |
 
 For the second, we first thought of evaluating the missing hosts alone, which needs no rewriting. That fails when most hosts are missing, since they then pass the threshold by themselves.
+
+**Stillness.** We first let any agreement fire, and every test passed. That was wrong: nothing new happens to a series that is carried on, so `changes(sensor[2m]) == 0` and `time() - max_over_time(last_run[1h]) > 120` are true in both readings.
+A new test with eight such rules paged for all eight, where the old analysis had paged for one. Now a group that falls short must also be true without the missing hosts, or be too high already, so that a host's last kill still pages.
+And a gauge whose variation is asked for repeats its past, which mends the windows after a gap too. Always giving a gauge its slope, as option 2 did, was not tried: noise that falls five times in a row would drain it to zero.
+
+**A reading that fails.** If an exporter takes over from one whose scrapes fail, carrying the old one on gives a join two partners. That world cannot exist, so the other decides.
 
 **Lost time.** Option 2 left it unknown, which holds "too many errors" for most of a window after a restore. Now the functions that grow with their window are multiplied by 2^20 and by 0.
 A result that stays in the first and goes in the second is too high already. That is unsound for a difference of two windows, of which the hole takes different shares, so it applies only to rules with one window.

@@ -110,6 +110,7 @@ func (a *attempt) describeReading() {
 	if holes != nil {
 		a.answer.Unknown = rule.FromHoles(holes, a.grid)
 		a.doubtPresence()
+		a.answer.OneWindow = reading.HasOneWindow(a.query.expr)
 	}
 }
 

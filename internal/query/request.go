@@ -77,6 +77,8 @@ type Answer struct {
 	Undecided []coverage.Withheld
 	// Unknown has, in a reading, the groups that are computed from what no reading can supply, such as time that was lost.
 	Unknown []coverage.Withheld
+	// OneWindow says that what Unknown lacks is the same share of all the query's windows.
+	OneWindow bool
 	// Away has the selected series that are missing at the At of the reading.
 	Away []reading.Lack
 	// Settled says that no reading from Gone on can have another value.

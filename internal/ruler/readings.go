@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,6 +16,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/decide"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/refusal"
 )
 
 // longestDelay is how much later than others a rule's producers may all be, and still be waited for.
@@ -104,8 +106,14 @@ func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([
 			req.MinCoverage = 1
 		}
 	})
-	if err != nil {
+	switch {
+	case engine.IsClash(err) && v.grid.Len() == 1:
+		// Other series have taken the place of the missing ones, so those cannot have carried on.
+		return slices.Repeat(v.views, g.Len()), nil
+	case err != nil:
 		return nil, err
+	case answer.Certificate.Watermark < min(v.gone.Certificate.Watermark, certificate.Seconds(g.End)):
+		return nil, refusal.New(refusal.Stale, "a further reading is not complete yet; the step will be tried again")
 	}
 	return viewsOf(answer, g), nil
 }
@@ -175,7 +183,13 @@ func positionOf(step int64, g engine.Grid) int { return int((step - g.Start) / m
 func viewsOf(answer *query.Answer, g engine.Grid) []decide.View {
 	views := make([]decide.View, g.Len())
 	for i := range views {
-		views[i] = decide.View{Short: groupsAt(answer.Withheld, g.At(i)), Unknown: groupsAt(answer.Unknown, g.At(i)), Away: answer.Away, Settled: answer.Settled}
+		views[i] = decide.View{
+			Short:     groupsAt(answer.Withheld, g.At(i)),
+			Unknown:   groupsAt(answer.Unknown, g.At(i)),
+			OneWindow: answer.OneWindow,
+			Away:      answer.Away,
+			Settled:   answer.Settled,
+		}
 	}
 	for _, w := range answer.Undecided {
 		if w.From >= g.Start { // An instant query that is too early is answered for an earlier time.

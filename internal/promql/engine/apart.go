@@ -38,3 +38,8 @@ func exposeDuplicates(b *parser.BinaryExpr, g Grid) {
 	*other = &parser.BinaryExpr{Op: parser.LOR, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany},
 		LHS: *other, RHS: standIn(filled(promql.Matrix{{Metric: stranger.Labels(), Floats: points}}, g), (*other).PositionRange())}
 }
+
+// IsClash reports whether an evaluation has failed because two series met where there can be only one.
+func IsClash(err error) bool {
+	return err != nil && (IsDuplicateMatch(err) || strings.Contains(err.Error(), "multiple matches for labels") || strings.Contains(err.Error(), "the same labelset"))
+}

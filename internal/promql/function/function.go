@@ -22,6 +22,8 @@ const (
 	Extrapolates
 	// OfSlope: it asks how a gauge changes.
 	OfSlope
+	// OfVariation: it asks how much a series varies.
+	OfVariation
 	// GrowsWithWindow: more samples that are not negative can only raise it.
 	GrowsWithWindow
 	// AsksPresence: it asks only whether series are there.

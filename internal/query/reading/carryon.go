@@ -21,6 +21,7 @@ const (
 
 // carryOn returns a series' samples with its gaps filled, as far as a query reads them.
 // A gauge that is not rising keeps a slope only if its change is asked for, since its last value says more about its level.
+// One whose variation is asked for repeats its recent past.
 func (p *patch) carryOn(saved []promql.Sample, reads batch.Span) []promql.Sample {
 	missed := func(from, to int64) bool {
 		return slices.ContainsFunc(p.gaps, func(g batch.Span) bool { return g.From <= to && from <= g.To })
@@ -36,6 +37,14 @@ func (p *patch) carryOn(saved []promql.Sample, reads batch.Span) []promql.Sample
 		every, from, to := trendOf(all[max(0, len(all)-trendSamples):], p.counter)
 		if sloped && from.T == to.T && s.H == nil {
 			from, to = slopeOf(all)
+		} else if p.counter && from.F == to.F && s.H == nil { // It may count something that happens every minute or two.
+			if early, late := slopeOf(all); rises(early, late) {
+				from, to = early, late
+			}
+		}
+		period := 0
+		if p.varies && !p.counter && from.T == to.T {
+			period = countRecent(all)
 		}
 		end := reads.To
 		if i+1 < len(saved) {
@@ -47,7 +56,13 @@ func (p *patch) carryOn(saved []promql.Sample, reads batch.Span) []promql.Sample
 		}
 		t := s.T + every
 		for ; t <= end && missed(t, t+every); t += every {
-			if t > reads.From-trendWithin {
+			switch {
+			case t <= reads.From-trendWithin:
+			case period > 0:
+				again := all[len(all)-period]
+				again.T = t
+				all = append(all, again)
+			default:
 				all = append(all, along(s, from, to, t))
 			}
 		}
@@ -56,6 +71,17 @@ func (p *patch) carryOn(saved []promql.Sample, reads batch.Span) []promql.Sample
 		}
 	}
 	return all
+}
+
+// countRecent returns how many of the last samples say how a series would have gone on.
+func countRecent(all []promql.Sample) (n int) {
+	for _, s := range slices.Backward(all) {
+		if isMarker(s) || s.T < all[len(all)-1].T-trendWithin {
+			break
+		}
+		n++
+	}
+	return n
 }
 
 // trendOf returns the interval of some samples, and two whose slope the series is taken to keep. They are the same if it stays as it is.

@@ -45,6 +45,7 @@ type use struct {
 	ranged   bool
 	counter  bool // the rate of its series is asked for
 	sloped   bool // their change is, up or down
+	varies   bool // how much they vary is
 }
 
 // Lay returns the overlay for an expression that has been through [Mark], or nil if the reading changes nothing that it reads.
@@ -86,6 +87,7 @@ func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
 			marked:   slices.ContainsFunc(s.LabelMatchers, isMark),
 			ranged:   slices.ContainsFunc(path, isRange),
 			counter:  slices.ContainsFunc(path, function.OfCounter.In),
+			varies:   slices.ContainsFunc(path, function.OfVariation.In),
 			sloped:   slices.ContainsFunc(path, function.OfSlope.In) || s.OriginalOffset != 0,
 		}
 		if isUp(s.LabelMatchers) {
@@ -146,6 +148,7 @@ func (o *Overlay) addCarried(ups, others []use, f *Fleet) {
 				series := o.carry(p, m, l)
 				series.counter = series.counter || u.counter
 				series.sloped = series.sloped || u.sloped
+				series.varies = series.varies || u.varies
 			})
 		}
 	})

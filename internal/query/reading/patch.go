@@ -16,6 +16,7 @@ type patch struct {
 	gaps      []batch.Span
 	counter   bool      // its rate is asked for
 	sloped    bool      // its change is, up or down
+	varies    bool      // how much it varies is
 	failing   bool      // it is an `up`, which has the zeros of failed scrapes in its gaps
 	silences  []silence // it is an `up`, which lacks its zeros
 	endsAt    int64     // when it gets the marker that its replaced producer left out, or 0

@@ -25,7 +25,7 @@ const (
 	LeftOut
 	// Survivors is a much larger fleet, of hosts like those that have not been missing for [SurvivorsAfter] at [Reading.At].
 	Survivors
-	// Fuller is Gone, with much more in each window. It stands for time that is lost, of which nothing can be carried on.
+	// Fuller is Gone, with much more in each window.
 	Fuller
 	// Emptied is Gone, with nothing to add up in any window.
 	Emptied

@@ -19,12 +19,12 @@ const many = 1 << 20
 // For Survivors, each producer is counted many times. A mean, a ratio, a quantile or an extreme stays as it is, and
 // a total is no longer too low merely because some of its hosts are left out. Fuller and Emptied do the like with time.
 func (r Reading) Scaled(expr parser.Expr, producerLabel string) parser.Expr {
-	switch {
-	case r.Kind == Survivors:
+	switch r.Kind {
+	case Survivors:
 		return multiply(expr, many, func(e parser.Node) bool { return addsUpProducers(e, producerLabel) })
-	case r.Kind == Fuller && hasOneWindow(expr):
+	case Fuller:
 		return multiply(expr, many, function.GrowsWithWindow.In)
-	case r.Kind == Emptied && hasOneWindow(expr):
+	case Emptied:
 		return multiply(expr, 0, function.GrowsWithWindow.In)
 	}
 	return nil
@@ -43,8 +43,8 @@ func multiply(expr parser.Expr, factor float64, such func(parser.Node) bool) par
 	return expr
 }
 
-// hasOneWindow reports whether all selectors read the same time, for their values. Only then does a hole take the same share of each.
-func hasOneWindow(expr parser.Expr) bool {
+// HasOneWindow reports whether all selectors read the same time, for their values. Only then does a hole take the same share of each.
+func HasOneWindow(expr parser.Expr) bool {
 	windows := map[[2]time.Duration]bool{}
 	plain := true
 	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {

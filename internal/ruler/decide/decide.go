@@ -54,6 +54,11 @@ func verdictOf(holds bool) verdict {
 // A series that is no result there, and has no alert, stays false whatever the other readings say. So it needs none.
 func Step(q Question, gone *View) (o Outcome, _ error) {
 	s := step{Question: q, gone: gone}
+	for i := 0; gone.Short.Len() > 0 && i < len(q.Alerts); i++ {
+		if q.Alerts[i].FiredAt != 0 {
+			s.firing.Add(q.Alerts[i].Series)
+		}
+	}
 	for _, result := range gone.Results {
 		switch s.verdict(result.Metric, true) {
 		case isTrue:
@@ -82,9 +87,10 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 // A step is a question on its way to an outcome.
 type step struct {
 	Question
-	gone  *View
-	views map[viewKey]*View
-	err   error // the first of Read. The verdicts are then of no use
+	gone   *View
+	firing Set // empty unless some group falls short
+	views  map[viewKey]*View
+	err    error // the first of Read. The verdicts are then of no use
 }
 
 type viewKey struct {
@@ -126,7 +132,11 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 		return isTrue
 	case holed:
 		return unknown
-	case s.gone.Settled, s.carriedOn().says(series, ifGone), s.presenceDecides(series, ifGone):
+	case s.gone.Settled:
+		return verdictOf(ifGone)
+	case short && ifGone && s.carriedOn().has(series) && s.raisedByStillness(series):
+		return unknown
+	case s.carriedOn().says(series, ifGone), s.presenceDecides(series, ifGone):
 		return verdictOf(ifGone)
 	case !ifGone:
 		return unknown
@@ -136,6 +146,12 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 		return trueOfSurvivors
 	}
 	return unknown
+}
+
+// raisedByStillness reports whether an alert would fire for what the missing series do not do, as in changes(x[5m]) == 0.
+// Both readings have that, since nothing new happens to a series that is carried on.
+func (s *step) raisedByStillness(series labels.Labels) bool {
+	return !s.firing.Has(series) && !s.now(reading.LeftOut).has(series) && !s.tooHighAlready(series)
 }
 
 // presenceDecides reports whether the missing hosts' being down gives an outcome, whatever is assumed of their other series.
@@ -158,7 +174,11 @@ func (s *step) survivorsDecide(series labels.Labels) bool {
 	return s.view(reading.Reading{Kind: reading.Survivors, At: s.Step}, s.Step-stepsSince*s.Interval).says(series, false)
 }
 
-// trueWhateverIsLost reports whether a series is a result because of what its windows have, and would be with more.
 func (s *step) trueWhateverIsLost(series labels.Labels) bool {
-	return s.carriedOn().has(series) && !s.now(reading.Emptied).has(series) && s.now(reading.Fuller).has(series)
+	return s.gone.OneWindow && s.carriedOn().has(series) && s.tooHighAlready(series)
+}
+
+// tooHighAlready reports whether a series is a result because of what its windows have, and would be with more.
+func (s *step) tooHighAlready(series labels.Labels) bool {
+	return !s.now(reading.Emptied).has(series) && s.now(reading.Fuller).has(series)
 }

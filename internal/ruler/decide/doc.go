@@ -22,8 +22,10 @@
 //     are carried on or left out, that outcome stands. So `up == 0 or x > 5` pages, and sum(x) / sum(up) > 10 does not.
 //  2. An overloaded survivor must page, though the values that are carried on keep a mean low. So after 45 s, an alert fires if
 //     it is true of any number of hosts like those that are left, and was not true of them when the others went.
-//  3. A group with nobody left resolves nothing. Nor does a window with time that is lost, where nobody can be carried on.
-//     That fires only what is too high already.
+//  3. Made-up samples cannot stand for much of a group. So one with nobody left resolves nothing, and one that falls short fires
+//     only what is true without the missing hosts too, or what their saved samples have made too high already.
+//
+// Nobody can be carried on through time that is lost. A window with much of that fires only what is too high already.
 //
 // # What must hold
 //

@@ -18,6 +18,7 @@ type View struct {
 	Results   promql.Vector
 	Short     coverage.Index // the groups that lack too many producers
 	Unknown   coverage.Index // those that rest on what no reading can supply
+	OneWindow bool           // and that is the same share of all the rule's windows
 	Undecided Set            // the results that depend on whether some sent series are copies
 	Away      []reading.Lack
 	// Settled says that every reading has these results.

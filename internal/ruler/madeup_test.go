@@ -1,0 +1,55 @@
+package ruler
+
+import (
+	"fmt"
+	"testing"
+)
+
+// Each host has a sensor that is never still, and a job that runs every 50 s. A third of the hosts are cut off for a time.
+func TestSeriesThatStandStillOnlyBecauseTheyAreMissingChangeNoAlert(t *testing.T) {
+	t.Parallel()
+	for _, dark := range []span{{0, 1000}, {0, 100}} {
+		var rules []string
+		for i, never := range []string{
+			`changes(sensor[2m]) < 12`, `stddev_over_time(sensor[2m]) == 0`, `count(changes(sensor[1m]) == 0) > 1`,
+			`max_over_time(sensor[1m]) == min_over_time(sensor[1m])`, `increase(runs[2m]) < 1`, `sum(increase(runs[200s])) < 26`,
+			`time() - max_over_time(last_run[1h]) > 120`, `time() - min(last_over_time(last_run[1h])) > 120`,
+		} {
+			rules = append(rules, fmt.Sprintf("alert: Never%d, %s", i, exprFrom(-30, never)))
+		}
+		_, told := watchScript(t, 400, func(second int64, say func(string, ...any)) {
+			for i := range 9 {
+				if i > 2 || !dark.has(second-5) {
+					runs := (second + 1030) / 50
+					say("sensor{instance='h%d'} %d\nruns{instance='h%[1]d'} %[3]d\nlast_run{instance='h%[1]d'} %[4]d", i, 20+(second+1000)/5*4%11, runs, epoch/1000-730+50*runs)
+				}
+			}
+		}, append(rules, `alert: Always, `+exprFrom(-30, `sum(changes(sensor[1m])) > 90`))...)
+		wantTold(t, told, "firing Always at -30")
+	}
+}
+
+// The host's last sample shows a kill. No step comes before it is missed.
+func TestWhatAHostDidBeforeItDiedPages(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 120, func(second int64, say func(string, ...any)) {
+		say("up{instance='other'} 1")
+		if second <= 5 {
+			say("up{instance='h'} 1\nload{instance='h'} 9\nkills{instance='h'} %d", map[bool]int{true: 1}[second == 5])
+		}
+	}, `alert: Killed, expr: 'increase(kills[5m]) > 0 and increase(kills[1h]) > 0', for: 1m`, `alert: Busy, expr: 'up == 0 and max_over_time(load[1h]) > 5'`)
+	wantTold(t, told, "firing Busy h at 45", "firing Killed h at 75")
+}
+
+// One exporter takes over from another, whose scrapes fail. Had that one carried on, the join would have two partners.
+func TestAReadingInWhichARuleMakesNoSenseHoldsNoPageBack(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 90, func(second int64, say func(string, ...any)) {
+		say("depth{instance='h',queue='q'} %d\nup{instance='b'} 1\nup{instance='a'} %d", max(0, second), map[bool]int{true: 1}[second < 0])
+		if second == 0 {
+			say("owner{instance='a',queue='q',team='t'} stale")
+		}
+		say("owner{instance='%s',queue='q',team='t'} 1", map[bool]string{true: "a", false: "b"}[second < 0])
+	}, `alert: Deep, expr: 'depth * on (queue) group_left (team) owner > 50'`)
+	wantTold(t, told, "firing Deep h at 60")
+}
