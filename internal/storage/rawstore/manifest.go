@@ -31,6 +31,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A manifest describes a checkpoint.
 type manifest struct {
 	Position   uint64
+	Format     int // as in State
 	Horizon    int64
 	Dropped    []int64 // as in names; a list of one, since gob cannot tell zero from missing
 	Files      []file  // oldest written first

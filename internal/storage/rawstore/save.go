@@ -92,7 +92,7 @@ func (m *Mark) save(state State) error {
 	}
 	db.mu.RLock()
 	segments := hold(slices.DeleteFunc(db.files(), func(s *stored) bool { return s.spill > m.head }))
-	next := manifest{Position: state.Position, Horizon: db.Horizon(), Dropped: []int64{m.names.dropped}, Tombstones: m.tombstones.forManifest(segments), data: state.Data}
+	next := manifest{Position: state.Position, Format: state.Format, Horizon: db.Horizon(), Dropped: []int64{m.names.dropped}, Tombstones: m.tombstones.forManifest(segments), data: state.Data}
 	db.mu.RUnlock()
 	// If the commit fails, either manifest may be the one that lasts, so the files of both must.
 	before := db.saved

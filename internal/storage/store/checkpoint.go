@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/format"
 )
 
 // checkpointBytes of log call for a checkpoint before its time.
@@ -62,7 +63,7 @@ func (c *checkpointer) start() error {
 		return err
 	}
 	data := c.core.Roster().AppendLate(c.core.Checkpoint(), c.replica.trimmed.Load())
-	state := rawstore.State{Position: c.core.Position(), Data: c.core.Roster().AppendSilences(data, c.replica.silences.all())}
+	state := rawstore.State{Position: c.core.Position(), Format: format.Current, Data: c.core.Roster().AppendSilences(data, c.replica.silences.all())}
 	saving := make(chan error, 1)
 	go func() {
 		c.replica.saveSummaries(c.core)

@@ -42,14 +42,15 @@ var eventually = testkit.Within(timeout)
 
 // A node is a member of the log, and a store that can be stopped and started beside it.
 type node struct {
-	t          testing.TB
-	cfg        Config
-	store      atomic.Pointer[Store]
-	link       link
-	snapshots  atomic.Int32 // requests for them
-	prefetches atomic.Int32
-	stuck      atomic.Bool  // it answers none of those
-	pace       atomic.Int64 // how long it takes to send each byte of one
+	t                testing.TB
+	cfg              Config
+	store            atomic.Pointer[Store]
+	link             link
+	snapshots        atomic.Int32 // requests for them
+	refusesSnapshots atomic.Bool
+	prefetches       atomic.Int32
+	stuck            atomic.Bool  // it answers none of those
+	pace             atomic.Int64 // how long it takes to send each byte of one
 }
 
 // startCluster returns once every node is ready. adjust may be nil.
@@ -101,6 +102,10 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 func (n *node) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	if strings.HasSuffix(req.URL.Path, "/snapshot") {
 		n.snapshots.Add(1)
+		if n.refusesSnapshots.Load() {
+			http.NotFound(w, req)
+			return
+		}
 		w = slowWriter{w, time.Duration(n.pace.Load())}
 	}
 	if strings.HasSuffix(req.URL.Path, "/prefetch") {

@@ -27,8 +27,9 @@ const (
 // An inventory tells every store which replicas one has. Inventories may be lost: that delays moves
 // and trimming, sends reads the long way round, and does no other harm.
 type inventory struct {
-	Store    string              `json:"store"`
-	Replicas map[int]replicaInfo `json:"replicas"` // those that are open, by shard
+	Store    string                `json:"store"`
+	Replicas map[int]replicaInfo   `json:"replicas"` // those that are open, by shard
+	Closed   map[int]closedReplica `json:"closed,omitempty"`
 
 	Retention *retentionFlags      `json:"retention,omitempty"`
 	Lost      map[int][]batch.Span `json:"lost,omitempty"` // see unsavedLosses
@@ -192,11 +193,13 @@ func (s *Store) Replicas(shard int) []string {
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, inventoryEvery) {
-		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Retention: s.retentionFlags(), Lost: s.unsavedLosses.all()}
+		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Closed: map[int]closedReplica{}, Retention: s.retentionFlags(), Lost: s.unsavedLosses.all()}
 		for i, t := range s.handles {
 			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
 				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}
+			} else if t.kept.Load() {
+				own.Closed[i] = r.asClosed()
 			}
 		}
 		data, _ := json.Marshal(own) // Plain values cannot fail.

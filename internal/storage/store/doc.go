@@ -39,4 +39,5 @@
 //  4. After any error, a shard is reopened from its checkpoint, or from a peer's.
 //  5. A replica is deleted only when all who should hold the shard have all of it.
 //  6. Nothing from another history of the log is opened, fetched or heard (see history.go).
+//  7. All replicas go on from one replica's conversion of an older format (see convert.go).
 package store

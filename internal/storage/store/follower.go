@@ -30,8 +30,10 @@ type follower struct {
 	breaks       []uint64         // the positions after which a restore or a recovery may have lost records
 	blanks       map[uint64]int64 // those after which a recovery has emptied some, and until when
 
-	caughtUp   bool // it has published a tick that was sent since the opening
-	afterEmpty bool // the last entry stood for some that the log may have lost
+	caughtUp    bool // it has published a tick that was sent since the opening
+	converting  bool // see convert.go
+	conversions int  // how many such records it has applied
+	afterEmpty  bool // the last entry stood for some that the log may have lost
 
 	reported  uint64 // the position that our peers were last told
 	reportDue bool
@@ -150,6 +152,12 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if errors.Is(err, format.ErrNewer) {
 		return err
 	}
+	if err == nil && (r.older || r.has(isConversion)) && !f.converting {
+		return errUnconverted
+	}
+	if r.has(isConversion) {
+		f.conversions++
+	}
 	if until, blanked := f.blanks[e.Position-1]; blanked {
 		f.core.Restored(until)
 	}
@@ -182,12 +190,15 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		return nil
 	}
 	f.silences.hear(listened)
-	ours := r.writer == f.store.cfg.Name
+	ours := r.writer == f.store.cfg.Name && !f.converting
 	if !ours && f.caughtUp {
 		f.othersTime.Store(r.time)
 	}
 	if r.has(isTick) {
 		f.store.retention.saw(r.limits.Keep)
+		if f.converting {
+			r.limits = loosened(r.limits)
+		}
 		f.core.Tick(r.limits, r.has(isRefusing))
 		f.reportDue = true
 	}
@@ -218,8 +229,7 @@ func (f *follower) admit(encoded []byte) (d decision, err error) {
 		return decision{verdict: invalid(err)}, nil
 	}
 	d.verdict, d.after, err = f.core.Admit(&f.batch)
-	if b := &f.batch; d.verdict.Outcome == batch.Gap && b.Kind == batch.Sequenced && f.followsBlanks() {
-		// It was saved at the time, and only the batch before it is lost. Its collector will not send it again.
+	if b := &f.batch; b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.verdict.Outcome) { // Then its collector will not send it again.
 		plain := batch.Batch{Producer: b.Producer, Kind: batch.Resend, Stream: b.Stream, Samples: b.Samples, Failing: b.Failing}
 		plain.Partial = true // The lost one may have had a part of its scrapes.
 		_, _, err = f.core.Admit(&plain)
@@ -229,6 +239,15 @@ func (f *follower) admit(encoded []byte) (d decision, err error) {
 		f.refused.Add(uint64(d.verdict.Refused))
 	}
 	return d, err
+}
+
+// mayHaveBeenSaved reports whether a collector's batch that is out of sequence now may have been acknowledged at the time.
+// Either only the batch before it is lost, or other rules kept the count.
+func (f *follower) mayHaveBeenSaved(now batch.Outcome) bool {
+	if f.converting {
+		return now == batch.Gap || now == batch.Fenced
+	}
+	return now == batch.Gap && f.followsBlanks()
 }
 
 // followsBlanks reports whether the current record is from before a recovery, and after entries that this has emptied.

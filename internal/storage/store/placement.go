@@ -52,6 +52,9 @@ func (p *placer) hold(ctx context.Context) {
 	if p.replicating == nil {
 		p.startReplica(ctx)
 	}
+	if p.watcher == nil && p.replica.copying.Load() {
+		p.startMirror(ctx)
+	}
 	core := p.replica.core.Load()
 	if p.watcher == nil || core == nil || !p.replica.serving() || !p.replica.filled.Load() && !p.empty() {
 		return
@@ -70,13 +73,17 @@ func (p *placer) hold(ctx context.Context) {
 	}
 }
 
-func (p *placer) mirror(ctx context.Context) {
+func (p *placer) startMirror(ctx context.Context) {
 	if p.watcher == nil {
 		p.watcher = newWatcher(p.handle)
 		p.mirroring = startTask(ctx, p.watcher.run)
 	}
 	p.replica.mayServe.Store(false)
 	p.watcher.mayServe.Store(true)
+}
+
+func (p *placer) mirror(ctx context.Context) {
+	p.startMirror(ctx)
 	if p.replicating == nil || p.watcher.Position() == 0 {
 		return
 	}

@@ -15,10 +15,11 @@ import (
 
 // A record is one entry of a shard's log. A field is a uvarint length and that many bytes.
 //
-//	version  flags  nonce  time  writer  limits, in a tick  batches
-//	1 byte   1      8      8     field   field, JSON       a field each, to the end
+//	version  flags  nonce  time  more flags  writer  limits, in a tick  batches
+//	1 byte   1      8      8     1           field   field, JSON       a field each, to the end
 //
 // A record with no batches that is not a tick is a barrier. A deletion or a loss has a field of JSON in place of the limits.
+// Records of older formats have one byte of flags.
 type record struct {
 	older      bool // it was written before the current format, and first applied by other rules
 	flags      recordFlags
@@ -32,7 +33,7 @@ type record struct {
 	batches    [][]byte
 }
 
-type recordFlags uint8
+type recordFlags uint16
 
 const (
 	isTick       recordFlags = 1 << iota
@@ -41,8 +42,9 @@ const (
 	hasOverQuota             // some of the batches are beyond their producers' usual shares
 	fromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
 	isDeletion
-	isLoss     // a collector has shown that acknowledged samples are gone
-	isDistrust // an audit has found a collector's partial wrong
+	isLoss       // a collector has shown that acknowledged samples are gone
+	isDistrust   // an audit has found a collector's partial wrong
+	isConversion // see convert.go
 )
 
 const (
@@ -70,6 +72,9 @@ func (r *record) appendHeader(dst []byte) []byte {
 	dst = append(dst, version, byte(r.flags))
 	dst = binary.BigEndian.AppendUint64(dst, r.nonce)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(r.time))
+	if !r.older {
+		dst = append(dst, byte(r.flags>>8))
+	}
 	dst = appendField(dst, []byte(r.writer))
 	if r.has(isTick) {
 		limits, _ := json.Marshal(r.limits) // Plain numbers cannot fail.
@@ -99,6 +104,9 @@ func (r *record) decode(src []byte) error {
 	r.older = src[0] != recordVersion
 	r.time = int64(binary.BigEndian.Uint64(src[10:]))
 	d := codec.NewDecoder(src[fixedHeader:])
+	if !r.older {
+		r.flags |= recordFlags(d.Byte()) << 8
+	}
 	r.writer = d.Text()
 	if r.has(isTick) {
 		d.Require(json.Unmarshal(d.Bytes(), &r.limits) == nil)

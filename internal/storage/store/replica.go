@@ -18,6 +18,7 @@ import (
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -44,6 +45,7 @@ type replica struct {
 	othersTime  atomic.Int64 // that of the last record that another server has written while this one was following
 	planChanged chan struct{}
 	mayServe    atomic.Bool // when it is opened; otherwise a mirror has it
+	copying     atomic.Bool // another replica has converted the shard, and this one has yet to copy that
 
 	// These are nil or false while it is closed.
 	db     atomic.Pointer[rawstore.DB]
@@ -105,16 +107,28 @@ func (r *replica) setState(state apiv1.ShardState, trouble error) {
 	r.state, r.trouble = state, trouble
 }
 
+func (r *replica) asClosed() closedReplica {
+	checkpoint := r.checkpointed()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return closedReplica{r.state, checkpoint}
+}
+
 // run keeps the shard open until ctx ends.
 func (r *replica) run(ctx context.Context) {
 	defer r.setState(apiv1.ShardStopped, nil)
 	defer startTask(ctx, r.writer.run).stop()
 	backoff := minReopenBackoff
-	for {
+	for convert := false; ; {
 		opened := now()
-		err := r.serve(ctx)
+		err := r.serve(ctx, convert)
 		if ctx.Err() == nil {
 			r.noteClosed()
+		}
+		convert = errors.Is(err, errUnconverted) && r.awaitConversion(ctx)
+		if ctx.Err() == nil && (errors.Is(err, errUnconverted) || errors.Is(err, errConvertedAgain)) {
+			r.noteClosed()
+			continue
 		}
 		// A replica that is far behind cannot borrow what it needs to apply the log, so it skips ahead. One that cannot
 		// read its checkpoint tries for a while first, as the disk may come back.
@@ -143,14 +157,14 @@ func (r *replica) run(ctx context.Context) {
 }
 
 // serve opens the shard from its checkpoint and follows the log until something fails or ctx ends.
-func (r *replica) serve(ctx context.Context) error {
+func (r *replica) serve(ctx context.Context, convert bool) error {
 	r.setState(apiv1.ShardLoading, nil)
 	stopListening, err := r.store.cfg.Log.Listen(r.store.topic(r.stream), r.hear)
 	if err != nil {
 		return err
 	}
 	defer stopListening()
-	db, core, err := r.open()
+	db, core, err := r.open(convert)
 	if err != nil {
 		return err
 	}
@@ -171,6 +185,14 @@ func (r *replica) serve(ctx context.Context) error {
 	}
 	r.loadExemplars(core)
 	r.silences.resume(core.Roster().LogTime(), core.Roster().SavedSilences())
+	r.loadSummaries(core)
+	if convert {
+		r.setState(apiv1.ShardConverting, nil)
+		r.noteOpening()
+		if err := newFollower(r, db, core).convert(ctx); err != nil {
+			return err
+		}
+	}
 	r.db.Store(db)
 	r.core.Store(core)
 	r.noteOpening()
@@ -180,7 +202,6 @@ func (r *replica) serve(ctx context.Context) error {
 	r.setState(apiv1.ShardCatchingUp, nil)
 	r.writer.start(core.Position())
 
-	r.loadSummaries(core)
 	summarizing := startTask(ctx, (&summarizer{r, core, core.Tables()}).run)
 	err = newFollower(r, db, core).run(ctx)
 	summarizing.stop()
@@ -195,7 +216,7 @@ func (r *replica) serve(ctx context.Context) error {
 	return err
 }
 
-func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
+func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 	cfg := &r.store.cfg
 	db, saved, err := rawstore.Open(rawstore.Config{
 		Dir:           r.dir,
@@ -216,6 +237,9 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 		core := shard.New(cfg.ProducerLabel, db)
 		core.Tables().SetBudget(cfg.Budget)
 		return db, core, nil
+	}
+	if saved.Format < format.Current && !convert {
+		return nil, nil, errors.Join(errUnconverted, db.Close())
 	}
 	core, err := shard.Restore(cfg.ProducerLabel, db, saved.Data)
 	if err != nil {

@@ -73,6 +73,18 @@ func (r *replica) fetchSnapshot(ctx context.Context) error {
 	names := slices.Clone(s.route(r.handle.index))
 	s.directory.keepingMostFirst(names, r.handle.index)
 	slices.SortStableFunc(names, func(a, b string) int { return trueFirst(a == r.source, b == r.source) })
+	if err := r.downloadFromAny(ctx, names, first); err != nil {
+		return errors.Join(append(errs, err)...)
+	}
+	return nil
+}
+
+// downloadFromAny tries some peers in turn.
+func (r *replica) downloadFromAny(ctx context.Context, names []string, first uint64) error {
+	if len(names) == 0 {
+		return errors.New("no other server holds the shard")
+	}
+	var errs []error
 	for _, name := range names {
 		began := now()
 		err := r.download(ctx, name, first)

@@ -111,6 +111,8 @@ type Store struct {
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements
 
+	copyingConverted sync.Mutex // held by the replica that does
+
 	unsavedLosses unsavedLosses
 	letterhead    receipt
 	losses        chan batch.Span // that are yet to be put in the logs

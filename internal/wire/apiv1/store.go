@@ -5,14 +5,16 @@ type ShardState string
 
 // The states.
 const (
-	ShardLoading    ShardState = "loading"                // from its checkpoint
-	ShardFetching   ShardState = "fetching"               // a peer's snapshot, because the log no longer reaches back far enough
-	ShardCatchingUp ShardState = "catching up"            // with the log, or cut off from it
-	ShardNoMajority ShardState = "waiting for a majority" // of its servers, which are gone
-	ShardServing    ShardState = "serving"
-	ShardMirrored   ShardState = "mirrored" // this node has no replica, and serves it from those of others
-	ShardFailed     ShardState = "failed"   // and about to be reopened
-	ShardStopped    ShardState = "stopped"
+	ShardLoading     ShardState = "loading"                // from its checkpoint
+	ShardFetching    ShardState = "fetching"               // a peer's snapshot, because the log no longer reaches back far enough
+	ShardConverting  ShardState = "converting"             // to the current format
+	ShardUnconverted ShardState = "awaiting conversion"    // by another replica, or the copy of what that has made
+	ShardCatchingUp  ShardState = "catching up"            // with the log, or cut off from it
+	ShardNoMajority  ShardState = "waiting for a majority" // of its servers, which are gone
+	ShardServing     ShardState = "serving"
+	ShardMirrored    ShardState = "mirrored" // this node has no replica, and serves it from those of others
+	ShardFailed      ShardState = "failed"   // and about to be reopened
+	ShardStopped     ShardState = "stopped"
 )
 
 // StoreStatus describes a store, for operators.

@@ -1,0 +1,189 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/apiv1"
+)
+
+// A build has one set of rules, and those of an older format made something else of the same records. Replicas have
+// their checkpoints at different positions, so if each replayed its own part of an older log, they would differ for good.
+//
+// So one replica converts the shard. It appends a conversion record, applies the log up to that, and takes a checkpoint.
+// No other replica may apply a conversion record, or a record of an older format, or start from an older checkpoint.
+// Each must copy a checkpoint from beyond the conversion, and mirrors the shard meanwhile. Until that copy is whole it keeps
+// its old checkpoint, and until two replicas have a new one the log is not trimmed.
+//
+// If no replica has the shard open, because the one that converted it is lost, another converts it again, from its own checkpoint.
+// That stops the first, should it come back, which then copies in its turn. So it is safe for any replica to convert at any
+// time, and the choice of one only saves work.
+
+const (
+	// conversionWait is how long nobody must have had a shard before it is converted. The others may still be starting.
+	conversionWait = 2 * time.Second
+	// shortConversionWait is enough if every owner is waiting.
+	shortConversionWait = 2 * inventoryEvery
+)
+
+var (
+	// errUnconverted stops a replica whose state the shard does not, or may not, go on from.
+	errUnconverted = errors.New("the shard must be converted to the current format, or copied from the replica that has done so")
+	// errConvertedAgain has a replica reopened. It then knows nothing of the positions at which mirrors and caches may have had another's state.
+	errConvertedAgain = errors.New("the shard has been converted a second time")
+)
+
+// A closedReplica is what an inventory says of a replica that is running, and is not open.
+type closedReplica struct {
+	State      apiv1.ShardState `json:"state"`
+	Checkpoint uint64           `json:"checkpoint"`
+}
+
+// A conversionSurvey is what a shard's owners have lately said that they have of it.
+type conversionSurvey struct {
+	open    []string
+	opening bool   // one is loading the shard, or converting it
+	best    string // of those that wait. It has the newest checkpoint, and so leaves the fewest records to the new rules
+	waiting int
+}
+
+func (d *directory) survey(owners []string, index int) (s conversionSurvey) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var newest uint64
+	for _, name := range owners {
+		l := d.stores[name]
+		if l == nil || l.alive.Err() != nil {
+			continue
+		}
+		if _, open := l.Replicas[index]; open {
+			s.open = append(s.open, name)
+		}
+		switch closed := l.Closed[index]; closed.State {
+		case apiv1.ShardLoading, apiv1.ShardConverting:
+			s.opening = true
+		case apiv1.ShardUnconverted:
+			s.waiting++
+			if s.best == "" || closed.Checkpoint > newest {
+				s.best = name
+				newest = closed.Checkpoint
+			}
+		}
+	}
+	return s
+}
+
+// awaitConversion returns once the closed replica has a peer's checkpoint, or is the one to convert the shard, or ctx has ended.
+func (r *replica) awaitConversion(ctx context.Context) (mustConvert bool) {
+	s := r.store
+	defer r.copying.Store(false)
+	r.setState(apiv1.ShardUnconverted, nil)
+	for unattendedSince := now(); pause.For(ctx, inventoryEvery/4); {
+		owners := s.cfg.Log.Owners(r.stream)
+		found := s.directory.survey(owners, r.handle.index)
+		sources := slices.DeleteFunc(found.open, func(name string) bool { return name == s.cfg.Name })
+		if len(sources) > 0 && r.copyConverted(ctx, sources) {
+			return false
+		}
+		if len(sources) > 0 || found.opening || found.best != s.cfg.Name {
+			unattendedSince = now()
+			continue
+		}
+		wait := conversionWait
+		if found.waiting == len(owners) {
+			wait = shortConversionWait
+		}
+		if now()-unattendedSince >= wait {
+			return true
+		}
+	}
+	return false
+}
+
+// copyConverted copies one shard at a time, since each is on the disk twice until its copy is whole.
+func (r *replica) copyConverted(ctx context.Context, sources []string) (copied bool) {
+	r.copying.Store(true)
+	if !r.store.copyingConverted.TryLock() {
+		return false
+	}
+	err := r.replaceCheckpoint(ctx, sources)
+	r.store.copyingConverted.Unlock()
+	if err != nil && ctx.Err() == nil {
+		r.setState(apiv1.ShardUnconverted, err)
+		r.logger.Warn("cannot copy the converted shard; still trying; check that this disk has room for the shard twice, "+
+			"and if the peer's copy is damaged, stop that server, so that another converts the shard", "err", err)
+		pause.For(ctx, conversionWait)
+	}
+	return err == nil
+}
+
+func (r *replica) replaceCheckpoint(ctx context.Context, sources []string) error {
+	// The saved summaries were computed from a state that is being given up.
+	if err := os.RemoveAll(filepath.Join(r.dir, summariesFile)); err != nil {
+		return err
+	}
+	return r.downloadFromAny(ctx, sources, r.checkpointed()+2)
+}
+
+// convert makes this replica's state the shard's. The core is not yet shown to anybody.
+func (f *follower) convert(ctx context.Context) error {
+	f.logger.Info("converting the shard to the current format", "checkpoint", f.core.Position())
+	began, cfg := now(), &f.store.cfg
+	limited, cancel := context.WithTimeout(ctx, snapshotStall)
+	defer cancel()
+	if first, err := cfg.Log.First(limited, f.stream); err != nil {
+		return fmt.Errorf("cannot find the start of the log: %w", err)
+	} else if first > f.core.Position()+1 {
+		return shardlog.ErrTrimmed
+	}
+	conversion := record{flags: isConversion | fromMirror, time: cfg.Clock.Now().UnixMilli()} // It must not move the producers' timers.
+	end, err := cfg.Log.Append(limited, f.stream, conversion.appendHeader(nil))
+	if err != nil {
+		return fmt.Errorf("cannot begin the conversion: %w", err)
+	}
+
+	f.converting = true
+	for next := f.core.Position() + 1; next <= end; {
+		entries, err := cfg.Log.Read(ctx, f.stream, next)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries[:min(uint64(len(entries)), end+1-next)] {
+			if err := f.applyRecord(e); err != nil {
+				return fmt.Errorf("cannot apply record %d: %w", e.Position, err)
+			}
+			next = e.Position + 1
+		}
+	}
+	if err := f.core.Publish(); err != nil {
+		return fmt.Errorf("cannot publish: %w", err)
+	}
+	if f.conversions > 1 { // The summaries are older than what the reopened shard can bring up to date.
+		err = os.RemoveAll(filepath.Join(f.dir, summariesFile))
+	}
+	if err := errors.Join(err, f.checkpointer.start(), f.checkpointer.wait()); err != nil {
+		return fmt.Errorf("cannot save the converted shard: %w", err)
+	}
+	f.logger.Info("converted the shard", "position", end, "took", now()-began)
+	if f.conversions > 1 {
+		return errConvertedAgain
+	}
+	return nil
+}
+
+// loosened returns the limits for records that were acknowledged under other rules. These rules may count
+// more series as active, and must still refuse no sample that those took.
+func loosened(limits shard.Limits) shard.Limits {
+	const factor = 4
+	limits.MaxSeries = max(limits.MaxSeries, limits.MaxSeries*factor) // The product may overflow.
+	limits.MaxLabelBytes = max(limits.MaxLabelBytes, limits.MaxLabelBytes*factor)
+	return limits
+}
