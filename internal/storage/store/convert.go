@@ -151,6 +151,7 @@ func (f *follower) convert(ctx context.Context) error {
 	}
 
 	f.converting = true
+	f.core.Tables().UnloadAfter(f.core.Position())
 	for next := f.core.Position() + 1; next <= end; {
 		entries, err := cfg.Log.Read(ctx, f.stream, next)
 		if err != nil {

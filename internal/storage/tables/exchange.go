@@ -285,3 +285,12 @@ func (t *Tables) Load(saved []byte, history string) error {
 		}
 	})
 }
+
+// UnloadAfter drops what Load has found of later positions than one, from which on the log will be applied by other rules.
+func (t *Tables) UnloadAfter(position uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, extents := range t.loaded {
+		t.loaded[id] = slices.DeleteFunc(extents, func(r extent) bool { return r.position > position })
+	}
+}
