@@ -80,6 +80,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [two-readings](two-readings.md): deciding alerts by values, with the missing hosts gone and carried on
 - [partial-pages](partial-pages.md): paging on part of a group, and knowing a deploy from an outage
 - [recording-rules](recording-rules.md): recording rules as views
+- [tiles](tiles.md): recording rules as a cache of their steps, in the place of views and archives
 - [rule-archives](rule-archives.md): recording rules that outlive their samples
 - [access](access.md): one authority, signed tokens, and certificates for members
 - [ports](ports.md): strangers' connections, web pages, and private folders

@@ -170,7 +170,7 @@ Format 5 changed while this version was being made. This version does not start 
 - In rules, the zeros of `up` come at the target's interval, stay in a gap, spare the cluster's own outages, and do not hide from `absent`. A pushed target that may be new or removed [pages later](../docs/alerts-missing-data.md#dead-hosts-and-up).
 - A selector on `ALERTS` or another of Vouch's own names leaves out, with a warning, what was sent under it, but for alerts of which Vouch has no rule. `__sent__=""` selects that, and the watermark of `ALERTS` waits for the rules. The set `vouch-rules` cannot be changed.
 - A host that floods a rule with series or labels no longer fails it for the others, and alerts that keep firing are bounded. An alert does not resolve as more of its hosts go dark. `by (__name__)` is withheld name by name.
-- A recorded name [has what was sent under it too](../docs/alerts.md#recording-rules-are-views), and a regular expression on names sees recorded ones. An answer warns where it does not. Namesakes keep their own intervals, and cannot shorten each other's archive.
+- A recorded name [has what was sent under it too](../docs/recording-rules.md), and a regular expression on names sees recorded ones. An answer warns where it does not. Namesakes keep their own intervals, and cannot shorten each other's archive.
 - A sent series that may be a copy of a recording rule's result is left out with a warning, and an alerting rule is unknown where counting it would change the outcome. Functions of a range over a pattern of names see recorded series.
 - [A few missing hosts](../docs/alerts-missing-data.md#the-policy) neither raise nor resolve an alert that they could account for. Such a change is confirmed from raw samples. An estimate from the hosts that are left pages after 45 s.
 - An alert that began and ended while rules caught up is sent. An alert keeps its labels while their templates fail.

@@ -83,15 +83,13 @@ func (a *attempt) holes() coverage.Holes {
 		a.answer.LostUntil = max(a.answer.LostUntil, min(hole.To, a.now))
 	}
 	dropped := append(a.droppedEarly(), lost...)
-	if a.past == nil && dropped == nil && !a.req.salvaged {
+	if dropped == nil && !a.view.HasHoles() {
 		return nil
 	}
 	return func(s *parser.VectorSelector) []coverage.Withheld {
-		if a.past != nil && a.past.selectors[s.Name] != nil {
-			return a.past.selectors[s.Name].Withheld
-		} else if SelectsBuiltin(s.LabelMatchers) && savedPart(s.LabelMatchers) == nil {
+		if SelectsBuiltin(s.LabelMatchers) && savedPart(s.LabelMatchers) == nil {
 			return nil
 		}
-		return dropped
+		return a.view.Holes(s, dropped)
 	}
 }

@@ -21,8 +21,8 @@ func roomBytes() int64 {
 // RequestBytes is the memory that requests hold now.
 func (e *Engine) RequestBytes() int64 { return e.room.Used() }
 
-// CacheBytes is that of prepared queries and their results.
-func (e *Engine) CacheBytes() int64 { return e.cache.bytes.Load() }
+// CacheBytes is that of prepared queries, their results and the steps of recording rules.
+func (e *Engine) CacheBytes() int64 { return e.cache.bytes.Load() + e.TileBytes() }
 
 // Metered returns a context for a request other than a query, such as a lookup, whose work is then
 // inside the same budget. The caller calls done when the work has ended.
@@ -50,7 +50,7 @@ func (a *attempt) screen() *exact.Budget {
 	return a.cfg.Budget
 }
 
-func (a *attempt) firstTime() bool { return a.query == nil || a.query.uses.Load() < 2 }
+func (a *attempt) firstTime() bool { return a.query == nil || a.query.own().uses.Load() < 2 }
 
 // charge comes before the work that it is for.
 func (a *attempt) charge(c meter.Cost) error {

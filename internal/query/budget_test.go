@@ -199,7 +199,7 @@ func TestMatchingARegularExpressionEndsWithItsContext(t *testing.T) {
 		},
 		"explain": func(ctx context.Context) error { _, err := r.Engine.Explain(ctx, plan.Query{Expr: expr}); return err },
 		"a look-up": func(ctx context.Context) error {
-			_, err := r.Engine.Stored(ctx, [][]*labels.Matcher{matchers})
+			_, err := r.Engine.Samples(ctx, matchers, 0, r.Now())
 			return err
 		},
 		"the raw store": func(ctx context.Context) error {

@@ -22,15 +22,13 @@ import (
 // attempt takes a slot of the exact path, since the queries that it asks may need one.
 func (a *attempt) judgeValues(ctx context.Context) (err error) {
 	a.byValue = nil
-	if a.grid.Len() == 0 || a.req.prefetch || a.past != nil || a.completeness.Count() == 0 {
+	if a.grid.Len() == 0 || a.req.prefetch || a.query.rules != nil || a.completeness.Count() == 0 {
 		return nil
 	}
 	a.narrow()
 	rule, least := a.coverageRule(), a.req.MinCoverage
 	if a.alerting != nil {
 		least = a.alerting.MinCoverage
-	} else if a.recorded != nil {
-		least = a.recorded.Least
 	}
 	if rule == nil || least == 0 || !rule.CountsValues() {
 		return nil

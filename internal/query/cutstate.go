@@ -10,6 +10,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/summary"
+	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
@@ -79,9 +80,6 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		reads.From = min(reads.From, a.reads(engine.Grid{Start: a.cut.taken, End: a.cut.taken}).From)
 	}
 	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
-	if err := a.lostSent(); err != nil {
-		return err
-	}
 	demand := roster.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.taken), Staleness: a.req.MaxStaleness.Milliseconds(), Taken: a.cut.taken}
 	if a.req.Grid.End <= a.cut.taken+clockSkew { // By the client's clock, that time may have come.
 		demand.Time = a.req.Grid.End
@@ -106,7 +104,10 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		a.completeness.Watermark = max(a.completeness.Watermark, a.cut.taken)
 	}
 	a.holdForRules(demand.Time)
-	a.setWatermark(min(a.completeness.Watermark, a.cut.ceiling))
+	if err := a.awaitRules(ctx, demand); err != nil {
+		return err
+	}
+	a.setWatermark(a.keptUpTo(min(a.completeness.Watermark, a.cut.ceiling)))
 	return nil
 }
 
@@ -116,7 +117,12 @@ func (a *attempt) reads(g engine.Grid) batch.Span {
 		return batch.Span{From: g.Start - a.query.reach, To: g.End - a.query.lag}
 	}
 	from, to := engine.Span(a.query.expr, g, a.req.Lookback)
-	return batch.Span{From: from - 1, To: to}
+	return a.query.rules.Reads(batch.Span{From: from - 1, To: to})
+}
+
+// windows returns the times at which a missing sample bears on g's steps, and the first at which a selector is evaluated.
+func (a *attempt) windows(rule *coverage.Rule, g engine.Grid) (_ batch.Span, first int64) {
+	return a.query.rules.Windows(rule.Windows(g))
 }
 
 // clockSkew is how far a client's clock may be ahead of ours, in milliseconds, and still find max_staleness kept.
@@ -133,10 +139,17 @@ func positionsOf(shards []shard.Reader) []uint64 {
 }
 
 func (a *attempt) fixCut(ctx context.Context) (err error) {
+	if a.nested {
+		a.cut = a.source.cut
+		return nil
+	}
 	if a.req.Cut == "" {
 		a.cut = cut{history: a.history, positions: a.sharedCut, taken: a.now, ceiling: batch.Forever}
 		if a.sharedCut == nil {
 			a.cut.positions = a.positions()
+		}
+		if a.rules != nil {
+			a.cut.rules = a.rules.Position
 		}
 		a.sharedCut = nil
 		return nil
@@ -210,7 +223,7 @@ func (a *attempt) narrow() {
 	}
 	if a.grid.Len() > 0 && a.completeness.Partial() {
 		if rule := a.coverageRule(); rule != nil {
-			windows, first := rule.Windows(a.grid)
+			windows, first := a.windows(rule, a.grid)
 			windows.From -= max(0, a.req.Lookback-engine.Lookback).Milliseconds() // It sees samples that the usual one would have lost.
 			a.completeness.Narrow(windows, first)
 		}

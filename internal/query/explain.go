@@ -9,11 +9,13 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/query/recording"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -32,10 +34,11 @@ func (e *Engine) Explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 
 func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, error) {
 	x := apiv1.Explanation{Expr: q.Expr, Source: string(certificate.Summary)}
-	var p *prepared
-	text, err := e.expand(ctx, q.Expr)
-	if err == nil {
-		p, err = e.cache.prepare(ctx, text, e.cfg.ProducerLabel)
+	p, err := e.cache.prepare(ctx, q.Expr, e.cfg.ProducerLabel)
+	if err == nil && e.derived != nil {
+		var rules *recording.State
+		rules, err = e.derived.Recordings(ctx, 0)
+		p = e.withRules(p, rules, true)
 	}
 	switch _, refused := errors.AsType[*refusal.Error](err); {
 	case refused:
@@ -46,6 +49,8 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 	case len(p.selectors) == 0:
 		x.Reason = "it reads no series"
 		return x, nil
+	case p.rules != nil && p.builtins == 0:
+		return e.explainRecorded(ctx, q, p)
 	case p.split == nil:
 		x.Source, x.Reason = string(certificate.Exact), p.unplannable.Error()
 		return x, nil
@@ -85,6 +90,29 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 	}
 	if unavailable != nil {
 		x.Reason += fmt.Sprintf(" (its cost is not known: %v)", unavailable)
+	}
+	return x, nil
+}
+
+// explainRecorded is explain for a query that reads rules. The costs are those of its aggregations of saved samples.
+func (e *Engine) explainRecorded(ctx context.Context, q plan.Query, p *prepared) (apiv1.Explanation, error) {
+	x := apiv1.Explanation{Expr: q.Expr, Source: string(certificate.Summary), Reason: "the steps of recording rules"}
+	if _, _, onlyRules := recording.Apart(p.expr, engine.Grid{}, func(parser.Expr) bool { return true }); !onlyRules {
+		x.Source, x.Reason = string(certificate.Exact), p.unplannable.Error()
+		return x, nil
+	}
+	for _, q.Expr = range p.rules.Planned() {
+		part, err := e.explain(ctx, q)
+		if err != nil || part.Source != x.Source {
+			part.Expr = x.Expr
+			return part, err
+		}
+		x.Reason += "; " + part.Reason
+		x.Definitions = append(x.Definitions, part.Definitions...)
+		x.Producers = max(x.Producers, part.Producers)
+		x.Series += part.Series
+		x.RowsPerStep += part.RowsPerStep
+		x.Bytes += part.Bytes
 	}
 	return x, nil
 }

@@ -26,9 +26,6 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	if !a.usualLookback() {
 		e.Unplannable = errors.New("it sets its own lookback_delta")
 	}
-	if a.past != nil {
-		e.Unplannable = errArchived
-	}
 	if e.Unplannable != nil {
 		return nil
 	}
@@ -154,10 +151,12 @@ func (a *attempt) alignInstant() (step int64) {
 	return step
 }
 
+// present is how old a time may be, in milliseconds, and still be a client's "now".
+const present = 2000
+
 // mayMoveBack reports whether an instant query asks for the newest answer, rather than for a time that is complete.
 // A client's "now" is rounded, and has had to travel, so it is often complete on arrival. A rule means its step.
 func (a *attempt) mayMoveBack() bool {
-	const present = 2000
 	asked := a.req.Grid.End
 	return a.grid.End < asked || a.alerting == nil && (asked >= a.cut.taken-present || a.req.Source == certificate.Summary)
 }

@@ -20,8 +20,7 @@ const (
 // learn tells the planner what a client like this one will ask next. It returns the check that
 // failed, which may be nil, without the advice to keep asking if that would not help.
 func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
-	undeclared := a.alerting != nil && a.sent != nil || a.req.companion // The plan has only the plain expansion of a rule.
-	if a.req.Quiet && !undeclared || a.query.split == nil || !a.usualLookback() {
+	if a.req.Quiet || a.query.split == nil || !a.usualLookback() {
 		return failure
 	}
 	q, why := a.recurrence()
@@ -65,7 +64,7 @@ func (a *attempt) recurrence() (q plan.Query, why string) {
 	past := a.now-g.End > max(recent.Milliseconds(), 2*g.Step)
 	q.Step = plan.BaseStep
 	switch {
-	case a.req.Cut != "":
+	case a.req.Cut != "" && !a.nested:
 		return q, "it names a cut"
 	case g.Step != 0:
 		q.Step, q.Range = millis(gcd(g.Step, g.Start)), millis(max(a.now-g.Start-g.Step, g.End-g.Start, 1))

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/recording"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -39,31 +41,102 @@ func isMerePattern(matchers []*labels.Matcher) bool {
 	return engine.MetricName(matchers) == "" && !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
 }
 
-// LookupWarnings says which recorded series a lookup may lack. As in a query, a selector that takes any name does not evaluate every rule.
-// The label is the one whose values are listed, if any.
-func (e *Engine) LookupWarnings(selectors [][]*labels.Matcher, label string) []string {
-	onlyNames := label == model.MetricNameLabel
+// LookupWarnings says which recorded series a lookup may lack. The label is the one whose values are listed, if any.
+func (e *Engine) LookupWarnings(selectors [][]*labels.Matcher, label string, start, end int64) []string {
 	if e.derived == nil {
 		return nil
-	} else if len(selectors) == 0 && !onlyNames { // What rules merely keep is among the saved labels.
-		if unseen := e.derived.Labelling(label); len(unseen) > 0 {
-			return []string{unseenWarning(unseen)}
+	}
+	book, onlyNames := e.derived.KnownRecordings().Book(), label == model.MetricNameLabel
+	if len(selectors) == 0 && !onlyNames { // What rules merely keep is among the saved labels, and their own are listed.
+		if i := slices.IndexFunc(book.Rules, func(r *recording.Rule) bool { return r.MakesLabel(label) }); i >= 0 {
+			return []string{fmt.Sprintf("Vouch: the labels that recording rules such as %s compute are left out, since no selector is given.", book.Rules[i].Name)}
 		}
 	}
 	for _, matchers := range selectors {
-		if !engine.TakesAnyName(matchers) || onlyNames && isMerePattern(matchers) {
-			continue
-		}
-		if _, unseen := e.derived.Shadows((&parser.VectorSelector{LabelMatchers: matchers}).String()); len(unseen) > 0 {
-			return []string{unseenWarning(unseen)}
+		isCutShort := e.listedFrom(matchers, start, end) > start && !(onlyNames && isMerePattern(matchers))
+		if isCutShort && book.Bind(&parser.VectorSelector{LabelMatchers: matchers}) != nil {
+			return []string{"Vouch: the series that recording rules had only before the last hour of the range are left out, since a selector takes any name."}
 		}
 	}
 	return nil
 }
 
-// Stored is like Lookup, but without the series that rules derive.
-func (e *Engine) Stored(ctx context.Context, selectors [][]*labels.Matcher) (storage.Queryable, error) {
-	return e.lookup(ctx, selectors, nil, nil)
+// listedFrom returns the time from which a lookup evaluates rules. A selector that takes any name would have it evaluate the history of all.
+func (e *Engine) listedFrom(matchers []*labels.Matcher, start, end int64) int64 {
+	if engine.TakesAnyName(matchers) {
+		return max(start, min(end, e.Now())-RuleHistory.Milliseconds())
+	}
+	return start
+}
+
+// recorded returns some saved samples together with the steps of rules from start to end, for one selector.
+// It returns nil if that matches no rule.
+func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start, end int64) (over func(storage.Queryable) storage.Queryable, _ error) {
+	rules, err := e.derived.Recordings(ctx, 0)
+	if err != nil || rules.Book().Bind(&parser.VectorSelector{LabelMatchers: matchers}) == nil {
+		return nil, err
+	}
+	shards, err := e.ShardsAtHand(ctx)
+	if err != nil {
+		return nil, err
+	}
+	end = min(end, e.Now())
+	// A rule that reads no series, as vector(1) does, has had steps for ever.
+	start = max(start, min(earliestOf(shards), rules.Terms.First(), end-RuleHistory.Milliseconds()))
+	if start > end || end < 0 {
+		return nil, nil
+	}
+	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) { // PromQL has no such selector.
+		matchers = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
+	}
+	req := Request{Expr: fmt.Sprintf("%s[%dms]", recording.Selector(matchers), end-start+1), Grid: engine.Grid{Start: end, End: end}, Options: Defaults(), Quiet: true}
+	req.MinCoverage = 0
+	req.takeView = func(_ context.Context, a *attempt) error {
+		if a.view != nil {
+			over = a.view.Only
+		}
+		return nil
+	}
+	_, err = e.Query(ctx, req)
+	return over, err
+}
+
+// listDerived returns the series that rules and the cluster make up.
+func (e *Engine) listDerived(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
+	var found []labels.Labels
+	for _, matchers := range selectors {
+		over, err := e.recorded(ctx, matchers, e.listedFrom(matchers, start, end), end)
+		if err != nil {
+			return nil, err
+		} else if over == nil {
+			continue
+		}
+		q, _ := over(union{}).Querier(start, end) // It cannot fail, and holds nothing.
+		for set := q.Select(ctx, false, nil, matchers...); set.Next(); {
+			found = append(found, set.At().Labels())
+		}
+	}
+	return e.derived.List(ctx, selectors, start, end, found)
+}
+
+// Samples is like Lookup, for reading the samples of one selector.
+func (e *Engine) Samples(ctx context.Context, matchers []*labels.Matcher, start, end int64) (storage.Queryable, error) {
+	if e.derived == nil {
+		return e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil)
+	}
+	over, err := e.recorded(ctx, matchers, start, end) // Its queries take turns of their own, so it comes first.
+	if err != nil {
+		return nil, err
+	}
+	all, err := e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	all = e.withAlerts(all, true, true)
+	if over != nil {
+		return over(all), nil
+	}
+	return all, nil
 }
 
 func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Matcher, derivedIn *batch.Span) (storage.Queryable, error) {
@@ -75,7 +148,7 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 	}
 	var derived union
 	if e.derived != nil && derivedIn != nil { // Its queries take turns of their own, so it comes before this one's.
-		listed, err := e.derived.List(ctx, evaluated, derivedIn.From+1, derivedIn.To)
+		listed, err := e.listDerived(ctx, evaluated, derivedIn.From+1, derivedIn.To)
 		if err != nil {
 			return nil, err
 		}

@@ -63,7 +63,7 @@ func TestAReadWithoutAWatermarkAsksForTheTimelySamplesToo(t *testing.T) {
 	defer release()
 	x := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")}}
 	_, lookedUp := e.Lookup(ctx, x, 0, 1)
-	_, read := e.Stored(ctx, x)
+	_, read := e.Samples(ctx, x[0], 0, 1)
 	if err := errors.Join(lookedUp, read); err != nil || !slices.Equal(timely, []bool{true, true}) {
 		t.Errorf("a look-up and a remote read ask for them: %v (%v)", timely, err)
 	}

@@ -37,7 +37,7 @@ func (a *attempt) lost(yield func(int, batch.Span) bool) {
 func (a *attempt) warnOfLoss() {
 	read := batch.Span{From: batch.Forever, To: batch.Never}
 	note := func(span batch.Span) {
-		if !a.query.onlyAlerts && (a.readsAnyOf(span) || a.past != nil && a.past.restsOn(span)) {
+		if !a.query.onlyAlerts && (a.readsAnyOf(span) || a.view.RestsOn(span)) {
 			read = batch.Span{From: min(read.From, span.From), To: max(read.To, span.To)}
 		}
 	}
@@ -65,7 +65,7 @@ func (a *attempt) readsAnyOf(span batch.Span) bool {
 	if a.grid.Len() == 0 || rule == nil {
 		return a.grid.Len() > 0
 	}
-	windows, _ := rule.Windows(a.grid)
+	windows, _ := a.windows(rule, a.grid)
 	windows.From -= max(0, a.req.Lookback-engine.Lookback).Milliseconds()
 	return span.From < windows.To && span.To > windows.From
 }
@@ -95,6 +95,9 @@ func (a *attempt) doubtPresence() {
 		if a.query.need.Includes(i, len(a.shards)) {
 			doubt(span, lostWeighs)
 		}
+	}
+	if a.view.DoubtsPresence() && !a.foundPresent() {
+		a.answer.Unknown = append(a.answer.Unknown, coverage.Withheld{From: a.grid.Start, To: a.grid.End})
 	}
 	for _, hole := range a.droppedEarly() {
 		if !a.foundPresent() {

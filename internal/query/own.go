@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
 )
@@ -33,23 +34,83 @@ func SelectsBuiltin(matchers []*labels.Matcher) bool {
 }
 
 // AlertsByPattern returns the part of a selector that is on ALERTS, or nil unless it has a pattern for names that matches that one.
-// As with recorded names, a pattern that takes any name is for counting what is saved.
 func AlertsByPattern(matchers []*labels.Matcher) []*labels.Matcher {
 	refuses := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(Alerts) }
-	if engine.MetricName(matchers) != "" || engine.TakesAnyName(matchers) || engine.SelectsSentOnly(matchers) || slices.ContainsFunc(matchers, refuses) {
+	if engine.MetricName(matchers) != "" || engine.SelectsSentOnly(matchers) || engine.SelectsSenders(matchers) || slices.ContainsFunc(matchers, refuses) {
 		return nil
 	}
 	return append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, Alerts))
 }
 
-// selectsOwn reports whether it sees one of those, or an archive.
-func selectsOwn(matchers []*labels.Matcher) bool {
-	return SelectsBuiltin(matchers) || strings.HasPrefix(engine.MetricName(matchers), aliasPrefix) && !engine.SelectsSentOnly(matchers)
+// alertsByPatterns returns that part of each of an expression's selectors. A selector that takes any name sees ALERTS only for
+// a client. In a rule such as absent({team="a"}), it would see the rule's own alert, which would then never last.
+func alertsByPatterns(expr parser.Expr, forClient bool) (all [][]*labels.Matcher) {
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		if alerts := AlertsByPattern(matchers); alerts != nil && (forClient || !engine.TakesAnyName(matchers)) {
+			all = append(all, alerts)
+		}
+	}
+	return all
+}
+
+// SeesBuiltin reports whether a selector in a rule does, by its name or by a pattern.
+func SeesBuiltin(matchers []*labels.Matcher) bool {
+	return SelectsBuiltin(matchers) || alertsByPatterns(&parser.VectorSelector{LabelMatchers: matchers}, false) != nil
+}
+
+// withAlerts lets the patterns for names see the cluster's own ALERTS, in place of those that were sent for the same rules.
+// anyName includes those that take any name, and byName the name itself.
+func (e *Engine) withAlerts(saved storage.Queryable, anyName, byName bool) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		own, err := e.derived.Builtin().Querier(mint, maxt)
+		if err != nil {
+			return nil, err
+		}
+		q, err := saved.Querier(mint, maxt)
+		return alertsQuerier{q, own, e.derived.AlertNames, anyName, byName}, err
+	})
+}
+
+type alertsQuerier struct {
+	storage.Querier
+	own             storage.Querier
+	names           func() map[string]bool
+	anyName, byName bool
+}
+
+func (q alertsQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	alerts := AlertsByPattern(matchers)
+	if q.byName && SelectsBuiltin(matchers) && engine.MetricName(matchers) == Alerts {
+		alerts = matchers
+	}
+	if alerts == nil || engine.TakesAnyName(matchers) && !q.anyName {
+		return q.Querier.Select(ctx, sorted, hints, matchers...)
+	}
+	sets := []storage.SeriesSet{q.own.Select(ctx, sorted, hints, alerts...), othersAlerts{q.Querier.Select(ctx, sorted, hints, matchers...), q.names()}}
+	if sorted {
+		return storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
+	}
+	return &chain{rest: sets}
+}
+
+// othersAlerts leaves out the ALERTS that have some names.
+type othersAlerts struct {
+	storage.SeriesSet
+	ours map[string]bool
+}
+
+func (s othersAlerts) Next() bool {
+	for s.SeriesSet.Next() {
+		if l := s.At().Labels(); l.Get(model.MetricNameLabel) != Alerts || !s.ours[l.Get(model.AlertNameLabel)] {
+			return true
+		}
+	}
+	return false
 }
 
 // savedPart returns what a selector asks of the shards, or nil if that is nothing.
 func savedPart(matchers []*labels.Matcher) []*labels.Matcher {
-	if !selectsOwn(matchers) {
+	if !SelectsBuiltin(matchers) {
 		return matchers
 	}
 	for _, m := range matchers {
@@ -70,7 +131,7 @@ func (a *attempt) admitSent(ctx context.Context) (err error) {
 	sent, expr, admitted := a.newSent(ctx), engine.Clone(a.query.expr), false
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
 		s, ok := n.(*parser.VectorSelector)
-		if !ok || savedPart(s.LabelMatchers) != nil || a.past != nil && a.past.selectors[s.Name] != nil {
+		if !ok || savedPart(s.LabelMatchers) != nil {
 			return nil
 		}
 		if names := a.sentAlerts(sent, s.LabelMatchers); len(names) > 0 {

@@ -68,7 +68,7 @@ func (a *attempt) noteRecurrence(m *resultsCache) {
 	} else if a.now-last > recursWithin || a.every < finest.Milliseconds() {
 		return
 	}
-	r := &recurring{watch: Watch{a.req.MaxStaleness, a.query}, every: a.every,
+	r := &recurring{watch: Watch{MaxStaleness: a.req.MaxStaleness, written: a.query}, every: a.every,
 		req: Request{Expr: a.req.Expr, Grid: a.req.Grid, Options: a.req.Options, Quiet: true, prefetch: true}}
 	r.req.Source, r.req.Class, r.req.Full = certificate.Summary, exact.Spare, false
 	r.askedAt.Store(a.now)

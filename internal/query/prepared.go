@@ -17,6 +17,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/recording"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -33,21 +34,30 @@ const (
 
 // prepared is all that is worth keeping about an expression from one request to the next.
 type prepared struct {
-	expr          parser.Expr
-	selectors     []roster.Selector
-	selectorState *selectorState
-	up            [][]*labels.Matcher // those of them that name `up`
-	need          shard.Need
-	builtins      int // of the selectors
-	bySender      int // likewise, those on __sender__
-	onlyAlerts    bool
-	lacksAlerts   bool        // a pattern for names matches ALERTS
-	readsSaved    bool        // beside its builtins
-	split         *plan.Split // nil if unplannable says why
-	unplannable   error
-	variantSets   []*variantSet // in the order to try
-	lists         *lists        // nil if it has no long ones
-	reach, lag    int64         // as of a definition, if split is not nil
+	expr           parser.Expr
+	selectors      []roster.Selector
+	selectorState  *selectorState
+	up             [][]*labels.Matcher // those of them that name `up`
+	need           shard.Need
+	builtins       int // of the selectors
+	bySender       int // likewise, those on __sender__
+	onlyAlerts     bool
+	mayMatchAlerts bool        // some selector does, without having that name
+	readsSaved     bool        // beside its builtins
+	split          *plan.Split // nil if unplannable says why
+	unplannable    error
+	variantSets    []*variantSet // in the order to try
+	lists          *lists        // nil if it has no long ones
+	reach, lag     int64         // as of a definition, if split is not nil
+
+	// A query that reads rules, or ALERTS by a pattern, is bound: its selectors are those of the samples behind it.
+	forClients, forRules atomic.Pointer[binding]
+	written              *prepared           // nil unless it is bound
+	rules                *recording.Query    // nil if it reads none
+	inputs               [][]*labels.Matcher // all that it waits for
+	awaited              *selectorState      // theirs, if they are more than its selectors
+	seesAlerts           bool                // by a pattern,
+	anyNameHasAlerts     bool                // even by one that takes any name
 
 	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 
@@ -84,7 +94,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 			if engine.SelectsSenders(s.LabelMatchers) {
 				q.bySender++
 			}
-			q.lacksAlerts = q.lacksAlerts || AlertsByPattern(s.LabelMatchers) != nil
+			q.mayMatchAlerts = q.mayMatchAlerts || AlertsByPattern(s.LabelMatchers) != nil
 		} else if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" {
 			target := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")
 			q.selectors = append(q.selectors, roster.NewSelector([]*labels.Matcher{target}))
@@ -95,6 +105,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	q.selectors = q.selectorState.selectors
 	if q.builtins = builtins(expr); q.builtins > 0 {
 		q.unplannable = errBuiltin
+		q.inputs = parser.ExtractSelectors(expr)
 		q.readsSaved = slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return savedPart(m) != nil })
 		q.onlyAlerts = !q.readsSaved && !slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return engine.MetricName(m) != Alerts })
 	} else if lists != nil {

@@ -15,7 +15,6 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
-	"vouch/internal/query/archive"
 	"vouch/internal/query/reading"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
@@ -52,7 +51,7 @@ type Config struct {
 	Saw func(key string, q plan.Query)
 	// WhyDropped, if not nil, says why a key will not be learned now, or is "".
 	WhyDropped func(key string) string
-	// Answered, if not nil, sees each answer from saved samples on its way out, with recorded names expanded. It must keep neither.
+	// Answered, if not nil, sees each answer from saved samples on its way out, unless it reads recording rules. It must keep neither.
 	Answered func(*Request, *Answer)
 	// OnBug, if not nil, hears of each query that has panicked.
 	OnBug  func(expr string, _ *Bug)
@@ -71,6 +70,7 @@ type Engine struct {
 	history uint64 // as cuts give it
 	cache   cache
 	shares  shareCache
+	tiles   tiles
 	derived Derived // nil if there are none
 
 	fallbacks    exact.FallbackTracker
@@ -88,8 +88,10 @@ func New(cfg Config) *Engine {
 		cfg.Now = time.Now
 	}
 	size := cmp.Or(cfg.Memory, math.MaxInt64)
-	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost, firstLoads: make(chan struct{}, 4*runtime.GOMAXPROCS(0)),
+	e := &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost, firstLoads: make(chan struct{}, 4*runtime.GOMAXPROCS(0)),
 		cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}
+	e.tiles.init(size.Tiles())
+	return e
 }
 
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
@@ -99,7 +101,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	if req.Reading.Kind != reading.None && req.complete == nil {
 		req.complete = new(sync.Map)
 	}
-	answer, err := e.answerOrSalvage(ctx, req)
+	answer, err := e.answer(ctx, req)
 	if err != nil || req.Reading.Kind == reading.None {
 		return answer, err
 	}
@@ -107,14 +109,6 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 		answer, err = e.weighDoubted(ctx, req, answer)
 	}
 	answer.asked = new(req)
-	return answer, err
-}
-
-func (e *Engine) answerOrSalvage(ctx context.Context, req Request) (*Answer, error) {
-	answer, err := e.answer(ctx, req)
-	if err != nil && e.derived != nil && Failed(err) && answer.Certificate.Verifiable == nil {
-		return e.salvage(ctx, req, answer, err)
-	}
 	return answer, err
 }
 
@@ -133,27 +127,15 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
 		return a.answer, err
 	}
-	if a.sent.misjudged(ctx) {
-		req.results = a.sent.results
-		return e.answer(ctx, req)
-	} else if a.sent != nil {
-		a.answer.doubted = a.sent.doubted
-	}
-	if c.Source == certificate.Exact && c.Certified == nil && a.past == nil {
+	if c.Source == certificate.Exact && c.Certified == nil && a.query.rules == nil {
 		a.noteFallback()
 	}
 	a.warnOfSenders()
 	a.warnOfLoss()
 	a.warnOfRetention()
-	if a.answer.BeyondRetention && a.unarchived {
-		req.pastRetention = true // Archiving is stuck, and has lost steps. They must be withheld like any other gap.
-		return e.answer(ctx, req)
-	}
 	a.warnOfDerived()
 	a.warnOfUnseenOwn()
-	if a.past != nil {
-		a.answer.Warnings = append(a.answer.Warnings, a.past.warnings()...)
-	}
+	a.warnOfRules()
 	if a.alerting == nil {
 		a.answer.Withheld = a.withheld
 	}
@@ -161,7 +143,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
 	a.answer.Infos = append(a.answer.Infos, c.Info())
-	if a.doubt.reason() == "" && e.cfg.Answered != nil && a.overlay == nil {
+	if a.doubt.reason() == "" && e.cfg.Answered != nil && a.overlay == nil && a.query.rules == nil {
 		a.req.Reading = reading.Reading{} // It has changed nothing.
 		e.cfg.Answered(&a.req, a.answer)
 	}
@@ -171,20 +153,14 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 // An attempt is one request on its way to an answer.
 type attempt struct {
 	*Engine
-	req        Request
-	now        int64
-	answer     *Answer
-	metered    meter.Context
-	query      *prepared
-	plan       *plan.Plan
-	doubt      *Doubt            // nil unless the answer may be unconfirmed
-	past       *past             // nil unless it reads an archive
-	sent       *sentSeries       // nil unless its recorded names need more than their rules
-	unseenOwn  []string          // the selectors on the cluster's own names that leave out what was sent
-	shadowed   []string          // the selectors on recorded names that its expansion replaced
-	unexpanded string            // the query that has them
-	recorded   *archive.Contents // taken out of req, which the canary may ask again
-	unarchived bool              // it names a rule that has an archive, but reads only later steps
+	req       Request
+	now       int64
+	answer    *Answer
+	metered   meter.Context
+	query     *prepared
+	plan      *plan.Plan
+	doubt     *Doubt   // nil unless the answer may be unconfirmed
+	unseenOwn []string // the selectors on the cluster's own names that leave out what was sent
 	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.
 	alerting *Options
 
@@ -193,6 +169,7 @@ type attempt struct {
 	listsFallShort bool
 
 	cutState
+	ruleState
 	sharedCut []uint64    // the positions that the next cut is to have, if not the newest
 	grid      engine.Grid // the request's, up to the watermark
 	fresh     engine.Grid // the end of it that no results cache has
@@ -206,7 +183,6 @@ type attempt struct {
 
 func (e *Engine) newAttempt(req Request) *attempt {
 	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
-	a.recorded, a.req.record = req.record, nil
 	if req.Reading.Kind != reading.None {
 		a.alerting = new(req.Options)
 		a.req.MinCoverage = 0
@@ -215,7 +191,8 @@ func (e *Engine) newAttempt(req Request) *attempt {
 	return a
 }
 
-func (a *attempt) run(ctx context.Context) (err error) {
+// within does some work on the attempt's meter, and gives back what that has borrowed.
+func (a *attempt) within(ctx context.Context, work func(context.Context) error) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = newBug(value)
@@ -225,12 +202,16 @@ func (a *attempt) run(ctx context.Context) (err error) {
 		}
 	}()
 	a.metered.Context, a.metered.Meter.Room, a.metered.Meter.Queue = ctx, &a.room, a
-	ctx = &a.metered
 	defer a.metered.Meter.Close()
+	defer a.release()
+	err = work(&a.metered)
+	return cmp.Or(a.unpaid, err)
+}
+
+func (a *attempt) run(ctx context.Context) error { return a.within(ctx, a.answerRequest) }
+
+func (a *attempt) answerRequest(ctx context.Context) (err error) {
 	if err = a.prepare(ctx); err != nil {
-		return err
-	}
-	if err = a.admitSent(ctx); err != nil {
 		return err
 	}
 	if err = a.scaleForReading(ctx); err != nil {
@@ -250,17 +231,26 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	}
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
 	a.answer.Certificate.Plan = a.plan.Version
-	defer a.release()
 	a.showAllSent()
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
 		a.describeReading()
-	} else if err == nil && a.recorded != nil {
-		err = a.record(a.recorded)
 	}
-	return cmp.Or(a.unpaid, err)
+	return err
+}
+
+// evaluateQuery is the rest of run, for an attempt that has been given its query and its shards.
+func (a *attempt) evaluateQuery(ctx context.Context) error {
+	if len(a.query.selectors) == 0 {
+		a.grid = a.req.Grid
+		return a.constant(ctx)
+	}
+	return a.fromBestSource(ctx)
 }
 
 func (a *attempt) fromBestSource(ctx context.Context) error {
+	if a.query.rules != nil {
+		return a.fromRules(ctx)
+	}
 	defer a.countScopes()
 	if a.req.Source != certificate.Exact {
 		failure, err := a.fromSummaries(ctx)
@@ -310,3 +300,5 @@ func gcd(a, b int64) int64 {
 	}
 	return max(a, -a)
 }
+
+func timeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -30,16 +30,11 @@ func (a *attempt) fromRaw(ctx context.Context) error {
 		return err
 	}
 	var err error
-	if a.past != nil {
-		err = a.recall(ctx)
-	}
-	if err == nil && a.evidence.Stale() == nil {
+	if a.evidence.Stale() == nil {
 		err = a.evaluateRaw(ctx)
 	}
 	refused := a.certify()
-	if a.past != nil {
-		a.certifyPast(refused)
-	}
+	a.certifyPinned(refused)
 	c.Checks = append(failed, slices.DeleteFunc(c.Checks, func(check certificate.Check) bool {
 		return slices.ContainsFunc(failed, func(f certificate.Check) bool { return f.Name == check.Name })
 	})...)
@@ -60,10 +55,16 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if expr, err = a.readRules(ctx, expr); err != nil {
+			return err
+		} else if a.req.takeView != nil {
+			return a.req.takeView(ctx, a)
+		}
 		from, to := engine.Span(expr, a.grid, a.req.Lookback)
 		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
 		a.refine(sources, expr)
-		if a.req.Class != exact.Alert || !a.query.onlyBuiltin() { // A dead host's page waits for nobody's slot.
+		isPage := a.req.Class == exact.Alert && a.query.onlyBuiltin() // That of a dead host waits for nobody's slot.
+		if !isPage && !a.onlyTiles {
 			if err := a.metered.Meter.Admit(ctx, sources.cost()); err != nil {
 				return err
 			}
@@ -77,7 +78,7 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			return err
 		}
 		a.annotate(annos)
-		if to > a.evidence.Watermark {
+		if a.query.rules.Reads(batch.Span{From: from - 1, To: to}).To > a.evidence.Watermark {
 			a.answer.Warnings = append(a.answer.Warnings, "Vouch: the query reads past the watermark, where it sees no samples, so its newest points may change.")
 		}
 	}
@@ -116,8 +117,11 @@ func elsewhere(s shard.Reader) bool {
 
 // sources leaves out the shards whose rosters rule out a matching sample in the span.
 func (a *attempt) sources(reads batch.Span) (all sources) {
+	if a.onlyTiles {
+		return nil
+	}
 	known := a.query.split != nil || !engine.CallsInfo(a.query.expr) // It selects as it runs.
-	for i, scope := range a.query.scopesFor(len(a.shards)) {
+	for i, scope := range a.query.own().scopesFor(len(a.shards)) {
 		s, position := a.shards[i], a.cut.positions[i]
 		patched := a.overlay != nil && len(a.completeness.Lists[i].Absentees) > 0 // A reading may make samples up.
 		if known && !patched && s.Roster().Lacks(scope, position, reads) {
@@ -177,8 +181,8 @@ func (a *attempt) rawAtCut(from sources) storage.Queryable {
 	if a.derived != nil {
 		own = append(own, member{Queryable: a.derived.Builtin()})
 	}
-	if a.past != nil {
-		own = append(own, member{Queryable: a.past})
+	if a.query.seesAlerts {
+		all = union{{Queryable: a.withAlerts(all, a.query.anyNameHasAlerts, false)}}
 	}
 	return append(union{{Queryable: withoutOwn{all}}}, own...)
 }

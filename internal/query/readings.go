@@ -46,7 +46,9 @@ func (q *prepared) forReadings() *marked {
 }
 
 func (a *attempt) scaleForReading(ctx context.Context) (err error) {
-	if scaled := a.req.Reading.Scaled(a.query.expr, a.cfg.ProducerLabel); scaled != nil {
+	if scaled := a.req.Reading.Scaled(a.query.expr, a.cfg.ProducerLabel); scaled != nil && a.query.written != nil {
+		a.query = a.query.rewritten(scaled)
+	} else if scaled != nil {
 		a.req.Expr = engine.Print(scaled)
 		a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, nil)
 	}
@@ -75,7 +77,7 @@ func (a *attempt) layReading() (expr parser.Expr) {
 		Silence: func(p roster.Absentee, m roster.Missing) roster.Silence {
 			return a.shards[batch.ShardOf(p.ID, len(a.shards))].Roster().Silence(p, m)
 		},
-		Stores: func(matchers []*labels.Matcher) bool { return !selectsOwn(matchers) },
+		Stores: func(matchers []*labels.Matcher) bool { return !SelectsBuiltin(matchers) },
 		Now:    max(a.cut.taken, a.grid.End),
 	})
 	return expr
@@ -93,6 +95,9 @@ func (a *attempt) excused() *roster.Completeness {
 func (a *attempt) describeReading() {
 	a.narrow()
 	a.answer.Away = a.overlay.Away()
+	if a.source != nil {
+		a.answer.Away = append(a.answer.Away, a.source.away...)
+	}
 	a.answer.Settled = a.answer.Certificate.Producers.AbsentCount == 0 || a.query.forReadings().onlyPresence
 	holes := a.holes()
 	if (a.evidence.Missing == 0 && holes == nil) || a.grid.Len() == 0 {
@@ -103,15 +108,27 @@ func (a *attempt) describeReading() {
 		return
 	}
 	if a.evidence.Missing > 0 {
-		excused := a.excused()
-		a.answer.Withheld = append(rule.FallingShort(&a.query.selectorState.coverage, excused, a.alerting.MinCoverage, a.grid), a.byValue...)
-		a.answer.Missed = missedIn(excused, a.reads(a.grid))
+		a.answer.Withheld = a.fallingShort()
+		a.answer.Missed = missedIn(a.excused(), a.reads(a.grid))
 	}
 	if holes != nil {
 		a.answer.Unknown = rule.FromHoles(holes, a.grid)
 		a.doubtPresence()
 		a.answer.OneWindow = reading.HasOneWindow(a.query.expr)
 	}
+}
+
+// fallingShort returns the groups of a reading that lack too many producers.
+func (a *attempt) fallingShort() []coverage.Withheld {
+	if a.view != nil {
+		short, _ := a.withheldOf(a.view, a.alerting.MinCoverage)
+		return short
+	}
+	rule := a.coverageRule()
+	if rule == nil || a.evidence.Missing == 0 {
+		return nil
+	}
+	return append(rule.FallingShort(&a.query.selectorState.coverage, a.excused(), a.alerting.MinCoverage, a.grid), a.byValue...)
 }
 
 // A Few is the first of some IDs, in order, and how many there are in all.

@@ -3,59 +3,86 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/query/archive"
+	"vouch/internal/promql/partial"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/pinned"
 	"vouch/internal/storage/roster"
-	"vouch/internal/wire/batch"
 )
 
-// Record answers a range query in the form of an archive's block, whose usual min_coverage is the request's.
-// It reads no archive itself, and no sketch. The answer is as from Query, but that nothing is withheld from it.
-func (e *Engine) Record(ctx context.Context, req Request) (*archive.Contents, *Answer, error) {
-	c := &archive.Contents{Least: req.MinCoverage}
-	req.MinCoverage, req.MaxError, req.Source, req.Limit, req.record = 0, 0, certificate.Auto, 0, c
-	answer, err := e.answer(ctx, req)
-	if err != nil {
-		return nil, answer, err
-	}
-	c.Series, c.Required = engine.ToMatrix(answer.Value), answer.Certificate.Producers.Required
-	return c, answer, nil
+// stepsOf returns a request for the steps of one rule, as a client with some options reads them.
+func stepsOf(r *recording.Rule, g engine.Grid, options Options, take func(context.Context, *attempt) error) Request {
+	req := Request{Expr: r.Expr, Grid: g, Options: options, Quiet: true, rule: r, takeView: take}
+	req.Source = certificate.Auto
+	return req
 }
 
-// record notes how far the steps read, who is absent at which, and what would be withheld.
-func (a *attempt) record(c *archive.Contents) error {
-	a.narrow()
-	if a.grid.Len() == 0 {
-		return nil
+// Advance evaluates a rule's newest complete step, so that no client has to, and returns that. It fails if the rule does.
+func (e *Engine) Advance(ctx context.Context, r *recording.Rule, options Options) (step int64, _ error) {
+	_, err := e.answer(ctx, stepsOf(r, engine.Grid{Start: e.Now(), End: e.Now()}, options, func(_ context.Context, a *attempt) error {
+		step = partial.Floor(a.grid.End, r.Interval)
+		return a.view.Failure()
+	}))
+	return step, err
+}
+
+// Record evaluates some steps of a rule for pinning, whether or not they are pinned already. Their usual min_coverage is that of the options.
+func (e *Engine) Record(ctx context.Context, r *recording.Rule, g engine.Grid, options Options) (*pinned.Contents, error) {
+	c := &pinned.Contents{Least: options.MinCoverage}
+	req := stepsOf(r, g, options, func(ctx context.Context, a *attempt) error { return a.record(ctx, c) })
+	req.pins = true
+	answer, err := e.Query(ctx, req)
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.BeyondRetention:
+		return nil, errors.New("the retention has overtaken the steps")
+	case answer.Certificate.Watermark < certificate.Seconds(g.End):
+		return nil, fmt.Errorf("the step at %s is not complete yet", timeText(g.End))
 	}
-	rule, g := a.coverageRule(), a.grid
-	if rule == nil {
-		return errors.New("its coverage cannot be judged")
+	c.Required = answer.Certificate.Producers.Required
+	return c, nil
+}
+
+// record notes the values of the steps, what would be withheld, and who is absent at which.
+func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
+	value, _, err := engine.Eval(ctx, a.query.expr, a.grid, engine.Input{Raw: a.view.Over(union{}), MaxSamples: maxExactSamples})
+	if err != nil {
+		return err
 	}
-	window, _ := rule.Windows(engine.Grid{Start: g.End, End: g.End})
-	if window.From <= window.To {
-		c.Back, c.Ahead = g.End-window.From, window.To-g.End
+	strict, err := a.openView(ctx, a.query.expr, recording.Lens{MinCoverage: 1})
+	if err != nil {
+		return err
 	}
-	if a.evidence.Missing == 0 {
-		return nil
+	withheld := func(v *recording.View, least float64) []coverage.Withheld {
+		short, _ := a.withheldOf(v, least)
+		return slices.Concat(short, a.view.Lacking(), a.view.Unknown())
 	}
-	c.Usual, _ = rule.Withhold(&a.query.selectorState.coverage, a.completeness, c.Least, g)
-	c.Usual = append(c.Usual, a.byValue...)
-	c.Strict, _ = rule.Withhold(&a.query.selectorState.coverage, a.completeness, 1, g)
+	c.Series, c.Usual, c.Strict = engine.ToMatrix(value), withheld(a.view, c.Least), withheld(strict, 1)
+	for _, n := range a.viewed.Notes {
+		if n.Kind == recording.Absent {
+			c.Absent = append(c.Absent, pinned.Absence{Absent: n.Absent, From: n.From, To: n.To})
+		}
+	}
 	// An absence bears on the steps whose windows overlap it. The last step's say how far those reach.
+	last := a.grid.End
+	window, _ := a.windows(a.coverageRule(), engine.Grid{Start: last, End: last})
+	c.Back, c.Ahead = last-window.From, window.To-last
 	for p := range a.completeness.Absent {
+		entry := entryOf(p)
+		if entry.State == "absent" || entry.State == "down" {
+			entry.State = "gap" // Those samples will never come now, and later ones may.
+		}
 		for _, m := range p.Missing {
-			span := batch.Span{From: m.From, To: batch.Forever}
-			if m.Of != nil {
-				span = m.Of.Span
+			span := lackOf(m)
+			if from := max(span.From, 0) - c.Ahead + 1; from <= last {
+				c.Absent = append(c.Absent, pinned.Absence{Absent: entry, From: from, To: min(span.To, window.To) + c.Back - 1})
 			}
-			c.Absent = append(c.Absent, archive.Absence{
-				Absent: entryOf(p),
-				From:   max(span.From, 0) + g.End - window.To + 1,
-				To:     min(span.To, window.To) + g.End - window.From - 1,
-			})
 		}
 	}
 	return a.expired(a.completeness.Err)

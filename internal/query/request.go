@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -9,9 +10,9 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/query/archive"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/recording"
 	"vouch/internal/sched/exact"
 )
 
@@ -28,15 +29,16 @@ type Request struct {
 	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
 	Reading reading.Reading
 
-	complete      *sync.Map         // what the complete producers gave to earlier readings at its cut; see evaluateApart
-	prefetch      bool              // only the results cache is wanted
-	record        *archive.Contents // to be filled in for Engine.Record
-	salvaged      bool              // some recording rules in it are coverage.Unknown
-	pastRetention bool              // it is known to read from beyond the retention
+	complete      *sync.Map // what the complete producers gave to earlier readings at its cut; see evaluateApart
+	prefetch      bool      // only the results cache is wanted
+	countsDoubted bool      // the sent series that may be copies are taken not to be
 
-	results       map[string]*knownResults // of its recording rules, from an earlier attempt
-	companion     bool                     // an alerting rule needs it at every step
-	countsDoubted bool                     // the sent series that may be copies are taken not to be
+	rule *recording.Rule // whose steps are asked for, in place of Expr
+	pins bool            // and are to be evaluated even if they are pinned
+	lens *recording.Lens // through which rules are read, if not that of the options
+	late bool            // its client has been told to retry
+	// takeView, if not nil, is called in place of evaluating the query, once its rules have been.
+	takeView func(context.Context, *attempt) error
 }
 
 // Options are what a client may demand of an answer.

@@ -2,7 +2,6 @@ package query
 
 import (
 	"fmt"
-	"sort"
 	"strings"
 	"time"
 
@@ -32,13 +31,6 @@ func (a *attempt) warnOfRetention() {
 	if horizon > 0 && a.readsBefore(horizon) {
 		a.answer.BeyondRetention = true
 		a.warnOfTimeBefore(horizon)
-		if a.recorded != nil {
-			g := a.req.Grid
-			a.recorded.Expired = sort.Search(g.Len(), func(i int) bool {
-				from, _ := engine.Span(a.query.expr, engine.Grid{Start: g.At(i), End: g.At(i)}, a.req.Lookback)
-				return from >= horizon
-			})
-		}
 	} else if horizon <= 0 {
 		a.warnOfCutImport()
 	}
@@ -56,10 +48,7 @@ func (a *attempt) warnOfCutImport() {
 	if kept <= batch.ImportMargin || !a.readsBefore(edge) {
 		return
 	}
-	oldest := batch.Forever
-	for _, s := range a.shards {
-		oldest = min(oldest, s.Roster().Earliest())
-	}
+	oldest := earliestOf(a.shards)
 	wait := min(time.Hour, kept/24).Milliseconds() // for a slow target's first sample
 	if whole := min(oldest, edge); oldest <= edge+wait && a.readsBefore(whole) {
 		a.warnOfTimeBefore(whole)
@@ -91,8 +80,8 @@ func (a *attempt) droppedEarly() []coverage.Withheld {
 }
 
 func (a *attempt) readsBefore(t int64) bool {
-	if a.past != nil {
-		return a.readsRawBefore(t)
+	if a.viewed != nil {
+		return a.viewed.RawFrom < t
 	}
 	if a.query.split != nil && a.usualLookback() && !strings.Contains(a.req.Expr, "@") {
 		return a.req.Grid.Start-a.query.reach+1 < t // This spares a summary answer the walk of its expression.

@@ -23,6 +23,9 @@ const scatterCost = 1_000_000
 // evaluateOn runs a resolved expression on the sources, whole or in pieces.
 func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
 	in := engine.Input{Raw: a.overlay.On(a.rawAtCut(from)), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
+	if a.view != nil {
+		in.Raw, in.Placeholders = a.view.Over(in.Raw), a.aggregations
+	}
 	if a.query.split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)

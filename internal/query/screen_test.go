@@ -10,8 +10,8 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
-	"vouch/internal/query/archive"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/recording"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
@@ -25,16 +25,10 @@ type slowRules struct {
 	asked []time.Time
 }
 
-func (r *slowRules) Expand(_ context.Context, expr string) (string, error) {
+func (r *slowRules) Recordings(context.Context, uint64) (*recording.State, error) {
 	r.asked = append(r.asked, time.Now())
 	time.Sleep(10 * time.Microsecond)
-	return expr, nil
-}
-
-func (*slowRules) Shadows(string) (replaced, unseen []string) { return nil, nil }
-
-func (*slowRules) Archived(expr string, _ query.Sent) (string, archive.Set, error) {
-	return expr, nil, nil
+	return nil, nil
 }
 
 func TestAFloodWaitsForNoPeerAndOtherQueriesForOne(t *testing.T) {

@@ -81,7 +81,7 @@ func (a *Answer) leaveUndecided(samples promql.Vector) {
 // weighDoubted is for an answer that leaves out sent series which may be copies. They may also be of other hosts.
 func (e *Engine) weighDoubted(ctx context.Context, req Request, without *Answer) (*Answer, error) {
 	req.countsDoubted = true
-	with, err := e.answerOrSalvage(ctx, req)
+	with, err := e.answer(ctx, req)
 	if _, isScalar := without.Value.(promql.Scalar); isScalar || Failed(err) { // A join that meets both makes sense only without them.
 		return without, nil
 	} else if err != nil {

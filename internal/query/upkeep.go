@@ -35,6 +35,7 @@ func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
 			e.Prefetch(ctx)
 		}
 	})
+	prefetching.Go(func() { e.tendTiles(ctx) })
 	var warmed *plan.Plan
 	for {
 		select {

@@ -2,8 +2,13 @@ package query
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/recording"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -13,19 +18,35 @@ type Watch struct {
 	// MaxStaleness is that of the requests to come, which says whom they wait for.
 	MaxStaleness time.Duration
 
-	query *prepared
+	engine  *Engine
+	written *prepared
 }
 
-// Watch finds the producers of a query that has no recorded name in it.
+// query follows the edits of the recording rules that it reads.
+func (w *Watch) query() *prepared {
+	if w.engine == nil || w.engine.derived == nil {
+		return w.written
+	}
+	return w.engine.withRules(w.written, w.engine.derived.KnownRecordings(), false)
+}
+
+// WatchRule returns one for the producers behind a recording rule.
+func (e *Engine) WatchRule(r *recording.Rule) (*Watch, error) {
+	q, err := e.preparedOf(r).query()
+	return &Watch{MaxStaleness: Defaults().MaxStaleness, written: q}, err
+}
+
+// Watch finds the producers of a query.
 func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
 	q, err := e.cache.get(context.Background(), expr, e.cfg.ProducerLabel, e.cfg.Now().UnixMilli(), nil)
 	if err != nil {
 		return nil, err
 	}
-	for i, scope := range q.scopesFor(len(shards)) {
+	w := &Watch{MaxStaleness: Defaults().MaxStaleness, engine: e, written: q}
+	for i, scope := range w.query().awaitedScopes(len(shards)) {
 		scope.Size(shards[i].Roster())
 	}
-	return &Watch{MaxStaleness: Defaults().MaxStaleness, query: q}, nil
+	return w, nil
 }
 
 // Shards returns the shards for watches to look at, as Config.Shards does.
@@ -42,10 +63,10 @@ func (e *Engine) Now() int64 { return e.cfg.Now().UnixMilli() }
 // Complete reports whether the query's watermark has reached a step. It is a hint: a producer that
 // joins can take the watermark back, and only an answer's certificate is proof.
 func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
-	if w.query.lacks(shards) {
+	if w.query().lacks(shards) {
 		return false
 	}
-	for i, scope := range w.query.scopesFor(len(shards)) {
+	for i, scope := range w.query().awaitedScopes(len(shards)) {
 		if !shards[i].Roster().Await(scope, shards[i].Position(), step, w.MaxStaleness.Milliseconds()) {
 			return false
 		}
@@ -57,7 +78,7 @@ func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 // the query's answer for, or batch.Forever.
 func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64) int64 {
 	first := batch.Forever
-	for i, scope := range w.query.scopesFor(len(shards)) {
+	for i, scope := range w.query().awaitedScopes(len(shards)) {
 		if shards[i] != shard.Omitted {
 			first = min(first, shards[i].Roster().FirstRevised(scope, after[i]))
 		}
@@ -65,31 +86,28 @@ func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64) int64 {
 	return first
 }
 
-// FirstAdded is like FirstRevised, but only for the samples that are known to have come.
+// FirstAdded is like FirstRevised, but only for samples that have come, however long ago.
 func (w *Watch) FirstAdded(shards []shard.Reader, after []uint64) int64 {
 	first := batch.Forever
-	for i, scope := range w.query.scopesFor(len(shards)) {
-		if from := shards[i].Roster().FirstAdded(scope, after[i]); from != batch.Never {
-			first = min(first, from)
-		}
+	for i, scope := range w.query().awaitedScopes(len(shards)) {
+		first = min(first, shards[i].Roster().FirstEverAdded(scope, after[i]))
 	}
 	return first
 }
 
-// Earliest returns a time before which the query's producers have no sample.
-func (w *Watch) Earliest(shards []shard.Reader) int64 {
-	earliest := batch.Forever
-	for i, scope := range w.query.scopesFor(len(shards)) {
-		earliest = min(earliest, scope.Size(shards[i].Roster()).Earliest)
-	}
-	return earliest
-}
-
 // ReadsUp reports whether the query selects `up` by its name.
-func (w *Watch) ReadsUp() bool { return len(w.query.up) > 0 }
+func (w *Watch) ReadsUp() bool { return len(w.query().up) > 0 }
 
 // ReadsOnlyUp reports whether it selects nothing else.
-func (w *Watch) ReadsOnlyUp() bool { return w.ReadsUp() && len(w.query.up) == len(w.query.selectors) }
+func (w *Watch) ReadsOnlyUp() bool {
+	return w.ReadsUp() && len(w.query().up) == len(w.query().selectors)
+}
 
 // Builtin reports whether any, and whether all, of what the query reads is the cluster's own state.
-func (w *Watch) Builtin() (any, all bool) { return w.query.builtins > 0, w.query.onlyBuiltin() }
+func (w *Watch) Builtin() (any, all bool) { return w.query().builtins > 0, w.query().onlyBuiltin() }
+
+// Reads reports whether the query, or a rule behind it, reads one of the cluster's own metrics.
+func (w *Watch) Reads(builtin string) bool {
+	q := w.query()
+	return q.builtins > 0 && slices.ContainsFunc(q.inputs, func(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) == builtin })
+}

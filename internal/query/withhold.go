@@ -23,6 +23,11 @@ type withholding []coverage.Withheld
 func (a *attempt) decideCoverage() (blank bool) {
 	a.narrow()
 	a.withheld = nil
+	if a.view != nil && a.req.MinCoverage > 0 {
+		a.withheld, blank = a.withheldOf(a.view, a.req.MinCoverage)
+		a.withheld = append(a.withheld, a.viewed.Lacking...)
+		return blank || len(a.viewed.Lacking) > 0
+	}
 	if a.evidence.Missing == 0 || a.req.MinCoverage == 0 {
 		return false
 	}
@@ -96,10 +101,6 @@ func (a *attempt) withhold(value parser.Value) (_ parser.Value, empty bool) {
 // finish withholds from a value, and delivers what is left unless that is a refusal.
 func (a *attempt) finish(value parser.Value) {
 	blank := a.decideCoverage()
-	if a.past != nil && a.alerting == nil {
-		carried := a.withheldByPast()
-		a.withheld, blank = append(a.withheld, carried...), blank || len(carried) > 0
-	}
 	value, empty := a.withhold(value)
 	if a.evidence.Blank = empty && blank || value == nil; !a.evidence.Blank {
 		a.deliver(value)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -50,7 +49,7 @@ func (e *evaluator) advance(ctx context.Context, slot *slot, s *alert.State, sou
 // forgotten makes unknown the steps of a rule on presence that lie before what this server remembers.
 // It would see only the hosts that are still absent, and take their depots for dark.
 func (e *evaluator) forgotten(ctx context.Context, slot *slot, s *alert.State) (_ alert.Decision, ok bool) {
-	if !strings.Contains(slot.expr, query.ProducerUp) && !strings.Contains(slot.expr, query.ProducerAbsent) {
+	if !slot.watch.Load().Reads(query.ProducerUp) && !slot.watch.Load().Reads(query.ProducerAbsent) {
 		return alert.Decision{}, false
 	}
 	r, since := slot.rule, s.Last
@@ -67,7 +66,7 @@ func (e *evaluator) forgotten(ctx context.Context, slot *slot, s *alert.State) (
 // catchUp shortens its stride until the query works. What fails at a single step is left to decide.
 func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, source certificate.Source, now int64) ([]alert.Decision, error) {
 	r := slot.rule
-	expr, err := engine.Parse(slot.expr)
+	expr, err := engine.Parse(r.Expr)
 	if err != nil {
 		return nil, errTooFar
 	}
@@ -77,7 +76,7 @@ func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, sou
 	if engine.DependsOnGrid(expr) {
 		return nil, errTooFar // `@ end()` and the like mean something else in a range.
 	}
-	if strings.Contains(slot.expr, query.Alerts) {
+	if slot.watch.Load().Reads(query.Alerts) {
 		return nil, errTooFar // Each step must see what was made of the one before.
 	}
 	for slot.stride = cmp.Or(slot.stride, firstStride); slot.stride > 1; slot.stride = max(1, slot.stride/4) {

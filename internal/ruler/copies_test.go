@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
-	"vouch/internal/ruler/rule"
 )
 
 func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
@@ -98,7 +98,8 @@ func TestAnInputWithoutSeriesPutsNoCopyInDoubt(t *testing.T) {
 
 func TestAPatternHasRecordedSeriesInAnyFunction(t *testing.T) {
 	d := newDesk(t, epoch)
-	d.load("f", `groups: [{name: g, rules: [{record: 'job:x', expr: sum(x), labels: {site: hq}}, {record: 'twin:x', expr: sum(x), labels: {site: hq}}]}]`)
+	d.load("f", `groups: [{name: g, rules: [{record: 'job:x', expr: sum(x), labels: {site: hq}}, {record: 'twin:x', expr: sum(x), labels: {site: hq}},
+		{record: 'place:x', expr: x, labels: {row: '2'}}]}]`)
 	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h",job="j"} 1 1
 		job:x{site="edge"} 41 41
 		job:y{site="far"} 7 7
@@ -115,12 +116,9 @@ func TestAPatternHasRecordedSeriesInAnyFunction(t *testing.T) {
 			t.Errorf("%s gives %v", expr, got)
 		}
 	}
-	const info = `info(x, {__name__=~"(host|twin):x"})`
-	if a := must(d.Ask(info, querytest.At(epoch))); vectorOf(a)[0].Metric.Get("rack") != "r1" || len(a.Warnings) != 1 {
+	const info = `info(x, {__name__=~"(host|place):x"})`
+	if a := must(d.Ask(info, querytest.At(epoch))); vectorOf(a)[0].Metric.Get("rack") != "r1" || vectorOf(a)[0].Metric.Get("row") != "2" || len(a.Warnings) != 0 {
 		t.Errorf("info gives %v with the warnings %q", a.Value, a.Warnings)
-	}
-	if _, err := d.evaluator.ask(t.Context(), &rule.Rule{Spec: &rule.Spec{Expr: info}}, querytest.At(epoch), "auto", time.Minute); err == nil {
-		t.Error("an alerting rule is decided without the recorded series")
 	}
 }
 
@@ -130,4 +128,16 @@ func TestARuleOnARangeOverAPatternSeesRecordedSeries(t *testing.T) {
 		say("x{instance='h'} %d", map[bool]int{true: 1, false: 50}[second < 0])
 	}, `record: 'job:x', expr: sum(x)`, `alert: High, expr: 'max_over_time({__name__=~"job:.*"}[1m]) > 40'`, `alert: Gone, expr: 'absent_over_time({__name__=~"job:.*"}[1m])'`)
 	wantTold(t, told, "firing High at 0")
+}
+
+func TestABareRangeOfARecordedNameHasWhatWasSent(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum(x), labels: {site: hq}}]}]`)
+	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h"} 1 1`)...)
+	d.Push(querytest.Series(t, epoch-50_000, 10*time.Second, `r{site="edge"} 41x5`+"\n"+`r{site="hq"} 7x5`)...)
+	if a := must(d.Ask(`r[1m]`, querytest.At(epoch))); len(a.Warnings) > 0 || len(engine.ToMatrix(a.Value)) != 2 {
+		t.Errorf("it is %v, with the warnings %q", a.Value, a.Warnings)
+	}
+	// Samples with a result's own labels, as those of an import have, count until the rule has one.
+	d.wantValues(`sum_over_time(r{site="hq"}[1m])`, epoch, "", 4*7+2*1)
 }

@@ -123,10 +123,10 @@ func withChangingMembers(t *testing.T, members func(of string) []string, story f
 
 const recordsTotal = "groups: [{name: g, rules: [{record: total, expr: sum(x)}]}]"
 
-// knowsTotal says whether a ruler expands the name, or why it will not say.
+// knowsTotal says whether a ruler has the name, or why it will not say.
 func (w *wiredRuler) knowsTotal(ctx context.Context) (bool, error) {
-	text, err := w.Expand(ctx, "total")
-	return strings.Contains(text, "sum"), err
+	rules, err := w.Recordings(ctx, 0)
+	return err == nil && slices.Contains(rules.Book().Names(), "total"), err
 }
 
 func TestNoServerAnswersByRulesThatAnAcknowledgedEditHasReplaced(t *testing.T) {
@@ -280,7 +280,7 @@ func TestFilesThatChangeOnAServerThatIsCutOffTakeNoRulesBack(t *testing.T) {
 		want := func(name string) {
 			t.Helper()
 			time.Sleep(2 * editTimeout)
-			if got := all[0].rules.Load().Recordings.Names(); !slices.Equal(got, []string{name}) {
+			if got := all[0].KnownRecordings().Book().Names(); !slices.Equal(got, []string{name}) {
 				t.Errorf("the rules are %v, and not %s", got, name)
 			}
 		}

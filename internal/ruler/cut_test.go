@@ -1,13 +1,13 @@
 package ruler
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
@@ -59,12 +59,30 @@ func TestACutFixesWhatIsSaidOfProducers(t *testing.T) {
 
 func TestAnAnswerFromAnArchiveHasACut(t *testing.T) {
 	d := newArchiveDesk(t)
-	d.archiveAll()
-	var symptom error
-	if must(d.Ask(`r`, querytest.At(epoch+5*archiveMinute))).Certificate.Cut == "" {
-		symptom = errors.New("it has none")
+	g := minutes(2, 58, time.Minute)
+	var cuts []string
+	want := outcome(d.Ask(`twice`, g))
+	for _, change := range []func(){d.archiveAll, func() { d.load("rules", `groups: [{name: g, rules: [{record: twice, expr: 3 * r}]}]`) }} {
+		cuts = append(cuts, must(d.Ask(`twice`, g)).Certificate.Cut)
+		change()
 	}
-	testkit.KnownIssue(t, "some-reads-are-outside-cuts", symptom)
+	for i, cut := range cuts {
+		if got := outcome(d.Ask(`twice`, g, func(r *query.Request) { r.Cut = cut })); cut == "" || got != want {
+			t.Errorf("cut %d gives\n%s\nand gave\n%s", i, got, want)
+		}
+	}
+}
+
+func TestACutFixesWhatIsSaidOfServers(t *testing.T) {
+	d := newDeskWithAnAlert(t)
+	d.cfg.Members = func() []string { return []string{"a"} }
+	d.record(alert.Record{Server: "a"})
+	d.Advance(time.Minute)
+	first := must(d.Ask(query.ServerUp, querytest.At(d.Now())))
+	d.record(alert.Record{Server: "b"})
+	d.cfg.Members = func() []string { return []string{"a", "b"} }
+	again := must(d.Ask(query.ServerUp, querytest.At(d.Now()), func(r *query.Request) { r.Cut = first.Certificate.Cut }))
+	testkit.KnownIssue(t, "some-reads-are-outside-cuts", differs(values(again), values(first)...))
 }
 
 // Once it is deleted, nothing says that a forgotten series was sent under the rule's name, and so the query no longer selects it.

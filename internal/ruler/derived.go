@@ -1,9 +1,7 @@
 package ruler
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -43,60 +41,11 @@ func (r *Ruler) rulesFor(ctx context.Context) (*rule.Set, error) {
 		"%s cannot confirm that its rules are current; retry, ask another server, or see what it has with unconfirmed=allow", r.cfg.Name)
 }
 
-// Expand implements query.Derived.
-func (r *Ruler) Expand(ctx context.Context, expr string) (string, error) {
-	rules, err := r.rulesFor(ctx)
-	if err != nil {
-		return "", err
-	}
-	return rules.Recordings.Expand(expr)
-}
-
-// Merge implements query.Derived.
-func (r *Ruler) Merge(expr string, sent query.Sent) (string, error) {
-	rules := r.rules.Load()
-	if rules == nil {
-		return "", errNotReady
-	}
-	return rules.Recordings.With(sent).Expand(expr)
-}
-
-// Salvage implements query.Derived.
-func (r *Ruler) Salvage(expr string, sent query.Sent, try func(string) error) (expanded string, warnings []string, _ error) {
-	rules := r.rules.Load()
-	if rules == nil {
-		return "", nil, errNotReady
-	}
-	var undecided error
-	expanded, err := rules.Recordings.With(sent).ExpandSound(expr, func(each *rule.Rule, alone string) bool {
-		err := try(alone)
-		if !query.Failed(err) {
-			undecided = cmp.Or(undecided, err)
-			return true
-		}
-		warning := fmt.Sprintf("Vouch: the series of one recording rule are left out, since it fails (%s): %v", each.Place(), err)
-		if !slices.Contains(warnings, warning) {
-			warnings = append(warnings, warning)
-		}
-		return false
-	})
-	return expanded, warnings, cmp.Or(err, undecided)
-}
-
-// Shadows implements query.Derived.
-func (r *Ruler) Shadows(expr string) (replaced, unseen []string) {
-	if rules := r.rules.Load(); rules != nil {
-		return rules.Recordings.Shadows(expr)
-	}
-	return nil, nil
-}
-
-// Labelling implements query.Derived.
-func (r *Ruler) Labelling(label string) []string {
-	if rules := r.rules.Load(); rules != nil {
-		return rules.Recordings.Labelling(label)
-	}
-	return nil
+// HasAlerts implements query.Derived.
+func (r *Ruler) HasAlerts() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return len(r.ledger.States)+len(r.ledger.Ended) > 0
 }
 
 // AlertNames implements query.Derived.

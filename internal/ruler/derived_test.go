@@ -13,7 +13,6 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
-	"vouch/tools/testkit"
 )
 
 func values(a *query.Answer) (all []float64) {
@@ -83,12 +82,13 @@ func TestALookUpByAPatternFindsAlerts(t *testing.T) {
 func TestAQueryByAPatternHasAlerts(t *testing.T) {
 	d := newDeskWithAnAlert(t)
 	d.wantValues(`count({__name__=~"load|other"})`, d.Now(), "", 1)
-	a := must(d.Ask(`count({__name__=~"load|ALERTS"})`, querytest.At(d.Now())))
-	lack := differs([]string{fmt.Sprint(values(a))}, "[2]")
-	if lack != nil && !strings.Contains(strings.Join(a.Warnings, " "), "ALERTS") {
-		t.Errorf("the warnings are %q", a.Warnings)
-	}
-	testkit.KnownIssue(t, "a-query-by-a-pattern-lacks-alerts", lack)
+	d.wantValues(`count({__name__=~"load|ALERTS"})`, d.Now(), "", 2)
+	d.wantValues(`count({instance="h"})`, d.Now(), "", 2)
+	d.wantValues(`count_over_time({alertname="Hot"}[1m])`, d.Now(), "", 4)
+
+	// A Prometheus with the same rule sends its own.
+	d.Push(querytest.Series(t, d.Now(), 0, `ALERTS{instance="h",alertname="Hot",alertstate="firing"} 1`)...)
+	d.wantValues(`count({__name__=~"load|ALERTS"})`, d.Now(), "", 2)
 }
 
 func TestWhatIsSentUnderABuiltInNameCanBeRead(t *testing.T) {
@@ -114,7 +114,7 @@ func TestWhatIsSentUnderABuiltInNameCanBeRead(t *testing.T) {
 	d.wantValues(`ALERTS_FOR_STATE`, at, "", 9)
 	d.wantValues(`vouch_producer_up{instance="e"}`, at, "left out", 1)
 	d.wantValues(`vouch_producer_up{__sent__=""} + ignoring (__name__) __archived_0{__sent__=""}`, at, "", 11)
-	d.wantValues(`__archived_0`, at, "left out")
+	d.wantValues(`__archived_0`, at, "", 6)
 
 	// They are waited for like any other samples.
 	d.Advance(5 * time.Second)
@@ -155,24 +155,24 @@ func TestAlertsAreCertifiedOnlyAsFarAsTheyAreDecided(t *testing.T) {
 func TestARecordedNameHasWhatWasSentUnderItToo(t *testing.T) {
 	d := newDesk(t, epoch)
 	d.load("f", `groups: [{name: g, rules: [{record: 'job:x', expr: sum(x), labels: {site: hq}}, {record: twice, expr: '2 * job:x'},
-		{record: 'job:y', expr: 'sum(x{instance="h"}) + 1', labels: {site: hq}}, {record: all, expr: 'sum({__name__=~"job:.*|all"})'}]}]`)
+		{record: 'job:y', expr: 'sum(x{instance="h"}) + 1', labels: {site: hq}}, {record: all, expr: 'sum({__name__=~"job:.*"})'}]}]`)
 	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h"} 1 1`)...)
 	d.wantValues(`job:x`, epoch, "", 1)
 	d.wantValues(`{__name__=~"job:.*"}`, epoch, "", 1, 2)
-	d.Push(querytest.Series(t, epoch-11_000, 5*time.Second, `job:x{site="edge"} 41 41 41`+"\n"+`job:x{site="hq"} 7 7 7`+"\n"+`job:z 5 5 5`)...)
+	d.Push(querytest.Series(t, epoch-11_000, 5*time.Second, `job:x{site="edge"} 41x3`+"\n"+`job:x{site="hq"} 7x3`+"\n"+`job:z 5x3`)...)
 	const at = epoch - 1000
 	d.wantValues(`job:x{site="edge"}`, at, "", 41)
 	d.wantValues(`job:x{site="hq"}`, at, "", 1)
 	d.wantValues(`job:x{__sent__=""}`, at, "", 7, 41)
 	d.wantValues(`job:x`, at, "", 1, 41)
-	d.wantValues(`twice`, at, "", 2, 82)
+	d.wantValues(`twice`, epoch, "", 2, 82)
 	d.wantValues(`count_over_time((job:x[14s999ms]))`, at, "", 1, 3)
 	d.wantValues(`quantile_over_time(scalar(job:y) / 2, job:x[1m])`, at, "", 1, 41)
 	d.wantValues(`time() - timestamp(job:x offset 1s)`, at, "", 5, 14)
 	d.wantValues(`absent(job:x{site=~"e.*|hq"}) or absent_over_time(job:x{site=~"e.*|hq"}[2s])`, at, "")
 	d.wantValues(`{__name__=~"job:.*"}`, at, "", 1, 2, 5, 41)
 	d.wantValues(`{__name__=~"job:.*",site="edge"}`, at, "", 41)
-	d.wantValues(`all`, at, "", 49)
+	d.wantValues(`all`, epoch, "", 49)
 	d.wantValues(`count_over_time({__name__=~"job:[yz]"}[1m])`, at, "", 1, 3)
 }
 
@@ -241,27 +241,30 @@ func TestLookUpsFindARecordedSeriesThatLivedForOneStep(t *testing.T) {
 func TestAnArchiveIsShortenedOnlyByTheRuleThatAskedForIt(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
+	serial := d.pinningOf("r").rule.Term
+	days := func() int64 { return d.ledger.Terms[serial].Retention / (24 * 3600_000) }
 	namesake := `groups: [{name: g, rules: [{record: r, expr: sum(load), labels: {team: b, vouch_retention: %s}}]}]`
 	d.load("b", fmt.Sprintf(namesake, "2d"))
 	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Remove: []string{"rules"}}})
 	for _, c := range []struct {
 		setting string
 		days    int64
-	}{{"2d", 30}, {"1d", 30}, {"30d", 30}, {"3d", 3}} {
+	}{{"2d", 30}, {"1d", 30}, {"30d", 30}, {"3d", 30}} {
 		d.load("b", fmt.Sprintf(namesake, c.setting))
-		if got := d.ledger.Archives["r"].Retention / (24 * 3600_000); got != c.days {
+		if got := days(); got != c.days {
 			t.Errorf("%+v: the archive keeps %d days", c, got)
 		}
 	}
+	d.load("rules", strings.ReplaceAll(retainedRule("1m", "sum by (depot) (load)"), "30d", "5d"))
+	if days() != 5 {
+		t.Errorf("its own rule asks for 5 days, and it keeps %d", days())
+	}
 }
 
-func TestARuleThatReadsWhatWasSentIsLearned(t *testing.T) {
+func TestARuleThatReadsWhatWasSentWaitsForNoExactQuery(t *testing.T) {
 	s := newStory(t, `record: r, expr: sum by (depot) (x)`, `alert: High, expr: r > 40`)
 	const edge = "\n" + `r{depot="edge"} 1`
-	for range 2 { // First the usual step, and then the rule's.
-		s.until(s.second+20, 5, hostUp+edge)
-		s.Declare(s.Seen()...)
-	}
+	s.until(20, 5, hostUp+edge)
 	before := s.exact
 	s.until(100, 5, hostUp+edge)
 	if s.exact > before {

@@ -74,6 +74,9 @@ func newDesk(t testing.TB, start int64) *desk {
 
 func (d *desk) record(r alert.Record) (bytes int) {
 	r.Format = format.Newest()
+	if e := r.Edit; e != nil {
+		e.Terms = d.changeOf(d.ledger, d.ledger.Rules().With(e.Put, e.Remove))
+	}
 	data := statelog.EncodeQuickly(&entry{Record: r, Time: d.Now()})
 	for _, e := range d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: data}).Notify {
 		d.told = append(d.told, news(e.EndedAt != 0, e.Labels))
@@ -87,12 +90,12 @@ func news(resolved bool, l labels.Labels) string {
 
 func (d *desk) load(name, content string) {
 	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: map[string]rule.File{name: must(rule.Parse([]byte(content)))}}})
-	d.Declare(planned(d.rules.Load(), nil)...)
+	d.Declare(planned(d.rules.Load(), d.KnownRecordings().Book(), nil)...)
 }
 
 func (d *desk) slot(r *rule.Rule) *slot {
 	if s := d.slots[r.ID]; s == nil || s.rule != r {
-		s = &slot{rule: r, expr: must(d.Expand(context.Background(), r.Expr))}
+		s = &slot{rule: r}
 		d.prepare(d.t.Context(), s)
 		d.slots[r.ID] = s
 	}

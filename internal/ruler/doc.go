@@ -29,7 +29,8 @@
 //	notify     on one server, tells Alertmanager what the ledger says
 //	health     evaluates each recording rule now and then, to say whether it fails
 //	recheck    compares recent decisions with late samples
-//	archive    saves the old steps of the recording rules that have a retention of their own
+//	keep       evaluates each new step of the recording rules that clients read here
+//	pin        saves the old steps of the recording rules that must outlive their samples
 //
 // While there are no rules, all of them sleep.
 //

@@ -18,13 +18,11 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
-	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/access"
-	"vouch/internal/wire/format"
 )
 
 const (
@@ -130,14 +128,13 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 		}
 		e := change(before.Rules())
 		e.Basis = before.Edited()
-		if len(e.Put)+len(e.Remove) == 0 {
-			return r.awaitPeers(ctx) // An earlier try may have saved it.
-		}
 		after := before.Rules().With(e.Put, e.Remove)
 		if err := check(after); err != nil {
 			return err
-		} else if len(after.Recordings.Retained()) > 0 && !r.awaitArchiveFormat(ctx) {
-			return fmt.Errorf("the rules were not changed, as %s needs the cluster in format %d; finish the upgrade, and send the change again", rule.RetentionOption, format.Archives)
+		}
+		e.Terms = r.changeOf(before, after)
+		if len(e.Put)+len(e.Remove) == 0 && e.Terms.Empty() {
+			return r.awaitPeers(ctx) // An earlier try may have saved it.
 		}
 		if size := len(statelog.EncodeQuickly(&entry{Record: alert.Record{Edit: &e}})); size > shardlog.MaxEntry {
 			return Invalid{fmt.Errorf("the change takes %d MiB when compressed, and the limit is %d MiB; split it", size>>20, shardlog.MaxEntry>>20)}
@@ -163,12 +160,7 @@ func check(s *rule.Set) error {
 			errs = append(errs, fmt.Errorf("%s: that is one of Vouch's own metrics; record under another name", r.Place()))
 		}
 	}
-	for _, name := range s.Recordings.Retained() {
-		if step, _ := s.Recordings.Interval(name, true); step < plan.MinStep.Milliseconds() {
-			errs = append(errs, fmt.Errorf("the rules that record %s would need an archive with steps of %s; give them intervals of whole seconds", name, millis(step)))
-		}
-	}
-	if err := errors.Join(append(errs, s.Check())...); err != nil {
+	if err := errors.Join(errs...); err != nil {
 		return Invalid{err}
 	}
 	return nil

@@ -27,7 +27,7 @@ const (
 	ledgerEntry = "ledger"
 )
 
-// ArchiveFile implements query.Derived.
+// ArchiveFile is a pinned.Loader.
 func (r *Ruler) ArchiveFile(ctx context.Context, name string) ([]byte, error) {
 	data, err := r.cfg.ArchiveFiles.Get(ctx, name)
 	if err != nil && !errors.Is(err, filestore.ErrLost) {
@@ -37,7 +37,7 @@ func (r *Ruler) ArchiveFile(ctx context.Context, name string) ([]byte, error) {
 }
 
 // ArchiveBytes is the size of all archives.
-func (r *Ruler) ArchiveBytes() int64 { return r.archives().Bytes() }
+func (r *Ruler) ArchiveBytes() int64 { return r.KnownRecordings().Terms.Bytes() }
 
 // HasArchives reports whether the archives' files have been on this server's disk since it started. Until then,
 // the cluster has a copy less than it should.
@@ -48,9 +48,10 @@ func (r *Ruler) tendFiles(ctx context.Context) {
 	ready := func(*alert.Ledger) bool { return true }
 	for tries, failing := 1, false; r.await(ctx, ready) == nil; tries++ {
 		r.mu.RLock()
-		archives, now := r.ledger.Archives, r.ledger.Now
+		now := r.ledger.Now
 		r.mu.RUnlock()
-		err := r.cfg.ArchiveFiles.Tend(ctx, archives.Files(), now)
+		listed, former := r.keptFiles() // After the time, so that it has every file that was listed by then.
+		err := r.cfg.ArchiveFiles.Tend(ctx, listed, now, former...)
 		if err != nil && !failing && ctx.Err() == nil {
 			r.cfg.Logger.Error("cannot keep up the files of the recording rules' archives; retrying; check that the disk is sound and has room", "err", err)
 		}
@@ -63,7 +64,7 @@ func (r *Ruler) tendFiles(ctx context.Context) {
 
 // keepUnlisted is for the first record after a recovery, which may have lost the ledger's list and not the files. Only the follower may call it.
 func (r *Ruler) keepUnlisted(now int64) {
-	if kept, err := r.cfg.ArchiveFiles.KeepUnlisted(r.ledger.Archives.Files(), now+listWithin); kept > 0 || err != nil {
+	if kept, err := r.cfg.ArchiveFiles.KeepUnlisted(r.ledger.Pinned().Files(), now+listWithin); kept > 0 || err != nil {
 		r.cfg.Logger.Warn("setting aside files of archives that the rules do not list since a recovery; they can be deleted",
 			"files", kept, "folder", filepath.Join(r.cfg.ArchiveFiles.Dir, filestore.Unlisted), "err", err)
 	}
@@ -82,11 +83,11 @@ func (r *Ruler) Export(ctx context.Context, l *alert.Ledger, to io.Writer) error
 	if err := add(ledgerEntry, statelog.EncodeQuickly(l)); err != nil {
 		return err
 	}
-	for _, name := range l.Archives.Files() {
+	for _, name := range l.Pinned().Files() {
 		data, err := r.ArchiveFile(ctx, name)
 		if data != nil {
 			err = add(name, data)
-		} else if err == nil && !slices.Contains(r.archives().Files(), name) {
+		} else if err == nil && !slices.Contains(r.KnownRecordings().Terms.Files(), name) {
 			err = errors.New("an archive has changed meanwhile")
 		}
 		if err != nil {

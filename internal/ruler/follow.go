@@ -91,7 +91,7 @@ func (r *Ruler) report(effects alert.Effects) {
 
 // publish is called with the lock held, after the ledger has moved.
 func (r *Ruler) publish() {
-	r.publishArchives()
+	r.publishRecordings()
 	if r.ledger.Position >= r.barrier.Load() {
 		// Neither the lease nor a peer may count on an edit before queries see it, and a peer must never hear of too few.
 		held := &holding{max(r.ledger.Edited(), r.ledger.Members.Changed), r.ledger.Members}

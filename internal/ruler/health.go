@@ -5,18 +5,24 @@ import (
 	"errors"
 	"time"
 
-	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
 	"vouch/internal/query"
+	"vouch/internal/query/recording"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
 
 const (
 	healthEvery = time.Second
-	// healthRest keeps the checks to a twentieth of one core, however many rules there are.
+	// healthRest keeps the rules that nobody reads to a twentieth of one core, however many there are.
 	healthRest = 20
+
+	// keptFor is how long a server keeps a rule current after a client last read it there, in milliseconds.
+	keptFor   = 15 * 60_000
+	keepEvery = 250 * time.Millisecond
 )
 
 // Health is how a recording rule fared when this server last evaluated it.
@@ -24,62 +30,88 @@ type Health struct {
 	Known bool
 	Error string
 	Took  time.Duration
-
-	step int64
 }
 
-// A healthKey is all that a recording rule's outcome depends on, so that it outlasts edits to other rules.
-type healthKey struct{ name, expr, labels string }
-
-func keyOf(r *rule.Rule) healthKey { return healthKey{r.Name, r.Expr, r.Labels.String()} }
-
 // Health reports on a recording rule.
-func (r *Ruler) Health(recording *rule.Rule) Health {
-	found, _ := r.health.Load(keyOf(recording))
+func (r *Ruler) Health(written *rule.Rule) Health {
+	each := r.KnownRecordings().Book().Find(written.Definition())
+	if each == nil {
+		return Health{}
+	}
+	found, _ := r.health.Load(each)
 	h, _ := found.(Health)
-	if why, failing := r.unarchived.Load(recording.Name); failing && h.Error == "" {
+	if why, failing := r.unarchived.Load(each.Term); failing && h.Error == "" {
 		h.Known, h.Error = true, why.(string)
 	}
 	return h
 }
 
-// checkRecordings evaluates recording rules only to see whether they fail, for nothing is ever recorded.
+func (r *Ruler) awaitRecording(ctx context.Context) bool {
+	return r.await(ctx, func(l *alert.Ledger) bool { return len(l.Rules().Recording) > 0 }) == nil
+}
+
+// checkRecordings evaluates each rule's newest step now and then. That shows whether it fails, and leaves the history that it reads in tiles.
 func (r *Ruler) checkRecordings(ctx context.Context) {
-	loaded := func(l *alert.Ledger) bool { return len(l.Files) > 0 }
-	for r.await(ctx, loaded) == nil && pause.For(ctx, healthEvery) {
-		current := map[healthKey]bool{}
-		for _, each := range r.rules.Load().Rules {
-			if each.Records && ctx.Err() == nil {
-				current[keyOf(each)] = true
-				pause.For(ctx, healthRest*r.checkRecording(ctx, each))
+	for r.awaitRecording(ctx) && pause.For(ctx, healthEvery) {
+		book := r.KnownRecordings().Book()
+		for _, each := range book.Rules {
+			if _, known := r.health.Load(each); !known && ctx.Err() == nil { // A new rule's history may take half a core.
+				pause.For(ctx, min(r.checkRecording(ctx, each), healthEvery))
+			}
+		}
+		for _, each := range book.Rules {
+			if r.KnownRecordings().Book() != book || ctx.Err() != nil {
+				break
+			} else if !r.isRead(each) && each.Kept.Load() < partial.Floor(r.cfg.Engine.Now(), each.Interval)-each.Interval {
+				pause.For(ctx, healthRest*min(r.checkRecording(ctx, each), healthEvery))
 			}
 		}
 		for key := range r.health.Range {
-			if !current[key.(healthKey)] {
+			if each := key.(*recording.Rule); r.KnownRecordings().Book().Find(each.Definition) != each {
 				r.health.Delete(key)
 			}
 		}
 	}
 }
 
-// checkRecording evaluates a rule's newest step, if it has not yet, and returns how long that took.
-func (r *Ruler) checkRecording(ctx context.Context, recording *rule.Rule) time.Duration {
-	step := recording.Next(r.cfg.Engine.Now()) - recording.Group.Interval
-	if r.Health(recording).step == step {
-		return 0
+func (r *Ruler) isRead(each *recording.Rule) bool {
+	return r.cfg.Engine.Now()-each.ReadAt.Load() < keptFor
+}
+
+// keepRecordings evaluates each step of the rules that clients read here as soon as it is complete.
+func (r *Ruler) keepRecordings(ctx context.Context) {
+	for r.awaitRecording(ctx) && pause.For(ctx, keepEvery) {
+		shards, err := r.cfg.Engine.ShardsAtHand(ctx)
+		for _, each := range r.KnownRecordings().Book().Rules {
+			if err == nil && ctx.Err() == nil && r.isRead(each) && r.hasNewStep(each, shards) {
+				r.checkRecording(ctx, each)
+			}
+		}
 	}
+}
+
+func (r *Ruler) hasNewStep(each *recording.Rule, shards []shard.Reader) bool {
+	next := each.Kept.Load() + each.Interval
+	if next > r.cfg.Engine.Now() {
+		return false
+	}
+	watch, err := r.cfg.Engine.WatchRule(each)
+	return err == nil && watch.Complete(shards, next)
+}
+
+// checkRecording evaluates a rule's newest step, and returns how long that took.
+func (r *Ruler) checkRecording(ctx context.Context, each *recording.Rule) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
-	req := query.Request{Expr: recording.Own(), Grid: engine.Grid{Start: step, End: step}, Options: r.cfg.Options, Quiet: true}
-	req.MinCoverage = 0
 	began := time.Now()
-	_, err := r.cfg.Engine.Query(ctx, req)
-	h := Health{Known: true, Took: time.Since(began), step: step}
+	step, err := r.cfg.Engine.Advance(ctx, each, r.cfg.Options)
+	h := Health{Known: true, Took: time.Since(began)}
 	if refused, ok := errors.AsType[*refusal.Error](err); query.Failed(err) || ok && refused.Final {
 		h.Error = err.Error()
 	} else if err != nil {
-		return min(h.Took, healthEvery) // That says nothing of the rule.
+		return h.Took // That says nothing of the rule.
 	}
-	r.health.Store(keyOf(recording), h)
-	return min(h.Took, healthEvery)
+	each.Kept.Store(step)
+	r.health.Store(each, h)
+	return h.Took
 }

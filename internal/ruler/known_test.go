@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
-	"vouch/internal/promql/engine"
-	"vouch/internal/query/querytest"
 	"vouch/tools/testkit"
 )
 
@@ -24,17 +21,6 @@ func TestAHostThatDiesAsAnotherOfItsKindIsAddedPages(t *testing.T) {
 	pods := []pod{{name: "dead", runs: span{-1000, 0}}, {name: "added", runs: span{-60, 1000}}}
 	_, told := watchPods(t, pods, 120, hostDown)
 	testkit.KnownIssue(t, "a-newcomer-hides-a-death", differs(told, "firing Down dead at 45"))
-}
-
-func TestABareRangeOfARecordedNameHasWhatWasSent(t *testing.T) {
-	d := newDesk(t, epoch)
-	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum(x), labels: {site: hq}}]}]`)
-	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h"} 1 1`+"\n"+`r{site="edge"} 41 41`)...)
-	a := must(d.Ask(`r[1m]`, querytest.At(epoch)))
-	if len(a.Warnings) == 0 && len(engine.ToMatrix(a.Value)) != 2 {
-		t.Errorf("%v is clean", a.Value)
-	}
-	testkit.KnownIssue(t, "ranges-of-recorded-and-sent-series", differs([]int{len(engine.ToMatrix(a.Value))}, 2))
 }
 
 func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T) {

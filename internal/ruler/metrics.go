@@ -18,6 +18,8 @@ func newMetrics(r *Ruler) metrics {
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rules_owned", Help: "Alerting rules that this server evaluates."},
 		func() float64 { return float64(len(*r.share.Load())) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_steps_bytes", Help: "The memory that the steps of recording rules take."},
+		func() float64 { return float64(r.cfg.Engine.TileBytes()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archive_bytes", Help: "The size of the recording rules' archives."},
 		func() float64 { return float64(r.ArchiveBytes()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archive_files_missing", Help: "Files of those archives that this server cannot get a sound copy of."},

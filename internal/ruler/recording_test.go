@@ -10,7 +10,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 func TestAFailingRecordingRuleSaysSoAndSparesItsNamesakes(t *testing.T) {
@@ -32,7 +31,7 @@ func TestAFailingRecordingRuleSaysSoAndSparesItsNamesakes(t *testing.T) {
 		t.Helper()
 		var got []string
 		for _, r := range d.rules.Load().Rules[:4] {
-			d.checkRecording(t.Context(), r)
+			d.checkRecording(t.Context(), d.KnownRecordings().Book().Find(r.Definition()))
 			got = append(got, map[bool]string{true: "ok", false: "err"}[d.Health(r).Known && d.Health(r).Error == ""])
 		}
 		if strings.Join(got, " ") != want {
@@ -61,7 +60,7 @@ func TestAFailingRecordingRuleSaysSoAndSparesItsNamesakes(t *testing.T) {
 	wantHealth("ok ok ok ok")
 	want(`twice`, 2, 0)
 	want(`r offset 30s`, 1, 1)
-	want(`max_over_time(twice[1m:15s])`, 1, 1)
+	want(`max_over_time(twice[1m:15s])`, 2, 1) // A failure costs only its own steps.
 }
 
 func TestLookUpsOnDerivedNamesHonourTheRange(t *testing.T) {
@@ -100,12 +99,11 @@ func TestARuleMayUseItsOwnName(t *testing.T) {
 	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="a"} 1x9 7 0x80`)...)
 	d.load("rules", `groups: [{name: g, rules: [{record: kept, expr: x > 0 or kept},
 		{record: r, labels: {level: host}, expr: x}, {record: r, labels: {level: all}, expr: 'sum(r{level="host"})'}]}]`)
-	must(0, d.rules.Load().Check())
 	for _, c := range []struct {
 		expr   string
 		minute int64
 		want   []float64
-	}{{`kept`, 5, []float64{1}}, {`kept`, 60, []float64{7}}, {`kept`, 80, nil}, {`r`, 10, []float64{7, 7}}} {
+	}{{`kept`, 5, []float64{1}}, {`kept`, 60, []float64{7}}, {`kept`, 80, []float64{7}}, {`r`, 10, []float64{7, 7}}} {
 		var got []float64
 		for _, s := range vectorOf(must(d.Ask(c.expr, querytest.At(epoch+c.minute*60_000)))) {
 			got = append(got, s.F)
@@ -116,21 +114,28 @@ func TestARuleMayUseItsOwnName(t *testing.T) {
 	}
 }
 
-func TestASelectorWithNoNameSaysThatItLacksRecordedSeries(t *testing.T) {
+func TestASelectorWithNoNameHasRecordedSeries(t *testing.T) {
 	d := newDesk(t, epoch+600_000)
 	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x10`)...)
 	d.load("rules", `groups: [{name: g, rules: [{record: r, labels: {team: a}, expr: sum(x)}]}]`)
-	d.wantValues(`{team="a"}`, d.Now(), "left out")
-	d.wantValues(`absent({team="a"})`, d.Now(), "left out", 1)
-	d.wantValues(`x or{team="a"}`, d.Now(), "left out", 1)
-	d.wantValues(`{instance="h"}`, d.Now(), "left out", 1)
-	d.wantValues(`x or{instance="h"}`, d.Now(), "left out", 1)
-	d.wantValues(`info({instance="h"})`, d.Now(), "left out", 1)
+	d.wantValues(`{team="a"}`, d.Now(), "", 1)
+	d.wantValues(`absent({team="a"})`, d.Now(), "")
+	d.wantValues(`x or{team="a"}`, d.Now(), "", 1, 1)
+	d.wantValues(`{instance="h"}`, d.Now(), "", 1)
+	d.wantValues(`x or{instance="h"}`, d.Now(), "", 1)
+	d.wantValues(`info({instance="h"})`, d.Now(), "", 1)
 	d.wantValues(`{team="b"}`, d.Now(), "")
 	d.wantValues(`x{instance="h"}`, d.Now(), "", 1)
 	d.wantValues(`info(x, {team=~".*"})`, d.Now(), "", 1)
-	for label, warns := range map[string]bool{"": true, "team": true, "instance": false, "__name__": false} {
-		if warnings := d.Engine.LookupWarnings(nil, label); (warnings != nil) != warns {
+	q := must(must(d.Engine.Lookup(t.Context(), nil, epoch, d.Now())).Querier(epoch, d.Now()))
+	defer q.Close()
+	names, _, _ := q.LabelNames(t.Context(), nil)
+	if teams, _, err := q.LabelValues(t.Context(), "team", nil); !slices.Equal(teams, []string{"a"}) || !slices.Contains(names, "team") {
+		t.Errorf("a lookup with no selector finds the labels %q and the teams %q: %v", names, teams, err)
+	}
+	d.load("more", `groups: [{name: g, rules: [{record: s, expr: 'label_replace(x, "host", "$1", "instance", "(.*)")'}]}]`)
+	for label, warns := range map[string]bool{"": true, "host": true, "team": false, "instance": false, "__name__": false} {
+		if warnings := d.Engine.LookupWarnings(nil, label, epoch, d.Now()); (warnings != nil) != warns {
 			t.Errorf("a lookup of %q with no selector has the warnings %q", label, warnings)
 		}
 	}
@@ -145,7 +150,7 @@ func TestARuleOnASelectorWithNoNameSeesTheRulesThatSetItsLabel(t *testing.T) {
 		`alert: A, expr: 'absent({team="a"})'`, `alert: B, expr: 'absent_over_time({team="b"}[1m])'`, `alert: Own, expr: 'absent({tier="t"})'`,
 		`alert: High, expr: 'sum({team=~"a|b"}) == 200'`, `alert: Info, expr: 'max(info({instance="h"})) > 10'`)
 	slices.Sort(told)
-	testkit.KnownIssue(t, "absent-with-no-name-paged-falsely", differs(told, "firing High at 0", "firing Info at 0"))
+	wantTold(t, told, "firing High at 0", "firing Info at 0")
 }
 
 func TestUnrelatedRecordingRulesMuteNoRuleOnASelectorWithNoName(t *testing.T) {
@@ -161,7 +166,7 @@ func TestARuleOnASelectorWithNoNameSeesTheRulesThatKeepItsLabel(t *testing.T) {
 	t.Parallel()
 	_, told := watchScript(t, 0, func(_ int64, say func(string, ...any)) { say("x{instance='h',job='j'} 1") },
 		`record: r, expr: sum by (job) (x)`, `alert: Both, expr: 'count({job="j"}) == 2'`)
-	testkit.KnownIssue(t, "a-selector-with-no-name-in-a-rule", differs(told, "firing Both at -105"))
+	wantTold(t, told, "firing Both at -105")
 }
 
 func TestLookUpsByAPatternFindRecordedSeries(t *testing.T) {
@@ -176,7 +181,7 @@ func TestLookUpsByAPatternFindRecordedSeries(t *testing.T) {
 		{`{__name__=~"r|z"}`, "team", []string{"a"}, false},
 		{`{__name__=~"[rs]",team!="a"}`, "team", []string{"b"}, false},
 		{`{__name__=~"[rs]",instance="h"}`, "__name__", []string{"r", "s"}, false},
-		{`{instance="h"}`, "__name__", []string{"x"}, true},
+		{`{instance="h"}`, "__name__", []string{"r", "s", "x"}, true},
 	} {
 		selectors := [][]*labels.Matcher{must(engine.ParseSelector(c.selector))}
 		q := must(must(d.Engine.Lookup(t.Context(), selectors, epoch, d.Now())).Querier(epoch, d.Now()))
@@ -184,7 +189,7 @@ func TestLookUpsByAPatternFindRecordedSeries(t *testing.T) {
 		if err != nil || !slices.Equal(got, c.want) || !q.Select(t.Context(), true, nil, selectors[0]...).Next() {
 			t.Errorf("%+v: got %q, %v, or no series", c, got, err)
 		}
-		if warnings := d.Engine.LookupWarnings(selectors, c.label); (warnings != nil) != c.warns {
+		if warnings := d.Engine.LookupWarnings(selectors, c.label, 0, d.Now()); (warnings != nil) != c.warns {
 			t.Errorf("%+v: the warnings are %q", c, warnings)
 		}
 		q.Close()
@@ -205,7 +210,7 @@ func TestTheStartAndTheEndOfARuleAreItsOwnStep(t *testing.T) {
 	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 0+1x10`)...)
 	for _, expr := range []string{
 		`sum(x @ end())`, `sum(x @ start())`, `max_over_time(x[2m] @ end())`, `max_over_time(x[2m:1m] @ start())`, `x offset (step())`, `x + step() + range()`,
-		`x + end() - time()`,
+		`x + end() - time()`, `min_over_time((x @ end())[5m:1m])`,
 	} {
 		d.load("rules", `groups: [{name: g, rules: [{record: r, expr: '`+expr+`'}]}]`)
 		var got []float64
@@ -219,17 +224,6 @@ func TestTheStartAndTheEndOfARuleAreItsOwnStep(t *testing.T) {
 		}
 		d.wantValues(`r offset 2m`, epoch+5*minute, "", 3)
 	}
-	d.load("rules", `groups: [{name: g, rules: [{record: r, expr: 'min_over_time((x @ end())[5m:1m])'}]}]`)
-	if a, err := d.Ask(`r offset 2m`, querytest.At(d.Now())); err == nil {
-		t.Errorf("inside a subquery, it gives %v", a.Value)
-	}
-	if a, err := d.Ask(`r`, engine.Grid{Start: epoch + 2*minute, End: epoch + 6*minute, Step: 2 * minute}); err == nil {
-		t.Errorf("inside a subquery, its graph is %v", a.Value)
-	}
-	if a, err := d.Ask(`max_over_time({__name__=~"r|s"}[3m])`, querytest.At(d.Now())); err == nil {
-		t.Errorf("inside a subquery and by a pattern, it gives %v", a.Value)
-	}
-	d.wantValues(`r`, epoch+5*minute, "", 5)
 }
 
 // The busiest host is a, until b begins. The rule then keeps a's last value beside b's, in Prometheus.
@@ -238,19 +232,14 @@ func TestARuleWithTheEndInsideASubqueryKeepsItsOwnResults(t *testing.T) {
 	d := newDesk(t, epoch+10*minute)
 	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="a"} 5x10`+"\n"+`x{instance="b"} 1x4 9x5`)...)
 	d.load("rules", `groups: [{name: g, rules: [{record: r, expr: 'max_over_time((x and topk(1, x @ end()))[2m:1m]) or r'}]}]`)
-	a, err := d.Ask(`r`, querytest.At(d.Now()))
-	if err == nil && !slices.Equal(values(a), []float64{5, 9}) {
-		t.Errorf("it gives %v", values(a))
-	}
-	testkit.KnownIssue(t, "a-rule-with-end-cannot-keep-its-results", err)
+	d.wantValues(`r`, d.Now(), "", 5, 9)
 }
 
-// Earlier versions have accepted such rules. If they could not be expanded, no edit of any file would pass.
 func TestAnAlertFollowsARuleWithTheEndInsideASubquery(t *testing.T) {
 	t.Parallel()
 	_, told := watchScript(t, 60, func(second int64, say func(string, ...any)) {
 		say("x{instance='a'} %d\nx{instance='b'} 7", map[bool]int{true: 9, false: 1}[second < 0])
-	}, `record: busiest, expr: 'max_over_time((x and topk(1, x @ end()))[10s:5s])'`, `alert: High, expr: busiest > 5`, `alert: Fails, expr: busiest offset 1m > 5`)
+	}, `record: busiest, expr: 'max_over_time((x and topk(1, x @ end()))[10s:5s])'`, `alert: High, expr: busiest > 5`, `alert: Was, expr: busiest offset 1m > 5`)
 	slices.Sort(told)
-	wantTold(t, told, "firing High a at -105", "firing High b at 0", "resolved High a at 0")
+	wantTold(t, told, "firing High a at -105", "firing High b at 0", "firing Was a at -105", "firing Was b at 60", "resolved High a at 0", "resolved Was a at 60")
 }

@@ -86,10 +86,10 @@ type Ruler struct {
 	stoodIn   atomic.Pointer[time.Time] // when it last logged that it stands in for another
 
 	refused    atomic.Pointer[alert.Alert] // nil unless samples were refused lately
-	health     sync.Map                    // of recording rules: a Health by healthKey
-	archived   atomic.Pointer[archived]    // nil while no name has an archive
+	health     sync.Map                    // of recording rules: a Health by *recording.Rule
+	recordings recordings
 	tended     atomic.Bool
-	unarchived sync.Map // by recorded name, why its steps are not being archived
+	unarchived sync.Map // by the serial of a term, why its steps are not being archived
 
 	fast, slow, late         chan *slot
 	slowOnUp                 chan *slot // those of slow that read nothing but up
@@ -153,7 +153,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notifier.Run, r.upkeep, r.checkRecordings, r.archive, r.tendFiles, r.watchRefusals} {
+	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notifier.Run, r.upkeep, r.checkRecordings, r.keepRecordings, r.pin, r.tendFiles, r.watchRefusals} {
 		wg.Go(func() { loop(ctx) })
 	}
 }

@@ -114,9 +114,9 @@ func TestFilesAreReloadedAndBadOnesRefused(t *testing.T) {
 	fired := firedAt(r)
 
 	for content, want := range map[string]string{
-		"groups: [{name: g, rules: [{alert: A, expr: 'sum('}]}]":      "b.yml: 1:45: ",
-		"groups: [{name: g, rules: [{record: x, expr: r}]}]":          `b.yml: line 1: group "g", rule "x": recording rules form a cycle`,
-		"groups: [{name: g, rules: [{record: ALERTS, expr: other}]}]": "own metrics",
+		"groups: [{name: g, rules: [{alert: A, expr: 'sum('}]}]":       "b.yml: 1:45: ",
+		"groups:\n- name: g\n  rules:\n  - {record: x, expr: 'r[1m]'}": `b.yml: 4:`,
+		"groups: [{name: g, rules: [{record: ALERTS, expr: other}]}]":  "own metrics",
 	} {
 		write("b.yml", content)
 		err := r.Reload(t.Context())
@@ -137,8 +137,8 @@ func TestDashboardsOnRecordedNamesArePlanned(t *testing.T) {
 	r, _ := start(t, openLog(t), "a")
 	must(0, r.Put(t.Context(), "f", []byte("groups: [{name: g, rules: [{record: r, expr: sum by (depot) (x)}]}]")))
 	must(r.cfg.Control.Put(t.Context(), "dashboard", []plan.Query{{Expr: `r{depot="d7"}`, Step: time.Minute, Range: 6 * time.Hour}}))
-	eventually(t, "the expansion is planned", func() bool {
-		return r.cfg.Control.Plan().Covers(plan.Query{Expr: `sum by (depot) (x{depot="d7"})`, Step: time.Minute, Range: 6 * time.Hour})
+	eventually(t, "its rule is planned", func() bool {
+		return r.cfg.Control.Plan().Covers(plan.Query{Expr: `sum by (depot) (x)`, Step: time.Minute, Range: 6 * time.Hour})
 	})
 	must(0, r.Delete(t.Context(), "f"))
 	eventually(t, "it is dropped", func() bool { return r.cfg.Control.Sets()[PlanSet] == nil })
@@ -153,7 +153,7 @@ func TestADashboardOnRecordedNamesIsPlannedBeforeItsSetIsAcknowledged(t *testing
 	version := must(other.PlanRecorded(t.Context()))
 	must(0, r.cfg.Control.Confirm(t.Context()))
 	if p := r.cfg.Control.Plan(); version == 0 || !p.Covers(plan.Query{Expr: "sum(x)", Step: time.Minute, Range: 6 * time.Hour}) {
-		t.Errorf("version %d was acknowledged, and %d lacks the expansion", version, p.Version)
+		t.Errorf("version %d was acknowledged, and %d lacks the rule's query", version, p.Version)
 	}
 }
 
@@ -228,7 +228,7 @@ func TestATreeOfFilesLoadsOrHasAllItsMistakesReported(t *testing.T) {
 	}
 	write("c/1.yml", "groups: [{name: g, rules: [{alert: A, expr: 'sum('}, {alert: B, expr: 'x >'}]}]")
 	write("c/2.yml", "groups: [{name: g, rules: [{alert: A, expr: x, annotations: {vouch_when_partial: maybe}}]}]")
-	write("c/3.yml", "groups: [{name: g, rules: [{record: r, expr: r + 1}, {record: s, expr: s + 1}]}]")
+	write("c/3.yml", "groups: [{name: g, rules: [{record: ALERTS, expr: r + 1}, {record: vouch_server_up, expr: s + 1}]}]")
 	err := Settings{Files: []string{dir + "/*/*.yml"}}.CheckFiles()
 	for file, want := range map[string]int{"1.yml": 2, "2.yml": 1, "3.yml": 2} {
 		if err == nil || strings.Count(err.Error(), file) != want {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +37,6 @@ const (
 // and whoever set busy or was last handed it may use the fields after that.
 type slot struct {
 	rule  *rule.Rule
-	expr  string                      // expanded
 	rank  int                         // see rankOf
 	watch atomic.Pointer[query.Watch] // nil until a worker has found its producers
 	busy  atomic.Bool
@@ -100,10 +98,9 @@ func (r *Ruler) reshare(before []*slot, rules *rule.Set, owners []string) (slots
 		if each.Records || rank < 0 {
 			continue
 		}
-		expr, _ := rules.Recordings.Expand(each.Expr) // Edits are checked.
 		s := old[each.ID]
-		if s == nil || s.rule.Spec != each.Spec || s.expr != expr || s.rank != rank {
-			s = &slot{rule: each, expr: expr, rank: rank}
+		if s == nil || s.rule.Spec != each.Spec || s.rank != rank {
+			s = &slot{rule: each, rank: rank}
 		}
 		slots = append(slots, s)
 		if rank == 0 {
@@ -166,7 +163,7 @@ func (r *Ruler) complete(s *slot, state *alert.State, shards []shard.Reader) boo
 
 // inTurn lets a rule on ALERTS see what the rules before it in its group have made of the same step, as in Prometheus.
 func (r *Ruler) inTurn(s *slot, step int64) bool {
-	if !strings.Contains(s.expr, query.Alerts) {
+	if !s.watch.Load().Reads(query.Alerts) {
 		return true
 	}
 	r.mu.RLock()
@@ -294,7 +291,7 @@ func (r *Ruler) prepare(ctx context.Context, s *slot) {
 	shards, err := r.cfg.Engine.ShardsAtHand(ctx)
 	var watch *query.Watch
 	if err == nil {
-		watch, err = r.cfg.Engine.Watch(shards, s.expr)
+		watch, err = r.cfg.Engine.Watch(shards, s.rule.Expr)
 	}
 	if err != nil {
 		r.release(s, retryAfter)

@@ -10,6 +10,8 @@ import (
 
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/recording"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
@@ -20,8 +22,7 @@ const (
 	PlanSet = "vouch-rules"
 
 	// Summaries reach back this far, so that rechecking a rule that has moved here reads no raw samples.
-	alertingHistory  = alert.RecheckFor*time.Millisecond + time.Minute
-	recordingHistory = time.Hour
+	alertingHistory = alert.RecheckFor*time.Millisecond + time.Minute
 
 	upkeepEvery = time.Second
 )
@@ -70,7 +71,7 @@ func (r *Ruler) PlanRecorded(ctx context.Context) (version uint64, _ error) {
 // declare makes PlanSet what the rules need.
 func (r *Ruler) declare(ctx context.Context) (err error) {
 	sets := r.cfg.Control.Sets()
-	switch queries := planned(r.rules.Load(), sets); {
+	switch queries := planned(r.rules.Load(), r.KnownRecordings().Book(), sets); {
 	case slices.Equal(queries, sets[PlanSet]):
 	case len(queries) == 0:
 		_, err = r.cfg.Control.Delete(ctx, PlanSet)
@@ -83,34 +84,53 @@ func (r *Ruler) declare(ctx context.Context) (err error) {
 	return nil
 }
 
-// planned returns the rules' queries, and those of other sets that use recorded names, expanded.
-// The planner knows nothing of recordings, so that a plan depends on the control stream alone.
-func planned(rules *rule.Set, sets map[string][]plan.Query) (queries []plan.Query) {
+// planned returns what the rules need summaries of, and what the queries of other sets that read rules do.
+// The planner knows nothing of recording rules, so that a plan depends on the control stream alone.
+func planned(rules *rule.Set, book *recording.Book, sets map[string][]plan.Query) (queries []plan.Query) {
 	seen := map[plan.Query]bool{}
-	add := func(q plan.Query, always bool) {
-		expanded, err := rules.Recordings.Expand(q.Expr)
-		if err == nil && (always || expanded != q.Expr) {
-			q.Expr = expanded
-			if !seen[q] {
-				queries, seen[q] = append(queries, q), true
-			}
+	add := func(q plan.Query) {
+		if !seen[q] {
+			queries, seen[q] = append(queries, q), true
 		}
 	}
 	for _, r := range rules.Rules {
-		q := plan.Query{Expr: r.Expr, Step: millis(r.Group.Interval), Range: alertingHistory + millis(r.Group.Offset), Urgent: true}
 		if r.Records {
-			q.Expr, q.Range = fmt.Sprintf("{%q}", r.Name), recordingHistory
+			continue
 		}
-		add(q, true)
+		for _, need := range book.Needs(r.Expr) {
+			if need.Interval == 0 {
+				add(plan.Query{Expr: need.Expr, Step: millis(r.Group.Interval), Range: alertingHistory + millis(r.Group.Offset), Urgent: true})
+			}
+		}
+	}
+	for _, r := range book.Rules {
+		for _, need := range r.Needs() {
+			add(plan.Query{Expr: need.Expr, Step: millis(need.Interval), Range: query.RuleHistory, Urgent: true})
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(sets)) {
-		if name != PlanSet {
-			for _, q := range sets[name] {
-				add(q, false)
+		for i := 0; i < len(sets[name]) && name != PlanSet; i++ {
+			for _, q := range neededBy(sets[name][i], book) {
+				add(q)
 			}
 		}
 	}
 	return queries
+}
+
+// neededBy returns what a declared query needs beyond its own text and the rules' last hour.
+func neededBy(declared plan.Query, book *recording.Book) (all []plan.Query) {
+	for _, need := range book.Needs(declared.Expr) {
+		q := declared
+		q.Expr = need.Expr
+		if need.Interval != 0 && q.Step.Milliseconds()%need.Interval != 0 {
+			q.Step = millis(need.Interval)
+		}
+		if need.Expr != declared.Expr && (need.Interval == 0 || q.Range > query.RuleHistory) {
+			all = append(all, q)
+		}
+	}
+	return all
 }
 
 // compact takes a snapshot when one is due, and trims the stream behind it. Several servers may do

@@ -155,11 +155,12 @@ func TestAnEstimateWaitsForItsOwnGroup(t *testing.T) {
 	}
 }
 
-// The archive has only the last hour of the rule's day.
+// The archive has only an hour of the rule's day, and the samples before that have expired.
 func TestAYoungArchivePagesForWhatItHas(t *testing.T) {
 	t.Parallel()
 	d := newArchiveDesk(t)
 	d.archiveAll()
+	d.expire()
 	d.load("alerts", `groups: [{name: a, rules: [{alert: Spent, expr: 'sum(sum_over_time(r[1d])) > 100'}, {alert: Idle, expr: 'sum(sum_over_time(r[1d])) < 1e9'}]}]`)
 	hosts := newHosts(3, 3)
 	for range 90 {

@@ -8,6 +8,6 @@
 
 **Fix.** Each server watches for samples that bear on archived steps. When they have stopped for 5 s, it evaluates the blocks from there on again, and puts each changed file in the place of the old one. A deletion sets off nothing. What is still to be done is not saved, so it is lost if all servers restart before one has done it, and a block is left alone once some of its samples have expired.
 
-**Test.** `TestSamplesThatComeForArchivedStepsGetIntoTheArchive` in `internal/ruler`.
+**Test.** `TestSamplesThatComeForArchivedStepsGetIntoTheArchiveButNotIntoAnEarlierCut` in `internal/ruler`.
 
 **Cost.** Those blocks were evaluated by the rule as it then was, [which erased archives](an-unrelated-import-erased-an-archive.md). Replacing a file needs format 5.

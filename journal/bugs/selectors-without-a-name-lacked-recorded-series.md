@@ -8,6 +8,6 @@
 
 **Fix.** A selector with no name is treated like `{__name__=~".+"}`: it does not evaluate every rule, and a query or a lookup warns of that. A lookup evaluates each recorded name that its pattern matches, unless it only asks which names do. As a rule is expanded, its `start()` and `end()` become its own step, and its `step()` and `range()` those of an instant query. Inside a subquery PromQL cannot express that, so [only an instant query is answered](an-old-rule-froze-alerts-and-edits.md).
 
-**Test.** `TestASelectorWithNoNameSaysThatItLacksRecordedSeries`, `TestLookUpsByAPatternFindRecordedSeries` and `TestTheStartAndTheEndOfARuleAreItsOwnStep` in `internal/ruler`.
+**Test.** `TestASelectorWithNoNameHasRecordedSeries`, `TestLookUpsByAPatternFindRecordedSeries` and `TestTheStartAndTheEndOfARuleAreItsOwnStep` in `internal/ruler`.
 
 **Cost.** A lookup by a pattern takes as long as its rules, and fails if one does. An alerting rule hears no warnings, which is [a known issue](absent-with-no-name-paged-falsely.md).

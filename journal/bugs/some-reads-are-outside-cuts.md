@@ -1,4 +1,4 @@
-# Archives, `vouch_server_up` and remote read are outside cuts (open)
+# `vouch_server_up` and remote read are outside cuts (open)
 
 **How it showed.** By reading. An answer from an archive has no cut. `vouch_server_up` is not fixed by one, and a graph of `vouch_producer_up` at a cut loses its start as the roster's 15 minutes move on. Remote read has no certificate.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A cut has a position for each shard. Archives and the servers' heartbeats are in the alerts' log, of which no earlier state is kept, and an import can rewrite an archive's steps.
 
-**Fix.** None was built. A cut for an archive's views alone would look like a promise, and give another answer once a step had been archived or rewritten. Keeping it takes a position in the alerts' log in each cut, and 15 minutes of that state and its files.
+**Fix.** Since [tiles](../tiles.md), a cut has a position in the alerts' log, and servers keep 15 minutes of the recording rules and their files. That fixes an answer from an archive. Nothing keeps the heartbeats as they were.
 For remote read none is possible. Its reply has only series, so a reader cannot be told who is missing. The one other outcome is an error whenever anybody is, and a large fleet could then never export its samples.
 
-**Test.** `TestAnAnswerFromAnArchiveHasACut` in `internal/ruler`, which is expected to fail.
+**Test.** `TestAnAnswerFromAnArchiveHasACut` in `internal/ruler`, and `TestACutFixesWhatIsSaidOfServers`, which is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** The ledger notes when the name's last rule was deleted. The steps from the archive's last until then are a gap like any other, unless the rule comes back.
 
-**Test.** `TestTheLastStepsOfADeletedRuleAreNotShownAsEmpty` in `internal/ruler`.
+**Test.** `TestTheLastStepsOfADeletedRuleAreKept` in `internal/ruler`.
 
 **Cost.** The ledger has a new field in format 5, so a deletion in format 4 leaves no gap. What was sent under the name in that time is withheld too, unless the query has `min_coverage=0`.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"vouch/internal/query"
+	"vouch/internal/query/recording"
 	"vouch/internal/ruler/rule"
 )
 
@@ -75,9 +77,10 @@ var isRuleFile = regexp.MustCompile(`(?m)^"?groups"?:`)
 // Report is to be called once, after the last Add.
 func (c *Check) Report() Report {
 	rules := rule.NewSet(c.ruleFiles)
-	c.checkRules(rules)
+	book := recording.NewBook(recording.Contents{Rules: rules.Definitions(), Volatile: query.SeesBuiltin}, nil)
+	c.checkRules(rules, book)
 	for _, q := range c.queries {
-		c.checkQuery(q, rules.Recordings)
+		c.checkQuery(q, book)
 	}
 	c.report.Rules, c.report.Queries = len(rules.Rules), len(c.queries)
 	found := c.report.Findings

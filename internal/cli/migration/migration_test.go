@@ -50,8 +50,8 @@ func TestDifferencesAreFoundThroughRecordedNames(t *testing.T) {
 		"./rules.yml", "groups: [{name: g, rules: [{record: first, expr: 'sum(x @ 1)'}]}]",
 		"prometheus.yml", "rule_files: [rules.*]\nscrape_configs: [{job_name: node, static_configs: [{targets: ['localhost:9100']}]}]",
 		"board.json", `{"panels": [{"targets": [{"expr": "first"}, {"expr": "sum(x) or vector(0)"}, {"expr": "quantile(0.5, x)"}]}]}`),
-		"job node] A target on loopback", "ignores rule_files", "group g] A group without an interval", "Recording rules are views",
-		"board.json: first] These are answered from raw samples", "`or vector(0)`", "quantile() across")
+		"job node] A target on loopback", "ignores rule_files", "group g] A group without an interval", "Recording rules have history",
+		`rule "first"] These are answered from raw samples`, "`or vector(0)`", "quantile() across")
 }
 
 func TestOneRefusalDoesNotHideAnother(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/cli/planfile"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query/recording"
 	"vouch/internal/ruler/rule"
 )
 
@@ -62,19 +63,16 @@ func (c *Check) blocksRules(prefix string, err error) {
 	}
 }
 
-func (c *Check) checkRules(rules *rule.Set) {
-	if err := rules.Check(); err != nil {
-		c.blocksRules("", err)
-	}
+func (c *Check) checkRules(rules *rule.Set, book *recording.Book) {
 	for _, r := range rules.Rules {
 		if r.Records {
-			c.differs(r.File, "Recording rules are views: they have history at once, editing one changes its past, and they hide stored series of their names.")
+			c.differs(r.File, "Recording rules have history at once, and editing one changes its past, unless it has the label vouch_retention.")
 		}
-		c.checkQuery(placedQuery{r.Place(), r.Expr}, rules.Recordings)
+		c.checkQuery(placedQuery{r.Place(), r.Expr}, book)
 	}
 }
 
-func (c *Check) checkQuery(q placedQuery, recordings *rule.Recordings) {
+func (c *Check) checkQuery(q placedQuery, book *recording.Book) {
 	written, err := engine.Parse(q.expr)
 	if err != nil { // Reading its file has found that.
 		return
@@ -89,8 +87,10 @@ func (c *Check) checkQuery(q placedQuery, recordings *rule.Recordings) {
 		}
 		return nil
 	})
-	if text, err := recordings.Expand(q.expr); err == nil && selects {
-		c.checkSource(q.place, text)
+	for _, need := range book.Needs(q.expr) {
+		if selects && need.Interval == 0 {
+			c.checkSource(q.place, need.Expr)
+		}
 	}
 }
 

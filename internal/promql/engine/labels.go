@@ -42,10 +42,6 @@ func TakesAnyName(selector []*labels.Matcher) bool {
 	return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches("\x00") })
 }
 
-// OnlyAtEnd is a label that no series has. A label_replace that removes it marks the expression of a recording rule,
-// which its source names, as one that is right only at the time of an instant query.
-const OnlyAtEnd = "vouch_only_at_end"
-
 // SentOnly is a label that no series has. A selector that asks for it to be empty sees what was sent, and nothing that a
 // rule or the cluster makes up.
 const SentOnly = "__sent__"

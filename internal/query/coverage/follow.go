@@ -95,11 +95,11 @@ func fills(b *parser.BinaryExpr) bool {
 }
 
 // listed reports whether the catalogs have a series behind each result of e. The cluster's own metrics and
-// the archives are in none.
+// recorded series are in none.
 func listed(e parser.Expr) bool {
 	if s, ok := e.(*parser.VectorSelector); ok {
 		name := engine.MetricName(s.LabelMatchers)
-		return name != "ALERTS" && !strings.HasPrefix(name, "vouch_") && !strings.HasPrefix(name, "__")
+		return name != "ALERTS" && !strings.HasPrefix(name, "vouch_") && !slices.ContainsFunc(s.LabelMatchers, func(m *labels.Matcher) bool { return m.Name == Recorded })
 	}
 	from := slices.DeleteFunc(slices.Clone(children(e)), func(child parser.Expr) bool { return !hasLabels(child) })
 	return len(from) > 0 && !slices.ContainsFunc(from, func(child parser.Expr) bool { return !listed(child) })

@@ -8,7 +8,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/log/statelog"
-	"vouch/internal/query/archive"
+	"vouch/internal/query/recording/pinned"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/format"
 )
@@ -37,13 +37,14 @@ type Record struct {
 	// Leaps are those of the writer's clock. They make no archived step older.
 	Leaps clock.Leaps `json:",omitzero"`
 
-	Edit        *Edit        `json:",omitempty"`
-	Decisions   []Decision   `json:",omitempty"`
-	Corrections []Correction `json:",omitempty"`
-	Mismatch    *Mismatch    `json:",omitempty"`
-	Addition    *Addition    `json:",omitempty"`
-	Revision    *Revision    `json:",omitempty"`
-	Disk        *Disk        `json:",omitempty"`
+	Edit        *Edit            `json:",omitempty"`
+	Decisions   []Decision       `json:",omitempty"`
+	Corrections []Correction     `json:",omitempty"`
+	Mismatch    *Mismatch        `json:",omitempty"`
+	Addition    *Addition        `json:",omitempty"`
+	Pin         *pinned.Addition `json:",omitempty"`
+	Repin       *pinned.Revision `json:",omitempty"`
+	Disk        *Disk            `json:",omitempty"`
 
 	// Members are the cluster's, as the writer knows them. Settled is a Members.Changed, and says that no server can go by an earlier list.
 	Members []string `json:",omitempty"`
@@ -55,10 +56,11 @@ func (r *Record) mended() bool { return r.Format >= format.Mended }
 // An Edit changes the rule files.
 type Edit struct {
 	// Basis is the ledger's Edited when the edit was checked. It is void if that has moved, so a
-	// copy that turns up late cannot undo a later edit, and two that race cannot make a cycle.
+	// copy that turns up late cannot undo a later edit, and its Terms are those of the rules that it changes.
 	Basis  uint64
 	Put    map[string]rule.File `json:",omitempty"`
 	Remove []string             `json:",omitempty"`
+	Terms  *pinned.Change       `json:",omitempty"` // nil before format 6
 }
 
 // An Occurrence is an alert with its rule's particulars, which may outlast the rule.
@@ -88,9 +90,10 @@ type Ledger struct {
 	States      map[rule.ID]*State
 	Ended       []*Occurrence // oldest first, like Corrections
 	Corrections []Correction
-	Outbox      Outbox      `json:",omitzero"`
-	Mismatch    *Mismatch   `json:",omitempty"` // the last
-	Archives    archive.Set `json:",omitempty"`
+	Outbox      Outbox          `json:",omitzero"`
+	Mismatch    *Mismatch       `json:",omitempty"` // the last
+	Terms       pinned.Terms    `json:",omitempty"`
+	Archives    pinned.Archives `json:",omitempty"`
 	Servers     map[string]Server
 	Began       int64 // since when there have been alerting rules, and so heartbeats
 	Lost        Span  `json:",omitzero"` // the time of the last Break
@@ -163,22 +166,17 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	if r.Edit != nil && r.Edit.Basis == l.Edited() {
 		before := l.rules
 		l.edit(r.Edit, r.mended(), &e)
-		l.adjustArchives(before, r.mended())
+		l.adjustArchives(before, r.Edit.Terms != nil)
+		if r.Edit.Terms != nil {
+			l.Terms = l.Terms.Edit(r.Edit.Terms, position, l.Now)
+		}
 	}
-	if r.Addition != nil {
-		l.add(r.Addition, r.mended())
-	}
-	if r.Revision != nil && r.mended() {
-		l.revise(r.Revision)
-	}
+	l.applyPinned(r, logTime)
 	if r.Disk != nil {
 		l.noteDisk(*r.Disk)
 	}
 	if r.mended() {
 		l.noteMembers(r)
-		l.expireArchives(logTime, r.Leaps) // The ledger's own time may have made a leap that this writer has yet to hear of.
-	} else {
-		l.expireArchives(l.Now, clock.Leaps{})
 	}
 	// Each of a rule's decisions was made on the state that the one before would lead to, and so is void if that one is.
 	for i, void := 0, false; i < len(r.Decisions); i++ {
@@ -297,7 +295,7 @@ func readersOfChanges(old, set *rule.Set, mended bool) func(expr string) bool {
 		}
 	}
 	maps.DeleteFunc(byName, func(_ string, both [2][]*rule.Rule) bool { return slices.EqualFunc(both[0], both[1], sameMeaning) })
-	return set.Recordings.Readers(slices.Collect(maps.Keys(byName)))
+	return set.Readers(slices.Collect(maps.Keys(byName)))
 }
 
 func recordings(s *rule.Set) []*rule.Rule {

@@ -1,8 +1,4 @@
-// Package rule reads Prometheus rule files, and makes recordings of their recording rules.
-//
-// A selector on a recorded name is replaced by the rule's expression before the query is planned, so
-// a new rule has history at once and late samples correct it. Nothing is recorded here: the old steps
-// of a rule with a retention of its own are in package archive.
+// Package rule reads Prometheus rule files. Package recording evaluates their recording rules.
 //
 // All times are milliseconds.
 package rule

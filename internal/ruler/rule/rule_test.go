@@ -79,46 +79,6 @@ func TestExamplesLoad(t *testing.T) {
 	}
 }
 
-// recording takes names and expressions in turn.
-func recording(pairs ...string) *Set {
-	g := Group{Name: "g", Interval: 15_000}
-	for i := 0; i < len(pairs); i += 2 {
-		g.Rules = append(g.Rules, Spec{Name: pairs[i], Expr: pairs[i+1], Records: true})
-	}
-	return NewSet(map[string]File{"f": {Groups: []Group{g}}})
-}
-
-func TestEndlessExpansionsAreRefused(t *testing.T) {
-	if err := recording("a", "b + 1", "b", "rate(c[1m])", "c", "sum(a)").Check(); err == nil || !strings.Contains(err.Error(), "b uses c uses a uses b") {
-		t.Errorf("a cycle: %v", err)
-	}
-	var doubling []string
-	for i := range 60 {
-		doubling = append(doubling, fmt.Sprint("r", i), fmt.Sprintf("r%d + r%[1]d", i+1))
-	}
-	if err := recording(doubling...).Check(); err == nil || !strings.Contains(err.Error(), "shorten the chain") {
-		t.Errorf("a chain that doubles: %v", err)
-	}
-	// The plan would refuse such an expansion, and every other rule's with it.
-	if err := recording("a", "b + b + b", "b", "x"+strings.Repeat(" + x", 250)).Check(); err == nil || !strings.Contains(err.Error(), "once its recorded names") {
-		t.Errorf("an expansion that is too large to parse: %v", err)
-	}
-}
-
-func TestMatchersReachTheSelectors(t *testing.T) {
-	recordings := recording("ratio", "sum by (depot) (rate(bad[1m])) / sum by (depot) (rate(all[1m]))", "über", "ratio * 2").Recordings
-	for _, query := range []string{`ratio{depot="d7"}`, `{"über", depot="d7"}`} {
-		if got, err := recordings.Expand(query); err != nil || strings.Count(got, `{depot="d7"}[1m]`) != 2 {
-			t.Errorf("%s became %s, %v", query, got, err)
-		}
-	}
-	for _, query := range []string{`sum  (x{note="ratio"})`, "ratio +"} {
-		if got, err := recordings.Expand(query); err != nil || got != query {
-			t.Errorf("%s became %s, %v", query, got, err)
-		}
-	}
-}
-
 func TestAFileThatItsGroupsLabelsWouldSwellIsRefused(t *testing.T) {
 	for rules, want := range map[int]string{3: "<nil>", 100: "repeat more than 16 MiB"} {
 		group := "  labels: {a: " + strings.Repeat("x", 100<<10) + "}\n  rules:\n" + strings.Repeat("  - {alert: A, expr: up}\n", rules)

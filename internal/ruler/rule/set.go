@@ -1,7 +1,6 @@
 package rule
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,15 +30,15 @@ func (r *Rule) Place() string {
 
 // A Set is all of a cluster's rules. It never changes.
 type Set struct {
-	Files      map[string]File
-	Rules      []*Rule // by file name, then as written
-	Alerting   map[ID]*Rule
-	Recordings *Recordings
+	Files     map[string]File
+	Rules     []*Rule // by file name, then as written
+	Alerting  map[ID]*Rule
+	Recording map[string][]*Rule // by name
 }
 
 // NewSet takes ownership of files.
 func NewSet(files map[string]File) *Set {
-	s := &Set{Files: files, Alerting: map[ID]*Rule{}}
+	s := &Set{Files: files, Alerting: map[ID]*Rule{}, Recording: map[string][]*Rule{}}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		for i := range files[name].Groups {
 			g := &files[name].Groups[i]
@@ -48,13 +47,13 @@ func NewSet(files map[string]File) *Set {
 			}
 		}
 	}
-	s.Recordings = newRecordings(s.Rules)
 	return s
 }
 
 func (s *Set) add(r *Rule) {
 	s.Rules = append(s.Rules, r)
 	if r.Records {
+		s.Recording[r.Name] = append(s.Recording[r.Name], r)
 		return
 	}
 	r.ID = ID(xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %s", r.File, r.Group.Name, r.Name, r.Labels)))
@@ -73,15 +72,4 @@ func (s *Set) With(put map[string]File, remove []string) *Set {
 		delete(files, name)
 	}
 	return NewSet(files)
-}
-
-// Check finds what no file shows alone: rules whose recorded names cannot be expanded.
-func (s *Set) Check() error {
-	var errs []error
-	for _, r := range s.Rules {
-		if _, err := s.Recordings.Expand(r.Expr); err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", r.Place(), err))
-		}
-	}
-	return errors.Join(errs[:min(len(errs), maxMistakes)]...)
 }

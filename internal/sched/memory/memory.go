@@ -53,6 +53,9 @@ func (s Size) Bodies() int64 { return s.heap() / 20 }
 // Results is the share of prepared queries and their cached points.
 func (s Size) Results() int64 { return s.heap() / 10 }
 
+// Tiles is the share of the steps of recording rules.
+func (s Size) Tiles() int64 { return s.heap() / 10 }
+
 // Summaries is their share, in all shards together.
 func (s Size) Summaries() int64 { return s.heap() / 5 }
 

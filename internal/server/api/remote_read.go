@@ -136,9 +136,9 @@ func readSelector(ctx context.Context, b *Backend, q *prompb.Query) (*prompb.Que
 	})
 }
 
-// eachSeries visits the stored series that match in a span. Their labels last until it returns.
+// eachSeries visits the series that match in a span. Their labels last until it returns.
 func eachSeries(ctx context.Context, b *Backend, matchers []*labels.Matcher, span storage.SelectHints, sorted bool, visit func(storage.Series) error) error {
-	raw, err := b.Engine.Stored(ctx, [][]*labels.Matcher{matchers})
+	raw, err := b.Engine.Samples(ctx, matchers, span.Start, span.End)
 	if err != nil {
 		return err
 	}

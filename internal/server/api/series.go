@@ -58,7 +58,7 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	}
 	raw, err := look(ctx, l.selectors, l.start, l.end)
 	if err == nil {
-		l.warnings = b.Engine.LookupWarnings(l.selectors, label)
+		l.warnings = b.Engine.LookupWarnings(l.selectors, label, l.start, l.end)
 		l.Querier, err = raw.Querier(l.start, l.end)
 	}
 	return l, err

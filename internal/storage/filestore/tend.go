@@ -29,7 +29,8 @@ func (s *Store) Missing() int { return int(s.missing.Load()) }
 
 // Tend scrubs one file, fetches those that are listed and not here, and deletes those that will never be
 // listed again. The names must keep their order, and now is the time of the state that lists them. One goroutine may call it.
-func (s *Store) Tend(ctx context.Context, listed []string, now int64) (failure error) {
+// The spared files are neither fetched nor deleted.
+func (s *Store) Tend(ctx context.Context, listed []string, now int64, spared ...string) (failure error) {
 	entries, err := os.ReadDir(s.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -53,6 +54,9 @@ func (s *Store) Tend(ctx context.Context, listed []string, now int64) (failure e
 				lacking[name], failure = true, fmt.Errorf("cannot fetch %s: %w", name, err)
 			}
 		}
+		delete(here, name)
+	}
+	for _, name := range spared {
 		delete(here, name)
 	}
 	s.lacking = lacking

@@ -5,14 +5,15 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
-// The list of revisions is short-lived, and is in no checkpoint. A cache that is too old for it starts afresh, but an
-// archive cannot. So the shard also keeps how far back revisions have reached, a minute of them at a time, and without
+// The list of revisions is short-lived, and is in no checkpoint. A results cache that is too old for it starts afresh, but
+// the steps of recording rules cannot. So the shard also keeps how far back revisions have reached, a minute of them at a time, and without
 // their producers. Nothing that the roster decides depends on that.
 
-// maxRevisedMinutes counts only those that had a revision, so an outage of any length takes none.
+// maxRevisedMinutes counts only those that had a revision. Beyond it the oldest are merged, which only ever covers more.
 const maxRevisedMinutes = 64
 
 // A revisedMinute sums up the revisions of one minute of log time.
@@ -31,7 +32,26 @@ func (r *Roster) noteRevisedMinute(from int64) {
 		all[n].last, all[n].from = r.position, min(all[n].from, from)
 		return
 	}
-	r.minutes = append(slices.Delete(all, 0, max(0, len(all)-maxRevisedMinutes+1)), revisedMinute{minute, r.position, r.position, from})
+	if len(all) == maxRevisedMinutes {
+		all[1].first, all[1].from = all[0].first, min(all[0].from, all[1].from)
+		all = slices.Delete(all, 0, 1)
+	}
+	r.minutes = append(all, revisedMinute{minute, r.position, r.position, from})
+}
+
+// FirstEverAdded is FirstAdded for a position of any age. Of the revisions that are no longer listed, everybody's count.
+func (r *Roster) FirstEverAdded(s *Scope, after uint64) int64 {
+	first := r.FirstAdded(s, after)
+	if first != batch.Never {
+		return first
+	}
+	listed := r.FirstAdded(s, r.LastUnlisted()) // In this order, a revision that leaves the list meanwhile is still found.
+	return min(listed, r.FirstUnlisted(after))
+}
+
+// FirstEverRevised is the same for FirstRevised.
+func (r *Roster) FirstEverRevised(s *Scope, after uint64) int64 {
+	return min(r.Deleted(s.selectors, after).From+1, r.FirstEverAdded(s, after))
 }
 
 // FirstUnlisted returns the earliest time of the revisions after a position that are no longer listed, whoever's they

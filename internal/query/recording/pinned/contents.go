@@ -1,8 +1,7 @@
-package archive
+package pinned
 
 import (
-	"bytes"
-	"fmt"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -12,7 +11,6 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/log/statelog"
-	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 )
 
@@ -21,36 +19,28 @@ type Contents struct {
 	Series   promql.Matrix `json:"-"` // over all saved samples, with nothing withheld
 	Required int
 	// Back and Ahead are how far before and after a step its rule read samples. Format 4 has neither.
-	Back, Ahead int64 `json:",omitempty"`
-	// Expired counts the first steps, which read from beyond the retention. Such contents are never archived.
-	Expired int       `json:"-"`
-	Absent  []Absence `json:",omitempty"`
+	Back, Ahead int64     `json:",omitempty"`
+	Absent      []Absence `json:",omitempty"`
 	// Usual is what is withheld at a min_coverage of Least, and Strict what is at 1.
 	Least         float64
 	Usual, Strict []coverage.Withheld `json:",omitempty"`
-	// Between has, for a series of a slower rule, a bit for each step that is none of its own. A range has no point there.
+	// Between has, for a series of a slower rule, a bit for each step that is none of its own. Only an [Archive] has any.
 	Between map[string][]byte `json:",omitempty"`
 }
 
-// OwnSteps returns a query that has a point wherever a series of a selector has one of its own since the step before.
-func OwnSteps(selector string, step int64) string {
-	return fmt.Sprintf("count_over_time(%s[%dms])", selector, step)
-}
-
-// NoteBetween takes the result of OwnSteps on the contents' steps.
-func (c *Contents) NoteBetween(own promql.Matrix, g engine.Grid) {
-	c.Between = map[string][]byte{}
+// OwnSteps returns the series of a block as a range sees them, which is without the steps that Between has.
+func (c *Contents) OwnSteps(b Block) (own promql.Matrix) {
 	for _, s := range c.Series {
-		c.Between[withoutName(s.Metric)] = bytes.Repeat([]byte{0xff}, (g.Len()+7)/8)
-	}
-	for _, s := range own {
-		if bits := c.Between[withoutName(s.Metric)]; bits != nil {
-			for _, p := range s.Floats {
-				step := (p.T - g.Start) / g.Step
-				bits[step/8] &^= 1 << (step % 8)
-			}
+		bits := c.Between[withoutName(s.Metric)]
+		between := func(t int64) bool {
+			step := (t - b.From) / b.Step
+			return int(step/8) < len(bits) && bits[step/8]&(1<<(step%8)) != 0
 		}
+		s.Floats = slices.DeleteFunc(slices.Clone(s.Floats), func(p promql.FPoint) bool { return between(p.T) })
+		s.Histograms = slices.DeleteFunc(slices.Clone(s.Histograms), func(p promql.HPoint) bool { return between(p.T) })
+		own = append(own, s)
 	}
+	return own
 }
 
 func withoutName(series labels.Labels) string {
@@ -63,9 +53,9 @@ type Absence struct {
 	From, To int64
 }
 
-// withheld errs on the safe side for a min_coverage that is neither Least nor 1: a range of steps goes by
+// Withheld errs on the safe side for a min_coverage that is neither Least nor 1: a range of steps goes by
 // its worst, and above Least a group may no longer lack one producer.
-func (c *Contents) withheld(least float64) (found []coverage.Withheld) {
+func (c *Contents) Withheld(least float64) (found []coverage.Withheld) {
 	from := c.Usual
 	if least > c.Least {
 		from = c.Strict
@@ -109,16 +99,13 @@ func (c *Contents) Encode() []byte {
 	return statelog.Encode(all)
 }
 
-// decode leaves out the series that are not wanted.
-func decode(data []byte, wanted func(labels.Labels) bool) (*Contents, error) {
+// Decode reads a block's Data.
+func Decode(data []byte) (*Contents, error) {
 	all := stored{Contents: new(Contents)}
 	if err := statelog.Decode(data, &all); err != nil {
 		return nil, err
 	}
 	for _, one := range all.Series {
-		if !wanted(one.Labels) {
-			continue
-		}
 		s, err := one.decode()
 		if err != nil {
 			return nil, err

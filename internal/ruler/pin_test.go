@@ -1,11 +1,14 @@
 package ruler
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sort"
 	"strings"
@@ -20,13 +23,12 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/recording/pinned"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
-	"vouch/tools/testkit"
 )
 
 const archiveMinute = 60_000
@@ -60,21 +62,69 @@ func newArchiveDesk(t *testing.T) *desk {
 	return d
 }
 
-// archiveAll adds the blocks that are due, and returns the last.
-func (d *desk) archiveAll() (last alert.Addition) {
-	rules := d.rules.Load().Recordings
-	for _, name := range rules.Retained() {
-		for a := (&archiving{Ruler: d.Ruler, name: name, steps: 7}); ; {
-			g := must(a.due(rules, d.ledger.Archives[name].Through()))
-			if g.Len() == 0 {
-				break
-			}
-			add := must(a.save(d.t.Context(), d.ledger, g))
-			d.record(alert.Record{Addition: &add})
-			last = add
+// pinnings returns what a server that has just started knows of each term, in their order.
+func (d *desk) pinnings() (all []*pinning) {
+	submit := func(_ context.Context, r alert.Record) error { d.record(r); return nil }
+	book := d.KnownRecordings().Book()
+	for _, serial := range slices.Sorted(maps.Keys(book.Terms)) {
+		if r := book.Terms[serial]; r.Query != nil && r.IsPinned() {
+			all = append(all, &pinning{Ruler: d.Ruler, rule: r, submit: submit, steps: 7})
+		}
+	}
+	return all
+}
+
+// pinningOf returns that of the last rule with a name.
+func (d *desk) pinningOf(name string) (last *pinning) {
+	for _, p := range d.pinnings() {
+		if p.rule.Name == name && !p.rule.Sent {
+			last = p
 		}
 	}
 	return last
+}
+
+// archiveAll adds the blocks that are due.
+func (d *desk) archiveAll() {
+	for _, p := range d.pinnings() {
+		must(0, p.reportRevisions(d.t.Context()))
+		for g := must(p.due()); g.Len() > 0; g = must(p.due()) {
+			must(0, p.add(d.t.Context(), g))
+		}
+	}
+}
+
+// redoAll has the pinned steps follow the samples that have come for them, without waiting for those to settle.
+func (d *desk) redoAll() {
+	all := d.pinnings()
+	for _, p := range all {
+		must(0, p.reportRevisions(d.t.Context()))
+	}
+	for range 3 { // A rule waits for those that it reads.
+		for _, p := range all {
+			p.seen, p.seenAt = p.term().RevisedAt, 0
+			must(0, p.redo(d.t.Context()))
+		}
+	}
+}
+
+// carryOn has all the hosts send a load of 1 for some time.
+func (d *desk) carryOn(span time.Duration) {
+	for range span / time.Second {
+		d.Advance(time.Second)
+		for _, h := range newHosts(3, 3) {
+			h.load = 1
+			d.Push(h.scrape(d.Now(), 1, 1)...)
+		}
+	}
+}
+
+// expire lets three hours pass, after which the samples of the first are gone.
+func (d *desk) expire() {
+	d.Retain(time.Hour)
+	d.Jump(epoch + 180*archiveMinute)
+	d.carryOn(8 * time.Minute)
+	d.Retain(time.Hour)
 }
 
 func minutes(from, to int64, step time.Duration) engine.Grid {
@@ -131,7 +181,7 @@ func TestAnArchiveAnswersAsTheViewDidWhateverBecomesOfTheRule(t *testing.T) {
 		}
 	}
 	d.archiveAll()
-	through := d.ledger.Archives["r"].Through()
+	through := d.pinningOf("r").term().Through()
 	if through < epoch+43*archiveMinute || through >= epoch+50*archiveMinute {
 		t.Fatalf("it is archived through minute %d", (through-epoch)/archiveMinute)
 	}
@@ -139,12 +189,15 @@ func TestAnArchiveAnswersAsTheViewDidWhateverBecomesOfTheRule(t *testing.T) {
 	must(0, d.Ruler.load(statelog.EncodeQuickly(d.Ledger())))
 	check("from a snapshot", d.Now())
 	d.load("rules", retainedRule("15s", "-sum by (depot) (load)"))
-	check("edited", through)
-	if v := vectorOf(must(d.Ask(`r`, minutes(55, 55, 0)))); len(v) != 3 || v[0].F >= 0 {
-		t.Errorf("after the edit, a step that was not archived is %v", v)
-	}
+	check("edited", d.Now())
+	d.Retire("l")
+	d.carryOn(15 * time.Second)
+	d.wantValues(`r`, d.Now(), "", -3, -3, -3)
 	d.load("rules", `groups: [{name: g, rules: [{record: twice, expr: 2 * r}]}]`)
-	check("deleted", through)
+	check("deleted", d.Now())
+	d.carryOn(11 * time.Minute)
+	d.archiveAll()
+	check("deleted and archived to its end", d.Now())
 	if _, err := d.Ask(`r`, minutes(8, 8, 0), querytest.From(certificate.Summary)); err == nil || !strings.Contains(err.Error(), "can no longer be verified") {
 		t.Errorf("summaries answer: %v", err)
 	}
@@ -153,29 +206,26 @@ func TestAnArchiveAnswersAsTheViewDidWhateverBecomesOfTheRule(t *testing.T) {
 func TestStepsThatWereNeverArchivedAreNotShownAsEmpty(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
-	d.Jump(epoch + 10*60*archiveMinute) // The cluster was down for longer than its retention.
-	d.Advance(5 * time.Minute)
-	d.archiveAll()
-	for _, g := range []engine.Grid{minutes(120, 120, 0), minutes(120, 130, time.Minute), minutes(-600, -600, 0)} {
-		for _, expr := range []string{`r`, `sum(r) or vector(0)`, `count_over_time(r[2h])`} {
+	d.expire()
+	for _, g := range []engine.Grid{minutes(55, 55, 0), minutes(54, 58, time.Minute), minutes(-600, -600, 0)} {
+		for _, expr := range []string{`r`, `twice`, `sum(r) or vector(0)`, `count_over_time(r[2h])`} {
 			if _, err := d.Ask(expr, g); err == nil || !strings.Contains(err.Error(), "lacks steps") {
 				t.Errorf("%s on %v: %v", expr, g, err)
 			}
 			if answer := must(d.Ask(expr, g, querytest.MinCoverage(0))); !strings.Contains(fmt.Sprint(answer.Warnings), "lacks steps") {
 				t.Errorf("%s on %v has the warnings %q", expr, g, answer.Warnings)
 			}
-			alerting := must(d.Ask(expr, g, func(r *query.Request) { r.Reading.Kind = reading.Gone }))
-			if len(alerting.Unknown) == 0 {
+			if alerting := must(d.Ask(expr, g, func(r *query.Request) { r.Reading.Kind = reading.Gone })); len(alerting.Unknown) == 0 {
 				t.Errorf("a rule would decide %s on %v", expr, g)
 			}
 		}
 	}
-	if answer := must(d.Ask(`r`, minutes(40, 130, time.Minute))); len(engine.ToMatrix(answer.Value)) != 3 || answer.Certificate.WithheldCount == 0 {
+	if answer := must(d.Ask(`r`, minutes(40, 58, time.Minute))); len(engine.ToMatrix(answer.Value)) != 3 || answer.Certificate.WithheldCount == 0 {
 		t.Errorf("a range into the gap gives %v, %+v", answer.Value, answer.Certificate)
 	}
 	d.Jump(epoch + 31*24*60*archiveMinute)
 	d.record(alert.Record{})
-	if len(d.ledger.Archives.Files()) > 0 {
+	if len(d.ledger.Terms.Files()) > 0 {
 		t.Error("the archives outlast their retention")
 	}
 }
@@ -187,15 +237,7 @@ func TestStepsThatExpireWhileArchivingIsStuckAreWithheld(t *testing.T) {
 		if begun {
 			d.archiveAll()
 		}
-		d.Retain(time.Hour)
-		d.Jump(epoch + 180*archiveMinute)
-		for range 8 * 60 {
-			d.Advance(time.Second)
-			for _, h := range newHosts(3, 3) {
-				d.Push(h.scrape(d.Now(), 1, 1)...)
-			}
-		}
-		d.Retain(time.Hour) // The horizon moves past the first hour.
+		d.expire()
 		for _, expr := range []string{`r`, `sum(r) or vector(0)`, `count_over_time(r[3m])`} {
 			for _, g := range []engine.Grid{minutes(55, 55, 0), minutes(54, 58, time.Minute)} {
 				if _, err := d.Ask(expr, g); err == nil || !strings.Contains(err.Error(), "lacks steps") {
@@ -218,37 +260,46 @@ func TestStepsThatExpireWhileArchivingIsStuckAreWithheld(t *testing.T) {
 func TestAFileThatNoServerHasIsAGap(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
-	if n := len(d.ledger.Archives["r"].Blocks); n != 1 {
+	if n := len(d.pinningOf("r").term().Blocks); n != 1 {
 		t.Errorf("half an hour is in %d files", n)
 	}
+	want := values(must(d.Ask(`sum(load)`, minutes(8, 8, 0))))
 	must(0, os.RemoveAll(d.cfg.ArchiveFiles.Dir))
+	d.wantValues(`sum(r) or vector(0)`, epoch+8*archiveMinute, "", want...) // Its samples are still there.
+	d.expire()
 	if _, err := d.Ask(`sum(r) or vector(0)`, minutes(8, 8, 0)); err == nil || !strings.Contains(err.Error(), "lacks steps") {
 		t.Error(err)
 	}
 }
 
-func TestABlockIsAddedOnceAndOnlyByTheCurrentRule(t *testing.T) {
+func TestABlockIsAddedOnceAndTermsFollowEachOtherWithoutAGap(t *testing.T) {
 	d := newArchiveDesk(t)
-	last := d.archiveAll()
-	blocks := d.ledger.Archives[last.Name].Blocks
-	d.record(alert.Record{Addition: &last})
-	last.After, last.Block.From, last.Block.To = last.Block.To, last.Block.To+archiveMinute, last.Block.To+archiveMinute
-	late := last
-	late.Deadline = d.Now() - 1
-	d.record(alert.Record{Addition: &late})
-	d.load("rules", retainedRule("5m", "sum by (depot) (load)"))
-	d.record(alert.Record{Addition: &last})
-	if got := d.ledger.Archives[last.Name].Blocks; len(got) != len(blocks) {
-		t.Fatalf("it had %d blocks, and has %d", len(blocks), len(got))
+	d.archiveAll()
+	p := d.pinningOf("r")
+	blocks := p.term().Blocks
+	last := blocks[len(blocks)-1]
+	next := pinned.Block{From: last.To + last.Step, To: last.To + last.Step, Step: last.Step, File: "next"}
+	for _, add := range []pinned.Addition{
+		{Term: p.rule.Term, Deadline: d.Now(), Block: last},
+		{Term: p.rule.Term, Deadline: d.Now() - 1, Block: next},
+		{Term: p.rule.Term, Deadline: d.Now(), Block: next, Replaces: "one that another server has replaced"},
+		{Term: 1, Deadline: d.Now(), Block: next},
+	} {
+		d.record(alert.Record{Pin: &add})
+		if !reflect.DeepEqual(p.term().Blocks, blocks) {
+			t.Fatalf("%+v is taken", add)
+		}
 	}
-	// No time falls between the two intervals.
-	d.cfg.Late = 0
-	d.Advance(5 * time.Second)
-	a := &archiving{Ruler: d.Ruler, name: "r", steps: 1}
-	add := must(a.save(t.Context(), d.ledger, must(a.due(d.rules.Load().Recordings, d.ledger.Archives["r"].Through()))))
-	d.record(alert.Record{Addition: &add})
-	g := minutes(40, 58, 10*time.Second)
-	if m := engine.ToMatrix(must(d.Ask(`r`, g)).Value); len(m) != 3 || len(m[0].Floats) != g.Len() {
+
+	// No time falls between two intervals.
+	d.Advance(30 * time.Second)
+	d.load("rules", retainedRule("5m", "vector(1)"))
+	d.Advance(8 * time.Minute)
+	d.load("rules", retainedRule("20s", "vector(2)"))
+	d.Advance(25 * time.Minute)
+	d.archiveAll()
+	g := minutes(40, 90, 10*time.Second)
+	if m := engine.ToMatrix(must(d.Ask(`count(r) % 2 == 1`, g, querytest.MinCoverage(0))).Value); len(m) != 1 || len(m[0].Floats) != g.Len() {
 		t.Errorf("across the edit it gives %v", m)
 	}
 }
@@ -258,23 +309,12 @@ func TestARuleThatCannotBeArchivedSaysWhy(t *testing.T) {
 	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = time.Hour, keeping(24*time.Hour), func() int64 { return 0 }
 	for expr, why := range map[string]string{`rate(x[1d])`: "shorter window", `x @ 5`: "uses @", `count(ALERTS)`: "own metrics"} {
 		d.load("rules", retainedRule("1m", expr))
-		a := &archiving{Ruler: d.Ruler, name: "r"}
-		_, err := a.due(d.rules.Load().Recordings, 0)
+		a := d.pinningOf("r")
+		_, err := a.due()
 		a.note(err)
 		if h := d.Health(d.rules.Load().Rules[0]); !strings.Contains(h.Error, why) {
 			t.Errorf("the health of %s is %+v", expr, h)
 		}
-	}
-	if names := d.rules.Load().Recordings.Retained(); !slices.Equal(names, []string{"r", "h"}) {
-		t.Errorf("%q have a retention", names)
-	}
-}
-
-func TestARetentionWaitsForTheEndOfAnUpgrade(t *testing.T) {
-	r, _ := start(t, openLog(t), "a") // Its cluster is in the format before.
-	err := r.Put(t.Context(), "f", []byte(retainedRule("1m", "x")))
-	if err == nil || !strings.Contains(err.Error(), "finish the upgrade") || len(r.Ledger().Files) > 0 {
-		t.Errorf("it gives %v, and has %v", err, r.Ledger().Files)
 	}
 }
 
@@ -294,36 +334,31 @@ func TestAFailingStepIsWithheldAndStopsNoArchive(t *testing.T) {
 	}
 }
 
-func TestSamplesThatComeForArchivedStepsGetIntoTheArchive(t *testing.T) {
+func TestSamplesThatComeForArchivedStepsGetIntoTheArchiveButNotIntoAnEarlierCut(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
-	a := &archiving{Ruler: d.Ruler, name: "r", through: d.ledger.Archives["r"].Through()}
-	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+	const at = epoch + 8*archiveMinute
+	through := d.pinningOf("r").term().Through()
 	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="imported",depot="d9"} 42x5 stale`)...)
-	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-	if a.revised == 0 || a.revised > epoch+5*archiveMinute {
-		t.Fatalf("the steps from %d on are to be done again", a.revised)
+	before := must(d.Ask(`twice`, querytest.At(at)))
+	d.redoAll()
+	d.wantValues(`r{depot="d9"}`, at, "archive", 42)
+	d.wantValues(`twice{depot="d9"}`, at, "archive", 84)
+	if term := d.pinningOf("r").term(); term.Revised != 0 || term.Through() != through {
+		t.Errorf("the archive ends at %d and not %d, and is revised from %d", term.Through(), through, term.Revised)
 	}
-	var stale alert.Addition
-	must(0, a.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error {
-		d.record(alert.Record{Addition: add})
-		stale = *add
-		return nil
-	}))
-	stale.Block.File = "another server's"
-	d.record(alert.Record{Addition: &stale})
-	d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
-	if got := d.ledger.Archives["r"].Through(); a.revised != 0 || got != a.through {
-		t.Errorf("the archive ends at %d and not %d, and is revised from %d", got, a.through, a.revised)
+	d.load("rules", `groups: []`)
+	again := must(d.Ask(`twice`, querytest.At(at), func(r *query.Request) { r.Cut = before.Certificate.Cut }))
+	if got := values(again); len(got) != 3 || !slices.Equal(got, values(before)) {
+		t.Errorf("the cut gave %v, and gives %v", values(before), got)
 	}
 }
 
 // importAndRedo has an archive follow some samples for its fifth to tenth minute.
 func (d *desk) importAndRedo(series string) {
 	d.t.Helper()
-	a := &archiving{Ruler: d.Ruler, name: "r", revised: 1}
 	d.Push(querytest.Series(d.t, epoch+5*archiveMinute, time.Minute, series+` 42x5 stale`)...)
-	must(0, a.redo(d.t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
+	d.redoAll()
 }
 
 func TestOtherSamplesTakeNothingFromAnArchive(t *testing.T) {
@@ -384,14 +419,7 @@ func TestAnArchiveKeepsWhatWasSentUnderTheNamesThatItUses(t *testing.T) {
 		d.load("rules", retainedRule("1m", "inner"))
 		d.load("inner", `groups: [{name: g, interval: 1m, rules: [{record: inner, expr: sum by (depot) (load)}]}]`)
 		d.archiveAll()
-		a := &archiving{Ruler: d.Ruler, name: "r"}
-		a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-		a.revised = 0
 		d.importAndRedo(name + `{depot="edge",instance="edge"}`)
-		a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-		if a.revised == 0 {
-			t.Errorf("samples of %s go unnoticed", name)
-		}
 		d.Rig.Delete(name, batch.Span{From: 0, To: batch.Forever})
 		d.importAndRedo(`other{instance="imported"}`)
 		d.wantValues(`r{depot="edge"}`, epoch+8*archiveMinute, "archive", 42)
@@ -401,13 +429,14 @@ func TestAnArchiveKeepsWhatWasSentUnderTheNamesThatItUses(t *testing.T) {
 func TestAnImportGetsIntoTheArchiveOfAnEditedRule(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
-	d.load("rules", retainedRule("1m", "sum by (depot) (load > -1)"))
+	d.load("rules", retainedRule("1m", "-sum by (depot) (load)"))
 	d.importAndRedo(`load{instance="imported",depot="d9"}`)
-	var symptom error
-	if got := vectorOf(must(d.Ask(`r{depot="d9"}`, minutes(8, 8, 0)))); len(got) == 0 {
-		symptom = errors.New("the archive lacks the imported host")
-	}
-	testkit.KnownIssue(t, "an-import-after-an-edit-is-not-archived", symptom)
+	d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
+
+	// What a deletion has left only in the archive stays beside it.
+	d.Rig.Delete(`load`, batch.Span{From: 0, To: batch.Forever})
+	d.importAndRedo(`load{instance="later",depot="d8"}`)
+	d.wantValues(`count(r)`, epoch+8*archiveMinute, "archive", 5)
 }
 
 func TestALeapOfTheClockExpiresNoArchive(t *testing.T) {
@@ -419,20 +448,20 @@ func TestALeapOfTheClockExpiresNoArchive(t *testing.T) {
 		t.Helper()
 		e := entry{Record: alert.Record{Format: format.Mended, Leaps: leaps}, Time: d.Now() + later.Milliseconds()}
 		d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: statelog.EncodeQuickly(&e)})
-		if got := len(d.ledger.Archives.Files()); got != wantFiles {
+		if got := len(d.ledger.Terms.Files()); got != wantFiles {
 			t.Fatalf("%s later the archives have %d files, want %d", later, got, wantFiles)
 		}
 	}
-	f(60*day, leaps, 2)
-	f(time.Minute, clock.Leaps{}, 2) // This server has not followed the others yet.
-	f(89*day, leaps, 2)
+	f(60*day, leaps, 4)
+	f(time.Minute, clock.Leaps{}, 4) // This server has not followed the others yet.
+	f(89*day, leaps, 4)
 	f(91*day, leaps, 0)
 }
 
 func TestFilesThatARecoveryHasUnlistedAreKept(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
-	files := d.ledger.Archives.Files()
+	files := d.ledger.Terms.Files()
 	must(0, d.Ruler.load(statelog.Encode(struct{ Position uint64 }{100}))) // The snapshot was blanked.
 	d.breaks = []uint64{100}
 	d.apply(shardlog.Entry{Position: 101, Data: statelog.EncodeQuickly(&entry{Time: d.now()})})
@@ -449,14 +478,8 @@ func TestFilesThatARecoveryHasUnlistedAreKept(t *testing.T) {
 func TestWhatIsSentUnderAnArchivedNameGetsIntoTheArchive(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
-	a := &archiving{Ruler: d.Ruler, name: "r", through: d.ledger.Archives["r"].Through()}
-	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `r{depot="edge"} 42x5 stale`)...)
-	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-	if a.revised == 0 {
-		t.Fatal("no step is to be done again")
-	}
-	must(0, a.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
+	d.importAndRedo(`r{depot="edge"}`)
+	d.expire()
 	d.wantValues(`r{depot="edge"}`, epoch+8*archiveMinute, "archive", 42)
 }
 
@@ -464,38 +487,32 @@ func TestAnArchiveTakesInAnImportThatCameJustBeforeARestart(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
 	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="imported",depot="d9"} 42x5 stale`)...)
-	restarted := func() *archiving {
+	restarted := func() *pinned.Term {
 		must(0, d.Ruler.load(statelog.Encode(d.ledger)))
-		a := &archiving{Ruler: d.Ruler, name: "r"}
-		a.noteRevisions(t.Context(), d.rules.Load().Recordings)
-		return a
+		p := d.pinningOf("r")
+		must(0, p.reportRevisions(t.Context()))
+		return p.term()
 	}
-	first := restarted()
-	if first.revised == 0 || first.revised > epoch+5*archiveMinute {
-		t.Fatalf("from the log that it has replayed, the steps from %d on are to be done again", first.revised)
+	first, serial := restarted(), d.pinningOf("r").rule.Term
+	if first.Revised == 0 || first.Revised > epoch+5*archiveMinute {
+		t.Fatalf("from the log that it has replayed, the steps from %d on are to be done again", first.Revised)
 	}
-
-	found := &alert.Revision{Name: "r", From: first.unsaid, Watched: first.positions}
-	d.record(alert.Record{Revision: found})
-	second := restarted()
-	if second.revised != first.revised || second.unsaid != 0 {
-		t.Fatalf("by the ledger, the steps from %d on are to be done again, and those from %d are news", second.revised, second.unsaid)
+	if second := restarted(); second.Revised != first.Revised || second.RevisedAt != first.RevisedAt {
+		t.Fatalf("by the ledger, the steps from %d on are to be done again, since position %d", second.Revised, second.RevisedAt)
 	}
-	must(0, second.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
-	d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
-
-	d.record(alert.Record{Revision: found}) // More has come meanwhile.
-	d.record(alert.Record{Revision: &alert.Revision{Name: "r", Done: second.adopted}})
+	d.record(alert.Record{Repin: &pinned.Revision{Term: serial, From: first.Revised, Watched: first.Watched}}) // More has come meanwhile.
+	d.record(alert.Record{Repin: &pinned.Revision{Term: serial, Done: first.RevisedAt}})
 	third := restarted()
-	d.record(alert.Record{Revision: &alert.Revision{Name: "r", Done: third.adopted}})
-	if last := restarted(); third.revised == 0 || last.revised != 0 {
-		t.Errorf("the steps from %d on were to be done again, and then those from %d", third.revised, last.revised)
+	d.redoAll()
+	d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
+	if last := restarted(); third.Revised == 0 || last.Revised != 0 {
+		t.Errorf("the steps from %d on were to be done again, and then those from %d", third.Revised, last.Revised)
 	}
 }
 
 func TestArchivedNamesakesKeepToTheirOwnSteps(t *testing.T) {
 	for _, file := range []string{"ahead", "slow"} { // The files' order is the rules'.
-		for _, interval := range []string{"5m", "90s", "30s"} {
+		for _, interval := range []string{"5m", "60001ms", "30s"} {
 			d := newArchiveDesk(t)
 			d.load(file, `groups: [{name: g, interval: `+interval+`, rules: [{record: r, expr: 'sum(load{depot="d2"})', labels: {depot: all}}]}]`)
 			answers := func() (all []string) {
@@ -511,18 +528,6 @@ func TestArchivedNamesakesKeepToTheirOwnSteps(t *testing.T) {
 					t.Errorf("with %s at %s:\n got %.300s\nwant %.300s", file, interval, got, want[i])
 				}
 			}
-		}
-	}
-}
-
-func TestArchivedNamesakesMayNotHaveMoreStepsThanAnyRule(t *testing.T) {
-	for interval, refused := range map[string]bool{"61s": false, "60500ms": true, "60001ms": true} {
-		files := map[string]rule.File{
-			"a": must(rule.Parse([]byte(retainedRule("1m", "sum(load)")))),
-			"b": must(rule.Parse([]byte(`groups: [{name: g, interval: ` + interval + `, rules: [{record: r, expr: sum(load), labels: {depot: all}}]}]`))),
-		}
-		if err := check(rule.NewSet(files)); refused != (err != nil) {
-			t.Errorf("beside a namesake at %s, the error is %v", interval, err)
 		}
 	}
 }
@@ -543,8 +548,6 @@ func TestAnArchiveTakesInAnImportThatNoServerLivedToSee(t *testing.T) {
 			d.Push(querytest.Series(t, at, time.Minute, fmt.Sprintf(`load{instance=%q,depot="d9"} %s`, id, values))...)
 		}
 		d.archiveAll()
-		watched := &alert.Revision{Name: "r", From: d.Now(), Watched: []uint64{d.Shards[0].Position(), d.Shards[1].Position()}}
-		d.record(alert.Record{Revision: watched}) // As a server's last block would have said.
 		push(epoch+c.minute*archiveMinute, "42x3 stale")
 		if c.checkpoint {
 			d.Restart()
@@ -552,22 +555,21 @@ func TestAnArchiveTakesInAnImportThatNoServerLivedToSee(t *testing.T) {
 			d.Advance(20 * time.Minute)
 			push(d.Now()-archiveMinute, "1") // A shard always keeps its last revision.
 		}
-		a := &archiving{Ruler: d.Ruler, name: "r"}
-		a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+		p := d.pinningOf("r")
+		must(0, p.reportRevisions(t.Context()))
 		isImport := c.minute == 5 // The others are a backlog, for steps that are yet to be archived.
-		if redone := a.revised != 0 && a.revised <= d.ledger.Archives["r"].Through(); redone != isImport || isImport && a.revised > epoch+c.minute*archiveMinute {
-			t.Fatalf("%+v: the steps from %d on are to be done again", c, a.revised)
+		revised := p.term().Revised
+		if redone := revised != 0 && revised <= p.term().Through(); redone != isImport || isImport && revised > epoch+c.minute*archiveMinute {
+			t.Fatalf("%+v: the steps from %d on are to be done again", c, revised)
 		}
-		d.record(alert.Record{Revision: &alert.Revision{Name: "r", From: a.unsaid, Watched: a.positions}})
-		must(0, a.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
+		d.redoAll()
 		if isImport {
 			d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
 		}
 		d.Restart()
-		next := &archiving{Ruler: d.Ruler, name: "r"}
-		next.noteRevisions(t.Context(), d.rules.Load().Recordings)
-		if next.unsaid != 0 {
-			t.Errorf("%+v: after the next restart, the steps from %d on are news again", c, next.unsaid)
+		must(0, d.pinningOf("r").reportRevisions(t.Context()))
+		if p.term().Revised != 0 {
+			t.Errorf("%+v: after the next restart, the steps from %d on are news again", c, p.term().Revised)
 		}
 	}
 }
@@ -594,17 +596,21 @@ func TestAStepWhoseWindowHasLostTimeWarnsOfItFromTheArchiveToo(t *testing.T) {
 	}
 }
 
-func TestTheLastStepsOfADeletedRuleAreNotShownAsEmpty(t *testing.T) {
+func TestTheLastStepsOfADeletedRuleAreKept(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
+	want := map[string]string{}
+	for _, expr := range []string{`r`, `sum(r) or vector(0)`, `count_over_time(r[20m])`} {
+		want[expr] = outcome(d.Ask(expr, minutes(58, 58, 0)))
+	}
 	d.load("rules", `groups: []`)
 	for range 3 {
-		d.Advance(time.Minute)
+		d.carryOn(time.Minute)
 		d.load("other", `groups: [{name: g, rules: [{record: other, expr: load}]}]`)
 	}
 	for _, expr := range []string{`r`, `sum(r) or vector(0)`, `count_over_time(r[20m])`} {
-		if got, err := d.Ask(expr, minutes(58, 58, 0)); err == nil || !strings.Contains(err.Error(), "lacks steps") {
-			t.Errorf("%s is %v: %v", expr, got.Value, err)
+		if got := outcome(d.Ask(expr, minutes(58, 58, 0))); got != want[expr] {
+			t.Errorf("%s is %s, and was %s", expr, got, want[expr])
 		}
 	}
 	if got := must(d.Ask(`sum(r) or vector(0)`, minutes(61, 61, 0))); len(vectorOf(got)) != 1 || len(got.Warnings) > 0 {
@@ -630,9 +636,5 @@ func TestTheLastStepsOfOneOfANamesRulesAreNotLeftOutOnceItIsDeleted(t *testing.T
 	if got := vectorOf(must(d.Ask(`sum(r)`, minutes(40, 40, 0)))); len(got) != 1 || got[0].F != 6 {
 		t.Errorf("an archived step is %v", got)
 	}
-	var wrong error
-	if got, err := d.Ask(`sum(r)`, minutes(58, 58, 0)); err == nil && len(vectorOf(got)) > 0 && vectorOf(got)[0].F != 6 {
-		wrong = fmt.Errorf("a step before the deletion is %v, with the warnings %q", got.Value, got.Warnings)
-	}
-	testkit.KnownIssue(t, "one-of-a-names-rules-is-deleted", wrong)
+	d.wantValues(`sum(r)`, epoch+58*archiveMinute, "", 6)
 }

@@ -1,4 +1,4 @@
-package rule
+package recording
 
 import (
 	"regexp"
@@ -12,7 +12,7 @@ import (
 )
 
 // filter returns e's results that m selects. Where it can, it adds m to e's selectors: a question
-// about one depot then waits for, and names, that depot's producers alone.
+// about one depot is then judged by that depot's producers alone.
 func filter(e parser.Expr, m *labels.Matcher) parser.Expr {
 	if selectors, ok := origins(e, m.Name); ok && !schema.IsMetadataLabel(m.Name) {
 		for _, s := range selectors {

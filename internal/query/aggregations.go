@@ -1,0 +1,67 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/reading"
+	"vouch/internal/query/recording"
+	"vouch/internal/sched/meter"
+)
+
+// standsAlone reports whether an aggregation in a query that reads rules has the same value as a query of its own.
+func (a *attempt) standsAlone(e parser.Expr) bool {
+	needsContext := func(matchers []*labels.Matcher) bool { // A reading treats these by what is around them.
+		own, _ := a.req.Reading.For(matchers)
+		return a.overlay != nil && (own.Kind == reading.None || own.At != 0 || engine.MetricName(matchers) == "up")
+	}
+	isOwn := func(matchers []*labels.Matcher) bool {
+		return SelectsBuiltin(matchers) || a.query.seesAlerts && AlertsByPattern(matchers) != nil
+	}
+	selectors := parser.ExtractSelectors(e)
+	return a.req.Source != certificate.Exact && a.usualLookback() && !slices.ContainsFunc(selectors, needsContext) && !slices.ContainsFunc(selectors, isOwn)
+}
+
+// evaluateAggregations gives such aggregations' placeholders their values.
+func (a *attempt) evaluateAggregations(ctx context.Context, all []recording.Aggregation) error {
+	var lens recording.Lens
+	if a.overlay != nil {
+		lens.Reading = a.req.Reading
+	}
+	a.aggregations = make(map[string]promql.Matrix, len(all))
+	for _, each := range all {
+		a.aggregations[each.Placeholder] = nil
+		if each.Grid.Len() == 0 {
+			continue
+		}
+		parser.Inspect(each.Expr, func(n parser.Node, _ []parser.Node) error {
+			if s, ok := n.(*parser.VectorSelector); ok {
+				_, s.LabelMatchers = lens.Reading.For(s.LabelMatchers) // The plan has no marks.
+			}
+			return nil
+		})
+		text := engine.Print(each.Expr)
+		q, err := a.cache.get(ctx, text, a.cfg.ProducerLabel, a.now, nil)
+		if err != nil {
+			return err
+		}
+		nested := a.source.nest(q, text, each.Grid, lens)
+		nested.req.Quiet = a.req.Quiet || a.req.Cut != ""
+		if err := a.source.finish(ctx, nested, func(ctx context.Context, n *attempt) error { return n.evaluateQuery(ctx) }); err != nil {
+			return err
+		}
+		a.source.note(nested)
+		a.aggregations[each.Placeholder] = engine.ToMatrix(nested.answer.Value)
+		a.answer.Warnings, a.answer.Infos = append(a.answer.Warnings, nested.answer.Warnings...), append(a.answer.Infos, nested.answer.Infos...)
+		if err := a.charge(meter.Cost{Bytes: engine.Size(nested.answer.Value)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

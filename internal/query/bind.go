@@ -1,0 +1,136 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/recording"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/refusal"
+)
+
+var errRecorded = errors.New("it reads raw samples beside the series of recording rules")
+
+// prepare sets a.query. The text is screened before the rules are confirmed, so that what is refused in a flood has waited for no peer.
+func (a *attempt) prepare(ctx context.Context) (err error) {
+	if a.req.rule == nil {
+		if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen()); err != nil {
+			return err
+		}
+	}
+	if a.derived != nil {
+		a.rules, err = a.derived.Recordings(ctx, a.rulesOfCut())
+	}
+	refused, _ := errors.AsType[*refusal.Error](err)
+	switch {
+	case refused != nil && a.query != nil && len(a.query.selectors) == 0: // It needs no rules.
+		return nil
+	case err != nil:
+		return err
+	case a.req.rule != nil:
+		a.query = a.preparedOf(a.req.rule).steps()
+		return nil
+	}
+	if err := a.admitSent(ctx); err != nil {
+		return err
+	}
+	a.query = a.withRules(a.query, a.rules, a.alerting == nil)
+	return nil
+}
+
+// A binding is a query as it reads one book of rules.
+type binding struct {
+	book   uint64
+	alerts bool
+	query  *prepared
+}
+
+// withRules returns a query as it reads some rules, which may be nil. Most are just as they were written.
+func (e *Engine) withRules(written *prepared, rules *recording.State, forClient bool) *prepared {
+	if rules == nil {
+		return written
+	}
+	book, cached := rules.Book(), &written.forRules
+	if forClient {
+		cached = &written.forClients
+	}
+	now := binding{book: book.ID, alerts: written.mayMatchAlerts && e.derived.HasAlerts(), query: written}
+	if b := cached.Load(); b != nil && b.book == now.book && b.alerts == now.alerts {
+		return b.query
+	}
+	var alerts [][]*labels.Matcher
+	if now.alerts {
+		alerts = alertsByPatterns(written.expr, forClient)
+	}
+	if q := book.Bind(written.expr); q != nil || alerts != nil {
+		now.query = e.bind(written, q, alerts)
+		now.query.anyNameHasAlerts = forClient
+	}
+	cached.Store(new(now))
+	return now.query
+}
+
+// bind returns a query whose producers are those behind the rules that it reads. It also sees the ALERTS that some selectors
+// match. Either may be nil.
+func (e *Engine) bind(written *prepared, rules *recording.Query, alerts [][]*labels.Matcher) *prepared {
+	q := &prepared{expr: written.expr, written: written, rules: rules, unplannable: errRecorded, readsSaved: true, seesAlerts: alerts != nil}
+	named := parser.ExtractSelectors(written.expr)
+	q.inputs, q.selectorState, q.need = named, written.selectorState, written.need
+	if rules != nil {
+		q.expr, named, q.inputs = rules.Expr, rules.Inputs(true), rules.Inputs(false)
+		q.selectorState = e.stateOf(named)
+		q.need = needOf(q.inputs, e.cfg.ProducerLabel)
+		if awaited := e.stateOf(q.inputs); awaited != q.selectorState {
+			q.awaited = awaited
+		}
+	}
+	q.selectors, q.inputs = q.selectorState.selectors, append(q.inputs, alerts...)
+	for _, matchers := range q.inputs {
+		if engine.SelectsSenders(matchers) {
+			q.bySender++
+		}
+		if SelectsBuiltin(matchers) {
+			q.builtins++
+			q.unplannable = errBuiltin
+		} else if engine.MetricName(matchers) == "up" {
+			q.up = append(q.up, matchers)
+		}
+	}
+	return q
+}
+
+func (e *Engine) stateOf(inputs [][]*labels.Matcher) *selectorState {
+	selectors := make([]roster.Selector, len(inputs))
+	for i, matchers := range inputs {
+		selectors[i] = producersOf(matchers)
+	}
+	return e.cache.selectorStates.of(selectors)
+}
+
+// own returns the query as it was written, whose producers are those of its own selectors.
+func (q *prepared) own() *prepared {
+	if q.written != nil {
+		return q.written
+	}
+	return q
+}
+
+// awaitedScopes are those of all the producers that the query waits for. A rule is evaluated whole, whatever is selected of it.
+func (q *prepared) awaitedScopes(shards int) []*roster.Scope {
+	if q.awaited != nil {
+		return q.awaited.scopesFor(shards)
+	}
+	return q.scopesFor(shards)
+}
+
+// rewritten returns a bound query with another expression, which has the same selectors.
+func (q *prepared) rewritten(expr parser.Expr) *prepared {
+	return &prepared{
+		expr: expr, written: q.written, rules: q.rules, inputs: q.inputs, awaited: q.awaited, selectors: q.selectors, selectorState: q.selectorState,
+		up: q.up, need: q.need, builtins: q.builtins, readsSaved: true, seesAlerts: q.seesAlerts, unplannable: q.unplannable,
+	}
+}

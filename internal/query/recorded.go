@@ -1,0 +1,286 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/recording"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/refusal"
+)
+
+// What is here serves a query that reads recording rules. It takes the exact path, on which a view adds their series to the saved ones.
+
+var errPinned = errors.New("it reads a recording rule's archive, which can no longer be verified")
+
+// A ruleState is what an attempt reads of the recording rules.
+type ruleState struct {
+	rules  *recording.State // nil if the engine has none
+	source *ruleSource      // nil until a rule is read, unless the attempt is nested
+	nested bool             // it serves another attempt, at that one's cut
+	reader *recording.Rule  // whose query it is, if any
+
+	view         *recording.View
+	viewed       *recording.Evidence      // the view's
+	aggregations map[string]promql.Matrix // the values of its recording.Aggregations
+	onlyTiles    bool                     // it reads no saved sample itself
+}
+
+// fromRules answers. Tiles are summaries too, so that is the source unless this very request has had raw samples read.
+func (a *attempt) fromRules(ctx context.Context) error {
+	err := a.fromRaw(ctx)
+	readsRaw := a.view != nil && (!a.onlyTiles || a.source.readRaw.Load() && a.req.Source != certificate.Summary)
+	if c := &a.answer.Certificate; a.req.Source != certificate.Exact && !readsRaw && c.Verifiable == nil {
+		c.Source = certificate.Summary
+	}
+	if errors.Is(err, recording.ErrFilling) && !a.nested {
+		a.fillLater()
+		return fmt.Errorf("%w, %w", err, refusal.New(refusal.Overloaded, "which goes on meanwhile; retry shortly"))
+	}
+	return err
+}
+
+// awaitRules holds the watermark to the producers that the query does not name, but whose samples go into the rules that it reads.
+func (a *attempt) awaitRules(ctx context.Context, demand roster.Demand) error {
+	if a.query.awaited == nil || a.nested {
+		return nil
+	}
+	var all roster.Completeness
+	all.Reset()
+	for i, scope := range a.query.awaitedScopes(len(a.shards)) {
+		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
+			return err
+		}
+		if _, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], demand, &all); err != nil {
+			return a.expired(err)
+		}
+	}
+	a.completeness.Watermark = min(a.completeness.Watermark, all.Watermark)
+	return nil
+}
+
+// manyRules are too many for a request to evaluate a step of, if the server is about to.
+const manyRules = 16
+
+// keptUpTo returns a watermark that stops short of a step which the server is just evaluating for many of the query's rules.
+// The answer is then what it would have been a moment ago. It also asks that those rules be kept current.
+func (a *attempt) keptUpTo(watermark int64) int64 {
+	isClient := a.alerting == nil && !a.nested && !a.req.Quiet && a.req.Cut == ""
+	if a.query.rules == nil || !isClient || a.req.Grid.End < a.now-recent.Milliseconds() {
+		return watermark
+	}
+	if g := a.req.Grid; g.Step == 0 && len(a.query.rules.Planned()) > 0 && g.End >= min(watermark, a.now-present) {
+		watermark = partial.Floor(watermark, plan.BaseStep.Milliseconds()) // Summaries have those parts only at such times.
+	}
+	behind, held := 0, watermark
+	for r := range a.query.rules.Rules {
+		r.ReadAt.Store(a.now)
+		if step := partial.Floor(min(watermark, a.req.Grid.End), r.Interval); r.Kept.Load() == step-r.Interval {
+			behind++
+			held = min(held, step-1)
+		}
+	}
+	if behind < manyRules || a.req.Source == certificate.Exact || held < a.now-a.req.MaxStaleness.Milliseconds()*3/4 {
+		return watermark
+	}
+	return held
+}
+
+func (a *attempt) lens() recording.Lens {
+	lens := recording.Lens{Reading: a.req.Reading, MinCoverage: a.req.MinCoverage, CountsDoubted: a.req.countsDoubted}
+	switch {
+	case a.req.lens != nil:
+		return *a.req.lens
+	case a.alerting != nil:
+		lens.MinCoverage = a.alerting.MinCoverage
+	default:
+		lens.Gaps = lens.MinCoverage > 0
+	}
+	return lens
+}
+
+// openView finds what a resolved expression reads of the rules, and what that lacks.
+func (a *attempt) openView(ctx context.Context, expr parser.Expr, lens recording.Lens) (*recording.View, error) {
+	if a.source == nil {
+		a.source = a.newRuleSource(ctx)
+	}
+	a.narrow()
+	return a.source.session.Open(ctx, a.query.rules, a.reader, expr, a.grid, lens, a.evidence.Missing == 0)
+}
+
+// readRules sets the view, with its values, and returns what is left to evaluate of a resolved expression. It comes
+// before the attempt takes a slot of the exact path, since evaluating a rule may need one.
+func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Expr, err error) {
+	if a.query.rules == nil {
+		return expr, nil
+	}
+	if a.view, err = a.openView(ctx, expr, a.lens()); err != nil {
+		return nil, err
+	}
+	a.viewed = a.view.Evidence()
+	hasSent, err := a.findSent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rest, aggregations, onlyRules := recording.Apart(expr, a.grid, a.standsAlone)
+	a.onlyTiles = onlyRules && !hasSent
+	if slices.ContainsFunc(a.viewed.Notes, func(n recording.Noted) bool { return n.Kind == recording.Pinned }) {
+		a.answer.Certificate.Verifiable = new(false)
+	}
+	if why := a.whyNotSummaries(onlyRules); why != nil && a.req.Source == certificate.Summary {
+		_, failure := (&certificate.Evidence{Source: certificate.Summary, Unplannable: why}).Verify(nil)
+		return nil, failure
+	}
+	if err := a.view.Fill(ctx); err != nil || a.req.takeView != nil {
+		return nil, err
+	}
+	if !a.nested {
+		if err := cmp.Or(a.lostAtCut(), a.view.Failure()); err != nil {
+			return nil, err
+		}
+	}
+	return rest, a.evaluateAggregations(ctx, aggregations)
+}
+
+// whyNotSummaries is lenient with an alerting rule, which asks for summaries only to learn whether it will be slow.
+func (a *attempt) whyNotSummaries(onlyRules bool) error {
+	isAlert := a.req.Class == exact.Alert
+	switch {
+	case !onlyRules || !a.onlyTiles && !isAlert:
+		return a.query.unplannable
+	case a.answer.Certificate.Verifiable != nil && !isAlert:
+		return errPinned
+	}
+	return nil
+}
+
+// findSent reports whether samples were sent under a name that the view reads.
+func (a *attempt) findSent(ctx context.Context) (bool, error) {
+	if a.req.rule != nil {
+		return false, nil
+	}
+	sent := &sentSeries{attempt: a, ctx: ctx, readers: a.shards}
+	found := a.view.FindSent(sent.any)
+	return found, sent.err
+}
+
+// lostAtCut fails at a client's cut if samples under the query's recorded names have been deleted since. Whether any were
+// sent goes by the series that there are now, so no read would notice.
+func (a *attempt) lostAtCut() error {
+	for i := 0; i < len(a.shards) && a.req.Cut != ""; i++ {
+		gone := a.shards[i].Roster().Deleted(a.query.selectors, a.cut.positions[i])
+		if gone.From >= gone.To {
+			continue
+		}
+		if reads := a.reads(a.grid); gone.From < reads.To && gone.To > reads.From {
+			return a.expired(roster.ErrExpired)
+		}
+	}
+	return nil
+}
+
+// withheldOf returns what lacks too many producers, of the results of a view's expression.
+func (a *attempt) withheldOf(v *recording.View, least float64) (_ []coverage.Withheld, blank bool) {
+	if least == 0 || a.evidence.Missing == 0 && !v.HasEvidence() {
+		return nil, false
+	}
+	cache := &a.query.selectorState.coverage
+	return v.Withheld(a.cfg.ProducerLabel, func(rule *coverage.Rule, g engine.Grid) ([]coverage.Withheld, bool) {
+		switch {
+		case a.evidence.Missing == 0:
+			return nil, false
+		case a.alerting != nil:
+			return rule.FallingShort(cache, a.excused(), least, g), false
+		}
+		return rule.Withhold(cache, a.completeness, least, g)
+	})
+}
+
+// certifyPinned adds to the certificate who was absent from the pinned steps that were read.
+func (a *attempt) certifyPinned(refused *refusal.Error) {
+	if a.viewed == nil {
+		return
+	}
+	if lost := a.lostSteps(); a.evidence.Blank && refused != nil && lost != nil {
+		refused.Message = lost[0]
+	}
+	c, named := &a.answer.Certificate, map[string]certificate.Absent{}
+	c.Producers.Required = max(c.Producers.Required, a.viewed.Required)
+	name := func(p certificate.Absent) {
+		if old, twice := named[p.ID]; twice && !labels.Equal(old.Labels, p.Labels) {
+			p.Labels = labels.EmptyLabels()
+		}
+		named[p.ID] = p
+	}
+	for _, n := range a.viewed.Notes {
+		if n.Kind == recording.Absent {
+			name(n.Absent)
+		}
+	}
+	if len(named) == 0 {
+		return
+	}
+	for p := range a.completeness.Absent {
+		name(entryOf(p))
+	}
+	c.Producers.AbsentCount, c.Producers.Absent = len(named), nil
+	for _, id := range slices.Sorted(maps.Keys(named))[:a.listed(len(named))] {
+		c.Producers.Absent = append(c.Producers.Absent, named[id])
+	}
+}
+
+// lostSteps describes those that the query reads, for each name.
+func (a *attempt) lostSteps() (all []string) {
+	lost := map[string]recording.Note{}
+	for _, n := range a.viewed.Notes {
+		if was, twice := lost[n.Text]; n.Kind == recording.Lacking && twice {
+			lost[n.Text] = recording.Note{Since: min(was.Since, n.Since), Until: max(was.Until, n.Until)}
+		} else if n.Kind == recording.Lacking {
+			lost[n.Text] = n.Note
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(lost)) {
+		all = append(all, fmt.Sprintf("the archive of %s lacks steps between %s and %s, so points that need those are withheld, or at min_coverage=0 may be missing or wrong",
+			name, timeText(lost[name].Since), timeText(lost[name].Until)))
+	}
+	return all
+}
+
+// warnOfRules says what the answer lacks because of recording rules.
+func (a *attempt) warnOfRules() {
+	if a.view == nil {
+		return
+	}
+	all := a.lostSteps()
+	for _, n := range slices.Concat(a.viewed.Notes, a.view.Notes()) {
+		switch n.Kind {
+		case recording.Failed:
+			all = append(all, fmt.Sprintf("the series of the recording rule %s are left out where it fails: %s", n.Labels, n.Text))
+		case recording.LeftOut:
+			all = append(all, fmt.Sprintf(`samples that were sent as %s are left out, since a recording rule has that name, and they may be copies of its results. Select them with __sent__=""`, n.Text))
+		case recording.Pinned:
+			all = append(all, fmt.Sprintf("the older steps of %s are read from its archive, as they were certified then, and can no longer be verified", n.Text))
+		case recording.Doubted:
+			a.answer.doubted = append(a.answer.doubted, n.Labels)
+		}
+	}
+	slices.Sort(all)
+	all = slices.Compact(all)
+	for _, text := range all[:min(len(all), maxAnnotations)] {
+		a.answer.Warnings = append(a.answer.Warnings, "Vouch: "+text+".")
+	}
+}

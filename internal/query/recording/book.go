@@ -1,0 +1,394 @@
+package recording
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/recording/pinned"
+)
+
+// A Rule is one version of a recording rule: its text, and the versions of the rules that it reads. Books share it.
+type Rule struct {
+	pinned.Definition
+	Term pinned.Serial // 0 if it has none
+	// Query is nil if its text is gone, so that it has only its pinned steps.
+	Query *Query
+
+	// Prepared is for a Source to keep what it knows of the rule.
+	Prepared atomic.Value
+	// ReadAt is when a client last read its newest steps, and Kept the last step that was evaluated before anybody asked.
+	ReadAt, Kept atomic.Int64
+
+	version uint64
+	steps   span    // that are its own
+	order   int     // of its place in its cycle
+	cycle   []*Rule // all that read one another, in the order of their files; nil if it does not read itself
+}
+
+// ReadsItself reports whether the rule is in a cycle.
+func (r *Rule) ReadsItself() bool { return r.cycle != nil }
+
+// IsPinned reports whether its steps are to be.
+func (r *Rule) IsPinned() bool { return r.Retention > 0 || r.ReadsItself() }
+
+// ReadsRevised reports whether some rule behind it has pinned steps that are yet to be evaluated again.
+func (r *Rule) ReadsRevised(terms pinned.Terms) bool {
+	return r.Query.hasTerms && slices.ContainsFunc(r.Query.behind(), func(input *Rule) bool {
+		t := terms[input.Term]
+		return t != nil && t.Revised != 0 && input.IsPinned() && !input.ReadsItself()
+	})
+}
+
+// Steps bounds those that the rule has.
+func (r *Rule) Steps() (first, last int64) { return r.steps.from, r.steps.to }
+
+func (r *Rule) ended() bool { return r.steps.to < forever }
+
+// A Book is all recording rules, with what each reads. It never changes.
+type Book struct {
+	ID    uint64  // no other has the same
+	Rules []*Rule // those that are loaded, in their order
+	Terms map[pinned.Serial]*Rule
+
+	index     index
+	loaded    map[uint64]*node // by their definitions' IDs
+	versions  map[uint64]*Rule
+	parsed    map[string]*parsed
+	volatile  func([]*labels.Matcher) bool
+	unstarted int64
+	needs     sync.Map // by the texts of queries
+}
+
+var books atomic.Uint64
+
+// parsed is what follows from a rule's expression alone.
+type parsed struct {
+	expr      parser.Expr
+	selectors [][]*labels.Matcher // as eachSelector visits them
+}
+
+// A node is a rule while its book is put together.
+type node struct {
+	pinned.Definition
+	*parsed // nil if its text is gone
+	order   int
+	serial  pinned.Serial
+	term    *pinned.Term
+	after   int64
+	reads   [][]*node // by selector
+	meaning uint64    // a hash of its text and that of the loaded rules that it reads
+	rule    *Rule
+
+	visited, lowest int // for finding cycles
+}
+
+// Contents are what a book is made of.
+type Contents struct {
+	Rules []pinned.Definition
+	Terms pinned.Terms
+	// Edited is when the rules last were. It stands for the time at which one was loaded, if that has no term yet.
+	Edited int64
+	// Volatile reports whether a selector's samples can change without a revision.
+	Volatile func([]*labels.Matcher) bool
+}
+
+// NewBook takes over from an earlier book, which may be nil, the rules that are the same.
+func NewBook(c Contents, earlier *Book) *Book {
+	b := &Book{
+		Terms: map[pinned.Serial]*Rule{}, loaded: map[uint64]*node{}, versions: map[uint64]*Rule{}, parsed: map[string]*parsed{},
+		ID: books.Add(1), volatile: c.Volatile, unstarted: c.Edited,
+	}
+	earlier = cmp.Or(earlier, new(Book))
+	loaded := b.loadedNodes(c, earlier)
+	ended := b.endedNodes(c.Terms, earlier)
+	all := slices.Concat(ended, loaded)
+	b.index = newIndex(all)
+	link(loaded, b.index)
+	eachCycle(all, func(members []*node) { b.finish(members, earlier) })
+	for _, n := range all {
+		if n.term != nil {
+			b.Terms[n.serial] = n.rule
+		}
+		if !n.rule.ended() && !n.Sent {
+			b.Rules = append(b.Rules, n.rule)
+		}
+	}
+	return b
+}
+
+// Find returns the loaded rule with a definition, or nil.
+func (b *Book) Find(d pinned.Definition) *Rule {
+	if n := b.loaded[d.ID()]; n != nil {
+		return n.rule
+	}
+	return nil
+}
+
+// Names returns those that have steps, in order.
+func (b *Book) Names() []string { return b.index.names }
+
+func (b *Book) newNode(d pinned.Definition, order int, earlier *Book) *node {
+	p := cmp.Or(b.parsed[d.Expr], earlier.parsed[d.Expr])
+	if p == nil {
+		if expr, err := engine.Parse(d.Expr); err == nil { // Edits are checked.
+			p = &parsed{expr: expr}
+			eachSelector(expr, engine.Grid{}, func(s site) { p.selectors = append(p.selectors, s.matchers) })
+		}
+	}
+	b.parsed[d.Expr] = p
+	return &node{Definition: d, parsed: p, order: order}
+}
+
+func (b *Book) loadedNodes(c Contents, earlier *Book) (all []*node) {
+	archived := c.Terms.Archived()
+	for _, d := range withSent(c.Rules) {
+		if id := d.ID(); b.loaded[id] == nil { // A twin would only repeat its results.
+			b.loaded[id] = b.newNode(d, len(all), earlier)
+			b.loaded[id].after = archived[d.Name]
+			all = append(all, b.loaded[id])
+		}
+	}
+	for serial, t := range c.Terms {
+		if n := b.loaded[t.ID()]; n != nil && t.Until == 0 {
+			n.serial, n.term = serial, t
+		}
+	}
+	return all
+}
+
+// withSent gives all of a name's rules the longest of their retentions, and adds the rule that pins what is sent under that name.
+func withSent(rules []pinned.Definition) []pinned.Definition {
+	sent := map[string]pinned.Definition{}
+	for _, d := range rules {
+		if d.Retention > 0 {
+			s := sent[d.Name]
+			sent[d.Name] = pinned.Definition{Retention: max(s.Retention, d.Retention), Interval: min(cmp.Or(s.Interval, d.Interval), d.Interval)}
+		}
+	}
+	all := slices.Clone(rules)
+	for i := range all {
+		all[i].Retention = sent[all[i].Name].Retention
+	}
+	for _, name := range slices.Sorted(maps.Keys(sent)) {
+		d := sent[name]
+		d.Name, d.Sent = name, true
+		d.Expr = Selector(SentOnly([]*labels.Matcher{equal(model.MetricNameLabel, name)}))
+		all = append(all, d)
+	}
+	return all
+}
+
+// endedNodes returns one for each term that has ended. It reads the rules as they were then.
+func (b *Book) endedNodes(terms pinned.Terms, earlier *Book) (all []*node) {
+	serials := slices.SortedFunc(maps.Keys(terms), func(x, y pinned.Serial) int {
+		return cmp.Or(cmp.Compare(terms[x].Until, terms[y].Until), cmp.Compare(x, y))
+	})
+	byID, byName, archived := map[uint64][]pinned.Serial{}, map[string][]*node{}, terms.Archived()
+	for _, serial := range serials {
+		byID[terms[serial].ID()] = append(byID[terms[serial].ID()], serial)
+	}
+	for _, serial := range serials {
+		t := terms[serial]
+		if t.Until == 0 {
+			continue
+		}
+		own := &node{Definition: t.Definition, serial: serial, term: t}
+		var then []*node
+		for i, d := range t.Rules {
+			n := b.newNode(d, i, earlier)
+			n.after = archived[d.Name]
+			n.serial = servingAt(t.Until, byID[d.ID()], terms)
+			if d.ID() == t.ID() {
+				own, n.serial = n, serial
+			}
+			n.term = terms[n.serial]
+			then = append(then, n)
+		}
+		past := newIndex(slices.Concat(endedBefore(t.Until, then, byName), then))
+		link(then, past)
+		all, byName[t.Name] = append(all, own), append(byName[t.Name], own)
+	}
+	return all
+}
+
+// servingAt returns the one of some terms that has a time, or 0.
+func servingAt(time int64, serials []pinned.Serial, terms pinned.Terms) pinned.Serial {
+	for _, serial := range serials {
+		if t := terms[serial]; t.After < time && time <= cmp.Or(t.Until, forever) {
+			return serial
+		}
+	}
+	return 0
+}
+
+// endedBefore returns the earlier namesakes of some rules.
+func endedBefore(time int64, rules []*node, ended map[string][]*node) (found []*node) {
+	seen := map[string]bool{}
+	for _, r := range rules {
+		for _, n := range ended[r.Name] {
+			if !seen[r.Name] && n.term.Until < time {
+				found = append(found, n)
+			}
+		}
+		seen[r.Name] = true
+	}
+	return found
+}
+
+// link finds what some rules read. A selector that takes any name would put every rule that reads its own in a cycle with
+// it, whether or not their labels ever match. So it sees no rule that has such a selector behind it.
+func link(nodes []*node, among index) {
+	readers := map[*node][]*node{}
+	var found []*node
+	for _, n := range nodes {
+		for i := 0; n.parsed != nil && i < len(n.selectors); i++ {
+			n.reads = append(n.reads, among.match(n.selectors[i]))
+			if engine.TakesAnyName(n.selectors[i]) {
+				found = append(found, n)
+				continue
+			}
+			for _, input := range n.reads[i] {
+				readers[input] = append(readers[input], n)
+			}
+		}
+	}
+	unseen := map[*node]bool{}
+	for i := 0; i < len(found); i++ {
+		if !unseen[found[i]] {
+			unseen[found[i]] = true
+			found = append(found, readers[found[i]]...)
+		}
+	}
+	for n := range unseen {
+		for i, matchers := range n.selectors {
+			if engine.TakesAnyName(matchers) {
+				n.reads[i] = slices.DeleteFunc(n.reads[i], func(input *node) bool { return unseen[input] || input.Sent })
+			}
+		}
+	}
+}
+
+func (n *node) inputs(yield func(*node) bool) {
+	for _, nodes := range n.reads {
+		for _, input := range nodes {
+			if !yield(input) {
+				return
+			}
+		}
+	}
+}
+
+// written reports whether it is a rule of the files, and not one that is kept for its past.
+func (n *node) written() bool { return !n.Sent && (n.term == nil || n.term.Until == 0) }
+
+// eachCycle visits the sets of rules that read one another, each after all that it reads, by Tarjan's algorithm. Most have one member.
+func eachCycle(all []*node, visit func(members []*node)) {
+	var stack []*node
+	count := 0
+	var descend func(n *node)
+	descend = func(n *node) {
+		count++
+		n.visited, n.lowest = count, count
+		bottom := len(stack)
+		stack = append(stack, n)
+		for input := range n.inputs {
+			if input.visited == 0 {
+				descend(input)
+			}
+			if input.rule == nil {
+				n.lowest = min(n.lowest, input.lowest)
+			}
+		}
+		if n.lowest == n.visited {
+			members := slices.SortedFunc(slices.Values(stack[bottom:]), byOrder)
+			stack = stack[:bottom]
+			visit(members)
+		}
+	}
+	for _, n := range all {
+		if n.visited == 0 {
+			descend(n)
+		}
+	}
+}
+
+func byOrder(a, b *node) int { return cmp.Compare(a.order, b.order) }
+
+// finish makes the rules of nodes that read one another, or of one that is in no cycle.
+func (b *Book) finish(members []*node, earlier *Book) {
+	meaning, version := hashesOf(members)
+	cyclic := len(members) > 1 || slices.Contains(slices.Concat(members[0].reads...), members[0])
+	var made []*Rule
+	for i, n := range members {
+		steps := b.stepsOf(n, cyclic)
+		n.meaning = hash(meaning, uint64(i))
+		n.rule = &Rule{Definition: n.Definition, Term: n.serial, version: hash(version, uint64(i), uint64(steps.from)), steps: steps, order: i}
+		made = append(made, n.rule)
+	}
+	known := func(r *Rule) *Rule { return cmp.Or(b.versions[r.version], earlier.versions[r.version]) }
+	isNew := slices.ContainsFunc(made, func(r *Rule) bool { return known(r) == nil })
+	for _, n := range members {
+		if !isNew {
+			n.rule = known(n.rule)
+		} else if cyclic {
+			n.rule.cycle = made
+		}
+	}
+	for _, n := range members {
+		if isNew && n.parsed != nil {
+			n.rule.Query = b.ruleQuery(n)
+		}
+		b.versions[n.rule.version] = n.rule
+	}
+}
+
+// cycleHistory is how long before it was loaded a rule that reads itself has its first step.
+const cycleHistory = 24 * 3600_000
+
+func (b *Book) stepsOf(n *node, cyclic bool) span {
+	t := cmp.Or(n.term, &pinned.Term{Began: b.unstarted})
+	steps := span{max(n.after, t.After) + 1, cmp.Or(t.Until, forever)}
+	if cyclic {
+		steps.from = max(steps.from, t.Began-cycleHistory)
+	}
+	return steps
+}
+
+// hashesOf returns one of the text behind some nodes, and one of all that their steps depend on.
+func hashesOf(members []*node) (meaning, version uint64) {
+	for _, n := range members {
+		meaning = hash(meaning, n.ID())
+		version = hash(version, n.ID(), uint64(n.Retention), uint64(n.serial), uint64(n.after))
+		if n.term != nil {
+			version = hash(version, uint64(n.term.Until))
+		}
+		for input := range n.inputs { // In any order, so that a file may be renamed.
+			if input.rule == nil {
+				continue
+			}
+			version += input.rule.version
+			if input.written() {
+				meaning += input.meaning
+			}
+		}
+	}
+	return meaning, version
+}
+
+func hash(words ...uint64) uint64 {
+	b := make([]byte, 0, 64)
+	for _, word := range words {
+		b = binary.LittleEndian.AppendUint64(b, word)
+	}
+	return xxhash.Sum64(b)
+}

@@ -1,0 +1,120 @@
+package recording
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// A Cache is one server's tiles. It is safe for concurrent use.
+type Cache struct {
+	limit int64
+	bytes atomic.Int64
+	uses  atomic.Int64 // counts sessions, and so dates the last use of a shelf
+
+	mu      sync.RWMutex
+	shelves map[shelfKey]*shelf
+}
+
+// NewCache returns one that keeps about so many bytes.
+func NewCache(limit int64) *Cache { return &Cache{limit: limit, shelves: map[shelfKey]*shelf{}} }
+
+// Bytes is the memory that it takes.
+func (c *Cache) Bytes() int64 { return c.bytes.Load() }
+
+// A shelfKey names the steps of one version of a rule, or else a file of pinned steps.
+type shelfKey struct {
+	version uint64
+	varied  bool // they have a basis,
+	lens    Lens // and are seen through this
+	file    string
+}
+
+// A shelf is a row that requests share.
+type shelf struct {
+	usedAt atomic.Int64
+	// One request at a time evaluates a few steps, and one many, so that a crowd does either once.
+	live, history chan struct{}
+
+	mu      sync.Mutex
+	row     row
+	blocks  []pinnedBlock // of a file
+	checked []uint64      // by shard: no revision up to here touches a step in the row
+	bytes   int64
+	dropped bool
+}
+
+func (c *Cache) shelf(key shelfKey, use int64) *shelf {
+	c.mu.RLock()
+	s := c.shelves[key]
+	c.mu.RUnlock()
+	if s == nil {
+		c.mu.Lock()
+		if s = c.shelves[key]; s == nil {
+			s = &shelf{live: make(chan struct{}, 1), history: make(chan struct{}, 1)}
+			c.shelves[key] = s
+		}
+		c.mu.Unlock()
+	}
+	s.usedAt.Store(use)
+	return s
+}
+
+// resize is called with the shelf's lock held.
+func (c *Cache) resize(s *shelf, bytes int64) {
+	if !s.dropped {
+		c.bytes.Add(bytes - s.bytes)
+		s.bytes = bytes
+	}
+}
+
+// set is called with the shelf's lock held.
+func (c *Cache) set(s *shelf, r row) {
+	if !r.same(s.row) {
+		s.row = r
+		c.resize(s, r.bytes())
+	}
+}
+
+// drop is called with the cache's lock held. Sessions that have the shelf go on using it.
+func (c *Cache) drop(key shelfKey) {
+	s := c.shelves[key]
+	delete(c.shelves, key)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.resize(s, 0)
+	s.dropped = true
+}
+
+// makeRoom drops the shelves that were used least lately, if the cache is over its limit.
+func (c *Cache) makeRoom() {
+	if c.bytes.Load() <= c.limit {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	usedAt := make(map[shelfKey]int64, len(c.shelves))
+	for key, s := range c.shelves {
+		usedAt[key] = s.usedAt.Load()
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(usedAt), func(a, b shelfKey) int { return cmp.Compare(usedAt[a], usedAt[b]) }) {
+		if c.bytes.Load() <= c.limit/8*7 {
+			return
+		}
+		c.drop(key)
+	}
+}
+
+// Sweep drops the shelves that no session has used since an earlier call returned a mark, such as those of rules that are gone.
+func (c *Cache) Sweep(mark int64) (next int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for key, s := range c.shelves {
+		if s.usedAt.Load() <= mark {
+			c.drop(key)
+		}
+	}
+	return c.uses.Load()
+}

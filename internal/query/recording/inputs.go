@@ -1,0 +1,126 @@
+package recording
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"vouch/internal/promql/engine"
+)
+
+// fewSelections is how many of a rule or a recorded name are told apart. Beyond that all of it counts, which names more and never less.
+const fewSelections = 8
+
+// Inputs returns the selectors of all the saved samples behind the query, in an order that depends on nothing else.
+// If narrowed, they leave out what feeds only results that the query does not select.
+func (q *Query) Inputs(narrowed bool) [][]*labels.Matcher {
+	f := newInputFinder(narrowed)
+	f.visit(q, nil)
+	for name, keys := range f.sent {
+		if len(keys) > fewSelections {
+			for _, key := range keys {
+				delete(f.found, key)
+			}
+			f.found[name] = []*labels.Matcher{equal(model.MetricNameLabel, name)}
+		}
+	}
+	var all [][]*labels.Matcher
+	for _, key := range slices.Sorted(maps.Keys(f.found)) {
+		all = append(all, f.found[key])
+	}
+	return all
+}
+
+// rawInputs is Inputs for one selector, without those on recorded names.
+func (u *use) rawInputs() [][]*labels.Matcher {
+	f := newInputFinder(true)
+	for _, r := range u.rules {
+		f.follow(r, u.matchers)
+	}
+	for _, key := range slices.Concat(slices.Collect(maps.Values(f.sent))...) {
+		delete(f.found, key)
+	}
+	return slices.Collect(maps.Values(f.found))
+}
+
+// Selector returns the text of one.
+func Selector(matchers []*labels.Matcher) string {
+	return engine.Print(&parser.VectorSelector{LabelMatchers: matchers})
+}
+
+func newInputFinder(narrowed bool) *inputFinder {
+	return &inputFinder{narrowed: narrowed, found: map[string][]*labels.Matcher{}, seen: map[*Rule][]string{}, sent: map[string][]string{}}
+}
+
+type inputFinder struct {
+	narrowed bool
+	found    map[string][]*labels.Matcher
+	seen     map[*Rule][]string  // the selections of each that have been followed
+	sent     map[string][]string // the keys of the selectors on each recorded name
+}
+
+// visit follows a query of whose results only some are wanted.
+func (f *inputFinder) visit(q *Query, wanted []*labels.Matcher) {
+	passed := map[*parser.VectorSelector][]*labels.Matcher{}
+	for _, m := range wanted {
+		if selectors, ok := origins(q.Expr, m.Name); ok {
+			for _, s := range selectors {
+				passed[s] = append(passed[s], m)
+			}
+		}
+	}
+	place := 0
+	eachSelector(q.Expr, engine.Grid{}, func(s site) {
+		u := q.uses[place]
+		place++
+		if u == nil {
+			f.add(slices.Concat(s.matchers, passed[s.selector]), false)
+			return
+		}
+		matchers := f.add(slices.Concat(u.matchers, passed[s.selector]), true)
+		for _, r := range u.rules {
+			f.follow(r, matchers)
+		}
+	})
+}
+
+func (f *inputFinder) add(matchers []*labels.Matcher, recorded bool) []*labels.Matcher {
+	matchers, key := distinct(matchers)
+	if name := engine.MetricName(matchers); recorded && name != "" && f.found[key] == nil {
+		f.sent[name] = append(f.sent[name], key)
+	}
+	f.found[key] = matchers
+	return matchers
+}
+
+func (f *inputFinder) follow(r *Rule, matchers []*labels.Matcher) {
+	if !f.narrowed || len(f.seen[r]) >= fewSelections {
+		matchers = nil
+	}
+	wanted, key := distinct(r.onResults(matchers))
+	if r.Query != nil && !r.Sent && !slices.Contains(f.seen[r], key) {
+		f.seen[r] = append(f.seen[r], key)
+		f.visit(r.Query, wanted)
+	}
+}
+
+// onResults returns the matchers that choose among the results of a rule's expression. The others have chosen the rule.
+func (r *Rule) onResults(matchers []*labels.Matcher) []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return schema.IsMetadataLabel(m.Name) || r.Labels.Has(m.Name) })
+}
+
+// distinct drops the matchers that are repeated, and returns the text of the rest too.
+func distinct(matchers []*labels.Matcher) (kept []*labels.Matcher, key string) {
+	var texts []string
+	for _, m := range matchers {
+		if text := m.String(); !slices.Contains(texts, text) {
+			kept, texts = append(kept, m), append(texts, text)
+		}
+	}
+	return kept, strings.Join(texts, ",")
+}

@@ -1,0 +1,103 @@
+package recording
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/certificate"
+)
+
+// A Kind is what a note says.
+type Kind uint8
+
+// The kinds.
+const (
+	Failed  Kind = iota // the rule with the Labels fails, with the error in Text
+	LeftOut             // the selector in Text does without sent series that may be copies
+	Doubted             // and those with the Labels may well be none
+	Pinned              // the name in Text is read from its pinned steps
+	Lacking             // the name in Text has lost the steps from Since to Until
+	Absent              // a producer was when the steps were pinned
+	unknown             // the results with the Labels are computed from a rule that fails
+	cause               // see basis
+)
+
+// A Note is something that holds of some steps, and of all that is computed from them.
+type Note struct {
+	Kind         Kind
+	Text         string
+	Labels       labels.Labels
+	Absent       certificate.Absent
+	Since, Until int64
+	hash         uint64
+}
+
+// Of reports whether it is the failure of a rule itself.
+func (n Note) Of(r *Rule) bool { return n.Kind == Failed && n.hash == r.version }
+
+// A Noted is a note on the steps from one time to another.
+type Noted struct {
+	Note
+	From, To int64
+}
+
+// joinNotes makes one of the spans of a note that overlap or adjoin.
+func joinNotes(all []Noted, step int64) (joined []Noted) {
+	slices.SortStableFunc(all, func(a, b Noted) int { return cmp.Compare(a.From, b.From) })
+	last := map[Note]int{}
+	for _, n := range all {
+		if i, seen := last[n.Note]; seen && n.From <= joined[i].To+step {
+			joined[i].To = max(joined[i].To, n.To)
+		} else {
+			last[n.Note] = len(joined)
+			joined = append(joined, n)
+		}
+	}
+	return joined
+}
+
+// relabelNotes gives the rule's labels to what is unknown of its query's results.
+func (r *Rule) relabelNotes(notes []Noted) []Noted {
+	for i := range notes {
+		if n := &notes[i]; n.Kind == unknown {
+			n.Labels = labels.New(r.pattern(patternOf(n.Labels))...)
+		}
+	}
+	return notes
+}
+
+// A basis has, for each step, a hash of all that its value depends on besides the saved samples: the absences that a
+// reading makes up for, and the withheld steps that a range leaves out. Those change without a revision. So they are worked
+// out for each request, from the rosters, and a step that was evaluated on another basis is not used.
+type basis []basisEdge
+
+// A basisEdge has the hash from a time on.
+type basisEdge struct {
+	from int64
+	hash uint64
+}
+
+// basisOf also returns the steps that have one.
+func basisOf(notes []Noted) (b basis, steps []span) {
+	for _, n := range notes {
+		if n.Kind == cause {
+			b = append(b, basisEdge{n.From, n.hash}, basisEdge{n.To + 1, -n.hash})
+			steps = append(steps, span{n.From, n.To})
+		}
+	}
+	slices.SortFunc(b, func(x, y basisEdge) int { return cmp.Compare(x.from, y.from) })
+	for i := 1; i < len(b); i++ {
+		b[i].hash += b[i-1].hash
+	}
+	return b, steps
+}
+
+func (b basis) at(step int64) uint64 {
+	if i := sort.Search(len(b), func(i int) bool { return b[i].from > step }); i > 0 {
+		return b[i-1].hash
+	}
+	return 0
+}

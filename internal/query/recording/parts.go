@@ -1,0 +1,132 @@
+package recording
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+)
+
+// An Aggregation is one of saved samples alone, in a query that reads rules too. In sum(rate(errors[5m])) / job:requests:rate5m,
+// the sum is a query of its own, which summaries can answer.
+type Aggregation struct {
+	Expr        parser.Expr
+	Grid        engine.Grid
+	Placeholder string
+}
+
+// Apart returns a copy of a query's expression with a placeholder for each such aggregation that take accepts.
+// onlyRules says that each selector that is left has the name of a rule.
+func Apart(expr parser.Expr, g engine.Grid, take func(parser.Expr) bool) (rest parser.Expr, all []Aggregation, onlyRules bool) {
+	onlyRules = true
+	var visit func(place *parser.Expr, g engine.Grid, may bool)
+	visit = func(place *parser.Expr, g engine.Grid, may bool) {
+		switch n := (*place).(type) {
+		case *parser.VectorSelector:
+			_, isUse := placeOf(n.LabelMatchers)
+			onlyRules = onlyRules && isUse && engine.MetricName(n.LabelMatchers) != ""
+		case *parser.SubqueryExpr:
+			g = engine.SubqueryGrid(g, n)
+			may = may && n.Timestamp == nil
+		case *parser.Call:
+			if n.Func.Name == "info" { // It selects as it runs, at the time of its argument's selectors.
+				may, onlyRules = false, false
+			}
+		case *parser.AggregateExpr:
+			if may && coverage.IsOperand(n) && readsOnlySaved(n) && take(n) {
+				all = append(all, Aggregation{n, g, strconv.Itoa(len(all))})
+				*place = &parser.ParenExpr{Expr: engine.Placeholder(all[len(all)-1].Placeholder), PosRange: n.PositionRange()}
+				return
+			}
+		}
+		engine.EachChild(*place, func(child *parser.Expr) { visit(child, g, may) })
+	}
+	rest = engine.Clone(expr)
+	visit(&rest, g, true)
+	return rest, all, onlyRules
+}
+
+func readsOnlySaved(e parser.Expr) bool {
+	selectors := parser.ExtractSelectors(e)
+	return len(selectors) > 0 && !engine.CallsInfo(e) && !slices.ContainsFunc(selectors, func(matchers []*labels.Matcher) bool {
+		_, isUse := placeOf(matchers)
+		return isUse
+	})
+}
+
+// A Need is a query on saved samples, of which summaries are to be kept.
+type Need struct {
+	Expr     string
+	Interval int64 // of the rule that it is part of, or 0 if it is part of the query itself
+}
+
+// Needs returns those of a query. That is just the query unless it reads rules.
+func (b *Book) Needs(text string) []Need {
+	if len(b.index.names) == 0 {
+		return []Need{{Expr: text}}
+	} else if known, ok := b.needs.Load(text); ok {
+		return known.([]Need)
+	}
+	all := []Need{{Expr: text}}
+	if expr, err := engine.Parse(text); err == nil {
+		if q := b.Bind(expr); q != nil {
+			all = q.needs()
+		}
+	}
+	b.needs.Store(text, all)
+	return all
+}
+
+func (q *Query) needs() (all []Need) {
+	for _, text := range q.Planned() {
+		all = append(all, Need{Expr: text})
+	}
+	for _, r := range q.behind() {
+		if !r.Sent && !r.ended() {
+			all = append(all, r.Needs()...)
+		}
+	}
+	return all
+}
+
+// Needs returns those of the rule's own query.
+func (r *Rule) Needs() (all []Need) {
+	if !r.Query.ReadsRules() {
+		return []Need{{r.Expr, r.Interval}}
+	}
+	for _, text := range r.Query.Planned() {
+		all = append(all, Need{text, r.Interval})
+	}
+	return all
+}
+
+// behind returns the rules that the query reads, itself or through others, as far as their text is known.
+func (q *Query) behind() (found []*Rule) {
+	seen := map[*Rule]bool{}
+	for next := 0; ; next++ {
+		for r := range q.Rules {
+			if !seen[r] && r.Query != nil {
+				found, seen[r] = append(found, r), true
+			}
+		}
+		if next == len(found) {
+			return found
+		}
+		q = found[next].Query
+	}
+}
+
+// Planned returns the texts of the query's aggregations of saved samples.
+func (q *Query) Planned() []string {
+	q.apart.Do(func() {
+		_, all, _ := Apart(q.Expr, engine.Grid{}, func(parser.Expr) bool { return true })
+		for _, a := range all {
+			q.planned = append(q.planned, engine.Print(a.Expr))
+		}
+	})
+	return q.planned
+}

@@ -1,0 +1,99 @@
+package recording
+
+import (
+	"slices"
+	"sort"
+)
+
+// A row is tiles of one rule, in the order of their steps. It is replaced, never changed.
+//
+// A new step is a tile of its own, which is joined with the one before once that is no larger, as in counting in binary.
+// So a rule with a series for each host copies a point eight times, and not once for each later step of its tile.
+type row []*tile
+
+// from returns the place of the first tile that starts at or after a time.
+func (r row) from(start int64) int {
+	return sort.Search(len(r), func(i int) bool { return r[i].start >= start })
+}
+
+// with returns the row with some more tiles, whose steps take the place of those that it has.
+func (r row) with(more row) row {
+	r = append(make(row, 0, len(r)+len(more)), r...)
+	for _, t := range more {
+		first, end := r.from(t.start), r.from(t.start+1)
+		isLast := first == end || r[end-1].known.last() < t.known.first()
+		if isLast && !t.known.has(TileSteps-1) {
+			kept := end
+			for steps := t.known.len(); kept > first && r[kept-1].known.len() <= steps; kept-- {
+				steps += r[kept-1].known.len()
+			}
+			first = kept
+		}
+		if first < end {
+			var pieces []piece
+			for _, old := range r[first:end] {
+				pieces = append(pieces, piece{old, old.known.without(t.known)})
+			}
+			t = join(append(pieces, piece{t, t.known})...)
+		}
+		r = slices.Replace(r, first, end, t)
+	}
+	return r
+}
+
+// before returns the row without its steps from a time on.
+func (r row) before(time int64) row {
+	n := sort.Search(len(r), func(i int) bool { return r[i].time(r[i].known.last()) >= time })
+	if n == len(r) {
+		return r
+	}
+	kept := slices.Clone(r[:n])
+	if steps := r[n].known.and(r[n].between(r[n].start, time-1)); !steps.empty() {
+		kept = append(kept, join(piece{r[n], steps}))
+	}
+	return kept
+}
+
+func (r row) bytes() (n int64) {
+	for _, t := range r {
+		n += t.bytes
+	}
+	return n
+}
+
+// same reports whether two rows are one.
+func (r row) same(o row) bool { return len(r) == len(o) && (len(r) == 0 || &r[0] == &o[0]) }
+
+// collect appends the pieces that have some wanted steps on a basis, and returns the times of the steps that none has.
+func (r row) collect(pieces []piece, w wanted, basis basis) (_ []piece, lacking []int64) {
+	width := TileSteps * w.interval
+	for start := floor(w.from, width); start <= w.to; start = floor(w.next(start+width), width) {
+		steps := w.stepsOf(start)
+		if len(r) > 0 && r[0].start < start {
+			r = r[r.from(start):]
+		}
+		for ; len(r) > 0 && r[0].start == start; r = r[1:] {
+			if found := r[0].holding(steps, basis); !found.empty() {
+				pieces = append(pieces, piece{r[0], found})
+				steps = steps.without(found)
+			}
+		}
+		for step := range steps.all {
+			lacking = append(lacking, start+step*w.interval)
+		}
+	}
+	return pieces, lacking
+}
+
+// holding returns those of some steps that the tile has on a basis.
+func (t *tile) holding(steps stepSet, basis basis) stepSet {
+	steps = steps.and(t.known)
+	if basis != nil {
+		for step := range steps.all {
+			if t.basis[step] != basis.at(t.time(step)) {
+				steps.remove(step)
+			}
+		}
+	}
+	return steps
+}

@@ -1,0 +1,151 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+)
+
+// Over returns the saved samples together with the rules' series, for evaluating the expression of a view that is filled.
+func (v *View) Over(saved storage.Queryable) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		return &querier{LabelQuerier: storage.NoopQuerier(), view: v, store: saved, times: span{mint, maxt}}, nil
+	})
+}
+
+// Only is Over for a view whose expression is one selector. Whatever is selected from it is taken for that one.
+func (v *View) Only(saved storage.Queryable) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		return &querier{LabelQuerier: storage.NoopQuerier(), view: v, only: v.reads[0], store: saved, times: span{mint, maxt}}, nil
+	})
+}
+
+type querier struct {
+	storage.LabelQuerier
+	view  *View
+	only  *read
+	store storage.Queryable
+	times span
+	saved storage.Querier // nil until a selector needs it
+}
+
+func (q *querier) Close() error {
+	if q.saved == nil {
+		return nil
+	}
+	return q.saved.Close()
+}
+
+func (q *querier) selectSaved(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers []*labels.Matcher) storage.SeriesSet {
+	if q.saved == nil {
+		saved, err := q.store.Querier(q.times.from, q.times.to)
+		if err != nil {
+			return storage.ErrSeriesSet(err)
+		}
+		q.saved = saved
+	}
+	return q.saved.Select(ctx, sorted, hints, slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return m.Name == coverage.Recorded })...)
+}
+
+func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	rd := cmp.Or(q.only, q.view.readAt(matchers))
+	if rd == nil && hints != nil && hints.Func == "info" {
+		rd = q.view.readOfInfo()
+	}
+	if rd == nil {
+		return q.selectSaved(ctx, sorted, hints, matchers)
+	}
+	own := rd.selected(matchers)
+	set := &seriesList{}
+	if rd.sent {
+		var err error
+		if own, set.rest, err = q.view.addSaved(rd, own, q.selectSaved(ctx, false, hints, matchers)); err != nil {
+			return storage.ErrSeriesSet(err)
+		}
+	}
+	if q.only == nil { // An export has no warnings, so it must leave nothing out.
+		own = q.view.withoutCopies(rd, own)
+	}
+	unordered := len(set.rest)
+	for _, s := range own {
+		set.rest = append(set.rest, s)
+	}
+	if sorted {
+		unordered = 0
+	}
+	// Every server must list the rules' series alike, in whatever order it has evaluated their steps.
+	slices.SortFunc(set.rest[unordered:], func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	return set
+}
+
+// readOfInfo returns all that the calls of info may look up, or nil. They make their selectors as they run.
+func (v *View) readOfInfo() (all *read) {
+	for _, rd := range v.reads {
+		if rd != nil && rd.info && all == nil {
+			all = new(*rd)
+		} else if rd != nil && rd.info {
+			all.parts = slices.Concat(all.parts, rd.parts)
+		}
+	}
+	if all != nil {
+		all.sent = true
+	}
+	return all
+}
+
+// selected returns the series of a read that some matchers match.
+func (rd *read) selected(matchers []*labels.Matcher) (found []*selected) {
+	byID := map[seriesID]*selected{} // nil for those that do not match
+	var last *selected               // Most rules have one series, and a month has hundreds of tiles.
+	for i := range rd.parts {
+		p := &rd.parts[i]
+		for j := range p.pieces {
+			piece := &p.pieces[j]
+			for k := range piece.series {
+				s := &piece.series[k]
+				if len(s.histograms) == 0 && s.steps.and(piece.steps).empty() {
+					continue
+				}
+				seen := last != nil && last.id == s.id
+				if !seen {
+					last, seen = byID[s.id]
+				}
+				if !seen {
+					if engine.Matches(matchers, s.id.Value()) {
+						last = &selected{id: s.id, read: rd, runs: make([]run, 0, min(len(p.pieces)-j, 1+1024/len(piece.series)))}
+						found = append(found, last)
+					}
+					byID[s.id] = last
+				}
+				if last != nil {
+					last.runs = append(last.runs, run{p, piece, s})
+				}
+			}
+		}
+	}
+	return found
+}
+
+type seriesList struct {
+	at   storage.Series
+	rest []storage.Series
+}
+
+func (l *seriesList) Next() bool {
+	more := len(l.rest) > 0
+	if more {
+		l.at, l.rest = l.rest[0], l.rest[1:]
+	}
+	return more
+}
+
+func (l *seriesList) At() storage.Series              { return l.at }
+func (*seriesList) Err() error                        { return nil }
+func (*seriesList) Warnings() annotations.Annotations { return nil }

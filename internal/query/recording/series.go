@@ -1,0 +1,236 @@
+package recording
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/window"
+	"vouch/internal/query/coverage"
+)
+
+// A selected is a recorded series, as the engine reads it. Its samples are put together only when the engine comes to them.
+type selected struct {
+	id    seriesID
+	read  *read
+	runs  []run          // in order for each rule
+	saved storage.Series // nil unless samples were sent with the same labels
+}
+
+// A run is a series' points in one piece.
+type run struct {
+	part   *part
+	piece  *piece
+	series *series
+}
+
+// A point is a sample, which an instant selector sees until a time.
+type point struct {
+	t, until int64
+	f        float64
+	h        *histogram.FloatHistogram
+}
+
+func (s *selected) Labels() labels.Labels { return s.id.Value() }
+
+// index returns one of a list that is the part's evidence.
+func (p *part) index(withheld []coverage.Withheld) coverage.Index {
+	if len(withheld) == 0 {
+		return coverage.Index{}
+	}
+	if p.indexed != &withheld[0] {
+		p.indexed, p.lastIndex = &withheld[0], coverage.NewIndex(withheld)
+	}
+	return p.lastIndex
+}
+
+func spansOf(withheld coverage.Index, series labels.Labels) (spans []span) {
+	withheld.Covering(series, func(w coverage.Withheld) { spans = append(spans, span{w.From, w.To}) })
+	return spans
+}
+
+// eachRun visits the runs with the steps of each that the selector sees.
+func (s *selected) eachRun(yield func(run, stepSet) bool) {
+	var gaps []span
+	for i, r := range s.runs {
+		if i == 0 || r.part != s.runs[i-1].part {
+			gaps = spansOf(r.part.index(s.read.gaps(r.part)), s.Labels())
+		}
+		steps := r.piece.steps
+		for _, gap := range gaps {
+			if gap.to >= r.piece.start && gap.from < r.piece.time(TileSteps) {
+				steps = steps.without(r.piece.between(gap.from, gap.to))
+			}
+		}
+		if !yield(r, steps) {
+			return
+		}
+	}
+}
+
+func (r run) floats(steps stepSet, visit func(t int64, f float64)) {
+	n := 0
+	for step := range r.series.steps.all {
+		if steps.has(step) {
+			visit(r.piece.time(step), r.series.floats[n])
+		}
+		n++
+	}
+}
+
+// until returns the time of the step after one, or forever if that is not seen.
+func (p *part) until(step int64) int64 {
+	next := step + p.rule.Interval
+	if next > p.rule.steps.to {
+		next = p.stale
+	}
+	if next > p.through {
+		return forever
+	}
+	return next
+}
+
+// Iterator gives a stale marker at each step at which the series has ceased to be a result.
+func (s *selected) Iterator(chunkenc.Iterator) chunkenc.Iterator {
+	var own, sent []point
+	for r, steps := range s.eachRun {
+		into := &own
+		if r.part.rule.Sent {
+			into = &sent
+		}
+		r.floats(steps, func(t int64, f float64) { *into = append(*into, point{t: t, until: r.part.until(t), f: f}) })
+		for _, p := range r.series.histograms {
+			if steps.has(r.piece.step(p.T)) {
+				*into = append(*into, point{t: p.T, until: r.part.until(p.T), h: p.H})
+			}
+		}
+	}
+	own, sent = inOrder(own), inOrder(sent)
+	if s.saved != nil {
+		it := s.saved.Iterator(nil)
+		saved := pointsOf(engine.AppendSamples(promql.Series{}, it))
+		if it.Err() != nil {
+			return it
+		}
+		sent = s.read.prefer(sent, saved)
+	}
+	return iterate(s.read.prefer(own, sent))
+}
+
+// inOrder sorts points by their times, and keeps the first of those that have the same.
+func inOrder(points []point) []point {
+	byTime := func(a, b point) int { return cmp.Compare(a.t, b.t) }
+	if !slices.IsSortedFunc(points, byTime) {
+		slices.SortStableFunc(points, byTime)
+	}
+	return slices.CompactFunc(points, func(a, b point) bool { return a.t == b.t })
+}
+
+// pointsOf returns saved samples, each of which stands until the next.
+func pointsOf(s promql.Series) (points []point) {
+	for _, p := range s.Floats {
+		points = append(points, point{t: p.T, until: forever, f: p.F})
+	}
+	for _, p := range s.Histograms {
+		points = append(points, point{t: p.T, until: forever, f: p.H.Sum, h: p.H})
+	}
+	points = inOrder(points)
+	for i := 1; i < len(points); i++ {
+		points[i-1].until = points[i].t
+	}
+	return slices.DeleteFunc(points, func(p point) bool { return value.IsStaleNaN(p.f) })
+}
+
+// prefer returns some points, and others at the times at which none of those stands.
+func (rd *read) prefer(first, others []point) (all []point) {
+	for _, p := range others {
+		for ; len(first) > 0 && first[0].t <= p.t; first = first[1:] {
+			all = append(all, first[0])
+		}
+		if n := len(all) - 1; n >= 0 && all[n].until > p.t {
+			isFollowed := len(first) > 0 && first[0].t <= all[n].until
+			if p.t = all[n].until; rd.isRange() || isFollowed || p.t >= p.until {
+				continue
+			}
+		}
+		all = append(all, p)
+	}
+	if all == nil {
+		return first
+	}
+	return append(all, first...)
+}
+
+func iterate(points []point) chunkenc.Iterator {
+	s := promql.Series{Floats: make([]promql.FPoint, 0, len(points)+1)}
+	for i, p := range points {
+		if p.h == nil {
+			s.Floats = append(s.Floats, promql.FPoint{T: p.t, F: p.f})
+		} else {
+			s.Histograms = append(s.Histograms, promql.HPoint{T: p.t, H: p.h})
+		}
+		if p.until < forever && (i+1 == len(points) || points[i+1].t > p.until) {
+			s.Floats = append(s.Floats, promql.FPoint{T: p.until, F: math.Float64frombits(value.StaleNaN)})
+		}
+	}
+	return &iterator{promql.NewStorageSeries(s).Iterator(nil), s}
+}
+
+// An iterator is an engine.FloatAppender.
+type iterator struct {
+	chunkenc.Iterator
+	series promql.Series
+}
+
+func (it *iterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
+	return append(dst, it.series.Floats...), len(it.series.Histograms) == 0
+}
+
+// Aggregate makes it an engine.Aggregator. It looks at a tile's points only where the edge of a window falls.
+func (s *selected) Aggregate(into *window.Series) (ok bool, _ error) {
+	if into.Needs&window.Markers != 0 || !s.isPlain() {
+		return false, nil
+	}
+	into.Rewind()
+	var room [TileSteps]promql.FPoint
+	for r, steps := range s.eachRun {
+		if all := r.series.total; all != nil && r.series.steps.without(steps).empty() && all.serves(into) {
+			into.Add(&all.Aggregate)
+			if into.Needs&window.Sum != 0 {
+				into.Total().Include(&all.sum)
+			}
+			continue
+		}
+		points := room[:0]
+		r.floats(steps, func(t int64, f float64) { points = append(points, promql.FPoint{T: t, F: f}) })
+		into.AddPoints(points)
+	}
+	return true, nil
+}
+
+// isPlain reports whether it is only floats, in runs that follow one another.
+func (s *selected) isPlain() bool {
+	for i, r := range s.runs {
+		follows := i == 0 || r.part == s.runs[i-1].part || r.part.wanted.from > s.runs[i-1].part.wanted.to
+		if !follows || len(r.series.histograms) > 0 {
+			return false
+		}
+	}
+	return s.saved == nil
+}
+
+func (t *total) serves(into *window.Series) bool {
+	if into.Needs&window.Squares != 0 || into.Needs&window.Rising != 0 && t.Resets > 0 {
+		return false
+	}
+	pane, ok := into.Pane(t.First.T)
+	return ok && pane.First <= t.First.T && t.Last.T <= pane.Last
+}

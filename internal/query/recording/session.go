@@ -1,0 +1,235 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/reading"
+	"vouch/internal/query/recording/pinned"
+)
+
+// A State is the recording rules at a position of the alerts' log. It never changes.
+type State struct {
+	Position uint64
+	Book     func() *Book
+	Terms    pinned.Terms
+	Load     pinned.Loader
+}
+
+// A Lens is what a request assumes of the samples that are missing. With the zero value it takes the saved ones as they are.
+type Lens struct {
+	Reading     reading.Reading
+	MinCoverage float64
+	// Gaps has ranges leave out the steps that are withheld.
+	Gaps bool
+	// CountsDoubted takes the sent series that may be copies of a rule's results not to be.
+	CountsDoubted bool
+}
+
+// A Source is the saved samples at one cut. It is safe for concurrent use.
+type Source interface {
+	// Evaluate gives the value of a rule's query, which reads other rules through the same session.
+	Evaluate(ctx context.Context, r *Rule, g engine.Grid, lens Lens) (*Result, error)
+	// Judge says what that value lacks, without evaluating anything.
+	Judge(ctx context.Context, r *Rule, g engine.Grid, lens Lens) (*Evidence, error)
+	// Newest returns each shard's position now, which may be after the cut.
+	Newest() []uint64
+	// FirstRevised returns the earliest time of a rule's inputs that has changed after a position of each shard.
+	FirstRevised(r *Rule, after []uint64) int64
+	// Earliest returns a time before which there is no sample at all.
+	Earliest() int64
+}
+
+// A Result is the value of a rule's query on some steps.
+type Result struct {
+	Series promql.Matrix
+	Notes  []Noted
+	// Unsettled says that it can change without a revision, since some producer was not waited for.
+	Unsettled bool
+}
+
+// A Failure is an error of Evaluate that asking again for the same steps cannot mend.
+type Failure struct{ error }
+
+// Fail makes a Failure of an error.
+func Fail(err error) error { return Failure{err} }
+
+func (f Failure) Unwrap() error { return f.error }
+
+// ErrFilling means that a session has evaluated as much as one may. The next goes on from there.
+var ErrFilling = errors.New("the history of its recording rules is still being evaluated")
+
+// A Session reads rules at one cut, for one request. It is safe for concurrent use.
+type Session struct {
+	State  *State
+	Cache  *Cache
+	Source Source
+
+	Cut       []uint64 // a position for each shard
+	Watermark int64    // no later step is evaluated
+	Horizon   int64    // samples before this may have expired; 0 if none have
+	Recent    int64    // summaries have the rules' steps from here on
+	// Private has it share no step with other sessions, and Urgent has it wait for none.
+	Private, Urgent bool
+	Pinning         *Rule                   // whose steps are all to be evaluated, if any
+	Deadline        time.Time               // for evaluating history
+	Charge          func(bytes int64) error // for memory that the cache does not account for
+
+	once sync.Once
+	use  int64
+	made atomic.Int64 // bytes
+
+	mu       sync.Mutex
+	held     map[shelfKey]*held
+	evidence map[shelfKey]judged
+}
+
+// held is a shelf as one session sees it: the steps that are right at its cut.
+type held struct {
+	rule  *Rule
+	lens  Lens
+	shelf *shelf // nil if nothing is shared
+
+	mu       sync.Mutex // is held while steps are evaluated. Readers come before the rules that they read
+	row      row
+	looked   bool
+	diverged bool // the row has steps that the shelf may not
+}
+
+func (s *Session) shelf(key shelfKey) *shelf {
+	s.once.Do(func() { s.use = s.Cache.uses.Add(1) })
+	return s.Cache.shelf(key, s.use)
+}
+
+func (s *Session) heldOf(r *Rule, varied bool, lens Lens) *held {
+	if !varied {
+		lens = Lens{}
+	}
+	key := shelfKey{version: r.version, varied: varied, lens: lens}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.held[key]
+	if h == nil {
+		if s.held == nil {
+			s.held = map[shelfKey]*held{}
+		}
+		h = &held{rule: r, lens: lens}
+		isOneOff := lens.Reading.At != 0 || lens.CountsDoubted
+		if !s.Private && !isOneOff && !r.volatile() {
+			h.shelf = s.shelf(key)
+		}
+		s.held[key] = h
+	}
+	return h
+}
+
+func (r *Rule) volatile() bool {
+	return r.Query.volatile || slices.ContainsFunc(r.cycle, func(member *Rule) bool { return member.Query.volatile })
+}
+
+// firstRevised returns the first of a rule's steps that may have changed after a position of each shard.
+func (s *Session) firstRevised(r *Rule, after []uint64) int64 {
+	reach := r.Query.reach
+	for _, member := range r.cycle {
+		reach = reach.or(member.Query.reach)
+	}
+	return reach.firstReader(s.Source.FirstRevised(r, after))
+}
+
+// look takes from the shelf the steps that are right at the cut. First it drops from the shelf those that have been revised.
+func (s *Session) look(h *held) {
+	h.looked = true
+	shelf := h.shelf
+	if shelf == nil || h.diverged {
+		return
+	}
+	shelf.mu.Lock()
+	defer shelf.mu.Unlock()
+	newest := s.Source.Newest() // A revision that comes after this is found now, or by the next look.
+	if len(shelf.row) > 0 {
+		s.Cache.set(shelf, shelf.row.before(s.firstRevised(h.rule, shelf.checked)))
+	}
+	shelf.checked, h.row = newest, shelf.row
+	if len(h.row) > 0 && !slices.Equal(newest, s.Cut) {
+		h.row = h.row.before(s.firstRevised(h.rule, s.Cut))
+	}
+}
+
+// keep takes new tiles, and shares the steps that only a revision to come can change.
+func (s *Session) keep(h *held, made row, unsettled bool) error {
+	var shared row
+	if shelf := h.shelf; shelf != nil && !unsettled {
+		defer s.Cache.makeRoom()
+		shelf.mu.Lock()
+		defer shelf.mu.Unlock()
+		shared = made.before(min(s.firstRevised(h.rule, s.Cut), h.rule.Query.reach.firstReader(s.Watermark+1)))
+		s.made.Add(shared.bytes())
+		inStep := shelf.row.same(h.row) && shared.same(made)
+		s.Cache.set(shelf, shelf.row.with(shared))
+		if inStep {
+			h.row = shelf.row
+			return nil
+		}
+	}
+	h.row, h.diverged = h.row.with(made), true
+	return s.Charge(max(0, made.bytes()-shared.bytes()))
+}
+
+// fewSteps are evaluated about as quickly as one.
+const fewSteps = 4
+
+// takeTurn waits until no other session evaluates steps of this kind, and then looks at what that has left.
+func (s *Session) takeTurn(ctx context.Context, h *held, steps int) (done func(), _ error) {
+	if h.shelf == nil || s.Urgent && steps <= TileSteps {
+		return func() {}, nil
+	}
+	turn, timeout := h.shelf.live, (<-chan time.Time)(nil)
+	if steps > fewSteps {
+		turn, timeout = h.shelf.history, time.After(max(time.Second, time.Until(s.Deadline)))
+	}
+	select {
+	case turn <- struct{}{}:
+		s.look(h)
+		return func() { <-turn }, nil
+	case <-timeout:
+		return nil, ErrFilling
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// errLacking is for a caller that wants only the steps that need no evaluating.
+var errLacking = errors.New("some steps have yet to be evaluated")
+
+// fill appends the pieces that have some of a rule's steps, and evaluates those that it lacks if it may.
+func (s *Session) fill(ctx context.Context, pieces []piece, h *held, w wanted, basis basis, mayEvaluate bool) ([]piece, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.looked {
+		s.look(h)
+	}
+	found, lacking := h.row.collect(pieces, w, basis)
+	if len(lacking) == 0 {
+		return found, nil
+	} else if !mayEvaluate {
+		return nil, errLacking
+	}
+	done, err := s.takeTurn(ctx, h, len(lacking))
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	_, lacking = h.row.collect(pieces, w, basis)
+	if err := s.evaluateAll(ctx, h, lacking, basis); err != nil {
+		return nil, err
+	}
+	found, _ = h.row.collect(pieces, w, basis)
+	return found, nil
+}

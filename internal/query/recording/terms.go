@@ -1,0 +1,133 @@
+package recording
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/query/recording/pinned"
+)
+
+// ChangeOf returns what an edit does to the terms. before is the book of those terms, and after has the new rules.
+// A rule that reads itself, and has no retention, gets one of usual.
+func ChangeOf(terms pinned.Terms, before, after *Book, usual int64) *pinned.Change {
+	e := edit{
+		Change: &pinned.Change{End: map[pinned.Serial][]pinned.Definition{}, Retention: map[pinned.Serial]int64{}},
+		terms:  terms, before: before, byName: map[string][]pinned.Serial{}, usual: usual,
+	}
+	serials := slices.Sorted(maps.Keys(terms))
+	for _, serial := range serials {
+		e.byName[terms[serial].Name] = append(e.byName[terms[serial].Name], serial)
+	}
+	goesOn := map[*node]bool{}
+	for _, serial := range serials {
+		t := terms[serial]
+		was, is := before.loaded[t.ID()], after.loaded[t.ID()]
+		switch {
+		case t.Until != 0:
+		case was == nil:
+			e.End[serial] = nil
+		case is != nil && is.meaning == was.meaning:
+			goesOn[is] = true
+			e.retain(serial, is)
+		case len(t.Blocks) == 0: // It has just been loaded, or cannot be pinned. So it goes like any other rule.
+			e.End[serial], e.Retention[serial] = nil, 0
+		default:
+			e.End[serial] = was.text()
+		}
+	}
+	for _, n := range slices.SortedFunc(maps.Values(after.loaded), byOrder) {
+		if !goesOn[n] {
+			e.begin(n)
+		}
+	}
+	return e.Change
+}
+
+type edit struct {
+	*pinned.Change
+	terms  pinned.Terms
+	before *Book
+	byName map[string][]pinned.Serial
+	usual  int64
+}
+
+func (e *edit) retentionOf(n *node) int64 {
+	if n.Retention == 0 && n.rule.ReadsItself() {
+		return e.usual
+	}
+	return n.Retention
+}
+
+// retain gives a rule's new retention to its term, and to its earlier versions. A rule that loses its retention keeps
+// what is pinned until that expires, so that a label which was deleted by mistake costs nothing.
+func (e *edit) retain(serial pinned.Serial, n *node) {
+	retention := e.retentionOf(n)
+	if was := e.terms[serial].Retention; retention == was || n.Retention == 0 && retention < was {
+		return
+	}
+	for _, other := range e.byName[n.Name] {
+		if t := e.terms[other]; other == serial || len(t.Blocks) > 0 && t.Sent == n.Sent && labels.Equal(t.Labels, n.Labels) {
+			e.Retention[other] = retention
+		}
+	}
+}
+
+// begin is for a rule that is new or changed. It has no step at a time that a rule before it has, unless their labels set them apart.
+func (e *edit) begin(n *node) {
+	b := pinned.Beginning{Definition: n.Definition}
+	b.Retention = e.retentionOf(n)
+	was := e.before.loaded[n.ID()]
+	unchanged := was != nil && was.meaning == n.meaning
+	var last pinned.Serial
+	for _, serial := range e.byName[n.Name] {
+		t := e.terms[serial]
+		_, ends := e.End[serial]
+		switch {
+		case unchanged || t.Sent != n.Sent:
+		case ends && len(t.Blocks) > 0:
+			b.Succeeds = true
+			if labels.Equal(t.Labels, n.Labels) {
+				e.retain(serial, n)
+			}
+		case t.Until > b.After && !differ(t.Labels, n.Labels):
+			b.After, last = t.Until, serial
+		}
+	}
+	if last != 0 && !b.Succeeds && n.isBack(e.terms[last]) {
+		e.Resume = append(e.Resume, last)
+		e.retain(last, n)
+	} else if b.Retention > 0 || b.After > 0 || b.Succeeds {
+		e.Begin = append(e.Begin, b)
+	}
+}
+
+// isBack reports whether a term that has ended was of this very rule.
+func (n *node) isBack(t *pinned.Term) bool {
+	sameID := func(a, b pinned.Definition) bool { return a.ID() == b.ID() }
+	return t.ID() == n.ID() && slices.EqualFunc(t.Rules, n.text(), sameID)
+}
+
+// differ reports whether two sets of labels have different values for one.
+func differ(a, b labels.Labels) (differs bool) {
+	a.Range(func(l labels.Label) { differs = differs || b.Has(l.Name) && b.Get(l.Name) != l.Value })
+	return differs
+}
+
+// text returns the rule and the loaded ones that it reads, in their order.
+func (n *node) text() (all []pinned.Definition) {
+	found, seen := []*node{n}, map[*node]bool{n: true}
+	for i := 0; i < len(found); i++ {
+		for input := range found[i].inputs {
+			if !seen[input] && input.written() {
+				found, seen[input] = append(found, input), true
+			}
+		}
+	}
+	slices.SortFunc(found, byOrder)
+	for _, each := range found {
+		all = append(all, each.Definition)
+	}
+	return all
+}

@@ -1,0 +1,329 @@
+package recording
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
+	"vouch/internal/wire/batch"
+)
+
+// A Judge says what the rosters withhold of one operand on a grid, and whether that leaves it no group.
+type Judge func(*coverage.Rule, engine.Grid) (_ []coverage.Withheld, blank bool)
+
+// Withheld returns the query's results that lack too many producers. blank is as in package coverage, and is right once the view is filled.
+func (v *View) Withheld(producerLabel string, judge Judge) (withheld []coverage.Withheld, blank bool) {
+	ofOperand := func(e parser.Expr, g engine.Grid) ([]coverage.Withheld, bool) {
+		if !coverage.IsOperand(e) {
+			return nil, false
+		}
+		o := v.operand(e, producerLabel)
+		found, none := o.judge(judge, g)
+		if !o.seesThrough {
+			carried := v.follow(e, g, false, func(e *Evidence) []coverage.Withheld { return e.Withheld })
+			found = append(found, carried...)
+			none = none || len(carried) > 0 && !v.hasShownSeries(e)
+		}
+		blank = blank || none
+		return found, true
+	}
+	withheld = coverage.Follow(v.expr, v.grid, v.lens.Reading.Kind != reading.None, ofOperand)
+	return withheld, blank || slices.ContainsFunc(withheld, func(w coverage.Withheld) bool {
+		return len(w.Pattern) == 0 && !w.Bare && w.From == v.grid.Start && w.To == v.grid.At(v.grid.Len()-1)
+	})
+}
+
+// readOf returns that of a selector with a range or without, or nil.
+func (v *View) readOf(e parser.Expr) *read {
+	if s := selectorOf(e); s != nil {
+		return v.readAt(s.LabelMatchers)
+	}
+	return nil
+}
+
+func (v *View) readAt(matchers []*labels.Matcher) *read {
+	if place, isUse := placeOf(matchers); isUse {
+		return v.reads[place]
+	}
+	return nil
+}
+
+// follow returns the results of e that are computed from some of the rules' series. With inWindow that is from any step in a
+// range, and otherwise only from the last.
+func (v *View) follow(e parser.Expr, g engine.Grid, inWindow bool, of func(*Evidence) []coverage.Withheld) []coverage.Withheld {
+	return v.followParts(e, g, inWindow, func(p *part) []coverage.Withheld {
+		if p.evidence == nil {
+			return nil
+		}
+		return of(p.evidence)
+	})
+}
+
+func (v *View) followParts(top parser.Expr, g engine.Grid, inWindow bool, of func(*part) []coverage.Withheld) []coverage.Withheld {
+	return coverage.Follow(top, g, false, func(e parser.Expr, g engine.Grid) (found []coverage.Withheld, _ bool) {
+		rd := v.readOf(e)
+		if rd == nil {
+			return nil, selectorOf(e) != nil
+		}
+		isResult := v.reader == nil && e == engine.Unwrap(v.expr)
+		if engine.TakesAnyName(rd.use.matchers) && !isResult { // One rule must not blank a count of all series.
+			return nil, true
+		}
+		for i := range rd.parts {
+			p := &rd.parts[i]
+			for _, w := range rd.standing(p, of(p), inWindow) {
+				if isResult && engine.MetricName(rd.use.matchers) == "" {
+					w.Pattern = patternOf(labels.New(append(slices.Clip(w.Pattern), labels.Label{Name: model.MetricNameLabel, Value: p.rule.Name})...))
+				}
+				found = append(found, w)
+			}
+		}
+		return coverage.AtSteps(found, rd.selector, g), true
+	})
+}
+
+// standing returns what may concern a selector of some steps of a part, by the ends of the windows that it bears on.
+func (rd *read) standing(p *part, steps []coverage.Withheld, inWindow bool) (found []coverage.Withheld) {
+	lasts := p.rule.Interval
+	if inWindow {
+		lasts = p.wanted.width
+	}
+	for _, w := range steps {
+		if read := p.wanted.within(span{w.From, w.To}); !read.empty() && rd.mayMatch(w.Pattern) {
+			w.From, w.To = read.from, read.to+lasts-1
+			if read.to+p.rule.Interval > p.rule.steps.to && !rd.isRange() {
+				w.To = p.stale - 1
+			}
+			found = append(found, w)
+		}
+	}
+	return found
+}
+
+func (u *use) mayMatch(p coverage.Pattern) bool {
+	return !slices.ContainsFunc(p, func(l labels.Label) bool {
+		return slices.ContainsFunc(u.matchers, func(m *labels.Matcher) bool { return m.Name == l.Name && !m.Matches(l.Value) })
+	})
+}
+
+// hasShownSeries reports whether an operand is a selector, of whose series some is not withheld at all its steps.
+func (v *View) hasShownSeries(operand parser.Expr) bool {
+	rd := v.readOf(operand)
+	if rd == nil {
+		return false
+	}
+	for _, s := range rd.selected(rd.use.matchers) {
+		p := s.runs[0].part
+		if p.evidence == nil {
+			return true
+		}
+		_, shown := p.wanted.split(spansOf(p.index(p.evidence.Withheld), s.Labels()))
+		if slices.ContainsFunc(shown, func(s span) bool { return !s.steps(p.rule.Interval).empty() }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Lacking returns the query's results that are computed from steps that are lost.
+func (v *View) Lacking() []coverage.Withheld {
+	return v.follow(v.expr, v.grid, true, func(e *Evidence) []coverage.Withheld { return e.Lacking })
+}
+
+// HasEvidence reports whether any rule that is read may lack something.
+func (v *View) HasEvidence() bool {
+	for _, p := range v.parts {
+		if p.evidence != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// HasHoles reports whether Holes can add any. The view may be nil.
+func (v *View) HasHoles() bool {
+	if v != nil {
+		for _, p := range v.parts {
+			if len(v.holesOf(p)) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (v *View) holesOf(p *part) []coverage.Withheld {
+	if e := p.evidence; e != nil && v.lens.MinCoverage > 0 {
+		return slices.Concat(p.unknown(), e.Frozen, e.Lacking)
+	}
+	return p.unknown()
+}
+
+// Holes returns what no reading can supply of a selector's samples, given the holes in the saved ones. The view may be nil.
+func (v *View) Holes(s *parser.VectorSelector, saved []coverage.Withheld) (holes []coverage.Withheld) {
+	if v == nil {
+		return saved
+	}
+	rd := v.readAt(s.LabelMatchers)
+	if rd == nil || engine.TakesAnyName(rd.use.matchers) {
+		return saved
+	} else if rd.sent {
+		holes = slices.Clone(saved)
+	}
+	for i := range rd.parts {
+		p := &rd.parts[i]
+		holes = append(holes, rd.standing(p, append(v.holesOf(p), p.restingOn(saved)...), false)...)
+	}
+	return holes
+}
+
+// restingOn returns the evaluated steps of which some holes in the saved samples make up over a tenth of the window.
+func (p *part) restingOn(saved []coverage.Withheld) (steps []coverage.Withheld) {
+	for _, evaluated := range p.evaluated {
+		window := &parser.MatrixSelector{VectorSelector: new(parser.VectorSelector), Range: time.Duration(min(p.rule.Query.reach.window, 1<<40)) * time.Millisecond}
+		g := engine.Grid{Start: evaluated.from, End: evaluated.to, Step: p.rule.Interval}
+		if len(saved) > 0 && p.rule.Query.reach.raw > 0 {
+			steps = p.rule.appendPatterns(steps, coverage.NewRule(window, "").FromHoles(func(*parser.VectorSelector) []coverage.Withheld { return saved }, g))
+		}
+	}
+	return steps
+}
+
+// RestsOn reports whether some pinned steps that are read were computed from the samples of a span. The view may be nil.
+func (v *View) RestsOn(samples batch.Span) bool {
+	if v == nil {
+		return false
+	}
+	for _, p := range v.parts {
+		for _, b := range p.pinned {
+			if read := b.within(p.wanted.span); samples.From < read.to+b.Ahead && samples.To > read.from-b.Back {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// DoubtsPresence reports whether the query asks whether the series of a rule that fails are there, which is just what is not known.
+func (v *View) DoubtsPresence() bool {
+	if v != nil {
+		for rd, p := range v.parts {
+			if slices.ContainsFunc(rd.path, function.AsksPresence.In) && !engine.TakesAnyName(rd.use.matchers) && len(rd.standing(p, p.unknown(), false)) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Evidence returns all on the query's results but what is Withheld.
+func (v *View) Evidence() *Evidence {
+	e := &Evidence{RawFrom: v.rawFrom}
+	some := false
+	for rd, p := range v.parts {
+		if p.evidence == nil {
+			if q := p.rule.Query; q != nil && q.reach.raw > 0 {
+				e.RawFrom = min(e.RawFrom, p.wanted.from-q.reach.raw+1)
+			}
+			continue
+		}
+		some = some || len(p.evidence.Frozen)+len(p.evidence.Lacking) > 0
+		e.RawFrom, e.Required = min(e.RawFrom, p.evidence.RawFrom), max(e.Required, p.evidence.Required)
+		e.Notes = rd.appendNotes(e.Notes, p, p.evidence.Notes)
+		for _, w := range rd.gaps(p) {
+			id := hash(labels.New(w.Pattern...).Hash(), uint64(w.From), uint64(w.To))
+			if rd.mayMatch(w.Pattern) {
+				e.Notes = rd.appendNotes(e.Notes, p, []Noted{{Note{Kind: cause, hash: id}, w.From, w.To}})
+			}
+		}
+	}
+	if some {
+		e.Lacking = v.Lacking()
+		e.Frozen = v.follow(v.expr, v.grid, false, func(e *Evidence) []coverage.Withheld { return e.Frozen })
+	}
+	return e
+}
+
+// gaps returns the steps that a selector leaves out of a part.
+func (rd *read) gaps(p *part) []coverage.Withheld {
+	switch {
+	case p.evidence == nil || !rd.isRange():
+		return nil
+	case rd.lens.Gaps:
+		return p.evidence.Withheld
+	case rd.lens.Reading.Kind != reading.None:
+		return p.evidence.Frozen
+	}
+	return nil
+}
+
+// appendNotes adds those on a part's steps, as notes on the steps that read them.
+func (rd *read) appendNotes(dst []Noted, p *part, notes []Noted) []Noted {
+	for _, n := range notes {
+		steps := span{n.From, n.To}
+		if !steps.within(p.wanted.span).empty() {
+			steps = rd.use.lag.readers(steps)
+			dst = append(dst, Noted{n.Note, steps.from, steps.to})
+		}
+	}
+	return dst
+}
+
+// notes returns those in the part's tiles.
+func (p *part) notes() (all []Noted) {
+	for _, piece := range p.pieces {
+		for n, steps := range piece.notes {
+			for step := range steps.and(piece.steps).all {
+				time := piece.time(step)
+				if last := len(all) - 1; last >= 0 && all[last].To == time-piece.interval && all[last].Note == n {
+					all[last].To = time
+				} else {
+					all = append(all, Noted{n, time, time})
+				}
+			}
+		}
+	}
+	return all
+}
+
+// unknown returns the part's series that a failure may have cost.
+func (p *part) unknown() (found []coverage.Withheld) {
+	for _, n := range p.notes() {
+		if n.Kind == unknown {
+			found = append(found, coverage.Withheld{Pattern: patternOf(n.Labels), From: n.From, To: n.To})
+		}
+	}
+	return found
+}
+
+// Notes returns those that have come with the values. It is for a view on which the query has been evaluated.
+func (v *View) Notes() (all []Noted) {
+	fails := false
+	for rd, p := range v.parts {
+		notes := p.notes()
+		if engine.TakesAnyName(rd.use.matchers) && v.reader != nil { // As in Prometheus, a rule that fails merely has no series.
+			notes = slices.DeleteFunc(notes, func(n Noted) bool { return n.Kind == Failed })
+		}
+		others := slices.DeleteFunc(notes, func(n Noted) bool { return n.Kind == unknown })
+		fails = fails || len(others) < len(notes)
+		all = rd.appendNotes(all, p, others)
+	}
+	if fails {
+		for _, w := range v.Unknown() {
+			all = append(all, Noted{Note{Kind: unknown, Labels: labels.New(w.Pattern...)}, w.From, w.To})
+		}
+	}
+	return joinNotes(append(all, v.sentNotes...), v.grid.Step)
+}
+
+// Unknown returns the query's results that are computed from a rule that fails.
+func (v *View) Unknown() []coverage.Withheld {
+	return v.followParts(v.expr, v.grid, false, (*part).unknown)
+}

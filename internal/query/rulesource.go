@@ -1,0 +1,261 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/reading"
+	"vouch/internal/query/recording"
+	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+const (
+	// RuleHistory is how far back summaries are to have the steps of recording rules.
+	RuleHistory = time.Hour
+	// longestFill is how long a request evaluates the history of rules, before it leaves the rest to the server.
+	longestFill = 20 * time.Second
+)
+
+// A preparedRule is all that is worth keeping about a recording rule from one request to the next.
+type preparedRule struct {
+	query func() (*prepared, error)
+	steps func() *prepared // the query that selects its steps
+}
+
+func (e *Engine) preparedOf(r *recording.Rule) *preparedRule {
+	if p, known := r.Prepared.Load().(*preparedRule); known {
+		return p
+	}
+	r.Prepared.CompareAndSwap(nil, &preparedRule{
+		query: sync.OnceValues(func() (*prepared, error) { return e.prepareRule(r) }),
+		steps: sync.OnceValue(func() *prepared { return e.bindRules(r.Alone()) }),
+	})
+	return r.Prepared.Load().(*preparedRule)
+}
+
+func (e *Engine) prepareRule(r *recording.Rule) (*prepared, error) {
+	if r.Query.ReadsRules() || alertsByPatterns(r.Query.Expr, false) != nil {
+		return e.bindRules(r.Query), nil
+	}
+	q, err := e.cache.prepare(context.Background(), engine.Print(r.Query.Expr), e.cfg.ProducerLabel)
+	if err == nil {
+		q.uses.Store(2) // It recurs.
+	}
+	return q, err
+}
+
+// bindRules is bind for a query that has no text.
+func (e *Engine) bindRules(q *recording.Query) *prepared {
+	written := &prepared{expr: q.Expr, selectorState: e.stateOf(parser.ExtractSelectors(q.Expr))}
+	written.uses.Store(2)
+	return e.bind(written, q, alertsByPatterns(q.Expr, false))
+}
+
+// A ruleSource is the recording.Source of one request. Each rule's query is an attempt of its own, at the request's cut.
+type ruleSource struct {
+	outer    *attempt
+	session  *recording.Session
+	cut      cut
+	cutText  func() string
+	earliest func() int64
+	readRaw  atomic.Bool
+
+	mu   sync.Mutex
+	away []reading.Lack
+}
+
+func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
+	s := &ruleSource{outer: a, cut: a.cut, earliest: sync.OnceValue(func() int64 { return earliestOf(a.shards) })}
+	s.cut.ceiling = a.evidence.Watermark
+	s.cutText = sync.OnceValue(s.cut.String)
+	cache, shared := a.tiles.cacheFor(a.shards, a.req.Cut == "")
+	longest := longestFill
+	if deadline, ok := ctx.Deadline(); ok {
+		longest = min(longest, time.Until(deadline)/2)
+	}
+	s.session = &recording.Session{
+		State: a.rules, Cache: cache, Source: s,
+		Cut: a.cut.positions, Watermark: a.evidence.Watermark, Horizon: a.horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
+		Private:  !shared || a.req.Source == certificate.Exact,
+		Urgent:   a.req.Class == exact.Alert,
+		Deadline: time.Now().Add(longest),
+		Charge:   func(bytes int64) error { return a.charge(meter.Cost{Bytes: bytes}) },
+	}
+	if a.req.pins {
+		s.session.Pinning = a.req.rule
+	}
+	return s
+}
+
+func earliestOf(shards []shard.Reader) int64 {
+	earliest := batch.Forever
+	for _, s := range shards {
+		earliest = min(earliest, s.Roster().Earliest())
+	}
+	return earliest
+}
+
+func (s *ruleSource) Earliest() int64  { return s.earliest() }
+func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
+
+func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64) int64 {
+	q, err := s.outer.preparedOf(r).query()
+	if err != nil {
+		return batch.Forever // It fails whatever the samples.
+	}
+	shards, first := s.outer.shards, batch.Forever
+	for i, scope := range q.awaitedScopes(len(shards)) {
+		if q.need.Includes(i, len(shards)) {
+			first = min(first, shards[i].Roster().FirstEverRevised(scope, after[i]))
+		}
+	}
+	return first
+}
+
+// nest returns an attempt at the same cut, from whose value nothing is withheld.
+func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recording.Lens) *attempt {
+	outer := s.outer
+	req := Request{Expr: text, Grid: g, Options: outer.req.Options, Quiet: true, Reading: lens.Reading, lens: &lens}
+	req.Cut, req.MinCoverage, req.MaxError = s.cutText(), lens.MinCoverage, 0
+	req.Limit, req.Lookback, req.Full = 0, 0, false
+	a := outer.Engine.newAttempt(req)
+	a.query, a.shards, a.now = q, outer.shards, outer.now
+	a.ruleState = ruleState{rules: outer.rules, source: s, nested: true}
+	return a
+}
+
+// run has an attempt at a rule's query do some work.
+func (s *ruleSource) run(ctx context.Context, r *recording.Rule, g engine.Grid, lens recording.Lens, work func(context.Context, *attempt) error) error {
+	q, err := s.outer.preparedOf(r).query()
+	if err != nil {
+		return err
+	}
+	if g.Len() == 1 && engine.DependsOnGrid(q.expr) { // As in Prometheus, each step is an instant query.
+		g.Step = 0
+	}
+	a := s.nest(q, r.Expr, g, lens)
+	a.reader = r
+	return s.finish(ctx, a, work)
+}
+
+func (s *ruleSource) finish(ctx context.Context, a *attempt, work func(context.Context, *attempt) error) error {
+	err := a.within(ctx, func(ctx context.Context) error { return work(ctx, a) })
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.CutExpired {
+		return s.outer.expired(roster.ErrExpired) // The client may have given no cut, and then only has to retry.
+	} else if err == nil && a.grid != a.req.Grid {
+		return refusal.New(refusal.Stale, "the samples behind a recording rule are complete only up to %s; retry", timeText(a.evidence.Watermark))
+	}
+	return err
+}
+
+func (s *ruleSource) Evaluate(ctx context.Context, r *recording.Rule, g engine.Grid, lens recording.Lens) (*recording.Result, error) {
+	result := new(recording.Result)
+	err := s.run(ctx, r, g, lens, func(ctx context.Context, a *attempt) error {
+		a.req.MinCoverage = 0
+		if a.req.Source == certificate.Summary && a.req.Class != exact.Alert {
+			a.req.Source = certificate.Auto // The tiles are the client's summaries, whatever they are made of.
+		}
+		if err := a.scaleForReading(ctx); err != nil {
+			return err
+		}
+		if err := a.evaluateQuery(ctx); err != nil {
+			return err
+		}
+		result.Series = engine.ToMatrix(a.answer.Value)
+		result.Unsettled = a.completeness != nil && a.completeness.Unsummarized
+		if a.view != nil {
+			result.Notes = a.view.Notes()
+		}
+		s.note(a)
+		return nil
+	})
+	_, isBug := errors.AsType[*Bug](err)
+	if errors.Is(err, meter.ErrLimit) || Failed(err) && !isBug && !errors.Is(err, recording.ErrFilling) {
+		return nil, recording.Fail(err)
+	}
+	return result, err
+}
+
+// note takes what the request is to know of a nested attempt.
+func (s *ruleSource) note(a *attempt) {
+	if a.answer.Certificate.Source == certificate.Exact && !a.onlyTiles {
+		s.readRaw.Store(true)
+	}
+	if away := a.overlay.Away(); away != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.away = append(s.away, away...)
+	}
+}
+
+func (s *ruleSource) Judge(ctx context.Context, r *recording.Rule, g engine.Grid, lens recording.Lens) (*recording.Evidence, error) {
+	found := &recording.Evidence{RawFrom: batch.Forever}
+	err := s.run(ctx, r, g, lens, func(ctx context.Context, a *attempt) (err error) {
+		a.grid = a.req.Grid
+		if len(a.query.selectors) > 0 {
+			found, err = a.judgeRule(ctx)
+		}
+		return err
+	})
+	if _, isBug := errors.AsType[*Bug](err); Failed(err) && !isBug { // Evaluating it will say so.
+		return &recording.Evidence{RawFrom: batch.Forever}, nil
+	}
+	return found, err
+}
+
+func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
+	if err := a.look(ctx, certificate.Exact); err != nil {
+		return nil, err
+	}
+	a.narrow()
+	found, lens := &recording.Evidence{RawFrom: a.reads(a.grid).From + 1}, a.lens()
+	if a.query.rules != nil {
+		expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+		if err != nil {
+			return nil, err
+		}
+		if a.view, err = a.openView(ctx, expr, lens); err != nil {
+			return nil, err
+		}
+		if _, err := a.findSent(ctx); err != nil {
+			return nil, err
+		}
+		found = a.view.Evidence()
+		found.Withheld, _ = a.withheldOf(a.view, lens.MinCoverage)
+	} else if err := a.judgeValues(ctx); err != nil {
+		return nil, err
+	} else if a.alerting != nil {
+		found.Withheld = a.fallingShort()
+	} else {
+		a.decideCoverage()
+		found.Withheld = a.withheld
+	}
+	if a.alerting != nil {
+		for p := range a.completeness.Absent {
+			for _, m := range p.Missing {
+				found.NoteAbsence(a.reader, p.ID, lackOf(m), m.Span)
+			}
+		}
+	}
+	return found, a.expired(a.completeness.Err)
+}
+
+// lackOf returns the times at which samples are missing.
+func lackOf(m roster.Missing) batch.Span {
+	if m.Of != nil && m.Of.From != batch.Never {
+		return m.Of.Span
+	}
+	return batch.Span{From: m.From, To: batch.Forever}
+}

@@ -1,0 +1,178 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/pinned"
+	"vouch/internal/ruler/alert"
+)
+
+// A step is pinned once it is older than --max-late. Samples may come for it all the same, by an import or after that limit
+// has been raised. Every server watches for those, and evaluates the blocks that they bear on again. The first to change a file wins.
+// What is to be done is noted in the ledger, so that it outlasts the servers that have seen it. The watch goes by producers or by
+// minutes, and so finds more than has come for the rule. That must take nothing from a block whose samples have been deleted since.
+
+// settleFor is how long such samples must have stopped coming, in milliseconds, so that an import is followed only once.
+const settleFor = 5000
+
+// revisions are what a server knows of those samples.
+type revisions struct {
+	positions []uint64 // by shard: the ledger has the revisions up to here
+	seen      uint64   // the term's RevisedAt,
+	seenAt    int64    // and when that was last news
+}
+
+// reportRevisions puts into the ledger what has come since somebody last looked.
+func (p *pinning) reportRevisions(ctx context.Context) error {
+	shards, err := p.cfg.Engine.Shards(ctx)
+	if err != nil {
+		return err
+	}
+	watch, err := p.cfg.Engine.WatchRule(p.rule)
+	if err != nil {
+		return nil // It fails whatever the samples.
+	}
+	term, newest := p.term(), make([]uint64, len(shards))
+	for i, s := range shards {
+		newest[i] = s.Position()
+	}
+	after := slices.Clone(newest)
+	if p.positions != nil {
+		copy(after, p.positions)
+	} else if len(term.Blocks) > 0 {
+		copy(after, term.Watched)
+	}
+	_, ahead, _ := p.rule.Raw()
+	final := max(term.Through(), p.cfg.Engine.Now()-p.cfg.Late.Milliseconds()-inFlight) // Some server may be evaluating the steps up to there.
+	if from := watch.FirstAdded(shards, after) - ahead; from <= final {
+		err = p.submit(ctx, alert.Record{Repin: &pinned.Revision{Term: p.rule.Term, From: max(1, from), Watched: newest}})
+	}
+	if err == nil {
+		p.positions = newest
+	}
+	return err
+}
+
+// redo evaluates the revised blocks again, as far as their samples have not expired. It commits a file at a time.
+func (p *pinning) redo(ctx context.Context) error {
+	term, now := p.term(), p.cfg.Engine.Now()
+	if term.RevisedAt != p.seen || p.rule.ReadsRevised(p.KnownRecordings().Terms) {
+		p.seen, p.seenAt = term.RevisedAt, now
+	}
+	first, _, err := p.final()
+	if term.Revised == 0 || now-p.seenAt < settleFor || err != nil {
+		return nil
+	}
+	for _, file := range term.Blocks {
+		// Each step of a rule that reads itself rests on all before it, whose samples may be gone. So it stays as it was pinned.
+		if file.To < max(term.Revised, first) || p.rule.ReadsItself() {
+			continue
+		}
+		if done, err := p.redoFile(ctx, file, term.Revised, first); !done {
+			return err // If another server came first, the next round looks at what that has saved.
+		}
+	}
+	return p.submit(ctx, alert.Record{Repin: &pinned.Revision{Term: p.rule.Term, Done: term.RevisedAt}})
+}
+
+func (p *pinning) redoFile(ctx context.Context, file pinned.Block, revised, first int64) (done bool, _ error) {
+	blocks, err := pinned.Loader(p.ArchiveFile).Blocks(ctx, file.File)
+	changed := false
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		if old := blocks[i]; old.To >= revised && old.From >= first {
+			blocks[i], err = p.redoBlock(ctx, old)
+			changed = changed || !slices.Equal(old.Data, blocks[i].Data) || !slices.Equal(old.Origin.Inputs, blocks[i].Origin.Inputs)
+		}
+	}
+	if err != nil || !changed {
+		return err == nil, err
+	}
+	if !slices.ContainsFunc(p.term().Blocks, func(b pinned.Block) bool { return b.File == file.File }) {
+		return false, nil
+	}
+	file.Redone++
+	if err := p.list(ctx, blocks, file); err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(p.term().Blocks, func(b pinned.Block) bool { return b.From == file.From && b.Redone == file.Redone }), nil
+}
+
+func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block, error) {
+	g := engine.Grid{Start: old.From, End: old.To, Step: old.Step}
+	c, err := p.evaluate(ctx, g)
+	if err != nil {
+		return old, err
+	}
+	origin, err := p.originOf(ctx, g) // Afterwards, so that it shows a deletion that came meanwhile.
+	if err != nil {
+		return old, err
+	} else if origin.Covers(old.Origin) {
+		return blockOf(c, g, origin)
+	}
+	was, err := pinned.Decode(old.Data)
+	if err != nil {
+		return old, err
+	}
+	points := was.Series.TotalSamples()
+	if was.Series = recording.Complement(was.Series, c.Series); was.Series.TotalSamples() == points {
+		return old, nil
+	}
+	was.Absent, was.Usual, was.Strict = append(was.Absent, c.Absent...), append(was.Usual, c.Usual...), append(was.Strict, c.Strict...)
+	return blockOf(was, g, pinned.Origin{}) // No samples can stand for all of it now.
+}
+
+// originOf tells what g's steps would be made of now.
+func (p *pinning) originOf(ctx context.Context, g engine.Grid) (pinned.Origin, error) {
+	back, ahead, _ := p.rule.Raw()
+	back = max(back, engine.Lookback.Milliseconds())
+	inputs := p.rule.Query.Inputs(false)
+	origin := pinned.Origin{Rule: xxhash.Sum64(fmt.Append(nil, inputs))}
+	for _, matchers := range inputs {
+		samples, err := p.countSamples(ctx, recording.SentOnly(matchers), g.Start-back, g.End+ahead)
+		if err != nil {
+			return pinned.Origin{}, err
+		}
+		origin.Inputs = append(origin.Inputs, samples)
+	}
+	return origin, nil
+}
+
+// countSamples goes by one metric at a time, since count_over_time drops the name, and fails if that was all that told two series apart.
+func (p *pinning) countSamples(ctx context.Context, matchers []*labels.Matcher, after, through int64) (samples int64, _ error) {
+	ask := func(expr string, matchers []*labels.Matcher) (promql.Vector, error) {
+		req := query.Request{Expr: fmt.Sprintf(expr, recording.Selector(matchers), through-after), Grid: engine.Grid{Start: through, End: through}, Options: query.Defaults(), Quiet: true}
+		req.MinCoverage = 0
+		answer, err := p.cfg.Engine.Query(ctx, req)
+		return vectorOf(answer), err
+	}
+	metrics := [][]*labels.Matcher{matchers}
+	if engine.MetricName(matchers) == "" {
+		names, err := ask("group by (__name__) (last_over_time(%s[%dms]))", matchers)
+		if err != nil {
+			return 0, err
+		}
+		metrics = nil
+		for _, s := range names {
+			metrics = append(metrics, append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, s.Metric.Get(model.MetricNameLabel))))
+		}
+	}
+	for _, metric := range metrics {
+		counts, err := ask("sum(count_over_time(%s[%dms]))", metric)
+		if err != nil {
+			return 0, err
+		} else if len(counts) > 0 {
+			samples += int64(counts[0].F)
+		}
+	}
+	return samples, nil
+}
