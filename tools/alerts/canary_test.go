@@ -21,6 +21,7 @@ type liar struct {
 	server     string
 	epoch, seq uint64
 	sealed     int64
+	claim      float64
 }
 
 func (l *liar) send(b *batch.Batch) batch.Verdict {
@@ -40,7 +41,7 @@ func (l *liar) scrape() {
 	version, planned, err := plan.Decode([]byte(reply.Text))
 	harness.Must(l.t, err)
 	now, x := time.Now().UnixMilli(), labels.FromStrings("__name__", "x", "instance", "liar")
-	claimed := []promql.Series{{Metric: x, Floats: []promql.FPoint{{T: l.sealed, F: 666}}}}
+	claimed := []promql.Series{{Metric: x, Floats: []promql.FPoint{{T: l.sealed, F: l.claim}}}}
 	l.seq++
 	b := &batch.Batch{
 		Kind: batch.Sequenced, Epoch: l.epoch, Seq: l.seq, Seal: now, Plan: version, Since: batch.Never,
@@ -51,14 +52,15 @@ func (l *liar) scrape() {
 	l.sealed = now
 }
 
-func TestTheCanaryPagesOnAWrongSummary(t *testing.T) {
+// lieUntilPaged returns the annotations of the page.
+func lieUntilPaged(t *testing.T, claim float64) (*harness.Cluster, map[string]string) {
 	t.Parallel()
 	p := startPager(t)
 	c := harness.Up(t, "--nodes", "1", "--alertmanager", "http://"+p.address)
 	const expr = "sum(last_over_time(x[5s]))"
 	_, err := harness.Do(t.Context(), "PUT", c.Query[0]+"/api/v1/plan/sets/s", []byte(`{"queries": [{"expr": "`+expr+`", "step": "1s"}]}`))
 	harness.Must(t, err)
-	l := &liar{t: t, server: c.Query[0], sealed: time.Now().UnixMilli()}
+	l := &liar{t: t, claim: claim, server: c.Query[0], sealed: time.Now().UnixMilli()}
 	l.epoch = l.send(&batch.Batch{Kind: batch.Open, Seq: 1}).Epoch
 	harness.Eventually(t, func() error {
 		l.scrape()
@@ -69,8 +71,23 @@ func TestTheCanaryPagesOnAWrongSummary(t *testing.T) {
 		return nil
 	})
 
-	notes := p.await(t, "firing VouchSummaryWrong").Annotations
-	for source, want := range map[string]string{"summary": "666", "exact": "1"} {
+	return c, p.await(t, "firing VouchSummaryWrong").Annotations
+}
+
+func TestAnAuditNamesTheCollectorThatLies(t *testing.T) {
+	c, notes := lieUntilPaged(t, 666)
+	if !strings.Contains(notes["description"], `The collector of "liar"`) {
+		t.Errorf("the page says %v", notes)
+	}
+	reply, err := c.Ask(0, "sum(last_over_time(x[5s]))", "source", "summary")
+	if err != nil || reply.Data.Series[0].Values[0].Value != 1 {
+		t.Errorf("summaries say %+v, %v", reply, err)
+	}
+}
+
+func TestTheCanaryPagesOnAWrongSummary(t *testing.T) {
+	c, notes := lieUntilPaged(t, 1.0000000001) // An audit takes that for rounding.
+	for source, want := range map[string]string{"summary": "1.0000000001", "exact": "1"} {
 		reply, err := c.Ask(0, notes["vouch_query"], "cut", notes["vouch_cut"], "source", source)
 		if err != nil || reply.Data.Series[0].Values[0].Value.String() != want {
 			t.Errorf("at the page's cut, the %s answer is %+v, %v", source, reply, err)

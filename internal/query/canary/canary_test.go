@@ -75,7 +75,7 @@ func TestItReportsACollectorsWrongPartials(t *testing.T) {
 	for seq := range uint64(36) {
 		w.Advance(5 * time.Second)
 		version, planned := w.ShardOf("a").Views("a")
-		claimed := querytest.Series(t, w.Now(), 0, `x{instance="a"} 666`)
+		claimed := querytest.Series(t, w.Now(), 0, `x{instance="a"} 1.0000000001`) // An audit takes that for rounding.
 		b := &batch.Batch{
 			Producer: "a", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq + 1, Seal: w.Now(), Plan: version, Since: batch.Never,
 			Partials: partial.NewEvaluator(planned).Partials(claimed, 0, batch.Never, w.Now()-5000, w.Now()),
@@ -89,7 +89,7 @@ func TestItReportsACollectorsWrongPartials(t *testing.T) {
 	w.ask(sum, whole, encoded)()
 	w.ask(sum, querytest.At(w.Now()))()
 	right := func(report string) bool {
-		return strings.Contains(report, "is 666 from summaries and 1 from exact data")
+		return strings.Contains(report, "is 1.0000000001 from summaries and 1 from exact data")
 	}
 	if w.count(agreed) != 1 || w.count(differed) != 2 || len(w.reports) != 2 || !right(w.reports[0]) || !right(w.reports[1]) {
 		t.Errorf("%d agreed and %d differed: %q", w.count(agreed), w.count(differed), w.reports)
