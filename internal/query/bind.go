@@ -38,7 +38,7 @@ func (a *attempt) prepare(ctx context.Context) (err error) {
 	if err := a.admitSent(ctx); err != nil {
 		return err
 	}
-	a.query = a.withRules(a.query, a.rules, a.alerting == nil)
+	a.query = a.withRules(a.query, a.rules, !a.inReading())
 	return nil
 }
 

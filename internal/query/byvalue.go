@@ -27,14 +27,14 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 	}
 	a.narrow()
 	rule, least := a.coverageRule(), a.req.MinCoverage
-	if a.alerting != nil {
-		least = a.alerting.MinCoverage
+	if a.inReading() {
+		least = a.shortBelow
 	}
 	if rule == nil || least == 0 || !rule.CountsValues() {
 		return nil
 	}
 	completeness := a.completeness
-	if a.alerting != nil {
+	if a.inReading() {
 		completeness = a.excused()
 	}
 	a.byValue, err = rule.ByValue(&a.query.selectorState.coverage, completeness, least, a.grid, func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error) {

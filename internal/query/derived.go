@@ -84,7 +84,7 @@ func producersOf(matchers []*labels.Matcher) roster.Selector {
 // holdForRules keeps a client's watermark short of the first step that a rule has yet to decide, from which on ALERTS may change. A
 // rule that is further behind than the request allows would make ALERTS useless just when it is wanted, so that is a warning.
 func (a *attempt) holdForRules(asked int64) {
-	if a.query.builtins == 0 || a.derived == nil || a.alerting != nil || a.nested {
+	if a.query.builtins == 0 || a.derived == nil || a.inReading() || a.nested {
 		return
 	}
 	var hold int64

@@ -158,7 +158,7 @@ const present = 2000
 // A client's "now" is rounded, and has had to travel, so it is often complete on arrival. A rule means its step.
 func (a *attempt) mayMoveBack() bool {
 	asked := a.req.Grid.End
-	return a.grid.End < asked || a.alerting == nil && (asked >= a.cut.taken-present || a.req.Source == certificate.Summary)
+	return a.grid.End < asked || !a.inReading() && (asked >= a.cut.taken-present || a.req.Source == certificate.Summary)
 }
 
 func (a *attempt) offGrid() bool {

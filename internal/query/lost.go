@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
@@ -73,7 +75,7 @@ func (a *attempt) readsAnyOf(span batch.Span) bool {
 // lostHoles returns the lost time that the query reads.
 func (a *attempt) lostHoles() (holes []coverage.Withheld) {
 	for i, span := range a.lost {
-		if a.alerting.MinCoverage > 0 && a.query.need.Includes(i, len(a.shards)) && a.readsAnyOf(span) {
+		if a.shortBelow > 0 && a.query.need.Includes(i, len(a.shards)) && a.readsAnyOf(span) {
 			from := coverage.Shard{ProducerLabel: a.cfg.ProducerLabel, Index: i, Of: len(a.shards)}
 			holes = append(holes, coverage.Withheld{From: max(span.From, 0) + 1, To: span.To, Shard: from})
 		}
@@ -86,7 +88,7 @@ func (a *attempt) lostHoles() (holes []coverage.Withheld) {
 func (a *attempt) doubtPresence() {
 	doubt := func(span batch.Span, weighs int64) {
 		rule := a.coverageRule()
-		if rule == nil || a.alerting.MinCoverage == 0 || !rule.AsksPresence() || !a.readsAnyOf(span) {
+		if rule == nil || a.shortBelow == 0 || !rule.AsksPresence() || !a.readsAnyOf(span) {
 			return
 		}
 		a.answer.Unknown = append(a.answer.Unknown, rule.RestingOn(span, weighs, a.grid)...)
@@ -109,4 +111,23 @@ func (a *attempt) doubtPresence() {
 // foundPresent reports whether the rule is only an `absent`, and false. No further sample could change that.
 func (a *attempt) foundPresent() bool {
 	return function.Negates.In(engine.Unwrap(a.query.expr)) && len(engine.ToMatrix(a.answer.Value)) == 0
+}
+
+// holes returns what a reading lacks besides its producers' samples, or nil if that is nothing: steps of
+// an archive, samples that were dropped for room or lost in a restore, and the series of a recording rule that fails.
+func (a *attempt) holes() coverage.Holes {
+	lost := a.lostHoles()
+	for _, hole := range lost {
+		a.answer.LostUntil = max(a.answer.LostUntil, min(hole.To, a.now))
+	}
+	dropped := append(a.droppedEarly(), lost...)
+	if dropped == nil && !a.view.HasHoles() {
+		return nil
+	}
+	return func(s *parser.VectorSelector) []coverage.Withheld {
+		if SelectsBuiltin(s.LabelMatchers) && savedPart(s.LabelMatchers) == nil {
+			return nil
+		}
+		return a.view.Holes(s, dropped)
+	}
 }

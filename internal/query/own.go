@@ -151,7 +151,7 @@ func (a *attempt) admitSent(ctx context.Context) (err error) {
 // sentAlerts returns the quoted names of the sent alerts that a selector is to see, and tells sent if it leaves anything out.
 func (a *attempt) sentAlerts(sent *sentSeries, matchers []*labels.Matcher) []string {
 	isAlerts := engine.MetricName(matchers) == Alerts
-	if !isAlerts && a.alerting != nil { // It would not read the warning.
+	if !isAlerts && a.inReading() { // It would not read the warning.
 		return nil
 	}
 	ours := sync.OnceValue(func() map[string]bool {

@@ -136,7 +136,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	a.warnOfDerived()
 	a.warnOfUnseenOwn()
 	a.warnOfRules()
-	if a.alerting == nil {
+	if !a.inReading() {
 		a.answer.Withheld = a.withheld
 	}
 	if warning := c.Warning(); warning != "" {
@@ -161,8 +161,8 @@ type attempt struct {
 	plan      *plan.Plan
 	doubt     *Doubt   // nil unless the answer may be unconfirmed
 	unseenOwn []string // the selectors on the cluster's own names that leave out what was sent
-	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.
-	alerting *Options
+	// shortBelow is the MinCoverage of a request for a reading. Its req is then that of a client that wants nothing withheld.
+	shortBelow float64
 
 	variant        *variant   // the one being tried; nil if the query has none
 	inaccurate     []*variant // those that failed the accuracy check
@@ -178,13 +178,14 @@ type attempt struct {
 	withheld  withholding
 	unpaid    error            // why the budget did not allow for its coverage
 	byValue   withholding      // the part that judgeValues has found
+	loads     []reading.Load   // of the query and the recording rules behind it, if it reads any
 	overlay   *reading.Overlay // nil unless the request's reading changes some sample
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {
 	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
 	if req.Reading.Kind != reading.None {
-		a.alerting = new(req.Options)
+		a.shortBelow = req.MinCoverage
 		a.req.MinCoverage = 0
 	}
 	a.answer.Certificate = certificate.Certificate{Plan: a.plan.Version, MaxStaleness: req.MaxStaleness.Seconds(), Error: certificate.NoError}
@@ -232,7 +233,7 @@ func (a *attempt) answerRequest(ctx context.Context) (err error) {
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
 	a.answer.Certificate.Plan = a.plan.Version
 	a.showAllSent()
-	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
+	if err = a.fromBestSource(ctx); err == nil && a.inReading() {
 		a.describeReading()
 	}
 	return err

@@ -28,6 +28,8 @@ func (e *Engine) Reread(ctx context.Context, first *Answer, change func(*Request
 	return answer, err
 }
 
+func (a *attempt) inReading() bool { return a.req.Reading.Kind != reading.None }
+
 // A marked is a query's expression as readings evaluate it.
 type marked struct {
 	expr         parser.Expr
@@ -39,7 +41,7 @@ func (q *prepared) forReadings() *marked {
 	m := q.marked.Load()
 	if m == nil {
 		m = new(marked)
-		m.expr, m.onlyPresence = reading.Mark(q.expr)
+		m.expr, m.onlyPresence = reading.Mark(q.expr, q.rules.Counts)
 		q.marked.Store(m)
 	}
 	return m
@@ -58,18 +60,22 @@ func (a *attempt) scaleForReading(ctx context.Context) (err error) {
 // layReading sets the overlay for the attempt's cut and grid, and returns the expression to evaluate on it.
 func (a *attempt) layReading() (expr parser.Expr) {
 	a.overlay = nil
-	if a.alerting == nil {
+	if !a.inReading() {
 		return a.query.expr
 	}
 	expr = a.query.forReadings().expr
-	if a.completeness.Count() == 0 {
+	var loads []reading.Load
+	if a.nested && a.req.Reading.At != 0 { // Other readings are kept for any query, and so must not depend on this one.
+		loads = a.source.outer.loads
+	}
+	if a.completeness.Count() == 0 && loads == nil {
 		return expr
 	}
 	a.narrow()
 	replacements := a.freshReplacements()
 	reads := a.reads(a.grid)
 	reads.To = min(reads.To, a.evidence.Watermark)
-	a.overlay = a.req.Reading.Lay(expr, reads, &reading.Fleet{
+	fleet := &reading.Fleet{
 		ProducerLabel: a.cfg.ProducerLabel,
 		Completeness:  a.completeness,
 		Replacements:  replacements,
@@ -79,7 +85,12 @@ func (a *attempt) layReading() (expr parser.Expr) {
 		},
 		Stores: func(matchers []*labels.Matcher) bool { return !SelectsBuiltin(matchers) },
 		Now:    max(a.cut.taken, a.grid.End),
-	})
+	}
+	if a.query.rules != nil && !a.nested {
+		a.loads = a.req.Reading.Loads(a.query.inputs, reads, fleet)
+		loads = a.loads
+	}
+	a.overlay = a.req.Reading.Lay(expr, reads, fleet, loads)
 	return expr
 }
 
@@ -121,14 +132,14 @@ func (a *attempt) describeReading() {
 // fallingShort returns the groups of a reading that lack too many producers.
 func (a *attempt) fallingShort() []coverage.Withheld {
 	if a.view != nil {
-		short, _ := a.withheldOf(a.view, a.alerting.MinCoverage)
+		short, _ := a.withheldOf(a.view, a.shortBelow)
 		return short
 	}
 	rule := a.coverageRule()
 	if rule == nil || a.evidence.Missing == 0 {
 		return nil
 	}
-	return append(rule.FallingShort(&a.query.selectorState.coverage, a.excused(), a.alerting.MinCoverage, a.grid), a.byValue...)
+	return append(rule.FallingShort(&a.query.selectorState.coverage, a.excused(), a.shortBelow, a.grid), a.byValue...)
 }
 
 // A Few is the first of some IDs, in order, and how many there are in all.

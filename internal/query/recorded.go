@@ -79,7 +79,7 @@ const manyRules = 16
 // keptUpTo returns a watermark that stops short of a step which the server is just evaluating for many of the query's rules.
 // The answer is then what it would have been a moment ago. It also asks that those rules be kept current.
 func (a *attempt) keptUpTo(watermark int64) int64 {
-	isClient := a.alerting == nil && !a.nested && !a.req.Quiet && a.req.Cut == ""
+	isClient := !a.inReading() && !a.nested && !a.req.Quiet && a.req.Cut == ""
 	if a.query.rules == nil || !isClient || a.req.Grid.End < a.now-recent.Milliseconds() {
 		return watermark
 	}
@@ -105,8 +105,8 @@ func (a *attempt) lens() recording.Lens {
 	switch {
 	case a.req.lens != nil:
 		return *a.req.lens
-	case a.alerting != nil:
-		lens.MinCoverage = a.alerting.MinCoverage
+	case a.inReading():
+		lens.MinCoverage = a.shortBelow
 	default:
 		lens.Gaps = lens.MinCoverage > 0
 	}
@@ -203,7 +203,7 @@ func (a *attempt) withheldOf(v *recording.View, least float64) (_ []coverage.Wit
 		switch {
 		case a.evidence.Missing == 0:
 			return nil, false
-		case a.alerting != nil:
+		case a.inReading():
 			return rule.FallingShort(cache, a.excused(), least, g), false
 		}
 		return rule.Withhold(cache, a.completeness, least, g)

@@ -74,8 +74,7 @@ type Answer struct {
 	Certificate     certificate.Certificate
 	BeyondRetention bool                // summaries may then have what the raw samples have lost
 	Withheld        []coverage.Withheld // all of it, however brief the certificate
-	// Undecided has, for an alerting rule, the results that may or may not be there, each with all its labels and at one step.
-	// Those that are in Value too may be pages that are held back.
+	// Undecided has, in a reading, the results that may or may not be there, each with all its labels and at one step.
 	Undecided []coverage.Withheld
 	// Unknown has, in a reading, the groups that are computed from what no reading can supply, such as time that was lost.
 	Unknown []coverage.Withheld

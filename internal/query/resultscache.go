@@ -110,7 +110,7 @@ func (t *track) keep(first, end int) {
 // resultsCache returns the request's, or nil if it is not of the kind that recurs.
 func (a *attempt) resultsCache() *resultsCache {
 	q, g := a.query, a.req.Grid
-	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || q.split == nil || a.alerting != nil {
+	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || q.split == nil || a.inReading() {
 		return nil
 	} else if g.Step == 0 && (a.firstTime() || q.expr.Type() != parser.ValueTypeVector || g.End < a.now-recursWithin) {
 		return nil

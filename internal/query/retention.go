@@ -65,7 +65,7 @@ func (a *attempt) warnOfTimeBefore(t int64) {
 // over. A rule whose window is longer than the retention makes do with what there is, as in Prometheus.
 func (a *attempt) droppedEarly() []coverage.Withheld {
 	horizon, due := a.horizon(), int64(0)
-	if a.alerting.MinCoverage == 0 || horizon <= 0 || !a.readsBefore(horizon) {
+	if a.shortBelow == 0 || horizon <= 0 || !a.readsBefore(horizon) {
 		return nil
 	}
 	if a.cfg.Retention != nil {

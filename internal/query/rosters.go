@@ -30,7 +30,7 @@ func (e *Engine) Rosters(ctx context.Context) (*Rosters, error) {
 
 // withRosters lets the cluster's own series be read at a client's cut. A rule's is the newest, and it shares what others have found.
 func (a *attempt) withRosters(ctx context.Context) context.Context {
-	if a.query.builtins == 0 || a.alerting != nil {
+	if a.query.builtins == 0 || a.inReading() {
 		return ctx
 	}
 	return context.WithValue(ctx, rostersKey{}, &Rosters{a.shards, a.cut.positions, func() map[string]coverage.Replacement {

@@ -236,13 +236,13 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 		found.Withheld, _ = a.withheldOf(a.view, lens.MinCoverage)
 	} else if err := a.judgeValues(ctx); err != nil {
 		return nil, err
-	} else if a.alerting != nil {
+	} else if a.inReading() {
 		found.Withheld = a.fallingShort()
 	} else {
 		a.decideCoverage()
 		found.Withheld = a.withheld
 	}
-	if a.alerting != nil {
+	if a.inReading() {
 		for p := range a.completeness.Absent {
 			for _, m := range p.Missing {
 				found.NoteAbsence(a.reader, p.ID, lackOf(m), m.Span)

@@ -13,7 +13,7 @@ import (
 	"vouch/internal/query/coverage"
 )
 
-// Where Vouch cannot know which of two readings of its samples is right, an alerting rule is evaluated under both.
+// Where Vouch cannot know whether sent series are copies, a reading is evaluated both ways.
 // A result that only one of them has is undecided.
 
 // An outcome is a result at a step.

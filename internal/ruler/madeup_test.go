@@ -53,3 +53,23 @@ func TestAReadingInWhichARuleMakesNoSenseHoldsNoPageBack(t *testing.T) {
 	}, `alert: Deep, expr: 'depth * on (queue) group_left (team) owner > 50'`)
 	wantTold(t, told, "firing Deep h at 60")
 }
+
+// One member of three is lost at second 0.
+func TestALostQuorumPagesThroughARecordedCountToo(t *testing.T) {
+	t.Parallel()
+	for fails, at := range map[bool]string{true: " at 0", false: " at 300"} {
+		_, told := watchScript(t, 330, func(second int64, say func(string, ...any)) {
+			for i := range 3 {
+				if i > 0 || second < 0 {
+					say("up{instance='h%d'} 1\nterm{instance='h%[1]d'} 7", i)
+				} else if fails && second == 0 {
+					say("up{instance='h0'} 0\nterm{instance='h0'} stale")
+				} else if fails {
+					say("up{instance='h0'} 0")
+				}
+			}
+		}, `record: members, expr: count(term)`, `record: total, expr: sum(term)`, `alert: Direct, expr: count(term) < 3`, `alert: Recorded, expr: members < 3`,
+			`alert: Total, expr: total < 20`, `alert: Mean, expr: total / members < 6`)
+		wantTold(t, told, "firing Direct"+at, "firing Recorded"+at)
+	}
+}

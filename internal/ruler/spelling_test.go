@@ -31,8 +31,8 @@ var (
 	}
 )
 
-// randomSpellings returns expressions that are true at the same times, if nobody is missing.
-func randomSpellings(rng *rand.Rand, hosts int) (all []string) {
+// randomSpellings returns expressions that are true at the same times, if nobody is missing. The last reads recording rules, which it also returns.
+func randomSpellings(rng *rand.Rand, hosts int, name string) (all, records []string) {
 	grouping, size := "", float64(hosts)
 	if rng.IntN(2) == 0 {
 		grouping, size = "by (depot)", size/2
@@ -54,13 +54,18 @@ func randomSpellings(rng *rand.Rand, hosts int) (all []string) {
 	if tooLow {
 		limit = usual * (1.05 - 0.4*rng.Float64())
 	}
-	for _, form := range forms {
+	for i, form := range append(forms, forms[0]) {
 		if tooLow {
 			form = strings.NewReplacer("<", ">", ">", "<").Replace(form)
 		}
-		all = append(all, strings.NewReplacer("A", spell(a), "B", spell(b), "K", fmt.Sprint(limit)).Replace(form))
+		left, right := spell(a), spell(b)
+		if i == len(forms) {
+			records = []string{fmt.Sprintf("record: %sa, expr: '%s'", name, left), fmt.Sprintf("record: %sb, expr: '%s'", name, right)}
+			left, right = name+"a", name+"b"
+		}
+		all = append(all, strings.NewReplacer("A", left, "B", right, "K", fmt.Sprint(limit)).Replace(form))
 	}
-	return all
+	return all, records
 }
 
 // randomFleet has hosts whose loads change for a while, unless it is steady. About half of them are silent, or fail their scrapes, for another.
@@ -114,7 +119,9 @@ func FuzzEquivalentSpellingsPageAlike(f *testing.F) {
 		var families [][]string
 		var rules []string
 		for i := range 10 {
-			families = append(families, randomSpellings(rng, hosts))
+			family, records := randomSpellings(rng, hosts, fmt.Sprint("r", i))
+			families = append(families, family)
+			rules = append(rules, records...)
 			for j, expr := range families[i] {
 				rules = append(rules, fmt.Sprintf("alert: R%d_%d_, expr: '%s'", i, j, expr))
 			}
@@ -153,8 +160,10 @@ func FuzzAbsencesAloneChangeNoAlert(f *testing.F) {
 		hosts := 6 + 2*rng.IntN(5)
 		var rules []string
 		for len(rules) < 60 {
-			family := randomSpellings(rng, hosts)
-			if expr := family[rng.IntN(len(family))]; !strings.Contains(expr, "up") {
+			family, records := randomSpellings(rng, hosts, fmt.Sprint("r", len(rules)))
+			expr := family[rng.IntN(len(family))]
+			if !strings.Contains(family[0], "up") {
+				rules = append(rules, records...)
 				rules = append(rules, fmt.Sprintf("alert: R%d_, expr: '%s'", len(rules), expr))
 			}
 		}

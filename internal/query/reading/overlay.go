@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -49,7 +48,8 @@ type use struct {
 }
 
 // Lay returns the overlay for an expression that has been through [Mark], or nil if the reading changes nothing that it reads.
-func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) *Overlay {
+// If the expression is one of several that make up a query, loads has those of them all.
+func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet, loads []Load) *Overlay {
 	if r.Kind == Fuller || r.Kind == Emptied {
 		r.Kind = Gone
 	}
@@ -58,7 +58,11 @@ func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) *Overlay {
 	if r.Kind == Gone {
 		o.addMarkers(others, f)
 	} else if r.Kind != Saved {
-		o.addCarried(ups, others, f)
+		carried := o.addCarried(others, f)
+		if loads == nil && len(ups) > 0 {
+			loads = r.Loads(carried, reads, f)
+		}
+		o.addCounted(ups, loads)
 	}
 	if r.Kind != Saved {
 		for _, u := range slices.Concat(ups, others) {
@@ -106,13 +110,13 @@ func isRange(n parser.Node) bool {
 }
 
 // eachGap visits what is missing from the time that the query reads. Nobody misses a pod that has a successor.
-func (o *Overlay) eachGap(f *Fleet, visit func(roster.Absentee, roster.Missing)) {
+func (f *Fleet) eachGap(reads batch.Span, visit func(roster.Absentee, roster.Missing)) {
 	for p := range f.Excused.Absent {
 		for _, m := range p.Missing {
 			if isBack(m) && m.From < m.To {
 				m.Span = m.Of.Span // Between two samples, it can be filled however long it is.
 			}
-			if m.From < min(m.To, o.reads.To) && m.To > o.reads.From {
+			if m.From < min(m.To, reads.To) && m.To > reads.From {
 				visit(p, m)
 			}
 		}
@@ -131,7 +135,7 @@ func (o *Overlay) addMarkers(uses []use, f *Fleet) {
 		if u.marked || u.ranged {
 			continue
 		}
-		o.eachGap(f, func(p roster.Absentee, m roster.Missing) {
+		f.eachGap(o.reads, func(p roster.Absentee, m roster.Missing) {
 			if isSilence(p, m) && m.From > o.reads.From {
 				u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.patchOf(p.ID, l).addGap(m.Span) })
 			}
@@ -139,43 +143,27 @@ func (o *Overlay) addMarkers(uses []use, f *Fleet) {
 	}
 }
 
-// addCarried patches every missing series.
-func (o *Overlay) addCarried(ups, others []use, f *Fleet) {
+// addCarried patches every missing series, and returns the selectors that see them.
+func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matcher) {
 	others = slices.DeleteFunc(slices.Clone(others), func(u use) bool { return u.marked })
-	o.eachGap(f, func(p roster.Absentee, m roster.Missing) {
+	f.eachGap(o.reads, func(p roster.Absentee, m roster.Missing) {
 		for _, u := range others {
 			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
-				series := o.carry(p, m, l)
+				series := o.carry(p.ID, m, l)
 				series.counter = series.counter || u.counter
 				series.sloped = series.sloped || u.sloped
 				series.varies = series.varies || u.varies
 			})
 		}
 	})
-	if o.reading.Kind == Unreachable || o.reading.Kind == LeftOut {
-		return
+	for _, u := range others {
+		selectors = append(selectors, u.matchers)
 	}
-	// A host whose load is made up is counted, even if its scrapes fail. One whose load is measured elsewhere,
-	// as by a load balancer, really is one fewer.
-	for _, up := range ups {
-		o.eachGap(f, func(p roster.Absentee, m roster.Missing) {
-			if up.marked || !o.producers[p.ID] {
-				return
-			}
-			up.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.carry(p, m, l) })
-			if m.Of != nil && m.Of.Cause == roster.Failing {
-				up.selector.Active(p.Catalog, func(l labels.Labels) {
-					if failsWith(l, others, p.Catalog, m.Of) {
-						o.carry(p, m, l).failing = true
-					}
-				})
-			}
-		})
-	}
+	return selectors
 }
 
-func (o *Overlay) carry(p roster.Absentee, m roster.Missing, l labels.Labels) *patch {
-	series := o.patchOf(p.ID, l)
+func (o *Overlay) carry(producer string, m roster.Missing, l labels.Labels) *patch {
+	series := o.patchOf(producer, l)
 	series.addGap(m.Span)
 	o.readsBackTo = min(o.readsBackTo, max(m.From, 0)-trendWithin)
 	o.readsOnTo = o.reads.To // A selector with an offset must see the gap joined up as the others do.
@@ -184,14 +172,6 @@ func (o *Overlay) carry(p roster.Absentee, m roster.Missing, l labels.Labels) *p
 		series.longAway = at-series.awaySince >= SurvivorsAfter
 	}
 	return series
-}
-
-// failsWith reports whether a failure has a selected series of the job of an `up`.
-func failsWith(up labels.Labels, uses []use, c *roster.Catalog, failure *roster.Absence) (found bool) {
-	for _, u := range uses {
-		u.selector.Missing(c, failure, func(l labels.Labels) { found = found || l.Get(model.JobLabel) == up.Get(model.JobLabel) })
-	}
-	return found
 }
 
 func (o *Overlay) find(series labels.Labels) *patch {

@@ -16,7 +16,8 @@ import (
 
 // Mark returns a copy of an expression, in which the selectors that ask about presence see no made-up sample.
 // onlyPresence says that every other selector is of `up`, so that no reading can differ from Gone.
-func Mark(expr parser.Expr) (marked parser.Expr, onlyPresence bool) {
+// counts reports whether a selector is of a recorded count.
+func Mark(expr parser.Expr, counts func([]*labels.Matcher) bool) (marked parser.Expr, onlyPresence bool) {
 	marked = engine.Clone(expr)
 	asking := upsWithoutZeros(marked)
 	onlyPresence = true
@@ -24,7 +25,7 @@ func Mark(expr parser.Expr) (marked parser.Expr, onlyPresence bool) {
 		s, ok := n.(*parser.VectorSelector)
 		switch {
 		case !ok || isUp(s.LabelMatchers):
-		case slices.ContainsFunc(path, function.AsksPresence.In), isQuorum(s, path), lendsLabels(s, path):
+		case slices.ContainsFunc(path, function.AsksPresence.In), isQuorum(s, path, counts(s.LabelMatchers)), lendsLabels(s, path):
 			asking = append(asking, s)
 		default:
 			onlyPresence = false
@@ -41,13 +42,25 @@ func isUp(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) 
 
 // isQuorum reports whether a selector's series are counted, and that count is compared, as in count(x) < 3.
 // Compared with the series' own values, as in sum(x) / 10 > count(x), it is half of a mean.
-func isQuorum(s *parser.VectorSelector, path []parser.Node) bool {
+func isQuorum(s *parser.VectorSelector, path []parser.Node, counted bool) bool {
 	for i, n := range slices.Backward(path) { // Up to the first operator, no value decides which series are left.
 		if b, ok := n.(*parser.BinaryExpr); ok {
-			return b.Op.IsComparisonOperator() && slices.ContainsFunc(path[i:], isCount) && !usesValues(b, engine.MetricName(s.LabelMatchers))
+			countedHere := slices.ContainsFunc(path[i:], isCount) && !usesValues(b, engine.MetricName(s.LabelMatchers))
+			return b.Op.IsComparisonOperator() && (counted || countedHere)
 		}
 	}
 	return false
+}
+
+// CountsSeries reports whether an expression is a count, in which no value decides which series are counted.
+func CountsSeries(expr parser.Expr) bool {
+	counts := isCount(engine.Unwrap(expr))
+	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
+		_, isOperator := n.(*parser.BinaryExpr)
+		counts = counts && !isOperator
+		return nil
+	})
+	return counts
 }
 
 func isCount(n parser.Node) bool {

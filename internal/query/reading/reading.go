@@ -37,7 +37,7 @@ const SurvivorsAfter = 45_000
 // A Reading is one assumption about the samples that are missing. The zero value is a client's.
 type Reading struct {
 	Kind
-	// At is the step that the kinds from Unreachable on are about. It is 0 for the others.
+	// At is the step that the kinds from Unreachable on are about. A reading is for one query alone unless this is 0.
 	At int64
 }
 
@@ -48,6 +48,25 @@ func (r Reading) For(matchers []*labels.Matcher) (Reading, []*labels.Matcher) {
 		return r, matchers
 	}
 	return Reading{}, slices.DeleteFunc(slices.Clone(matchers), isMark)
+}
+
+// Lasting returns the nearest reading whose steps are the same for any query, so that they can be kept.
+func (r Reading) Lasting() Reading {
+	switch r.Kind {
+	case Unreachable, LeftOut, Survivors:
+		return Reading{Kind: CarriedOn}
+	case Fuller, Emptied:
+		return Reading{Kind: Gone}
+	}
+	return Reading{Kind: r.Kind}
+}
+
+// OfUp returns the reading for a recording rule that selects `up`. Which hosts that counts depends on what else the query reads.
+func (r Reading) OfUp() Reading {
+	if r.Kind == CarriedOn {
+		r.At = -1
+	}
+	return r
 }
 
 // mark is on a label that no series has, so a store that does not know it passes over it.

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
 )
 
 // A Query is an expression, with the rules that each of its selectors reads. It is safe for concurrent use.
@@ -22,6 +23,7 @@ type Query struct {
 	below       map[int64]reach // of the rules that it reads, by their intervals
 	hasTerms    bool            // some rule behind it has one
 	volatile    bool            // some selector behind it is
+	readsUp     bool            // it or a rule behind it selects `up`
 	makesSeries bool            // it or a rule behind it has results without samples
 	reach       reach           // of its steps, if it is a rule's
 	operands    sync.Map        // see View.operand
@@ -159,6 +161,7 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 		q.uses = append(q.uses, &use{matchers: s.matchers, rules: reads[place]})
 		s.selector.LabelMatchers = append(slices.Clip(s.matchers), labels.MustNewMatcher(labels.MatchNotEqual, coverage.Recorded, strconv.Itoa(place)))
 	})
+	q.readsUp = len(reading.UpSelectors(expr)) > 0
 	for r := range q.Rules {
 		q.hasTerms = q.hasTerms || r.Term != 0
 		var behind reach
@@ -166,6 +169,7 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 			behind = r.Query.reach
 			q.hasTerms = q.hasTerms || r.Query.hasTerms
 			q.volatile = q.volatile || r.Query.volatile
+			q.readsUp = q.readsUp || r.Query.readsUp
 			q.makesSeries = q.makesSeries || r.Query.makesSeries
 		}
 		if r.ReadsItself() {
@@ -200,3 +204,12 @@ func (q *Query) Rules(yield func(*Rule) bool) {
 
 // ReadsRules reports whether any selector does.
 func (q *Query) ReadsRules() bool { return len(q.below) > 0 }
+
+// Counts reports whether one of its selectors reads only rules that count series. The query may be nil.
+func (q *Query) Counts(matchers []*labels.Matcher) bool {
+	place, isUse := placeOf(matchers)
+	if q == nil || !isUse || place < 0 || place >= len(q.uses) || q.uses[place] == nil {
+		return false
+	}
+	return !slices.ContainsFunc(q.uses[place].rules, func(r *Rule) bool { return r.Query == nil || !reading.CountsSeries(r.Query.Expr) })
+}

@@ -110,6 +110,7 @@ func (v *View) newRead(u *use, at site) *read {
 	}
 	ends := at.ends()
 	before, after := at.width()
+	rd.lens.Reading = v.readingOf(rd, ends.End-ends.Start+before+after)
 	ends.Start, ends.End = ends.Start+after, ends.End+after
 	for i := 0; i < len(u.rules) && ends.Len() > 0; i++ {
 		r := u.rules[i]
@@ -125,6 +126,22 @@ func (v *View) newRead(u *use, at site) *read {
 		}
 	}
 	return rd
+}
+
+// longestOneOff bounds the time whose steps are evaluated for one query alone. Summaries have about as much.
+const longestOneOff = 3600_000
+
+// readingOf returns the reading in which a selector gets the steps of so long a time.
+func (v *View) readingOf(rd *read, width int64) reading.Reading {
+	readsUp := func(r *Rule) bool { return r.Query != nil && r.Query.readsUp }
+	switch r := rd.lens.Reading; {
+	case width-(v.grid.End-v.grid.Start) > longestOneOff:
+		return r.Lasting()
+	case v.reader == nil && slices.ContainsFunc(rd.rules, readsUp):
+		return r.OfUp()
+	default:
+		return r
+	}
 }
 
 // isCompared reports whether a selector's values are, before its series are counted or asked for.

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -73,23 +71,4 @@ func (a *attempt) freshReplacements() map[string]coverage.Replacement {
 	f.outdated = f.note(a.completeness) || f.outdated
 	f.mu.Unlock()
 	return a.Replacements(a.shards)
-}
-
-// holes returns what a reading lacks besides its producers' samples, or nil if that is nothing: steps of
-// an archive, samples that were dropped for room or lost in a restore, and the series of a recording rule that fails.
-func (a *attempt) holes() coverage.Holes {
-	lost := a.lostHoles()
-	for _, hole := range lost {
-		a.answer.LostUntil = max(a.answer.LostUntil, min(hole.To, a.now))
-	}
-	dropped := append(a.droppedEarly(), lost...)
-	if dropped == nil && !a.view.HasHoles() {
-		return nil
-	}
-	return func(s *parser.VectorSelector) []coverage.Withheld {
-		if SelectsBuiltin(s.LabelMatchers) && savedPart(s.LabelMatchers) == nil {
-			return nil
-		}
-		return a.view.Holes(s, dropped)
-	}
 }
