@@ -15,6 +15,13 @@ Every new form of rule needed a new case, and six known issues came from the ana
 
 `FuzzAbsencesAloneChangeNoAlert` runs such rules over steady hosts that are unlike one another, so any change of an alert is false. The analysis raised or resolved 214 times in 1,200 rules, and two readings never in 3,600.
 Steady hosts are just what carrying on assumes, so this shows that the policy is consistent, and not that the assumption is good.
+For that, a throwaway test ran 3,600 rules with `for: 1m` over noisy fleets whose load shifts, once whole and once with absences. Thresholds were often within the noise.
+
+| of 2,056 pages that the whole fleets sent | false | missed |
+| --- | --- | --- |
+| analysis of syntax | 50 | 140 |
+| two readings | 50 | 68 |
+| and a noisy gauge carried on at its mean, which is not worth its guesses | 45 | 65 |
 
 ## Options
 
@@ -61,6 +68,12 @@ The two are true at just the same times, so no rule by values can part them. The
 
 The same goes for `up`. `count(up) < sum(wanted)` must page for a silent host, and `sum(wanted) / count(up) > 1.1` must not. Firing if a rule is true either with or without the zeros, as option 2 did, fails on such pairs.
 All of this is in `query/reading/presence.go`.
+
+## Through recording rules
+
+Once recorded names were no longer expanded, the seeded test spelled each rule with them too, and over half of its seeds failed. `job:load / job:up > k` paged for a dead host, because `up` was carried on only beside a load in the same expression.
+Now the outermost query says which hosts have loads, and the steps of a rule on `up` are evaluated for that query alone. So are those of every reading that breaks a tie, which for a window of 30 days would stall the rule. Beyond an hour, such a selector gets one of the two main readings instead, which are kept.
+The same test found that an evaluation which was cancelled had been kept as a failure of its recording rule.
 
 ## A second reading that cannot matter
 

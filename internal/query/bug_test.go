@@ -49,3 +49,12 @@ func TestAViewWithoutAMetricNameTakesHistograms(t *testing.T) {
 		t.Errorf("got %v, %v", a.Value, err)
 	}
 }
+
+// A recording rule keeps its failures with its steps, and an evaluation that was only interrupted must not be among them.
+func TestAnInterruptedEvaluationIsNoFailureOfItsExpression(t *testing.T) {
+	for _, err := range []error{promql.ErrQueryCanceled("query execution"), promql.ErrQueryTimeout("query execution")} {
+		if query.Failed(err) {
+			t.Errorf("%v is taken for one", err)
+		}
+	}
+}

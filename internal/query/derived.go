@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
@@ -51,7 +52,14 @@ type Derived interface {
 // Failed reports whether an error of Query is the expression's own, so that asking again cannot help.
 func Failed(err error) bool {
 	_, refused := errors.AsType[*refusal.Error](err)
-	return err != nil && !refused && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
+	return err != nil && !refused && !isInterrupted(err)
+}
+
+// isInterrupted allows for Prometheus's engine, which has errors of its own for a context that has ended.
+func isInterrupted(err error) bool {
+	_, canceled := errors.AsType[promql.ErrQueryCanceled](err)
+	_, timedOut := errors.AsType[promql.ErrQueryTimeout](err)
+	return canceled || timedOut || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // Derive lets queries see derived series. It must come before any other call.

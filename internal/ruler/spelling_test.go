@@ -112,6 +112,7 @@ func FuzzEquivalentSpellingsPageAlike(f *testing.F) {
 	for seed := range uint64(6) {
 		f.Add(seed)
 	}
+	f.Add(uint64(38)) // One recording rule is refused, which cancels the evaluation of another.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		rng := rand.New(rand.NewPCG(seed, 0))
