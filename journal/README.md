@@ -42,7 +42,9 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [log](log.md): the first log, on JetStream, and its guard
 - [membership](membership.md): three copies on any number of servers, and moving them
 - [upgrades](upgrades.md): one format for the cluster, so that two builds can run side by side
-- [Format 6](format-6.md): one set of rules, entered by one restart.
+- [format-6](format-6.md): one set of rules, entered by one restart
+- [retention-in-the-log](retention-in-the-log.md): making replicas and summaries agree on what has gone
+- [lost-spans](lost-spans.md): damage that is no loss, and a loss that must not keep a restore from being ready
 - [raw-store](raw-store.md): the store that replaced Prometheus's TSDB
 - [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different
 - [long-windows](long-windows.md): weeks of samples from stored aggregates, with the same bits

@@ -1,5 +1,7 @@
 # Upgrading a fleet one process at a time
 
+[Format 6](format-6.md) replaced this design for servers.
+
 40,000 collectors and a dozen servers cannot be upgraded at once, yet servers of two formats refused each other, and a newer collector's samples were thrown away as invalid.
 Now the cluster is in one *format*, each build knows two, and nobody writes the newer until every server has said that it can read it.
 Under load, five servers and eleven collectors went from one build to the next with no wrong answer among 5,587, no lost sample, and no wait for an answer over 26 ms.

@@ -51,12 +51,29 @@ each with --restore DIR.`,
 		if err != nil {
 			return err
 		}
+		except, err := knownLosses(args[0])
+		if err != nil {
+			return err
+		}
 		return show(cmd, r, m, func(w io.Writer, m backup.Manifest) {
-			fmt.Fprintf(w, "The backup in %s is whole: %s, with all that was acknowledged before %s.\n",
-				args[0], render.Bytes(m.Bytes()), m.Began.Format(time.RFC3339))
+			fmt.Fprintf(w, "The backup in %s is whole: %s, with all that was acknowledged before %s%s.\n",
+				args[0], render.Bytes(m.Bytes()), m.Began.Format(time.RFC3339), except)
 		})
 	}
 	return cmd
+}
+
+// knownLosses ends the sentence that says what a backup has.
+func knownLosses(dir string) (string, error) {
+	b, err := backup.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	spans, err := store.LostSpans(b)
+	if spans == 0 {
+		return "", err
+	}
+	return fmt.Sprintf(", except for %s of samples that the cluster had already lost; see VouchDataLost in the runbook", render.Count(spans, "span")), err
 }
 
 func takeBackup(cmd *cobra.Command, r *remote, dir string) (m backup.Manifest, err error) {

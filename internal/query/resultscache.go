@@ -272,12 +272,14 @@ func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 	if m.positions == nil || a.cut.taken-m.taken > idleFor {
 		return 0
 	}
+	readsAfter := func() int64 { return a.reads(m.grid).From }
 	stable := batch.Forever
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
 		if m.positions[i] > a.cut.positions[i] { // The shard has gone from a copy to a mirror, or back.
 			return 0
 		}
-		stable = min(stable, a.shards[i].Roster().FirstRevised(scope, m.positions[i]))
+		r := a.shards[i].Roster()
+		stable = min(stable, r.FirstAdded(scope, m.positions[i]), r.FirstDeleted(scope, m.positions[i], readsAfter))
 		proof.Revisions.Consulted++
 	}
 	proof.Revisions.Needed, proof.FirstRevised = len(a.shards), stable

@@ -112,11 +112,11 @@ func compareBeyondTheRetention(t *testing.T) {
 	r.Jump(now)
 	r.Push(querytest.Series(t, now-minute, time.Minute, `x{instance="a"} 1 1`)...)
 	r.Declare(plan.Query{Expr: expr, Step: time.Minute, Range: 4 * time.Hour})
+	r.Retain(time.Hour)
 	var saved bytes.Buffer
 	if err := r.Shards[0].Tables().Save(&saved, ""); err != nil {
 		t.Fatal(err)
 	}
-	r.Retain(time.Hour)
 	time.Sleep(time.Minute) // The samples go some time after the horizon has passed them.
 	r.Checkpoint()
 	r.RestartWith(func(t *tables.Tables) { _ = t.Load(saved.Bytes(), "") })
@@ -127,9 +127,36 @@ func compareBeyondTheRetention(t *testing.T) {
 		}
 		return a.Value.String()
 	}
-	var symptom error
-	if summary, exact := ask(certificate.Auto), ask(certificate.Exact); summary != exact {
-		symptom = fmt.Errorf("summaries say %q, and raw samples %q", summary, exact)
+	if summary, exact := ask(certificate.Summary), ask(certificate.Exact); summary != "" || exact != "" {
+		t.Errorf("summaries say %q, and raw samples %q", summary, exact)
 	}
-	testkit.KnownIssue(t, "summaries-outlive-the-retention", symptom)
+}
+
+// No file is dropped here, so whatever goes is hidden by the floor alone.
+func TestEverySourceHidesWhatTheLogHasExpired(t *testing.T) {
+	const samples, now = 300, epoch + 299*minute
+	r := querytest.New(t, 1, now)
+	r.Push(querytest.Series(t, epoch, time.Minute, `x{instance="a"} 1x299`)...)
+	r.Checkpoint()
+	windows := map[string]int64{`sum(count_over_time(x[10m]))`: 10, `sum(count_over_time(x[4h]))`: 240, `sum(sum_over_time(x[2d]))`: samples}
+	var declared []plan.Query
+	for expr := range windows {
+		declared = append(declared, plan.Query{Expr: expr, Step: time.Minute, Range: 5 * time.Minute})
+	}
+	r.Declare(declared...)
+	for _, hidden := range []int64{0, 7, 100, 295} {
+		s := r.Shards[0]
+		s.Begin(s.Position()+1, r.Now())
+		s.Expire(epoch+hidden*minute, 0)
+		r.Advance(time.Second)
+		for expr, width := range windows {
+			want := fmt.Sprintf("{} => %d @[%d]", min(width, samples-hidden), int64(now))
+			for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+				a, err := r.Ask(expr, querytest.At(now), querytest.From(source))
+				if err != nil || a.Value.String() != want || width > samples-hidden && !a.BeyondRetention {
+					t.Errorf("with %d hidden, %s from %s is %v, %v, with the warnings %q; want %s", hidden, expr, source, a.Value, err, a.Warnings, want)
+				}
+			}
+		}
+	}
 }

@@ -110,7 +110,7 @@ func earliestOf(shards []shard.Reader) int64 {
 func (s *ruleSource) Earliest() int64  { return s.earliest() }
 func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
 
-func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64) int64 {
+func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64, readsAfter int64) int64 {
 	q, err := s.outer.preparedOf(r).query()
 	if err != nil {
 		return batch.Forever // It fails whatever the samples.
@@ -118,7 +118,8 @@ func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64) int64 {
 	shards, first := s.outer.shards, batch.Forever
 	for i, scope := range q.awaitedScopes(len(shards)) {
 		if q.need.Includes(i, len(shards)) {
-			first = min(first, shards[i].Roster().FirstEverRevised(scope, after[i]))
+			deleted := shards[i].Roster().FirstDeleted(scope, after[i], func() int64 { return readsAfter })
+			first = min(first, deleted, shards[i].Roster().FirstEverAdded(scope, after[i]))
 		}
 	}
 	return first

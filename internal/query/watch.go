@@ -75,12 +75,17 @@ func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 }
 
 // FirstRevised returns the first time that the revisions after a position of each shard can have changed
-// the query's answer for, or batch.Forever.
-func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64) int64 {
+// the query's answer for, or batch.Forever. It may leave out what bears only on steps before the oldest.
+func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64, oldest int64) int64 {
+	readsAfter := func() int64 {
+		from, to := engine.Span(w.query().expr, engine.Grid{Start: oldest, End: oldest}, engine.Lookback)
+		return w.query().rules.Reads(batch.Span{From: from - 1, To: to}).From
+	}
 	first := batch.Forever
 	for i, scope := range w.query().awaitedScopes(len(shards)) {
 		if shards[i] != shard.Omitted {
-			first = min(first, shards[i].Roster().FirstRevised(scope, after[i]))
+			r := shards[i].Roster()
+			first = min(first, r.FirstAdded(scope, after[i]), r.FirstDeleted(scope, after[i], readsAfter))
 		}
 	}
 	return first

@@ -122,7 +122,7 @@ func score(told, want []string) (wrong, missed []string) {
 // corrections reviews every rule from the first revision that it was touched by, after a position of each shard.
 func (d *desk) corrections(positions []uint64) []alert.Correction {
 	for _, r := range d.rules.Load().Rules {
-		if from := d.watch(r).FirstRevised(d.readers(), positions); !r.Records && from != settled {
+		if from := d.watch(r).FirstRevised(d.readers(), positions, 0); !r.Records && from != settled {
 			d.record(alert.Record{Corrections: must(d.evaluator.review(d.t.Context(), r, d.state(r.ID), from))})
 		}
 	}

@@ -59,7 +59,7 @@ func (c *rechecker) note(shards []shard.Reader) {
 		if !known {
 			from = 0 // Its last owner may have died before a review.
 		}
-		suspect[s] = min(from, watch.FirstRevised(shards, after))
+		suspect[s] = min(from, watch.FirstRevised(shards, after, c.cfg.Engine.Now()-2*alert.RecheckFor))
 	}
 	c.suspect = suspect
 }

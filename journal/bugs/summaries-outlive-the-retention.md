@@ -1,4 +1,4 @@
-# Beyond the retention, summaries count samples that the exact answer lacks (open)
+# Beyond the retention, summaries count samples that the exact answer lacks
 
 **How it showed.** For a step whose samples the retention had dropped, `sum(x)` was 1 from summaries and empty from raw samples. Both answers warned of it.
 
@@ -12,6 +12,6 @@ It was built again with alerting rules exempt, and the test below then passed. B
 Ending every cut that reads there would stop two answers at one cut from differing. It was not built, since it breaks the promise that a cut lasts 15 minutes, and makes no answer more right.
 Withholding, from both sources, each step that reads before the horizon was tried too. It refuses for ever a window that is longer than the retention, which Prometheus answers. And one small disk then hides what all other servers still have.
 Computing a replica's summaries anew when it drops a file would not do either, since the other replicas copy them, and drop theirs at other times.
-Agreement on all servers takes a horizon that goes through the log and into the cut, and summaries that are computed anew each time it moves. That was not built.
+Agreement on all servers takes a horizon that goes through the log and into the cut, and summaries that are computed anew each time it moves. [That closed it](../retention-in-the-log.md). Only what one server alone has dropped for `--retention-bytes` still differs, with a warning.
 
-**Test.** `TestBothSourcesAgreeBeyondTheRetention` in `internal/query`, which is expected to fail.
+**Test.** `TestBothSourcesAgreeBeyondTheRetention` and `TestEverySourceHidesWhatTheLogHasExpired` in `internal/query`.

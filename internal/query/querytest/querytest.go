@@ -318,6 +318,13 @@ func (r *Rig) Retain(retention time.Duration) {
 		r.must(r.stores[i].Compact(context.Background()))
 	}
 	r.Restart()
+	for i, s := range r.Shards {
+		if floor := r.stores[i].DueFloor(); floor > 0 {
+			s.Begin(s.Position()+1, r.Now())
+			s.Expire(floor, floor)
+			r.must(s.Publish())
+		}
+	}
 }
 
 // Restart restores every shard from a checkpoint, and leaves its summaries to Backfill. No query may be running.

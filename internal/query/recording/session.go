@@ -42,7 +42,8 @@ type Source interface {
 	// Newest returns each shard's position now, which may be after the cut.
 	Newest() []uint64
 	// FirstRevised returns the earliest time of a rule's inputs that has changed after a position of each shard.
-	FirstRevised(r *Rule, after []uint64) int64
+	// It may pass over the samples up to readsAfter.
+	FirstRevised(r *Rule, after []uint64, readsAfter int64) int64
 	// Earliest returns a time before which there is no sample at all.
 	Earliest() int64
 }
@@ -134,13 +135,17 @@ func (r *Rule) volatile() bool {
 	return r.Query.volatile || slices.ContainsFunc(r.cycle, func(member *Rule) bool { return member.Query.volatile })
 }
 
-// firstRevised returns the first of a rule's steps that may have changed after a position of each shard.
-func (s *Session) firstRevised(r *Rule, after []uint64) int64 {
+// firstRevised returns the first of a rule's steps that may have changed after a position of each shard, as far as that bears on a row.
+func (s *Session) firstRevised(r *Rule, of row, after []uint64) int64 {
 	reach := r.Query.reach
 	for _, member := range r.cycle {
 		reach = reach.or(member.Query.reach)
 	}
-	return reach.firstReader(s.Source.FirstRevised(r, after))
+	readsAfter := int64(-forever)
+	if len(of) > 0 && len(r.cycle) == 0 && reach.until <= 0 { // Otherwise a step may depend on samples of any age.
+		readsAfter = of[0].start - reach.back - 1
+	}
+	return reach.firstReader(s.Source.FirstRevised(r, after, readsAfter))
 }
 
 // look takes from the shelf the steps that are right at the cut. First it drops from the shelf those that have been revised.
@@ -154,11 +159,11 @@ func (s *Session) look(h *held) {
 	defer shelf.mu.Unlock()
 	newest := s.Source.Newest() // A revision that comes after this is found now, or by the next look.
 	if len(shelf.row) > 0 {
-		s.Cache.set(shelf, shelf.row.before(s.firstRevised(h.rule, shelf.checked)))
+		s.Cache.set(shelf, shelf.row.before(s.firstRevised(h.rule, shelf.row, shelf.checked)))
 	}
 	shelf.checked, h.row = newest, shelf.row
 	if len(h.row) > 0 && !slices.Equal(newest, s.Cut) {
-		h.row = h.row.before(s.firstRevised(h.rule, s.Cut))
+		h.row = h.row.before(s.firstRevised(h.rule, h.row, s.Cut))
 	}
 }
 
@@ -169,7 +174,7 @@ func (s *Session) keep(h *held, made row, unsettled bool) error {
 		defer s.Cache.makeRoom()
 		shelf.mu.Lock()
 		defer shelf.mu.Unlock()
-		shared = made.before(min(s.firstRevised(h.rule, s.Cut), h.rule.Query.reach.firstReader(s.Watermark+1)))
+		shared = made.before(min(s.firstRevised(h.rule, made, s.Cut), h.rule.Query.reach.firstReader(s.Watermark+1)))
 		s.made.Add(shared.bytes())
 		inStep := shelf.row.same(h.row) && shared.same(made)
 		s.Cache.set(shelf, shelf.row.with(shared))

@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -69,6 +70,9 @@ type Backup struct {
 
 // Open reads a backup's manifest, and checks that its pieces are there. Reading one checks its contents.
 func Open(dir string) (*Backup, error) {
+	if err := checkFolder(dir); err != nil {
+		return nil, err
+	}
 	b := &Backup{dir: dir}
 	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
 	if err == nil {
@@ -129,4 +133,15 @@ func (c *checkedReader) Read(p []byte) (int, error) {
 		return 0, errors.New("it is damaged, and fails its checksum; copy the backup again, or use another")
 	}
 	return n, err
+}
+
+// urlStart also matches a URL whose two slashes have been cleaned to one.
+var urlStart = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]+:/`)
+
+// checkFolder refuses a URL, which the file system would take for a folder called "s3:" or the like.
+func checkFolder(dir string) error {
+	if urlStart.MatchString(dir) {
+		return fmt.Errorf("%s is a URL, and a backup is a folder on this machine; use a folder, and copy it to or from the bucket with the bucket's own tools", dir)
+	}
+	return nil
 }

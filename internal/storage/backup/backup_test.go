@@ -3,10 +3,12 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 )
@@ -34,5 +36,22 @@ func TestNoFlippedBitChangesWhatAManifestSays(t *testing.T) {
 				t.Fatalf("with byte %d flipped it says %+v", at, b.Manifest)
 			}
 		}
+	}
+}
+
+func TestAURLIsNotTakenForAFolder(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, url := range []string{"s3://bucket/monday", "gs://bucket", "S3:/bucket", "file:///backups"} {
+		_, uncreated := Create(url)
+		_, unopened := Open(url)
+		if got := fmt.Sprint(uncreated, unopened); strings.Count(got, "is a URL") != 2 {
+			t.Errorf("%s gives %s", url, got)
+		}
+	}
+	if made, _ := os.ReadDir("."); len(made) > 0 {
+		t.Errorf("it has made %v", made)
+	}
+	if _, err := Create("monday-03:15"); err != nil {
+		t.Error(err)
 	}
 }

@@ -20,6 +20,9 @@ type Writer struct{ dir string }
 
 // Create starts a backup in a folder that is new or empty, so that it can spoil no other.
 func Create(dir string) (Writer, error) {
+	if err := checkFolder(dir); err != nil {
+		return Writer{}, err
+	}
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return Writer{}, err
 	}

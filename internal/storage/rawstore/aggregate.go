@@ -2,6 +2,7 @@ package rawstore
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -68,14 +69,23 @@ func (a *aggregator) aggregate(db *DB, ref storage.SeriesRef, ahead func() bundl
 		a.open(db, id, ahead(), span, readsThrough(into))
 	}
 	into.Rewind()
+	through, spans := int64(math.MaxInt64), []window.Pane(nil)
 	if mask != nil {
-		through, spans, err := mask()
-		if err != nil {
+		var err error
+		if through, spans, err = mask(); err != nil {
 			return false, err
 		}
-		into.Hide(through, spans)
 	}
+	into.Hide(through, db.withFloor(spans, into))
 	return !a.blocked && a.merge(slot, into), nil
+}
+
+// withFloor adds the times below the floor to those that are hidden from a series.
+func (db *DB) withFloor(hidden []window.Pane, from *window.Series) []window.Pane {
+	if below, met := db.belowFloor(from.Span().First); met {
+		return append([]window.Pane{window.Pane(below)}, hidden...)
+	}
+	return hidden
 }
 
 // slotsOf returns those of the first series' bundle among the series that come together with it.
@@ -271,6 +281,9 @@ func (a *aggregator) aggregateBundle(db *DB, from *Selection, chosen []int32, sl
 		}
 		_, slot := bundle.Of(from.Refs[chosen[n]])
 		into.Rewind()
+		if m == nil { // A window cache has nothing from below the floor.
+			hidden = db.withFloor(hidden, into)
+		}
 		into.Hide(from.Through, hidden)
 		visit(chosen[n], (m == nil || a.replay(m.series[slot], into)) && !a.blocked && a.merge(slot, into))
 	}

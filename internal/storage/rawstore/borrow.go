@@ -49,8 +49,9 @@ type (
 		Span   bundle.Span
 	}
 	repairReply struct {
-		Chunks []byte
-		Holes  []bundle.Span // where the peer's own copy is damaged, or past retention
+		Chunks  []byte
+		Holes   []bundle.Span // where the peer's own copy is damaged, or past retention
+		Horizon int64
 		// Unreadable says that the peer may have more on another try.
 		Unreadable bool
 	}
@@ -83,8 +84,9 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 	if len(asked) == 0 || unnamed != nil {
 		return unnamed
 	}
+	horizon := int64(math.MinInt64) // the latest of the peers'
 	err := db.cfg.Peers.Ask(ctx, position, pack(wants), func(reply []byte) (bool, error) {
-		err := takeReplies(r, asked, open, reply)
+		err := takeReplies(r, asked, open, &horizon, reply)
 		return len(slices.Concat(open...)) == 0, err
 	})
 	if err != nil {
@@ -95,6 +97,13 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 			return fmt.Errorf("%w in %s, or its disk fails reads just now, and no other replica can stand in", ErrDamaged, db.cfg.Dir)
 		}
 		for _, span := range spans {
+			if span.First < horizon { // A peer has dropped this for the retention, so it is not lost, and answers already warn of it.
+				db.RaiseHorizon(min(span.Last+1, horizon))
+				span.First = horizon
+			}
+			if span.Empty() {
+				continue
+			}
 			r.LostSpans = append(r.LostSpans, bundle.LostSpan{Ref: asked[i].Ref, Span: span})
 			err = fmt.Errorf("%w: those of %s from %s to %s", ErrLost, labels.FromMap(wants[i].Labels), timeOf(span.First), timeOf(span.Last))
 		}
@@ -105,7 +114,7 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 func timeOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
 
 // takeReplies adds a reply's samples to a read buffer, and narrows what is open to the peer's lost spans.
-func takeReplies(r *bundle.ReadBuffer, asked []bundle.LostSpan, open [][]bundle.Span, reply []byte) error {
+func takeReplies(r *bundle.ReadBuffer, asked []bundle.LostSpan, open [][]bundle.Span, horizon *int64, reply []byte) error {
 	var replies []repairReply
 	if err := unpack(reply, &replies); err != nil {
 		return err
@@ -118,6 +127,7 @@ func takeReplies(r *bundle.ReadBuffer, asked []bundle.LostSpan, open [][]bundle.
 		if err := decoder.Decode(&r.Points[slot], repairReply.Chunks, 0, asked[i].Span); err != nil {
 			return err
 		}
+		*horizon = max(*horizon, repairReply.Horizon)
 		var left []bundle.Span
 		for _, ours := range open[i] {
 			for _, theirs := range repairReply.Holes {
@@ -170,8 +180,8 @@ func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask 
 	if err != nil {
 		return err
 	}
-	if horizon := db.Horizon(); horizon > w.Span.First {
-		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: horizon - 1})
+	if into.Horizon = db.Horizon(); into.Horizon > w.Span.First {
+		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: into.Horizon - 1})
 	}
 	for _, h := range r.LostSpans {
 		into.Holes, into.Unreadable = append(into.Holes, h.Span), into.Unreadable || h.Unreadable

@@ -73,7 +73,7 @@ func TestEndedSeriesLeaveMemoryAndComeBack(t *testing.T) {
 	}
 
 	f.db.cfg.Retention = 3 * time.Hour
-	f.db.expire(time.Now())
+	f.followRetention(time.Now())
 	f.db.expire(time.Now().Add(notice))
 	before := len(f.db.names.Load().coldIndexes)
 	f.save()

@@ -20,6 +20,8 @@ const (
 	mostMergedBytes          = 1 << 30
 	mostMergedMemory         = 64 << 20
 	mostMergedTime           = 24 * hour
+	// segmentsInLimit is how many of the largest segments fit in a limit on size.
+	segmentsInLimit = 8
 )
 
 // spareRoom is for the log and the other shards, which write during a merge. It is a variable for tests.
@@ -53,6 +55,9 @@ func (db *DB) compact(ctx context.Context) error {
 	db.sweep()
 	db.expire(db.cfg.Clock.Now())
 	err := db.spillOver(ctx, db.fullHead())
+	if err == nil {
+		err = db.trim(ctx, db.cfg.Clock.Now())
+	}
 	for err == nil {
 		db.mu.RLock()
 		inputs, deleted := db.dueForMerge(), db.tombstones
@@ -73,7 +78,7 @@ func (db *DB) dueForMerge() []*stored {
 	// Retention drops whole segments, so none may be a large share of it.
 	mostBytes, mostTime := int64(mostMergedBytes), mostMergedTime
 	if limit := db.cfg.RetentionBytes; limit > 0 {
-		mostBytes = min(mostBytes, limit/8)
+		mostBytes = min(mostBytes, limit/segmentsInLimit)
 	}
 	if limit := db.cfg.Retention.Milliseconds(); limit > 0 {
 		mostTime = min(mostTime, max(limit/10, hour))
@@ -107,7 +112,7 @@ func (db *DB) dueForMerge() []*stored {
 
 func (s *stored) rewritable() bool { return !s.obsolete() && !s.damaged.Load() }
 
-func (s *stored) mergeable() bool { return s.rewritable() && len(s.Lost) == 0 }
+func (s *stored) mergeable() bool { return s.stays() && s.rewritable() && len(s.Lost) == 0 }
 
 // A source is a segment whose bundles are known.
 type source struct {
@@ -133,6 +138,11 @@ func (db *DB) sweep() {
 // merge replaces neighbouring segments by one. Only a compaction takes segments off the list, so
 // they stay there meanwhile.
 func (db *DB) merge(ctx context.Context, inputs []*stored, deleted tombstones) error {
+	return db.mergeFrom(ctx, inputs, deleted, math.MinInt64)
+}
+
+// mergeFrom is a merge that leaves out the samples before a time.
+func (db *DB) mergeFrom(ctx context.Context, inputs []*stored, deleted tombstones, from int64) error {
 	var sources []segment.Source
 	var bytes int64
 	for _, s := range inputs {
@@ -140,7 +150,7 @@ func (db *DB) merge(ctx context.Context, inputs []*stored, deleted tombstones) e
 		if err != nil {
 			return err
 		}
-		sources, bytes = append(sources, cleanSource{source{s, index.Bundles()}, deleted}), bytes+s.Size
+		sources, bytes = append(sources, cleanSource{source{s, index.Bundles()}, deleted, from}), bytes+s.Size
 	}
 	if err := needRoom(db.cfg.Dir, bytes+spareRoom); err != nil {
 		return err
@@ -152,7 +162,10 @@ func (db *DB) merge(ctx context.Context, inputs []*stored, deleted tombstones) e
 	for _, s := range inputs {
 		merged.spill, merged.through = s.spill, max(merged.through, s.through)
 		for _, lost := range deleted.stillLost(s) {
-			merged.Lost, merged.Span = append(merged.Lost, lost), merged.Span.Union(lost.Span)
+			lost.Span.First = max(lost.Span.First, from)
+			if !lost.Span.Empty() {
+				merged.Lost, merged.Span = append(merged.Lost, lost), merged.Span.Union(lost.Span)
+			}
 		}
 	}
 	for _, t := range deleted {
@@ -170,15 +183,20 @@ func (db *DB) merge(ctx context.Context, inputs []*stored, deleted tombstones) e
 	return nil
 }
 
-// needRoom returns an error unless dir's disk can take so many more bytes.
-func needRoom(dir string, bytes int64) error {
+func freeBytes(dir string) (int64, error) {
 	var disk syscall.Statfs_t
 	if err := syscall.Statfs(dir, &disk); err != nil {
-		return fmt.Errorf("cannot measure the disk of %s: %w", dir, err)
+		return 0, fmt.Errorf("cannot measure the disk of %s: %w", dir, err)
 	}
-	if free := int64(disk.Bavail) * int64(disk.Bsize); free < bytes {
+	return int64(disk.Bavail) * int64(disk.Bsize), nil
+}
+
+// needRoom returns an error unless dir's disk can take so many more bytes.
+func needRoom(dir string, bytes int64) error {
+	free, err := freeBytes(dir)
+	if err == nil && free < bytes {
 		return fmt.Errorf("the disk of %s is nearly full: %d MiB are free and %d needed; free some, or lower the retention",
 			dir, free>>20, bytes>>20)
 	}
-	return nil
+	return err
 }

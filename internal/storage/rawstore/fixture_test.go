@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -198,4 +199,12 @@ func withEverything(t *testing.T) *fixture {
 	f.scrape(1, 2*hour)
 	f.save()
 	return f
+}
+
+// followRetention raises the floor as the log would, and gives notice to what lies below.
+func (f *fixture) followRetention(now time.Time) {
+	if due := f.db.DueFloor(); due > 0 {
+		f.db.RaiseFloor(due)
+	}
+	f.db.expire(now)
 }

@@ -33,6 +33,8 @@ type manifest struct {
 	Position   uint64
 	Format     int // as in State
 	Horizon    int64
+	Floor      int64
+	WholeFrom  int64
 	Dropped    []int64 // as in names; a list of one, since gob cannot tell zero from missing
 	Files      []file  // oldest written first
 	Tombstones tombstones
@@ -57,6 +59,16 @@ type file struct {
 
 func (f file) in(dir string) string {
 	return filepath.Join(dir, fmt.Sprintf("%s%016x", segmentPrefix, f.ID))
+}
+
+// lostFrom counts the lost spans that the retention would have kept, given its horizon.
+func (f *file) lostFrom(horizon int64) (n int) {
+	for _, lost := range f.Lost {
+		if lost.Span.Last >= horizon {
+			n++
+		}
+	}
+	return n
 }
 
 // copy passes the file's contents from r to w, and checks them.

@@ -61,6 +61,8 @@ type DB struct {
 	cfg          Config
 	names        atomic.Pointer[names]
 	horizon      atomic.Int64
+	wholeFrom    atomic.Int64
+	floor        atomic.Int64
 	forgotten    func(producer string) int64 // or nil
 	appender     appender
 	windowCaches windowCaches
@@ -119,6 +121,8 @@ func (db *DB) restore() (State, error) {
 		return State{}, asDamage(err)
 	}
 	db.horizon.Store(m.Horizon)
+	db.floor.Store(m.Floor)
+	db.wholeFrom.Store(m.WholeFrom)
 	db.tombstones = m.Tombstones
 	db.dropped = slices.Max(append(m.Dropped, math.MinInt64))
 	n := &names{live: series, dropped: db.dropped, earlier: new(sync.Map)}

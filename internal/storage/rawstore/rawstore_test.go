@@ -3,7 +3,6 @@ package rawstore
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"os"
@@ -21,7 +20,6 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/storage/rawstore/bundle"
-	"vouch/tools/testkit"
 )
 
 func TestOpenFindsExactlyWhatWasMarked(t *testing.T) {
@@ -112,6 +110,7 @@ func TestRetention(t *testing.T) {
 			if f.db.Horizon() != want {
 				t.Errorf("the horizon is %d before the samples go, want %d", f.db.Horizon(), want)
 			}
+			f.followRetention(time.Now())
 			f.db.expire(time.Now().Add(notice))
 			maps.DeleteFunc(f.points, func(p point, _ bool) bool { return p.t < want })
 			f.check()
@@ -288,6 +287,7 @@ func TestASampleFromTheFutureAgesNoOther(t *testing.T) {
 	f.spill()
 	f.add(point{0, now + 1000*hour})
 	f.compact()
+	f.followRetention(time.Now())
 	f.db.expire(time.Now().Add(notice))
 	f.check()
 }
@@ -304,6 +304,17 @@ func horizonAfterImport(t *testing.T, whileScraping bool) int64 {
 		}
 		f.hours(h, h+1)
 	}
+	f.db.expire(time.Now().Add(notice))
+	f.must(f.db.trim(t.Context(), time.Now().Add(notice)))
+	found, err := readAll(f.db, f.db.Horizon())
+	f.must(err)
+	maps.DeleteFunc(f.points, func(p point, _ bool) bool { return p.t < f.db.Horizon() })
+	if !maps.Equal(found, f.points) {
+		t.Errorf("%d samples are left after the horizon, want %d", len(found), len(f.points))
+	}
+	if all, _ := readAll(f.db, math.MinInt64); len(all) != len(found) {
+		t.Errorf("%d samples from before the horizon still take room", len(all)-len(found))
+	}
 	return (f.db.Horizon() + 60_000) / hour
 }
 
@@ -314,13 +325,7 @@ func TestTheLimitOnSizeDropsImportedHistoryBeforeNewerSamples(t *testing.T) {
 }
 
 func TestAnImportBesideLiveSamplesPushesNoNewerOnesOut(t *testing.T) {
-	horizon := horizonAfterImport(t, true)
-	if horizon > 104 {
-		t.Errorf("the newest two hours are not whole, but only those from %d on", horizon)
+	if horizon := horizonAfterImport(t, true); horizon < 1 || horizon > 100 {
+		t.Errorf("samples are whole from hour %d", horizon)
 	}
-	var err error
-	if horizon > 100 {
-		err = fmt.Errorf("samples are whole from hour %d", horizon)
-	}
-	testkit.KnownIssue(t, "an-import-pushes-newer-samples-out", err)
 }

@@ -91,6 +91,9 @@ func (db *DB) readLocal(r *bundle.ReadBuffer, check func() error) (through uint6
 	if err == nil {
 		through, err = db.readBundle(r, check)
 	}
+	if hidden, some := db.belowFloor(math.MinInt64); some {
+		hideSpan(r, hidden)
+	}
 	return max(earlier, through), err
 }
 

@@ -32,7 +32,7 @@ func (db *DB) Damage() (segments, lost int) {
 		if s.damaged.Load() {
 			segments++
 		}
-		lost += len(s.Lost)
+		lost += s.lostFrom(db.Horizon())
 	}
 	return segments, lost
 }

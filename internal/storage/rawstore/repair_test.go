@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -277,4 +278,43 @@ func FuzzDamageOnEveryReplicaLosesNothing(f *testing.F) {
 			snapshot.Close()
 		}
 	})
+}
+
+func TestDamageToWhatThePeersHaveExpiredIsNoLoss(t *testing.T) {
+	const horizon = 20 * 60_000
+	s := newReplicaSet(t, rand.New(rand.NewPCG(1, 0)))
+	r := s.replicas[0]
+	s.replicas[1].db.RaiseFloor(horizon)
+	s.replicas[2].db.RaiseFloor(horizon / 2)
+	r.must(r.db.Close())
+	paths, err := listSegments(r.dir)
+	r.must(err)
+	for _, path := range paths {
+		r.must(os.Remove(path))
+	}
+	r.open()
+	_, err = readAll(r.db, math.MinInt64) // It meets the damage.
+	r.must(err)
+	_, err = r.db.Repair(t.Context())
+	r.must(err)
+	if _, lost := r.db.Damage(); lost > 0 || r.db.Horizon() != horizon/2 {
+		t.Errorf("%d spans are lost, and the horizon is %d", lost, r.db.Horizon())
+	}
+	maps.DeleteFunc(s.came, func(p point, _ uint64) bool { return p.t < horizon/2 })
+	r.check("after the repair")
+}
+
+func TestTheLimitOnSizeDropsNothingUntilTheLogAllows(t *testing.T) {
+	f := withEverything(t)
+	f.db.cfg.Peers = &testReplica{}
+	f.db.SetRetention(0, 1)
+	f.db.expire(time.Now())
+	f.db.expire(time.Now().Add(notice))
+	f.check()
+	due := f.db.DueWholeFrom()
+	f.db.RaiseWholeFrom(due)
+	f.db.expire(time.Now().Add(notice))
+	if got := f.db.Usage(); due == 0 || got != (Usage{Dropped: due, Full: true}) {
+		t.Errorf("once it may drop all before %d, its usage is %+v", due, got)
+	}
 }

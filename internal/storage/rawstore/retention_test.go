@@ -23,7 +23,7 @@ func TestALeapOfTheClockDeletesNothing(t *testing.T) {
 		c.Steer(1)
 		f.add(point{0, c.Now().UnixMilli()})
 		f.spill()
-		f.db.expire(c.Now())
+		f.followRetention(c.Now())
 		f.db.expire(c.Now().Add(notice))
 	}
 	run(time.Minute)

@@ -18,6 +18,8 @@ type Mark struct {
 	series     *catalog.Snapshot
 	names      *names
 	tombstones tombstones
+	wholeFrom  int64
+	floor      int64
 }
 
 // SetForgotten tells Mark how to find the time up to which a producer's series have left the roster. Their labels
@@ -50,7 +52,7 @@ func (db *DB) Mark() (*Mark, error) {
 			release([]*stored{a.stored}) // The last checkpoint holds it, so this does not touch the disk.
 		}
 	}
-	return &Mark{db, head, series, names, deleted}, nil
+	return &Mark{db, head, series, names, deleted, db.WholeFrom(), db.Floor()}, nil
 }
 
 func (db *DB) mark() (head int, dropped int64, _ error) {
@@ -92,7 +94,8 @@ func (m *Mark) save(state State) error {
 	}
 	db.mu.RLock()
 	segments := hold(slices.DeleteFunc(db.files(), func(s *stored) bool { return s.spill > m.head }))
-	next := manifest{Position: state.Position, Format: state.Format, Horizon: db.Horizon(), Dropped: []int64{m.names.dropped}, Tombstones: m.tombstones.forManifest(segments), data: state.Data}
+	next := manifest{Position: state.Position, Format: state.Format, Horizon: db.Horizon(), Floor: m.floor, WholeFrom: m.wholeFrom,
+		Dropped: []int64{m.names.dropped}, Tombstones: m.tombstones.forManifest(segments), data: state.Data}
 	db.mu.RUnlock()
 	// If the commit fails, either manifest may be the one that lasts, so the files of both must.
 	before := db.saved

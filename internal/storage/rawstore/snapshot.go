@@ -139,6 +139,15 @@ func SnapshotPosition(snapshot io.Reader) (uint64, error) {
 	return m.Position, err
 }
 
+// SnapshotLosses counts the spans of series that were damaged on every replica before a snapshot was taken. It reads only its start.
+func SnapshotLosses(snapshot io.Reader) (spans int, _ error) {
+	m, _, err := receiveManifest(snapshot)
+	for _, f := range m.Files {
+		spans += f.lostFrom(m.Horizon)
+	}
+	return spans, err
+}
+
 func install(dir string, snapshot io.Reader, has []uint64) error {
 	m, encoded, err := receiveManifest(snapshot)
 	if err != nil {

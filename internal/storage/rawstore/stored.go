@@ -22,14 +22,16 @@ import (
 // last to let go deletes it.
 type stored struct {
 	file
-	path    string
-	watch   *ReadWatch // or nil
-	refs    atomic.Int32
-	spill   int         // the number of the last head that went into it. At Open, each counts as one head
-	cleaned int         // the LastHead of the last tombstone whose samples it was written without
-	through uint64      // no sample in it is from a later record of the log
-	damaged atomic.Bool // it is waiting for repair
-	goesAt  time.Time   // zero until the horizon has passed it; guarded by the DB's lock
+	path          string
+	watch         *ReadWatch // or nil
+	refs          atomic.Int32
+	spill         int         // the number of the last head that went into it. At Open, each counts as one head
+	cleaned       int         // the LastHead of the last tombstone whose samples it was written without
+	through       uint64      // no sample in it is from a later record of the log
+	damaged       atomic.Bool // it is waiting for repair
+	goesAt        time.Time   // zero until the horizon has passed it; guarded by the DB's lock
+	trimsAt       time.Time   // likewise, for only its samples before the next
+	trimmedBefore int64
 
 	// The index is in memory only while reads need it, so that old data costs neither memory nor time at a start.
 	index atomic.Pointer[segment.Segment]

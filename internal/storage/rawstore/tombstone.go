@@ -64,6 +64,15 @@ func (all tombstones) hide(r *bundle.ReadBuffer, head int) {
 	}
 }
 
+func hideSpan(r *bundle.ReadBuffer, span bundle.Span) {
+	for slot := range r.Wanted.All() {
+		// Histograms are also read from a little before the times that are wanted.
+		if p := &r.Points[slot]; r.Spans[slot].Overlaps(span) || len(p.Histograms) > 0 {
+			p.Delete(span)
+		}
+	}
+}
+
 // touch reports whether some series of a bundle may have deleted samples in a span.
 func (all tombstones) touch(id bundle.ID, slots bundle.Slots, span bundle.Span) bool {
 	return slices.ContainsFunc(all, func(t tombstone) bool { return t.Series[id]&slots != 0 && t.Span.Overlaps(span) })
@@ -92,12 +101,16 @@ func (t tombstone) holdsFor(s *stored) bool {
 type cleanSource struct {
 	source
 	tombstones
+	from int64 // the samples before this time go too
 }
 
 func (s cleanSource) Read(r *bundle.ReadBuffer) error {
 	ofOthers := len(r.LostSpans)
 	err := s.source.Read(r)
 	s.hide(r, s.spill)
+	if s.from > s.Span.First {
+		hideSpan(r, bundle.Span{First: s.Span.First, Last: s.from - 1})
+	}
 	if !s.damaged.Load() { // It has added only the spans that it has lost for good, which merge passes on.
 		r.LostSpans = r.LostSpans[:ofOthers]
 	}

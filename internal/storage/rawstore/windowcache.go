@@ -36,6 +36,7 @@ const (
 //	         ^ the window's start moves along here               ^ and its end here
 type windowCache struct {
 	through atomic.Int64 // raised before the samples up to it are read
+	oldest  atomic.Int64 // a copy of from, set before any samples are read
 	spoiled atomic.Bool  // a sample has come at or before through
 	idle    atomic.Int32
 	bytes   atomic.Int64
@@ -113,12 +114,17 @@ func (ms *windowCaches) spoil(samples []bundle.Sample) {
 }
 
 // spoilAll follows a deletion. A series' window cache may have its samples under earlier references too.
-func (ms *windowCaches) spoilAll() {
+func (ms *windowCaches) spoilAll() { ms.spoilBefore(math.MaxInt64) }
+
+// spoilBefore follows a rise of the floor. It spares those that cannot reach back to it.
+func (ms *windowCaches) spoilBefore(floor int64) {
 	ms.mu.RLock()
 	defer ms.mu.RUnlock()
 	for _, all := range ms.byBundle {
 		for _, m := range all {
-			m.spoiled.Store(true)
+			if m.oldest.Load() < floor {
+				m.spoiled.Store(true)
+			}
 		}
 	}
 }
@@ -150,6 +156,9 @@ func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *win
 	if into.Recurring.Width < leastCachedWindow || into.Recurring.Step > reach/6 || through < widest.First+reach {
 		return nil
 	}
+	if _, hidden := db.belowFloor(through); hidden {
+		return nil
+	}
 	m := db.windowCaches.find(id, windowCacheKey{into.Needs, into.Recurring}, wanted.Len())
 	if m == nil || !m.mu.TryLock() {
 		return nil
@@ -165,6 +174,7 @@ func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *win
 	if m.spoiled.Swap(false) || wanted&^m.slots != 0 || widest.First > m.split+1 {
 		// Each is a little shorter than its reach, so that they do not all run out at once.
 		m.slots, m.from, m.split = m.slots|wanted, from, widest.First+reach-1-int64(id)*37_000%(reach/3)
+		m.oldest.Store(from)
 		ok, known, m.near = a.begin(db, id, m, into.Needs), m.split, bundle.Never
 	}
 	if ok && (from < m.near.First || widest.First > m.near.Last+1) {
@@ -231,6 +241,9 @@ func (a *aggregator) feed(encoded []byte, into *window.Series) (ok bool) {
 
 // extend adds the samples of a span to a window cache's aggregates.
 func (a *aggregator) extend(db *DB, id bundle.ID, m *windowCache, span bundle.Span) (ok bool) {
+	if below, met := db.belowFloor(span.First); met {
+		span.First = min(below.Last+1, span.Last) // If the floor has just passed the whole span, the cache is spoiled.
+	}
 	a.open(db, id, m.slots, span, false)
 	bytes := 0
 	for slot := range m.slots.All() {

@@ -98,6 +98,15 @@ func (r *Roster) Deleted(selectors []Selector, after uint64) batch.Span {
 	return all
 }
 
+// FirstDeleted returns the earliest time of the deletions after a position that are in the scope, or batch.Forever. It passes over
+// them if they end before the samples that the caller reads, so that the retention costs newer results nothing.
+func (r *Roster) FirstDeleted(s *Scope, after uint64, readsAfter func() int64) int64 {
+	if gone := r.Deleted(s.selectors, after); gone.From < gone.To && gone.To > readsAfter() {
+		return gone.From + 1
+	}
+	return batch.Forever
+}
+
 // A Guard tells a reader whether a deletion has taken some of what it reads. It is for one goroutine.
 type Guard struct {
 	roster    *Roster

@@ -49,11 +49,6 @@ func (r *Roster) FirstEverAdded(s *Scope, after uint64) int64 {
 	return min(listed, r.FirstUnlisted(after))
 }
 
-// FirstEverRevised is the same for FirstRevised.
-func (r *Roster) FirstEverRevised(s *Scope, after uint64) int64 {
-	return min(r.Deleted(s.selectors, after).From+1, r.FirstEverAdded(s, after))
-}
-
 // FirstUnlisted returns the earliest time of the revisions after a position that are no longer listed, whoever's they
 // were, or batch.Forever. It may take in others of the same minutes.
 func (r *Roster) FirstUnlisted(after uint64) int64 {

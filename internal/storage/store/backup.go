@@ -127,3 +127,15 @@ func CheckPosition(b *backup.Backup, piece backup.Piece) error {
 		return err
 	})
 }
+
+// LostSpans counts the spans of series that a backup lacks, because they were already damaged on every replica.
+func LostSpans(b *backup.Backup) (spans int, err error) {
+	for _, stream := range Streams(b.Shards) {
+		err = errors.Join(err, b.Read(b.Piece(stream), func(snapshot io.Reader) error {
+			n, err := rawstore.SnapshotLosses(snapshot)
+			spans += n
+			return err
+		}))
+	}
+	return spans, err
+}

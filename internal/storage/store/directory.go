@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
@@ -36,11 +37,12 @@ type inventory struct {
 }
 
 type replicaInfo struct {
-	Position   uint64       `json:"position"`
-	Checkpoint uint64       `json:"checkpoint"`
-	Serving    bool         `json:"serving"` // it is keeping up with the log
-	Filled     bool         `json:"filled"`  // it has finished its first backfill
-	Status     shard.Status `json:"status"`
+	Position   uint64         `json:"position"`
+	Checkpoint uint64         `json:"checkpoint"`
+	Serving    bool           `json:"serving"` // it is keeping up with the log
+	Filled     bool           `json:"filled"`  // it has finished its first backfill
+	Status     shard.Status   `json:"status"`
+	Usage      rawstore.Usage `json:"usage,omitzero"`
 }
 
 func (c replicaInfo) whole() bool { return c.Serving && c.Filled }
@@ -197,7 +199,7 @@ func (s *Store) takeInventory(ctx context.Context) {
 		for i, t := range s.handles {
 			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
-				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}
+				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status(), r.usage()}
 			} else if t.kept.Load() {
 				own.Closed[i] = r.asClosed()
 			}

@@ -181,6 +181,10 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if r.has(isDeletion) {
 		return applyDeletion(f.core, r.deletion)
 	}
+	if r.has(isExpiry) {
+		f.core.Expire(r.floor, r.wholeFrom)
+		return nil
+	}
 	if r.has(isLoss) {
 		f.core.Lose(r.lost)
 		return nil

@@ -21,16 +21,17 @@ import (
 // A record with no batches that is not a tick is a barrier. A deletion or a loss has a field of JSON in place of the limits.
 // Records of older formats have one byte of flags.
 type record struct {
-	older      bool // it was written before the current format, and first applied by other rules
-	flags      recordFlags
-	nonce      uint64 // random; by it a writer knows its own records from an earlier incarnation's
-	time       int64  // when it was sent, by the cluster's clock
-	writer     string
-	limits     shard.Limits
-	deletion   Selection
-	lost       batch.Span
-	distrusted string // a producer
-	batches    [][]byte
+	older            bool // it was written before the current format, and first applied by other rules
+	flags            recordFlags
+	nonce            uint64 // random; by it a writer knows its own records from an earlier incarnation's
+	time             int64  // when it was sent, by the cluster's clock
+	writer           string
+	limits           shard.Limits
+	deletion         Selection
+	lost             batch.Span
+	distrusted       string // a producer
+	floor, wholeFrom int64  // of an expiry
+	batches          [][]byte
 }
 
 type recordFlags uint16
@@ -45,6 +46,7 @@ const (
 	isLoss       // a collector has shown that acknowledged samples are gone
 	isDistrust   // an audit has found a collector's partial wrong
 	isConversion // see convert.go
+	isExpiry     // the retention hides the samples before a time
 )
 
 const (
@@ -87,6 +89,8 @@ func (r *record) appendHeader(dst []byte) []byte {
 		dst = appendField(dst, lost)
 	} else if r.has(isDistrust) {
 		dst = appendField(dst, []byte(r.distrusted))
+	} else if r.has(isExpiry) {
+		dst = binary.AppendVarint(binary.AppendVarint(dst, r.floor), r.wholeFrom)
 	}
 	return dst
 }
@@ -116,6 +120,9 @@ func (r *record) decode(src []byte) error {
 		d.Require(json.Unmarshal(d.Bytes(), &r.lost) == nil)
 	} else if r.has(isDistrust) {
 		r.distrusted = d.Text()
+	} else if r.has(isExpiry) {
+		r.floor = d.Varint64()
+		r.wholeFrom = d.Varint64()
 	}
 	for d.Len() > 0 && d.Err() == nil {
 		r.batches = append(r.batches, d.Bytes())

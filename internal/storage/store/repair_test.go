@@ -175,6 +175,7 @@ func TestAReplicaBecomesWholeThoughItsSummariesNeedLostSamples(t *testing.T) {
 	go s.Run(t.Context()) // Close waits for it.
 	eventually(t, "the samples are known to be lost", func() bool { return n.replicaOf("h").status().Lost > 0 })
 	eventually(t, "the replica is whole", func() bool { return len(s.Replicas(batch.ShardOf("h", n.cfg.Shards))) == 1 })
+	eventually(t, "the backfill, which a server's readiness waits for, has ended", func() bool { return !n.replicaOf("h").core.Load().Status().Backfilling })
 }
 
 // Peers lend nothing as of before a deletion, and here their checkpoints are no newer than the damaged one.

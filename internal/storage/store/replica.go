@@ -257,6 +257,7 @@ func (r *replica) compact(ctx context.Context) {
 		return
 	}
 	db.SetRetention(r.retention())
+	r.expire(ctx, db)
 	if err := db.Compact(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, rawstore.ErrClosed) {
 		r.logger.Error("compaction failed and will be tried again; check that the disk is sound and has room", "err", err)
 	}

@@ -80,6 +80,10 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		}
 		index := batch.ShardOf(h.Producer, len(s.handles))
 		r.shards[i], r.verdicts[i].Outcome = index, batch.Unknown
+		if h.Imported && s.lacksRoomForHistory(index) {
+			r.verdicts[i] = invalid(errNoRoomForHistory)
+			continue
+		}
 		if _, mirrored := readers[index].(*watcher); mirrored || !s.handles[index].kept.Load() {
 			distant = append(distant, i)
 			continue

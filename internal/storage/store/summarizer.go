@@ -125,7 +125,7 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
 		work := s.tables.History()
 		if work.Empty() {
-			s.filled.Store(s.filled.Load() || !s.tables.Status().Backfilling || s.hasLostSamples())
+			s.filled.Store(s.filled.Load() || !s.tables.Status().Backfilling)
 			pause.For(ctx, lookEvery)
 			continue
 		}
@@ -135,15 +135,6 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		}
 		s.do(ctx, work, func(step func()) { s.store.cfg.Spare.Do(ctx, step) })
 	}
-}
-
-// hasLostSamples means that the backfill may never end, here or on the replica that this one waits for. That must not hold up a move.
-func (r *replica) hasLostSamples() bool {
-	lost := 0
-	if db := r.db.Load(); db != nil {
-		_, lost = db.Damage()
-	}
-	return lost > 0
 }
 
 // do runs a job for as much of the work as one should take, or several while the server is waiting for its summaries to be ready.

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/summary"
 	"vouch/internal/sched/share"
 	"vouch/internal/sched/turns"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
@@ -290,9 +291,12 @@ func (j *Job) evaluateTogether(units []unit) {
 
 // fail gives a piece up, unless it is only the past that cannot be read. The others go on.
 func (j *Job) fail(u unit, err error) {
-	if u.position != j.position {
+	switch {
+	case u.position != j.position:
 		u.piece.redo = true
-	} else {
+	case errors.Is(err, rawstore.ErrLost): // No later try would do better, so these steps are left to the exact path, and the backfill can end.
+		u.piece.fresh.Note(block.Failed, u.grid)
+	default:
 		u.piece.err, j.err = err, err
 	}
 }

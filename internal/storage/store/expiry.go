@@ -1,0 +1,56 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"vouch/internal/storage/rawstore"
+)
+
+// expire raises the shard's floor through the log, if the retention calls for that. Every replica then hides the same
+// samples at the same position, whenever it drops its own files.
+func (r *replica) expire(ctx context.Context, db *rawstore.DB) {
+	floor := max(db.DueFloor(), r.droppedByAll())
+	wholeFrom := db.DueWholeFrom()
+	if isDue := floor > db.Floor() || wholeFrom > db.WholeFrom(); !isDue || !r.serving() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, appendWait)
+	defer cancel()
+	expiry := record{flags: isExpiry | fromMirror, time: r.store.cfg.Clock.Now().UnixMilli(), floor: floor, wholeFrom: wholeFrom} // It must not move the producers' timers.
+	_, _ = r.store.cfg.Log.Append(ctx, r.stream, expiry.appendHeader(nil))                                                        // The next compaction tries again.
+}
+
+// droppedByAll is how far every owner has dropped samples. Each has its own limit on size, and one small
+// disk must not take away what the others still have.
+func (r *replica) droppedByAll() int64 {
+	owners := r.store.cfg.Log.Owners(r.stream)
+	if len(owners) == 0 {
+		return 0
+	}
+	dropped := int64(math.MaxInt64)
+	for _, name := range owners {
+		c, _ := r.store.directory.replicaOf(name, r.handle.index)
+		dropped = min(dropped, c.Usage.Dropped)
+	}
+	return dropped
+}
+
+func (r *replica) usage() (u rawstore.Usage) {
+	if db := r.db.Load(); db != nil {
+		u = db.Usage()
+	}
+	return u
+}
+
+var errNoRoomForHistory = errors.New("imported samples do not fit in --retention-bytes, and would be dropped at once; raise that, or import less with --from")
+
+// lacksRoomForHistory reports whether some owner of a shard is at its limit on size.
+func (s *Store) lacksRoomForHistory(index int) bool {
+	return slices.ContainsFunc(s.cfg.Log.Owners(s.handles[index].stream), func(name string) bool {
+		c, fresh := s.directory.replicaOf(name, index)
+		return fresh && c.Usage.Full
+	})
+}
