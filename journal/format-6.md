@@ -57,4 +57,4 @@ Both scenarios begin on a real build of `58391f9b`, with its collectors and gate
 
 - Every shard crosses the network twice. That has not been timed with large shards. By arithmetic, a terabyte at 100 MB/s takes three hours, in which one replica does all of a shard's work, and the log is not trimmed until the first copy is whole.
 - If the converter has a damaged segment, the others cannot copy it, and cannot lend to it while they are closed. The log says to stop that server.
-- The ledger of alerts needs no conversion: its snapshots are in its log, so every server starts from the same one.
+- The ledger of alerts needs no conversion: its snapshots are in its log, so every server starts from the same one. A decision of format 4 that is void by the new rules is made again.

@@ -11,7 +11,6 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
-	"vouch/internal/wire/format"
 )
 
 // Any query may name a recording rule, so no server may answer by rules that an acknowledged edit has replaced. Asking
@@ -209,7 +208,7 @@ func (r *Ruler) recordMembers(ctx context.Context) {
 		var record alert.Record
 		held, members := r.lease.held.Load(), slices.Sorted(slices.Values(r.cfg.Members()))
 		switch _, majority := r.spread(held.members.Changed); {
-		case !r.Ready() || r.cfg.Format() < format.Mended:
+		case !r.Ready():
 			continue
 		case !slices.Equal(members, held.members.Current()):
 			record.Members = members
@@ -247,8 +246,7 @@ func (r *Ruler) awaitPeers(ctx context.Context) error {
 	var majoritySince time.Time
 	for {
 		behind, majority := r.spread(edited)
-		// Servers of the version before make no reports.
-		if majoritySince.IsZero() && (majority || r.cfg.Format() < format.Mended) {
+		if majoritySince.IsZero() && majority {
 			majoritySince = time.Now()
 		}
 		if len(behind) == 0 || !majoritySince.IsZero() && time.Since(majoritySince) > rulesTerm+lease.Margin {

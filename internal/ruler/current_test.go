@@ -26,7 +26,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
-	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -95,7 +94,7 @@ func withChangingMembers(t *testing.T, members func(of string) []string, story f
 				Name: name, Members: func() []string { return members(name) }, Log: w, Control: c, ArchiveFiles: alone(t),
 				Peers: func() []string { return slices.Delete(slices.Clone(names), i, i+1) }, Ask: func(string) {},
 				Engine: querytest.New(t, 1, time.Now().UnixMilli()).Engine, Options: query.Defaults(),
-				Format: format.Newest, Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: silent,
+				Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: silent,
 			}
 			for _, change := range configure {
 				change(&cfg)

@@ -28,7 +28,6 @@ import (
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/shard"
-	"vouch/internal/wire/format"
 )
 
 const epoch = querytest.Epoch
@@ -59,7 +58,7 @@ func alone(t testing.TB) *filestore.Store {
 func newDesk(t testing.TB, start int64) *desk {
 	rig := querytest.New(t, 2, start)
 	r := &Ruler{
-		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t), Format: format.Newest},
+		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t)},
 		ledger: alert.NewLedger(), applied: make(chan struct{}),
 	}
 	r.metrics = newMetrics(r)
@@ -73,7 +72,6 @@ func newDesk(t testing.TB, start int64) *desk {
 }
 
 func (d *desk) record(r alert.Record) (bytes int) {
-	r.Format = format.Newest()
 	if e := r.Edit; e != nil {
 		e.Terms = d.changeOf(d.ledger, d.ledger.Rules().With(e.Put, e.Remove))
 	}

@@ -26,7 +26,6 @@ import (
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
 )
@@ -446,7 +445,7 @@ func TestALeapOfTheClockExpiresNoArchive(t *testing.T) {
 	leaps := clock.Leaps{{End: millis(d.Now()) + 60*day, By: 60 * day}}
 	f := func(later time.Duration, leaps clock.Leaps, wantFiles int) {
 		t.Helper()
-		e := entry{Record: alert.Record{Format: format.Mended, Leaps: leaps}, Time: d.Now() + later.Milliseconds()}
+		e := entry{Record: alert.Record{Leaps: leaps}, Time: d.Now() + later.Milliseconds()}
 		d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: statelog.EncodeQuickly(&e)})
 		if got := len(d.ledger.Terms.Files()); got != wantFiles {
 			t.Fatalf("%s later the archives have %d files, want %d", later, got, wantFiles)

@@ -59,7 +59,6 @@ type Config struct {
 	Late      time.Duration
 	Retention func() time.Duration
 	Horizon   func() int64
-	Format    func() int // the cluster's
 	// Able is false while the server had better leave its share of the rules to others.
 	Able     func() bool
 	Clock    *clock.Clock
@@ -228,7 +227,7 @@ func (r *Ruler) awaitAlerting(ctx context.Context) bool {
 }
 
 func (r *Ruler) append(ctx context.Context, e *entry) (uint64, error) {
-	e.Time, e.Format = r.now(), r.cfg.Format()
+	e.Time = r.now()
 	e.Leaps = r.cfg.Clock.Read().Leaps
 	return r.stream.Append(ctx, statelog.EncodeQuickly(e))
 }

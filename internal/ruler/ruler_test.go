@@ -22,7 +22,6 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/wire/format"
 	"vouch/tools/testkit"
 )
 
@@ -42,7 +41,7 @@ func start(t *testing.T, log *shardlog.Log, name string, files ...string) (_ *Ru
 	r := must(New(Config{
 		Settings: Settings{Files: files}, Name: name, Members: func() []string { return []string{"a", "b"} }, Log: log, Control: c, ArchiveFiles: alone(t),
 		Engine: querytest.New(t, 1, time.Now().Add(time.Hour).UnixMilli()).Engine, Options: query.Defaults(),
-		Format: func() int { return format.Archives - 1 }, Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: quiet,
+		Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: quiet,
 	}))
 	var wg sync.WaitGroup
 	wg.Go(func() { c.Run(ctx) })

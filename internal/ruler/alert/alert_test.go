@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/ruler/rule"
-	"vouch/internal/wire/format"
 )
 
 const (
@@ -112,27 +111,26 @@ func TestEditsKeepOrResolveAlerts(t *testing.T) {
 func TestOnlyTheRecordingRulesThatAnAlertReadsEndItsCorrections(t *testing.T) {
 	record := func(name, expr string) rule.Spec { return rule.Spec{Name: name, Expr: expr, Records: true} }
 	base, through := record("base", "x"), record("through", "2 * base")
-	f := func(in int, expr string, ends bool, recordings ...rule.Spec) {
+	f := func(expr string, ends bool, recordings ...rule.Spec) {
 		t.Helper()
 		alerting := rule.Spec{Name: "A", Expr: expr}
 		l := loaded(alerting, through, base)
 		r := l.Rules().Rules[0]
 		l.take(r, "T")
 		was := l.States[r.ID].Since
-		l.Apply(10, l.Now, &Record{Format: in, Edit: &Edit{Basis: l.Edited(), Put: file(append([]rule.Spec{alerting}, recordings...)...)}})
+		l.Apply(10, l.Now, &Record{Edit: &Edit{Basis: l.Edited(), Put: file(append([]rule.Spec{alerting}, recordings...)...)}})
 		if ended := l.States[r.ID].Since != was; ended != ends {
-			t.Errorf("in format %d, the corrections of %s have ended: %t", in, expr, ended)
+			t.Errorf("the corrections of %s have ended: %t", expr, ended)
 		}
 	}
-	f(format.Mended-1, "x", true, through, base, record("other", "y"))
-	f(format.Mended, "x", false, through, record("base", "y"))
-	f(format.Mended, "through", false, base, through, record("other", "through"))
-	f(format.Mended, `{__name__=~"thr.*"}`, false, through, base, record("other", "y"))
-	f(format.Mended, "through", true, through, record("base", "y"))
-	f(format.Mended, "through", true, through)
-	f(format.Mended, "through", true, through, base, record("base", "y"))
-	f(format.Mended, `{__name__=~"thr.*"}`, true, through, record("base", "y"))
-	f(format.Mended, "x", true, through, base, record("x", "y"))
+	f("x", false, through, record("base", "y"))
+	f("through", false, base, through, record("other", "through"))
+	f(`{__name__=~"thr.*"}`, false, through, base, record("other", "y"))
+	f("through", true, through, record("base", "y"))
+	f("through", true, through)
+	f("through", true, through, base, record("base", "y"))
+	f(`{__name__=~"thr.*"}`, true, through, record("base", "y"))
+	f("x", true, through, base, record("x", "y"))
 }
 
 func TestUnknownRulesIsOneAlertAfterTwoMinutes(t *testing.T) {

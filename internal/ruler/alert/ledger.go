@@ -10,7 +10,6 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/wire/format"
 )
 
 const (
@@ -32,8 +31,6 @@ type Record struct {
 	// Notifies is set if the server has an Alertmanager. Receipts say what that has accepted from it.
 	Notifies bool     `json:",omitempty"`
 	Receipts Receipts `json:",omitempty"`
-	// Format is the cluster's, as the writer knew it. All servers apply the record by it, whatever their builds.
-	Format int `json:",omitempty"`
 	// Leaps are those of the writer's clock. They make no archived step older.
 	Leaps clock.Leaps `json:",omitzero"`
 
@@ -50,8 +47,6 @@ type Record struct {
 	Members []string `json:",omitempty"`
 	Settled uint64   `json:",omitempty"`
 }
-
-func (r *Record) mended() bool { return r.Format >= format.Mended }
 
 // An Edit changes the rule files.
 type Edit struct {
@@ -165,7 +160,7 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	}
 	if r.Edit != nil && r.Edit.Basis == l.Edited() {
 		before := l.rules
-		l.edit(r.Edit, r.mended(), &e)
+		l.edit(r.Edit, &e)
 		l.adjustArchives(before, r.Edit.Terms != nil)
 		if r.Edit.Terms != nil {
 			l.Terms = l.Terms.Edit(r.Edit.Terms, position, l.Now)
@@ -175,13 +170,11 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	if r.Disk != nil {
 		l.noteDisk(*r.Disk)
 	}
-	if r.mended() {
-		l.noteMembers(r)
-	}
+	l.noteMembers(r)
 	// Each of a rule's decisions was made on the state that the one before would lead to, and so is void if that one is.
 	for i, void := 0, false; i < len(r.Decisions); i++ {
-		if d := &r.Decisions[i]; !void || d.Rule != r.Decisions[i-1].Rule || !r.mended() {
-			void = !l.decide(d, r.mended(), &e)
+		if d := &r.Decisions[i]; !void || d.Rule != r.Decisions[i-1].Rule {
+			void = !l.decide(d, &e)
 		}
 	}
 	for _, c := range r.Corrections {
@@ -192,7 +185,7 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	return e
 }
 
-func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
+func (l *Ledger) decide(d *Decision, e *Effects) (taken bool) {
 	r, s := l.rules.Alerting[d.Rule], l.States[d.Rule]
 	if r == nil || d.After != s.Last || d.Step < s.Last {
 		return false
@@ -207,10 +200,7 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 		l.States[d.Rule] = &waiting
 		return true
 	}
-	present, committedAt := l.Now, int64(0)
-	if mended { // A rule that waits for late producers is not behind for that.
-		present, committedAt = l.Now-d.StalenessBound, l.Now
-	}
+	present := l.Now - d.StalenessBound // A rule that waits for late producers is not behind for that.
 	next, fired, ended := s.next(r, d, present, l.Position)
 	l.States[d.Rule] = next
 	steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval)
@@ -223,7 +213,7 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 		e.Notify = append(e.Notify, OccurrenceOf(r, a))
 		l.Outbox.Raised = l.Position
 	}
-	l.end(r, ended, d.Step, committedAt, e)
+	l.end(r, ended, d.Step, l.Now, e)
 	return true
 }
 
@@ -242,7 +232,7 @@ func (l *Ledger) end(r *rule.Rule, alerts []Alert, at, committedAt int64, e *Eff
 	}
 }
 
-func (l *Ledger) edit(edit *Edit, mended bool, e *Effects) {
+func (l *Ledger) edit(edit *Edit, e *Effects) {
 	old, set := l.rules, l.rules.With(edit.Put, edit.Remove)
 	l.rules, l.Files = set, set.Files
 	l.Edits = append(slices.Clone(l.Edits[max(0, len(l.Edits)-maxEdits+1):]), l.Position)
@@ -260,7 +250,7 @@ func (l *Ledger) edit(edit *Edit, mended bool, e *Effects) {
 			delete(l.States, r.ID)
 		}
 	}
-	readsChanged := readersOfChanges(old, set, mended)
+	readsChanged := readersOfChanges(old, set)
 	for id, r := range set.Alerting {
 		was := old.Alerting[id]
 		if was == nil {
@@ -280,12 +270,7 @@ func (l *Ledger) edit(edit *Edit, mended bool, e *Effects) {
 }
 
 // readersOfChanges returns a test of whether an edit of the recording rules may have changed what an expression means.
-// Before format 5, any such edit counts for all.
-func readersOfChanges(old, set *rule.Set, mended bool) func(expr string) bool {
-	if !mended {
-		changed := !slices.EqualFunc(recordings(old), recordings(set), sameMeaning)
-		return func(string) bool { return changed }
-	}
+func readersOfChanges(old, set *rule.Set) func(expr string) bool {
 	byName := map[string][2][]*rule.Rule{} // before and after
 	for i, s := range []*rule.Set{old, set} {
 		for _, r := range recordings(s) {

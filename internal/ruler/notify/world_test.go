@@ -22,7 +22,6 @@ import (
 
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/wire/format"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -85,7 +84,6 @@ func (w *world) change(change func()) {
 func (w *world) second(t time.Time) int { return int(t.Sub(w.began) / time.Second) }
 
 func (w *world) apply(r alert.Record) {
-	r.Format = format.Newest()
 	w.change(func() { w.ledger.Apply(w.ledger.Position+1, time.Now().UnixMilli(), &r) })
 }
 

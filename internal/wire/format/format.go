@@ -14,15 +14,6 @@ const (
 	OldestBackup = 2
 )
 
-// The ledger of alerts has records from before these formats.
-const (
-	Archives = 4
-	Mended   = 5
-)
-
-// Newest returns Current.
-func Newest() int { return Current }
-
 // Header is in a collector's requests, with the format that it writes, and in the replies, with the server's.
 const Header = "Vouch-Format"
 

@@ -99,7 +99,7 @@ func (c *cluster) Plan(_ context.Context, producer string) ([]byte, error) {
 	return plan.Encode(c.rig.ShardOf(producer).Views(producer)), nil
 }
 
-func (c *cluster) Format() int             { return format.Newest() }
+func (c *cluster) Format() int             { return format.Current }
 func (c *cluster) ProducersPerServer() int { return 0 }
 func (c *cluster) ProducerLabel() string   { return querytest.Label }
 func (c *cluster) TurnedAway()             {}
