@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/sched/exact"
@@ -274,11 +272,10 @@ func (r *replica) apply(position uint64, rec *record) held {
 	}
 	var b batch.Batch
 	var marked []marker
-	for i, encoded := range rec.call.encoded {
+	for _, encoded := range rec.call.encoded {
 		s.must(b.Decode(encoded))
 		v, after, err := r.core.Admit(&b)
 		s.must(err)
-		r.core.TakeMarked(func(l labels.Labels, t int64) { marked = append(marked, marker{i, l, t}) })
 		h.verdicts, h.after = append(h.verdicts, v), max(h.after, after)
 	}
 	r.log.agree(position, h.verdicts, marked)

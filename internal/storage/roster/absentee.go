@@ -86,7 +86,7 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 		a.State, a.Gone = Absent, p.Through+down
 		from := max(p.Seal, c.Born-1) // A collector may die before it has sealed anything.
 		if p.untimed {
-			from = p.Through + c.times.firstWait()
+			from = p.Through + c.times.FirstWait()
 		}
 		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
 	}

@@ -184,24 +184,16 @@ func (s *pushedShard) until(now int64) {
 
 func (s *pushedShard) admit(b *batch.Batch) {
 	s.Begin(s.position+1, s.clock)
-	var in Intake
-	if p, _, _ := s.Check(b); p != nil && s.Sort(&in, p, b).Outcome == 0 {
-		_ = s.Settle(&in, func(first int32, after []int64, through int64) ([]promql.Series, error) {
-			found := make([]promql.Series, len(after))
-			for i := range found {
-				found[i].Floats = slices.DeleteFunc(slices.Clone(s.saved[first+int32(i)]), func(f promql.FPoint) bool { return f.T <= after[i] || f.T > through })
-				slices.SortFunc(found[i].Floats, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
-			}
-			return found, nil
-		})
-		s.Save(&in, func(_ storage.SeriesRef, _ labels.Labels, x *Sample) (storage.SeriesRef, error) {
+	admit(s.Roster, b, testStore{
+		put: func(_ storage.SeriesRef, _ labels.Labels, x *Sample) (storage.SeriesRef, error) {
 			s.saved[x.Series] = append(s.saved[x.Series], promql.FPoint{T: x.T, F: x.F})
 			return 0, nil
-		})
-		s.Finish(&in)
-	}
-	s.Publish()
-	follow(s.t, s.mirror, s.Roster)
+		},
+		saved: func(l labels.Labels) []promql.FPoint {
+			column, _ := s.byID[b.Producer].Find(l)
+			return s.saved[column]
+		},
+	})
 }
 
 func (s *pushedShard) restart() {
@@ -220,7 +212,7 @@ func (s *pushedShard) named(h *pushedHistory) (rows [][]byte) {
 		row := bytes.Repeat([]byte{' '}, len(h.rows[0]))
 		i, known := s.producers[0].Find(name)
 		for n := range row {
-			if known && !h.healthy && s.producers[0].series[i].status <= delayed && h.time(n) >= s.producers[0].series[i].last {
+			if known && !h.healthy && isAwaited(s.producers[0].senders[0], i, h.time(n)) {
 				row[n] = 'w' // It is still waited for.
 			}
 			for _, a := range s.mirror.Roster().published[0].catalog.absences {
@@ -241,11 +233,11 @@ func (h *pushedHistory) noteMisled(s *pushedShard, row int32, points []promql.FP
 		if !known {
 			continue
 		}
-		x := p.series[i]
-		if x.status == ended && !x.has(stale) && x.gaps[0] > endAfter {
+		x, gap := p.senders[0].Standing(i), p.senders[0].LastGap(i)
+		if p.Ended(i) && !x.Marker && gap > 5*60_000 {
 			h.givenUp.Add(row)
 		}
-		last, gap, marked := x.last, int64(x.gaps[0]), x.has(stale)
+		last, marked := x.Last, x.Marker
 		for _, point := range points {
 			if point.T <= last {
 				continue
@@ -324,4 +316,9 @@ func TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives(t *testing.T) {
 			t.Errorf("seed %d, every %d ms: %s\n%d rows\n%s%v", seed, h.interval, problem, len(h.rows), &story, chunks)
 		}
 	}
+}
+
+func isAwaited(s *sender, column int32, t int64) bool {
+	overdue := func(a *Absence) bool { return a.Cause == Overdue && a.Series.Has(column) }
+	return s.Standing(column).Open && t >= s.Standing(column).Last && !slices.ContainsFunc(s.OpenAbsences(), overdue)
 }

@@ -105,28 +105,28 @@ func (c *Catalog) Jobs() []labels.Labels {
 
 // catalog reuses what it can of the last one, which may be nil.
 func (p *Producer) catalog(old *Catalog) *Catalog {
-	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.names.List, entries: make([]catalogEntry, len(p.series)),
-		absences: slices.Concat(p.absences, p.openAbsences()), times: p.times, renumbered: p.renumbered, forgotten: p.forgotten}
+	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.Labels.List, entries: make([]catalogEntry, len(p.columns)),
+		absences: slices.Concat(p.absences, p.verdict, p.openRefusals()), times: p.Times, renumbered: p.renumbered, forgotten: p.Forgotten}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
 	kept, pauses := 0, []*earlierPause(nil)
 	if old != nil && old.renumbered == c.renumbered {
 		kept, c.Common, pauses = copy(c.entries, old.entries), old.Common, old.pauses
 		c.shareAbsences(old)
 	}
-	for i := range p.series {
+	for i := range p.columns {
 		if i >= kept {
-			l := p.names.At(i)
-			c.entries[i] = catalogEntry{added: p.series[i].added, metric: absence.MetricHash(l.Get(model.MetricNameLabel))}
+			l := p.Labels.At(i)
+			c.entries[i] = catalogEntry{added: p.columns[i].added, metric: absence.MetricHash(l.Get(model.MetricNameLabel))}
 			if i == 0 {
 				c.Common = l
 			}
 			c.Common = absence.Intersect(c.Common, l)
 		}
 		c.entries[i].ended, c.entries[i].began, c.entries[i].pause = 0, 0, interlude{}
-		if first := p.series[i].first; first != batch.Forever && first > p.earliest+startingTogether {
+		if first := p.columns[i].first; first != batch.Forever && first > p.earliest+startingTogether {
 			c.entries[i].began = uint32((first + 999) / 1000)
 		}
-		if s := &p.series[i]; s.status == ended {
+		if s := &p.columns[i]; p.Ended(int32(i)) {
 			c.entries[i].ended = uint32(max(1, (s.last+999)/1000))
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/wire/batch"
 )
@@ -18,11 +17,7 @@ func exercise(r *Roster, now int64) {
 		b := batch.Batch{Producer: "a", Kind: kind, Epoch: 1, Seq: 1, Seal: t, Lost: []batch.Span{{From: t - 9, To: t}}, Metadata: []batch.Metadata{{Metric: "x"}}}
 		b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), []promql.FPoint{{T: t, F: 1}}, nil)
 		r.Begin(r.Position()+1, t)
-		var in Intake
-		if p, _, _ := r.Check(&b); p != nil && r.Sort(&in, p, &b).Outcome == 0 {
-			r.Save(&in, func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error) { return 0, nil })
-			r.Finish(&in)
-		}
+		admit(r, &b, testStore{})
 		r.Publish()
 	}
 	scope := NewScope([]Selector{NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")})})

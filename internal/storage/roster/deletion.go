@@ -26,7 +26,7 @@ const maxDeletions = 32
 // Distrust refuses the collectors' partials that read samples up to a time, as some of those may be deleted.
 func (r *Roster) Distrust(through int64) {
 	for _, p := range r.producers {
-		p.foreign = max(p.foreign, min(through, p.through))
+		p.Foreign = max(p.Foreign, min(through, p.Through))
 	}
 }
 

@@ -172,7 +172,7 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 		old = new(Catalog)
 	}
 	e.putEndings(endings(c.entries, old.entries[:kept]))
-	for _, d := range c.times.fields() {
+	for _, d := range fieldsOf(&c.times) {
 		e.PutVarint64(d.Milliseconds())
 	}
 	absence.AppendAll(&e.Encbuf, c.absences, old.absences)

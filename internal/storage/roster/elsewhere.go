@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/wire/batch"
@@ -22,6 +21,9 @@ import (
 
 // maxElsewhere bounds both. The oldest go.
 const maxElsewhere = 1 << 14
+
+// unexplainedLife is about how long a Prometheus server keeps what it could not send.
+const unexplainedLife = 2 * 3600_000
 
 // maxBehind is how far a roster's clock may lag, and it still show whether a failure is over. A server
 // whose mirror has stalled would otherwise contradict the rest for as long as that lasts.
@@ -44,23 +46,7 @@ type priorScrape struct {
 
 func (p priorScrape) key() int64 { return p.at<<1 | int64(bit(p.marker)) }
 
-// unscrapedFrom is the earliest time of a marker that no scrape before the failure has left.
-func (p priorScrape) unscrapedFrom() int64 { return p.at + int64(bit(!p.marker)) }
-
 func priorScrapeOf(key int64) priorScrape { return priorScrape{key >> 1, key&1 != 0} }
-
-// scrapeBefore takes an up's zero, and the samples that precede it in its batch.
-func (s *series) scrapeBefore(earlier []Sample, zero int64) priorScrape {
-	last := priorScrape{s.last, s.has(stale)}
-	if n := len(earlier); n > 0 && earlier[n-1].T > s.last {
-		last = priorScrape{earlier[n-1].T, earlier[n-1].isMarker()}
-	}
-	// A new address is first scraped within two intervals. A zero that is in turn has markers of its own time.
-	if interval := s.usual(firstInterval); last.at <= 0 || zero > last.at+3*interval || zero == last.at+interval && !last.marker {
-		return priorScrape{}
-	}
-	return last
-}
 
 // A listedFailure is one that shards publish.
 type listedFailure struct {
@@ -69,80 +55,12 @@ type listedFailure struct {
 	follows  priorScrape
 }
 
-// listed must give the same after a checkpoint, or servers would contradict each other about a recovery again and again.
-func (f failure) listed() listedFailure {
-	if f.late {
-		return listedFailure{from: f.from, to: batch.Forever, follows: f.follows}
-	}
-	return listedFailure{f.from, f.to, f.up.Hash(), f.follows}
-}
-
 func compareListed(a, b listedFailure) int {
 	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.up, b.up))
 }
 
 func compareEndings(a, b bareEnding) int {
 	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.producer, b.producer))
-}
-
-// speaksOfOthers reports whether a batch may be a part of a scrape that had other producers' series too. Nothing that a
-// host's token sends goes into either list, or it could have others named, or crowd their failures out.
-func (in *Intake) speaksOfOthers() bool {
-	return in.batch.Kind == batch.Push && !in.batch.Imported && !in.batch.Confined
-}
-
-func (r *Roster) listFailure(in *Intake, f listedFailure) {
-	if in.speaksOfOthers() && len(r.began) < maxElsewhere {
-		r.began = append(r.began, f)
-	}
-}
-
-// noteBareEndings takes a push once its samples have extended their series.
-func (r *Roster) noteBareEndings(in *Intake) {
-	p, noted := in.Producer, batch.Never
-	var succeeded map[jobScrape]bool
-	for i := range in.Samples {
-		s := &in.Samples[i]
-		if !s.isMarker() || s.T == noted || p.series[s.Series].has(isUp) {
-			continue
-		}
-		t := r.targetsOf(in)
-		if _, own := t.began[s.T]; own || t.foreign[s.T] != nil || t.of(s.Series) != nil {
-			continue
-		} else if succeeded == nil {
-			succeeded = in.scrapesWithValues()
-		}
-		if !succeeded[in.scrapeOf(s)] {
-			noted = s.T
-			r.listEnding(bareEnding{at: s.T, producer: p.ID, heard: r.clock, follows: s.follows})
-		}
-	}
-}
-
-// A jobScrape is the time of a sample, and its series' job.
-type jobScrape struct {
-	at  int64
-	job string
-}
-
-func (in *Intake) scrapeOf(s *Sample) jobScrape {
-	return jobScrape{s.T, in.Producer.name(s.Series).Get(model.JobLabel)}
-}
-
-// scrapesWithValues returns those that have values beside a batch's markers. They have not failed, as that marks every series.
-func (in *Intake) scrapesWithValues() map[jobScrape]bool {
-	marked, scrapes := map[int64]bool{}, map[jobScrape]bool{}
-	for _, s := range in.Samples {
-		if s.isMarker() {
-			marked[s.T] = true
-		}
-	}
-	for i, s := range in.Samples {
-		if marked[s.T] && !s.isMarker() && !in.Producer.series[s.Series].has(isUp) {
-			scrapes[in.scrapeOf(&in.Samples[i])] = true
-		}
-	}
-	return scrapes
 }
 
 func (r *Roster) listEnding(e bareEnding) {
@@ -157,72 +75,6 @@ func (r *Roster) listEnding(e bareEnding) {
 	for len(r.bareEndings) > maxElsewhere || len(r.bareEndings) > 0 && r.bareEndings[0].heard+unexplainedLife < r.clock {
 		r.bareEndings = r.bareEndings[1:]
 	}
-}
-
-// hearRecoveries takes a server's word on when the failures of other producers have ended, or that one of them has not after all.
-// It returns the times of the markers that must be read again.
-func (r *Roster) hearRecoveries(in *Intake) (reopened []int64) {
-	p := in.Producer
-	for _, word := range in.batch.Lost[:min(len(in.batch.Lost), maxFailures)] {
-		if !in.speaksOfOthers() || word.From >= word.To {
-			continue
-		}
-		r.listEnding(bareEnding{at: word.From, producer: p.ID, heard: r.clock, until: word.To})
-		i := slices.IndexFunc(p.failures, func(f failure) bool { return f.up.IsEmpty() && f.from == word.From })
-		if i < 0 || p.failures[i].open() == (word.To == batch.Forever) {
-			continue
-		}
-		p.failures[i].to, p.failures[i].heard = word.To, r.clock
-		in.reopened, in.filled = true, true
-		if word.To == batch.Forever {
-			reopened = append(reopened, word.From)
-		}
-	}
-	return reopened
-}
-
-// hasOthersRecovered reports whether a failure that it was told of is over.
-func (p *Producer) hasOthersRecovered() bool {
-	return slices.ContainsFunc(p.failures, func(f failure) bool { return f.up.IsEmpty() && !f.open() })
-}
-
-// relistElsewhere makes both lists anew from a producer in a checkpoint.
-func (r *Roster) relistElsewhere(p *Producer) {
-	for _, f := range p.failures {
-		switch recent := f.heard+unexplainedLife >= r.clock; {
-		case f.confined:
-		case !f.up.IsEmpty() && (recent || f.open()):
-			r.began = append(r.began, f.listed())
-		case f.up.IsEmpty() && recent:
-			e := bareEnding{at: f.from, producer: p.ID, heard: f.heard, until: f.to}
-			if i := slices.IndexFunc(p.series, func(s series) bool { return s.has(stale) && s.last == f.from }); i >= 0 {
-				e.follows = p.series[i].lastButOne()
-			}
-			r.listEnding(e)
-		}
-	}
-	var t *targetIndex
-	for i := range p.series {
-		s := &p.series[i]
-		if s.status != ended || !s.has(stale) || s.has(isUp) || s.imported() || p.collectorOf(s) != nil || s.heardAt()+unexplainedLife < r.clock {
-			continue
-		} else if t == nil {
-			t = r.indexTargets(p)
-		}
-		if t.foreign[s.last] == nil && t.of(int32(i)) == nil {
-			r.listEnding(bareEnding{at: s.last, producer: p.ID, heard: s.heardAt(), follows: s.lastButOne()})
-		}
-	}
-}
-
-// lastButOne returns the time of the sample before a series' newest, as far as its gaps show that.
-func (s *series) lastButOne() int64 {
-	if s.has(early) {
-		return s.last - int64(s.gaps[1])
-	} else if s.gaps[0] == 0 {
-		return 0
-	}
-	return s.last - int64(s.gaps[0])
 }
 
 // showBegan adds to the published failures. The caller holds the lock.

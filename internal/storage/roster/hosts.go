@@ -36,7 +36,7 @@ func (u *usage) move(from, to usage) {
 
 // account must follow each change to what a producer takes.
 func (r *Roster) account(p *Producer) {
-	r.charge(p, usage{producers: 1, unsaved: int(bit(p.through == batch.Never)), bytes: p.bytes})
+	r.charge(p, usage{producers: 1, unsaved: int(bit(p.Through == batch.Never)), bytes: p.bytes + p.laneBytes()})
 }
 
 func (r *Roster) charge(p *Producer, now usage) {
@@ -157,13 +157,13 @@ func (r *Roster) addOthers(like string, index int) *Producer {
 		id = fmt.Sprint(base, " ", n)
 	}
 	p := r.add(id, index)
-	p.heard, p.arrived = r.clock, r.clock
+	p.heard, p.Arrived = r.clock, r.clock
 	return p
 }
 
 // shortenName replaces a producer whose name only format 4 took. It can have had no series, and what it was refused stays named.
 func (r *Roster) shortenName(old *Producer) {
-	if len(old.ID) <= batch.MaxProducerBytes || len(old.series) > 0 {
+	if len(old.ID) <= batch.MaxProducerBytes || len(old.columns) > 0 {
 		return
 	}
 	p := r.addOthers(fmt.Sprintf("%.100s… (%d)", old.ID, old.Index), old.Index)

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -53,15 +54,15 @@ type lateLog struct {
 // appendHoles appends the holes that some samples of one series go into, in order.
 func (p *Producer) appendHoles(holes []batch.Span, samples []Sample) []batch.Span {
 	// A series that was forgotten and has come back has older samples than its last says.
-	last := max(p.series[samples[0].Series].last, p.forgotten)
+	last := max(p.columns[samples[0].Series].last, p.Forgotten)
 	for _, s := range samples {
 		switch {
-		case s.replay:
-		case s.T > p.through:
+		case s.Found != lane.Vacant:
+		case s.T > p.Through:
 			return holes
 		case s.T > last: // The series of a scrape that is sent in pieces share this one.
 			return append(holes, batch.Span{From: last, To: batch.Forever})
-		case s.sameHole:
+		case s.SameHole:
 			holes[len(holes)-1].To = s.T
 		default:
 			holes = append(holes, batch.Span{From: s.T - 1, To: s.T})
@@ -71,12 +72,11 @@ func (p *Producer) appendHoles(holes []batch.Span, samples []Sample) []batch.Spa
 }
 
 // noteLate must come before the samples can be read.
-func (r *Roster) noteLate(in *Intake) {
-	p := in.Producer
-	b := lateBatch{position: r.position, clock: r.clock, from: batch.Forever, names: p.names.List}
+func (r *Roster) noteLate(p *Producer, samples []Sample) {
+	b := lateBatch{position: r.position, clock: r.clock, from: batch.Forever, names: p.Labels.List}
 	var holes, before []batch.Span
 	var lastSeries int32
-	for rest := in.Samples; len(rest) > 0; {
+	for rest := samples; len(rest) > 0; {
 		series, n := rest[0].Series, 1
 		for n < len(rest) && rest[n].Series == series {
 			n++

@@ -33,7 +33,7 @@ func (r *Roster) LateMask(id string, position uint64) (*Mask, error) {
 func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 	r.lateWanted = from
 	e := labelEncoder{Encbuf: encoding.Encbuf{B: checkpoint}}
-	e.PutUvarint(len(r.producers)) // No producer has this index, so it ends the checkpoint's last list.
+	e.PutUvarint(len(r.producers)) // No producer has this index, so it ended the last list of an older checkpoint.
 	e.PutUvarint64(max(from, r.lendsFrom.Load()))
 	for _, p := range r.producers {
 		batches, dropped, size := p.late.batches, p.late.dropped, p.late.bytes
@@ -65,6 +65,7 @@ func (r *Roster) decodeLate(d *labelDecoder) {
 		r.lendsFrom.Store(r.position)
 		return
 	}
+	d.Require(d.Uvarint() == len(r.producers))
 	d.spelled, r.lateWanted = nil, d.Uvarint64()
 	r.lendsFrom.Store(r.lateWanted)
 	for _, p := range r.producers {

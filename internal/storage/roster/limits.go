@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/lane"
 )
 
 const (
@@ -68,9 +69,9 @@ func DefaultLimits() Limits {
 }
 
 // times are the limits that may differ by label.
-type times struct{ Overdue, Down, Retire time.Duration }
+type times = lane.Times
 
-func (t *times) fields() []*time.Duration { return []*time.Duration{&t.Overdue, &t.Down, &t.Retire} }
+func fieldsOf(t *times) []*time.Duration { return []*time.Duration{&t.Overdue, &t.Down, &t.Retire} }
 
 // An override gives other times to the producers that have a series which its selector matches.
 type override struct {
@@ -88,7 +89,7 @@ func (l Limits) CheckByLabel() error {
 
 // overrides ends with one that matches everything.
 func (l Limits) overrides() (all []override, err error) {
-	usual := times{l.Overdue, l.Down, l.Retire}
+	usual := l.times()
 	for line := range strings.FieldsFuncSeq(l.ByLabel, func(r rune) bool { return r == ';' }) {
 		o, bad := parseOverride(strings.TrimSpace(line), usual)
 		if bad != nil {
@@ -125,13 +126,14 @@ func parseOverride(line string, usual times) (o override, err error) {
 func (r *Roster) setLimits(l Limits) {
 	old := r.limits
 	r.limits = l
-	if r.overrides != nil && l.ByLabel == old.ByLabel && (times{l.Overdue, l.Down, l.Retire} == times{old.Overdue, old.Down, old.Retire}) {
+	r.tellLanes()
+	if r.overrides != nil && l.ByLabel == old.ByLabel && l.times() == old.times() {
 		return
 	}
 	r.overrides, _ = l.overrides() // A server does not start with a bad one.
 	for _, p := range r.producers {
 		p.override = len(r.overrides) - 1
-		r.classify(p, p.names.List)
+		r.classify(p, p.Labels.List)
 	}
 }
 
@@ -144,8 +146,8 @@ func (r *Roster) classify(p *Producer, names shape.List) {
 			break
 		}
 	}
-	if t := r.overrides[p.override].times; t != p.times {
-		p.times, p.recatalog = t, true
+	if t := r.overrides[p.override].times; t != p.Times {
+		p.Times, p.recatalog = t, true
 		r.touch(p)
 	}
 }
@@ -163,8 +165,8 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 		return fmt.Sprintf("it has more than %d labels", maxLabels)
 	case r.under(PressureCritical):
 		return memoryIsFull
-	case p.active-ending >= r.limits.MaxSeries:
-		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.active-ending)
+	case p.Active()-ending >= r.limits.MaxSeries:
+		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.Active()-ending)
 	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:
 		return fmt.Sprintf("its producer's labels already take %d KiB, the limit; drop some series or raise it", p.bytes>>10)
 	case (r.hostOf(p.ID).bytes+labelBytes(l) > r.limits.MaxLabelBytes || r.isFull(p.ID)):
@@ -172,3 +174,17 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 	}
 	return ""
 }
+
+// laneBytes is what a producer is charged for having series in more than one lane.
+func (p *Producer) laneBytes() int {
+	if !p.Shared {
+		return 0
+	}
+	copies := -len(p.columns)
+	for s := range p.lanes {
+		copies += s.Len()
+	}
+	return max(copies, 0) * seriesOverhead
+}
+
+func (l Limits) times() times { return times{Overdue: l.Overdue, Down: l.Down, Retire: l.Retire} }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -29,7 +30,7 @@ func (r *Roster) Doubt(until int64) {
 	r.lost.doubted = withLost(r.lost.doubted, r.lostUntil(until))
 	r.doubtFloor = max(r.doubtFloor, uint64(max(until, 0)))
 	for _, p := range r.producers {
-		p.foreign = max(p.foreign, until)
+		p.Foreign = max(p.Foreign, until)
 		r.record(p)
 	}
 }
@@ -88,9 +89,9 @@ func (r *Roster) endLost() {
 func (r *Roster) nextSamples() int64 {
 	var longest int64
 	for _, p := range r.producers {
-		longest = max(longest, min(p.interval, firstInterval))
+		longest = max(longest, min(p.interval, lane.FirstInterval))
 	}
-	return cmp.Or(longest, firstInterval)
+	return cmp.Or(longest, lane.FirstInterval)
 }
 
 // Lost lists the times for which a restore or a recovery may have lost samples of any series. The list is shared.

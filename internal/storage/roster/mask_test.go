@@ -40,26 +40,20 @@ func (d dated) record(clock int64, producer string, times ...[]int64) {
 			b.Samples.Add(seriesOf(producer, n), points, nil)
 		}
 	}
-	var in Intake
-	p, _, _ := d.Check(&b)
-	d.Sort(&in, p, &b)
-	list, _ := p.Names()
-	names := list.All()
-	saved := make([]promql.Series, len(names))
-	for i, l := range names {
+	saved := func(l labels.Labels) (points []promql.FPoint) {
 		for _, t := range slices.Sorted(maps.Keys(d.came[l.String()])) {
-			saved[i].Floats = append(saved[i].Floats, promql.FPoint{T: t})
+			points = append(points, promql.FPoint{T: t})
 		}
+		return points
 	}
-	_ = d.Settle(&in, func(first int32, _ []int64, _ int64) ([]promql.Series, error) { return saved[first:], nil })
-	d.Save(&in, func(_ storage.SeriesRef, l labels.Labels, s *Sample) (storage.SeriesRef, error) {
+	put := func(_ storage.SeriesRef, l labels.Labels, s *Sample) (storage.SeriesRef, error) {
 		if d.came[l.String()] == nil {
 			d.came[l.String()] = map[int64]uint64{}
 		}
 		d.came[l.String()][s.T] = d.Position()
 		return 0, nil
-	})
-	d.Finish(&in)
+	}
+	admit(d.Roster, &b, testStore{put, saved})
 	d.Publish()
 }
 
@@ -136,7 +130,7 @@ func FuzzALenderKnowsWhatCameLaterAfterRestarts(f *testing.F) {
 			}
 			clock += rng.Int64N(2 * tidyEvery) // In all, longer than a cut lasts.
 			d.record(clock, "a", times...)
-			through[d.Position()] = d.Producers()[0].through
+			through[d.Position()] = d.Producers()[0].Through
 			if rng.IntN(4) == 0 {
 				var err error
 				trimmed = min(trimmed+rng.Uint64N(2), d.Position())

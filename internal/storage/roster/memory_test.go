@@ -55,7 +55,7 @@ func TestUnderPressureChurnLevelsOff(t *testing.T) {
 		for pod := range 90 {
 			minute(r, pressure, "a", fmt.Sprint(pod))
 		}
-		if n := len(r.producers[0].series); n < want[0] || n > want[1] {
+		if n := len(r.producers[0].columns); n < want[0] || n > want[1] {
 			t.Errorf("at pressure %d the roster has %d series, want from %d to %d", pressure, n, want[0], want[1])
 		}
 		whole := slices.DeleteFunc(slices.Clone(r.producers[0].undos), func(u catalogUndo) bool { return u.whole == nil })
@@ -74,11 +74,11 @@ func TestAFullServerRefusesOnlyNewSeriesAndSaysSo(t *testing.T) {
 		t.Errorf("a replica that restarts forgets the pressure: %v", err)
 	}
 	p := r.producers[0]
-	if limited := func(a *Absence) bool { return a.Cause == Limited }; len(p.series) != 2 || p.through != r.clock || !slices.ContainsFunc(p.openAbsences(), limited) {
-		t.Errorf("it has %d series, samples until %d ms ago, and absences %v", len(p.series), r.clock-p.through, p.absences)
+	if limited := func(a *Absence) bool { return a.Cause == Limited }; len(p.columns) != 2 || p.Through != r.clock || !slices.ContainsFunc(p.openRefusals(), limited) {
+		t.Errorf("it has %d series, samples until %d ms ago, and absences %v", len(p.columns), r.clock-p.Through, p.absences)
 	}
 	minute(r, PressureNone, "a", "new")
-	if len(p.series) != 3 {
+	if len(p.columns) != 3 {
 		t.Error("the new series is still refused")
 	}
 }
@@ -90,17 +90,14 @@ func TestASampleIsSavedByItsLabelsOnceItsReferenceHasLapsed(t *testing.T) {
 		r.Begin(r.Position()+1, start+i*5000)
 		b := batch.Batch{Producer: "a", Kind: batch.Push}
 		b.Samples.Add(series, []promql.FPoint{{T: r.Clock(), F: 1}}, nil)
-		var in Intake
-		p, _, _ := r.Check(&b)
-		r.Sort(&in, p, &b)
-		r.Save(&in, func(ref storage.SeriesRef, l labels.Labels, _ *Sample) (storage.SeriesRef, error) {
+		put := func(ref storage.SeriesRef, l labels.Labels, _ *Sample) (storage.SeriesRef, error) {
 			calls = append(calls, fmt.Sprint(ref, labels.Equal(l, series)))
 			if ref == 1 {
 				return 0, storage.ErrNotFound
 			}
 			return storage.SeriesRef(i + 1), nil
-		})
-		if v, _ := r.Finish(&in); v.Refused > 0 {
+		}
+		if v := admit(r, &b, testStore{put: put}); v.Refused > 0 {
 			t.Error(v.Detail)
 		}
 	}

@@ -145,7 +145,7 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	if !d.endings(c.entries) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
-	for _, field := range c.times.fields() {
+	for _, field := range fieldsOf(&c.times) {
 		*field = time.Duration(d.Varint64()) * time.Millisecond
 	}
 	c.absences = absence.ReadAll(&d.Decoder, old.absences, len(c.entries))

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -13,6 +14,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -23,11 +26,7 @@ func push(r *Roster, t int64, series ...labels.Labels) {
 	for _, l := range series {
 		b.Samples.Add(l, []promql.FPoint{{T: t, F: 1}}, nil)
 	}
-	var in Intake
-	if p, _, _ := r.Check(&b); p != nil && r.Sort(&in, p, &b).Outcome == 0 {
-		r.Save(&in, func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error) { return 0, nil })
-		r.Finish(&in)
-	}
+	admit(r, &b, testStore{})
 }
 
 // churn publishes a record in which hosts come, gain series, lose common labels and are forgotten.
@@ -118,8 +117,8 @@ func TestTheIndexLeavesOutNobodyWhoMatches(t *testing.T) {
 		matchers := randomMatchers(rng)
 		found := r.candidates([]Selector{NewSelector(matchers)})
 		for _, p := range r.producers {
-			if slices.ContainsFunc(p.names.All(), func(l labels.Labels) bool { return engine.Matches(matchers, l) }) && !slices.Contains(found, int32(p.Index)) {
-				t.Fatalf("%v leaves out %s, which has %v", matchers, p.ID, p.names.All())
+			if slices.ContainsFunc(p.Labels.All(), func(l labels.Labels) bool { return engine.Matches(matchers, l) }) && !slices.Contains(found, int32(p.Index)) {
+				t.Fatalf("%v leaves out %s, which has %v", matchers, p.ID, p.Labels.All())
 			}
 		}
 		narrowed += len(r.producers) - len(found)
@@ -165,4 +164,32 @@ func BenchmarkNewScope(b *testing.B) {
 	for b.Loop() {
 		NewScope(selectors).Size(r)
 	}
+}
+
+// A testStore keeps and has nothing, but for what its functions do.
+type testStore struct {
+	put   func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error)
+	saved func(labels.Labels) []promql.FPoint
+}
+
+func (s testStore) Put(ref storage.SeriesRef, l labels.Labels, sample *Sample) (storage.SeriesRef, error) {
+	if s.put == nil {
+		return 0, nil
+	}
+	return s.put(ref, l, sample)
+}
+
+func (s testStore) Read(names shape.List, _ []storage.SeriesRef, after []int64, through int64) ([]promql.Series, error) {
+	found := make([]promql.Series, names.Len())
+	for i := 0; s.saved != nil && i < len(found); i++ {
+		found[i].Floats = slices.DeleteFunc(slices.Clone(s.saved(names.At(i))), func(f promql.FPoint) bool { return f.T <= after[i] || f.T > through })
+		slices.SortFunc(found[i].Floats, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
+	}
+	return found, nil
+}
+
+func admit(r *Roster, b *batch.Batch, store testStore) batch.Verdict {
+	r.Attach(store, func(evidence.Effect) {})
+	_, v, _ := r.Admit(b)
+	return v
 }

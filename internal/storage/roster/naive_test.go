@@ -83,7 +83,7 @@ func (g *NaiveCompleteness) add(s *Scope, c *Catalog, p *Progress, matches bool,
 		a.State, a.Gone = Absent, p.Through+down
 		from := max(p.Seal, c.Born-1)
 		if p.untimed {
-			from = p.Through + c.times.firstWait()
+			from = p.Through + c.times.FirstWait()
 		}
 		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
 		if clock > a.Gone {

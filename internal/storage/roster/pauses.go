@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/codec"
 )
 
@@ -16,13 +17,13 @@ import (
 
 const (
 	// shortestPause is as short as any that coverage heeds.
-	shortestPause = 2 * 60_000
+	shortestPause = lane.ShortestPause
 	// maxEarlierPauses is how many a catalog has. The oldest are left out.
 	maxEarlierPauses = 32
 )
 
 // An interlude is a long time in which a series had ended, and after which it came back. It has the times of the
-// samples around that, in seconds rounded up, or is zero. It is known only for as long as [Producer.away] has it.
+// samples around that, in seconds rounded up, or is zero. It is known only for as long as its lane has it.
 type interlude struct{ left, back uint32 }
 
 func (a interlude) compare(b interlude) int {
@@ -39,13 +40,36 @@ func (a *earlierPause) equal(b *earlierPause) bool {
 	return a == b || a.interlude == b.interlude && slices.Equal(a.series, b.series)
 }
 
-// interludes yields the long pauses of the producer's series.
+// interludes yields the long pauses of the producer's series: the times for which one sender had let a series go, and no other had it.
 func (p *Producer) interludes(yield func(int32, interlude) bool) {
-	for _, a := range p.away {
-		if a.isLong() && a.next <= p.series[a.series].last && !yield(a.series, interlude{uint32((a.last + 999) / 1000), uint32((a.next + 999) / 1000)}) {
-			return
+	var claims []claim
+	for s := range p.lanes {
+		for i, between := range s.Away {
+			if between.To-between.From <= shortestPause {
+				continue
+			}
+			if claims == nil && p.Shared {
+				claims = p.claims()
+			}
+			for _, pause := range (spans{between}).withoutCover(i, s, claims) {
+				if pause.To-pause.From > shortestPause && !yield(i, interlude{uint32((pause.From + 999) / 1000), uint32((pause.To + 999) / 1000)}) {
+					return
+				}
+			}
 		}
 	}
+}
+
+func (all spans) withoutCover(column int32, except *sender, claims []claim) spans {
+	for _, other := range claims {
+		if other.sender == except {
+			continue
+		}
+		for _, covered := range other.cover(column) {
+			all = all.without(covered)
+		}
+	}
+	return all
 }
 
 // addPauses gives a new catalog its producer's pauses, and uses the old one's where they have not changed.

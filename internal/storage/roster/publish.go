@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 )
 
@@ -25,10 +26,10 @@ type Progress struct {
 }
 
 func (p *Producer) progress(position uint64) Progress {
-	g := Progress{position: position, Seal: p.complete, Through: p.through, forgotten: p.forgotten, interval: int32(p.interval),
+	g := Progress{position: position, Seal: p.complete, Through: p.Through, forgotten: p.Forgotten, interval: int32(p.interval),
 		delay: p.delay, lateDelay: p.lateDelay, State: p.state, waited: p.state == Live, untimed: p.untimed, repaired: p.repaired}
 	if p.lateDelay > 0 {
-		g.lateLag = int32(min(max(0, p.complete-p.lateSeal), maxGap))
+		g.lateLag = int32(min(max(0, p.complete-p.lateSeal), lane.MaxGap))
 	}
 	if p.partly && g.waited {
 		g.State = Absent
@@ -111,7 +112,7 @@ func (r *Roster) Publish() {
 		b.minutes = slices.Clone(r.minutes)
 	}
 	for _, p := range r.touched {
-		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
+		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.Arrived, producer: p}
 		if isPublished(r.published, p) {
 			item.catalog = r.published[p.Index].catalog
 		}

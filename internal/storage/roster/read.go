@@ -161,7 +161,7 @@ func (r *Roster) Catalog(id string) *Catalog {
 // Forgotten is [Producer.Forgotten] of any producer. It is for the goroutine that applies the log.
 func (r *Roster) Forgotten(id string) int64 {
 	if p := r.byID[id]; p != nil {
-		return p.forgotten
+		return p.Forgotten
 	}
 	return batch.Never
 }

@@ -3,10 +3,12 @@ package roster
 import (
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 )
 
@@ -36,20 +38,20 @@ func (p *Producer) findRefused(abridged labels.Labels) (int, bool) {
 
 // noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved. The labels are from brief,
 // and next is from nextTaken.
-func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) {
-	p := in.Producer
+func (r *Roster) noteRefused(in *intake, s Sample, l labels.Labels, next int64) {
+	p := in.producer
 	if s.T <= batch.Never || in.mayBeSaved(s) {
 		return
-	} else if s.isMarker() {
+	} else if s.IsMarker() {
 		if len(p.refused) == 0 || !in.hasFailure(s.T) {
 			r.endRefused(p, l, s.T)
 		}
 		return
-	} else if s.isZero() && flagsOf(l)&isUp != 0 {
+	} else if s.IsZero() && isUp(l) {
 		r.reopenRefused(p, s.T)
 	}
-	if s.Series >= 0 && (p.series[s.Series].timed() || s.T < p.series[s.Series].last) {
-		r.noteEpisode(s.T, min(p.series[s.Series].nextAfter(s.T), next-1)).Series.Add(s.Series)
+	if until, known := in.sender.orNil().RefusedUntil(s.Series, s.T, next); known {
+		r.noteEpisode(s.T, until).Series.Add(s.Series)
 		return
 	}
 	if i, known := p.findRefused(l); known && s.T > p.refused[i].last+lookback {
@@ -71,18 +73,15 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 
 // hasFailure reports whether a scrape is known to have failed at a time. The whole target may have been refused, up and all,
 // and then nothing else shows that its stale markers end nothing.
-func (in *Intake) hasFailure(at int64) bool {
+func (in *intake) hasFailure(at int64) bool {
 	if in.failures == nil {
 		in.failures = map[int64]bool{}
-		for _, f := range in.Producer.failures {
-			in.failures[f.from] = true
-		}
 		for _, t := range in.batch.Failing {
 			in.failures[t] = true
 		}
 		samples := &in.batch.Samples
-		for n, i := range in.series {
-			if i >= 0 && in.Producer.series[i].has(isUp) || i < 0 && flagsOf(in.names[n])&isUp != 0 {
+		for n, i := range in.columns {
+			if in.sender.orNil().Has(i) && in.sender.IsUp(i) || i < 0 && isUp(in.names[n]) {
 				for j, end := samples.Bounds(n); j < end; j++ {
 					in.failures[samples.Times[j]] = in.failures[samples.Times[j]] || samples.Floats[j] == 0
 				}
@@ -105,36 +104,36 @@ func (r *Roster) reopenRefused(p *Producer, failed int64) {
 	}
 }
 
-// nextTaken returns a time by which a refused sample's series has its next, or a gap that is named anyway. The samples
-// that follow in its batch may show that, or a gap that it lies in. The series' own interval may only be a pause.
-func (r *Roster) nextTaken(p *Producer, refused Sample, following []int64, oldest int64) int64 {
-	next := batch.Forever
-	if refused.Series < 0 {
-		return next
-	} else if len(following) > 0 && following[0] > refused.T && following[0] >= oldest {
-		next = following[0]
+// nextTaken returns the time of the sample that follows a refused one in its batch, if that is taken, and else batch.Forever.
+func nextTaken(refused int64, following []int64, oldest int64) int64 {
+	if len(following) > 0 && following[0] > refused && following[0] >= oldest {
+		return following[0]
 	}
-	if s := &p.series[refused.Series]; s.gaps[1] == 0 && s.first < refused.T && refused.T < s.last { // Its only gap is then no interval.
-		next = min(next, refused.T+max(refused.T-s.first, p.interval)*3/2)
+	return batch.Forever
+}
+
+// endRefusals takes a batch's saved samples, before its lane has learned from them.
+func (r *Roster) endRefusals(in *intake) {
+	p := in.producer
+	if len(p.refused)+len(p.absences)+len(r.noted) == 0 {
+		return
 	}
-	for _, a := range p.absences {
-		if a.Cause == Gap && a.Interval > 0 && a.From < refused.T && refused.T <= a.To && a.Series.Has(refused.Series) {
-			next = min(next, refused.T+a.Interval*3/2)
+	for samples := range lane.BySeries(in.samples) {
+		i := samples[0].Series
+		brief := labels.EmptyLabels()
+		if len(p.refused) > 0 && !in.sender.Timed(i) {
+			brief = absence.Brief(p.name(i))
+		}
+		for _, s := range samples {
+			if !brief.IsEmpty() && s.T > in.sender.Standing(i).Last {
+				r.endRefused(p, brief, s.T)
+			}
+			if s.IsZero() && in.sender.IsUp(i) {
+				r.reopenRefused(p, s.T)
+			}
 		}
 	}
-	return next
 }
-
-// nextAfter bounds the time for which a sample of a listed series is missing. A longer hole is a gap of its own.
-func (s *series) nextAfter(t int64) int64 {
-	if t < s.first {
-		return min(s.first-1, t+lookback)
-	}
-	return t + min(s.usual(s.last-t)*3/2, lookback)
-}
-
-// timed reports whether it is known when a series' next sample is due.
-func (s *series) timed() bool { return s.status != ended && s.gaps[0] != 0 }
 
 // noteEpisode notes a refusal that is not followed up. It makes one absence with all the refusals that it overlaps.
 func (r *Roster) noteEpisode(t, to int64) *Absence {
@@ -167,7 +166,7 @@ func (r *Roster) closeRefused(s refusedSeries, next int64) {
 func (r *Roster) expireRefused(p *Producer) {
 	var kept []refusedSeries
 	for _, s := range p.refused {
-		if s.last+lookback+maxDelay < r.clock {
+		if s.last+lookback+lane.MaxDelay < r.clock {
 			r.closeRefused(s, batch.Forever)
 		} else {
 			kept = append(kept, s)
@@ -210,10 +209,10 @@ func (p *Producer) refusedMeanwhile(all []*Absence) (more []*Absence) {
 }
 
 func (p *Producer) lastSeen() int64 {
-	if p.through == batch.Never {
+	if p.Through == batch.Never {
 		return p.heard
 	}
-	return p.through
+	return p.Through
 }
 
 // hearUnsaved is for a producer that has had no sample saved, and so has no gap that could stand for a silence.
@@ -221,7 +220,7 @@ func (r *Roster) hearUnsaved(p *Producer) {
 	all := p.absences
 	justEnded := func(s refusedSeries) bool { return p.heard < s.last+lookback && s.last+lookback <= r.clock }
 	if slices.ContainsFunc(p.refused, justEnded) { // Describing them takes far longer than a small batch may.
-		all = slices.Concat(all, p.openAbsences())
+		all = slices.Concat(all, p.openRefusals())
 	}
 	for _, a := range all {
 		if a.Unlisted != nil && p.heard < a.To && a.To <= r.clock {
@@ -229,17 +228,29 @@ func (r *Roster) hearUnsaved(p *Producer) {
 			longer.Unlisted = a.Unlisted.Clone().Union(longer.Unlisted)
 		}
 	}
-	p.heard, p.arrived = r.clock, r.clock
+	p.heard, p.Arrived = r.clock, r.clock
 }
 
-// mayBeSaved reports whether a sample's series has gone past it, and nothing shows that it went past without it.
-func (in *Intake) mayBeSaved(s Sample) bool {
-	p := in.Producer
-	if s.Series < 0 || s.T > p.series[s.Series].last || in.batch.Kind == batch.Sequenced && s.T > in.stream.sealed {
-		return false
+// mayBeSaved reports whether a sample's series has gone past it for some sender, and nothing shows that it went past without it.
+func (in *intake) mayBeSaved(s Sample) bool {
+	if in.sender.orNil().Has(s.Series) {
+		return in.sender.MayHave(s.Series, s.T, in.batch)
 	}
-	// Any other absence stays as it is, and goes on naming the sample.
-	return !slices.ContainsFunc(p.absences, func(a *Absence) bool {
-		return a.Untimed && a.From < s.T && s.T <= a.To && a.Series.Has(s.Series)
-	})
+	for other := range in.producer.lanes {
+		if other.MayHave(s.Series, s.T, in.batch) {
+			return true
+		}
+	}
+	return false
 }
+
+// openRefusals are not kept, since they follow from the refused series. They have an end, which may yet move.
+func (p *Producer) openRefusals() []*Absence {
+	var open absence.Builder
+	for _, s := range p.refused {
+		open.AddUnlisted(s.missing(batch.Forever), s.labels)
+	}
+	return open.Done()
+}
+
+func isUp(l labels.Labels) bool { return l.Get(model.MetricNameLabel) == "up" }

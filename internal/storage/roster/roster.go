@@ -8,9 +8,13 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 )
 
@@ -56,7 +60,21 @@ type Roster struct {
 	lost         losses                      // see lost.go
 	producers    []*Producer
 	shapes       shape.Pool
-	handovers    []*Producer // whose held samples are due
+	rivals       publish.Rivals
+	log          lane.Log      // see tellLanes
+	held         []batch.Batch // see convert.go
+
+	store    Store
+	onEffect func(evidence.Effect)
+	err      error
+
+	// For the batch in hand. They keep their memory for the next.
+	intake         intake
+	learner        lane.Intake
+	change         change
+	straight, kept []Sample
+	columns        []int32
+	refs           []storage.SeriesRef
 
 	hosts     map[string]usage
 	fullUntil map[uint64]int64 // by the hashes in FullHosts
@@ -122,7 +140,7 @@ type publication struct {
 
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
-	r := &Roster{label: label, forgotten: batch.Never, lateWanted: math.MaxUint64,
+	r := &Roster{label: label, forgotten: batch.Never, change: change{from: unrevised}, lateWanted: math.MaxUint64,
 		byID: map[string]*Producer{}, metadata: metadataSet{}, describedAt: map[batch.Metadata]int64{}, hosts: map[string]usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{},
 		unsteady: map[*Producer]struct{}{}}
 	r.setLimits(DefaultLimits())
@@ -132,7 +150,9 @@ func New(label string) *Roster {
 // Begin moves to the next log record, and declares absent whoever is overdue by its time.
 func (r *Roster) Begin(position uint64, logTime int64) {
 	before := r.clock
-	r.position, r.clock = position, max(r.clock, logTime)
+	r.position = position
+	r.admitHeld()
+	r.clock = max(r.clock, logTime)
 	if r.clock > before {
 		r.endLost()
 	}
@@ -140,6 +160,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 		r.listening = r.clock
 		r.noteOutage(before)
 	}
+	r.tellLanes()
 	if r.clock/sweepEvery != before/sweepEvery {
 		for _, p := range r.producers {
 			r.judge(p)
@@ -170,7 +191,14 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 	if refusing {
 		r.listening = r.clock
 		r.noteOutage(r.clock - outageGap)
+		r.tellLanes()
 	}
+}
+
+// tellLanes must follow each change to what lanes know of their shard.
+func (r *Roster) tellLanes() {
+	r.log = lane.Log{Position: r.position, Clock: r.clock, Listening: r.listening, Outages: r.outages, Restored: int64(r.epochFloor),
+		Wait: r.limits.Wait.Milliseconds(), Late: r.limits.Late.Milliseconds(), Ahead: r.limits.Ahead.Milliseconds(), MaxSeries: r.limits.MaxSeries}
 }
 
 // Position is that of the current record.
@@ -195,10 +223,10 @@ func (r *Roster) Touched() []*Producer { return r.touched }
 // come and go would fill the memory for good. It tries only a few, and the same ones on every replica.
 func (r *Roster) indexFor(id string) int {
 	const tries = 32
-	first, before := xxhash.Sum64String(id), r.clock-r.limits.Keep.Milliseconds()-2*maxGap
+	first, before := xxhash.Sum64String(id), r.clock-r.limits.Keep.Milliseconds()-2*lane.MaxGap
 	for i := uint64(0); r.limits.Keep > 0 && i < min(tries, uint64(len(r.producers))); i++ {
 		p := r.producers[(first+i*2654435761)%uint64(len(r.producers))]
-		if max(p.heard, p.through) < before && p.state == Retired && len(p.series)+len(p.absences) == 0 {
+		if max(p.heard, p.Through) < before && p.state == Retired && len(p.columns)+len(p.absences)+len(p.verdict) == 0 {
 			return p.Index
 		}
 	}
@@ -207,6 +235,7 @@ func (r *Roster) indexFor(id string) int {
 
 func (r *Roster) add(id string, index int) *Producer {
 	p := newProducer(id, index, &r.shapes)
+	p.Log = &r.log
 	if index == len(r.producers) {
 		r.producers = append(r.producers, p)
 	}
@@ -217,12 +246,14 @@ func (r *Roster) add(id string, index int) *Producer {
 			r.standIn = nil
 		}
 		r.producers[index], r.touched = p, slices.DeleteFunc(r.touched, func(t *Producer) bool { return t == old })
-		for _, s := range old.streams { // Its collector may yet wake up, and must not find its epoch given out again.
-			r.epochFloor = max(r.epochFloor, s.epoch)
+		for s := range old.lanes { // Its collector may yet wake up, and must not find its epoch given out again.
+			epoch, _, _ := s.Sequence()
+			r.epochFloor = max(r.epochFloor, epoch)
+			r.tellLanes()
 		}
 	}
 	p.override = len(r.overrides) - 1
-	r.classify(p, p.names.List)
+	r.classify(p, p.Labels.List)
 	r.account(p)
 	r.touch(p)
 	r.mu.Lock()

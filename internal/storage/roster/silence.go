@@ -2,12 +2,16 @@ package roster
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -19,9 +23,7 @@ const (
 	// silentAfter is how long after its turn a target must be silent to be taken for down. Prometheus would
 	// say so at once, but here the samples may only be late, or a new pod may be about to start.
 	silentAfter = 30_000
-	// markersWithin is how long a sender may take to deliver stale markers that it has written.
-	markersWithin = 10_000
-	maxOutages    = 64
+	maxOutages  = 64
 )
 
 // An excuse says until when a producer's silence may be innocent. A collector says what it has done, and has one only if it was turned away.
@@ -30,45 +32,48 @@ type excuse struct {
 	fresh bool   // it has sent only one sample. Otherwise it may have been removed
 }
 
-func (e excuse) millis() int64 { return int64(e.until) * 1000 }
-
-// removalWait is how long after a scrape was due a target that has been removed looks dead. Prometheus
-// writes its stale markers 1.1 intervals after that.
-func removalWait(interval int64) int64 { return interval + interval/10 + markersWithin }
+// everExcused is the excuse of a producer of which only imported series are silent.
+var everExcused = excuse{until: math.MaxUint32, fresh: true}
 
 // excuse returns the first to run out among the producer's silent targets, or among its series if it has no `up`.
-func (p *Producer) excuse() (first excuse) {
-	silentTarget := func(s series) bool {
-		return s.has(isUp) && !s.imported() && (s.status == overdue || s.status < overdue && p.state != Live)
+// Each is judged by the sender that had it last.
+func (p *Producer) excuse() excuse {
+	first := lane.Silent{Until: batch.Forever}
+	onlyImported := p.Active() > 0
+	for s := range p.lanes {
+		if s.Sender.Kind != evidence.Import && s.Progress().Open > 0 {
+			onlyImported = false
+		}
+		for silent := range s.Silences {
+			sooner := silent.Target == first.Target && silent.Until < first.Until
+			if (sooner || silent.Target && !first.Target) && p.hadLast(s, silent.Column) {
+				first = silent
+			}
+		}
 	}
-	silent := silentTarget
-	if !slices.ContainsFunc(p.series, silentTarget) {
-		silent = func(s series) bool { return s.status < overdue && !s.imported() }
-	}
-	if !slices.ContainsFunc(p.series, func(s series) bool { return s.status != ended && !s.imported() }) && p.active > 0 {
+	switch {
+	case onlyImported:
 		return everExcused
+	case first.Until == 0 || first.Until == batch.Forever:
+		return excuse{}
 	}
-	for i := range p.series {
-		s := &p.series[i]
-		if !silent(*s) {
+	return excuse{until: uint32(max(1, (first.Until+999)/1000)), fresh: first.Fresh}
+}
+
+// hadLast reports whether no sender that still has a series has a newer sample of it than one.
+func (p *Producer) hadLast(s *sender, column int32) bool {
+	for other := range p.lanes {
+		if other == s {
 			continue
 		}
-		interval := max(s.usual(0), min(s.interval(), maxInterval))
-		until := s.last + s.delay.millis() + interval + removalWait(interval)
-		switch {
-		case p.collectorOf(s) != nil:
-			return excuse{}
-		case interval == 0:
-			until = s.last + s.lastDelay.millis() + maxInterval + p.times.Overdue.Milliseconds()
-		case s.stream != 0: // OTLP has no markers to wait for.
-			until = s.last + s.delay.millis() + interval
-		}
-		if seconds := uint32(max(1, (until+999)/1000)); first.until == 0 || seconds < first.until {
-			first = excuse{until: seconds, fresh: interval == 0}
+		if theirs := other.Standing(column); theirs.Open && theirs.Last > s.Standing(column).Last {
+			return false
 		}
 	}
-	return first
+	return true
 }
+
+func (e excuse) millis() int64 { return int64(e.until) * 1000 }
 
 // TurnedAway holds hashes of the producers that a server is refusing, though it takes everybody else's batches. They are
 // declared absent like any other, but they are not down. The rest of the array is zero.
@@ -95,7 +100,7 @@ func (r *Roster) Silence(p Absentee, m Missing) Silence {
 	// One that is still sending its first backlog has missed nothing.
 	due, s := r.arrived(p.ID), Silence{To: batch.Forever, Interval: p.interval}
 	if m.Of == nil {
-		due = max(due, m.From, shortOf(p.Through, p.interval))
+		due = max(due, m.From, absence.ShortOf(p.Through, p.interval))
 	} else {
 		due, s.To, s.Interval = max(due, m.Of.From), m.Of.To, m.Of.Interval
 	}
@@ -107,12 +112,12 @@ func (r *Roster) Silence(p Absentee, m Missing) Silence {
 	case m.Of == nil:
 		s.From = max(s.From, p.excuse.millis())
 	case m.Of.Untimed:
-		s.From = max(s.From, p.excuse.millis(), m.Of.From+maxInterval+markersWithin)
+		s.From = max(s.From, p.excuse.millis(), m.Of.From+lane.MaxInterval+lane.MarkersWithin)
 	default:
-		s.From = max(s.From, p.excuse.millis(), m.Of.From+removalWait(s.Interval))
+		s.From = max(s.From, p.excuse.millis(), m.Of.From+lane.RemovalWait(s.Interval))
 	}
 	// A rule's selector must find the last zero until the next.
-	s.Interval = min(max(cmp.Or(s.Interval, firstInterval), 1000), engine.Lookback.Milliseconds())
+	s.Interval = min(max(cmp.Or(s.Interval, lane.FirstInterval), 1000), engine.Lookback.Milliseconds())
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	s.From = r.clearOfOutages(s.From)
@@ -133,7 +138,7 @@ func (r *Roster) clearOfOutages(from int64) int64 {
 // mayBePause reports whether a gap may be only the time between two scrapes of a slow job, or of one that has slowed down.
 func (c *Catalog) mayBePause(gap *Absence) bool {
 	return gap.Untimed || gap.Interval == 0 || slices.ContainsFunc(c.absences, func(next *Absence) bool {
-		if !next.Ahead || !gap.Ahead && !gap.Unproven || !similar(gap.To-gap.From, next.To-next.From) {
+		if !next.Ahead || !gap.Ahead && !gap.Unproven || !lane.Similar(gap.To-gap.From, next.To-next.From) {
 			return false
 		}
 		for i := range gap.Series.All {

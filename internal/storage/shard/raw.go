@@ -25,12 +25,11 @@ type rawSamples struct {
 	store    Raw
 	appender storage.Appender
 
-	refs   []storage.SeriesRef
 	series [roster.LookUpSeries]promql.Series
 }
 
-// put adds a sample, which readers see after the next flush.
-func (r *rawSamples) put(ref storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
+// Put adds a sample, which readers see after the next flush.
+func (r *rawSamples) Put(ref storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
 	if r.appender == nil {
 		r.appender = r.store.Appender(context.Background())
 	}
@@ -52,18 +51,16 @@ func (r *rawSamples) flush() error {
 	return nil
 }
 
-// read is a roster.LookUp for a producer.
-func (r *rawSamples) read(p *roster.Producer, first int, after []int64, through int64) ([]promql.Series, error) {
+// Read implements roster.Store.
+func (r *rawSamples) Read(names shape.List, refs []storage.SeriesRef, after []int64, through int64) ([]promql.Series, error) {
 	if err := r.flush(); err != nil {
 		return nil, err
 	}
 	if room(r.series[:]) > keptPoints {
 		clear(r.series[:])
 	}
-	names, _ := p.Names()
-	series, end := r.series[:len(after)], first+len(after)
-	r.refs = p.AppendRefs(r.refs[:0], first, end)
-	err := r.store.Read(series, names.Slice(first, end), r.refs, after, through)
+	series := r.series[:len(after)]
+	err := r.store.Read(series, names, refs, after, through)
 	if err != nil && !errors.Is(err, rawstore.ErrLost) { // Every replica gets what is left on any, so they all decide alike.
 		return nil, fmt.Errorf("cannot read raw samples: %w", err)
 	}

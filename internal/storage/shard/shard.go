@@ -11,6 +11,7 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 )
@@ -37,6 +38,8 @@ type Limits = roster.Limits
 // A Shard is the state of one log.
 type Shard struct {
 	Exemplars Exemplars
+	// OnEffect, if not nil, is told of all that each record does. It is for simulations.
+	OnEffect func(evidence.Effect)
 
 	label    string
 	roster   *roster.Roster
@@ -46,7 +49,6 @@ type Shard struct {
 	err      error
 
 	unpublished bool
-	intake      roster.Intake
 	collectors  collectors
 }
 
@@ -67,6 +69,7 @@ func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 
 func open(label string, raw Raw, r *roster.Roster) *Shard {
 	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}}
+	r.Attach(&s.raw, s.apply)
 	if db, ok := raw.(*rawstore.DB); ok {
 		db.SetForgotten(r.Forgotten)
 	}
@@ -104,9 +107,7 @@ func (s *Shard) Begin(position uint64, logTime int64) {
 			s.raw.store.RaiseHorizon(horizon)
 		}
 		s.unpublished = true
-		for _, b := range s.roster.Handovers() {
-			_, _, s.err = s.Admit(&b) // Its samples were acknowledged when they came.
-		}
+		s.err = s.roster.Err()
 	}
 }
 
@@ -137,44 +138,35 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 	if s.err != nil {
 		return v, 0, s.err
 	}
-	p, v, after := s.roster.Check(b)
-	if p != nil {
-		if refusal := s.roster.Sort(&s.intake, p, b); refusal.Outcome != 0 {
-			return refusal, after, nil
-		}
-		v, after, s.err = s.take(&s.intake, b)
-		_, generation := p.Names()
-		v.PlanTag = s.tables.Version()<<32 + generation
+	p, v, after := s.roster.Admit(b)
+	if s.err = s.roster.Err(); s.err != nil {
+		return batch.Verdict{}, 0, s.err
+	} else if p == nil {
+		return v, after, nil
 	}
-	return v, after, s.err
-}
-
-// TakeMarked is for a simulation, which must know every saved sample. It follows Admit, and visits the stale markers that the shard has written itself.
-func (s *Shard) TakeMarked(visit func(labels.Labels, int64)) { s.intake.TakeMarked(visit) }
-
-func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after uint64, err error) {
-	if err := s.roster.Settle(in, func(first int32, after []int64, through int64) ([]promql.Series, error) {
-		return s.raw.read(in.Producer, int(first), after, through)
-	}); err != nil {
-		return v, 0, err
-	}
-	p, position := in.Producer, s.roster.Position()
-	s.roster.Save(in, s.raw.put)
-	if span := in.Span(func(*roster.Sample) bool { return true }); span.From < span.To {
-		s.tables.Added(p, position, span)
-	}
-	v, after = s.roster.Finish(in)
 	for _, e := range b.Exemplars {
 		if e.Series.Get(s.label) == p.ID { // Its sender may write no other producer's.
 			s.Exemplars.Add(e)
 		}
 	}
 	if b.Kind == batch.Sequenced {
-		s.tables.Offered(p, position, b)
+		s.tables.Offered(p, s.roster.Position(), b)
 		s.collectors.plans[p] = b.Plan
 	}
 	p.SetRepaired(s.tables.Repaired(p))
+	_, generation := p.Names()
+	v.PlanTag = s.tables.Version()<<32 + generation
 	return v, after, nil
+}
+
+// apply is how the summaries hear of samples.
+func (s *Shard) apply(e evidence.Effect) {
+	if e.Kind == evidence.Published {
+		s.tables.Added(s.roster.Producers()[e.Producer], e.Position, e.Span)
+	}
+	if s.OnEffect != nil {
+		s.OnEffect(e)
+	}
 }
 
 // Delete removes the matching series' samples in a span, as the current record. Who the producers are, and what
@@ -186,7 +178,7 @@ func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
 	if s.err == nil {
 		// This must not depend on what the raw store finds, as replicas apply the retention at different times.
 		s.roster.Distrust(span.To)
-		s.roster.DropHeld(matchers, span)
+		s.apply(evidence.Effect{Position: s.roster.Position(), Producer: -1, Kind: evidence.Erased, Span: span, Late: true})
 		s.tables.DropOffers()
 		s.Exemplars.delete(matchers, span)
 		if span.From < s.raw.store.Horizon() { // Summaries may have series there that the raw store has dropped.

@@ -145,8 +145,8 @@ func (t *Tables) Observe(from *roster.Producer) {
 	p.first.Store(saved.From + 1)
 	p.last.Store(saved.To)
 	p.seal.Store(from.Awaited())
-	if names, generation := from.Names(); p.catalog.Load().generation != generation || p.catalog.Load().forgotten != from.Forgotten() {
-		p.catalog.Store(&catalog{names, generation, from.Forgotten(), from.Renumbered()})
+	if names, generation := from.Names(); p.catalog.Load().generation != generation || p.catalog.Load().forgotten != from.Forgotten {
+		p.catalog.Store(&catalog{names, generation, from.Forgotten, from.Renumbered()})
 		t.roster.mu.Lock()
 		defer t.roster.mu.Unlock()
 		t.roster.noteChange(p)

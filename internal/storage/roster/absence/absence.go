@@ -176,3 +176,16 @@ func ShortOf(t, interval int64) int64 { return t + interval - Jitter(interval) }
 
 // Jitter is how far from its turn a punctual sample may be.
 func Jitter(interval int64) int64 { return min(interval/10, 1000) }
+
+// Lacks reports whether it is about a series at a time.
+func (a *Absence) Lacks(series int32, t int64) bool {
+	return a.From < t && t <= a.To && a.Series.Has(series)
+}
+
+// Renumbered returns a new list; see Renumber.
+func Renumbered(all []*Absence, places []int32, names shape.List) (moved []*Absence) {
+	for _, a := range all {
+		moved = append(moved, a.Renumber(places, names))
+	}
+	return moved
+}

@@ -80,6 +80,11 @@ func (n Builder) AddedTo(closed []*Absence, clock int64) []*Absence {
 			all = append(all, a)
 		}
 	}
+	return Bounded(all, clock)
+}
+
+// Bounded merges the most alike of some closed absences until they are few enough. It changes the list.
+func Bounded(all []*Absence, clock int64) []*Absence {
 	for len(all) > MaxClosed {
 		i, j := mostAlike(all, clock)
 		all[i] = all[i].Merge(all[j])

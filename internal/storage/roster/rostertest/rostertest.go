@@ -13,7 +13,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -26,11 +28,25 @@ func Push(r *roster.Roster, t int64, series []labels.Labels, values func(labels.
 	for _, l := range series {
 		b.Samples.Add(l, []promql.FPoint{{T: t, F: values(l)}}, nil)
 	}
-	var in roster.Intake
-	if p, _, _ := r.Check(&b); p != nil && r.Sort(&in, p, &b).Outcome == 0 {
-		r.Save(&in, func(storage.SeriesRef, labels.Labels, *roster.Sample) (storage.SeriesRef, error) { return 0, nil })
-		r.Finish(&in)
-	}
+	admit(r, &b)
+}
+
+func admit(r *roster.Roster, b *batch.Batch) {
+	r.Attach(NoStore{}, func(evidence.Effect) {})
+	r.Admit(b)
+}
+
+// NoStore is a roster.Store that keeps nothing.
+type NoStore struct{}
+
+// Put implements roster.Store.
+func (NoStore) Put(storage.SeriesRef, labels.Labels, *roster.Sample) (storage.SeriesRef, error) {
+	return 0, nil
+}
+
+// Read implements roster.Store.
+func (NoStore) Read(names shape.List, _ []storage.SeriesRef, _ []int64, _ int64) ([]promql.Series, error) {
+	return make([]promql.Series, names.Len()), nil
 }
 
 // One is the value of a healthy series.
@@ -129,7 +145,7 @@ func (f *Fleet) harm(i int) {
 	case 0:
 		h.trouble, h.troubleUntil = flooding, f.Now+f.rng.Int64N(2)
 		f.send(h)
-		f.rosterOf(h).Check(&batch.Batch{Producer: h.series[0].Get("instance"), Kind: batch.Retire})
+		admit(f.rosterOf(h), &batch.Batch{Producer: h.series[0].Get("instance"), Kind: batch.Retire})
 		fallthrough
 	case 1, 2:
 		f.hosts[i] = f.newHost(h.series[0].Get("depot"))

@@ -1,41 +1,40 @@
-package roster
+package lane
 
 import (
 	"math"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster/absence"
-	"vouch/internal/wire/batch"
+	"vouch/internal/storage/roster/evidence"
 )
 
 const (
-	// maxInterval caps how long a pusher's next sample is waited for: a longer gap may be a pause, unless it
+	// MaxInterval caps how long a pusher's next sample is waited for: a longer gap may be a pause, unless it
 	// has come twice in a row and is within maxSteadyInterval. See also series.slow.
-	maxInterval, maxSteadyInterval = 5 * 60_000, 2 * 3600_000
-	// maxGap is the longest interval that is remembered.
-	maxGap = 24 * 3600_000
-	// maxDelay is the longest usual delay: five minutes, and room for jitter.
-	maxDelay = 330_000
-	// firstInterval is how long a series with one sample may take for its second before it counts against
+	MaxInterval, maxSteadyInterval = 5 * 60_000, 2 * 3600_000
+	// MaxGap is the longest interval that is remembered.
+	MaxGap = 24 * 3600_000
+	// MaxDelay is the longest usual delay: five minutes, and room for jitter.
+	MaxDelay = 330_000
+	// FirstInterval is how long a series with one sample may take for its second before it counts against
 	// coverage. It is Prometheus's default scrape interval.
-	firstInterval = 60_000
+	FirstInterval = 60_000
 	// oneRound is how far apart a pusher may stamp the samples that it takes together.
 	oneRound = 1000
 )
 
-// A series is all that the roster knows of one, in 64 bytes.
+// A series is all that a lane knows of one, in 48 bytes.
 type series struct {
-	ref     storage.SeriesRef
-	first   int64           // its oldest sample, or batch.Forever
-	last    int64           // its newest
-	added   uint64          // the position at which it first came
-	gaps    [2]int32        // between its newest three samples; 0 if unknown
-	replica batch.HAReplica // that its newest sample came from
-	heard   uint32          // when that arrived, in seconds
-	former  int32           // the interval that it is held to while its pace is in doubt, or its target's until it has one, or 0; see pace.go
+	first  int64    // its oldest sample, or batch.Forever
+	last   int64    // its newest
+	column int32    // its place among its producer's
+	added  uint32   // the low bits of the position at which it first came
+	gaps   [2]int32 // between its newest three samples; 0 if unknown
+	heard  uint32   // when its newest sample arrived, in seconds
+	former int32    // the interval that it is held to while its pace is in doubt, or its target's until it has one, or 0; see pace.go
 
 	delay, lastDelay centis // from a sample's time to its arrival: the usual one, and the latest
 
@@ -43,34 +42,12 @@ type series struct {
 	status status
 	slow   bool  // its interval is stated or well shown, and so is believed however long it is
 	alike  uint8 // its latest gaps that are alike, while it has a former interval
-	pushes uint8 // of its samples in a row that others have sent in place of its collector, or onlyImported
-	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
-
-	standbyDown uint8 // of an up: the tag of the last replica that sent a 0 or a marker without being followed, until that sends a 1
-	words       lastWords
+	sender evidence.SenderKind
 }
 
-// lastWords says how each of a series' senders left off, which its saved samples need not show.
-type lastWords uint8
-
-const (
-	awaited       lastWords = 1 << iota // a collector has ended it, and it is named until its other sender speaks; see awaitOther
-	collectorHas                        // the last that a collector sent was a value, or another is awaited
-	pusherGone                          // the last that was pushed, beside a collector, was a stale marker
-	collectorGone                       // its only collector has removed its target, and none has had a value of it since
-	pusherHas                           // the last that any replica has pushed, beside a collector, was a value
-	// A checkpoint has those five beside the status, and the rest only for a producer that has replicas.
-	covered // the last that a replica sent without being followed was a value, and no stale marker
-	unmixed // all of its samples are from one replica, so no other can have supplied a scrape that this one sends late
-)
-
-func (s *series) said(words lastWords) bool { return s.words&words != 0 }
-
-func (s *series) say(words lastWords, so bool) {
-	s.words &^= words
-	if so {
-		s.words |= words
-	}
+// remoteWritten reports whether its sender says nothing but samples.
+func (s *series) remoteWritten() bool {
+	return s.sender == evidence.Anonymous || s.sender == evidence.Replica
 }
 
 // centis is a short time in hundredths of a second.
@@ -93,14 +70,14 @@ const (
 type seriesFlags uint8
 
 const (
-	unsealed  seriesFlags = 1 << iota // no collector's seal speaks for its next sample, so its interval must
-	stale                             // its newest sample is a stale marker
-	isUp                              // it is a target's up
-	leftOut                           // the newest OTLP export of its stream did not have it
-	inherited                         // its newest sample is the first from its replica, or from a collector that has left it to another
-	early                             // its newest sample came out of turn, so gaps has its interval, and then that short gap
-	regular                           // it has had three gaps alike, and since then at most one that skipped a sample
-	stamped                           // its target dates its samples, and its collector tells of each scrape; see notes.go
+	unsealed seriesFlags = 1 << iota // no collector's seal speaks for its next sample, so its interval must
+	stale                            // its newest sample is a stale marker
+	isUp                             // it is a target's up
+	leftOut                          // the newest OTLP export of its stream did not have it
+	_
+	early   // its newest sample came out of turn, so gaps has its interval, and then that short gap
+	regular // it has had three gaps alike, and since then at most one that skipped a sample
+	stamped // its target dates its samples, and its collector tells of each scrape; see notes.go
 )
 
 // flagsOf returns those that a series starts with.
@@ -131,8 +108,8 @@ func (s *series) usual(otherwise int64) int64 {
 		return otherwise
 	}
 	interval := s.interval()
-	if interval > maxInterval && !s.slow && (interval > maxSteadyInterval || int64(max(s.gaps[0], s.gaps[1])) > interval+interval/50 || s.gaps[1] == 0) {
-		return maxInterval
+	if interval > MaxInterval && !s.slow && (interval > maxSteadyInterval || int64(max(s.gaps[0], s.gaps[1])) > interval+interval/50 || s.gaps[1] == 0) {
+		return MaxInterval
 	}
 	return interval
 }
@@ -181,7 +158,7 @@ func (s *series) learnGap(gap int64, pushed, steady bool) {
 	case wasEarly && short:
 		s.gaps[0] = int32(gap)
 	default:
-		s.gaps = [2]int32{int32(min(gap, maxGap)), s.gaps[0]}
+		s.gaps = [2]int32{int32(min(gap, MaxGap)), s.gaps[0]}
 	}
 }
 
@@ -206,7 +183,18 @@ func (s *series) learnDelay(seen int64) {
 	case s.gaps[0] == 0:
 	case high < s.delay:
 		s.delay = high
-	case low > s.delay && high.millis() <= maxDelay && (high-low).millis() <= s.usual(0)/2:
+	case low > s.delay && high.millis() <= MaxDelay && (high-low).millis() <= s.usual(0)/2:
 		s.delay = low
 	}
 }
+
+// nextAfter bounds the time for which a sample of a listed series is missing. A longer hole is a gap of its own.
+func (s *series) nextAfter(t int64) int64 {
+	if t < s.first {
+		return min(s.first-1, t+engine.Lookback.Milliseconds())
+	}
+	return t + min(s.usual(s.last-t)*3/2, engine.Lookback.Milliseconds())
+}
+
+// timed reports whether it is known when a series' next sample is due.
+func (s *series) timed() bool { return s.status != ended && s.gaps[0] != 0 }

@@ -1,10 +1,11 @@
-package roster
+package lane
 
 import (
 	"cmp"
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -41,14 +42,15 @@ func (in *Intake) prove(i int32, pace provenPace) {
 	in.proven[i] = pace
 }
 
-func similar(a, b int64) bool { return 3*max(a, b) < 4*min(a, b) }
+// Similar reports whether two gaps may be the same interval.
+func Similar(a, b int64) bool { return 3*max(a, b) < 4*min(a, b) }
 
 // hasRoom reports whether a gap is at least two intervals, so that a sample is missing wherever the schedule has moved.
 func hasRoom(gap, interval int64) bool { return interval > 0 && gap >= 2*interval-jitter(interval) }
 
 // holdToPace judges the gap before a pushed sample by its series' former interval, and reports whether that has settled it.
-func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
-	p, s := in.Producer, &in.Producer.series[sample.Series]
+func (in *Intake) holdToPace(sample *Sample) bool {
+	s := in.at(sample.Series)
 	gap := sample.T - s.last
 	// It was only borrowed, or is the time for which exports left out a series that is no slow one after all.
 	if !s.has(leftOut) && (s.gaps[0] == 0 || in.stream != nil && s.alike == 0 && hasRoom(int64(s.former), s.interval())) {
@@ -59,10 +61,10 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	}
 	former := cmp.Or(int64(s.former), s.interval())
 	long := hasRoom(gap+s.lateness(former), former)
-	p.recatalog = p.recatalog || long || hasRoom(s.interval(), former) // See slowed.
-	// One that was given up is held to its pace, unless that is the second time running, or the pace was another sender's.
-	anew := s.status == ended && !s.has(stale) && (s.gaps[0] > endAfter || s.imported() || s.stream != in.number)
-	if in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil || anew {
+	in.Changed = in.Changed || long || hasRoom(s.interval(), former) // See slowed.
+	// One that was given up is held to its pace, unless that is the second time running.
+	anew := s.status == ended && !s.has(stale) && s.gaps[0] > endAfter
+	if in.batch.Kind != batch.Push || in.batch.Imported || in.collector() != nil || anew {
 		s.former, s.alike = 0, 0
 		return false
 	} else if s.status == ended && s.has(stale) { // Its last gaps are no less in doubt for its having been away.
@@ -71,21 +73,21 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	s.former = int32(former)
 	if s.has(stale) || s.status == ended {
 		return false
-	} else if !long && s.replica == in.batch.HAReplica && !s.has(inherited) {
-		r.noted.Add(absence.Extent{Cause: Gap, Span: s.skippedTurn(gap, former, in.stream != nil), Interval: former, Unproven: true}, sample.Series)
+	} else if !long {
+		in.noted.Add(absence.Extent{Cause: absence.Gap, Span: s.skippedTurn(gap, former, in.stream != nil), Interval: former, Unproven: true}, sample.Series)
 	}
-	if !similar(gap, int64(s.gaps[0])) {
+	if !Similar(gap, int64(s.gaps[0])) {
 		s.alike = 0
 	}
 	s.alike++
 	switch {
 	case s.alike >= newPaceAfter || !long && s.alike >= regularAfter && s.has(regular):
-		if !similar(gap, former) {
+		if !Similar(gap, former) {
 			in.prove(sample.Series, provenPace{interval: gap, since: sample.T - int64(s.alike)*gap - gap/2})
 		}
 		s.former, s.alike = 0, 0
 	case long:
-		r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: sample.T - 1}, Interval: former, Unproven: true}, sample.Series)
+		in.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last, former), To: sample.T - 1}, Interval: former, Unproven: true}, sample.Series)
 	}
 	return long
 }
@@ -118,9 +120,9 @@ func (s *series) skippedTurn(gap, interval int64, export bool) batch.Span {
 func (s *series) missesTurn(gap absence.Extent, late []Sample) bool {
 	turn := gap.From + jitter(gap.Interval)
 	off := gap.To + 1 - turn - gap.Interval
-	return gap.Cause == Gap && s.stream == 0 && s.replica == 0 && max(off, -off) <= jitter(gap.Interval) &&
+	return gap.Cause == absence.Gap && (s.remoteWritten() || s.imported()) && max(off, -off) <= jitter(gap.Interval) &&
 		!slices.ContainsFunc(late, func(x Sample) bool {
-			return (x.T >= turn-outOfTurn(gap.Interval) || x.stated != 0 || x.isMarker()) && x.T <= gap.To
+			return (x.T >= turn-outOfTurn(gap.Interval) || x.stated != 0 || x.IsMarker()) && x.T <= gap.To
 		})
 }
 
@@ -132,24 +134,22 @@ func (s *series) leavesPace(gap int64) bool {
 		return max(gap, longer)-min(gap, interval) > jitter(interval)
 	} else if s.gaps[1] == 0 || !hasRoom(gap, interval) {
 		return false
-	} else if s.replica != 0 { // The other's samples are dropped for the time that seems to lack none.
-		return s.keepsTime(longer) && s.keepsTime(gap)
 	}
-	return longer-interval <= jitter(interval) && s.skips(gap, maxGap)
+	return longer-interval <= jitter(interval) && s.skips(gap, MaxGap)
 }
 
 // judgeFirstGap comes with a series' third sample, once it has learned the second gap. A first gap that was too short
 // to name may now show a hole. But only a scraper is sure to have kept its schedule from the start.
-func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
-	p, i := in.Producer, sample.Series
-	s := &p.series[i]
+func (in *Intake) judgeFirstGap(sample *Sample) {
+	i := sample.Series
+	s := in.at(i)
 	first, gap := int64(s.gaps[1]), sample.T-s.last
-	if len(p.absences)+len(r.noted) > 0 {
+	if len(in.absences)+len(in.noted) > 0 {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
-	if in.isRemoteWrite() && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
-		!s.has(stale|inherited) && (s.has(isUp) || r.targetsOf(in).of(i) != nil || r.targetsOf(in).hasTurns(s.last-first, gap)) {
-		r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, Interval: gap}, i)
+	if in.isRemoteWrite() && first <= in.Times.FirstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
+		!s.has(stale) && (s.has(isUp) || in.targets().of(i) != nil || in.targets().hasTurns(s.last-first, gap)) {
+		in.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, Interval: gap}, i)
 	}
 }
 
@@ -158,7 +158,7 @@ func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
 func (t *targetIndex) hasTurns(at, interval int64) bool {
 	tries := 16
 	for i := range t.ups.All {
-		if up := &t.series[i]; up.first <= at && up.turnAt(at) && similar(up.interval(), interval) {
+		if up := t.at(i); up.first <= at && up.turnAt(at) && Similar(up.interval(), interval) {
 			return true
 		}
 		tries--
@@ -171,13 +171,13 @@ func (t *targetIndex) hasTurns(at, interval int64) bool {
 
 // divideFirstGaps is for late samples that land in a pushed series' only gap. They are its second and third, or more, so
 // it learns its interval as if they had come in order. That comes before they fill what the gap lacks.
-func (r *Roster) divideFirstGaps(in *Intake) {
+func (in *Intake) divideFirstGaps() {
 	if in.batch.Kind != batch.Push || in.batch.Imported {
 		return
 	}
-	for samples := range bySeries(in.Samples) {
-		i, s := samples[0].Series, &in.Producer.series[samples[0].Series]
-		if samples[0].T >= s.last || s.gaps[0] == 0 || s.gaps[1] != 0 || s.replica != in.batch.HAReplica {
+	for samples := range BySeries(in.Samples) {
+		i, s := samples[0].Series, in.at(samples[0].Series)
+		if samples[0].T >= s.last || s.gaps[0] == 0 || s.gaps[1] != 0 {
 			continue
 		}
 		whole := int64(s.gaps[0])
@@ -186,20 +186,20 @@ func (r *Roster) divideFirstGaps(in *Intake) {
 			divided.gaps, longest, before = [2]int32{int32(t - before), divided.gaps[0]}, max(longest, t-before), t
 		}
 		for _, late := range samples {
-			if before < late.T && late.T < s.last && !late.isMarker() {
+			if before < late.T && late.T < s.last && !late.IsMarker() {
 				take(late.T)
 			}
 		}
 		take(s.last)
-		times, interval := in.Producer.times, divided.interval()
-		if divided.gaps[1] == 0 || interval < oneRound || interval > times.firstWait() { // Then the next sample decides, as for a first gap.
+		times, interval := in.Times, divided.interval()
+		if divided.gaps[1] == 0 || interval < oneRound || interval > times.FirstWait() { // Then the next sample decides, as for a first gap.
 			continue
 		}
 		s.gaps = divided.gaps
 		in.prove(i, provenPace{interval: interval, first: whole})
 		divided.setInterval(interval)
-		if whole <= times.firstWait() && divided.skips(longest, times.Overdue.Milliseconds()) {
-			addRest(&r.noted, absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last-whole, interval), To: s.last - 1}, Interval: interval}, samples)
+		if whole <= times.FirstWait() && divided.skips(longest, times.Overdue.Milliseconds()) {
+			addRest(&in.noted, absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last-whole, interval), To: s.last - 1}, Interval: interval}, samples)
 		}
 	}
 }
@@ -210,20 +210,20 @@ func (in *Intake) isRemoteWrite() bool {
 
 // borrowPace comes with a series' first sample. If that is from a slow export, or a scrape of a slow target, the second
 // is not due as soon as the producer's quickest series. It is no more than a guess, so nothing is named by it.
-func (r *Roster) borrowPace(in *Intake, sample *Sample) {
-	p, s := in.Producer, &in.Producer.series[sample.Series]
-	if in.stream != nil && in.stream.exports {
+func (in *Intake) borrowPace(sample *Sample) {
+	s := in.at(sample.Series)
+	if in.Sender.Kind == evidence.Export {
 		if in.exportPace == 0 {
 			in.exportPace = cmp.Or(in.quickest(), -1)
 		}
-		s.former = int32(min(max(in.exportPace, 0), maxInterval))
+		s.former = int32(min(max(in.exportPace, 0), MaxInterval))
 	}
 	if !in.isRemoteWrite() || s.has(isUp) {
 		return
 	}
-	for _, i := range r.targetsOf(in).of(sample.Series) {
-		if up := &p.series[i]; up.turnAt(sample.T) || up.replica != in.batch.HAReplica {
-			s.former = max(s.former, int32(min(up.usual(0), maxInterval)))
+	for _, i := range in.targets().of(sample.Series) {
+		if up := in.at(i); up.turnAt(sample.T) {
+			s.former = max(s.former, int32(min(up.usual(0), MaxInterval)))
 		}
 	}
 }
@@ -231,7 +231,7 @@ func (r *Roster) borrowPace(in *Intake, sample *Sample) {
 // quickest returns the shortest usual interval among the series of a batch, or 0 if none has one.
 func (in *Intake) quickest() (every int64) {
 	for i := range in.Samples {
-		if usual := in.Producer.series[in.Samples[i].Series].usual(0); usual != 0 && (every == 0 || usual < every) {
+		if usual := in.at(in.Samples[i].Series).usual(0); usual != 0 && (every == 0 || usual < every) {
 			every = usual
 		}
 	}
@@ -239,13 +239,13 @@ func (in *Intake) quickest() (every int64) {
 }
 
 // firstPace is how long a pushed series with one sample is expected to take for its second.
-func (p *Producer) firstPace(s *series) int64 { return max(p.interval, int64(s.former)) }
+func (l *Lane) firstPace(s *series) int64 { return max(l.interval, int64(s.former)) }
 
 // slowed returns what a series will have missed, by its former interval, when its next sample comes.
 // Queries wait only until the first of those samples is overdue.
 func (s *series) slowed() (e absence.Extent) {
 	if former := int64(s.former); s.status <= overdue && !s.has(stale|leftOut) && hasRoom(s.interval(), former) {
-		e = absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: s.last + s.interval()}, Interval: former, Ahead: true}
+		e = absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last, former), To: s.last + s.interval()}, Interval: former, Ahead: true}
 	}
 	return e
 }
@@ -254,33 +254,33 @@ func (s *series) slowed() (e absence.Extent) {
 // is about as long. A series that is still held to a former interval has yet to show that.
 func (s *series) isSlow(gap int64) bool {
 	last, before := int64(s.gaps[0]), int64(s.gaps[1])
-	if s.slow && similar(last, before) { // One odd gap does not change that.
+	if s.slow && Similar(last, before) { // One odd gap does not change that.
 		return true
-	} else if gap > maxGap+maxGap/50 { // Longer gaps are all remembered as a day, and would seem the same.
+	} else if gap > MaxGap+MaxGap/50 { // Longer gaps are all remembered as a day, and would seem the same.
 		return false
-	} else if gap = min(gap, maxGap); gap <= maxInterval || s.former != 0 && !similar(gap, int64(s.former)) {
+	} else if gap = min(gap, MaxGap); gap <= MaxInterval || s.former != 0 && !Similar(gap, int64(s.former)) {
 		return false
 	}
-	return max(gap-last, last-gap) <= gap/50 || similar(gap, last) && similar(gap, before)
+	return max(gap-last, last-gap) <= gap/50 || Similar(gap, last) && Similar(gap, before)
 }
 
 // learnReturn takes the gap of a series that exports had left out for long enough to end it.
 func (s *series) learnReturn(gap int64) {
-	if before := int64(s.former); gap <= maxGap && max(gap-before, before-gap) <= gap/10 {
+	if before := int64(s.former); gap <= MaxGap && max(gap-before, before-gap) <= gap/10 {
 		s.setInterval(min(gap, before))
 		s.former = 0
 	} else {
-		s.former = int32(min(gap, maxGap))
+		s.former = int32(min(gap, MaxGap))
 	}
 	s.alike = 0
 }
 
 // clearGaps takes back the gaps that a batch has shown to be intervals. A first gap that was none counts against coverage from now on.
-func (r *Roster) clearGaps(in *Intake) {
+func (in *Intake) clearGaps() {
 	if len(in.proven) == 0 {
 		return
 	}
-	r.revisit(in, func(e absence.Extent) bool { return e.Untimed || e.Unproven && e.Cause == Gap }, func(e absence.Extent, i int32) absence.Extent {
+	in.revisit(func(e absence.Extent) bool { return e.Untimed || e.Unproven && e.Cause == absence.Gap }, func(e absence.Extent, i int32) absence.Extent {
 		pace, ok := in.proven[i]
 		began := e.From - shortOf(0, e.Interval)
 		length := e.To + 1 - began
@@ -296,8 +296,8 @@ func (r *Roster) clearGaps(in *Intake) {
 		case pace.interval > pace.first*3/2: // The second gap is the doubtful one.
 		case length <= pace.interval*3/2:
 			return absence.Extent{}
-		case e.Cause == Gap:
-			return absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(began, pace.interval), To: e.To}, Interval: pace.interval}
+		case e.Cause == absence.Gap:
+			return absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(began, pace.interval), To: e.To}, Interval: pace.interval}
 		}
 		return e
 	})

@@ -1,4 +1,4 @@
-package roster
+package lane
 
 import (
 	"cmp"
@@ -46,7 +46,7 @@ func (y *rhythm) believed() bool {
 // follow takes the gap before a sample. It returns how many turns that is, or 0 if the sample is far from any.
 func (y *rhythm) follow(gap int64) (turns int64) {
 	interval, n := int64(y.interval), int64(y.samples)
-	gap = min(gap, maxGap) * fine
+	gap = min(gap, MaxGap) * fine
 	// A loss among the first samples would pass for jitter, and make the interval too long.
 	if n == 0 || n < believedAfter && (4*gap > 7*interval || 9*gap < 4*interval) || y.strays >= newPaceAfter {
 		*y = rhythm{interval: int32(min(gap, maxSteadyInterval*fine)), samples: 2, tentative: y.tentative}
@@ -74,17 +74,17 @@ func (y *rhythm) follow(gap int64) (turns int64) {
 }
 
 // hasNextTurn judges the gap before a pushed sample by its series' rhythm, and reports whether that shows nothing to be missing.
-func (r *Roster) hasNextTurn(in *Intake, sample *Sample) bool {
-	p, i, s := in.Producer, sample.Series, &in.Producer.series[sample.Series]
+func (in *Intake) hasNextTurn(sample *Sample) bool {
+	i, s := sample.Series, in.at(sample.Series)
 	gap := sample.T - s.last
-	if in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil ||
-		p.rhythms == nil && (s.keepsTime(gap) || s.has(stale)) {
+	if in.batch.Kind != batch.Push || in.batch.Imported || in.collector() != nil ||
+		in.rhythms == nil && (s.keepsTime(gap) || s.has(stale)) {
 		return false
 	}
-	p.rhythms = append(p.rhythms, make([]rhythm, len(p.series)-len(p.rhythms))...)
-	y := &p.rhythms[i]
-	if s.has(stale|leftOut) || s.status == ended || s.replica != in.batch.HAReplica {
-		r.settleTentative(in, i, true) // Nothing more will tell.
+	in.rhythms = append(in.rhythms, make([]rhythm, len(in.series)-len(in.rhythms))...)
+	y := &in.rhythms[in.place(i)]
+	if s.has(stale|leftOut) || s.status == ended {
+		in.settleTentative(i, true) // Nothing more will tell.
 		y.offset, y.inTurn = 0, 0
 		return false
 	}
@@ -94,24 +94,24 @@ func (r *Roster) hasNextTurn(in *Intake, sample *Sample) bool {
 		y.inTurn = min(y.inTurn+1, confirmedAfter)
 		if y.inTurn == confirmedAfter {
 			y.strays = 0
-			r.settleTentative(in, i, true)
+			in.settleTentative(i, true)
 		}
 		// The sample before must have been at a turn too. If it has left a gap, counting turns again would only widen that.
 		if !was.believed() || (was.inTurn == 0 && !was.tentative) || (was.inTurn > 0 && s.isPunctualWith(gap)) {
 			return false
 		}
-		p.recatalog = p.recatalog || s.slowed().Ahead
+		in.Changed = in.Changed || s.slowed().Ahead
 		s.former, s.alike = y.interval/fine, 0 // A sample that strays is held to that, since two gaps of such a series say little.
 		return true
 	}
 	y.inTurn, y.strays = 0, y.strays+1
 	if turns == 0 {
-		r.settleTentative(in, i, false)
+		in.settleTentative(i, false)
 	} else if was.believed() {
 		// Series that are pushed together differ a little in their rhythms, and yet should share an absence.
 		interval := int64(was.interval) / fine
 		interval &^= 1<<max(0, bits.Len64(uint64(interval))-6) - 1
-		r.noted.Add(absence.Extent{Cause: Gap, Span: batch.Span{From: shortOf(s.last, interval), To: sample.T - 1}, Interval: interval, Tentative: true}, i)
+		in.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last, interval), To: sample.T - 1}, Interval: interval, Tentative: true}, i)
 		y.tentative = true
 	}
 	return false
@@ -123,12 +123,12 @@ func (s *series) isPunctualWith(gap int64) bool {
 	return (s.former != 0 || s.has(regular)) && interval > 0 && (gap+jitter(interval))%interval <= 2*jitter(interval)
 }
 
-func (r *Roster) settleTentative(in *Intake, i int32, confirmed bool) {
-	if y := &in.Producer.rhythms[i]; y.tentative {
+func (in *Intake) settleTentative(i int32, confirmed bool) {
+	if y := &in.rhythms[in.place(i)]; y.tentative {
 		if in.verdicts == nil {
 			in.verdicts = map[int32][]verdict{}
 		}
-		y.tentative, in.verdicts[i] = false, append(in.verdicts[i], verdict{in.Producer.series[i].last, confirmed})
+		y.tentative, in.verdicts[i] = false, append(in.verdicts[i], verdict{in.at(i).last, confirmed})
 	}
 }
 
@@ -139,11 +139,11 @@ type verdict struct {
 }
 
 // applyVerdicts comes once a batch's samples have extended their series.
-func (r *Roster) applyVerdicts(in *Intake) {
+func (in *Intake) applyVerdicts() {
 	if len(in.verdicts) == 0 {
 		return
 	}
-	r.revisit(in, func(e absence.Extent) bool { return e.Tentative }, func(e absence.Extent, i int32) absence.Extent {
+	in.revisit(func(e absence.Extent) bool { return e.Tentative }, func(e absence.Extent, i int32) absence.Extent {
 		all := in.verdicts[i]
 		n := sort.Search(len(all), func(n int) bool { return all[n].before > e.From })
 		if n < len(all) && !all[n].confirmed {
@@ -154,20 +154,9 @@ func (r *Roster) applyVerdicts(in *Intake) {
 	})
 }
 
-// renumberRhythms follows the series to their new places, which are in the same order.
-func (p *Producer) renumberRhythms(places []int32) {
-	var kept []rhythm
-	for i, y := range p.rhythms {
-		if places[i] >= 0 {
-			kept = append(kept, y)
-		}
-	}
-	p.rhythms = kept
-}
-
-func (p *Producer) encodeRhythms(e *encoding.Encbuf) {
-	e.PutUvarint(len(p.rhythms))
-	for _, y := range p.rhythms {
+func (l *Lane) encodeRhythms(e *encoding.Encbuf) {
+	e.PutUvarint(len(l.rhythms))
+	for _, y := range l.rhythms {
 		e.PutUvarint(int(y.interval))
 		e.PutVarint64(int64(y.offset))
 		e.PutUvarint(int(y.spread))
@@ -176,13 +165,13 @@ func (p *Producer) encodeRhythms(e *encoding.Encbuf) {
 	}
 }
 
-func (p *Producer) decodeRhythms(d *codec.Decoder) {
-	for range d.UpTo(uint64(len(p.series))) {
+func (l *Lane) decodeRhythms(d *codec.Decoder) {
+	for range d.UpTo(uint64(len(l.series))) {
 		length := func() int32 { return int32(d.UpTo(maxSteadyInterval * fine)) }
 		y := rhythm{interval: length(), offset: int32(d.Varint64()), spread: length(), sway: length(), samples: d.Byte()}
 		packed := d.Byte()
 		y.strays, y.inTurn, y.tentative = packed>>4, packed>>1&7, packed&1 != 0
 		d.Require(y.samples == 0 || y.samples >= 2 && y.interval >= fine)
-		p.rhythms = append(p.rhythms, y)
+		l.rhythms = append(l.rhythms, y)
 	}
 }

@@ -1,11 +1,13 @@
-package roster
+package lane
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -55,66 +57,65 @@ type scrapeCount struct {
 
 // A hearing is what a batch has of one series.
 type hearing struct {
+	series  int32
 	times   int32 // repeats included
 	older   bool  // one is from before the series' newest sample
 	newest  int64
 	settled bool // its count has judged the gaps before these samples
 }
 
-// listen comes before any of a batch's samples are dropped as repeats, or held for a replica.
-func (r *Roster) listen(in *Intake) {
+// listen comes once a batch's samples are in order, and before any are dropped as repeats.
+func (in *Intake) listen() {
 	if !in.isRemoteWrite() {
 		return
 	}
-	p := in.Producer
-	in.hearings = append(in.hearings, make([]hearing, len(p.series))...)
-	for i := range in.Samples {
-		sample := &in.Samples[i]
-		if s, h := &p.series[sample.Series], &in.hearings[sample.Series]; s.last == batch.Never || s.replica == in.batch.HAReplica {
-			h.times, h.older, h.newest = h.times+1, h.older || sample.T < s.last, max(h.newest, sample.T)
-			in.original = in.original || sample.T > s.last
+	for samples := range BySeries(in.Samples) {
+		i := samples[0].Series
+		s, newest := in.at(i), samples[len(samples)-1].T
+		in.original = in.original || newest > s.last
+		if in.counts != nil || !s.has(regular) || newest == s.last { // Else its timestamps say all.
+			in.hearings = append(in.hearings, hearing{series: i, times: int32(len(samples)), older: samples[0].T < s.last, newest: newest})
 		}
 	}
 }
 
 // countHearings comes after a batch's ups have extended their series, and before its other samples do.
-func (r *Roster) countHearings(in *Intake) {
-	p := in.Producer
+func (in *Intake) countHearings() {
 	var doubts absence.Builder
 	repeated := false
-	for i, h := range in.hearings {
-		repeated = repeated || in.original && h.times > 0 && h.newest == p.series[i].last && !p.series[i].has(isUp)
+	for _, h := range in.hearings {
+		if s := in.at(h.series); in.original && h.newest == s.last && !s.has(isUp) {
+			repeated = true
+		}
 	}
 	withdrawn := map[int32]int64{} // by series, the beginning of the gap that it was named for while it was behind
 	for n := range in.hearings {
-		i, h := int32(n), &in.hearings[n]
-		if h.times == 0 {
-			continue
-		}
-		up := r.pacemaker(in, i)
-		s := &p.series[i]
+		h := &in.hearings[n]
+		i := h.series
+		up := in.pacemaker(h)
+		s := in.at(i)
 		if up == nil && (h.newest != s.last || s.has(isUp|stale) || !in.original) {
-			p.dropCount(i)
+			in.dropCount(i)
 			continue
 		}
-		p.counts = append(p.counts, make([]scrapeCount, len(p.series)-len(p.counts))...)
-		c := &p.counts[i]
+		in.counts = append(in.counts, make([]scrapeCount, len(in.series)-len(in.counts))...)
+		c := in.storedCount(i)
 		if up == nil { // Its up may have yet to show its interval.
-			*c, p.recatalog = scrapeCount{repeats: min(c.repeats, mostUnsure) + 1}, p.recatalog || c.interval != 0
+			*c, in.Changed = scrapeCount{repeats: min(c.repeats, mostUnsure) + 1}, in.Changed || c.interval != 0
 			continue
 		}
 		was := *c
-		doubt, stands := c.count(s, up, h, r.clock, in.original)
+		doubt, stands := c.count(s, up, h, in.Clock, in.original)
 		c.repeated = c.interval != 0 && (c.repeated || repeated)
-		if was.behind > 0 && !stands && similar(int64(was.interval), int64(c.interval)) {
+		if was.behind > 0 && !stands && Similar(int64(was.interval), int64(c.interval)) {
 			withdrawn[i] = was.since
 		}
 		doubts.Add(doubt, i)
 		in.reopened = in.reopened || *c != was
-		p.recatalog = p.recatalog || s.status == overdue || s.slowed().Ahead
+		in.Changed = in.Changed || s.status == overdue || s.slowed().Ahead
 	}
 	if len(withdrawn) > 0 {
-		r.revisit(in, func(e absence.Extent) bool { return e.Cause == Gap && !e.Merged }, func(e absence.Extent, i int32) absence.Extent {
+		in.revisit(func(e absence.Extent) bool { return e.Cause == absence.Gap && !e.Merged }, func(e absence.Extent, i int32) absence.Extent {
 			if since, ok := withdrawn[i]; ok && e.From == since {
 				return absence.Extent{}
 			}
@@ -123,30 +124,31 @@ func (r *Roster) countHearings(in *Intake) {
 	}
 	for _, a := range doubts {
 		for i := range a.Series.All {
-			r.noted.Add(a.Extent, i)
+			in.noted.Add(a.Extent, i)
 		}
 	}
 }
 
 // pacemaker returns the up against whose turns a series is to be counted, or nil.
-func (r *Roster) pacemaker(in *Intake, i int32) *series {
-	p, h := in.Producer, &in.hearings[i]
-	s, counted := &p.series[i], int(i) < len(p.counts) && p.counts[i].interval != 0
-	if s.has(isUp|stale) || s.status > overdue || s.stream != 0 || s.imported() || !counted && (s.has(regular) || h.older || h.newest == s.last && s.gaps[0] != 0) {
+func (in *Intake) pacemaker(h *hearing) *series {
+	i := h.series
+	s, c := in.at(i), in.storedCount(i)
+	counted := c != nil && c.interval != 0
+	if s.has(isUp|stale) || s.status > overdue || !counted && (s.has(regular) || h.older || h.newest == s.last && s.gaps[0] != 0) {
 		return nil
 	}
-	own := r.targetsOf(in).of(i)
+	own := in.targets().of(i)
 	if len(own) != 1 {
 		return nil
 	}
-	up := &p.series[own[0]]
-	if !up.goesOn() || up.stream != 0 || up.replica != in.batch.HAReplica || up.scrapeInterval() < 2*oneRound || up.scrapeInterval() > maxInterval {
+	up := in.at(own[0])
+	if !up.goesOn() || up.scrapeInterval() < 2*oneRound || up.scrapeInterval() > MaxInterval {
 		return nil
 	}
 	scraped := s.last != batch.Never && (up.dates(s.last) || h.newest > s.last && up.dates(h.newest-s.last+up.last))
 	if !counted && (scraped || up.dates(h.newest)) { // One odd sample does not show that its target dates them.
 		return nil
-	} else if !counted && r.clock > up.heardAt()+up.scrapeInterval()+p.times.Overdue.Milliseconds() { // Nothing shows that it is still scraped.
+	} else if !counted && in.Clock > up.heardAt()+up.scrapeInterval()+in.Times.Overdue.Milliseconds() { // Nothing shows that it is still scraped.
 		return nil
 	}
 	return up
@@ -193,13 +195,13 @@ func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original boo
 	interval, now, fresh := up.scrapeInterval(), max(up.latestTurn(clock), up.last), h.newest > s.last
 	// An up that has been held up seems to come from a late sender. But no sample is scraped before it is dated, or after it has come.
 	now = max(now, min(up.turnBefore(h.newest-clockSlack)+interval, up.turnBefore(clock+jitter(interval))))
-	if !similar(int64(c.interval), interval) {
+	if !Similar(int64(c.interval), interval) {
 		c.begin(s, up, now)
 	}
 	c.interval = int32(interval)
 	behind := (now-c.turn+interval/2)/interval - int64(h.times)
 	switch {
-	case !fresh && c.behind == 0 && now-s.last > int64(c.lag)+firstInterval, !original && behind == 0 && c.unsure == mostUnsure: // Its target may have stopped measuring.
+	case !fresh && c.behind == 0 && now-s.last > int64(c.lag)+FirstInterval, !original && behind == 0 && c.unsure == mostUnsure: // Its target may have stopped measuring.
 		*c = scrapeCount{}
 		return doubt, true
 	case !original:
@@ -226,7 +228,7 @@ func (c *scrapeCount) count(s, up *series, h *hearing, clock int64, original boo
 		steady := behind == int64(c.behind)
 		// The lost turn may be any since it fell behind, so each new sample until then lengthens the gap.
 		if h.settled, stands = trusted && c.strays == 0 && !steady, !trusted || !fresh; !stands {
-			doubt = absence.Extent{Cause: Gap, Span: batch.Span{From: c.since, To: up.turnBefore(h.newest) + interval - jitter(interval)}, Interval: interval}
+			doubt = absence.Extent{Cause: absence.Gap, Span: batch.Span{From: c.since, To: up.turnBefore(h.newest) + interval - jitter(interval)}, Interval: interval}
 			doubt.To = max(doubt.To, h.newest-1)
 		}
 		if fresh && (steady || h.newest > now-interval+jitter(interval)) || steady && !trusted { // No backlog is left, so the turns are lost.
@@ -273,7 +275,7 @@ func (c *scrapeCount) learn(s, up *series, h *hearing, whole bool) {
 	if c.strays == strayFor { // What it has learned may be from a backlog.
 		c.lag = int32(min(interval, usualLag))
 	} else if c.behind == 0 {
-		c.lag = int32(min(max(c.turn-h.newest, int64(c.lag-c.lag/64), min(interval, usualLag)), maxGap))
+		c.lag = int32(min(max(c.turn-h.newest, int64(c.lag-c.lag/64), min(interval, usualLag)), MaxGap))
 	}
 }
 
@@ -287,14 +289,15 @@ func (c *scrapeCount) beforeNext() int64 {
 func (c *scrapeCount) due() int64 { return c.turn + int64(c.interval) + c.delay.millis() }
 
 // countOf returns nil unless a series is awaited by its up's turns. One that lags far would hold every answer back, so it is judged by its delay.
-func (p *Producer) countOf(i int32) *scrapeCount {
-	if int(i) >= len(p.counts) {
+func (l *Lane) countOf(i int32) *scrapeCount {
+	c := l.storedCount(i)
+	if c == nil {
 		return nil
 	}
-	c, s := &p.counts[i], &p.series[i]
+	s := l.at(i)
 	if c.interval == 0 || c.strays > 0 || c.lag > usualLag || s.has(stale) || !c.trusted() && c.behind > 0 || c.trust == 0 && s.has(regular) {
 		return nil
-	} else if mark, _ := p.expect(s); mark < c.due()-longestHold {
+	} else if mark, _ := l.expect(s); mark < c.due()-longestHold {
 		return nil
 	}
 	return c
@@ -302,25 +305,35 @@ func (p *Producer) countOf(i int32) *scrapeCount {
 
 // isSettled reports whether a series' count has judged the gap before its next sample. It knows nothing of what a marker means.
 func (in *Intake) isSettled(i int32) bool {
-	return in.isHeard(i) && in.hearings[i].settled && in.batch.HAReplica == 0 && !in.Producer.series[i].has(stale)
+	if in.counts == nil || in.Sender.Kind == evidence.Replica {
+		return false
+	}
+	n, heard := slices.BinarySearchFunc(in.hearings, i, func(h hearing, i int32) int { return cmp.Compare(h.series, i) })
+	return heard && in.hearings[n].settled && !in.at(i).has(stale)
 }
 
-// isHeard is false of a sample that comes from another sender or replica than the series' last, or from an import.
-func (in *Intake) isHeard(i int32) bool { return int(i) < len(in.hearings) && in.hearings[i].times > 0 }
+// storedCount returns nil for a series that has never needed a count.
+func (l *Lane) storedCount(i int32) *scrapeCount {
+	if l.counts == nil || l.place(i) >= len(l.counts) {
+		return nil
+	}
+	return &l.counts[l.place(i)]
+}
 
-func (p *Producer) dropCount(i int32) {
-	if int(i) < len(p.counts) && p.counts[i] != (scrapeCount{}) {
-		p.counts[i], p.recatalog = scrapeCount{}, true
+func (l *Lane) dropCount(i int32) {
+	if c := l.storedCount(i); c != nil && *c != (scrapeCount{}) {
+		*c = scrapeCount{}
+		l.Changed = true
 	}
 }
 
 // expectOf is expect for a series that may be counted. A count cannot see that a target's clock is
 // behind, so it never makes a series complete for longer than its timestamps do.
-func (p *Producer) expectOf(i int32) (mark, due int64) {
-	s := &p.series[i]
-	mark, due = p.expect(s)
-	if c := p.countOf(i); c != nil {
-		if s.replica == 0 {
+func (l *Lane) expectOf(i int32) (mark, due int64) {
+	s := l.at(i)
+	mark, due = l.expect(s)
+	if c := l.countOf(i); c != nil {
+		if s.sender != evidence.Replica {
 			due = c.due()
 		}
 		mark = min(mark, max(c.beforeNext(), s.last, due-longestHold))
@@ -329,42 +342,31 @@ func (p *Producer) expectOf(i int32) (mark, due int64) {
 }
 
 // missingOf is the same for missing.
-func (p *Producer) missingOf(i int32, cause absence.Cause, to int64) absence.Extent {
-	e := p.series[i].missing(cause, to)
-	if c := p.countOf(i); c != nil {
-		e.From, e.Interval, e.Untimed = min(e.From, max(c.beforeNext(), p.series[i].last)), min(cmp.Or(e.Interval, maxInterval), int64(c.interval)), false
+func (l *Lane) missingOf(i int32, cause absence.Cause, to int64) absence.Extent {
+	e := l.at(i).missing(cause, to)
+	if c := l.countOf(i); c != nil {
+		e.From, e.Interval, e.Untimed = min(e.From, max(c.beforeNext(), l.at(i).last)), min(cmp.Or(e.Interval, MaxInterval), int64(c.interval)), false
 	}
 	return e
 }
 
 // slowedOf is the same for slowed.
-func (p *Producer) slowedOf(i int32) absence.Extent {
-	if p.countOf(i) != nil && p.series[i].replica == 0 {
+func (l *Lane) slowedOf(i int32) absence.Extent {
+	if l.countOf(i) != nil && l.Sender.Kind != evidence.Replica {
 		return absence.Extent{}
 	}
-	return p.series[i].slowed()
+	return l.at(i).slowed()
 }
 
-// renumberCounts follows the series to their new places, which are in the same order.
-func (p *Producer) renumberCounts(places []int32) {
-	var kept []scrapeCount
-	for i, c := range p.counts {
-		if places[i] >= 0 {
-			kept = append(kept, c)
-		}
-	}
-	p.counts = kept
-}
-
-func (p *Producer) encodeCounts(e *encoding.Encbuf) {
-	e.PutUvarint(len(p.counts))
-	for _, c := range p.counts {
+func (l *Lane) encodeCounts(e *encoding.Encbuf) {
+	e.PutUvarint(len(l.counts))
+	for _, c := range l.counts {
 		e.PutUvarint(int(c.interval))
 		if c.interval == 0 {
 			e.PutByte(c.repeats)
 			continue
 		}
-		e.PutVarint64(p.through - c.turn)
+		e.PutVarint64(l.Through - c.turn)
 		e.PutVarint64(c.turn - c.since)
 		for _, n := range [...]int{int(c.lag), int(c.delay), int(c.behind)} {
 			e.PutUvarint(n)
@@ -373,17 +375,17 @@ func (p *Producer) encodeCounts(e *encoding.Encbuf) {
 	}
 }
 
-func (p *Producer) decodeCounts(d *codec.Decoder) {
-	for range d.UpTo(uint64(len(p.series))) {
-		c := scrapeCount{interval: int32(d.UpTo(maxInterval))}
+func (l *Lane) decodeCounts(d *codec.Decoder) {
+	for range d.UpTo(uint64(len(l.series))) {
+		c := scrapeCount{interval: int32(d.UpTo(MaxInterval))}
 		if c.interval == 0 {
 			c.repeats = d.Byte()
 		} else {
-			c.turn = p.through - d.Varint64()
+			c.turn = l.Through - d.Varint64()
 			c.since = c.turn - d.Varint64()
-			c.lag, c.delay, c.behind = int32(d.UpTo(maxGap)), centis(d.Uvarint()), uint16(d.Uvarint())
+			c.lag, c.delay, c.behind = int32(d.UpTo(MaxGap)), centis(d.Uvarint()), uint16(d.Uvarint())
 			c.trust, c.strays, c.unsure, c.repeated = d.Byte(), d.Byte(), d.Byte(), d.Byte() != 0
 		}
-		p.counts = append(p.counts, c)
+		l.counts = append(l.counts, c)
 	}
 }

@@ -1,9 +1,9 @@
-package roster
+package lane
 
 import (
-	"math"
 	"slices"
 
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -11,20 +11,14 @@ import (
 // would not show. And a series that only an import has sent is not expected now, so its silence pages nobody: the
 // target may have been removed last week, or the rest of the import may be on its way.
 
-// onlyImported, in place of a series' pushes, says that all of its samples have come by an import.
-const onlyImported = math.MaxUint8
-
-func (s *series) imported() bool { return s.pushes == onlyImported }
-
-// everExcused is the excuse of a producer of which only imported series are silent.
-var everExcused = excuse{until: math.MaxUint32, fresh: true}
+func (s *series) imported() bool { return s.sender == evidence.Import }
 
 // readIntervals gives each of an import's samples, which are in order, the interval of the last note at or before it.
 // The note that follows a stale marker says when its series is back.
 func (in *Intake) readIntervals() {
 	var notes []batch.Note
 	for _, n := range in.batch.Samples.Notes {
-		if i := in.series[n.Series]; i >= 0 && n.Kind == batch.Scraped {
+		if i := in.columns[n.Series]; i >= 0 && n.Kind == batch.Scraped {
 			n.Series = uint32(i)
 			notes = append(notes, n)
 		}
@@ -37,9 +31,9 @@ func (in *Intake) readIntervals() {
 			last, notes = notes[0], notes[1:]
 		}
 		if last.Series == uint32(s.Series) {
-			s.stated = int32(min(last.Interval, maxGap))
+			s.stated = int32(min(last.Interval, MaxGap))
 		}
-		if s.isMarker() && len(notes) > 0 && notes[0].Series == uint32(s.Series) {
+		if s.IsMarker() && len(notes) > 0 && notes[0].Series == uint32(s.Series) {
 			s.resumes = notes[0].T
 		}
 	}
@@ -47,25 +41,23 @@ func (in *Intake) readIntervals() {
 
 // learnStated gives an interval to the series that have one live sample, where their history leads up to that.
 func (in *Intake) learnStated() {
-	p := in.Producer
+	if !in.batch.Imported {
+		return
+	}
 	for _, late := range in.Samples {
-		s, interval := &p.series[late.Series], int64(late.stated)
-		if s.gaps[0] == 0 && late.T < s.last && s.last-late.T <= interval*3/2 && !late.isMarker() {
+		s, interval := in.at(late.Series), int64(late.stated)
+		if s.gaps[0] == 0 && late.T < s.last && s.last-late.T <= interval*3/2 && !late.IsMarker() {
 			s.setInterval(interval)
-			p.recatalog, in.reopened = true, true
+			in.Changed, in.reopened = true, true
 		}
 	}
 }
 
 // extendImported is extend, for a sample of an import.
-func (r *Roster) extendImported(in *Intake, sample *Sample, first bool) {
-	s := &in.Producer.series[sample.Series]
-	only := s.last == batch.Never || s.imported()
-	r.extend(in, sample, first)
+func (in *Intake) extendImported(sample *Sample, first bool) {
+	s := in.at(sample.Series)
+	in.extend(sample, first)
 	if sample.stated != 0 {
 		s.setInterval(int64(sample.stated))
-	}
-	if only {
-		s.pushes = onlyImported
 	}
 }

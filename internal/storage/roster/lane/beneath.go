@@ -1,4 +1,4 @@
-package roster
+package lane
 
 import (
 	"cmp"
@@ -11,10 +11,10 @@ import (
 // noteBeneath takes a batch's samples, in order, before they extend their series. One that is older than its series'
 // first shows that the series was already there, so the time between the two is a gap, less what the batch has for
 // it. The rest of an import then shrinks that gap as any late samples do, and leaves its holes.
-func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
+func (l *Lane) noteBeneath(samples []Sample) {
 	for from := range samples {
 		oldest := &samples[from]
-		s := &p.series[oldest.Series]
+		s := l.at(oldest.Series)
 		if oldest.T >= s.first {
 			continue
 		}
@@ -24,13 +24,13 @@ func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
 				to++
 			}
 			// History may have been scraped at another interval than the series is now.
-			interval := cmp.Or(int64(oldest.stated), medianGap(samples[from:to]), s.usual(firstInterval))
+			interval := cmp.Or(int64(oldest.stated), medianGap(samples[from:to]), s.usual(FirstInterval))
 			if own := s.scrapeInterval(); oldest.stated == 0 && hasRoom(interval, own) && !isSlower(samples[from:to], interval, own) {
 				interval = own
 			}
-			r.shrink(p, absence.Extent{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, Interval: interval}, samples[from:to])
+			l.shrink(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, Interval: interval}, samples[from:to])
 		}
-		s.first, p.recatalog = oldest.T, true
+		s.first, l.Changed = oldest.T, true
 	}
 }
 
@@ -39,10 +39,10 @@ func isSlower(samples []Sample, median, interval int64) bool {
 	alike := 0
 	for i := 1; i < len(samples); i++ {
 		gap := samples[i].T - samples[i-1].T
-		if similar(gap, interval) {
+		if Similar(gap, interval) {
 			return false
 		}
-		alike += int(bit(similar(gap, median) && !samples[i-1].isMarker()))
+		alike += int(bit(Similar(gap, median) && !samples[i-1].IsMarker()))
 	}
 	return alike >= 2
 }

@@ -1,0 +1,157 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/storage/roster/absence"
+)
+
+// A life is what forgetting needs to know of a series, over all of its senders.
+type life struct {
+	first, last int64
+	heard       int64 // the log time of its last news
+	ended       bool
+}
+
+func (p *Producer) lifeOf(i int) life {
+	all := life{first: p.columns[i].first, last: p.columns[i].last, ended: p.Ended(int32(i))}
+	if !all.ended {
+		return all
+	}
+	for s := range p.lanes {
+		if s.Has(int32(i)) {
+			all.last = max(all.last, s.Standing(int32(i)).Last)
+			all.heard = max(all.heard, s.HeardAt(int32(i)))
+		}
+	}
+	all.ended = p.splice == nil || !p.splice.Waits(int32(i))
+	return all
+}
+
+// forget drops the series that have ended and are too old to get another sample without our noticing. A
+// producer with many labels loses them as soon as no cut or cached point can depend on them, and so does
+// everybody while memory is short. For one that is retired, far fewer count as many.
+func (r *Roster) forget(p *Producer) {
+	if p.Active() == len(p.columns) {
+		return
+	}
+	recent := r.clock - CutLife.Milliseconds()
+	horizon, heavy := recent-max(r.limits.Late, p.Times.Retire).Milliseconds(), r.isHeavy(p, recent)
+	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an absence of unlisted series.
+	if !heavy && p.state == Retired && p.complete > recent {
+		return
+	}
+	var old absence.Set
+	for i := range p.columns {
+		if s := p.lifeOf(i); s.ended && (s.last < horizon || heavy && s.heard < recent) {
+			old.Add(int32(i))
+		}
+	}
+	if old == nil {
+		return
+	}
+	for i := range r.witnesses(p, old).All {
+		old.Remove(i)
+	}
+	if len(old) > 0 {
+		r.dropColumns(p, old)
+	}
+}
+
+func (r *Roster) isHeavy(p *Producer, recent int64) bool {
+	many := r.limits.MaxLabelBytes / 4
+	longRetired := p.state == Retired && p.complete <= recent
+	if p.bytes > many || longRetired && p.bytes > retiredLabelBytes {
+		return true
+	}
+	crowded := r.under(PressureHigh) || r.hostOf(p.ID).bytes > many || r.isFull(p.ID)
+	return crowded && p.worthForgetting(recent)
+}
+
+// dropColumns moves the other columns down, in everything that has them.
+func (r *Roster) dropColumns(p *Producer, old absence.Set) {
+	p.settleAbsencesOf(old)
+	names, places := p.Labels.List, make([]int32, len(p.columns))
+	var columns []column
+	for i, c := range p.columns {
+		if old.Has(int32(i)) {
+			places[i] = -1
+			p.Forgotten = max(p.Forgotten, p.lifeOf(i).last)
+			p.bytes -= labelBytes(names.At(i))
+		} else {
+			places[i] = int32(len(columns))
+			columns = append(columns, c)
+		}
+	}
+	p.columns = columns
+	p.Labels = p.Labels.Without(func(i int) bool { return places[i] < 0 })
+	p.lists = seriesLists{}
+	p.Common.Renumber(places)
+	for s := range p.lanes {
+		s.Renumber(places, names)
+		s.hidden = nil
+	}
+	if p.splice != nil {
+		p.splice.Renumber(places, names.At)
+	}
+	r.setAbsences(p, absence.Renumbered(p.absences, places, names))
+	p.override = len(r.overrides) - 1
+	r.classify(p, p.Labels.List)
+	p.generation++
+	p.renumbered++
+}
+
+// These bound the witnesses of a producer, for an exporter or two, and those of a shard. Pods come and go without end.
+const witnessBytesOfOne, witnessBytesOfAll = 128 << 10, 4 << 20
+
+// witnesses picks the old series that a producer keeps after all, because nothing else would show that it fed their metric's
+// groups at old steps. That is one for each metric and job, the one that lasted longest, unless a series that stays had taken over from it.
+func (r *Roster) witnesses(p *Producer, old absence.Set) (kept absence.Set) {
+	if r.witnessRoom < witnessBytesOfOne || r.under(PressureHigh) || r.isFull(p.ID) {
+		return nil
+	}
+	type kind struct{ metric, job string }
+	kindOf := func(i int) kind {
+		l := p.Labels.Shapes()[i]
+		return kind{l.Get(model.MetricNameLabel), l.Get(model.JobLabel)}
+	}
+	longest := map[kind]int{}
+	for i, s := range p.columns {
+		if !old.Has(int32(i)) || s.last <= s.first || r.limits.Keep > 0 && s.last < r.clock-r.limits.Keep.Milliseconds() {
+			continue
+		} else if j, known := longest[kindOf(i)]; !known || s.last-s.first > p.columns[j].last-p.columns[j].first {
+			longest[kindOf(i)] = i
+		}
+	}
+	for i, s := range p.columns {
+		if j, known := longest[kindOf(i)]; known && !old.Has(int32(i)) && s.first <= p.columns[j].last+startingTogether {
+			delete(longest, kindOf(i))
+		}
+	}
+	room := min(r.limits.MaxLabelBytes/8, witnessBytesOfOne)
+	for _, i := range slices.Sorted(maps.Values(longest)) {
+		if size := labelBytes(p.name(int32(i))); size <= room {
+			kept.Add(int32(i))
+			room, r.witnessRoom = room-size, r.witnessRoom-size
+		}
+	}
+	if kept != nil { // Queries look at each producer that has any, so there must not be many.
+		r.witnessRoom -= witnessBytesOfOne / 8
+	}
+	return kept
+}
+
+// worthForgetting reports whether a quarter of the series had ended by a time. Forgetting keeps the whole old
+// catalog for a CutLife, so doing it for a few series every minute would take more memory than it frees.
+func (p *Producer) worthForgetting(by int64) bool {
+	n := 0
+	for i := range p.columns {
+		if s := p.lifeOf(i); s.ended && s.heard < by {
+			n++
+		}
+	}
+	return 4*n >= len(p.columns)
+}

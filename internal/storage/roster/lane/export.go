@@ -1,0 +1,65 @@
+package lane
+
+import (
+	"slices"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// leaveOut marks the series that an OTLP export does not have. They end a moment after they were due,
+// in case this request was only a part of the export.
+func (in *Intake) leaveOut() {
+	for i := 0; in.interval == 0 && i < len(in.Samples); i++ { // This may be the export that shows it.
+		in.interval = in.at(in.Samples[i].Series).usual(0)
+	}
+	if !in.news || in.stream.splits || in.Unsure || in.interval == 0 {
+		return
+	}
+	oldest := SpanOf(in.Samples).From
+	every, first := batch.Forever, in.interval // the interval of the exports, and that of a series with one sample
+	if quickest := in.quickest(); quickest != 0 {
+		every, first = quickest, max(first, min(quickest, MaxInterval))
+	}
+	var had absence.Set // A series whose sample was refused has not been left out.
+	for place := 0; in.Refused > 0 && place < len(in.columns); place++ {
+		if from, to := in.batch.Samples.Bounds(place); in.columns[place] >= 0 && from < to {
+			had.Add(in.columns[place])
+		}
+	}
+	for i, s := range in.all {
+		if s.last > oldest || had.Has(i) || s.status == ended || s.has(leftOut) {
+			continue
+		} else if usual := s.usual(0); usual*2/3 > every && oldest < shortOf(s.last, usual) { // It is slower, and not due yet.
+			continue
+		}
+		s.flags |= leftOut
+		gap, long := oldest-s.last, in.Times.Overdue.Milliseconds()
+		if hasRoom(gap, s.interval()) {
+			long = 0
+		}
+		// One late export makes the next gap short.
+		drifts := s.gaps[1] != 0 && s.interval() <= MaxInterval && !s.skips(gap, long)
+		if gap > s.usual(first)*3/2 && !drifts { // The exports before this one are missing, and may have had it.
+			in.noted.Add(s.missing(absence.Overdue, oldest), i)
+		}
+	}
+}
+
+// proveSplit is for an OTLP sender that turns out to split its exports over requests. It may have begun to do so with one
+// of which a request was lost. So the time for which its exports have lately left out series that are back is named after all.
+func (in *Intake) proveSplit() {
+	in.stream.splits = true
+	in.expireOmissions()
+	for _, a := range in.omissions {
+		for i := range a.Series.All {
+			in.noted.Add(absence.Extent{Cause: absence.Gap, Span: a.Span, Interval: a.Interval}, i)
+			in.filled = true
+		}
+	}
+	in.omissions = nil
+}
+
+func (l *Lane) expireOmissions() {
+	l.omissions = slices.DeleteFunc(l.omissions, func(a *absence.Absence) bool { return len(a.Series) == 0 || a.To+3*a.Interval < l.Through })
+}

@@ -1,0 +1,179 @@
+package lane
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/publish"
+	"vouch/internal/wire/batch"
+)
+
+// A Sample is one that may be saved.
+type Sample struct {
+	Series int32 // its column
+	// Doubtful means that its series already has a sample this new, so perhaps this very one.
+	Doubtful bool
+	SameHole bool    // no saved sample lies between it and the one before
+	Found    Finding // a lane may take a sample as new though it is not Vacant; see the roster's doubt.go
+	final    bool    // it is a late stale marker
+	stated   int32   // the time to its series' next sample unless that is missing, if an import says so
+	resumes  int64   // when a stale marker's series has its next sample, or 0 if that is not known
+	follows  int64   // the time of its series' newest sample until it came, if it has extended one
+	publish.Sample
+}
+
+// A Finding is what the raw store has in a doubtful sample's place.
+type Finding uint8
+
+// The findings.
+const (
+	Vacant    Finding = iota
+	Present           // that sample
+	Conflicts         // another value
+)
+
+// IsZero reports whether it is the value of an up whose scrape failed.
+func (s Sample) IsZero() bool { return s.H == nil && s.F == 0 }
+
+// Compare orders samples by series, and then by time.
+func Compare(a, b Sample) int { return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.T, b.T)) }
+
+// Sort puts samples in that order. Most come in it.
+func Sort(samples []Sample) {
+	for i := 1; i < len(samples); i++ {
+		if a, b := &samples[i-1], &samples[i]; a.Series > b.Series || a.Series == b.Series && a.T > b.T {
+			slices.SortStableFunc(samples, Compare)
+			return
+		}
+	}
+}
+
+// BySeries yields the samples of each series in turn.
+func BySeries(samples []Sample) iter.Seq[[]Sample] {
+	return func(yield func([]Sample) bool) {
+		for from, to := 0, 0; from < len(samples); from = to {
+			for to < len(samples) && samples[to].Series == samples[from].Series {
+				to++
+			}
+			if !yield(samples[from:to]) {
+				return
+			}
+		}
+	}
+}
+
+// SpanOf returns the times of some samples. From is after To if there are none.
+func SpanOf(samples []Sample) batch.Span {
+	span := batch.Span{From: batch.Forever, To: batch.Never}
+	for i := range samples {
+		span.From = min(span.From, samples[i].T-1)
+		span.To = max(span.To, samples[i].T)
+	}
+	return span
+}
+
+// An Intake carries one batch into its sender's lane:
+//
+//	Begin    puts its samples in order, and tells new ones from doubtful ones
+//	         (the roster then drops the repeats, and stores the rest)
+//	Take     learns from them
+//	Finish   applies the rest of the batch
+//
+// The zero value is ready, and keeps its memory from one batch to the next.
+type Intake struct {
+	*Lane
+	Samples []Sample // by series, then time
+	Refused int      // samples of the batch that are not among those
+	Unsure  bool     // replicas may differ on that number
+
+	batch    *batch.Batch
+	columns  []int32      // of the batch's series; -1 for one that was refused
+	notes    []batch.Note // by series, then time
+	stamped  absence.Set  // the series that have notes on their scrapes
+	early    bool         // a sample has come out of turn
+	filled   bool         // a sample has shrunk an absence
+	news     bool         // a sample is the newest of its series
+	eventful bool         // one has done more than carry its series on
+	reopened bool         // late samples have changed how a series is judged
+
+	proven     map[int32]provenPace       // by series
+	verdicts   map[int32][]verdict        // by series, in order
+	resumed    map[int32][]absence.Extent // what stamped series have missed, until their next samples
+	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
+
+	hearings []hearing // in order; see scrapecount.go
+	original bool      // it has a new sample, and so is no request that is sent again
+}
+
+// Begin takes a batch's samples, whose series the lane must have.
+func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Sample) {
+	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0]}
+	in.join()
+	Sort(samples)
+	in.listen()
+	in.readNotes()
+	for i := range samples {
+		s := &samples[i]
+		s.Doubtful = s.T <= max(l.at(s.Series).last, l.Forgotten)
+		l.oldest = min(l.oldest, s.T)
+	}
+	if b.Imported {
+		in.readIntervals()
+	}
+}
+
+// Take makes the samples a part of their series.
+func (in *Intake) Take() {
+	in.followScrapes()
+	in.markFinal()
+	in.learnStated()
+	in.divideFirstGaps()
+	opened := in.resumeGaps()
+	in.filled = in.fill(in.Samples) || opened || in.filled
+	in.noteBeneath(in.Samples)
+	in.extendAll(true) // First, since the others are counted against them.
+	in.countHearings()
+	in.extendAll(false)
+	in.clearGaps()
+	in.applyVerdicts()
+	if len(in.away) > 2*(leastAway+len(in.series)) {
+		in.trimAway()
+	}
+}
+
+// An Outcome is what a batch has meant for its lane.
+type Outcome struct {
+	News   bool // it shows that the sender is there now, as a replay or a sample that fills a hole does not
+	Named  bool // it has changed what is missing
+	Review bool // the lane must be reviewed now
+}
+
+// Finish applies the rest of the batch.
+func (in *Intake) Finish() Outcome {
+	switch {
+	case in.batch.Kind == batch.Sequenced:
+		in.advance()
+		in.news = true
+	case in.Sender.Kind == evidence.Export:
+		in.stream.heard = in.Clock
+		in.leaveOut()
+	}
+	named := in.filled || len(in.noted) > 0
+	in.record()
+	if in.news {
+		in.heard = in.Clock
+		in.unreviewed += int64(len(in.Samples))
+	}
+	return Outcome{News: in.news, Named: named, Review: in.reopened || in.news && !in.mayPutOffReview()}
+}
+
+// mayPutOffReview reports whether the batch is a piece of an uneventful scrape, and a review would not be worth its cost yet.
+func (in *Intake) mayPutOffReview() bool {
+	if !in.isRemoteWrite() || in.state != Live || in.eventful || in.early || in.Changed {
+		return false
+	}
+	return in.unreviewed < in.holders || in.unreviewed*visitsPerSample+fewSeries < int64(len(in.series))
+}

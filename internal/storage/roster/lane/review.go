@@ -1,0 +1,250 @@
+package lane
+
+import (
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// endAfter is how long a series is overdue, while its producer carries on, before it has ended.
+	endAfter = 5 * 60_000
+	// exportWait is how long after it was due a series that an OTLP export left out may yet come in another request.
+	exportWait = 2000
+	// maxAhead is how far into the future a producer is sealed. One with a longer interval is reviewed meanwhile.
+	maxAhead = MaxInterval + 60_000
+)
+
+// expect returns up to when a series is complete, and when its next sample should arrive.
+func (l *Lane) expect(s *series) (mark, due int64) {
+	mark, due = batch.Forever, batch.Forever
+	usual := s.usual(l.firstPace(s))
+	if c := l.collector(); c != nil && s.has(stamped) {
+		return s.expectStamped(c)
+	} else if c != nil {
+		mark, due = c.sealed, c.due()
+		if !s.has(unsealed) {
+			return mark, due
+		}
+		usual = s.usual(FirstInterval)
+	}
+	complete := shortOf(s.last, usual)
+	if s.has(stale) { // It waits for the up that says what its marker means.
+		usual, complete = 0, s.last-1
+	}
+	return min(mark, complete), min(due, min(s.last, s.heardAt())+usual+l.delayOf(s).millis())
+}
+
+// lead is how far a producer's seal may be ahead of a series that comes too late for summaries to wait for it. See seal.
+func (v *review) lead(s *series) int64 {
+	if delay := v.delayOf(s).millis(); delay > v.Wait {
+		return delay
+	}
+	return 0
+}
+
+// timeliness says whether a series that is due at a time is well in time, and whether it is overdue. One
+// that is waited for, or new to a live producer, is not blamed for the time in which we were not listening. Any other must catch up.
+func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool) {
+	if !live || s.status == overdue && s.added != uint32(v.Position) {
+		timely = v.now < due+v.overdue*3/4
+		if s.added == uint32(v.Position) && s.last == v.oldest { // A producer's first sample has no absence to recover from.
+			timely = v.now <= due+v.overdue
+		}
+		return timely, !timely
+	}
+	if v.Through < due+v.overdue+v.Wait { // Else the rest of its producer has long got through.
+		due = max(due, v.Listening)
+	}
+	return v.now < due+v.overdue*3/4, v.now > due+v.overdue
+}
+
+func (v *review) weigh(i int32) {
+	s := v.at(i)
+	_, due := v.expectOf(i)
+	timely, late := v.timeliness(s, due, v.state == Live)
+	v.timely = v.timely || timely
+	if s.status != overdue {
+		v.late, v.waiting = v.late || late, v.waiting+1
+	}
+}
+
+// behind reports whether a series of an absent producer stopped before the rest did. One that is judged by its
+// interval is soon taken to have, or the others would be complete only as far as it is.
+func (v *review) behind(s *series) bool {
+	usual, c, last := s.usual(v.interval), v.collector(), s.lastScrape()
+	if usual > 0 && (c == nil || s.has(unsealed) && c.sealed > last+usual) {
+		return v.Through > shortOf(last, usual)
+	}
+	return v.Through > last+usual+v.overdue
+}
+
+// end ends a series. What it has missed so far stays missing.
+func (l *Lane) end(i int32, at int64) {
+	switch s := l.at(i); {
+	case s.status == ended:
+		return
+	case s.status == failing:
+		l.noted.Add(s.missing(absence.Failing, at), i)
+	case s.status == overdue || l.state != Live:
+		l.noted.Add(l.missingOf(i, absence.Overdue, at), i)
+	}
+	l.setStatus(l.at(i), ended)
+}
+
+// A review goes once through a lane's series, to find which have ended, which are waited for, and so how far the lane is complete.
+//
+// A Prometheus sends one scrape in as many pieces as it has queues, and a review after each would cost far more than the samples.
+// But the seal cannot move until every series that holds it has had a sample. So an uneventful piece is followed by a review
+// only if enough samples have come for that, and to pay for it. Failing only the second, the next timer sees to it.
+type review struct {
+	*Lane
+	now, overdue int64
+
+	timely, late bool  // some series is well in time; one that was waited for has become overdue
+	waiting      int   // series that were waited for
+	complete     int64 // just short of the first sample that is still to come
+	next         int64 // when the first is due
+}
+
+const (
+	// Each sample pays for a review's visit to so many series. A review of fewSeries costs no more than a batch does anyway.
+	visitsPerSample, fewSeries = 4, 16
+	// unmarkedAfter is how far a collector may seal past a series that has had no stale marker, before that has ended.
+	unmarkedAfter = 15 * 60_000
+)
+
+// Review follows a lane's news, or one of its timers. Only news can make it live. accompanied says that another lane is live.
+func (l *Lane) Review(news, accompanied bool) {
+	v := review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
+	l.reviewed = l.Clock
+	l.unreviewed = 0
+	v.weighAll()
+	switch {
+	case l.open == 0 && len(l.series) > 0:
+		l.Retire(max(l.newest, min(l.unscrapedUntil(l.noted), l.Clock)))
+		return
+	case l.state != Live && v.timely && news:
+		l.setState(Live)
+		l.revived = l.Clock
+	case l.state != Live, !v.timely && (v.late || v.waiting == 0):
+		l.setState(Absent)
+	}
+	v.seal(accompanied)
+	if l.state == Live && l.due == batch.Forever { // Its new interval has made all overdue, and no timer would ever free its seal.
+		l.setState(Absent)
+		v.seal(accompanied)
+	}
+	l.record()
+}
+
+func (l *Lane) setState(to State) {
+	l.Changed = l.Changed || l.Shared && l.state != to
+	l.state = to
+}
+
+// ReviewIsDue reports whether one of a live lane's timers has run out, or a review that was put off may find something.
+func (l *Lane) ReviewIsDue() bool {
+	overdue := l.Clock > max(l.due, l.Listening)+l.Times.Overdue.Milliseconds()
+	return l.state == Live && (overdue || l.unreviewed >= max(l.holders, 1))
+}
+
+// weighAll finds out whether any series is in time, and the lane's interval.
+func (v *review) weighAll() {
+	shortest := batch.Forever
+	for i, s := range v.all {
+		if s.status == ended {
+			continue
+		}
+		mayEnd := s.status > delayed || s.has(stale|leftOut) || s.last+endAfter < v.Through
+		if mayEnd && !v.awaits(i) {
+			continue
+		}
+		v.weigh(i)
+		switch usual := s.usual(0); {
+		case usual == 0 || s.status == overdue:
+		case usual < s.interval(): // That was a pause, and says nothing of how soon a new series is due.
+			shortest = min(shortest, FirstInterval)
+		default:
+			shortest = min(shortest, usual)
+		}
+	}
+	if shortest != batch.Forever {
+		v.interval = min(shortest, MaxInterval)
+	}
+}
+
+// seal gives each series its status, and finds how far the lane is complete. A producer that is absent as a whole has
+// no absence of its own for the series that stopped with it, so that its catalog stays as it is.
+func (v *review) seal(accompanied bool) {
+	l, live := v.Lane, v.state == Live
+	wasLive := live && v.revived != v.now
+	l.arrivalStats = arrivalStats{lateSeal: batch.Forever, untimed: !live}
+	l.holders = 0
+	for i, s := range l.all {
+		if s.status > overdue || s.has(leftOut) {
+			continue
+		}
+		mark, due := l.expectOf(i)
+		var late bool
+		if live {
+			_, late = v.timeliness(s, due, wasLive)
+			mark, due = v.byFormerPace(i, mark, due)
+		} else {
+			late = accompanied || v.behind(s)
+			if mark == batch.Never { // Its collector died before it had sealed anything, which is no fault of earlier steps.
+				mark = s.last
+			}
+		}
+		switch delay := l.delayOf(s); {
+		case late:
+			l.setStatus(s, overdue)
+			continue
+		case live && delay.millis() > v.Wait: // Summaries go on without it, and take its samples as revisions.
+			l.setStatus(s, delayed)
+			l.lateSeal = min(l.lateSeal, mark)
+			l.lateDelay = max(l.lateDelay, delay)
+			mark += delay.millis()
+			if s.has(stamped) {
+				mark = min(mark, s.beforeNextNote())
+			}
+		default:
+			l.setStatus(s, expected)
+			l.delay = max(l.delay, delay)
+		}
+		v.hold(s, mark, due)
+		l.untimed = l.untimed && s.gaps[0] == 0 && l.collector() == nil
+	}
+	if v.complete != batch.Forever && v.complete > v.now+maxAhead { // Summaries would be made that far in advance.
+		v.complete = v.now + maxAhead
+		v.next = min(v.next, v.now+maxAhead/2)
+	}
+	l.due = v.next
+	if v.complete != batch.Forever {
+		l.complete = v.complete
+	}
+}
+
+// hold keeps the seal at a series' mark. One that has a stale marker waits for its up, and not for a sample of its own.
+func (v *review) hold(s *series, mark, due int64) {
+	if mark < v.complete {
+		v.complete = mark
+		v.holders = 0
+	}
+	if mark == v.complete && s.carriesOn() {
+		v.holders++
+	}
+	v.next = min(v.next, due)
+}
+
+// byFormerPace waits for a series that has slowed down as long as it may yet be back at its former pace. Then nobody has named it for nothing.
+func (v *review) byFormerPace(i int32, mark, due int64) (_, _ int64) {
+	s := v.at(i)
+	if s.former == 0 {
+		return mark, due
+	}
+	ahead := v.slowedOf(i)
+	if sooner := due - s.usual(0) + ahead.Interval - v.overdue/10; ahead.Ahead && v.now <= sooner+v.overdue {
+		return min(mark, ahead.From), min(due, sooner)
+	}
+	return mark, due
+}

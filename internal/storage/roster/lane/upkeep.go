@@ -1,0 +1,97 @@
+package lane
+
+import (
+	"slices"
+
+	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// Retire ends all of a lane's series at a time.
+func (l *Lane) Retire(at int64) {
+	for i := range l.all {
+		l.end(i, at)
+	}
+	l.complete = at
+	l.arrivalStats = arrivalStats{lateSeal: batch.Forever}
+	l.setState(Retired)
+	l.record()
+}
+
+// SignOff ends a collector's series, where its last seal left them.
+func (l *Lane) SignOff() {
+	c := l.stream
+	at := min(c.sealed, l.Clock)
+	if c.seq == 0 { // It has come back and made no seal, so the last one says nothing of the time in which it was away.
+		at = max(at, c.opened)
+	}
+	for i, s := range l.all {
+		since, interval := at-s.lastScrape(), s.interval()
+		missed := s.has(unsealed) && interval > 0 && since > interval+jitter(interval)+s.slack()
+		if s.status != expected { // The seal speaks for the others.
+			l.end(i, at)
+		} else if missed || s.skips(since, l.Times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
+			l.noted.Add(s.missing(absence.Overdue, at), i)
+		}
+		l.setStatus(s, ended)
+	}
+	if l.state != Retired {
+		l.Retire(at)
+	}
+	l.record()
+}
+
+// slack is the most by which a series' lastScrape can be off.
+func (s *series) slack() int64 { return rounding * int64(bit(s.has(stamped))) }
+
+// LoseUntil is for a lane from a backup. Its sender may have had samples acknowledged since, which it will not send again.
+func (l *Lane) LoseUntil(restored, sealed int64) {
+	for i, s := range l.all {
+		if s.status == ended {
+			continue
+		}
+		e := l.missingOf(i, absence.Gap, restored)
+		e.OnlyImported = s.imported()
+		if !l.steady(s) { // Its interval may be a pause, and says neither when a sample was due nor which makes that good.
+			e.From = min(e.From, max(s.last, min(sealed, l.Clock)))
+			e.Interval = 0
+			e.Untimed = false
+		}
+		l.noted.Add(e, i)
+	}
+	l.record()
+}
+
+// HasUndecided reports whether a lane that is not live has series that a review may end.
+func (l *Lane) HasUndecided() bool {
+	return l.state == Absent && slices.ContainsFunc(l.series, func(s series) bool { return s.status == overdue || s.status == failing })
+}
+
+// Tidy drops what no late sample can need any more.
+func (l *Lane) Tidy() {
+	l.trimAway()
+	l.expireOmissions()
+	l.index = nil
+}
+
+// Renumber moves each column i to places[i], or forgets it if that is negative. Those have ended. old has the labels by the former numbers.
+func (l *Lane) Renumber(places []int32, old shape.List) {
+	all := l.series
+	stays := func(place int) bool { return places[all[place].column] >= 0 }
+	l.rhythms = kept(l.rhythms, stays)
+	l.counts = kept(l.counts, stays)
+	l.series = kept(all, stays)
+	l.places = nil
+	l.ups = nil
+	l.index = nil
+	for place := range l.series {
+		l.series[place].column = places[l.series[place].column]
+		l.locate(place)
+	}
+	l.SetAbsences(absence.Renumbered(l.absences, places, old))
+	for i, a := range l.omissions {
+		l.omissions[i] = &absence.Absence{Extent: a.Extent, Series: a.Renumber(places, old).Series}
+	}
+	l.renumberAway(places)
+}

@@ -1,0 +1,101 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+// A batch names its series by a list of labels, and mostly repeats an earlier one. A collector has one list, and a Prometheus
+// one for each of its queues, which each get a few of a producer's series. So lists are bounded by the series in them all.
+const (
+	// A producer's lists may have each of its series so many times, and always room for as many lists.
+	listsPerSeries = 4
+	maxSeriesLists = 512
+)
+
+// A seriesList is a list of the producer's series that batches refer to by digest.
+type seriesList struct {
+	digest  batch.Digest
+	columns []int32
+	used    uint64 // the position of its last use
+}
+
+// seriesLists are in order of their digests.
+type seriesLists struct {
+	all     []seriesList
+	columns int
+}
+
+func (l *seriesLists) search(digest batch.Digest) (int, bool) {
+	i := sort.Search(len(l.all), func(i int) bool { return string(l.all[i].digest[:]) >= string(digest[:]) })
+	return i, i < len(l.all) && l.all[i].digest == digest
+}
+
+// find returns nil for a digest that is not known.
+func (l *seriesLists) find(digest batch.Digest, position uint64) []int32 {
+	i, known := l.search(digest)
+	if !known {
+		return nil
+	}
+	l.all[i].used = position
+	return l.all[i].columns
+}
+
+// remember lets later batches leave out their list, if all of its series exist. The producer has so many. The lists that have been unused longest make room.
+func (l *seriesLists) remember(list seriesList, series int) {
+	if _, known := l.search(list.digest); known || len(list.columns) == 0 || slices.Contains(list.columns, -1) {
+		return
+	}
+	l.columns += len(list.columns)
+	for len(l.all) == maxSeriesLists || len(l.all) >= listsPerSeries && l.columns > listsPerSeries*series {
+		oldest := slices.MinFunc(l.all, func(a, b seriesList) int { return cmp.Compare(a.used, b.used) })
+		i, _ := l.search(oldest.digest)
+		l.all = slices.Delete(l.all, i, i+1)
+		l.columns -= len(oldest.columns)
+	}
+	i, _ := l.search(list.digest)
+	l.all = slices.Insert(l.all, i, list)
+}
+
+// resolve returns the producer's series for each of a batch's, or -1 where it has none yet. The
+// labels are nil if the batch came with a digest that is known.
+func (r *Roster) resolve(p *Producer, b *batch.Batch) (series []int32, names []labels.Labels, v batch.Verdict) {
+	s := &b.Samples
+	if len(s.Ends) == 0 {
+		return nil, nil, v
+	}
+	invalid := func(format string, args ...any) batch.Verdict {
+		return batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf(format, args...)}
+	}
+	if len(s.SeriesList) > 0 {
+		s.Digest = s.SeriesList.Digest()
+	}
+	if series = p.lists.find(s.Digest, r.position); series == nil && len(s.SeriesList) == 0 {
+		return nil, nil, batch.Verdict{Outcome: batch.UnknownSeriesList}
+	} else if series == nil {
+		var err error
+		if names, err = s.SeriesList.Decode(); err != nil {
+			return nil, nil, invalid("bad series: %v", err)
+		}
+		for _, l := range names {
+			if l.Get(r.label) != b.Producer || l.IsEmpty() {
+				return nil, nil, invalid("series %.500s does not belong to producer %.200q", l.String(), b.Producer)
+			}
+			i, ok := p.Find(l)
+			if !ok {
+				i = -1
+			}
+			series = append(series, i)
+		}
+	}
+	if len(series) != len(s.Ends) {
+		return nil, nil, invalid("the batch has samples for %d series and labels for %d", len(s.Ends), len(series))
+	}
+	return series, names, v
+}

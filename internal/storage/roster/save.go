@@ -1,0 +1,176 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/publish"
+	"vouch/internal/wire/batch"
+)
+
+// A Store keeps a shard's samples.
+type Store interface {
+	// Put adds a sample, which readers must not see before the record is published. An error refuses that sample. It gets
+	// labels only if there is no reference, or once it has returned storage.ErrNotFound for the reference.
+	Put(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error)
+	// Read returns the samples of up to LookUpSeries series, with all that have been put: for each, those after its own time
+	// and through a common one. They last until the next call. It may fill in the references that are zero.
+	Read(names shape.List, refs []storage.SeriesRef, after []int64, through int64) ([]promql.Series, error)
+}
+
+// Attach gives the roster its store, and somebody to tell of each effect. It must come before the first record.
+// An effect's columns last only for the call.
+func (r *Roster) Attach(store Store, onEffect func(evidence.Effect)) {
+	r.store = store
+	r.onEffect = onEffect
+}
+
+// Err is the first error from reading the store. The roster is of no use after that.
+func (r *Roster) Err() error { return r.err }
+
+func (r *Roster) readSaved(names shape.List, refs []storage.SeriesRef, after []int64, through int64) []promql.Series {
+	saved, err := r.store.Read(names, refs, after, through)
+	if err != nil {
+		r.err = cmp.Or(r.err, err)
+		return make([]promql.Series, len(after))
+	}
+	return saved
+}
+
+// A change is what has happened to the producer in hand since it was last concluded.
+type change struct {
+	born     []int32
+	from     int64 // the oldest sample that has been published, or unrevised
+	revises  bool  // an answer that has been given may change
+	reviewed bool
+}
+
+// save stores a batch's new samples: in the published series if they go straight there, and otherwise in their sender's own.
+func (r *Roster) save(in *intake) {
+	p := in.producer
+	refuse := func(s *Sample, err error) {
+		in.refuse(in.nameForReason(s.Series), s.T, err.Error())
+		in.unsaved = append(in.unsaved, *s)
+	}
+	if p.splice == nil {
+		r.publishSamples(p, in.sender, in.samples, refuse)
+	} else {
+		r.offer(in, refuse)
+	}
+	if len(in.unsaved) > 0 {
+		lane.Sort(in.unsaved)
+		in.samples = slices.DeleteFunc(in.samples, func(s Sample) bool {
+			_, unsaved := slices.BinarySearchFunc(in.unsaved, s, lane.Compare)
+			return unsaved
+		})
+	}
+}
+
+// publishSamples adds to the published series those of some samples whose places are vacant. They are in order, and have been looked up there.
+func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, refuse func(*Sample, error)) {
+	if len(samples) == 0 {
+		return
+	}
+	r.noteLate(p, samples)
+	span := batch.Span{From: batch.Forever, To: batch.Never}
+	for i := range samples {
+		s := &samples[i]
+		c := &p.columns[s.Series]
+		if err := r.put(p, &c.ref, "", s); err != nil {
+			refuse(s, err)
+			continue
+		}
+		if s.T < c.first || p.Ended(s.Series) { // A catalog says when each series began and ended.
+			c.first = min(c.first, s.T)
+			p.recatalog = true
+		}
+		c.last = max(c.last, s.T)
+		span = batch.Span{From: min(span.From, s.T-1), To: max(span.To, s.T)}
+	}
+	if span.From > span.To {
+		return
+	}
+	p.earliest = min(p.earliest, span.From+1)
+	p.Through = max(p.Through, span.To)
+	if from != nil {
+		from.published = max(from.published, span.To)
+	}
+	if from == nil || r.intake.batch.Kind != batch.Sequenced { // No collector's partials have them.
+		p.Foreign = max(p.Foreign, span.To)
+	}
+	late := span.From < p.seal || p.state != Live
+	r.change.from = min(r.change.from, span.From+1)
+	r.change.revises = r.change.revises || late
+	r.touch(p)
+	r.tell(p, evidence.Effect{Kind: evidence.Published, Columns: r.columnsOf(samples), Span: span, Late: late})
+}
+
+// put stores a sample under a sender's name, or in the published series if that is empty, and keeps the reference up to date.
+func (r *Roster) put(p *Producer, known *storage.SeriesRef, sender string, s *Sample) error {
+	if s.Found != lane.Vacant {
+		return nil
+	}
+	ref, err := *known, storage.ErrNotFound
+	if ref != 0 {
+		ref, err = r.store.Put(ref, labels.EmptyLabels(), s)
+	}
+	if err == storage.ErrNotFound {
+		ref, err = r.store.Put(0, p.storedName(s.Series, sender), s)
+	}
+	if err == nil {
+		*known = ref
+	}
+	return err
+}
+
+func (p *Producer) storedName(column int32, sender string) labels.Labels {
+	if sender == "" {
+		return p.name(column)
+	}
+	return publish.Hidden(p.name(column), sender)
+}
+
+// lookUpPublished puts some samples in order, and finds what the published series have in their places.
+func (r *Roster) lookUpPublished(p *Producer, samples []Sample) {
+	lane.Sort(samples)
+	doubtful := false
+	for i := range samples {
+		s := &samples[i]
+		s.Doubtful = s.T <= max(p.columns[s.Series].last, p.Forgotten)
+		s.SameHole = false
+		s.Found = lane.Vacant
+		doubtful = doubtful || s.Doubtful
+	}
+	if doubtful {
+		search(samples, r.publishedOf(p))
+	}
+}
+
+// publishOwn is for the samples that the roster itself has decided on. One that the store will not take is named.
+func (r *Roster) publishOwn(p *Producer, samples []Sample) {
+	r.lookUpPublished(p, samples)
+	r.publishSamples(p, nil, samples, func(s *Sample, _ error) { r.noteEpisode(s.T, s.T+lookback).Series.Add(s.Series) })
+}
+
+func (r *Roster) columnsOf(samples []Sample) []int32 {
+	r.columns = r.columns[:0]
+	for i := range samples {
+		if i == 0 || samples[i].Series != samples[i-1].Series {
+			r.columns = append(r.columns, samples[i].Series)
+		}
+	}
+	return r.columns
+}
+
+func (r *Roster) tell(p *Producer, e evidence.Effect) {
+	e.Position = r.position
+	e.Producer = p.Index
+	r.onEffect(e)
+}

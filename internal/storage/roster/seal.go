@@ -1,0 +1,199 @@
+package roster
+
+import (
+	"cmp"
+	"math"
+
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/wire/batch"
+)
+
+// centis is a short time in hundredths of a second.
+type centis uint16
+
+func centisOf(ms int64) centis { return centis(min(max(ms, 0)/10, math.MaxUint16)) }
+
+func (c centis) millis() int64 { return int64(c) * 10 }
+
+// An arrivalStats is how the series of a producer's lanes arrive.
+type arrivalStats struct {
+	delay     centis // the longest usual delay of those that hold its seal
+	lateDelay centis // the same of those that are delayed,
+	lateSeal  int64  // and how far they are complete
+	untimed   bool   // it is absent, and its interval is not known yet
+}
+
+// judge runs a producer's timers.
+func (r *Roster) judge(p *Producer) {
+	retireAfter := p.Times.Retire.Milliseconds()
+	if p.state == Absent && r.clock > p.heard+retireAfter {
+		r.retire(p)
+	}
+	for s := range p.lanes {
+		switch {
+		case s.ReviewIsDue():
+			r.review(p, s, false)
+		case !p.Shared || s.State() != lane.Absent:
+		case r.clock > s.Progress().Heard+retireAfter:
+			s.Retire(r.clock)
+			r.change.reviewed = true
+		case r.isLeftBehind(p, s.Progress()):
+			r.review(p, s, false)
+		}
+	}
+	if r.change.reviewed || p.splice != nil && p.splice.Due() <= r.clock {
+		r.conclude(p)
+	}
+}
+
+// isLeftBehind reports whether other senders have carried on since a silent one was last reviewed, and that is a while ago.
+func (r *Roster) isLeftBehind(p *Producer, g lane.Progress) bool {
+	const every = 5000
+	return g.Open > 0 && g.Heard < p.heard && g.Reviewed <= p.heard && r.clock >= g.Reviewed+every
+}
+
+// review follows a sender's news, or one of its timers. The producer must then be concluded.
+func (r *Roster) review(p *Producer, s *sender, news bool) {
+	s.Review(news, p.hasLiveLane(s))
+	r.change.reviewed = true
+}
+
+func (p *Producer) hasLiveLane(except *sender) bool {
+	for s := range p.lanes {
+		if s != except && s.State() == lane.Live {
+			return true
+		}
+	}
+	return false
+}
+
+// retire ends all of a producer's series now.
+func (r *Roster) retire(p *Producer) {
+	if p.Through == batch.Never {
+		r.hearUnsaved(p)
+	}
+	for s := range p.lanes {
+		s.Retire(r.clock)
+	}
+	p.complete = r.clock
+	r.setState(p, Retired)
+	r.change.reviewed = true
+}
+
+// conclude follows whatever has changed a producer's lanes. It publishes what is due, and adds the lanes up to the producer's
+// state, its absences and its seal.
+func (r *Roster) conclude(p *Producer) {
+	// A silent lane's series are overdue one by one beside a live lane, and otherwise absent with their producer.
+	live := p.hasLiveLane(nil)
+	for s := range p.lanes {
+		if p.Shared && live != (p.state == Live) && s.State() == lane.Absent && s.Len() > 0 {
+			r.review(p, s, false)
+		}
+	}
+	r.decide(p)
+	r.record(p)
+	if live && p.state != Live {
+		p.Arrived = min(p.Arrived, r.clock-1)
+		p.Returned = r.clock
+	}
+	r.setState(p, p.stateOfLanes())
+	r.addUp(p)
+	p.moveSeal()
+	r.touch(p)
+
+	c := &r.change
+	if len(c.born) > 0 {
+		r.tell(p, evidence.Effect{Kind: evidence.Born, Columns: c.born, Late: true})
+	}
+	if c.revises && p.state == Live { // What it sends above its seal is no revision, even where answers have been.
+		r.revise(p, min(c.from, p.seal+1))
+	} else if c.revises {
+		r.revise(p, c.from)
+	}
+	*c = change{from: unrevised, born: c.born[:0]}
+}
+
+// stateOfLanes is Live if any lane is, and Retired once some have retired and the rest are owed nothing.
+func (p *Producer) stateOfLanes() State {
+	if p.hasLiveLane(nil) {
+		return Live
+	}
+	retired := p.state == Retired
+	for s := range p.lanes {
+		retired = retired || s.State() == lane.Retired
+	}
+	if retired && p.Active() == 0 {
+		return Retired
+	}
+	return Absent
+}
+
+// moveSeal takes the least of the lanes that are in the producer's own state. It stays below any sample that may yet be published.
+func (p *Producer) moveSeal() {
+	p.arrivalStats = arrivalStats{lateSeal: batch.Forever, untimed: p.state == Absent}
+	if p.state == Retired {
+		p.sealRetired()
+		return
+	}
+	complete, interval := batch.Forever, batch.Forever
+	for s := range p.lanes {
+		g := s.Progress()
+		awaited := g.State == lane.Live || p.state == Absent && g.Open > 0 && g.Waits && g.Complete != batch.Never
+		if !awaited || s.spare {
+			continue
+		}
+		complete = min(complete, g.Complete)
+		interval = min(interval, cmp.Or(g.Interval, batch.Forever))
+		p.delay = max(p.delay, centisOf(g.Delay))
+		p.lateDelay = max(p.lateDelay, centisOf(g.LateDelay))
+		p.lateSeal = min(p.lateSeal, g.LateSeal)
+		p.untimed = p.untimed && g.Untimed
+	}
+	if p.splice != nil {
+		complete = min(complete, p.splice.Hold())
+	}
+	if complete != batch.Forever {
+		p.complete = complete
+	}
+	if interval != batch.Forever {
+		p.interval = interval
+	}
+	// No answer has covered the future, so that part of a seal can be taken back when a pusher
+	// turns out to be quicker than its first gap suggested.
+	p.seal = max(min(p.seal, p.Clock), p.complete)
+}
+
+// sealRetired has the producer retire with the last of its lanes.
+func (p *Producer) sealRetired() {
+	last := batch.Never
+	for s := range p.lanes {
+		if s.State() == lane.Retired {
+			last = max(last, s.Progress().Complete)
+		}
+	}
+	if last != batch.Never {
+		p.complete = last
+	}
+	p.seal = max(p.seal, p.Through)
+}
+
+// isSpare reports whether a sender is a standby that is much later than another, which has all of its series and has lacked nothing
+// that this one has yet to send. To wait for it would make every answer older, only to spare a failover its revision.
+func (p *Producer) isSpare(s *sender) bool {
+	const muchLater = 5000
+	if s.within == 0 {
+		return false
+	}
+	g := s.Progress()
+	leads := s.published > g.Newest-3*g.Interval || s.published == g.Newest
+	if leads || min(g.Complete, g.LateSeal) < s.reliedOn {
+		return false
+	}
+	for other := range p.lanes {
+		if s.within>>other.number&1 != 0 && max(g.Delay, g.LateDelay) > other.Progress().Delay+muchLater {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,148 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/publish"
+	"vouch/internal/wire/batch"
+)
+
+// A sender is a lane, with what the roster knows of its place among the producer's others.
+type sender struct {
+	*lane.Lane
+	number publish.Lane
+
+	published int64  // its newest sample that has been published
+	reliedOn  int64  // up to when it makes good what another lane lacks
+	within    uint64 // the live lanes that are on time with all the series for which it is waited
+	spare     bool   // it is a slow standby, and answers do not wait for it; see isSpare
+
+	hidden []storage.SeriesRef // by column, of its own series in the raw store
+}
+
+const tooManySenders = "its producer already has 64 other senders; give each sender one value of the replica label"
+
+// lanes yields the producer's senders.
+func (p *Producer) lanes(yield func(*sender) bool) {
+	for _, s := range p.senders {
+		if s != nil && !yield(s) {
+			return
+		}
+	}
+}
+
+// senderOf returns nil for one that has no lane.
+func (p *Producer) senderOf(who evidence.Sender) *sender {
+	for s := range p.lanes {
+		if s.Sender == who {
+			return s
+		}
+	}
+	return nil
+}
+
+// orNil is for the methods of a lane that take nil.
+func (s *sender) orNil() *lane.Lane {
+	if s == nil {
+		return nil
+	}
+	return s.Lane
+}
+
+// join gives a batch's sender a lane. It returns nil if there is no room.
+func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
+	who, name := evidence.SenderOf(b), ""
+	if who.Kind == evidence.Export && !r.makeRoom(p, maxExportLanes) {
+		// All of an export's samples are published either way. Without a lane, only what it leaves out goes unnoticed until that is overdue.
+		who, name = evidence.Sender{Kind: evidence.Anonymous}, ""
+		if s := p.senderOf(who); s != nil {
+			return s
+		}
+	}
+	if !r.makeRoom(p, publish.MaxLanes) {
+		return nil
+	}
+	if p.splice == nil && len(p.senders) > 0 {
+		p.splice = publish.New(spliceSource{r, p}, 0, len(p.columns), &r.rivals)
+	}
+	return p.addLane(lane.New(&p.Common, who, p.nameFor(who, name), p.interval))
+}
+
+// maxExportLanes leaves room for other senders beside the OTLP resources, of which one producer may have thousands.
+const maxExportLanes = publish.MaxLanes - 8
+
+func (p *Producer) addLane(l *lane.Lane) *sender {
+	number := slices.Index(p.senders, nil)
+	if number < 0 {
+		number = len(p.senders)
+		p.senders = append(p.senders, nil)
+	}
+	p.senders[number] = &sender{Lane: l, number: publish.Lane(number), published: batch.Never, reliedOn: batch.Never}
+	p.Shared = len(p.senders) > 1
+	return p.senders[number]
+}
+
+// nameFor returns the name by which a new sender's samples are read: the one that it gives, if it has one and that is free.
+func (p *Producer) nameFor(who evidence.Sender, given string) string {
+	name := [...]string{evidence.Anonymous: "anonymous", evidence.Collector: "collector", evidence.Replica: "replica", evidence.Export: "otlp", evidence.Import: "import"}[who.Kind]
+	suffix := fmt.Sprintf("-%08x", who.ID)
+	if given != "" {
+		name = given
+	} else if who.ID != 0 {
+		name += suffix
+	}
+	for slices.ContainsFunc(p.senders, func(s *sender) bool { return s != nil && s.Name == name }) {
+		name += suffix
+	}
+	return name
+}
+
+// makeRoom reports whether the producer has fewer than so many lanes, once it has released the quietest that it can do without.
+func (r *Roster) makeRoom(p *Producer, most int) bool {
+	var all []*sender
+	if len(p.senders) >= most {
+		all = slices.Collect(p.lanes)
+	}
+	if len(all) < most {
+		return true
+	}
+	slices.SortStableFunc(all, func(a, b *sender) int { return cmp.Compare(a.Progress().Heard, b.Progress().Heard) })
+	i := slices.IndexFunc(all, p.canDoWithout)
+	if i >= 0 {
+		r.release(p, all[i])
+	}
+	return i >= 0 && len(all) == most
+}
+
+// canDoWithout reports whether a sender is silent, and is owed no series that another is not.
+func (p *Producer) canDoWithout(s *sender) bool {
+	g := s.Progress()
+	silent := g.State != lane.Live && p.Clock > g.Heard+p.Times.Overdue.Milliseconds()
+	return silent && !s.HasOwnSeries()
+}
+
+// releaseIdle drops the lanes of which nothing is left. A collector's stays, since it may wake up and must not get an epoch twice.
+func (r *Roster) releaseIdle(p *Producer) {
+	for s := range p.lanes {
+		if p.splice != nil && s.Len() == 0 && s.Sender.Kind != evidence.Collector {
+			r.release(p, s)
+		}
+	}
+}
+
+// release drops a lane. What the others lack and it had, and what it lacked and nobody had, are settled first.
+func (r *Roster) release(p *Producer, s *sender) {
+	s.Retire(r.clock)
+	p.settleAbsences(batch.Forever)
+	r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, s.Absences()), r.clock))
+	p.splice.Release(s.number)
+	p.senders[s.number] = nil
+	p.Changed = true
+}

@@ -1,0 +1,176 @@
+package roster
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/publish"
+	"vouch/internal/wire/batch"
+)
+
+// A spliceSource shows a producer to its publish.Splice.
+type spliceSource struct {
+	roster   *Roster
+	producer *Producer
+}
+
+func (s spliceSource) Labels(column int32) labels.Labels { return s.producer.name(column) }
+
+func (s spliceSource) Group(column int32) uint64 {
+	hash, _ := s.producer.name(column).HashForLabels(nil, model.MetricNameLabel, "cluster", model.JobLabel)
+	return hash
+}
+
+func (s spliceSource) Type(column int32) model.MetricType {
+	kind := model.MetricTypeUnknown
+	for _, m := range s.roster.metadata[s.producer.Labels.Shapes()[column].Get(model.MetricNameLabel)] {
+		if kind != model.MetricTypeCounter {
+			kind = model.MetricType(m.Type)
+		}
+	}
+	return kind
+}
+
+func (s spliceSource) Sender(number publish.Lane) publish.Sender {
+	l := s.producer.senders[number]
+	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.HasUp()
+	return publish.Sender{Name: l.Name, Scrapes: !pushes}
+}
+
+func (s spliceSource) Standing(number publish.Lane, column int32) publish.Standing {
+	var l *lane.Lane
+	if int(number) < len(s.producer.senders) {
+		l = s.producer.senders[number].orNil()
+	}
+	return l.Standing(column)
+}
+
+func (s spliceSource) Read(column int32, sender string, span batch.Span) (samples []publish.Sample) {
+	refs := []storage.SeriesRef{0}
+	if sender == "" {
+		refs[0] = s.producer.columns[column].ref
+	}
+	saved := s.roster.readSaved(shape.Of(s.producer.storedName(column, sender)), refs, []int64{span.From}, span.To)[0]
+	for _, point := range saved.Floats {
+		samples = append(samples, publish.Sample{T: point.T, F: point.F})
+	}
+	for _, point := range saved.Histograms {
+		samples = append(samples, publish.Sample{T: point.T, H: point.H.Copy()})
+	}
+	slices.SortFunc(samples, func(a, b publish.Sample) int { return cmp.Compare(a.T, b.T) })
+	return samples
+}
+
+// sentBy looks up what one sender has sent.
+func (r *Roster) sentBy(p *Producer, from *sender) lookUp {
+	if p.splice == nil {
+		return r.publishedOf(p)
+	}
+	return func(first int32, after []int64, through int64) []promql.Series {
+		all := make([]promql.Series, len(after))
+		for i := range all {
+			if after[i] >= through {
+				continue
+			}
+			for _, s := range p.splice.Sent(from.number, first+int32(i), batch.Span{From: after[i], To: through}) {
+				if s.H != nil {
+					all[i].Histograms = append(all[i].Histograms, promql.HPoint{T: s.T, H: s.H})
+				} else {
+					all[i].Floats = append(all[i].Floats, promql.FPoint{T: s.T, F: s.F})
+				}
+			}
+		}
+		return all
+	}
+}
+
+// offer is save for a producer that has several senders.
+func (r *Roster) offer(in *intake, refuse func(*Sample, error)) {
+	p, from := in.producer, in.sender
+	straight, kept := r.straight[:0], r.kept[:0]
+	for i := range in.samples {
+		if s := &in.samples[i]; p.splice.Offer(from.number, s.Series, s.T, s.IsMarker(), r.clock) {
+			straight = append(straight, *s)
+		} else {
+			kept = append(kept, *s)
+		}
+	}
+	r.lookUpPublished(p, straight)
+	for i := range straight {
+		if s := straight[i]; s.Found == lane.Conflicts { // Another sender has that very time.
+			s.Found = lane.Vacant
+			kept = append(kept, s)
+		}
+	}
+	r.publishSamples(p, from, straight, refuse)
+	r.keep(in, kept, refuse)
+	r.straight = straight
+	r.kept = kept
+}
+
+// keep stores some of a batch's samples in their sender's own series.
+func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error)) {
+	p, from := in.producer, in.sender
+	if len(samples) == 0 {
+		return
+	}
+	lane.Sort(samples)
+	if more := int(samples[len(samples)-1].Series) + 1 - len(from.hidden); more > 0 {
+		from.hidden = append(from.hidden, make([]storage.SeriesRef, more)...)
+	}
+	for i := range samples {
+		s := &samples[i]
+		if err := r.put(p, &from.hidden[s.Series], from.Name, s); err != nil {
+			refuse(s, err)
+		}
+	}
+	span := lane.SpanOf(samples)
+	if in.batch.Kind == batch.Sequenced { // The collector's partials have them.
+		p.Foreign = max(p.Foreign, span.To)
+	}
+	late := span.From < p.seal || p.state != Live
+	if late {
+		p.revisedAt = r.position
+	}
+	r.tell(p, evidence.Effect{Kind: evidence.Kept, Columns: r.columnsOf(samples), Span: span, Late: late})
+}
+
+// decide publishes what has waited and is now due, and the stale markers of the series that lanes have ended without one.
+func (r *Roster) decide(p *Producer) {
+	var decided []Sample
+	for s := range p.lanes {
+		for _, e := range s.TakeEndings() {
+			if p.splice != nil {
+				p.splice.End(s.number, e.Column, e.T, r.clock)
+			} else {
+				decided = append(decided, Sample{Series: e.Column, Sample: publish.Sample{T: e.T, F: math.Float64frombits(value.StaleNaN)}})
+			}
+		}
+	}
+	if p.splice != nil && p.splice.Due() <= r.clock {
+		for _, d := range p.splice.Settle(r.clock, r.limits.Ahead.Milliseconds(), nil) {
+			if !d.Publishes() {
+				r.noted.Add(absence.Extent{Cause: Gap, Span: d.Withheld}, d.Column)
+				continue
+			}
+			decided = append(decided, Sample{Series: d.Column, Sample: d.Sample})
+			if from := p.senders[d.Lane]; from != nil && !d.IsMarker() {
+				from.published = max(from.published, d.T)
+			}
+		}
+	}
+	if decided != nil {
+		r.publishOwn(p, decided)
+	}
+}

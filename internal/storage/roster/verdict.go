@@ -1,0 +1,259 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/wire/batch"
+)
+
+// Each lane says what its own sender lacks. Answers need to name only what nobody has. A lane covers a series from its first
+// sample until it ends, less its absences and its times away. So the verdict is each lane's absences, less what the others cover:
+//
+//	a          ●───●───●   ·   ·   ·   ·   ·      silent after 20
+//	b            ●───●───●───●   ·   ●───●───●    lost 44
+//	named                        └───┘
+//
+// Nothing but a lane's cover takes an absence away, so a case that nobody has thought of names too much. What a lane covers and yet
+// is not in the published series, its Splice has named. That, and what limits have refused, are the producer's own absences.
+
+// addUp works out the verdict again if some lane has changed, and who is spare.
+func (r *Roster) addUp(p *Producer) {
+	if p.Changed && p.Shared {
+		p.compareLanes()
+		p.verdict = p.judgeLanes() // It finds which are relied on.
+	}
+	respared := false
+	for s := range p.lanes {
+		spare := p.isSpare(s)
+		respared = respared || spare != s.spare
+		s.spare = spare
+	}
+	if !p.Changed && !respared {
+		return
+	}
+	if respared || !p.Shared {
+		p.verdict = p.judgeLanes()
+	}
+	p.Changed = false
+	p.recatalog = true
+	r.touch(p)
+	r.tell(p, evidence.Effect{Kind: evidence.Named, Late: len(p.verdict) > 0})
+}
+
+func (p *Producer) compareLanes() {
+	for s := range p.lanes {
+		s.within = 0
+		s.reliedOn = batch.Never
+		for other := range p.lanes {
+			if other != s && s.State() == lane.Live && other.State() == lane.Live && s.IsWithin(other.Lane) {
+				s.within |= 1 << other.number
+			}
+		}
+	}
+}
+
+// A claim is what one lane says that it lacks.
+type claim struct {
+	*sender
+	absences []*Absence
+	away     map[int32][]batch.Span // the steps, by column
+}
+
+func (p *Producer) claims() (all []claim) {
+	for s := range p.lanes {
+		c := claim{sender: s, absences: slices.Concat(s.Absences(), s.OpenAbsences()), away: map[int32][]batch.Span{}}
+		for i, between := range s.Away {
+			if p.Shared {
+				c.away[i] = append(c.away[i], batch.Span{From: between.From - 1, To: between.To - 1})
+			}
+		}
+		all = append(all, c)
+	}
+	return all
+}
+
+// judgeLanes returns what answers must name.
+func (p *Producer) judgeLanes() (verdict []*Absence) {
+	p.partly = false
+	claims := p.claims()
+	for _, own := range claims {
+		for _, a := range own.absences {
+			for _, rest := range uncovered(a, own, claims, true) {
+				verdict = append(verdict, rest)
+				if rest.Open() && rest.Cause == Overdue && own.LacksUp(rest.Series) {
+					p.partly = true
+				}
+			}
+		}
+	}
+	return verdict
+}
+
+// uncovered returns what the other lanes leave of one lane's absence. With once, it leaves out what another's absence will name.
+func uncovered(a *Absence, own claim, claims []claim, once bool) []*Absence {
+	if a.Cause == Delayed && own.spare {
+		return nil
+	} else if a.Cause == Delayed || len(claims) == 1 {
+		return []*Absence{a}
+	}
+	var others []claim
+	for _, other := range claims {
+		if other.sender != own.sender {
+			other.absences = slices.DeleteFunc(slices.Clone(other.absences), func(b *Absence) bool { return b.Cause == Delayed || !b.Overlaps(a.Span) })
+			others = append(others, other)
+		}
+	}
+	var rest absence.Builder
+	whole := true
+	for i := range a.Series.All {
+		parts := uncoveredParts(a.Extent, i, own, others)
+		if once {
+			parts = slices.DeleteFunc(parts, func(part absence.Extent) bool { return isNamedByOther(part.Span, i, a, own, others) })
+		}
+		whole = whole && len(parts) == 1 && parts[0] == a.Extent
+		for _, part := range parts {
+			rest.Add(part, i)
+		}
+	}
+	if whole {
+		return []*Absence{a}
+	} else if a.Unlisted != nil {
+		return append(rest.Done(), &Absence{Extent: a.Extent, Unlisted: a.Unlisted})
+	}
+	return rest.Done()
+}
+
+// uncoveredParts is uncovered for one series.
+func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (parts []absence.Extent) {
+	rest := spans{e.Span}
+	goesOn := batch.Never // the end of the series' last life
+	for _, other := range others {
+		cover := other.cover(column)
+		for _, covered := range cover {
+			if e.Overlaps(covered) {
+				other.reliedOn = max(other.reliedOn, min(covered.To, e.To))
+				rest = rest.without(covered)
+			}
+			goesOn = max(goesOn, covered.To)
+		}
+	}
+	for _, span := range rest {
+		part := e
+		part.Span = span
+		if span != e.Span && isSeam(part) {
+			continue
+		}
+		if part.Cause == Overdue && part.To < goesOn { // The series has not ended there, so later steps' windows lack that time too.
+			part.Cause = Gap
+			part.OnlyImported = false
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// isSeam reports whether what is left of an absence is only the step from one sender's times to another's.
+// As within a lane, it takes an interval and a half to miss a sample. A failure leaves a marker, which shows however short it is.
+func isSeam(part absence.Extent) bool {
+	return part.Cause != Failing && part.To-part.From < part.Interval/2+absence.Jitter(part.Interval)
+}
+
+// cover returns the steps for which the lane has a series.
+func (c claim) cover(column int32) spans {
+	life := c.Life(column)
+	if life.From >= life.To {
+		return nil
+	}
+	cover := spans{life}
+	for _, a := range c.absences {
+		if a.Series.Has(column) {
+			cover = cover.without(a.Span)
+		}
+	}
+	for _, away := range c.away[column] {
+		cover = cover.without(away)
+	}
+	return cover
+}
+
+// isNamedByOther reports whether a part of one lane's absence lies within another's that says more. A failure says more than
+// a silence, and otherwise the sender that had the series last knows best.
+func isNamedByOther(part batch.Span, column int32, a *Absence, own claim, others []claim) bool {
+	for _, other := range others {
+		for _, b := range other.absences {
+			if b.From > part.From || b.To < part.To || !b.Series.Has(column) {
+				continue
+			}
+			precedence := cmp.Or(cmp.Compare(bit(b.Cause == Failing), bit(a.Cause == Failing)), cmp.Compare(bit(!b.Untimed), bit(!a.Untimed)),
+				cmp.Compare(b.From, a.From), cmp.Compare(other.number, own.number))
+			if precedence > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// settleAbsences makes the verdict final for the lanes' closed absences that ended before a time. A lane's cover is known only
+// for as long as the lane is kept, and this also keeps what one sender has missed from crowding out what all have.
+func (p *Producer) settleAbsences(before int64) {
+	p.settle(func(a *Absence) bool { return a.To < before })
+}
+
+// settleAbsencesOf does the same for those of series that are about to be forgotten.
+func (p *Producer) settleAbsencesOf(series absence.Set) {
+	p.settle(func(a *Absence) bool { return a.Series.Meets(series) })
+}
+
+func (p *Producer) settle(due func(*Absence) bool) {
+	isDue := func(s *sender) bool { return s != nil && slices.ContainsFunc(s.Absences(), due) }
+	if !p.Shared || !slices.ContainsFunc(p.senders, isDue) {
+		return
+	}
+	claims := p.claims()
+	for _, own := range claims {
+		var settled []*Absence
+		for _, a := range own.Absences() {
+			if due(a) {
+				settled = append(settled, uncovered(a, own, claims, false)...)
+			} else {
+				settled = append(settled, a)
+			}
+		}
+		if !slices.Equal(settled, own.Absences()) {
+			own.SetAbsences(absence.Bounded(settled, p.Clock))
+		}
+	}
+}
+
+// spans are in order, and apart.
+type spans []batch.Span
+
+func (all spans) without(cut batch.Span) (rest spans) {
+	for _, s := range all {
+		if before := (batch.Span{From: s.From, To: min(s.To, cut.From)}); before.From < before.To {
+			rest = append(rest, before)
+		}
+		if after := (batch.Span{From: max(s.From, cut.To), To: s.To}); after.From < after.To {
+			rest = append(rest, after)
+		}
+	}
+	return rest
+}
+
+// restoreVerdict is for a producer from a checkpoint. Who is relied on stays as it was saved, since the seal depends on that.
+func (p *Producer) restoreVerdict() {
+	saved := map[*sender]int64{}
+	for s := range p.lanes {
+		saved[s] = s.reliedOn
+	}
+	p.verdict = p.judgeLanes()
+	p.Changed = false
+	for s := range p.lanes {
+		s.reliedOn = saved[s]
+	}
+}
