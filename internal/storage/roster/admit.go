@@ -127,6 +127,7 @@ func (r *Roster) passToLane(in *intake) {
 	learner.Samples = in.samples
 	learner.Refused = in.refused
 	learner.Take()
+	r.rejudgeYoung(in)
 	outcome := learner.Finish()
 	if outcome.News {
 		r.change.revises = r.change.revises || p.state != Live

@@ -31,16 +31,16 @@ type lookUp func(first int32, after []int64, through int64) []promql.Series
 // roster must be the same on both. So it takes every such sample as new, and only the raw store is spared the replays.
 // unsure reports whether there were any.
 func (r *Roster) dropReplays(in *intake) (unsure bool) {
-	p, doubtful := in.producer, false
+	p := in.producer
 	for i := range in.samples {
 		if s := &in.samples[i]; s.Doubtful {
-			doubtful = true
+			in.doubtful = true
 			if in.batch.Kind == batch.Sequenced {
 				p.Foreign = max(p.Foreign, s.T)
 			}
 		}
 	}
-	if doubtful {
+	if in.doubtful {
 		search(in.samples, r.sentBy(p, in.sender))
 	}
 	kept, surelyKept := 0, r.surelyKept()
@@ -182,4 +182,29 @@ func placeOf(saved *promql.Series, t int64) (floats, histograms int, _ publish.S
 		return floats, histograms, publish.Sample{H: saved.Histograms[histograms].H}, true
 	}
 	return floats, histograms, publish.Sample{}, false
+}
+
+// rejudgeYoung gives a lane all of its samples of each young series that a batch has had a late one of.
+func (r *Roster) rejudgeYoung(in *intake) {
+	if !in.doubtful {
+		return
+	}
+	for samples := range lane.BySeries(in.samples) {
+		i := samples[0].Series
+		if life, young := r.learner.Young(i); young && samples[0].Doubtful && life.From >= r.surelyKept() {
+			r.learner.Rejudge(i, samplesOf(&r.sentBy(in.producer, in.sender)(i, []int64{life.From}, life.To)[0]))
+		}
+	}
+}
+
+// samplesOf returns a copy of a series' floats and histograms, in order.
+func samplesOf(saved *promql.Series) (samples []publish.Sample) {
+	for _, point := range saved.Floats {
+		samples = append(samples, publish.Sample{T: point.T, F: point.F})
+	}
+	for _, point := range saved.Histograms {
+		samples = append(samples, publish.Sample{T: point.T, H: point.H.Copy()})
+	}
+	slices.SortFunc(samples, func(a, b publish.Sample) int { return cmp.Compare(a.T, b.T) })
+	return samples
 }

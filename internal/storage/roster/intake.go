@@ -35,6 +35,7 @@ type intake struct {
 	samples  []Sample
 	unsaved  []Sample // those that the store has refused
 
+	doubtful bool // some sample may have been sent before
 	crowded  bool // there is no room for its sender
 	refused  int
 	reasons  []string

@@ -15,7 +15,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -189,7 +188,7 @@ func (s testStore) Read(names shape.List, _ []storage.SeriesRef, after []int64, 
 }
 
 func admit(r *Roster, b *batch.Batch, store testStore) batch.Verdict {
-	r.Attach(store, func(evidence.Effect) {})
+	r.Attach(store, nil)
 	_, v, _ := r.Admit(b)
 	return v
 }

@@ -25,7 +25,7 @@ type Store interface {
 	Read(names shape.List, refs []storage.SeriesRef, after []int64, through int64) ([]promql.Series, error)
 }
 
-// Attach gives the roster its store, and somebody to tell of each effect. It must come before the first record.
+// Attach gives the roster its store, and whom to tell of each effect, or nil. It must come before the first record.
 // An effect's columns last only for the call.
 func (r *Roster) Attach(store Store, onEffect func(evidence.Effect)) {
 	r.store = store
@@ -172,5 +172,7 @@ func (r *Roster) columnsOf(samples []Sample) []int32 {
 func (r *Roster) tell(p *Producer, e evidence.Effect) {
 	e.Position = r.position
 	e.Producer = p.Index
-	r.onEffect(e)
+	if r.onEffect != nil {
+		r.onEffect(e)
+	}
 }

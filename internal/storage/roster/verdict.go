@@ -130,6 +130,9 @@ func uncovered(a *Absence, own claim, claims []claim, once bool) []*Absence {
 // uncoveredParts is uncovered for one series.
 func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (parts []absence.Extent) {
 	rest := spans{e.Span}
+	if own.Sender.Kind == evidence.Import && e.Cause == Overdue {
+		rest[0].To = max(e.To, liveFrom(column, others))
+	}
 	goesOn := batch.Never // the end of the series' last life
 	for _, other := range others {
 		cover := other.cover(column)
@@ -156,6 +159,18 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	return parts
 }
 
+// liveFrom returns when a series' first live sample came, or batch.Never. History that just stops has not ended if the series is
+// live later: the rest of it has yet to be imported.
+func liveFrom(column int32, others []claim) int64 {
+	first := batch.Never
+	for _, other := range others {
+		if life := other.Life(column); life.From < life.To && (first == batch.Never || life.From < first) {
+			first = life.From
+		}
+	}
+	return first
+}
+
 // isSeam reports whether what is left of an absence is only the step from one sender's times to another's.
 // As within a lane, it takes an interval and a half to miss a sample. A failure leaves a marker, which shows however short it is.
 func isSeam(part absence.Extent) bool {
@@ -180,22 +195,32 @@ func (c claim) cover(column int32) spans {
 	return cover
 }
 
-// isNamedByOther reports whether a part of one lane's absence lies within another's that says more. A failure says more than
-// a silence, and otherwise the sender that had the series last knows best.
+// isNamedByOther reports whether a part of one lane's absence lies within another's that says more.
+// Of two that weigh the same, the sender that had the series last knows best.
 func isNamedByOther(part batch.Span, column int32, a *Absence, own claim, others []claim) bool {
 	for _, other := range others {
 		for _, b := range other.absences {
 			if b.From > part.From || b.To < part.To || !b.Series.Has(column) {
 				continue
 			}
-			precedence := cmp.Or(cmp.Compare(bit(b.Cause == Failing), bit(a.Cause == Failing)), cmp.Compare(bit(!b.Untimed), bit(!a.Untimed)),
-				cmp.Compare(b.From, a.From), cmp.Compare(other.number, own.number))
-			if precedence > 0 {
+			if cmp.Or(cmp.Compare(weightOf(b), weightOf(a)), cmp.Compare(b.From, a.From), cmp.Compare(other.number, own.number)) > 0 {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func weightOf(a *Absence) int {
+	switch {
+	case a.Untimed:
+		return 0
+	case a.OnlyImported:
+		return 1
+	case a.Cause == Failing:
+		return 3
+	}
+	return 2
 }
 
 // settleAbsences makes the verdict final for the lanes' closed absences that ended before a time. A lane's cover is known only

@@ -80,6 +80,9 @@ func (in *Intake) reach(s *series, t int64) {
 func (in *Intake) judgeGap(sample *Sample, first bool) {
 	s := in.at(sample.Series)
 	gap := sample.T - s.last
+	if s.gaps[0] == 0 {
+		in.continueHistory(s)
+	}
 	settled, noted := in.isSettled(sample.Series), in.noted
 	if settled { // Its timestamps are only learned from.
 		in.noted = nil

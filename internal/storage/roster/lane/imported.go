@@ -61,3 +61,14 @@ func (in *Intake) extendImported(sample *Sample, first bool) {
 		s.setInterval(int64(sample.stated))
 	}
 }
+
+// continueHistory comes with a pushed series' second sample. If imported history leads up to its first, its sender is most
+// likely the Prometheus that the history is from. So the gap between the two is judged by the interval that it had there.
+func (in *Intake) continueHistory(s *series) {
+	if !s.remoteWritten() || !in.history.Has(s.column) {
+		return
+	}
+	if past := in.history.at(s.column); past.gaps[1] != 0 && !past.has(stale) && s.first-past.last <= past.interval()*3/2 {
+		s.setInterval(past.interval())
+	}
+}

@@ -104,6 +104,7 @@ type Intake struct {
 	resumed    map[int32][]absence.Extent // what stamped series have missed, until their next samples
 	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 
+	scraped  bool      // it is the replay of a series that has an up; see rejudge.go
 	hearings []hearing // in order; see scrapecount.go
 	original bool      // it has a new sample, and so is no request that is sent again
 }

@@ -44,6 +44,7 @@ type Common struct {
 	Shared  bool // it has more than one lane
 	Changed bool // some lane has changed what it has or lacks, since the roster last looked
 
+	history *Lane   // that of imports, or nil
 	senders []uint8 // by column: the lanes for which it has not ended
 	active  int
 }
@@ -177,6 +178,9 @@ func (l *Lane) Enroll(column int32) {
 
 func (l *Lane) add(s series) {
 	s.sender = l.Sender.Kind
+	if s.imported() {
+		l.history = l
+	}
 	l.series = append(l.series, s)
 	l.locate(len(l.series) - 1)
 	if s.status != ended {

@@ -148,7 +148,7 @@ func (in *Intake) judgeFirstGap(sample *Sample) {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
 	if in.isRemoteWrite() && first <= in.Times.FirstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
-		!s.has(stale) && (s.has(isUp) || in.targets().of(i) != nil || in.targets().hasTurns(s.last-first, gap)) {
+		!s.has(stale) && (s.has(isUp) || in.scraped || in.targets().of(i) != nil || in.targets().hasTurns(s.last-first, gap)) {
 		in.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, Interval: gap}, i)
 	}
 }

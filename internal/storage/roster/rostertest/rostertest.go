@@ -15,7 +15,6 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -32,7 +31,7 @@ func Push(r *roster.Roster, t int64, series []labels.Labels, values func(labels.
 }
 
 func admit(r *roster.Roster, b *batch.Batch) {
-	r.Attach(NoStore{}, func(evidence.Effect) {})
+	r.Attach(NoStore{}, nil)
 	r.Admit(b)
 }
 

@@ -1,0 +1,81 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+)
+
+// piecesOf returns a target's scrape as a Prometheus with so many queues sends it.
+func piecesOf(producer string, replica batch.HAReplica, series, pieces int) []batch.Batch {
+	all := make([]batch.Batch, pieces)
+	for i := range series {
+		l := labels.FromStrings("__name__", fmt.Sprint("m", i/5), "n", fmt.Sprint(i%5), "job", "node", label, producer)
+		if i == 0 {
+			l = labels.FromStrings("__name__", "up", "job", "node", label, producer)
+		}
+		b := &all[i%pieces]
+		b.Producer = producer
+		b.HAReplica = replica
+		b.Samples.Add(l, []promql.FPoint{{F: 1}}, nil)
+	}
+	return all
+}
+
+// BenchmarkAdmit times rounds of healthy scrapes. The cost of a sample should not grow with its producer's other series.
+func BenchmarkAdmit(b *testing.B) {
+	for _, shape := range []struct{ series, pieces int }{{225, 1}, {225, 50}, {4500, 50}} {
+		for senders := 1; senders <= 2; senders++ {
+			b.Run(fmt.Sprintf("series=%d/pieces=%d/senders=%d", shape.series, shape.pieces, senders), func(b *testing.B) {
+				benchmarkAdmit(b, shape.series, shape.pieces, senders)
+			})
+		}
+	}
+}
+
+func benchmarkAdmit(b *testing.B, series, pieces, senders int) {
+	const allSeries, interval, records = 90_000, 10_000, 40
+	db, _, err := rawstore.Open(rawstore.Config{Dir: b.TempDir(), ProducerLabel: label})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer db.Close()
+	var byRecord [records][]batch.Batch
+	for p := range allSeries / series {
+		for n := range senders {
+			record := &byRecord[(p+n*records*4/10)%records]
+			*record = append(*record, piecesOf(fmt.Sprint("host-", p), batch.HAReplica((senders-1)*(n+1)), series, pieces)...)
+		}
+	}
+	s, now := shard.New(label, db), int64(start)
+	round := func() {
+		for _, record := range byRecord {
+			now += interval / records
+			s.Begin(s.Position()+1, now)
+			for i := range record {
+				samples := &record[i].Samples
+				for n := range samples.Times {
+					samples.Times[n] = now
+				}
+				if v, _, err := s.Admit(&record[i]); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
+					b.Fatal(v, err)
+				}
+			}
+			must(0, s.Publish())
+		}
+	}
+	for range 6 {
+		round()
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		round()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*allSeries*senders), "ns/sample")
+}
