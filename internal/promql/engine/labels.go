@@ -64,3 +64,8 @@ func SelectsSenders(selector []*labels.Matcher) bool {
 		return m.Name == SenderLabel && (m.Type != labels.MatchEqual || m.Value != "")
 	})
 }
+
+// AnySender returns a copy of a selector without its matchers on SenderLabel.
+func AnySender(selector []*labels.Matcher) []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(selector), func(m *labels.Matcher) bool { return m.Name == SenderLabel })
+}

@@ -21,7 +21,9 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 			taken = p
 		}
 	}
-	v.Epoch, v.Seq, _ = p.senderOf(evidence.SenderOf(b)).orNil().Sequence()
+	from := p.senderOf(evidence.SenderOf(b))
+	r.learnName(from, b)
+	v.Epoch, v.Seq, _ = from.orNil().Sequence()
 	return taken, v, p.revisedAt
 }
 

@@ -67,6 +67,7 @@ func (r *Roster) Checkpoint() []byte {
 	}
 	r.encodeHosts(&e.Encbuf)
 	r.rivals.Encode(&e.Encbuf)
+	r.encodeSenderNames(&e.Encbuf)
 	e.PutUvarint(len(r.held))
 	for _, b := range r.held {
 		e.PutUvarintBytes(b.AppendTo(nil))
@@ -128,7 +129,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.account(p)
 		p.restoreVerdict()
 	}
-	r.decodeLate(&d)
+	r.decodeLate(&d, format == checkpointFormat)
 	if sinceFormat5 && d.Len() > 0 {
 		r.savedSilences = readOutages(&d.Decoder)
 	}
@@ -155,6 +156,7 @@ func (r *Roster) decodeProducers(d *labelDecoder) {
 	}
 	r.decodeHosts(&d.Decoder)
 	r.rivals.Decode(&d.Decoder)
+	r.decodeSenderNames(&d.Decoder)
 	r.held = make([]batch.Batch, d.Count())
 	for i := range r.held {
 		d.Require(r.held[i].Decode(bytes.Clone(d.Bytes())) == nil)
@@ -205,6 +207,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	}
 	if p.Shared {
 		p.splice.Encode(e)
+		e.PutVarint64(p.late.keptAt(p.Position))
 	}
 }
 
@@ -233,6 +236,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	}
 	if p.Shared = len(p.senders) > 1; p.Shared {
 		p.splice = publish.Decode(d, spliceSource{r, p}, &r.rivals)
+		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))
 }

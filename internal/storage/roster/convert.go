@@ -172,7 +172,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 		if s := p.senderOf(who); s != nil {
 			return s.Lane
 		}
-		return p.addLane(lane.New(&p.Common, who, p.nameFor(who, ""), p.interval)).Lane
+		return p.addLane(lane.New(&p.Common, who, storedNameOf(who), p.interval)).Lane
 	}))
 	var numbers []publish.Lane
 	for s := range p.lanes {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/lane"
@@ -75,6 +76,8 @@ func (r *Roster) sift(in *intake) {
 				why = batch.CheckHistogram(s.H).Error()
 			case s.H != nil && batch.CheckBuckets(s.H) != nil:
 				why, limited = batch.CheckBuckets(s.H).Error(), true
+			case in.columns[i] < 0 && in.names[i].Has(engine.SenderLabel):
+				why = "the label " + engine.SenderLabel + " is reserved for telling senders apart; drop it"
 			case !in.sender.orNil().Has(in.columns[i]):
 				if unenrolled == "" {
 					unenrolled = r.enrollInLane(in, i)

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -38,6 +39,7 @@ type lateBatch struct {
 	clock    int64
 	from     int64 // the earliest of any hole
 	names    shape.List
+	sender   string // whose hidden series it is about, or empty for the published ones
 	holes    []byte
 }
 
@@ -49,16 +51,16 @@ type lateLog struct {
 	count   atomic.Uint64 // of all that were ever added
 	dropped uint64        // the position of the last that was cut off
 	bytes   int
+	kept    []keptMark // in order
 }
 
-// appendHoles appends the holes that some samples of one series go into, in order.
-func (p *Producer) appendHoles(holes []batch.Span, samples []Sample) []batch.Span {
-	// A series that was forgotten and has come back has older samples than its last says.
-	last := max(p.columns[samples[0].Series].last, p.Forgotten)
+// appendHoles appends the holes that some samples of one series go into, in order. The series has no sample after last,
+// and masks hide all after through.
+func appendHoles(holes []batch.Span, samples []Sample, last, through int64) []batch.Span {
 	for _, s := range samples {
 		switch {
 		case s.Found != lane.Vacant:
-		case s.T > p.Through:
+		case s.T > through:
 			return holes
 		case s.T > last: // The series of a scrape that is sent in pieces share this one.
 			return append(holes, batch.Span{From: last, To: batch.Forever})
@@ -71,9 +73,14 @@ func (p *Producer) appendHoles(holes []batch.Span, samples []Sample) []batch.Spa
 	return holes
 }
 
-// noteLate must come before the samples can be read.
-func (r *Roster) noteLate(p *Producer, samples []Sample) {
+// noteLate must come before the samples can be read. They are for a sender's hidden series, unless that is nil.
+func (r *Roster) noteLate(p *Producer, hiddenBy *sender, samples []Sample) {
 	b := lateBatch{position: r.position, clock: r.clock, from: batch.Forever, names: p.Labels.List}
+	through := p.Through
+	if hiddenBy != nil {
+		b.sender = hiddenBy.Name
+		through = p.late.keptAt(r.position)
+	}
 	var holes, before []batch.Span
 	var lastSeries int32
 	for rest := samples; len(rest) > 0; {
@@ -81,7 +88,13 @@ func (r *Roster) noteLate(p *Producer, samples []Sample) {
 		for n < len(rest) && rest[n].Series == series {
 			n++
 		}
-		holes, rest = p.appendHoles(holes[:0], rest[:n]), rest[n:]
+		last := p.columns[series].last
+		if hiddenBy != nil {
+			last = hiddenBy.Standing(series).Last
+		}
+		// A series that was forgotten and has come back has older samples than its last says.
+		holes = appendHoles(holes[:0], rest[:n], max(last, p.Forgotten), through)
+		rest = rest[n:]
 		if len(holes) > 0 {
 			b.add(series-lastSeries, holes, slices.Equal(holes, before))
 			holes, before, lastSeries = before, holes, series
@@ -123,7 +136,11 @@ func (b *lateBatch) each(visit func(labels.Labels, []batch.Span)) {
 				holes = append(holes, batch.Span{From: from, To: end})
 			}
 		}
-		visit(b.names.At(series), holes)
+		name := b.names.At(series)
+		if b.sender != "" {
+			name = publish.Hidden(name, b.sender)
+		}
+		visit(name, holes)
 	}
 }
 

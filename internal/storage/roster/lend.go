@@ -48,6 +48,7 @@ func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 			e.PutVarint64(b.clock)
 			e.PutVarint64(b.from)
 			e.PutUvarintBytes(b.holes)
+			e.PutUvarintStr(b.sender)
 			renamed := i == 0 || !names.Extends(b.names)
 			e.PutByte(bit(renamed))
 			if renamed {
@@ -60,7 +61,7 @@ func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 }
 
 // decodeLate reads what AppendLate added, if it was called.
-func (r *Roster) decodeLate(d *labelDecoder) {
+func (r *Roster) decodeLate(d *labelDecoder, hasSenders bool) {
 	if d.Len() == 0 {
 		r.lendsFrom.Store(r.position)
 		return
@@ -74,6 +75,9 @@ func (r *Roster) decodeLate(d *labelDecoder) {
 		var names shape.List
 		for range d.Count() {
 			b := lateBatch{position: d.Uvarint64(), clock: d.Varint64(), from: d.Varint64(), holes: bytes.Clone(d.Bytes())}
+			if hasSenders {
+				b.sender = d.Text()
+			}
 			if d.Byte() == 1 {
 				names = d.list()
 			}

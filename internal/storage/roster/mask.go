@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
 )
@@ -16,6 +17,7 @@ import (
 type Mask struct {
 	// Through is the time of the newest sample that is not hidden.
 	Through int64
+	kept    int64 // the same for senders' hidden series
 	// Guard, if not nil, says which deletions matter to its reader. Otherwise all do.
 	Guard *Guard
 
@@ -44,13 +46,24 @@ func (r *Roster) Mask(id string, position uint64) (*Mask, error) {
 	if position < r.oldest {
 		return nil, ErrExpired
 	}
-	m := &Mask{Through: batch.Never, roster: r, producer: r.byID[id], position: position}
+	m := &Mask{Through: batch.Never, kept: batch.Never, roster: r, producer: r.byID[id], position: position}
 	if m.producer != nil && m.producer.Index < len(r.published) {
 		if s, ok := r.published[m.producer.Index].at(position); ok {
 			m.Through = s.Through
 		}
 	}
+	if m.producer != nil {
+		m.kept = m.producer.late.keptAt(position)
+	}
 	return m, nil
+}
+
+// ThroughOf is Through for any stored series, also a sender's hidden one.
+func (m *Mask) ThroughOf(series labels.Labels) int64 {
+	if series.Has(engine.SenderLabel) {
+		return m.kept
+	}
+	return m.Through
 }
 
 // Hidden is the times at which a series' samples, though at or before Through, came after a position.
@@ -107,7 +120,7 @@ func (m *Mask) catchUp() error {
 	}
 	batches, m.seen = batches[len(batches)-int(min(uint64(len(batches)), count-m.seen)):], count
 	for i := len(batches) - 1; i >= 0 && batches[i].position > m.position; i-- {
-		if batches[i].from < m.Through {
+		if batches[i].from < max(m.Through, m.kept) {
 			batches[i].each(m.hide)
 		}
 	}

@@ -57,6 +57,7 @@ type Producer struct {
 	undos          []catalogUndo
 	rebuilt        atomic.Pointer[rebuiltCatalog] // the last that was made from those
 	late           lateLog
+	publishers     atomic.Pointer[publishers]
 }
 
 // A column is a published series: the one that queries read, whichever senders it is from.

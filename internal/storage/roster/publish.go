@@ -112,6 +112,7 @@ func (r *Roster) Publish() {
 		b.minutes = slices.Clone(r.minutes)
 	}
 	for _, p := range r.touched {
+		p.showPublishers()
 		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.Arrived, producer: p}
 		if isPublished(r.published, p) {
 			item.catalog = r.published[p.Index].catalog

@@ -122,10 +122,11 @@ func (r *Roster) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps 
 	members := s.membersAt(r, position)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	hidden := slices.ContainsFunc(s.selectors, func(sel Selector) bool { return sel.bySender }) // Those may be of any time.
 	return position < r.oldest || slices.ContainsFunc(members.producers(), func(producer int32) bool {
 		p := &r.published[producer]
 		progress, ok := p.at(position)
-		return ok && progress.Through > span.From && p.earliest <= span.To
+		return ok && (hidden || progress.Through > span.From && p.earliest <= span.To)
 	}), r.forgotten
 }
 

@@ -103,8 +103,9 @@ type Roster struct {
 	began       []listedFailure // see elsewhere.go
 	items       []published     // its memory, for the next
 
-	mu           sync.RWMutex   // guards what follows, and the published fields of each Producer
-	largeHosts   map[string]int // their bytes, for FindFullHosts
+	mu           sync.RWMutex           // guards what follows, and the published fields of each Producer
+	largeHosts   map[string]int         // their bytes, for FindFullHosts
+	senderNames  map[string]*senderName // by their stored names
 	byID         map[string]*Producer
 	metadata     metadataSet
 	published    []published // by producer
@@ -142,7 +143,7 @@ type publication struct {
 func New(label string) *Roster {
 	r := &Roster{label: label, forgotten: batch.Never, change: change{from: unrevised}, lateWanted: math.MaxUint64,
 		byID: map[string]*Producer{}, metadata: metadataSet{}, describedAt: map[batch.Metadata]int64{}, hosts: map[string]usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{},
-		unsteady: map[*Producer]struct{}{}}
+		unsteady: map[*Producer]struct{}{}, senderNames: map[string]*senderName{}}
 	r.setLimits(DefaultLimits())
 	return r
 }
@@ -173,6 +174,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 			r.shortenName(p)
 		}
 		r.trimMetadata()
+		r.expireSenderNames()
 	}
 	if r.clock/tidyEvery != before/tidyEvery || r.lateBytes > maxLateBytes {
 		r.trimLate(maxLateBytes)

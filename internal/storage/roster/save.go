@@ -78,7 +78,7 @@ func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, ref
 	if len(samples) == 0 {
 		return
 	}
-	r.noteLate(p, samples)
+	r.noteLate(p, nil, samples)
 	span := batch.Span{From: batch.Forever, To: batch.Never}
 	for i := range samples {
 		s := &samples[i]

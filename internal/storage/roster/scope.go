@@ -25,14 +25,18 @@ type Selector struct {
 	named    bool
 	slow     bool // its regular expressions may be
 	strict   bool
+	bySender bool         // it reads hidden series too, which are those of the same labels
 	beside   [][]Selector // see Beside
 	timer    *meter.Timer // or nil
 }
 
 // NewSelector prepares a selector.
 func NewSelector(matchers []*labels.Matcher) Selector {
-	name := engine.MetricName(matchers)
-	return Selector{matchers: matchers, metric: absence.MetricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
+	name, bySender := engine.MetricName(matchers), engine.SelectsSenders(matchers)
+	if bySender {
+		matchers = engine.AnySender(matchers)
+	}
+	return Selector{matchers: matchers, bySender: bySender, metric: absence.MetricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
 }
 
 // Timed returns the selector as one that passes over all series once a timer has run out.
@@ -92,8 +96,8 @@ func (s Selector) Accompanied(c *Catalog, a *Absence) bool {
 
 // String is the same for selectors that have the same matchers in the same order.
 func (s Selector) String() string {
-	if s.beside != nil {
-		return fmt.Sprint(s.matchers, s.beside)
+	if s.beside != nil || s.bySender {
+		return fmt.Sprint(s.matchers, s.beside, s.bySender)
 	}
 	return fmt.Sprint(s.matchers)
 }

@@ -58,10 +58,10 @@ func (s *sender) orNil() *lane.Lane {
 
 // join gives a batch's sender a lane. It returns nil if there is no room.
 func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
-	who, name := evidence.SenderOf(b), ""
+	who := evidence.SenderOf(b)
 	if who.Kind == evidence.Export && !r.makeRoom(p, maxExportLanes) {
 		// All of an export's samples are published either way. Without a lane, only what it leaves out goes unnoticed until that is overdue.
-		who, name = evidence.Sender{Kind: evidence.Anonymous}, ""
+		who = evidence.Sender{Kind: evidence.Anonymous}
 		if s := p.senderOf(who); s != nil {
 			return s
 		}
@@ -72,7 +72,7 @@ func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 	if p.splice == nil && len(p.senders) > 0 {
 		p.splice = publish.New(spliceSource{r, p}, 0, len(p.columns), &r.rivals)
 	}
-	return p.addLane(lane.New(&p.Common, who, p.nameFor(who, name), p.interval))
+	return p.addLane(lane.New(&p.Common, who, storedNameOf(who), p.interval))
 }
 
 // maxExportLanes leaves room for other senders beside the OTLP resources, of which one producer may have thousands.
@@ -89,20 +89,15 @@ func (p *Producer) addLane(l *lane.Lane) *sender {
 	return p.senders[number]
 }
 
-// nameFor returns the name by which a new sender's samples are read: the one that it gives, if it has one and that is free.
-func (p *Producer) nameFor(who evidence.Sender, given string) string {
-	name := [...]string{evidence.Anonymous: "anonymous", evidence.Collector: "collector", evidence.Replica: "replica", evidence.Export: "otlp", evidence.Import: "import"}[who.Kind]
-	suffix := fmt.Sprintf("-%08x", who.ID)
-	if given != "" {
-		name = given
-	} else if who.ID != 0 {
-		name += suffix
+// storedNameOf returns the name under which a sender's samples are stored; see hidden.go.
+func storedNameOf(who evidence.Sender) string {
+	if who.ID == 0 {
+		return kindNames[who.Kind]
 	}
-	for slices.ContainsFunc(p.senders, func(s *sender) bool { return s != nil && s.Name == name }) {
-		name += suffix
-	}
-	return name
+	return fmt.Sprintf("%s-%08x", kindNames[who.Kind], who.ID)
 }
+
+var kindNames = [...]string{evidence.Anonymous: "anonymous", evidence.Collector: "collector", evidence.Replica: "replica", evidence.Export: "otlp", evidence.Import: "import"}
 
 // makeRoom reports whether the producer has fewer than so many lanes, once it has released the quietest that it can do without.
 func (r *Roster) makeRoom(p *Producer, most int) bool {

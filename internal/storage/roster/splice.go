@@ -114,8 +114,8 @@ func (r *Roster) offer(in *intake, refuse func(*Sample, error)) {
 		}
 	}
 	r.publishSamples(p, from, straight, refuse)
-	r.keep(in, kept, refuse)
 	r.straight = straight
+	r.keep(in, kept, refuse)
 	r.kept = kept
 }
 
@@ -129,13 +129,18 @@ func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error))
 	if more := int(samples[len(samples)-1].Series) + 1 - len(from.hidden); more > 0 {
 		from.hidden = append(from.hidden, make([]storage.SeriesRef, more)...)
 	}
+	span := lane.SpanOf(samples)
+	for i := range samples { // That was of all its samples, of which the one before may have been published.
+		samples[i].SameHole = samples[i].SameHole && len(r.straight) == 0
+	}
+	r.noteLate(p, from, samples)
+	r.noteKept(p, span.To)
 	for i := range samples {
 		s := &samples[i]
 		if err := r.put(p, &from.hidden[s.Series], from.Name, s); err != nil {
 			refuse(s, err)
 		}
 	}
-	span := lane.SpanOf(samples)
 	if in.batch.Kind == batch.Sequenced { // The collector's partials have them.
 		p.Foreign = max(p.Foreign, span.To)
 	}

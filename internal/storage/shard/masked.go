@@ -16,16 +16,17 @@ import (
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard/senders"
 	"vouch/internal/wire/batch"
 )
 
 // Latest returns the raw store as it is, for listing series and labels.
-func (s *Shard) Latest() storage.Queryable { return s.raw.store }
+func (s *Shard) Latest() storage.Queryable { return senders.Over(s.raw.store, s.roster) }
 
 // At returns the raw samples as they were at a published position, up to and including a time.
 // Each querier is for one goroutine.
 func (s *Shard) At(position uint64, through int64) storage.Queryable {
-	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+	masked := storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
 		q, err := s.raw.store.Querier(mint, maxt)
 		if err != nil {
 			return nil, err
@@ -33,6 +34,7 @@ func (s *Shard) At(position uint64, through int64) storage.Queryable {
 		guard := s.roster.Guard(position, batch.Span{From: max(mint, batch.Never+1) - 1, To: min(maxt, through)})
 		return &maskedQuerier{q, s, position, through, guard, map[string]*roster.Mask{}}, nil
 	})
+	return senders.Over(masked, s.roster)
 }
 
 type maskedQuerier struct {
@@ -69,7 +71,7 @@ func (s *maskedSet) Next() bool {
 		}
 		q.masks[producer], mask.Guard = mask, q.guard
 	}
-	s.current = &maskedSeries{series, mask, min(q.through, mask.Through)}
+	s.current = &maskedSeries{series, mask, min(q.through, mask.ThroughOf(series.Labels()))}
 	return true
 }
 

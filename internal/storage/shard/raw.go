@@ -76,7 +76,7 @@ func room(series []promql.Series) (points int) {
 
 // seriesOf lists those of a producer's series that may have samples in a span. Any goroutine may call it.
 func (s *Shard) seriesOf(producer string, span batch.Span, matchers ...*labels.Matcher) (names []labels.Labels, _ error) {
-	q, err := s.raw.store.Querier(span.From+1, span.To)
+	q, err := s.Latest().Querier(span.From+1, span.To)
 	if err != nil {
 		return nil, fmt.Errorf("cannot list series: %w", err)
 	}

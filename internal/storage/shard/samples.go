@@ -14,6 +14,7 @@ import (
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard/senders"
 )
 
 // MaskAt says which of the samples that have been read so far had come by a published position, among those up to their producer's Through there.
@@ -103,7 +104,7 @@ func hideHistograms(points []promql.HPoint, hidden roster.Hidden) []promql.HPoin
 func (s *Shard) CountSeries(ctx context.Context) engine.SeriesCounter {
 	if db, ok := s.raw.store.(*rawstore.DB); ok {
 		return func(selector []*labels.Matcher, from, to int64) (int64, int64) {
-			return db.CountSeries(ctx, selector, from, to)
+			return db.CountSeries(ctx, senders.Read(selector), from, to)
 		}
 	}
 	return nil

@@ -88,7 +88,7 @@ func (l repairPeers) Through(series labels.Labels, position uint64) (int64, erro
 	if err != nil {
 		return 0, err
 	}
-	return mask.Through, nil
+	return mask.ThroughOf(series), nil
 }
 
 func (l repairPeers) Ask(ctx context.Context, position uint64, request []byte, take func([]byte) (bool, error)) error {

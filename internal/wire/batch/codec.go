@@ -12,6 +12,9 @@ import (
 // MaxBytes bounds one encoded batch. A sender splits whatever comes out larger.
 const MaxBytes = 4 << 20
 
+// maxSenderBytes bounds Batch.Sender. A longer one is left out.
+const maxSenderBytes = 256
+
 // version leads every batch. Batches outlive the program that wrote them, in logs and spools, so
 // any change of format needs a new one.
 const version = 6
@@ -21,7 +24,8 @@ const (
 	importedFlag = 1 << iota
 	confinedFlag
 	partialFlag
-	sourceFlag // it has an origin, a machine or turns
+	sourceFlag
+	senderFlag // it has an origin, a machine or turns
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -38,6 +42,7 @@ func flagIf(set bool, flag byte) byte {
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
 //	origin | machine | turns, if a flag says so
+//	sender, likewise
 //	for each step with partials: step | block(view list) | its digest | rows
 //	block(exemplars), if there are any
 //
@@ -45,6 +50,7 @@ func flagIf(set bool, flag byte) byte {
 func (b *Batch) AppendTo(dst []byte) []byte {
 	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
 	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
+	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag)
 	dst = appendBytes(append(dst, version), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
@@ -65,6 +71,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	if flags&sourceFlag != 0 {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Origin)), uint64(b.Machine))
 		dst = AppendTurns(dst, b.Turns)
+	}
+	if flags&senderFlag != 0 {
+		dst = appendBytes(dst, b.Sender)
 	}
 	dst = appendPartials(dst, b.Partials)
 	if len(b.Exemplars) > 0 {
@@ -112,6 +121,13 @@ func (b *Batch) Decode(src []byte) error {
 		b.Origin = uint32(r.UpTo(math.MaxUint32))
 		b.Machine = uint32(r.UpTo(math.MaxUint32))
 		b.Turns = ReadTurns(&r)
+	}
+	var sender []byte
+	if h.flags&senderFlag != 0 {
+		sender = r.Take(r.Positive(maxSenderBytes))
+	}
+	if string(sender) != b.Sender { // Batches mostly follow one of the same sender, and then this allocates nothing.
+		b.Sender = string(sender)
 	}
 	if h.version <= secondVersion {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()

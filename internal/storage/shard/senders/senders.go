@@ -33,8 +33,15 @@ var (
 	hidden    = labels.MustNewMatcher(labels.MatchNotEqual, engine.SenderLabel, "")
 )
 
-// Published returns a selector of the raw store that passes over hidden series.
-func Published(selector []*labels.Matcher) []*labels.Matcher {
+// Read returns a selector for all that the raw store reads for a query's.
+func Read(selector []*labels.Matcher) []*labels.Matcher {
+	if engine.SelectsSenders(selector) {
+		return engine.AnySender(selector)
+	}
+	return onlyPublished(selector)
+}
+
+func onlyPublished(selector []*labels.Matcher) []*labels.Matcher {
 	return append(slices.Clip(selector), published)
 }
 
@@ -66,7 +73,7 @@ func (q *querier) Close() error {
 
 func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, selector ...*labels.Matcher) storage.SeriesSet {
 	if !engine.SelectsSenders(selector) {
-		return q.published.Select(ctx, sorted, hints, Published(selector)...)
+		return q.published.Select(ctx, sorted, hints, onlyPublished(selector)...)
 	}
 	set, err := q.selectSent(ctx, hints, selector)
 	if err != nil {
@@ -87,12 +94,10 @@ func (q *querier) selectSent(ctx context.Context, hints *storage.SelectHints, se
 		times.Start, times.End = hints.Start, hints.End
 	}
 	found := gathering{register: q.register, series: map[labels.Labels]*sentSeries{}}
-	var rest []*labels.Matcher
+	rest := engine.AnySender(selector)
 	for _, m := range selector {
 		if m.Name == engine.SenderLabel {
 			found.wanted = append(found.wanted, m)
-		} else {
-			rest = append(rest, m)
 		}
 	}
 	kept := q.hidden.Select(ctx, false, times, append(slices.Clip(rest), hidden)...)
@@ -101,7 +106,7 @@ func (q *querier) selectSent(ctx context.Context, hints *storage.SelectHints, se
 			s.hidden = kept.At()
 		}
 	}
-	shown := q.published.Select(ctx, false, times, Published(rest)...)
+	shown := q.published.Select(ctx, false, times, onlyPublished(rest)...)
 	for err == nil && shown.Next() {
 		err = found.divide(shown.At(), batch.Span{From: max(times.Start, batch.Never+1) - 1, To: times.End})
 	}
@@ -112,14 +117,14 @@ func (q *querier) selectSent(ctx context.Context, hints *storage.SelectHints, se
 
 func (q *querier) LabelNames(ctx context.Context, hints *storage.LabelHints, selector ...*labels.Matcher) ([]string, annotations.Annotations, error) {
 	if !engine.SelectsSenders(selector) {
-		return q.published.LabelNames(ctx, hints, Published(selector)...)
+		return q.published.LabelNames(ctx, hints, onlyPublished(selector)...)
 	}
 	return q.list(ctx, selector, func(l labels.Label) string { return l.Name })
 }
 
 func (q *querier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, selector ...*labels.Matcher) ([]string, annotations.Annotations, error) {
 	if !engine.SelectsSenders(selector) {
-		return q.published.LabelValues(ctx, name, hints, Published(selector)...)
+		return q.published.LabelValues(ctx, name, hints, onlyPublished(selector)...)
 	}
 	return q.list(ctx, selector, func(l labels.Label) string {
 		if l.Name != name {
