@@ -86,7 +86,7 @@ func (c *collector) beginScrape() bool {
 	}
 	c.holds, c.newest, c.previous = append(c.holds, t-1), max(c.newest, t), samples
 	takes := min(c.scrapeTakes, c.interval-1)
-	c.oracle.Scrapes(c.id, t, takes)
+	c.oracle.Scrapes(c.id, t, takes, c.interval)
 	c.after(takes, func() {
 		if c.stopping {
 			c.oracle.Forgive(c.id, t-1)

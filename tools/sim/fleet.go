@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
@@ -22,6 +23,7 @@ import (
 type fleet struct {
 	*world
 	ledger  *produced.Ledger
+	markers map[stamp]bool // that have been sent or written
 	lists   map[batch.Digest][]labels.Labels
 	seals   map[string]int64 // the newest of each producer that is saved
 	sources []*source
@@ -64,7 +66,7 @@ func newFleet(seed uint64, dir string) *fleet {
 	limits := roster.DefaultLimits()
 	limits.MaxSeries, limits.MaxLabelBytes = fleetSeries, fleetLabelBytes
 	f := &fleet{world: newWorld(setup{seed: seed, shards: 1 + int(seed%2), servers: 2, limits: limits, dir: dir}),
-		ledger: produced.New(), lists: map[batch.Digest][]labels.Labels{}, seals: map[string]int64{}}
+		ledger: produced.New(), markers: map[stamp]bool{}, lists: map[batch.Digest][]labels.Labels{}, seals: map[string]int64{}}
 	f.witness = f
 	return f
 }
@@ -146,6 +148,13 @@ func (f *fleet) sent(b *batch.Batch) {
 		f.must(err)
 		f.lists[b.Samples.Digest] = list
 	}
+	for i, l := range f.lists[b.Samples.Digest] {
+		for j, end := b.Samples.Bounds(i); j < end; j++ {
+			if value.IsStaleNaN(b.Samples.Floats[j]) {
+				f.markers[stamp{l.Hash(), b.Samples.Times[j]}] = true
+			}
+		}
+	}
 	f.each(b, func(s *produced.Series, t int64) { s.Sent(t, f.now) })
 }
 
@@ -154,8 +163,23 @@ func (f *fleet) acked(b *batch.Batch, v batch.Verdict) {
 	f.each(b, func(s *produced.Series, t int64) { s.Acked(t, f.now, v.Refused > 0) })
 }
 
-// marked takes a stale marker that a shard has written.
-func (f *fleet) marked(l labels.Labels, t int64) { f.ledger.Series(l, produced.Habits{}).Marked(t) }
+// A stamp is a series, by the hash of its labels, and a time.
+type stamp struct {
+	series uint64
+	t      int64
+}
+
+// stored tells the ledger of the stale markers that a shard has written itself.
+func (f *fleet) stored(all []promql.Series) {
+	for _, s := range all {
+		for _, p := range s.Floats {
+			if at := (stamp{s.Metric.Hash(), p.T}); value.IsStaleNaN(p.F) && !f.markers[at] && !s.Metric.Has("__sender__") {
+				f.markers[at] = true
+				f.ledger.Series(s.Metric, produced.Habits{}).Marked(p.T)
+			}
+		}
+	}
+}
 
 // each visits a batch's samples, but for the stale markers of failed scrapes, which no application produced.
 func (f *fleet) each(b *batch.Batch, visit func(*produced.Series, int64)) {

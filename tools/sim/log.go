@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -25,13 +24,14 @@ type log struct {
 }
 
 type record struct {
-	id       uint64 // in the raftLog
-	dated    int64  // by the clock of its writer
-	time     int64
-	writer   *replica
-	refusing bool
-	call     *call // nil in a tick
-	decided  []batch.Verdict
+	id        uint64 // in the raftLog
+	dated     int64  // by the clock of its writer
+	time      int64
+	writer    *replica
+	refusing  bool
+	call      *call // nil in a tick
+	decided   []batch.Verdict
+	inspected bool
 }
 
 // A call is batches of one producer, on their way to a verdict.
@@ -145,15 +145,22 @@ func (w *world) acknowledge(c *call, verdicts []batch.Verdict) {
 	w.after(1, func() { c.finish(verdicts) })
 }
 
-// A marker is a stale marker that a shard has written itself, with one of a record's batches.
-type marker struct {
-	batch  int
-	series labels.Labels
-	t      int64
+// inspect shows the oracle what a record has stored, on the first replica to apply it.
+func (l *log) inspect(position uint64, first *replica) {
+	r := l.records[position-1]
+	if r.inspected {
+		return
+	}
+	r.inspected = true
+	if l.witness != nil {
+		l.witness.stored(first.stored())
+	} else {
+		l.must(l.oracle.Stored(l.shard, position, first.stored()))
+	}
 }
 
 // agree shows the oracle the first verdicts on a record, and holds other replicas' to those.
-func (l *log) agree(position uint64, verdicts []batch.Verdict, marked []marker) {
+func (l *log) agree(position uint64, verdicts []batch.Verdict) {
 	r := l.records[position-1]
 	for i, v := range verdicts {
 		v.PlanTag = 0
@@ -161,13 +168,6 @@ func (l *log) agree(position uint64, verdicts []batch.Verdict, marked []marker) 
 			r.decided = append(r.decided, v)
 			if l.witness == nil {
 				l.must(l.oracle.Decided(r.call.batches[i], position, v))
-			}
-			for _, m := range marked {
-				if m.batch == i && l.witness == nil {
-					l.must(l.oracle.Marked(r.call.batches[i], position, m.series, m.t))
-				} else if m.batch == i {
-					l.witness.marked(m.series, m.t)
-				}
 			}
 			l.reached[outcomes[v.Outcome]]++
 		} else if v != r.decided[i] {

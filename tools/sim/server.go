@@ -12,6 +12,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror/mirrortest"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
@@ -44,11 +45,13 @@ type server struct {
 
 // A replica is one opening of a server's copy of a shard.
 type replica struct {
-	server *server
-	log    *log
-	disk   disk
-	core   *shard.Shard
-	mirror *mirrortest.Mirror // if not nil, queries read the shard through it, as on a server that does not hold it
+	server  *server
+	log     *log
+	disk    disk
+	raw     shard.Raw
+	effects []evidence.Effect // of the record in hand
+	core    *shard.Shard
+	mirror  *mirrortest.Mirror // if not nil, queries read the shard through it, as on a server that does not hold it
 
 	plan      *plan.Plan
 	caughtUp  bool
@@ -89,13 +92,14 @@ func (s *server) start() {
 	for i, d := range s.disks {
 		raw, checkpoint, err := d.open()
 		s.must(err)
-		r := &replica{server: s, log: s.logs[i], disk: d, core: shard.New(producerLabel, raw)}
+		r := &replica{server: s, log: s.logs[i], disk: d, raw: raw, core: shard.New(producerLabel, raw)}
 		if checkpoint != nil {
 			r.core, err = shard.Restore(producerLabel, raw, checkpoint)
 			s.must(err)
 			r.opened = r.core.Position()
 			s.reached["restored"]++
 		}
+		r.core.OnEffect = r.noteEffect
 		for other := range s.setup.servers { // A tick that the checkpoint covers may have given a lease.
 			if name := fmt.Sprint("server-", other); name != s.name {
 				r.holders.Ticked(name, s.monotonic())
@@ -229,7 +233,9 @@ func (r *replica) follow() {
 			s.must(r.core.Publish())
 			r.feed()
 		}
+		r.effects = nil
 		h := r.apply(position, rec)
+		r.log.inspect(position, r)
 		if rec.writer == r {
 			ours = append(ours, h)
 		}
@@ -271,14 +277,13 @@ func (r *replica) apply(position uint64, rec *record) held {
 		return h
 	}
 	var b batch.Batch
-	var marked []marker
 	for _, encoded := range rec.call.encoded {
 		s.must(b.Decode(encoded))
 		v, after, err := r.core.Admit(&b)
 		s.must(err)
 		h.verdicts, h.after = append(h.verdicts, v), max(h.after, after)
 	}
-	r.log.agree(position, h.verdicts, marked)
+	r.log.agree(position, h.verdicts)
 	return h
 }
 

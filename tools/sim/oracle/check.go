@@ -184,7 +184,7 @@ func (c *check) checkWatermark() error {
 		if named || !c.readsPresent() {
 			continue
 		}
-		err := c.checkDebts(v, v.owed, v.horizon())
+		err := cmp.Or(c.checkDebts(v, v.owed, v.horizon()), c.checkShown(v))
 		for _, heard := range v.heard {
 			err = cmp.Or(err, c.checkDebts(v, heard.expired, v.horizon()-cutLife), c.checkDebts(v, c.unpaid(v, heard), v.horizon()))
 		}

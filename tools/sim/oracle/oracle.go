@@ -9,7 +9,6 @@ package oracle
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -48,6 +47,8 @@ type producer struct {
 	shard    int
 	series   []*series
 	arrivals []arrival
+	unstored []arrived
+	interval int64                   // of its scrapes
 	admitted map[[3]uint64]admission // the samples of each stream, epoch and sequence number
 	owed     []debt
 	scrapes  []batch.Span // from just before each began, by its collector's clock, until it returned
@@ -63,7 +64,9 @@ type admission struct {
 
 type series struct {
 	labels  labels.Labels
-	samples []sample // by time
+	samples []sample // by time: the first to arrive for each, from any sender
+	kept    []sample // likewise, each sender's
+	shown   []sample // those that queries read, with the position from which they do
 }
 
 type sample struct {
@@ -201,7 +204,7 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 				a.expired = append(a.expired, debt{labels: l, t: s.t})
 			}
 			p.owed = slices.DeleteFunc(p.owed, func(d debt) bool { return d.t == s.t })
-		case !p.save(l, s, &a):
+		case !p.keep(l, s, &a):
 			refused++
 		}
 	})
@@ -214,22 +217,6 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		return fmt.Errorf("%d samples of %s should be refused at position %d, but the verdict is %+v", refused, p.id, position, v)
 	}
 	return belied
-}
-
-// Marked takes a stale marker that a shard has added to a collector's batch, after the verdict on that. It must be
-// the first sample of a scraped series since an earlier scrape, and have the time of a scrape that the batch's seal has passed.
-func (o *Oracle) Marked(b *batch.Batch, position uint64, l labels.Labels, t int64) error {
-	p := o.producer(b.Producer)
-	in := p.find(l)
-	scraped := slices.ContainsFunc(p.series, func(s *series) bool {
-		i, had := s.search(t)
-		return had && !s.samples[i].pushed
-	})
-	if in == nil || in.last().t >= t || in.last().marker() || !scraped || b.Kind != batch.Sequenced || b.Seal < t {
-		return fmt.Errorf("%s was marked stale at %d without cause", l, t)
-	}
-	in.samples = append(in.samples, sample{t: t, f: math.Float64frombits(value.StaleNaN), position: position, stream: b.Stream, unsent: true})
-	return nil
 }
 
 // sealed is the highest seal that has been taken from the producer's collector.
@@ -260,25 +247,6 @@ func (o *Oracle) awaitsScrape(p *producer) bool {
 	})
 }
 
-// save keeps the first value for a time, and reports false for a different one.
-func (p *producer) save(l labels.Labels, s sample, a *arrival) bool {
-	in := p.find(l)
-	if in == nil {
-		in = &series{labels: l}
-		p.series = append(p.series, in)
-	}
-	i, had := in.search(s.t)
-	if !had {
-		a.news = a.news || i == len(in.samples)
-		in.samples = slices.Insert(in.samples, i, s)
-		return true
-	}
-	if first := in.samples[i]; first.h != nil || s.h != nil {
-		return first.h != nil && first.h.Equals(s.h)
-	}
-	return math.Float64bits(in.samples[i].f) == math.Float64bits(s.f)
-}
-
 func (p *producer) find(l labels.Labels) *series {
 	if i := slices.IndexFunc(p.series, func(s *series) bool { return labels.Equal(s.labels, l) }); i >= 0 {
 		return p.series[i]
@@ -286,8 +254,10 @@ func (p *producer) find(l labels.Labels) *series {
 	return nil
 }
 
-func (s *series) search(t int64) (int, bool) {
-	return slices.BinarySearchFunc(s.samples, t, func(s sample, t int64) int { return cmp.Compare(s.t, t) })
+func (s *series) search(t int64) (int, bool) { return search(s.samples, t) }
+
+func search(samples []sample, t int64) (int, bool) {
+	return slices.BinarySearchFunc(samples, t, func(s sample, t int64) int { return cmp.Compare(s.t, t) })
 }
 
 // Acknowledged notes that a batch's sender has been told that it is saved.
@@ -309,8 +279,9 @@ func (o *Oracle) Took(id string, l labels.Labels, t, every int64) {
 }
 
 // Scrapes notes that one of a producer's collectors begins a scrape, and how long that will take.
-func (o *Oracle) Scrapes(id string, t, takes int64) {
+func (o *Oracle) Scrapes(id string, t, takes, interval int64) {
 	p := o.producer(id)
+	p.interval = max(p.interval, interval)
 	p.scrapes = append(p.scrapes, batch.Span{From: t - 1, To: t + takes})
 }
 

@@ -72,7 +72,7 @@ func evaluate(q Query, views []*view) (Values, error) {
 
 func (s series) forEngine() promql.Series {
 	out := promql.Series{Metric: s.labels}
-	for _, x := range s.samples {
+	for _, x := range s.shown {
 		if x.h != nil {
 			out.Histograms = append(out.Histograms, promql.HPoint{T: x.t, H: x.h})
 		} else {

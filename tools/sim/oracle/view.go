@@ -51,7 +51,7 @@ func (o *Oracle) views(cut []uint64, selectors [][]*labels.Matcher) (all []*view
 }
 
 func (v *view) add(s *series, selectors [][]*labels.Matcher) {
-	at := series{s.labels, make([]sample, 0, len(s.samples))}
+	at := series{labels: s.labels, samples: make([]sample, 0, len(s.samples)), kept: s.kept}
 	for _, x := range s.samples {
 		if x.position > v.position() {
 			continue
@@ -66,6 +66,7 @@ func (v *view) add(s *series, selectors [][]*labels.Matcher) {
 	}
 	v.saved = append(v.saved, at)
 	if selected(selectors, s.labels) {
+		at.shown = slices.DeleteFunc(slices.Clone(s.shown), func(x sample) bool { return x.position > v.position() })
 		v.matching = append(v.matching, at)
 	}
 }

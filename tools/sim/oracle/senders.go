@@ -1,0 +1,155 @@
+package oracle
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/wire/batch"
+)
+
+// Each sample is kept once under its sender, and queries show each scrape once. Whose they show is the shard's
+// choice, so the oracle is told of it, and checks that it was allowed.
+
+const senderLabel = "__sender__"
+
+func (s sample) sameSender(other sample) bool {
+	return s.pushed == other.pushed && s.stream == other.stream
+}
+
+func (s sample) sameValue(other sample) bool {
+	if s.h != nil || other.h != nil {
+		return s.h != nil && s.h.Equals(other.h)
+	}
+	return math.Float64bits(s.f) == math.Float64bits(other.f)
+}
+
+// keep takes each sender's first value for a time, and reports false for a different one.
+func (p *producer) keep(l labels.Labels, s sample, a *arrival) bool {
+	in := p.find(l)
+	if in == nil {
+		in = &series{labels: l}
+		p.series = append(p.series, in)
+	}
+	i, _ := search(in.kept, s.t)
+	later := slices.IndexFunc(in.kept[i:], s.sameSender)
+	if later >= 0 && in.kept[i+later].t == s.t {
+		return in.kept[i+later].sameValue(s)
+	}
+	a.news = a.news || later < 0
+	in.kept = slices.Insert(in.kept, i, s)
+	p.unstored = append(p.unstored, arrived{in, s})
+	if i, had := in.search(s.t); !had {
+		in.samples = slices.Insert(in.samples, i, s)
+	}
+	return true
+}
+
+// An arrived is a sample of the record in hand.
+type arrived struct {
+	in *series
+	sample
+}
+
+// Stored takes what a record has left in a shard's raw store, after the verdicts on its batches.
+func (o *Oracle) Stored(shard int, position uint64, stored []promql.Series) error {
+	for _, found := range stored {
+		p := o.producer(found.Metric.Get("instance"))
+		in := p.find(labels.NewBuilder(found.Metric).Del(senderLabel).Labels())
+		for _, s := range samplesOf(found) {
+			s.position = position
+			if in == nil {
+				return fmt.Errorf("nobody sent %s", found.Metric)
+			} else if err := p.store(in, s, found.Metric.Has(senderLabel)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, p := range o.producers {
+		if p.shard == shard && len(p.unstored) > 0 {
+			return fmt.Errorf("%s at %d is not stored, or is not shown though it has no rival", p.unstored[0].in.labels, p.unstored[0].t)
+		}
+	}
+	return nil
+}
+
+func samplesOf(s promql.Series) (all []sample) {
+	for _, p := range s.Floats {
+		all = append(all, sample{t: p.T, f: p.F})
+	}
+	for _, p := range s.Histograms {
+		all = append(all, sample{t: p.T, h: p.H})
+	}
+	return all
+}
+
+func (p *producer) store(in *series, s sample, hidden bool) error {
+	same := func(other sample) bool { return other.t == s.t && other.sameValue(s) }
+	p.unstored = slices.DeleteFunc(p.unstored, func(a arrived) bool { return a.in == in && same(a.sample) && (!hidden || p.hasRival(a)) })
+	i, had := search(in.shown, s.t)
+	sent := slices.IndexFunc(in.kept, same)
+	switch {
+	case sent < 0 && !s.marker():
+		return fmt.Errorf("nobody sent %v for %s at %d", s.f, in.labels, s.t)
+	case hidden:
+	case had && !same(in.shown[i]):
+		return fmt.Errorf("%s at %d has changed from %v to %v", in.labels, s.t, in.shown[i].f, s.f)
+	case had:
+	case sent >= 0:
+		shown := in.kept[sent]
+		shown.position = s.position
+		in.shown = slices.Insert(in.shown, i, shown)
+	case !p.mayMark(in, s.t):
+		return fmt.Errorf("%s was marked stale at %d without cause", in.labels, s.t)
+	default:
+		s.unsent = true
+		s.stream = in.last().stream
+		in.shown = slices.Insert(in.shown, i, s)
+		if i, had := in.search(s.t); !had {
+			in.samples = slices.Insert(in.samples, i, s)
+		}
+	}
+	return nil
+}
+
+// hasRival reports whether another sender has had a sample's metric.
+func (p *producer) hasRival(a arrived) bool {
+	return slices.ContainsFunc(p.series, func(s *series) bool {
+		return s.labels.Get(model.MetricNameLabel) == a.in.labels.Get(model.MetricNameLabel) &&
+			slices.ContainsFunc(s.kept, func(other sample) bool { return !other.sameSender(a.sample) })
+	})
+}
+
+// mayMark reports whether a shard may write a stale marker of its own: at the time of a collector's scrape that lacked the series.
+func (p *producer) mayMark(in *series, t int64) bool {
+	return slices.ContainsFunc(p.series, func(s *series) bool {
+		return slices.ContainsFunc(s.kept, func(scrape sample) bool {
+			return scrape.t == t && !scrape.pushed && !slices.ContainsFunc(in.kept, func(x sample) bool { return x.t == t && x.sameSender(scrape) })
+		})
+	})
+}
+
+// checkShown looks for a value that an answer reads past, though it names nobody. Only another collector's scrape may stand in for it.
+func (c *check) checkShown(v *view) error {
+	for _, s := range v.matching {
+		for _, x := range s.kept {
+			if x.position > v.position() || x.marker() || x.t < max(c.Start, v.horizon()) || x.t > c.lastStep() {
+				continue
+			}
+			if i, shown := search(s.shown, x.t); !shown && (x.pushed || !s.standsIn(i, x, v.interval)) {
+				return fmt.Errorf("%s at %d is kept, and neither shown nor named", s.labels, x.t)
+			}
+		}
+	}
+	return nil
+}
+
+// standsIn reports whether a shown sample beside a place is within an interval of one that is not shown.
+func (s series) standsIn(i int, x sample, interval int64) bool {
+	around := batch.Span{From: x.t - interval, To: x.t + interval}
+	return i > 0 && s.shown[i-1].t > around.From || i < len(s.shown) && s.shown[i].t < around.To
+}
