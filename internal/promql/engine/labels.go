@@ -54,3 +54,18 @@ const SentOnly = "__sent__"
 func SelectsSentOnly(selector []*labels.Matcher) bool {
 	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == SentOnly })
 }
+
+// SenderLabel is a label that no sender may use. A selector on it sees each sender's own samples, under that sender's name.
+const SenderLabel = "__sender__"
+
+// SelectsSenders reports whether a selector does. One that only asks for the label to be empty sees the ordinary series.
+func SelectsSenders(selector []*labels.Matcher) bool {
+	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool {
+		return m.Name == SenderLabel && (m.Type != labels.MatchEqual || m.Value != "")
+	})
+}
+
+// AnySender returns a copy of a selector without its matchers on SenderLabel.
+func AnySender(selector []*labels.Matcher) []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(selector), func(m *labels.Matcher) bool { return m.Name == SenderLabel })
+}
