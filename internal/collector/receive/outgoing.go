@@ -50,7 +50,7 @@ func (o *outgoing) addWithSeriesList(p *push, g *group) {
 		set, err := p.parser.parse(s.labels)
 		if err != nil {
 			o.refusals.add("%s: %v", describe(s.labels), err)
-			b.Stream = 0 // It is no whole export without that series.
+			b.Partial = true // It is no whole export without that series.
 			continue
 		}
 		start := len(seriesList)
@@ -83,7 +83,7 @@ func (o *outgoing) addInHalves(p *push, b *batch.Batch) {
 		o.refusals.add("a sample of producer %.200q: it is larger than %d bytes", b.Producer, batch.MaxBytes)
 		return
 	}
-	b.Stream = 0 // Neither half is a whole export.
+	b.Partial = true // Neither half is a whole export.
 	first, second := *b, *b
 	first.Samples, second.Samples = b.Samples.Halves()
 	second.Metadata, second.Exemplars = nil, nil
@@ -114,9 +114,8 @@ func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
 	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata, b.Exemplars = g.producer, batch.Push, g.replica, g.stream, g.metadata, g.exemplars
 	b.Failing = g.failing
-	if p.incomplete[g.stream] {
-		b.Stream = 0
-	}
+	b.Sender = g.sender
+	b.Partial = p.incomplete[g.stream]
 	b.Samples.Reset()
 	return b
 }

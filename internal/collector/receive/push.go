@@ -51,6 +51,7 @@ type push struct {
 	groups                       []group
 	byProducer                   map[groupKey]int // index in groups
 	stream                       batch.Stream     // of the series that are being added
+	sender                       string           // of the latest group, kept so that the next need not copy it
 	current                      *group           // of the latest series; the next is usually the same producer's
 	// incomplete has the resources of which something was refused. Their batches must not pass for whole exports,
 	// or the series that they lack would end.
@@ -71,6 +72,7 @@ type groupKey struct {
 // A group is one producer's part of a push, from one replica and stream.
 type group struct {
 	groupKey
+	sender      string // the value of its replica label
 	series      []series
 	fingerprint uint64  // of the series' labels, in order
 	failing     []int64 // see failedScrapes
@@ -148,7 +150,7 @@ func (p *push) addSeries(producer, replica, labels []byte, from int) error {
 	if p.series++; p.series > maxSeries || len(p.groups) > maxProducers {
 		return errTooLarge
 	}
-	g := p.groupOf(producer, batch.HAReplicaOf(replica))
+	g := p.groupOf(producer, replica)
 	g.series = append(g.series, series{labels, from, to})
 	g.fingerprint = maphash.Comparable(seed, [2]uint64{g.fingerprint, maphash.Bytes(seed, labels)})
 	return nil
@@ -170,7 +172,7 @@ func (p *push) addExemplars(replica, wire []byte, all []exemplar.Exemplar) {
 	if err != nil {
 		return
 	}
-	g := p.groupOf([]byte(series.Get(p.label)), batch.HAReplicaOf(replica))
+	g := p.groupOf([]byte(series.Get(p.label)), replica)
 	for _, e := range all {
 		if kept, ok := batch.NewExemplar(series, e); ok && g.exemplarBytes+kept.Bytes() <= batch.MaxExemplarBytes {
 			g.exemplars, g.exemplarBytes = append(g.exemplars, kept), g.exemplarBytes+kept.Bytes()
@@ -179,7 +181,8 @@ func (p *push) addExemplars(replica, wire []byte, all []exemplar.Exemplar) {
 	}
 }
 
-func (p *push) groupOf(producer []byte, replica batch.HAReplica) *group {
+func (p *push) groupOf(producer, sender []byte) *group {
+	replica := batch.HAReplicaOf(sender)
 	if p.current != nil && p.current.producer == string(producer) && p.current.replica == replica && p.current.stream == p.stream {
 		return p.current
 	}
@@ -196,6 +199,10 @@ func (p *push) groupOf(producer []byte, replica batch.HAReplica) *group {
 		p.groups = slices.Grow(p.groups, 1)[:i+1]
 		p.groups[i] = group{groupKey: groupKey{string(producer), replica, stream}, series: p.groups[i].series[:0]}
 		p.byProducer[p.groups[i].groupKey] = i
+		if p.sender != string(sender) {
+			p.sender = string(sender)
+		}
+		p.groups[i].sender = p.sender
 	}
 	p.current = &p.groups[i]
 	return p.current

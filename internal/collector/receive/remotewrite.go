@@ -178,7 +178,7 @@ func (p *push) decodeMetadata1(wire []byte) error {
 	if err := m.Unmarshal(wire); err != nil {
 		return err
 	}
-	p.describe(p.groupOf(nil, 0), batch.Metadata{Metric: m.MetricFamilyName, Type: typeName(m.Type), Unit: m.Unit, Help: m.Help})
+	p.describe(p.groupOf(nil, nil), batch.Metadata{Metric: m.MetricFamilyName, Type: typeName(m.Type), Unit: m.Unit, Help: m.Help})
 	return nil
 }
 

@@ -3,6 +3,7 @@ package stream
 import (
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -168,7 +169,8 @@ func (o *outbox) next(now time.Time) *Request {
 
 func (o *outbox) choose(now time.Time) *Request {
 	if o.epoch == 0 && (o.scraping || len(o.queue) > 0) && !now.Before(o.reopenAt) {
-		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce})
+		host, _ := os.Hostname() // Without it, the collector is known by its number alone.
+		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce, Sender: host})
 	}
 	if !o.welcome && (o.backlog || o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > probeAfter) {
 		return &Request{probe: true, Encoded: [][]byte{batch.Probe(o.producer)}}

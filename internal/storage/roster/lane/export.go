@@ -13,7 +13,7 @@ func (in *Intake) leaveOut() {
 	for i := 0; in.interval == 0 && i < len(in.Samples); i++ { // This may be the export that shows it.
 		in.interval = in.at(in.Samples[i].Series).usual(0)
 	}
-	if !in.news || in.stream.splits || in.Unsure || in.interval == 0 {
+	if !in.news || in.batch.Partial || in.stream.splits || in.Unsure || in.interval == 0 {
 		return
 	}
 	oldest := SpanOf(in.Samples).From

@@ -1,6 +1,10 @@
 package publish
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/prometheus/common/model"
+)
 
 // upWait is how long a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
 const upWait = 10_000
@@ -16,7 +20,9 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 		}
 		return decided
 	}
-	if due := q.arrived + upWait; r.mayWait(q, due) && r.meetsScraper(q.column) && !r.fits(q, sample, interval) {
+	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
+	mayBeScraped := q.holds && r.meetsScraper(q.column) && r.kindOf(q.column, sample) == model.MetricTypeCounter
+	if due := q.arrived + upWait; mayBeScraped && r.mayWait(q, due) && !r.fits(q, sample, interval) {
 		return due
 	}
 	_, after := neighbours(published, q.t)

@@ -129,7 +129,8 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 	}
 	if !w.marker {
 		interval = cmp.Or(interval, c.group.interval())
-		w.holds = interval != 0 && interval <= holdingInterval && w.arrived <= w.t+holdingDelay
+		brief := interval != 0 && interval <= holdingInterval || !s.source.Sender(w.lane).Scrapes
+		w.holds = brief && w.arrived <= w.t+holdingDelay
 		w.due = s.leaderDue(w, i, interval)
 	}
 	s.insert(i, w)
