@@ -129,8 +129,8 @@ func (c *check) checkProducers() error {
 				return fmt.Errorf("%s is named, but is retired or cannot match", v.id)
 			}
 			continue
-		case named && millis(a.Through) != v.through:
-			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.through)
+		case named && millis(a.Through) != v.shownThrough:
+			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.shownThrough)
 		case away && v.punctual() && !v.justRestored() && v.delay() <= c.Query.MaxStaleness:
 			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
 		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down) &&

@@ -22,15 +22,16 @@ type view struct {
 	matching  []series
 	heard     []arrival
 
-	through int64 // its newest sample
-	sealed  int64 // its highest seal
-	rhythm  int64 // the longest that it may be thought to take between pushes
+	through      int64 // its newest sample
+	shownThrough int64 // the newest that queries read
+	sealed       int64 // its highest seal
+	rhythm       int64 // the longest that it may be thought to take between pushes
 }
 
 func (o *Oracle) views(cut []uint64, selectors [][]*labels.Matcher) (all []*view) {
 	for _, id := range slices.Sorted(maps.Keys(o.producers)) {
 		p := o.producers[id]
-		v := &view{producer: p, limits: o.limits, selectors: selectors, log: o.logs[p.shard][:cut[p.shard]+1], through: batch.Never, sealed: batch.Never}
+		v := &view{producer: p, limits: o.limits, selectors: selectors, log: o.logs[p.shard][:cut[p.shard]+1], through: batch.Never, shownThrough: batch.Never, sealed: batch.Never}
 		for _, s := range p.series {
 			v.add(s, selectors)
 		}
@@ -64,9 +65,12 @@ func (v *view) add(s *series, selectors [][]*labels.Matcher) {
 	if len(at.samples) == 0 {
 		return
 	}
+	at.shown = slices.DeleteFunc(slices.Clone(s.shown), func(x sample) bool { return x.position > v.position() })
+	if n := len(at.shown); n > 0 {
+		v.shownThrough = max(v.shownThrough, at.shown[n-1].t)
+	}
 	v.saved = append(v.saved, at)
 	if selected(selectors, s.labels) {
-		at.shown = slices.DeleteFunc(slices.Clone(s.shown), func(x sample) bool { return x.position > v.position() })
 		v.matching = append(v.matching, at)
 	}
 }
@@ -136,8 +140,16 @@ func (v *view) overdue() bool { return v.silence() > v.limits.Overdue+v.rhythm+v
 
 func (v *view) mustBeRetired() bool {
 	last := v.heard[len(v.heard)-1]
-	others := func(s series) bool { return !s.last().marker() && s.last().stream != last.stream }
+	others := func(s series) bool { return !s.last().marker() && s.last().stream != last.stream || v.lingers(s, last) }
 	return last.kind == batch.Retire && !slices.ContainsFunc(v.saved, others) || v.overdue() && v.silence() > v.limits.Retire+1000
+}
+
+// lingers reports whether another sender had a series too lately to have lapsed when a collector signed off. It may still have it.
+func (v *view) lingers(s series, signOff arrival) bool {
+	return slices.ContainsFunc(s.kept, func(x sample) bool {
+		return x.stream != signOff.stream && x.position < signOff.position &&
+			v.log[x.position].clock+firstRhythm+endAfter+v.limits.Overdue > v.log[signOff.position].clock
+	})
 }
 
 // punctual reports whether the producer's last news was on time and, but for outages, is recent.
