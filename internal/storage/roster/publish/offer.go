@@ -122,10 +122,11 @@ func (s *Splice) End(lane Lane, i int32, t, now int64) {
 func (s *Splice) await(i int32, w wait, interval int64) {
 	c := &s.columns[i]
 	if !w.marker && s.areRivals(w.lane, c.owner) {
-		interval = shorter(interval, s.source.Standing(c.owner, i).Interval)
-		if c.covers(w.t, interval) {
+		owners := s.source.Standing(c.owner, i).Interval
+		if c.covers(w.t, interval, owners) {
 			return
 		}
+		interval = shorter(interval, owners)
 	}
 	if !w.marker {
 		interval = cmp.Or(interval, c.group.interval())
@@ -139,9 +140,10 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 	}
 }
 
-// covers reports whether the owner's newest values leave no room for another lane's at t.
-func (c *column) covers(t, interval int64) bool {
-	return !c.ended && c.since <= t && t < c.last+leastGap(interval) && int64(c.widest) <= widestGap(interval)
+// covers reports whether the owner's newest values leave no room for another lane's at t, given the intervals of both.
+func (c *column) covers(t, own, owners int64) bool {
+	interval := shorter(own, owners)
+	return isSure(interval, own) && !c.ended && c.since <= t && t < c.last+leastGap(interval) && int64(c.widest) <= widestGap(interval)
 }
 
 // dropCovered ends the waits whose scrapes a column's owner has just supplied. interval is the owner's.
@@ -149,7 +151,7 @@ func (s *Splice) dropCovered(i int32, interval int64) {
 	c := &s.columns[i]
 	for len(c.waiting) > 0 {
 		w := c.waiting[0]
-		if w.marker || !s.areRivals(w.lane, c.owner) || !c.covers(w.t, shorter(interval, s.source.Standing(w.lane, i).Interval)) {
+		if w.marker || !s.areRivals(w.lane, c.owner) || !c.covers(w.t, s.source.Standing(w.lane, i).Interval, interval) {
 			s.hurry(i)
 			return
 		}

@@ -191,7 +191,7 @@ func shows(samples []publish.Sample, t int64) bool {
 // covers reports whether a series has a value for the turn at t, and one for the next.
 func covers(samples []publish.Sample, t int64) bool {
 	i := place(samples, t+1)
-	return shows(samples, t) && i < len(samples) && !samples[i].IsMarker() && samples[i].T-samples[i-1].T <= interval*155/100
+	return shows(samples, t) && i < len(samples) && !samples[i].IsMarker() && samples[i].T-samples[i-1].T <= interval*3/2
 }
 
 // faults checks what must hold in any world.

@@ -54,17 +54,31 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	if old.sender == next.sender || kind == model.MetricTypeGauge {
 		return true
 	}
-	falls := func(of reading, after int64) int {
-		return r.countFalls(of.sender, i, batch.Span{From: after, To: of.T}, doubt)
-	}
-	if kind == model.MetricTypeUnknown && max(falls(old, old.T-gaugeSamples*interval), falls(next, next.T-gaugeSamples*interval)) >= leastFalls {
+	if kind == model.MetricTypeUnknown && !r.actsLikeCounter(i, old, next, max(gaugeSamples*interval, doubt)) {
 		return true
 	}
+	fell := func(of reading, after int64) bool {
+		falls, _ := r.countSteps(of.sender, i, batch.Span{From: after, To: of.T}, doubt)
+		return falls > 0
+	}
 	// A fall of the new lane within doubt may be one that the old lane saw up to doubt before that, and an interval.
-	if falls(old, old.T-3*doubt) > 0 {
+	if fell(old, old.T-3*doubt) {
 		return false
 	}
-	return !isFall(old.Sample, next.Sample) || falls(next, old.T-doubt) > 0
+	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
+}
+
+// actsLikeCounter reports whether a series has risen within reach of a seam, and neither lane has seen it fall more than a reset explains.
+func (r *round) actsLikeCounter(i int32, old, next reading, reach int64) bool {
+	risen := false
+	for _, of := range []reading{old, next} {
+		falls, rises := r.countSteps(of.sender, i, around(of.T, reach), 0)
+		if falls >= leastFalls {
+			return false
+		}
+		risen = risen || rises > 0
+	}
+	return risen
 }
 
 // kindOf is a counter, a gauge or unknown.
@@ -85,15 +99,19 @@ func (r *round) kindOf(i int32, s Sample) model.MetricType {
 	return model.MetricTypeUnknown
 }
 
-// countFalls counts a sender's values in a span that are lower than its one before, which may be up to reach before the span.
-func (r *round) countFalls(sender string, i int32, span batch.Span, reach int64) (n int) {
+// countSteps counts a sender's values in a span that are lower and higher than its one before, which may be up to reach before the span.
+func (r *round) countSteps(sender string, i int32, span batch.Span, reach int64) (falls, rises int) {
 	values := valuesOf(r.sentBy(sender, i, batch.Span{From: span.From - reach, To: span.To}, r.stored))
 	for j := 1; j < len(values); j++ {
-		if values[j].T > span.From && isFall(values[j-1], values[j]) {
-			n++
+		switch {
+		case values[j].T <= span.From:
+		case isFall(values[j-1], values[j]):
+			falls++
+		case values[j].F > values[j-1].F:
+			rises++
 		}
 	}
-	return n
+	return falls, rises
 }
 
 // isFall reports whether rate would see a reset between two values.

@@ -5,21 +5,23 @@ const (
 	turnWait = 7500
 	// guessedInterval stands for one that no lane has shown. It is Prometheus's default.
 	guessedInterval = 60_000
+	// longestFirstGap is how long a sample waits for any lane to show an interval.
+	longestFirstGap = 2 * 3600_000
 	// apart is a distance at which the samples of two lanes have no bearing on each other.
 	apart = 15 * 60_000
 )
 
-// Two samples of different lanes are one scrape if they are within about half an interval. The bounds differ a little, and
-// none is a half. Otherwise jitter could make a replica that is half an interval from the other miss a hole on both sides.
+// Two samples of different lanes are one scrape if they are within about half an interval. The two sides differ a little.
+// Otherwise jitter could make a replica that is half an interval from the other miss a hole on both sides.
 
 // leastGap is the shortest time from one lane's published value to another's.
-func leastGap(interval int64) int64 { return interval * 48 / 100 }
+func leastGap(interval int64) int64 { return interval/2 + 1 }
 
-// leastGapBefore is the same for a value that is put in before one that is published.
-func leastGapBefore(interval int64) int64 { return interval * 45 / 100 }
+// leastGapBefore is the same for a value that is put in between two that are published.
+func leastGapBefore(interval int64) int64 { return interval*48/100 + 1 }
 
 // widestGap is the longest time between two values in which no scrape is missing.
-func widestGap(interval int64) int64 { return interval * 155 / 100 }
+func widestGap(interval int64) int64 { return interval * 152 / 100 }
 
 // turnFor returns the turn, from one on, that stands for the same scrape as another lane's sample at t.
 func turnFor(t, turn, interval int64) int64 {
@@ -36,3 +38,6 @@ func shorter(a, b int64) int64 {
 	}
 	return min(a, b)
 }
+
+// isSure reports whether a lane's sample can be judged by an interval, given the lane's own. Another's long one may be a pause.
+func isSure(interval, own int64) bool { return own != 0 || 0 < interval && interval <= 2*guessedInterval }

@@ -13,13 +13,12 @@ const slowerLeader = 15_000
 // the metric's series stay one sender's view, and no reset is faked.
 func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	interval := r.sharedInterval(q)
-	if interval == 0 {
-		// Whether it is the scrape of a published sample shows with either lane's next.
-		if due := q.arrived + guessedInterval + turnWait; r.columns[q.column].last != batch.Never && r.mayWait(q, due) {
-			return due
-		}
-		interval = guessedInterval
+	// Whether it is the scrape of a published sample may show only with its lane's next.
+	unsure := r.columns[q.column].last != batch.Never && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
+	if due := q.arrived + cmp.Or(2*interval, longestFirstGap); unsure && r.mayWait(q, due) {
+		return due
 	}
+	interval = cmp.Or(interval, guessedInterval)
 	reach := around(q.t, 2*interval)
 	published := r.published(q.column, reach)
 	if r.isSupplied(q, published, interval) {
@@ -84,8 +83,9 @@ func (r *round) isSupplied(q queued, published []Sample, interval int64) bool {
 	rivals := func(s Sample) bool { return s.isValue() && r.isRivals(q.lane, q.column, s.T) }
 	before, after := neighbours(valuesOf(published), q.t)
 	noRoom := before.isValue() && after.T <= before.T+widestGap(interval)
-	return (noRoom || q.t < before.T+leastGap(interval)) && rivals(before) ||
-		(noRoom || after.T < q.t+leastGapBefore(interval)) && rivals(after)
+	tooLate := after.T < q.t+leastGapBefore(interval) || !before.isValue() && after.T < q.t+leastGap(interval)
+	tooEarly := q.t < before.T+leastGap(interval)
+	return (noRoom || tooEarly) && rivals(before) || (noRoom || tooLate) && rivals(after)
 }
 
 // leaderDue is until when the leader of a column's group may yet supply a waiting value's scrape.
