@@ -149,7 +149,7 @@ func (a *Absentee) Describe() (state string, only labels.Labels) {
 		return a.State.String(), only
 	}
 	states := [...]string{"absent", "down", "failing", "limited", "gap"}
-	first := len(states) - 1
+	first, conflict := len(states)-1, false
 	for i, m := range a.Missing {
 		switch {
 		case m.Of == nil:
@@ -161,11 +161,15 @@ func (a *Absentee) Describe() (state string, only labels.Labels) {
 		case m.Of.Cause != Overdue:
 			first = min(first, int(m.Of.Cause))
 		}
+		conflict = conflict || m.Of.Reason == absence.Conflict
 		if i == 0 {
 			only = a.labelsOf(m.Of)
 		} else if other := a.labelsOf(m.Of); !labels.Equal(only, other) {
 			only = absence.Intersect(only, other)
 		}
+	}
+	if conflict {
+		states[len(states)-1] = "conflict"
 	}
 	if labels.Equal(only, a.Common) {
 		return states[first], labels.EmptyLabels()

@@ -106,7 +106,7 @@ func (c *Catalog) Jobs() []labels.Labels {
 // catalog reuses what it can of the last one, which may be nil.
 func (p *Producer) catalog(old *Catalog) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.Labels.List, entries: make([]catalogEntry, len(p.columns)),
-		absences: slices.Concat(p.absences, p.verdict, p.openRefusals()), times: p.Times, renumbered: p.renumbered, forgotten: p.Forgotten}
+		absences: slices.Concat(p.absences, p.verdict, p.openUnpublished(), p.openRefusals()), times: p.Times, renumbered: p.renumbered, forgotten: p.Forgotten}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
 	kept, pauses := 0, []*earlierPause(nil)
 	if old != nil && old.renumbered == c.renumbered {

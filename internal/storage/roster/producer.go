@@ -130,6 +130,9 @@ func (r *Roster) tidy(p *Producer) {
 		}
 	}
 	p.settleAbsences(r.clock - CutLife.Milliseconds())
+	if p.splice != nil {
+		r.nameUnpublished(p, p.splice.CloseEnded(nil))
+	}
 	r.forget(p)
 	for s := range p.lanes {
 		s.Tidy()

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
@@ -164,9 +163,10 @@ func (r *Roster) decide(p *Producer) {
 		}
 	}
 	if p.splice != nil && p.splice.Due() <= r.clock {
-		for _, d := range p.splice.Settle(r.clock, r.limits.Ahead.Milliseconds(), nil) {
-			if !d.Publishes() {
-				r.noted.Add(absence.Extent{Cause: Gap, Span: d.Withheld}, d.Column)
+		decisions := p.splice.Settle(r.clock, r.limits.Ahead.Milliseconds(), nil)
+		r.nameUnpublished(p, decisions)
+		for _, d := range decisions {
+			if d.Action != publish.Publish {
 				continue
 			}
 			decided = append(decided, Sample{Series: d.Column, Sample: d.Sample})

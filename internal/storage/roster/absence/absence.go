@@ -30,6 +30,17 @@ const (
 	Gap                  // their series went on without them
 )
 
+// A Reason says more than a Cause does.
+type Reason uint8
+
+// The reasons.
+const (
+	Plain       Reason = iota
+	Unpublished        // a Gap for which a sender has samples that could not be published
+	Conflict           // a Gap in which two sources have written the series by turns
+	Excused            // its sender has shown that it leaves such series out, so it does not count against coverage
+)
+
 // An Absence says that some of a producer's series lack samples for a time. It never changes once published.
 type Absence struct {
 	Extent
@@ -54,6 +65,7 @@ type Extent struct {
 	Ahead        bool  // it is the gap that its series will leave at their new pace; see slowed
 	Tentative    bool  // its series' next samples will confirm it or take it back; see rhythm.go
 	Followed     bool  // its refused series have each had a stale marker just after it, or a sample that was taken
+	Reason       Reason
 }
 
 // Open reports whether the series are still missing.
@@ -72,9 +84,9 @@ func (e Extent) Counted(down int64) batch.Span {
 		since -= ShortOf(0, e.Interval)
 	}
 	to := min(e.To, since+down)
-	if e.Untimed {
+	if e.Untimed || e.Reason == Excused {
 		return batch.Span{From: to, To: to}
-	} else if e.Merged {
+	} else if e.Merged || e.Reason == Conflict {
 		return e.Span
 	}
 	return batch.Span{From: e.From, To: to}
@@ -85,13 +97,27 @@ func (e Extent) Overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.F
 func (e Extent) Hull(o Extent) Extent {
 	markers := e != o && e.AwaitsUp() && o.AwaitsUp() // They can still be taken back, but only all together.
 	return Extent{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.Interval, o.Interval),
-		e.Untimed && o.Untimed, e.Unproven && e == o || markers, e.OnlyImported && o.OnlyImported, e.Merged || o.Merged || markers, e.Ahead && o.Ahead, e.Tentative && o.Tentative, e.Followed && o.Followed}
+		e.Untimed && o.Untimed, e.Unproven && e == o || markers, e.OnlyImported && o.OnlyImported, e.Merged || o.Merged || markers, e.Ahead && o.Ahead, e.Tentative && o.Tentative, e.Followed && o.Followed,
+		e.Reason.and(o.Reason)}
+}
+
+// and is the reason for an absence that stands for two.
+func (r Reason) and(o Reason) Reason {
+	switch {
+	case r == o:
+		return r
+	case r == Conflict || o == Conflict:
+		return Conflict
+	}
+	return Plain
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.
 func (e Extent) distance(o Extent, clock int64) float64 {
 	if e.Cause != o.Cause {
 		return math.MaxFloat64
+	} else if e.Reason != o.Reason {
+		return math.MaxFloat64 / 2
 	}
 	apart := math.Abs(float64(e.From-o.From)) + math.Abs(float64(e.To-o.To))
 	return apart / float64(60_000+max(0, clock-max(e.To, o.To)))

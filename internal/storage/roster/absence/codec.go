@@ -23,8 +23,13 @@ func AppendAll(e *encoding.Encbuf, all, known []*Absence) {
 		// No bit is left, so these take numbers that no cause has. Only a Gap can lie ahead or be tentative, and only Limited is followed.
 		cause := byte(a.Cause) + bit(a.Ahead) + 3*bit(a.Followed || a.Tentative)
 		e.PutByte(bit(a.Unproven)<<7 | bit(a.OnlyImported)<<6 | bit(a.Merged)<<5 | cause<<2 | bit(a.Untimed)<<1 | bit(a.Unlisted != nil))
-		for _, t := range []int64{a.From, a.To, a.Interval} {
-			e.PutVarint64(t)
+		e.PutVarint64(a.From)
+		e.PutVarint64(a.To)
+		if a.Reason == Plain {
+			e.PutVarint64(a.Interval)
+		} else { // No interval is negative, so that says that a reason follows.
+			e.PutVarint64(^a.Interval)
+			e.PutByte(byte(a.Reason))
 		}
 		e.PutUvarint(len(a.Series))
 		for _, word := range a.Series {
@@ -94,7 +99,11 @@ func ReadAll(d *codec.Decoder, known []*Absence, series int) (all []*Absence) {
 
 func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 	head := d.Byte()
-	a := &Absence{Extent: Extent{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0, false, false, false}}
+	a := &Absence{Extent: Extent{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0, false, false, false, Plain}}
+	if a.Interval < 0 {
+		a.Interval = ^a.Interval
+		a.Reason = Reason(d.UpTo(uint64(Excused)))
+	}
 	switch a.Cause {
 	case Gap + 1:
 		a.Cause, a.Ahead = Gap, true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
@@ -54,6 +55,11 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 		e.PutUvarint(place + 1)
 		c.encode(e)
 	}
+	e.PutUvarint(len(s.open))
+	for _, i := range slices.Sorted(maps.Keys(s.open)) {
+		e.PutUvarint32(uint32(i))
+		putTimes(e, 0, s.open[i].From, s.open[i].To)
+	}
 }
 
 // Decode reads a Splice, and leaves any error in d. It asks nothing of source.
@@ -74,6 +80,11 @@ func Decode(d *codec.Decoder, source Source, shared *Rivals) *Splice {
 		if place := d.UpTo(uint64(len(groups))); place > 0 {
 			s.enter(i, groups[place-1].key)
 			s.decodeColumn(d, i)
+		}
+	}
+	for range d.Count() {
+		if i := d.Uvarint(); d.Require(uint(i) < uint(len(s.columns))) {
+			s.open[int32(i)] = batch.Span{From: d.Varint64(), To: d.Varint64()}
 		}
 	}
 	s.due = due

@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"github.com/prometheus/common/model"
+
+	"vouch/internal/wire/batch"
 )
 
 // upWait is how long a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
@@ -16,7 +18,7 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	published := r.published(q.column, reach)
 	if there, taken := sampleAt(published, q.t); taken {
 		if !there.SameValue(sample) {
-			r.withhold(q, q.t, q.t+widestGap(interval), true)
+			r.decideOn(q, Conflict, batch.Span{From: q.t - 1, To: q.t + widestGap(interval)})
 		}
 		return decided
 	}
@@ -25,8 +27,9 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	if due := q.arrived + upWait; mayBeScraped && r.mayWait(q, due) && !r.fits(q, sample, interval) {
 		return due
 	}
-	_, after := neighbours(published, q.t)
+	before, after := neighbours(published, q.t)
 	r.publish(q, sample, min(after.T, reach.To+1))
+	r.closeHoles(q, before, after, interval)
 	r.nameConflict(q, interval)
 	r.queueEndings(q.column, q.t)
 	return decided
@@ -55,7 +58,7 @@ func (r *round) nameConflict(q queued, interval int64) {
 		}
 		longer := max(interval, cmp.Or(r.source.Standing(other.lane, q.column).Interval, guessedInterval))
 		if changes := r.changesOfHands(q, other.lane, 2*longer); len(changes) >= least {
-			r.withhold(q, changes[0], changes[len(changes)-1]+widestGap(interval), true)
+			r.decideOn(q, Conflict, batch.Span{From: changes[0] - 1, To: changes[len(changes)-1] + widestGap(longer)})
 		}
 	}
 }

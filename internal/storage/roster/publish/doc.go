@@ -21,7 +21,7 @@
 //	       b sent 1016     at 116, which waits for a's turn at 120
 //	127.5  a is silent     1016 is published, and b leads
 //
-// values.go decides on values, seam.go on where two lanes may meet in a counter, and markers.go on stale markers.
+// values.go decides on values, seam.go on where two lanes may meet in a counter, markers.go on stale markers, and holes.go on what is named.
 // Senders that do not scrape are nobody's rivals: all their samples are published, and conflict.go names what they write by turns.
 //
 // # What must hold
@@ -30,7 +30,7 @@
 //  2. A published series has each scrape from one sender, and only grows.
 //  3. The published series of one metric and target are all series that some one sender has.
 //  4. A published counter falls no more often than it was reset.
-//  5. Between two successive values of a lane, the published series has a value too, or that time is in a Decision's Withheld.
+//  5. Between two successive values of a lane, the published series has a value too, or that time is named.
 //  6. While the leader is punctual, a sample costs no read and no pass over other series.
 //
 // All times are Unix milliseconds. A Splice is for one goroutine, and its Schedule for any.

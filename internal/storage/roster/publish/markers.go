@@ -49,7 +49,7 @@ func (r *round) decideMarker(q queued) (due int64) {
 			continue
 		}
 		if _, next := neighbours(r.sent(other.lane, q.column, reach), q.t); next.isValue() { // The marker hides what that lane has all along.
-			r.withhold(q, q.t, min(next.T, after.T), false)
+			r.withhold(q, q.t, min(next.T, after.T))
 		}
 	}
 	return decided
@@ -172,6 +172,7 @@ func (r *round) queueRivalsTurn(q queued, interval int64) {
 func (r *round) queueEnding(lane Lane, i int32, t int64) {
 	if e := (ending{lane, i, t}); !r.seen[e] {
 		r.seen[e] = true
-		r.queue = append(r.queue, queued{wait: wait{t: t, arrived: r.now, lane: lane, marker: true}, column: i, inferred: true})
+		holds := r.swept[birth{r.group, lane, t}] && r.now <= t+holdingDelay // Until then, answers would have both the old series and the new.
+		r.queue = append(r.queue, queued{wait: wait{t: t, arrived: r.now, lane: lane, marker: true, holds: holds}, column: i, inferred: true})
 	}
 }

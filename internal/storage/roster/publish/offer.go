@@ -40,7 +40,8 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 	s.meet(lane, c)
 	interval := s.source.Standing(lane, i).Interval
 	own.extend(t, marker, interval)
-	if !s.continues(lane, c, t, marker) && !s.claimAlone(own, i, t) {
+	_, open := s.open[i]
+	if (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
 		s.await(i, wait{t: t, arrived: now, lane: lane, marker: marker}, interval)
 		return false
 	}
@@ -217,4 +218,7 @@ func (s *Splice) Hold() int64 {
 }
 
 // Waits reports whether a column has samples that are not decided. It must not be forgotten until they are.
-func (s *Splice) Waits(i int32) bool { return int(i) < len(s.columns) && len(s.columns[i].waiting) > 0 }
+func (s *Splice) Waits(i int32) bool {
+	_, open := s.open[i]
+	return open || int(i) < len(s.columns) && len(s.columns[i].waiting) > 0
+}

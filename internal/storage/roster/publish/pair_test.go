@@ -199,7 +199,7 @@ func TestSourcesThatWriteByTurnsConflict(t *testing.T) {
 		p := newProducer(named("x_total"))
 		p.senders[0].Scrapes, p.senders[1].Scrapes = scraper, false
 		p.play(append(scrapes(0, 0, 200, 10), other...))
-		if p.conflicts > 0 != want || len(p.published(0)) != 20+len(other) || len(p.faults()) > 0 {
+		if len(p.conflicts) > 0 != want || len(p.published(0)) != 20+len(other) || len(p.faults()) > 0 {
 			t.Errorf("%s: named for %v, %d published: %v", name, p.named[0], len(p.published(0)), p.faults())
 		}
 		for at := other[0].T; want && at < 200*second; at += second {

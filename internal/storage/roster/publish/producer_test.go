@@ -55,7 +55,7 @@ type producer struct {
 	sent      [3][4][]publish.Sample // by lane and column
 	delays    [3][4]int64
 	named     [4][]batch.Span
-	conflicts int
+	conflicts []batch.Span
 	reads     int
 	sealed    int64 // the furthest that the seal has been
 	revisions int   // samples that were published at or before that
@@ -138,6 +138,10 @@ func (p *producer) play(messages []message) {
 		p.settle(m.arrives)
 	}
 	p.runUntil(batch.Forever - 1)
+	for i, span := range p.splice.Unpublished {
+		p.named[i] = append(p.named[i], span)
+	}
+	p.named[0] = append(p.named[0], p.conflicts...)
 }
 
 func (p *producer) runUntil(now int64) {
@@ -148,13 +152,19 @@ func (p *producer) runUntil(now int64) {
 
 func (p *producer) settle(now int64) {
 	for _, d := range p.splice.Settle(now, ahead, nil) {
-		if d.Publishes() {
+		switch d.Action {
+		case publish.Publish:
 			p.store(d.Column, "", d.Sample)
-			continue
-		}
-		p.named[d.Column] = append(p.named[d.Column], d.Withheld)
-		if d.Conflict {
-			p.conflicts++
+		case publish.Withhold:
+			p.named[d.Column] = append(p.named[d.Column], d.Span)
+		case publish.Conflict:
+			p.conflicts = append(p.conflicts, d.Span)
+		case publish.Fill:
+			var rest []batch.Span
+			for _, s := range p.named[d.Column] {
+				rest = append(rest, batch.Span{From: s.From, To: min(s.To, d.Span.From)}, batch.Span{From: max(s.From, d.Span.To), To: s.To})
+			}
+			p.named[d.Column] = slices.DeleteFunc(rest, func(s batch.Span) bool { return s.From >= s.To })
 		}
 	}
 	p.sealed = max(p.sealed, min(p.splice.Hold(), now-1))

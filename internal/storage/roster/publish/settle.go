@@ -162,10 +162,3 @@ func (r *round) publish(q queued, sample Sample, next int64) {
 	r.overlay(q.column, sample)
 	r.out = append(r.out, Decision{Column: q.column, Lane: q.lane, Sample: sample})
 }
-
-// withhold names a series from one time until before another.
-func (r *round) withhold(q queued, from, until int64, conflict bool) {
-	if from < until {
-		r.out = append(r.out, Decision{Column: q.column, Lane: q.lane, Withheld: batch.Span{From: from - 1, To: until - 1}, Conflict: conflict})
-	}
-}

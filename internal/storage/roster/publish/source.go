@@ -38,6 +38,7 @@ type Sender struct {
 type Standing struct {
 	First, Last int64 // the times of its oldest and newest samples. Last is batch.Never if it has none
 	Interval    int64 // 0 if it is not known
+	Slowing     bool  // its newest gap is longer than Interval, which may have been raised
 	Delay       int64 // from a sample's time to its arrival, as a rule
 	Marker      bool  // the newest sample is a stale marker
 	Open        bool  // more values are owed: it has not ended or lapsed, and its target is not failing
@@ -82,16 +83,23 @@ func (s Sample) SameValue(o Sample) bool {
 	return s.H == o.H && math.Float64bits(s.F) == math.Float64bits(o.F)
 }
 
-// A Decision is a sample to add to a published series, or else a time for which that series must be named.
+// An Action is what a Decision asks of the roster.
+type Action uint8
+
+// The actions. They are to be taken in order.
+const (
+	Publish   Action = iota // add the sample to the published series
+	Withhold                // name the span: a lane has the series then, and the published series does not show that
+	Fill                    // take the span out of what was withheld
+	LeaveOpen               // look at Splice.Unpublished again
+	Conflict                // name the span, in which two sources have written the series by turns
+)
+
+// A Decision is about one published series.
 type Decision struct {
+	Action Action
 	Column int32
 	Lane   Lane
 	Sample
-	// Withheld, unless it is empty, is a time in which the lane has the series, and the published series does not show that.
-	Withheld batch.Span
-	// Conflict says that the time is named because two sources wrote the series by turns.
-	Conflict bool
+	Span batch.Span
 }
-
-// Publishes reports whether the decision is to add its sample.
-func (d *Decision) Publishes() bool { return d.Withheld.From >= d.Withheld.To }

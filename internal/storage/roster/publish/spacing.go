@@ -40,4 +40,6 @@ func shorter(a, b int64) int64 {
 }
 
 // isSure reports whether a lane's sample can be judged by an interval, given the lane's own. Another's long one may be a pause.
-func isSure(interval, own int64) bool { return own != 0 || 0 < interval && interval <= 2*guessedInterval }
+func isSure(interval, own int64) bool {
+	return own != 0 || 0 < interval && interval <= 2*guessedInterval
+}

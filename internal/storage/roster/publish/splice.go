@@ -16,9 +16,10 @@ type Splice struct {
 	groups   map[uint64]*group
 	due      int64 // no wait runs out before this
 
-	holds  map[int64]int32 // counts the waits that hold the seal, by their samples' time
-	urgent []int32         // columns to look at in the next Settle
-	births []birth         // likewise
+	open   map[int32]batch.Span // by column; see Unpublished
+	holds  map[int64]int32      // counts the waits that hold the seal, by their samples' time
+	urgent []int32              // columns to look at in the next Settle
+	births []birth              // likewise
 }
 
 // A column is what is known of one published series.
@@ -76,7 +77,7 @@ func New(source Source, first Lane, columns int, shared *Rivals, others ...Lane)
 }
 
 func newSplice(source Source, shared *Rivals, schedule *Schedule) *Splice {
-	return &Splice{source: source, shared: shared, schedule: schedule, groups: map[uint64]*group{}, due: batch.Forever, holds: map[int64]int32{}}
+	return &Splice{source: source, shared: shared, schedule: schedule, groups: map[uint64]*group{}, due: batch.Forever, holds: map[int64]int32{}, open: map[int32]batch.Span{}}
 }
 
 // adopt takes note of what a lane has published before there was a Splice.

@@ -35,6 +35,13 @@ func (s *Splice) Renumber(places []int32, old func(int) labels.Labels) {
 			delete(s.groups, key)
 		}
 	}
+	open := s.open
+	s.open = map[int32]batch.Span{}
+	for i, span := range open {
+		if places[i] >= 0 {
+			s.open[places[i]] = span
+		}
+	}
 	s.urgent = nil
 	for i := range s.columns {
 		if s.columns[i].urgent {

@@ -22,7 +22,7 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	reach := around(q.t, 2*interval)
 	published := r.published(q.column, reach)
 	if r.isSupplied(q, published, interval) {
-		r.nameHidden(q, interval)
+		r.nameHoles(q, interval, wasSupplied)
 		return decided
 	}
 	if due := r.leaderDue(q.wait, q.column, interval); r.mayWait(q, due) {
@@ -32,23 +32,22 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	if lacks, due := r.lacksView(q, interval); lacks && r.mayWait(q, due) {
 		return due
 	} else if lacks {
-		r.nameUnshown(q, published, interval)
+		// A lane's first value of a series is let pass until its next, since one of a healthy pair is always the first to see a change.
+		if _, continued := r.previousValue(q, interval); continued || r.isShown(q.column, q.t) {
+			r.nameHoles(q, interval, wasWithheld)
+		}
 		if !before.IsMarker() && r.isShown(q.column, q.t) {
 			r.queueRivalsTurn(q, interval)
 		}
 		return decided
 	}
 	if !r.fits(q, sample, interval) {
-		from := q.t
-		if before.isValue() {
-			from = min(from, before.T+interval)
-		}
-		r.withhold(q, from, min(q.t+interval, after.T), false)
-		r.nameHidden(q, interval)
+		r.nameHoles(q, interval, wasWithheld)
 		return decided
 	}
 	r.publish(q, sample, min(after.T, reach.To+1))
-	r.nameHidden(q, interval)
+	r.closeHoles(q, before, after, interval)
+	r.nameHoles(q, interval, wasPublished)
 	r.nameConflict(q, interval)
 	if !before.isValue() || r.publisher(q.column, before.T) != r.name(q.lane) {
 		r.sweep(q.lane, q.t)
@@ -72,7 +71,48 @@ func (r *round) sharedInterval(q queued) int64 {
 			interval = shorter(interval, rivals)
 		}
 	}
-	return cmp.Or(interval, r.group.interval())
+	return cmp.Or(r.raisedInterval(q, interval), interval, r.group.interval())
+}
+
+// raisedInterval returns the gap before a value if it is long, and each rival has had one like it. Then the interval has been raised for
+// all, and no scrape is missing. Each lane by itself would take longer to believe that. Otherwise it returns 0.
+func (r *round) raisedInterval(q queued, interval int64) int64 {
+	if interval == 0 || !r.source.Standing(q.lane, q.column).Slowing {
+		return 0
+	}
+	own := gapsAround(r.sent(q.lane, q.column, around(q.t, apart)), q.t)
+	alike := func(gap int64) bool { return max(gap-own[1], own[1]-gap) <= own[1]/20 }
+	if own[1] < interval*5/4 {
+		return 0
+	}
+	confirmed := alike(own[0]) || alike(own[2])
+	for _, other := range r.columns[q.column].tracks {
+		if !r.areRivals(q.lane, other.lane) || other.last < q.t-2*own[1] {
+			continue
+		}
+		rivals := gapsAround(r.sent(other.lane, q.column, around(q.t, apart)), q.t)
+		if !alike(rivals[1]) && !alike(rivals[2]) {
+			return 0
+		}
+		confirmed = confirmed || alike(rivals[1]) && (alike(rivals[0]) || alike(rivals[2]))
+	}
+	// All may have lost the same scrapes.
+	if keepsTime := (own[1]+interval/10)%interval <= interval/5; keepsTime && !confirmed && own[2] != 0 {
+		return 0
+	}
+	return own[1]
+}
+
+// gapsAround returns the last two gaps up to a time, and the next. Each is 0 if it is not known.
+func gapsAround(samples []Sample, t int64) (gaps [3]int64) {
+	samples = valuesOf(samples)
+	next, _ := placeOf(samples, t+1)
+	for n := range gaps {
+		if end := next - 2 + n; 1 <= end && end < len(samples) {
+			gaps[n] = samples[end].T - samples[end-1].T
+		}
+	}
+	return gaps
 }
 
 // isSupplied reports whether a rival has published a value's scrape, or its time is taken.
@@ -82,7 +122,8 @@ func (r *round) isSupplied(q queued, published []Sample, interval int64) bool {
 	}
 	rivals := func(s Sample) bool { return s.isValue() && r.isRivals(q.lane, q.column, s.T) }
 	before, after := neighbours(valuesOf(published), q.t)
-	noRoom := before.isValue() && after.T <= before.T+widestGap(interval)
+	_, next := neighbours(published, q.t)
+	noRoom := before.isValue() && next.T < before.T+interval*3/2
 	tooLate := after.T < q.t+leastGapBefore(interval) || !before.isValue() && after.T < q.t+leastGap(interval)
 	tooEarly := q.t < before.T+leastGap(interval)
 	return (noRoom || tooEarly) && rivals(before) || (noRoom || tooLate) && rivals(after)
@@ -123,7 +164,6 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		}
 		switch state, due := r.stateAt(q.lane, i, q.t); {
 		case state == has:
-		case state == silent && r.shownTogether(q.column, i, q.t, interval): // Only one of the lane's queues is behind.
 		case state == none && q.arrived < q.t+holdingDelay:
 			return true, q.arrived + turnWait
 		default:
@@ -153,61 +193,4 @@ func (r *round) isShown(i int32, t int64) bool {
 	}
 	last, _ := neighbours(r.published(i, around(t, apart)), t)
 	return last.isValue()
-}
-
-// shownTogether reports whether a column is in answers at t, and another has been ever since the first one's last value.
-func (r *round) shownTogether(i, other int32, t, interval int64) bool {
-	last, _ := neighbours(r.published(i, around(t, apart)), t)
-	if !last.isValue() {
-		return false
-	}
-	since := r.published(other, batch.Span{From: last.T - widestGap(interval), To: t})
-	return len(since) > 0 && since[0].T <= last.T && len(valuesOf(since)) == len(since)
-}
-
-// previousValue returns the time of a lane's value one turn before a waiting one.
-func (r *round) previousValue(q queued, interval int64) (t int64, found bool) {
-	interval = cmp.Or(r.intervalAt(q.lane, q.column, q.t), interval)
-	previous, _ := neighbours(r.sent(q.lane, q.column, around(q.t, widestGap(interval))), q.t)
-	return previous.T, previous.isValue()
-}
-
-// nameUnshown names the time around a value that is not published because the answer is a rival's view. A lane's first value
-// of a series is let pass, since one of a healthy pair is always the first to see a change.
-func (r *round) nameUnshown(q queued, published []Sample, interval int64) {
-	from, found := r.previousValue(q, interval)
-	if !found {
-		return
-	}
-	before, after := neighbours(published, q.t)
-	if before.isValue() && after.T <= before.T+widestGap(interval) {
-		return
-	}
-	if before.isValue() {
-		from = max(from, min(q.t, before.T+interval))
-	} else {
-		from = max(from, before.T)
-	}
-	own := cmp.Or(r.intervalAt(q.lane, q.column, q.t), interval)
-	r.withhold(q, from, min(q.t+own, after.T), false)
-}
-
-// nameHidden names the time for which a published marker hides a series that a lane has had all along.
-func (r *round) nameHidden(q queued, interval int64) {
-	published := r.published(q.column, around(q.t, 3*interval))
-	if len(within(published, batch.Span{From: q.t - widestGap(interval), To: q.t})) == 0 { // It is as if a marker were there.
-		published = with(published, Sample{T: q.t, F: staleNaN})
-	}
-	for j, s := range published {
-		if !s.IsMarker() || s.T > q.t {
-			continue
-		}
-		until := q.t + interval
-		if j+1 < len(published) {
-			until = min(until, published[j+1].T)
-		}
-		if previous, found := r.previousValue(q, interval); found {
-			r.withhold(q, max(s.T, previous), until, false)
-		}
-	}
 }
