@@ -46,10 +46,11 @@ func (r *Roster) readSaved(names shape.List, refs []storage.SeriesRef, after []i
 
 // A change is what has happened to the producer in hand since it was last concluded.
 type change struct {
-	born     []int32
-	from     int64 // the oldest sample that has been published, or unrevised
-	revises  bool  // an answer that has been given may change
-	reviewed bool
+	born      []int32
+	from      int64 // the oldest sample that has been published, or unrevised
+	published int   // samples
+	revises   bool  // an answer that has been given may change
+	reviewed  bool
 }
 
 // save stores a batch's new samples: in the published series if they go straight there, and otherwise in their sender's own.
@@ -106,6 +107,7 @@ func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, ref
 		p.Foreign = max(p.Foreign, span.To)
 	}
 	late := span.From < p.seal || p.state != Live
+	r.change.published += len(samples)
 	r.change.from = min(r.change.from, span.From+1)
 	r.change.revises = r.change.revises || late
 	r.touch(p)

@@ -91,7 +91,11 @@ func (r *Roster) conclude(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
+	sofar := r.change.published
 	r.decide(p)
+	if r.change.published > sofar && len(p.verdict) > 0 { // The verdict goes by who has published, too.
+		p.Changed = true
+	}
 	r.record(p)
 	if live && p.state != Live {
 		p.Arrived = min(p.Arrived, r.clock-1)
@@ -178,20 +182,24 @@ func (p *Producer) sealRetired() {
 	p.seal = max(p.seal, p.Through)
 }
 
-// isSpare reports whether a sender is a standby that is much later than another, which has all of its series and has lacked nothing
-// that this one has yet to send. To wait for it would make every answer older, only to spare a failover its revision.
+// isSpare reports whether answers need not wait for a sender, since another has all of its series and has lacked nothing that this
+// one has yet to send. That is so for a stray push, and for a standby that is much later than the other. To wait for such a
+// one would make every answer older, only to spare a failover its revision.
 func (p *Producer) isSpare(s *sender) bool {
-	const muchLater = 5000
+	const muchLater = 10_000
 	if s.within == 0 {
 		return false
 	}
-	g := s.Progress()
-	leads := s.published > g.Newest-3*g.Interval || s.published == g.Newest
-	if leads || min(g.Complete, g.LateSeal) < s.reliedOn {
+	own := s.Progress()
+	if min(own.Complete, own.LateSeal) < s.reliedOn {
 		return false
 	}
+	leads := s.published > own.Newest-3*own.Interval || s.published == own.Newest
 	for other := range p.lanes {
-		if s.within>>other.number&1 != 0 && max(g.Delay, g.LateDelay) > other.Progress().Delay+muchLater {
+		theirs := other.Progress()
+		stray := own.Young && !theirs.Young && !s.HasUp()
+		slow := !leads && max(own.Delay, own.LateDelay) > theirs.Delay+muchLater
+		if s.within>>other.number&1 != 0 && (stray || slow && !theirs.Young) {
 			return true
 		}
 	}

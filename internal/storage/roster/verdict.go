@@ -7,6 +7,7 @@ import (
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 )
 
@@ -59,15 +60,18 @@ func (p *Producer) compareLanes() {
 // A claim is what one lane says that it lacks.
 type claim struct {
 	*sender
+	schedule *publish.Schedule
 	absences []*Absence
 	away     map[int32][]batch.Span // the steps, by column
 }
 
 func (p *Producer) claims() (all []claim) {
 	for s := range p.lanes {
-		c := claim{sender: s, absences: slices.Concat(s.Absences(), s.OpenAbsences()), away: map[int32][]batch.Span{}}
-		for i, between := range s.Away {
-			if p.Shared {
+		c := claim{sender: s, absences: slices.Concat(s.Absences(), s.OpenAbsences())}
+		if p.Shared {
+			c.schedule = p.splice.Schedule()
+			c.away = map[int32][]batch.Span{}
+			for i, between := range s.Away {
 				c.away[i] = append(c.away[i], batch.Span{From: between.From - 1, To: between.To - 1})
 			}
 		}
@@ -146,8 +150,8 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	}
 	for _, span := range rest {
 		part := e
-		part.Span = span
-		if span != e.Span && isSeam(part) {
+		part.Span = own.widened(span, e, column)
+		if part.Span != e.Span && isSeam(part) {
 			continue
 		}
 		if part.Cause == Overdue && part.To < goesOn { // The series has not ended there, so later steps' windows lack that time too.
@@ -157,6 +161,20 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 		parts = append(parts, part)
 	}
 	return parts
+}
+
+// widened gives back to a part of an absence the half interval at either end that another lane has covered, if that one's
+// sample was too near to this lane's to be published.
+func (c claim) widened(part batch.Span, whole absence.Extent, column int32) batch.Span {
+	half := whole.Interval/2 + absence.Jitter(whole.Interval)
+	owns := func(t int64) bool { return c.schedule.Of(c.Labels.At(int(column))).At(t) == c.Name }
+	if part.From > whole.From && part.From <= whole.From+half && owns(part.From) {
+		part.From = whole.From
+	}
+	if part.To < whole.To && part.To >= whole.To-half && owns(whole.To) {
+		part.To = whole.To
+	}
+	return part
 }
 
 // liveFrom returns when a series' first live sample came, or batch.Never. History that just stops has not ended if the series is

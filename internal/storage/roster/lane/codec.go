@@ -20,7 +20,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	e.PutByte(byte(l.Sender.Kind))
 	e.PutUvarint32(l.Sender.ID)
 	e.PutUvarintStr(l.Name)
-	e.PutByte(byte(l.state)<<1 | bit(l.untimed))
+	e.PutByte(byte(l.state)<<2 | bit(l.young)<<1 | bit(l.untimed))
 	e.PutUvarint(int(l.delay))
 	e.PutUvarint(int(l.lateDelay))
 	for _, t := range l.numbers() {
@@ -55,7 +55,8 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	sender := evidence.Sender{Kind: evidence.SenderKind(d.UpTo(uint64(evidence.Import))), ID: d.Uvarint32()}
 	l := New(producer, sender, d.Text(), 0)
 	head := d.Byte()
-	l.state = State(head >> 1)
+	l.state = State(head >> 2)
+	l.young = head&2 != 0
 	l.untimed = head&1 != 0
 	d.Require(l.state <= Retired)
 	l.delay = centis(d.Uvarint())

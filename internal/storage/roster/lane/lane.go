@@ -130,6 +130,7 @@ type arrivalStats struct {
 	delay     centis // the longest usual delay of those that hold its seal
 	lateDelay centis // the same of those that are delayed,
 	lateSeal  int64  // and how far they are complete
+	young     bool   // none of those series has had three samples
 	untimed   bool   // it is absent, and its interval is not known yet
 }
 

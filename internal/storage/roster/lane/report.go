@@ -24,13 +24,14 @@ type Progress struct {
 	LateDelay int64 // the same of those that come too late for that, or 0,
 	LateSeal  int64 // and how far they are complete
 	Waits     bool  // Complete comes from its last review
+	Young     bool  // none of the series that are waited for has had three samples
 	Untimed   bool  // it is absent, and its interval is not known yet
 }
 
 // Progress is as of the last review.
 func (l *Lane) Progress() Progress {
 	return Progress{State: l.state, Complete: l.complete, Newest: l.newest, Heard: l.heard, Reviewed: l.reviewed, Interval: l.interval, Open: l.open,
-		Delay: l.delay.millis(), LateDelay: l.lateDelay.millis(), LateSeal: l.lateSeal, Waits: l.due != batch.Forever, Untimed: l.untimed}
+		Delay: l.delay.millis(), LateDelay: l.lateDelay.millis(), LateSeal: l.lateSeal, Waits: l.due != batch.Forever, Untimed: l.untimed, Young: l.young}
 }
 
 // State is that of Progress.

@@ -178,7 +178,7 @@ func (v *review) weighAll() {
 func (v *review) seal(accompanied bool) {
 	l, live := v.Lane, v.state == Live
 	wasLive := live && v.revived != v.now
-	l.arrivalStats = arrivalStats{lateSeal: batch.Forever, untimed: !live}
+	l.arrivalStats = arrivalStats{lateSeal: batch.Forever, untimed: !live, young: true}
 	l.holders = 0
 	for i, s := range l.all {
 		if s.status > overdue || s.has(leftOut) {
@@ -212,6 +212,7 @@ func (v *review) seal(accompanied bool) {
 			l.delay = max(l.delay, delay)
 		}
 		v.hold(s, mark, due)
+		l.young = l.young && s.gaps[1] == 0
 		l.untimed = l.untimed && s.gaps[0] == 0 && l.collector() == nil
 	}
 	if v.complete != batch.Forever && v.complete > v.now+maxAhead { // Summaries would be made that far in advance.
