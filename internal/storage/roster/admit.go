@@ -128,6 +128,10 @@ func (r *Roster) passToLane(in *intake) {
 	r.endRefusals(in)
 	learner.Samples = in.samples
 	learner.Refused = in.refused
+	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
+		learner.SetStraysAside(p.lanesBeside(in.sender))
+		in.samples = learner.Samples
+	}
 	learner.Take()
 	r.rejudgeYoung(in)
 	outcome := learner.Finish()

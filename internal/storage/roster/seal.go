@@ -34,7 +34,7 @@ func (r *Roster) judge(p *Producer) {
 		switch {
 		case s.ReviewIsDue():
 			r.review(p, s, false)
-		case !p.Shared || s.State() != lane.Absent:
+		case !p.Shared || s.State() != lane.Absent || s.Progress().Open == 0:
 		case r.clock > s.Progress().Heard+retireAfter:
 			s.Retire(r.clock)
 			r.change.reviewed = true
@@ -50,7 +50,7 @@ func (r *Roster) judge(p *Producer) {
 // isLeftBehind reports whether other senders have carried on since a silent one was last reviewed, and that is a while ago.
 func (r *Roster) isLeftBehind(p *Producer, g lane.Progress) bool {
 	const every = 5000
-	return g.Open > 0 && g.Heard < p.heard && g.Reviewed <= p.heard && r.clock >= g.Reviewed+every
+	return g.Heard < p.heard && g.Reviewed <= p.heard && r.clock >= g.Reviewed+every
 }
 
 // review follows a sender's news, or one of its timers. The producer must then be concluded.
@@ -87,7 +87,7 @@ func (r *Roster) conclude(p *Producer) {
 	// A silent lane's series are overdue one by one beside a live lane, and otherwise absent with their producer.
 	live := p.hasLiveLane(nil)
 	for s := range p.lanes {
-		if p.Shared && live != (p.state == Live) && s.State() == lane.Absent && s.Len() > 0 {
+		if p.Shared && live != (p.state == Live) && s.State() == lane.Absent && s.Progress().Open > 0 {
 			r.review(p, s, false)
 		}
 	}
@@ -183,7 +183,7 @@ func (p *Producer) sealRetired() {
 }
 
 // isSpare reports whether answers need not wait for a sender, since another has all of its series and has lacked nothing that this
-// one has yet to send. That is so for a stray push, and for a standby that is much later than the other. To wait for such a
+// one has yet to send. That is so for a standby that is much later than the other. To wait for such a
 // one would make every answer older, only to spare a failover its revision.
 func (p *Producer) isSpare(s *sender) bool {
 	const muchLater = 10_000
@@ -191,15 +191,14 @@ func (p *Producer) isSpare(s *sender) bool {
 		return false
 	}
 	own := s.Progress()
-	if min(own.Complete, own.LateSeal) < s.reliedOn {
+	leads := s.published > own.Newest-3*own.Interval || s.published == own.Newest
+	if leads || min(own.Complete, own.LateSeal) < s.reliedOn {
 		return false
 	}
-	leads := s.published > own.Newest-3*own.Interval || s.published == own.Newest
 	for other := range p.lanes {
 		theirs := other.Progress()
-		stray := own.Young && !theirs.Young && !s.HasUp()
-		slow := !leads && max(own.Delay, own.LateDelay) > theirs.Delay+muchLater
-		if s.within>>other.number&1 != 0 && (stray || slow && !theirs.Young) {
+		slow := max(own.Delay, own.LateDelay) > theirs.Delay+muchLater
+		if s.within>>other.number&1 != 0 && slow && !theirs.Young {
 			return true
 		}
 	}

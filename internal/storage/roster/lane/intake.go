@@ -132,9 +132,7 @@ func (in *Intake) Take() {
 	in.markFinal()
 	in.learnStated()
 	in.divideFirstGaps()
-	opened := in.resumeGaps()
-	in.filled = in.fill(in.Samples) || opened || in.filled
-	in.noteBeneath(in.Samples)
+	in.takeLate()
 	in.extendAll(true) // First, since the others are counted against them.
 	in.countHearings()
 	in.extendAll(false)
@@ -143,6 +141,13 @@ func (in *Intake) Take() {
 	if len(in.away) > 2*(leastAway+len(in.series)) {
 		in.trimAway()
 	}
+}
+
+// takeLate moves the absences and the times away in which the batch has samples.
+func (in *Intake) takeLate() {
+	opened := in.resumeGaps()
+	in.filled = in.fill(in.Samples) || opened || in.filled
+	in.noteBeneath(in.Samples)
 }
 
 // An Outcome is what a batch has meant for its lane.

@@ -19,7 +19,7 @@ const youngFor = 128
 // Young reports whether one of a batch's series is to be judged again if the batch has a late sample of it, and the times of its samples.
 func (in *Intake) Young(column int32) (_ batch.Span, young bool) {
 	s := in.at(column)
-	inferred := in.batch.Kind == batch.Push && !in.batch.Imported
+	inferred := in.batch.Kind == batch.Push && !in.batch.Imported && !s.has(stray)
 	counted := in.storedCount(column) != nil && in.storedCount(column).interval != 0
 	return batch.Span{From: s.first - 1, To: s.last}, inferred && !counted && s.last-s.first <= youngFor*s.usual(FirstInterval)
 }

@@ -73,7 +73,7 @@ func (l *Lane) Timed(column int32) bool {
 
 // Life returns the steps from the sender's first sample of a series until the series ended for it.
 func (l *Lane) Life(column int32) batch.Span {
-	if !l.Has(column) || l.at(column).last == batch.Never {
+	if !l.Has(column) || l.at(column).last == batch.Never || l.at(column).has(stray) {
 		return batch.Span{}
 	}
 	s := l.at(column)

@@ -74,10 +74,10 @@ const (
 	stale                            // its newest sample is a stale marker
 	isUp                             // it is a target's up
 	leftOut                          // the newest OTLP export of its stream did not have it
-	_
-	early   // its newest sample came out of turn, so gaps has its interval, and then that short gap
-	regular // it has had three gaps alike, and since then at most one that skipped a sample
-	stamped // its target dates its samples, and its collector tells of each scrape; see notes.go
+	stray                            // all of its samples are strays; see stray.go
+	early                            // its newest sample came out of turn, so gaps has its interval, and then that short gap
+	regular                          // it has had three gaps alike, and since then at most one that skipped a sample
+	stamped                          // its target dates its samples, and its collector tells of each scrape; see notes.go
 )
 
 // flagsOf returns those that a series starts with.
