@@ -185,6 +185,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 			}
 		}
 	}
+	p.shownUntil = p.Through
 	if p.Shared {
 		p.splice = publish.New(spliceSource{r, p}, numbers[0], len(p.columns), &r.rivals, numbers[1:]...)
 	}

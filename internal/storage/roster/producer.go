@@ -29,6 +29,7 @@ type Producer struct {
 	heard    int64 // the log time of its last news
 	interval int64 // the shortest usual interval among its series
 
+	shownUntil    int64        // what was unshown up to here is among its absences
 	excusedUntil  int64        // its silence may be a server's doing; see TurnedAway
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 
@@ -41,6 +42,7 @@ type Producer struct {
 
 	// The rest follows from the above, or is not in checkpoints.
 	verdict      []*Absence // what its lanes add up to
+	unshownGaps  []*Absence // the part of that which is from unshown.go
 	override     int        // where in the roster's overrides its times come from
 	bytes        int        // see labelBytes
 	charged      usage      // to its host; see account
@@ -130,6 +132,7 @@ func (r *Roster) tidy(p *Producer) {
 		}
 	}
 	p.settleAbsences(r.clock - CutLife.Milliseconds())
+	r.settleUnshown(p, r.clock-CutLife.Milliseconds())
 	r.forget(p)
 	for s := range p.lanes {
 		s.Tidy()

@@ -93,7 +93,7 @@ func (r *Roster) conclude(p *Producer) {
 	}
 	sofar := r.change.published
 	r.decide(p)
-	if r.change.published > sofar && len(p.verdict) > 0 { // The verdict goes by who has published, too.
+	if r.change.published > sofar && p.Shared { // The verdict goes by who has published, too.
 		p.Changed = true
 	}
 	r.record(p)

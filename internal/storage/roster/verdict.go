@@ -7,7 +7,6 @@ import (
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
-	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 )
 
@@ -19,7 +18,7 @@ import (
 //	named                        └───┘
 //
 // Nothing but a lane's cover takes an absence away, so a case that nobody has thought of names too much. What a lane covers and yet
-// is not in the published series, its Splice has named. That, and what limits have refused, are the producer's own absences.
+// is not in the published series is named too; see unshown.go.
 
 // addUp works out the verdict again if some lane has changed, and who is spare.
 func (r *Roster) addUp(p *Producer) {
@@ -60,7 +59,6 @@ func (p *Producer) compareLanes() {
 // A claim is what one lane says that it lacks.
 type claim struct {
 	*sender
-	schedule *publish.Schedule
 	absences []*Absence
 	away     map[int32][]batch.Span // the steps, by column
 }
@@ -69,7 +67,6 @@ func (p *Producer) claims() (all []claim) {
 	for s := range p.lanes {
 		c := claim{sender: s, absences: slices.Concat(s.Absences(), s.OpenAbsences())}
 		if p.Shared {
-			c.schedule = p.splice.Schedule()
 			c.away = map[int32][]batch.Span{}
 			for i, between := range s.Away {
 				c.away[i] = append(c.away[i], batch.Span{From: between.From - 1, To: between.To - 1})
@@ -94,7 +91,10 @@ func (p *Producer) judgeLanes() (verdict []*Absence) {
 			}
 		}
 	}
-	return verdict
+	if p.Shared {
+		p.unshownGaps = p.unshown(claims, verdict)
+	}
+	return append(verdict, p.unshownGaps...)
 }
 
 // uncovered returns what the other lanes leave of one lane's absence. With once, it leaves out what another's absence will name.
@@ -150,7 +150,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	}
 	for _, span := range rest {
 		part := e
-		part.Span = own.widened(span, e, column)
+		part.Span = span
 		if part.Span != e.Span && isSeam(part) {
 			continue
 		}
@@ -161,20 +161,6 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 		parts = append(parts, part)
 	}
 	return parts
-}
-
-// widened gives back to a part of an absence the half interval at either end that another lane has covered, if that one's
-// sample was too near to this lane's to be published.
-func (c claim) widened(part batch.Span, whole absence.Extent, column int32) batch.Span {
-	half := whole.Interval/2 + absence.Jitter(whole.Interval)
-	owns := func(t int64) bool { return c.schedule.Of(c.Labels.At(int(column))).At(t) == c.Name }
-	if part.From > whole.From && part.From <= whole.From+half && owns(part.From) {
-		part.From = whole.From
-	}
-	if part.To < whole.To && part.To >= whole.To-half && owns(whole.To) {
-		part.To = whole.To
-	}
-	return part
 }
 
 // liveFrom returns when a series' first live sample came, or batch.Never. History that just stops has not ended if the series is
@@ -195,20 +181,21 @@ func isSeam(part absence.Extent) bool {
 	return part.Cause != Failing && part.To-part.From < part.Interval/2+absence.Jitter(part.Interval)
 }
 
-// cover returns the steps for which the lane has a series.
-func (c claim) cover(column int32) spans {
-	life := c.Life(column)
-	if life.From >= life.To {
-		return nil
+// lives returns the steps for which a series had not ended for the lane.
+func (c claim) lives(column int32) spans {
+	if life := c.Life(column); life.From < life.To {
+		return spans{life}.withoutAll(c.away[column])
 	}
-	cover := spans{life}
+	return nil
+}
+
+// cover returns those of them for which the lane has it.
+func (c claim) cover(column int32) spans {
+	cover := c.lives(column)
 	for _, a := range c.absences {
-		if a.Series.Has(column) {
+		if a.Cause != Delayed && a.Series.Has(column) {
 			cover = cover.without(a.Span)
 		}
-	}
-	for _, away := range c.away[column] {
-		cover = cover.without(away)
 	}
 	return cover
 }
@@ -299,4 +286,11 @@ func (p *Producer) restoreVerdict() {
 	for s := range p.lanes {
 		s.reliedOn = saved[s]
 	}
+}
+
+func (all spans) withoutAll(cuts []batch.Span) spans {
+	for _, cut := range cuts {
+		all = all.without(cut)
+	}
+	return all
 }

@@ -81,3 +81,6 @@ func (in *Intake) noteStrays(s *series, samples []Sample) {
 	s.flags |= stray
 	s.hear(in.Clock)
 }
+
+// IsStray reports whether all that the sender has sent of a series are strays.
+func (l *Lane) IsStray(column int32) bool { return l.Has(column) && l.at(column).has(stray) }

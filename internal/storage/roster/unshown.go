@@ -1,0 +1,105 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/wire/batch"
+)
+
+// That some lane has a series is not yet to say that answers show it. Its samples may be waiting, or be kept out because they
+// would fake a reset or double a count. So the verdict has a second half, which needs to know none of those reasons: at each time
+// the published series is one sender's, and it is whole only if that sender's lane covers the time.
+//
+//	a          ●───●───●   ·   ·   ·   ·      silent after 20
+//	b            ●───●───○───○───●───●        its 24 and 34 were kept out
+//	published  a───a───a         b───b
+//	named                  └─────┘
+
+// unbounded ends a gap that lasts until something is published. Unlike an open absence, that concerns only the answers that read its time.
+const unbounded = batch.Forever - 1
+
+// unshown returns the times after the producer's shownUntil for which some lane has a series, the published series does not show
+// that, and no absence among named says so.
+func (p *Producer) unshown(claims []claim, named []*Absence) []*Absence {
+	var found absence.Builder
+	for i := range int32(len(p.columns)) {
+		for _, gap := range p.unshownOf(i, claims, named) {
+			found.Add(absence.Extent{Cause: Gap, Span: gap}, i)
+		}
+	}
+	return found.Done()
+}
+
+func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (gaps spans) {
+	// What is left of all time once the lives and what is shown have been taken out in turn.
+	lifeless, interval := spans{{From: batch.Never, To: batch.Forever}}, int64(0)
+	for _, c := range claims {
+		for _, life := range c.lives(column) {
+			if life.To > p.shownUntil {
+				lifeless = lifeless.without(life)
+				interval = max(interval, c.Standing(column).Interval)
+			}
+		}
+	}
+	holes := spans{{From: batch.Never, To: batch.Forever}}.withoutAll(lifeless)
+	if holes == nil {
+		return nil
+	}
+	owners := p.splice.Schedule().Of(p.name(column))
+	for name, owned := range owners.During(batch.Span{From: max(holes[0].From, p.columns[column].first-1), To: batch.Forever}) {
+		holes = holes.withoutAll(shownBy(name, owned, column, claims))
+	}
+	interval = cmp.Or(interval, p.interval, lane.FirstInterval)
+	for _, hole := range holes {
+		// The step from one sender's times to another's may be a little over half an interval longer than usual.
+		// And two that are healthy see a series begin or end up to an interval apart.
+		grace := interval * 65 / 100
+		if hole.From < p.columns[column].first || owners.At(hole.From+1) == "" {
+			grace = interval + absence.Jitter(interval)
+		}
+		if hole.To == batch.Forever {
+			hole = batch.Span{From: hole.From + grace, To: unbounded}
+		}
+		if hole.To-hole.From > grace && hole.To > p.shownUntil {
+			gaps = append(gaps, hole)
+		}
+	}
+	for _, a := range named {
+		if gaps != nil && a.Cause != Delayed && a.Series.Has(column) {
+			gaps = gaps.without(a.Span)
+		}
+	}
+	return gaps
+}
+
+// shownBy returns the steps for which the published series is whole, in a time for which it is one sender's, or a stale marker.
+func shownBy(sender string, owned batch.Span, column int32, claims []claim) (shown spans) {
+	n := slices.IndexFunc(claims, func(c claim) bool { return c.Name == sender })
+	if sender == "" {
+		return nil
+	} else if n < 0 || claims[n].IsStray(column) { // Its lane has been released, or promises nothing.
+		return spans{owned}
+	}
+	half := claims[n].Standing(column).Interval / 2
+	for _, covered := range claims[n].cover(column) {
+		// If it came back just before another took over, its sample was too near to that one's to be published.
+		overtaken := covered.From > owned.From && covered.From >= owned.To-half
+		if part := (batch.Span{From: max(covered.From, owned.From), To: min(covered.To, owned.To)}); part.From < part.To && !overtaken {
+			shown = append(shown, part)
+		}
+	}
+	return shown
+}
+
+// settleUnshown keeps for good what was unshown before a time, since lanes do not remember their past for long.
+func (r *Roster) settleUnshown(p *Producer, before int64) {
+	old := slices.DeleteFunc(slices.Clone(p.unshownGaps), func(a *Absence) bool { return a.To > before })
+	p.shownUntil = max(p.shownUntil, before)
+	if len(old) > 0 {
+		r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, old), r.clock))
+		p.Changed = true
+	}
+}
