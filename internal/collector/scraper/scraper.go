@@ -108,7 +108,7 @@ func (s *Scraper) Apply(cfg *config.Config) error {
 }
 
 func (s *Scraper) apply(cfg *config.Config) error {
-	if err := s.manager.ApplyConfig(cfg); err != nil {
+	if err := s.manager.ApplyConfig(s.sink.renames.Load().applyTo(cfg, s.sink.ProducerLabel)); err != nil {
 		return err
 	}
 	s.sources = s.sources.next(cfg.ScrapeConfigs)
@@ -132,6 +132,7 @@ func (s *Scraper) watch(done <-chan struct{}) {
 func (s *Scraper) review() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.renameAmbiguous()
 	s.sink.review(s.applied.ScrapeConfigs, s.manager.TargetsActive, s.sources)
 }
 

@@ -3,10 +3,13 @@ package scraper
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/scrape"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/clock"
 	"vouch/internal/collector/stream"
 	"vouch/internal/wire/batch"
 )
@@ -26,7 +30,9 @@ type sink struct {
 	Settings
 	streams  *stream.Set
 	external labels.Labels
-	home     uint64    // tells this machine and folder from those that the folder may have been copied from
+	home     uint64 // tells this machine and folder from those that the folder may have been copied from
+	machine  string // tells it from others that are running now
+	renames  atomic.Pointer[renames]
 	warned   sync.Once // that the folder cannot be written
 
 	mu      sync.Mutex // guards the rest, and comes before a target's
@@ -37,6 +43,9 @@ type sink struct {
 
 func newSink(streams *stream.Set, settings Settings, external labels.Labels) *sink {
 	s := &sink{Settings: settings, streams: streams, external: external, home: homeOf(settings.Dir), targets: map[*scrape.Target]*target{}}
+	host, _ := os.Hostname() // Containers share their boot, and clones their name.
+	s.machine = host + clock.ReadUptime().Boot
+	s.renames.Store(new(readRenames(settings.Dir)))
 	s.orphans = s.restore()
 	return s
 }
@@ -157,6 +166,9 @@ func (a *appender) Commit() error {
 	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+a.appended-a.scrapes.samples()
 	t.reached = t.reached || !t.failed
 	t.see(a.scrapes)
+	if producer := t.labels.Get(a.ProducerLabel); a.renames.Load().isLocal(producer) {
+		a.scrapes.of(producer).Machine = uint32(xxhash.Sum64String(a.machine)^t.url) | 1
+	}
 	a.account(t, a.hold, a.scrapes)
 	return nil
 }

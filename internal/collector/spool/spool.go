@@ -45,6 +45,8 @@ type Spool struct {
 	queues map[string]*Queue // by folder name; only those with something in them
 	bytes  int64
 	nextID uint64
+
+	released map[string]int64 // see released.go
 }
 
 // Open reads what an earlier run left in dir. now, in Unix milliseconds, bounds what a damaged tail may have held.
@@ -74,6 +76,7 @@ func Open(dir string, limit int64, now int64, logger *slog.Logger) (*Spool, erro
 	s.firstID = s.nextID
 	s.shrink()
 	s.identify()
+	s.readReleased()
 	return s, nil
 }
 
@@ -97,6 +100,9 @@ func (s *Spool) identify() {
 
 // Stream tells this spool's collector from others that feed the same producers.
 func (q *Queue) Stream() batch.Stream { return q.spool.stream }
+
+// Stream is that of all its queues.
+func (s *Spool) Stream() batch.Stream { return s.stream }
 
 // Producers lists those that have batches in the spool.
 func (s *Spool) Producers() (producers []string) {

@@ -47,6 +47,8 @@ type outbox struct {
 	scraping bool
 	// stopped means that no more are to come only because the collector is stopping. Its targets are still there.
 	stopped bool
+	// restates means that the producer is to sign off once more, since a restore may have lost that.
+	restates bool
 	// era changes whenever an epoch is abandoned, even one that was never granted.
 	era uint64
 
@@ -167,7 +169,7 @@ func (o *outbox) next(now time.Time) *Request {
 }
 
 func (o *outbox) choose(now time.Time) *Request {
-	if o.epoch == 0 && (o.scraping || len(o.queue) > 0) && !now.Before(o.reopenAt) {
+	if o.epoch == 0 && (o.scraping || o.restates || len(o.queue) > 0) && !now.Before(o.reopenAt) {
 		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce})
 	}
 	if !o.welcome && (o.backlog || o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > probeAfter) {

@@ -44,6 +44,7 @@ type Sequencer struct {
 
 	failing map[int64]int // by when they began, the failures that go on. Those that are over stay for one more batch
 
+	machine  uint32 // see batch.Batch.Machine
 	era      uint64 // the outbox's, when the window last cut a batch
 	seal     int64
 	boundary time.Time // the latest that a batch was cut for
@@ -71,6 +72,7 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 	s.finished = last
 	for _, scrape := range scrapes {
 		s.window.add(scrape, now)
+		s.machine = max(s.machine, scrape.Machine)
 		for _, t := range scrape.Failed {
 			s.failing[t]++
 		}
@@ -122,6 +124,7 @@ func (s *Sequencer) cut(now time.Time, seal, held int64) {
 	previous := s.seal
 	s.seal = max(s.seal, seal) // the clock may have been set back
 	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Held: held, Plan: s.planner.version, Since: s.window.since}
+	b.Machine = s.machine
 	b.Samples, b.Metadata = s.window.cut(now)
 	b.Exemplars, s.window.exemplars = s.window.exemplars, nil
 	if len(s.failing) > 0 {

@@ -45,6 +45,7 @@ type Scrape struct {
 	At, Interval int64
 	First        bool // of its loop. A reload that replaces a loop gives the target another turn
 	Lacking      []Lack
+	Machine      uint32 // see batch.Batch.Machine
 	// Failed and Recovered are the failures that have begun and that are over, by the times of their stale
 	// markers. The shard could not otherwise tell those from the markers of series that have ended.
 	Failed, Recovered []int64
@@ -77,6 +78,7 @@ type Set struct {
 	cancel   context.CancelFunc
 	stopping chan struct{} // closed, under mu, when they are to finish
 	wg       sync.WaitGroup
+	restated atomic.Uint64 // the highest epoch that has been opened, or nearly
 
 	mu      sync.Mutex // guards inboxes and what is in them
 	inboxes map[string]*inbox
@@ -90,6 +92,8 @@ type inbox struct {
 
 	judged         int64 // when the stream last had a verdict on a sealed batch
 	failsElsewhere bool  // that verdict did
+	ambiguous      bool  // likewise
+	restates       bool  // its stream was started only to sign off once more
 	stays          bool  // it is not to sign off
 }
 
@@ -206,21 +210,56 @@ func (s *Set) signsOff(in *inbox) bool {
 	return s.SignOff && !in.stays
 }
 
+// Ambiguous lists the producers by whose names another collector means another machine.
+func (s *Set) Ambiguous() (producers []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for producer, in := range s.inboxes {
+		if in.ambiguous {
+			producers = append(producers, producer)
+		}
+	}
+	return producers
+}
+
+// Stream tells this collector from others.
+func (s *Set) Stream() batch.Stream { return s.spool.Stream() }
+
+// restate signs off again the producers whose sign-offs a restore may have lost. After one, every new epoch is above its time.
+func (s *Set) restate(epoch uint64) {
+	if epoch <= s.restated.Load() {
+		return
+	}
+	s.restated.Store(epoch)
+	released := s.spool.ReleasedBefore(int64(epoch))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, producer := range released {
+		if s.inboxes[producer] == nil && !s.stopped() {
+			s.start(producer, true)
+		}
+	}
+}
+
 func (s *Set) hear(in *inbox, v batch.Verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	in.ambiguous = v.Ambiguous
 	in.failsElsewhere, in.judged = v.FailsElsewhere, s.Clock().Now().UnixMilli()
 }
 
 // inbox starts the producer's stream if need be. The caller holds mu.
 func (s *Set) inbox(producer string) *inbox {
-	in := s.inboxes[producer]
-	if in == nil {
-		in = &inbox{holds: map[*Hold]bool{}, wake: make(chan struct{}, 1)}
-		s.inboxes[producer] = in
-		s.wg.Go(newStream(s, producer, in).run)
+	if s.inboxes[producer] == nil {
+		s.start(producer, false)
 	}
-	return in
+	return s.inboxes[producer]
+}
+
+func (s *Set) start(producer string, restates bool) {
+	in := &inbox{holds: map[*Hold]bool{}, wake: make(chan struct{}, 1), restates: restates}
+	s.inboxes[producer] = in
+	s.wg.Go(newStream(s, producer, in).run)
 }
 
 // collect empties an inbox. Every sample still to come is after limit, which is less than

@@ -41,6 +41,7 @@ type fetchedPlan struct {
 func newStream(set *Set, producer string, in *inbox) *stream {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	sequencer := NewSequencer(producer, set.spool.Queue(producer), cutDelay(set.place, set.cluster.ProducersPerServer()), set.Clock().Now(), random, set.logger.With("producer", producer))
+	sequencer.outbox.restates = in.restates
 	return &stream{
 		Sequencer: sequencer, set: set, inbox: in,
 		replies: make(chan reply, 1), plans: make(chan fetchedPlan, 1), backoff: retries,
@@ -130,6 +131,9 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 	last := r.verdicts[len(r.verdicts)-1]
 	if r.request.kind == batch.Sequenced && last.Outcome == batch.Saved {
 		s.set.hear(s.inbox, last)
+	}
+	if r.request.kind == batch.Open {
+		s.set.restate(last.Epoch)
 	}
 	if !s.fetching && s.WantsPlan(last, s.set.Clock().Now()) {
 		s.fetching = true

@@ -43,15 +43,29 @@ func (o *outbox) act(req *Request, verdicts []batch.Verdict, now time.Time) erro
 			return fmt.Errorf("the cluster refuses to open an epoch: %s", first.Detail)
 		}
 		o.epoch = first.Epoch
+		if o.scraping {
+			o.spool.Claim()
+		}
 	case req.kind == batch.Resend:
 		return o.settleResend(req, verdicts, now)
 	case req.era != o.era: // The epoch was abandoned meanwhile, and these batches are in the backlog.
 	case req.kind == batch.Retire:
-		o.abandon()
+		o.settleSignOff(first, now)
 	default:
 		return o.settleSequenced(verdicts, now)
 	}
 	return nil
+}
+
+// settleSignOff remembers a producer that nobody has any more. One that has moved stays owed, should a restore lose its next sender.
+func (o *outbox) settleSignOff(v batch.Verdict, now time.Time) {
+	if v.Outcome == batch.Saved && !v.Succeeded {
+		o.spool.Release(max(now.UnixMilli(), int64(v.Epoch)))
+	} else {
+		o.spool.Claim()
+	}
+	o.restates = false
+	o.abandon()
 }
 
 func (o *outbox) settleResend(req *Request, verdicts []batch.Verdict, now time.Time) error {

@@ -1,0 +1,115 @@
+package via
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// life is about how long a Prometheus keeps what it could not send.
+	life = 2 * 3600_000
+	// maxTurns bounds a feed, of which the newest recentTurns are always kept.
+	maxTurns, recentTurns = 24, 6
+	// maxFeeds bounds a shard's. The stalest go.
+	maxFeeds = 1 << 15
+)
+
+// A feed is some turns of one target, in order. It has the first and the last of each run of one outcome.
+type feed []batch.Turn
+
+// Feeds are the targets of one shard that may have other producers' series: those that state more samples than they
+// have, and those that have failed lately. The zero value is ready, and safe for concurrent use.
+type Feeds struct {
+	mu    sync.RWMutex
+	feeds map[uint64]feed
+}
+
+// Add takes turns in any order.
+func (f *Feeds) Add(turns []batch.Turn) {
+	if len(turns) == 0 {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.feeds == nil {
+		f.feeds = map[uint64]feed{}
+	}
+	for _, t := range turns {
+		f.feeds[t.Target] = f.feeds[t.Target].with(t)
+	}
+	if len(f.feeds) > maxFeeds {
+		f.dropStalest()
+	}
+}
+
+func (f feed) search(at int64) (int, bool) {
+	return slices.BinarySearchFunc(f, at, func(t batch.Turn, at int64) int { return cmp.Compare(t.At, at) })
+}
+
+func (f feed) last() batch.Turn { return f[len(f)-1] }
+
+func (f feed) with(t batch.Turn) feed {
+	i, known := f.search(t.At)
+	if known {
+		f[i].Binds = f[i].Binds || t.Binds
+		return f
+	}
+	f = slices.Insert(f, i, t)
+	if len(f) <= maxTurns {
+		return f
+	}
+	for i := 1; i < len(f)-recentTurns; i++ {
+		if f[i-1].Outcome == f[i].Outcome && f[i].Outcome == f[i+1].Outcome {
+			return slices.Delete(f, i, i+1)
+		}
+	}
+	return slices.Delete(f, 0, 1)
+}
+
+func (f *Feeds) dropStalest() {
+	byAge := slices.SortedFunc(maps.Values(f.feeds), func(a, b feed) int { return cmp.Compare(a.last().At, b.last().At) })
+	for _, stale := range byAge[:len(byAge)-maxFeeds*3/4] {
+		delete(f.feeds, stale[0].Target)
+	}
+}
+
+// Expire drops the feeds that no stale marker can be on its way for.
+func (f *Feeds) Expire(now int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.feeds, func(_ uint64, turns feed) bool {
+		return turns.last().At < now-life && turns.last().Outcome != batch.ScrapeFailed
+	})
+}
+
+// All returns the turns from which Add makes the same feeds, in a fixed order.
+func (f *Feeds) All() (turns []batch.Turn) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for _, target := range slices.Sorted(maps.Keys(f.feeds)) {
+		turns = append(turns, f.feeds[target]...)
+	}
+	return turns
+}
+
+// around returns the turns that decide what a stale marker means: two before it, and each change of outcome until a scrape has succeeded.
+func (f feed) around(marker int64) (turns []batch.Turn) {
+	i, exact := f.search(marker)
+	if exact && f[i].Outcome == batch.ScrapeOK {
+		return append(turns, f[i])
+	}
+	turns = append(turns, f[max(i-2, 0):i]...)
+	for n := i; n < len(f); n++ {
+		if n == i || f[n].Outcome != f[n-1].Outcome {
+			turns = append(turns, f[n])
+		}
+		if f[n].Outcome == batch.ScrapeOK {
+			break
+		}
+	}
+	return turns
+}

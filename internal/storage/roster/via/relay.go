@@ -1,0 +1,197 @@
+package via
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"vouch/internal/wire/batch"
+)
+
+// A lane is bound to at most maxBound targets, and told of at most maxTargets. Several share its timestamps only if their sender scrapes them at once.
+const maxBound, maxTargets = 4, 32
+
+// An Address is that of a lane of remote write.
+type Address struct {
+	Producer string
+	Replica  batch.HAReplica
+}
+
+// A Pair is the times of two samples in a row of a series.
+type Pair struct{ Follows, At int64 }
+
+// A Listener is a lane that has series without an up. It must not change once it is shown.
+type Listener struct {
+	Address
+	Changed int64        // the log's time
+	Values  Pair         // by which it may be bound, or zero
+	Markers []Pair       // each ends with a stale marker
+	Heard   []batch.Turn // of other producers' targets
+}
+
+// Listeners are those of one shard. The zero value is ready, and safe for concurrent use.
+type Listeners struct {
+	mu  sync.RWMutex
+	all map[Address]*Listener
+}
+
+// Show replaces what is known of a lane.
+func (s *Listeners) Show(l *Listener) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.all == nil {
+		s.all = map[Address]*Listener{}
+	}
+	s.all[l.Address] = l
+}
+
+// Expire drops the listeners that no turn can be on its way for.
+func (s *Listeners) Expire(now int64) {
+	const bindWithin, longestFailure = 60_000, 24 * 3600_000
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.all, func(_ Address, l *Listener) bool {
+		switch age := now - l.Changed; {
+		case len(l.Heard) > 0:
+			return age > longestFailure
+		case len(l.Markers) > 0:
+			return age > life
+		default:
+			return age > bindWithin
+		}
+	})
+}
+
+// Relay returns a batch for each listener that has changed since a time, and lacks turns of some shards' feeds.
+// It goes on doing so until the batch is admitted.
+func (s *Listeners) Relay(shards []*Feeds, since int64) (batches []batch.Batch) {
+	r := s.index(since)
+	if len(r.byTime)+len(r.byTarget) == 0 {
+		return nil
+	}
+	for _, shard := range shards {
+		shard.mu.RLock()
+		for _, f := range shard.feeds {
+			r.offer(f)
+		}
+		shard.mu.RUnlock()
+	}
+	for l, turns := range r.lacking {
+		if turns = l.fitting(turns); len(turns) > 0 {
+			batches = append(batches, batch.Batch{Producer: l.Producer, Kind: batch.Push, HAReplica: l.Replica, Turns: turns})
+		}
+	}
+	slices.SortFunc(batches, func(a, b batch.Batch) int {
+		return cmp.Or(cmp.Compare(a.Producer, b.Producer), cmp.Compare(a.HAReplica, b.HAReplica))
+	})
+	return batches
+}
+
+// A round finds the listeners that a feed concerns.
+type round struct {
+	byTime   map[int64][]*Listener
+	byTarget map[uint64][]*Listener
+	lacking  map[*Listener][]batch.Turn
+}
+
+func (s *Listeners) index(since int64) round {
+	r := round{map[int64][]*Listener{}, map[uint64][]*Listener{}, map[*Listener][]batch.Turn{}}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, l := range s.all {
+		if l.Changed < since {
+			continue
+		}
+		if l.Values != (Pair{}) {
+			r.byTime[l.Values.At] = appendOnce(r.byTime[l.Values.At], l)
+		}
+		for _, m := range l.Markers {
+			r.byTime[m.At] = appendOnce(r.byTime[m.At], l)
+			r.byTime[m.Follows] = appendOnce(r.byTime[m.Follows], l)
+		}
+		for _, t := range l.Heard {
+			r.byTarget[t.Target] = appendOnce(r.byTarget[t.Target], l)
+		}
+	}
+	return r
+}
+
+func appendOnce(all []*Listener, l *Listener) []*Listener {
+	if n := len(all); n > 0 && all[n-1] == l {
+		return all
+	}
+	return append(all, l)
+}
+
+func (r round) offer(f feed) {
+	var seen map[*Listener]bool
+	visit := func(listeners []*Listener) {
+		for _, l := range listeners {
+			if seen[l] {
+				continue
+			} else if seen == nil {
+				seen = map[*Listener]bool{}
+			}
+			seen[l] = true
+			if turns := slices.DeleteFunc(l.needs(f), l.has); len(turns) > 0 {
+				r.lacking[l] = append(r.lacking[l], turns...)
+			}
+		}
+	}
+	visit(r.byTarget[f[0].Target])
+	for _, t := range f {
+		visit(r.byTime[t.At])
+	}
+}
+
+func (l *Listener) has(t batch.Turn) bool {
+	return slices.ContainsFunc(l.Heard, func(heard batch.Turn) bool {
+		return heard.Target == t.Target && heard.At == t.At && (heard.Binds || !t.Binds)
+	})
+}
+
+// needs returns the turns of a feed that bear on a listener.
+func (l *Listener) needs(f feed) (turns []batch.Turn) {
+	bound := slices.ContainsFunc(l.Heard, func(t batch.Turn) bool { return t.Target == f[0].Target && t.Binds })
+	if i, found := f.search(l.Values.At); !bound && found && i > 0 && f[i].Binds && f[i-1].At == l.Values.Follows {
+		turns = append(turns, f[i-1], f[i])
+		bound = true
+	}
+	for _, m := range l.Markers {
+		_, marked := f.search(m.At)
+		_, followed := f.search(m.Follows)
+		around := f.around(m.At)
+		failed := slices.ContainsFunc(around, func(t batch.Turn) bool { return t.Outcome == batch.ScrapeFailed })
+		if bound || failed && (marked || followed) {
+			turns = append(turns, around...)
+		}
+	}
+	if bound && f.last().Outcome == batch.ScrapeRemoved { // Or its later markers would wait for a target that is gone.
+		turns = append(turns, f.last())
+	}
+	for i := range turns {
+		turns[i].Binds = bound
+	}
+	return turns
+}
+
+// fitting puts turns in order, and leaves out those of the targets that the lane has no room for.
+func (l *Listener) fitting(turns []batch.Turn) []batch.Turn {
+	slices.SortFunc(turns, func(a, b batch.Turn) int { return cmp.Or(cmp.Compare(a.Target, b.Target), cmp.Compare(a.At, b.At)) })
+	targets := map[uint64]bool{}
+	for _, t := range l.Heard {
+		targets[t.Target] = true
+	}
+	for _, t := range turns {
+		if t.Outcome == batch.ScrapeFailed && len(targets) < maxTargets {
+			targets[t.Target] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Compact(turns), func(t batch.Turn) bool {
+		if len(targets) < maxBound {
+			targets[t.Target] = true
+		}
+		return !targets[t.Target]
+	})
+}
