@@ -158,7 +158,7 @@ func (r *Rig) MatchFailures() (sent int) {
 		rosters = append(rosters, reader.Roster())
 	}
 	for _, s := range r.Shards {
-		for _, b := range s.Roster().FailedElsewhere(rosters, batch.Never) {
+		for _, b := range s.Roster().RelayTurns(rosters, batch.Never) {
 			r.Send(&b)
 			sent++
 		}

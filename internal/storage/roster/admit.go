@@ -21,7 +21,12 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 			taken = p
 		}
 	}
-	v.Epoch, v.Seq, _ = p.senderOf(evidence.SenderOf(b)).orNil().Sequence()
+	from := p.senderOf(evidence.SenderOf(b))
+	v.Epoch, v.Seq, _ = from.orNil().Sequence()
+	if from != nil && p.Shared {
+		v.FailsElsewhere = b.Kind == batch.Sequenced && from.FailsElsewhere()
+		v.Succeeded = b.Kind == batch.Retire && from.IsSucceeded()
+	}
 	return taken, v, p.revisedAt
 }
 

@@ -235,6 +235,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.splice = publish.Decode(d, spliceSource{r, p}, &r.rivals)
 	}
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))
+	p.listLanes()
+	r.showElsewhere(p)
 }
 
 func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {

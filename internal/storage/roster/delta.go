@@ -69,7 +69,7 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 		r.mu.RUnlock()
 		return dst, now.position
 	}
-	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published), outages: r.shownOutages, lost: r.shownLost(), began: slices.Clone(r.shownBegan), minutes: r.shownMinutes}
+	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published), outages: r.shownOutages, lost: r.shownLost(), turns: r.feeds.All(), minutes: r.shownMinutes}
 	r.mu.RUnlock()
 	return append(dst, b.encode(0, nil)), now.position
 }
@@ -83,7 +83,7 @@ func (b *update) encode(after uint64, has []published) Delta {
 	e.PutVarint64(b.clock)
 	putOutages(&e.Encbuf, b.outages)
 	putLosses(&e.Encbuf, b.lost)
-	putListed(&e.Encbuf, b.began, b.clock)
+	e.B = batch.AppendTurns(e.B, b.turns)
 	putRevisedMinutes(&e.Encbuf, b.minutes)
 	e.PutUvarint(len(b.metadata))
 	for _, m := range b.metadata {

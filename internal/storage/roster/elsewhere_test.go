@@ -23,7 +23,7 @@ func TestAServerWithAStalledMirrorSaysNothingOfARecovery(t *testing.T) {
 		t.Run(story, func(t *testing.T) {
 			marked, first, second, stalled := newPushedShard(t), newPushedShard(t), newPushedShard(t), newPushedShard(t)
 			tell := func(last *pushedShard) int {
-				words := marked.FailedElsewhere([]*Roster{marked.Roster, first.Roster, last.Roster}, batch.Never)
+				words := marked.RelayTurns([]*Roster{marked.Roster, first.Roster, last.Roster}, batch.Never)
 				for i := range words {
 					marked.admit(&words[i])
 				}

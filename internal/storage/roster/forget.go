@@ -73,6 +73,9 @@ func (r *Roster) isHeavy(p *Producer, recent int64) bool {
 
 // dropColumns moves the other columns down, in everything that has them.
 func (r *Roster) dropColumns(p *Producer, old absence.Set) {
+	for s := range p.lanes {
+		s.BeforeForgetting(old)
+	}
 	p.settleAbsencesOf(old)
 	names, places := p.Labels.List, make([]int32, len(p.columns))
 	var columns []column

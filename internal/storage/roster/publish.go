@@ -97,14 +97,14 @@ type update struct {
 	deletions   []deletion
 	outages     []batch.Span    // all of them, if they have changed
 	lost        losses          // all of them
-	began       []listedFailure // the failures of pushed targets that have begun or ended
+	turns       []batch.Turn    // see package via
 	minutes     []revisedMinute // all of them, if they have changed
 }
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.began, nil}
-	r.began = nil
+	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.turns, nil}
+	r.turns = nil
 	if !slices.Equal(r.outages, r.shownOutages) {
 		b.outages = r.outages
 	}
@@ -152,7 +152,7 @@ func (r *Roster) show(b *update) {
 	}
 	r.listDeletions(b.deletions)
 	r.showLost(b.lost)
-	r.showBegan(b.began)
+	r.feeds.Add(b.turns)
 	if b.outages != nil {
 		r.shownOutages = b.outages
 	}
@@ -176,6 +176,8 @@ func (r *Roster) show(b *update) {
 		p.expire(r.oldest)
 	}
 	if n := len(r.publications); n > 1 && r.publications[n-2].clock/tidyEvery != b.clock/tidyEvery {
+		r.feeds.Expire(b.clock)
+		r.listeners.Expire(b.clock)
 		for i := range r.published { // Those that have left are in no update.
 			r.published[i].producer.expire(r.oldest)
 		}

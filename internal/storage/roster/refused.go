@@ -88,7 +88,7 @@ func (in *intake) hasFailure(at int64) bool {
 			}
 		}
 	}
-	return in.failures[at]
+	return in.failures[at] || in.sender != nil && in.sender.FailedAt(at)
 }
 
 // reopenRefused is for a failure that is told after its markers have ended some refusals. Their series are no longer
@@ -117,6 +117,11 @@ func (r *Roster) endRefusals(in *intake) {
 	p := in.producer
 	if len(p.refused)+len(p.absences)+len(r.noted) == 0 {
 		return
+	}
+	for _, turn := range in.batch.Turns {
+		if turn.Outcome == batch.ScrapeFailed {
+			r.reopenRefused(p, turn.At)
+		}
 	}
 	for samples := range lane.BySeries(in.samples) {
 		i := samples[0].Series

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/via"
 	"vouch/internal/wire/batch"
 )
 
@@ -100,8 +101,8 @@ type Roster struct {
 	described   []batch.Metadata
 	undescribed []batch.Metadata
 	deleting    []deletion
-	began       []listedFailure // see elsewhere.go
-	items       []published     // its memory, for the next
+	turns       []batch.Turn // see elsewhere.go
+	items       []published  // its memory, for the next
 
 	mu           sync.RWMutex   // guards what follows, and the published fields of each Producer
 	largeHosts   map[string]int // their bytes, for FindFullHosts
@@ -123,9 +124,8 @@ type Roster struct {
 	deletions    []deletion // never empty once there is a publication
 	shownOutages []batch.Span
 	shownMinutes []revisedMinute
-	shownBegan   failureList
-	outOfTurn    failureList // those of them that began out of turn, with the key of the scrape before for a beginning
-	bareEndings  []bareEnding
+	feeds        via.Feeds // these two have locks of their own
+	listeners    via.Listeners
 	deltas       deltaLog
 	index        index
 	unsteady     map[*Producer]struct{} // absent, or in another state at some position that is kept

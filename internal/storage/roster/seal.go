@@ -92,6 +92,7 @@ func (r *Roster) conclude(p *Producer) {
 		}
 	}
 	r.decide(p)
+	r.showElsewhere(p)
 	r.record(p)
 	if live && p.state != Live {
 		p.Arrived = min(p.Arrived, r.clock-1)

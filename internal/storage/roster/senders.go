@@ -86,7 +86,15 @@ func (p *Producer) addLane(l *lane.Lane) *sender {
 	}
 	p.senders[number] = &sender{Lane: l, number: publish.Lane(number), published: batch.Never, reliedOn: batch.Never}
 	p.Shared = len(p.senders) > 1
+	p.listLanes()
 	return p.senders[number]
+}
+
+func (p *Producer) listLanes() {
+	p.Lanes = nil
+	for s := range p.lanes {
+		p.Lanes = append(p.Lanes, s.Lane)
+	}
 }
 
 // nameFor returns the name by which a new sender's samples are read: the one that it gives, if it has one and that is free.
@@ -144,5 +152,6 @@ func (r *Roster) release(p *Producer, s *sender) {
 	r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, s.Absences()), r.clock))
 	p.splice.Release(s.number)
 	p.senders[s.number] = nil
+	p.listLanes()
 	p.Changed = true
 }

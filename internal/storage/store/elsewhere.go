@@ -15,7 +15,7 @@ const (
 	matchEvery, recentEndings, matchAllEvery = 200 * time.Millisecond, time.Minute, 25
 )
 
-// matchFailures tells this server's shards of the stale markers that a failure in any shard explains. Each replica's
+// matchFailures tells this server's shards of the scrapes in any shard that their stale markers may be from; see package via. Each replica's
 // server may do so, since a shard takes the news once.
 func (s *Store) matchFailures(ctx context.Context) {
 	rosters := make([]*roster.Roster, len(s.handles))
@@ -35,7 +35,7 @@ func (s *Store) matchFailures(ctx context.Context) {
 			if r == nil {
 				continue
 			}
-			for _, b := range r.FailedElsewhere(rosters, since) {
+			for _, b := range r.RelayTurns(rosters, since) {
 				encoded = append(encoded, b.AppendTo(nil))
 			}
 		}

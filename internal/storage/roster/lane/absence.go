@@ -163,7 +163,7 @@ func (l *Lane) record() {
 	}
 }
 
-// OpenAbsences are not kept, since they follow from the series.
+// OpenAbsences are not kept, since they follow from the series and their scrapes. Not all are open.
 func (l *Lane) OpenAbsences() []*absence.Absence {
 	var open absence.Builder
 	for i, s := range l.all {
@@ -173,11 +173,13 @@ func (l *Lane) OpenAbsences() []*absence.Absence {
 			open.Add(absence.Extent{Cause: absence.Delayed, Span: batch.Span{From: batch.Never, To: batch.Forever}}, i)
 		case overdue:
 			e := l.missingOf(i, absence.Overdue, batch.Forever)
-			e.OnlyImported = s.imported()
+			e.OnlyImported = s.imported() || l.isRemovedByPartner(i)
 			open.Add(e, i)
 		case failing:
-			open.Add(s.missing(absence.Failing, batch.Forever), i)
+			if !s.inBreak() {
+				open.Add(s.missing(absence.Failing, batch.Forever), i)
+			}
 		}
 	}
-	return open.Done()
+	return append(open.Done(), l.derived...)
 }

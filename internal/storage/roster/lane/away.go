@@ -46,7 +46,7 @@ func (l *Lane) noteAway(i int32, last, next, interval int64) {
 func (in *Intake) noteReturn(sample *Sample) {
 	s := in.at(sample.Series)
 	inferred := in.batch.Kind == batch.Push && !in.batch.Imported
-	if inferred || in.Shared {
+	if inferred || in.Shared || s.status == failing {
 		in.noteAway(sample.Series, s.last, sample.T, s.scrapeInterval())
 	}
 }

@@ -48,6 +48,8 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeAway(e)
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
+	e.PutByte(bit(l.confined))
+	l.scrapes.Encode(e)
 }
 
 // Decode reads a lane of a producer that has its labels, and leaves any error in d.
@@ -80,6 +82,9 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	l.decodeAway(d)
 	l.decodeRhythms(d)
 	l.decodeCounts(d)
+	l.confined = d.Byte() != 0
+	l.scrapes.Decode(d, l.Labels.Len())
+	l.restoreDerived()
 	return l
 }
 
@@ -113,7 +118,7 @@ func (c *stream) encode(e *encoding.Encbuf) {
 	for _, n := range []uint64{c.epoch, c.seq, c.nonce, uint64(c.held), uint64(bit(c.splits)), uint64(len(c.failing))} {
 		e.PutUvarint64(n)
 	}
-	for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed, c.opened) {
+	for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed, c.opened, c.since) {
 		e.PutVarint64(t)
 	}
 }
@@ -126,4 +131,5 @@ func (c *stream) decode(d *codec.Decoder) {
 	c.heard = d.Varint64()
 	c.sealed = d.Varint64()
 	c.opened = d.Varint64()
+	c.since = d.Varint64()
 }

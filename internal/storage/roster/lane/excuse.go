@@ -29,6 +29,8 @@ func (l *Lane) Silences(yield func(Silent) bool) {
 		switch {
 		case l.Sender.Kind == evidence.Collector:
 			silent.Until = 0
+		case l.isRemovedByPartner(i):
+			silent.Until = s.last + MaxGap
 		case interval == 0:
 			silent.Until = s.last + s.lastDelay.millis() + MaxInterval + l.Times.Overdue.Milliseconds()
 			silent.Fresh = true

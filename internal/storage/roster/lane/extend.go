@@ -18,7 +18,6 @@ func (in *Intake) extendAll(ups bool) {
 		case s.has(isUp) != ups:
 		case sample.T > s.last:
 			in.eventful = in.eventful || !s.carriesOn() || sample.T < in.complete || sample.IsMarker()
-			sample.follows = max(s.last, 0)
 			in.extendNoted(sample, sample.Series != last)
 			last = sample.Series
 		case s.status == ended: // It must not be forgotten while cached points can depend on this revision.
@@ -84,7 +83,7 @@ func (in *Intake) judgeGap(sample *Sample, first bool) {
 	if settled { // Its timestamps are only learned from.
 		in.noted = nil
 	}
-	if s.status == ended || s.has(stale) {
+	if s.status > overdue || s.has(stale) {
 		in.noteReturn(sample)
 	}
 	if !in.hasNextTurn(sample) && !in.holdToPace(sample) && !s.isSimplyFollowed(gap) {
@@ -110,7 +109,7 @@ func (in *Intake) learnFrom(sample *Sample, first bool) {
 	gap, young := sample.T-s.last, s.gaps[1] == 0
 	scraped, export := in.Sender.Kind == evidence.Collector, in.Sender.Kind == evidence.Export
 	switch {
-	case s.has(stale): // It was away, which says nothing of its interval.
+	case s.has(stale), s.status == failing: // It was away, which says nothing of its interval.
 	case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
 	case (scraped || in.isRemoteWrite() && s.former != 0) && !s.has(early) && s.returnsToSchedule(gap):
 		s.gaps = [2]int32{s.gaps[1], s.gaps[0]}
@@ -173,7 +172,7 @@ func (in *Intake) resume(sample *Sample) {
 		revive(in.noted)
 	case s.has(stamped) && s.status == failing: // This sample has no note, as in a spool of the older format.
 		in.noted.Add(s.missing(absence.Failing, sample.T-1), i)
-	case s.has(stale):
+	case s.has(stale), s.status == failing:
 	case s.gaps[1] == 0 && s.gaps[0] != 0 && s.gaps[0] < oneRound && gap <= long: // A sender that has stalled sends two at once.
 	case s.skips(gap, long), in.flaps(i, gap, long),
 		s.gaps[0] == 0 && (in.interval != 0 || in.batch.Kind == batch.Push) && gap > max(in.Times.FirstWait(), in.interval*3/2):

@@ -21,7 +21,6 @@ type Sample struct {
 	final    bool    // it is a late stale marker
 	stated   int32   // the time to its series' next sample unless that is missing, if an import says so
 	resumes  int64   // when a stale marker's series has its next sample, or 0 if that is not known
-	follows  int64   // the time of its series' newest sample until it came, if it has extended one
 	publish.Sample
 }
 
@@ -97,11 +96,14 @@ type Intake struct {
 	filled   bool         // a sample has shrunk an absence
 	news     bool         // a sample is the newest of its series
 	eventful bool         // one has done more than carry its series on
+	turned   bool         // a target has not simply gone on as it was
 	reopened bool         // late samples have changed how a series is judged
 
 	proven     map[int32]provenPace       // by series
 	verdicts   map[int32][]verdict        // by series, in order
 	resumed    map[int32][]absence.Extent // what stamped series have missed, until their next samples
+	valued     map[jobScrape]bool         // nil until needed; see hasValueBeside
+	awayOf     map[int32][]awayTime       // likewise
 	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 
 	hearings []hearing // in order; see scrapecount.go
@@ -127,8 +129,11 @@ func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Samp
 
 // Take makes the samples a part of their series.
 func (in *Intake) Take() {
+	in.hearUps()
 	in.followScrapes()
 	in.markFinal()
+	in.hearBreaks()
+	in.offerTimes()
 	in.learnStated()
 	in.divideFirstGaps()
 	opened := in.resumeGaps()
@@ -161,7 +166,13 @@ func (in *Intake) Finish() Outcome {
 		in.stream.heard = in.Clock
 		in.leaveOut()
 	}
-	named := in.filled || len(in.noted) > 0
+	if in.derive() {
+		in.reopened = true
+	}
+	if in.turned {
+		in.inheritAll()
+	}
+	named := in.reopened || in.filled || len(in.noted) > 0
 	in.record()
 	if in.news {
 		in.heard = in.Clock
@@ -172,7 +183,7 @@ func (in *Intake) Finish() Outcome {
 
 // mayPutOffReview reports whether the batch is a piece of an uneventful scrape, and a review would not be worth its cost yet.
 func (in *Intake) mayPutOffReview() bool {
-	if !in.isRemoteWrite() || in.state != Live || in.eventful || in.early || in.Changed {
+	if !in.isRemoteWrite() || in.state != Live || in.eventful || in.turned || in.early || in.Changed {
 		return false
 	}
 	return in.unreviewed < in.holders || in.unreviewed*visitsPerSample+fewSeries < int64(len(in.series))

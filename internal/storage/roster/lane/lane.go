@@ -8,6 +8,8 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/member"
+	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
 )
 
@@ -32,8 +34,11 @@ func (t Times) FirstWait() int64 { return FirstInterval + t.Overdue.Milliseconds
 // Common is the part of a producer that its lanes share.
 type Common struct {
 	*Log
-	Labels shape.Set // by column
-	Times  Times
+	Producer string
+	Lanes    []*Lane // all of its own; see lapse.go and inherit.go
+	Members  member.Labels
+	Labels   shape.Set // by column
+	Times    Times
 
 	Through   int64 // its newest published sample
 	Forgotten int64 // the newest sample of any series that the roster has dropped
@@ -113,15 +118,19 @@ type Lane struct {
 	away      []awayTime         // see away.go
 	absences  []*absence.Absence // the closed ones; replaced, never changed
 	omissions absence.Builder    // see proveSplit
+	scrapes   scrapes.Lane
+	confined  bool // its last samples came with a host's token
 
 	// The rest follows from the above, or is empty between records.
 	places       []int32 // by column: the place in series, plus one
 	ups          absence.Set
-	index        *targetIndex
-	open         int   // series that have not ended
-	missingUntil int64 // the end of the last of its absences
+	reports      int                // series that a scraper adds to its scrapes
+	derived      []*absence.Absence // see breaks.go
+	open         int                // series that have not ended
+	missingUntil int64              // the end of the last of its absences
 	noted        absence.Builder
 	endings      []Ending
+	shown
 }
 
 // An arrivalStats is what a lane's last review found out about how its series arrive.
@@ -137,6 +146,10 @@ func New(producer *Common, sender evidence.Sender, name string, interval int64) 
 	l := &Lane{Common: producer, Sender: sender, Name: name, interval: interval, heard: producer.Clock,
 		complete: batch.Never, due: batch.Never, oldest: batch.Forever, newest: batch.Never, missingUntil: batch.Never}
 	l.lateSeal = batch.Forever
+	l.scrapes.Attested = sender.Kind == evidence.Collector || sender.Kind == evidence.Import
+	if sender.Kind == evidence.Import {
+		l.scrapes.Sealed(batch.Forever)
+	}
 	if sender.Kind == evidence.Collector || sender.Kind == evidence.Export {
 		l.stream = &stream{heard: producer.Clock, sealed: batch.Never}
 	}
@@ -192,7 +205,9 @@ func (l *Lane) locate(place int) {
 	l.places[s.column] = int32(place + 1)
 	if s.has(isUp) {
 		l.ups.Add(s.column)
-		l.index = nil
+	}
+	if l.Sender.Kind != evidence.Collector && scrapes.IsReport(l.metric(s.column)) {
+		l.reports++
 	}
 }
 

@@ -1,14 +1,22 @@
 package lane
 
-import "vouch/internal/storage/roster/absence"
+import (
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/scrapes"
+	"vouch/internal/wire/batch"
+)
+
+// proofEvery is how often the series that stay overdue are held against their targets' scrapes again. That takes their labels.
+const proofEvery = 5000
 
 // awaits ends a series if it is time to, and reports whether its next sample is still to be judged by its interval.
 func (v *review) awaits(i int32) bool {
 	s := v.at(i)
 	switch {
-	case s.has(stale):
+	case s.has(stale) && s.has(isUp):
+	case s.inBreak():
 		return v.readMarker(i)
-	case s.has(stamped) && s.status == failing:
+	case s.status == failing:
 		if v.stampedFails(i) {
 			return false
 		}
@@ -19,13 +27,13 @@ func (v *review) awaits(i int32) bool {
 			v.next = min(v.next, due+exportWait-v.overdue)
 			return false
 		}
-	case s.status == overdue && v.abandoned(s):
+	case s.status == overdue && v.abandoned(s) && v.mayLapse(i):
 		// History was never waited for, so it ends by its own time.
 		until := v.now
 		if s.heardAt() > s.lastScrape()+MaxDelay {
 			until = s.last + s.usual(0) + endAfter
 		}
-		v.noted.Add(v.missingOf(i, absence.Overdue, until), i)
+		v.end(i, until)
 	case !s.has(unsealed|isUp) && v.collector().sealed > s.last+max(unmarkedAfter, 2*s.interval()):
 		// A target that stamps its own samples gets no stale markers, and an older collector sends no notes.
 	default:
@@ -35,22 +43,78 @@ func (v *review) awaits(i int32) bool {
 	return false
 }
 
-// readMarker decides what a stale marker means. It reports true while that cannot be known.
+// readMarker takes the verdict on a series' break. It reports true while there is none yet.
 func (v *review) readMarker(i int32) bool {
-	v.setStatus(v.at(i), ended)
+	s := v.at(i)
+	verdict := v.judged.Verdict(i)
+	due := verdict.Recovered + s.delay.millis()
+	switch {
+	case verdict.State == scrapes.Pending && s.has(stale):
+		v.setStatus(s, min(s.status, overdue))
+		return true
+	case verdict.State != scrapes.Ended:
+		v.followCollector(v.collector())
+		v.setStatus(s, failing)
+	case verdict.Recovered == 0:
+		v.setStatus(s, ended)
+	case v.now <= due+v.overdue && v.collector() == nil: // Its target is back, and its sample may be in another of the sender's queues.
+		v.complete = min(v.complete, verdict.Recovered-1+v.lead(s))
+		v.next = min(v.next, due)
+		v.timely = v.timely || v.state == Live // Or it has been removed, and that is no silence.
+		v.setStatus(s, failing)
+	default:
+		v.judged.Confirm(i, verdict.Recovered)
+		v.setStatus(s, ended)
+	}
 	return false
 }
 
-// abandoned reports whether an overdue series' producer has carried on without it for long enough. The
-// series of a collector that has died wait for it.
-func (v *review) abandoned(s *series) bool {
-	if c := v.collector(); c != nil && v.HasUp() && v.now > c.heard+v.overdue {
+// endOnProof is for a series that is late, and has no stale marker. It reports whether a scrape has shown what became of it.
+func (v *review) endOnProof(i int32) bool {
+	s, c := v.at(i), v.collector()
+	if s.has(isUp|stale|leftOut) || s.last == batch.Never || s.status == overdue && !v.proves {
 		return false
 	}
-	usual := s.usual(v.interval)
-	since, away := max(s.heardAt()+usual, v.Returned), int64(0)
-	for _, outage := range v.Outages { // Its sender could not have come through then.
-		away += max(0, outage.To-max(outage.From, since))
+	lack, found := v.judged.Lacks(i, s.lastScrape()+s.slack())
+	if !found || c != nil && !v.attests(lack, s) {
+		return false
 	}
-	return v.Through > s.last+usual+endAfter && v.now > max(since+away+endAfter, v.Listening+v.overdue)
+	v.noteMissedBefore(i, lack.At)
+	switch {
+	case s.has(stamped) && lack.Outcome == scrapes.Failed:
+		v.setStatus(s, failing)
+		v.followCollector(c)
+		return true
+	case lack.Dated && c == nil: // Its own Prometheus shows its last value for as long as any query looks back.
+		v.setStatus(s, ended)
+	default:
+		v.endAt(i, max(lack.At, s.last+1))
+	}
+	if !s.has(stamped) {
+		v.stopped = append(v.stopped, stop{i, scrapes.Break{Follows: s.last, At: lack.At, Next: batch.Forever}})
+	}
+	return true
+}
+
+// A stop is a break that a review has found. It is taken afterwards, since the review's verdicts must not change under it.
+type stop struct {
+	column int32
+	scrapes.Break
+}
+
+// attests reports whether a collector has sealed a whole interval past a scrape that lacks a series, so that no other of its targets has that.
+func (l *Lane) attests(lack scrapes.Lack, s *series) bool {
+	c, interval := l.stream, s.usual(FirstInterval)
+	if lack.Witnessed && c.fails(batch.UnknownTarget) { // The witness may be of another target.
+		return false
+	}
+	return min(c.sealed, l.Clock) >= lack.At+interval+jitter(interval)+2*s.slack()
+}
+
+// noteMissedBefore names the scrapes that lie between a series' last and the one that surely lacked it.
+func (l *Lane) noteMissedBefore(i int32, lacked int64) {
+	s := l.at(i)
+	if lacked-s.lastScrape() > s.usual(l.firstPace(s))*3/2+s.slack() {
+		l.noted.Add(l.missingOf(i, absence.Gap, lacked-1), i)
+	}
 }

@@ -96,10 +96,12 @@ func (in *Intake) followScrapes() {
 			continue
 		}
 		in.stamped.Add(i)
+		wasEnded := s.status == ended
 		switch second := (n.T + rounding) / 1000; {
 		case !s.has(stamped):
-			if s.has(stale) && s.status != ended { // Only that flag says that its open absence begins at its marker.
-				in.noted.Add(s.missing(absence.Failing, n.T-1), i)
+			in.scrapes.Sample(i, n.T) // Notes judge it from now on.
+			if s.inBreak() {
+				in.setStatus(s, ended)
 			}
 			s.flags = s.flags&isUp | unsealed | stamped
 			// Until now it was heard when its samples arrived, which for an import or a backlog is long after their scrapes.
@@ -113,6 +115,10 @@ func (in *Intake) followScrapes() {
 		case second < int64(s.heard), second == int64(s.heard) && n.Kind == batch.Stamped: // It is a replay, or another collector is ahead.
 			continue
 		}
+		// A Prometheus that is federated leaves out the series of a target that it fails to scrape, and shows only its up.
+		if n.Kind == batch.Gone && !s.has(isUp) && in.failsAt(i, n.T) {
+			n.Kind = batch.Failed
+		}
 		missed := n.T-s.heardAt() > max(int64(n.Before), s.interval())*3/2+rounding
 		switch {
 		case n.Kind == batch.Failed || s.status == ended:
@@ -125,7 +131,7 @@ func (in *Intake) followScrapes() {
 		switch {
 		case n.Kind == batch.Gone:
 			in.setStatus(s, ended)
-		case n.Kind == batch.Failed && s.status != ended:
+		case n.Kind == batch.Failed && !wasEnded:
 			in.setStatus(s, failing)
 		case n.Kind == batch.Stamped:
 			if s.status > overdue {
@@ -136,6 +142,13 @@ func (in *Intake) followScrapes() {
 			s.delay, s.lastDelay, in.news = centisOf(int64(n.Lag)), 0, true
 		}
 	}
+}
+
+func (l *Lane) failsAt(i int32, at int64) bool {
+	return slices.ContainsFunc(l.upsOf(i), func(up int32) bool {
+		p := l.scrapes.PartingOf(up, at)
+		return p.Failed && p.Removed == 0
+	})
 }
 
 // noteUnscraped notes what a stamped series has missed, up to the scrape that has it again.
@@ -151,7 +164,7 @@ func (in *Intake) noteUnscraped(i int32, missed absence.Extent) {
 // One that is stamped, or is failing, can end without a further marker, so that can be long after its newest sample.
 func (l *Lane) unscrapedUntil(noted []*absence.Absence) int64 {
 	until := batch.Never
-	for _, a := range slices.Concat(l.absences, noted) {
+	for _, a := range slices.Concat(l.absences, l.derived, noted) {
 		if a.Cause != absence.Failing && a.Cause != absence.Gap || a.To <= until {
 			continue
 		}
@@ -233,6 +246,10 @@ func (in *Intake) hearFailing() {
 	if c == nil || in.batch.Kind == batch.Push {
 		return
 	}
+	if slices.Equal(told, c.failing) {
+		return
+	}
+	defer in.tellFailures(slices.Clone(c.failing))
 	if in.batch.Kind == batch.Sequenced && in.knowsFailures() {
 		c.failing = c.failing[:0]
 	} else if in.batch.Kind == batch.Sequenced { // Only those of an earlier run are in doubt, however wrong its clock was.
@@ -285,7 +302,7 @@ func (c *stream) fails(at int64) bool {
 // note that ends the failure be lost, the failure is over when neither the collector nor an up tells of any.
 func (v *review) stampedFails(i int32) bool {
 	c := v.collector()
-	if c == nil || c.failures() == 0 {
+	if c.failures() == 0 && !v.judged.Fails(i, v.at(i).last) {
 		v.noted.Add(v.at(i).missing(absence.Failing, v.now), i)
 		return false
 	}

@@ -148,17 +148,17 @@ func (in *Intake) judgeFirstGap(sample *Sample) {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
 	if in.isRemoteWrite() && first <= in.Times.FirstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
-		!s.has(stale) && (s.has(isUp) || in.targets().of(i) != nil || in.targets().hasTurns(s.last-first, gap)) {
+		!s.has(stale) && (s.has(isUp) || in.upsOf(i) != nil || in.hasTurns(s.last-first, gap)) {
 		in.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, Interval: gap}, i)
 	}
 }
 
 // hasTurns reports whether a target is scraped at an interval, and was at just some time. That shows a series to be
 // scraped though its labels are not its up's. It tries only the first few targets, as each series of a batch may ask.
-func (t *targetIndex) hasTurns(at, interval int64) bool {
+func (l *Lane) hasTurns(at, interval int64) bool {
 	tries := 16
-	for i := range t.ups.All {
-		if up := t.at(i); up.first <= at && up.turnAt(at) && Similar(up.interval(), interval) {
+	for i := range l.ups.All {
+		if up := l.at(i); up.first <= at && up.turnAt(at) && Similar(up.interval(), interval) {
 			return true
 		}
 		tries--
@@ -221,7 +221,7 @@ func (in *Intake) borrowPace(sample *Sample) {
 	if !in.isRemoteWrite() || s.has(isUp) {
 		return
 	}
-	for _, i := range in.targets().of(sample.Series) {
+	for _, i := range in.upsOf(sample.Series) {
 		if up := in.at(i); up.turnAt(sample.T) {
 			s.former = max(s.former, int32(min(up.usual(0), MaxInterval)))
 		}

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
 )
 
@@ -62,6 +63,9 @@ func (v *review) weigh(i int32) {
 	s := v.at(i)
 	_, due := v.expectOf(i)
 	timely, late := v.timeliness(s, due, v.state == Live)
+	if late && s.last < v.newest && v.endOnProof(i) {
+		return
+	}
 	v.timely = v.timely || timely
 	if s.status != overdue {
 		v.late, v.waiting = v.late || late, v.waiting+1
@@ -83,11 +87,14 @@ func (l *Lane) end(i int32, at int64) {
 	switch s := l.at(i); {
 	case s.status == ended:
 		return
+	case s.inBreak():
+		l.scrapes.GiveUp(i, at)
 	case s.status == failing:
 		l.noted.Add(s.missing(absence.Failing, at), i)
 	case s.status == overdue || l.state != Live:
 		l.noted.Add(l.missingOf(i, absence.Overdue, at), i)
 	}
+	l.scrapes.GiveUpTarget(i, at)
 	l.setStatus(l.at(i), ended)
 }
 
@@ -104,6 +111,11 @@ type review struct {
 	waiting      int   // series that were waited for
 	complete     int64 // just short of the first sample that is still to come
 	next         int64 // when the first is due
+
+	judged  scrapes.Judge
+	proves  bool // it is time to look at the series that stay overdue; see proofEvery
+	stopped []stop
+	lapses
 }
 
 const (
@@ -116,9 +128,15 @@ const (
 // Review follows a lane's news, or one of its timers. Only news can make it live. accompanied says that another lane is live.
 func (l *Lane) Review(news, accompanied bool) {
 	v := review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
+	v.judged = l.judge()
+	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery
 	l.reviewed = l.Clock
 	l.unreviewed = 0
 	v.weighAll()
+	for _, s := range v.stopped {
+		l.scrapes.Stop(s.column, s.Break)
+	}
+	l.derive()
 	switch {
 	case l.open == 0 && len(l.series) > 0:
 		l.Retire(max(l.newest, min(l.unscrapedUntil(l.noted), l.Clock)))
@@ -155,13 +173,16 @@ func (v *review) weighAll() {
 		if s.status == ended {
 			continue
 		}
+		if v.Shared && v.proves && (s.status > delayed || v.state != Live) && v.yields(i) {
+			continue
+		}
 		mayEnd := s.status > delayed || s.has(stale|leftOut) || s.last+endAfter < v.Through
 		if mayEnd && !v.awaits(i) {
 			continue
 		}
 		v.weigh(i)
 		switch usual := s.usual(0); {
-		case usual == 0 || s.status == overdue:
+		case usual == 0 || s.status >= overdue:
 		case usual < s.interval(): // That was a pause, and says nothing of how soon a new series is due.
 			shortest = min(shortest, FirstInterval)
 		default:

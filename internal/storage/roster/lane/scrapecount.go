@@ -137,7 +137,7 @@ func (in *Intake) pacemaker(h *hearing) *series {
 	if s.has(isUp|stale) || s.status > overdue || !counted && (s.has(regular) || h.older || h.newest == s.last && s.gaps[0] != 0) {
 		return nil
 	}
-	own := in.targets().of(i)
+	own := in.upsOf(i)
 	if len(own) != 1 {
 		return nil
 	}

@@ -13,6 +13,7 @@ type stream struct {
 
 	epoch, seq, nonce uint64  // of a collector
 	opened            int64   // the log time at which its epoch began, or 0 if that is not known
+	since             int64   // the lane has all of this epoch's scrapes after it, as far as they are sealed. It is 0 until the first
 	sealed            int64   // what the collector has promised
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
@@ -44,6 +45,7 @@ func (l *Lane) OpenEpoch(nonce, floor uint64) {
 	}
 	c.epoch = max(c.epoch, floor) + 1
 	c.seq = 0
+	c.since = 0
 	c.nonce = nonce
 	c.opened = l.Clock
 	l.Foreign = max(l.Foreign, l.Through) // Another stream's partials may still count a sample that was refused as too far ahead.
@@ -80,6 +82,7 @@ func (in *Intake) advance() {
 	if b.Seal <= in.Clock+in.Ahead { // Else its samples were refused: it is not complete.
 		c.sealed = max(c.sealed, b.Seal)
 	}
+	in.hearSeal()
 	for _, lost := range in.fewSpans(b.Lost) {
 		if lost.From < batch.Never || lost.To >= batch.Forever {
 			continue

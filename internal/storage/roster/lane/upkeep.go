@@ -13,6 +13,7 @@ func (l *Lane) Retire(at int64) {
 	for i := range l.all {
 		l.end(i, at)
 	}
+	l.derive()
 	l.complete = at
 	l.arrivalStats = arrivalStats{lateSeal: batch.Forever}
 	l.setState(Retired)
@@ -27,12 +28,18 @@ func (l *Lane) SignOff() {
 		at = max(at, c.opened)
 	}
 	for i, s := range l.all {
+		if c.seq == 0 && s.status != ended && !s.has(stale|stamped) { // A restore has lost its marker.
+			l.endings = append(l.endings, Ending{i, max(at, s.last+1)})
+		}
 		since, interval := at-s.lastScrape(), s.interval()
 		missed := s.has(unsealed) && interval > 0 && since > interval+jitter(interval)+s.slack()
-		if s.status != expected { // The seal speaks for the others.
+		if s.status != expected || s.inBreak() { // The seal speaks for the others.
 			l.end(i, at)
 		} else if missed || s.skips(since, l.Times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
 			l.noted.Add(s.missing(absence.Overdue, at), i)
+		}
+		if s.status != ended {
+			l.scrapes.GiveUpTarget(i, at)
 		}
 		l.setStatus(s, ended)
 	}
@@ -72,7 +79,16 @@ func (l *Lane) HasUndecided() bool {
 func (l *Lane) Tidy() {
 	l.trimAway()
 	l.expireOmissions()
-	l.index = nil
+	l.scrapes.Trim(facts{l}, l.Clock, l.keep)
+	l.derive()
+	l.record()
+}
+
+// BeforeForgetting keeps the absences that are derived for some series, or from their scrapes.
+func (l *Lane) BeforeForgetting(old absence.Set) {
+	l.scrapes.Settle(facts{l}, old.Has, l.keep)
+	l.derive()
+	l.record()
 }
 
 // Renumber moves each column i to places[i], or forgets it if that is negative. Those have ended. old has the labels by the former numbers.
@@ -84,7 +100,7 @@ func (l *Lane) Renumber(places []int32, old shape.List) {
 	l.series = kept(all, stays)
 	l.places = nil
 	l.ups = nil
-	l.index = nil
+	l.reports = 0
 	for place := range l.series {
 		l.series[place].column = places[l.series[place].column]
 		l.locate(place)
@@ -94,4 +110,7 @@ func (l *Lane) Renumber(places []int32, old shape.List) {
 		l.omissions[i] = &absence.Absence{Extent: a.Extent, Series: a.Renumber(places, old).Series}
 	}
 	l.renumberAway(places)
+	l.scrapes.Renumber(places)
+	l.derived = nil
+	l.derive()
 }

@@ -19,6 +19,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 		e.PutVarint64(int64(t.up))
 		e.PutUvarint64(t.feed)
 		putFlags(e, t.bound)
+		e.PutUvarint32(t.origin)
 		e.PutVarint64(t.givenUp)
 		t.turns.encode(e)
 	}
@@ -66,6 +67,7 @@ func (l *Lane) Decode(d *codec.Decoder, columns int) {
 	for range d.Count() {
 		t := target{up: Column(d.Varint64()), feed: d.Uvarint64()}
 		readFlags(d, &t.bound)
+		t.origin = d.Uvarint32()
 		t.givenUp = d.Varint64()
 		t.turns = decodeTimeline[Outcome](d)
 		if d.Require(len(t.turns) > 0 && elsewhere <= t.up && int(t.up) < columns) {

@@ -114,7 +114,7 @@ func (l *Lane) Outages(since int64) (all []Outage) {
 type Parting struct {
 	Reached int64 // its last scrape that succeeded, or batch.Never
 	Removed int64 // when it was removed since, or 0
-	Healthy bool  // its last scrape succeeded
+	Failed  bool  // its last scrape did
 }
 
 // PartingOf is for any up.
@@ -126,7 +126,7 @@ func (l *Lane) PartingOf(up Column, at int64) Parting {
 	turns := l.targets[i].turns
 	p := Parting{Reached: turns.lastWith(OK, at+1)}
 	failed := turns.lastWith(Failed, at+1)
-	p.Healthy = p.Reached > failed
+	p.Failed = failed > p.Reached
 	if removed := turns.lastWith(Removed, at+1); removed > max(p.Reached, failed) {
 		p.Removed = removed
 	}

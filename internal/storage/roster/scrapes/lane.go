@@ -136,10 +136,18 @@ func (t *target) isRoutine(at int64, outcome Outcome, newest int64) bool {
 	return earlier > newest && before == outcome && t.turns[len(t.turns)-1].value == outcome
 }
 
-// SetOrigin takes that of an up's newest sample.
+// SetOrigin takes that of an up's newest sample. If that has changed, its sender has a new address, and so have its silent targets.
 func (l *Lane) SetOrigin(up Column, origin uint32) {
-	if i, known := l.find(up); known {
-		l.targets[i].origin = origin
+	i, known := l.find(up)
+	if !known || l.targets[i].origin == origin {
+		return
+	}
+	former := l.targets[i].origin
+	l.targets[i].origin = origin
+	for n := 0; former != 0 && n < min(len(l.targets), maxFamily); n++ {
+		if l.targets[n].origin == former {
+			l.targets[n].origin = origin
+		}
 	}
 }
 
@@ -282,6 +290,9 @@ func (l *Lane) Sealed(at int64) {
 		l.sealed = at
 	}
 }
+
+// NeedsReview reports whether a verdict may have changed.
+func (l *Lane) NeedsReview() bool { return len(l.changed) > 0 || l.allChanged && len(l.pauses) > 0 }
 
 // Review derives the verdicts that the facts since the last Review may have changed. It visits them in order, and
 // reports whether Missing has changed.

@@ -178,6 +178,8 @@ func (l *Lane) Settle(src Source, goes func(Column) bool, keep func(Column, Abse
 					keep(c, a)
 				}
 			}
+			l.kept--
+			l.changed = append(l.changed, c)
 			return true
 		})
 		l.pauses[c] = rest

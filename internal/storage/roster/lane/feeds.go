@@ -1,0 +1,124 @@
+package lane
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/scrapes"
+	"vouch/internal/storage/roster/via"
+	"vouch/internal/wire/batch"
+)
+
+// This is a lane's part in package via: it shows the turns of its targets that may have other producers' series, and
+// the times of its own series that have no up. None of that bears on what the lane decides.
+
+const (
+	// maxBare bounds the markers for which a lane listens. The oldest go.
+	maxBare = 64
+	// bindEvery is how often a steady lane without an up offers its timestamps again.
+	bindEvery = 10 * 60_000
+)
+
+// shown is what a lane has for package via. It is in no checkpoint.
+type shown struct {
+	turns   []batch.Turn
+	bare    []via.Pair // its markers that no up of its own speaks for, in order
+	offered via.Pair
+	listens bool // either has changed
+}
+
+// speaksOfOthers reports whether a batch may be a part of a scrape that had other producers' series too. Nothing that a
+// host's token sends is, or it could have others named.
+func (in *Intake) speaksOfOthers() bool { return in.isRemoteWrite() && !in.batch.Confined }
+
+func (l *Lane) isRelayed() bool {
+	return !l.confined && (l.Sender.Kind == evidence.Anonymous || l.Sender.Kind == evidence.Replica)
+}
+
+// feedOf is the same for a target under any labels.
+func (l *Lane) feedOf(up int32) uint64 {
+	var d xxhash.Digest
+	d.ResetWithSeed(uint64(l.Sender.ID))
+	_, _ = d.WriteString(l.Producer)
+	_, _ = d.Write(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(len(l.Producer))))
+	_, _ = d.WriteString(l.job(up))
+	return d.Sum64()
+}
+
+// showTurn shows every turn of a target that has other producers' series. Of any other it shows those around a failure.
+func (in *Intake) showTurn(up *Sample, changes bool) {
+	switch {
+	case in.scrapes.HasSeriesElsewhere():
+		in.turns = append(in.turns, batch.Turn{Target: in.feedOf(up.Series), At: up.T, Outcome: up.outcome(), Binds: true})
+	case changes && in.scrapes.HasFailed(up.Series):
+		in.showTurns(up.Series, up.T)
+	}
+}
+
+func (l *Lane) showTurns(up int32, since int64) {
+	target := l.feedOf(up)
+	l.scrapes.Turns(up, since, func(at int64, outcome scrapes.Outcome) {
+		l.turns = append(l.turns, batch.Turn{Target: target, At: at, Outcome: outcome})
+	})
+	l.turns = slices.Compact(l.turns)
+}
+
+// showAllTurns is for a lane from a checkpoint.
+func (l *Lane) showAllTurns() {
+	for up := range l.ups.All {
+		if l.isRelayed() && (l.scrapes.HasFailed(up) || l.scrapes.HasSeriesElsewhere()) {
+			l.showTurns(up, batch.Never)
+		}
+	}
+}
+
+// TakeTurns returns those that are to be shown, since the last call.
+func (l *Lane) TakeTurns() []batch.Turn {
+	turns := l.turns
+	l.turns = nil
+	return turns
+}
+
+func (l *Lane) noteBare(b scrapes.Break) {
+	marker := via.Pair{Follows: b.Follows, At: b.At}
+	i, known := slices.BinarySearchFunc(l.bare, marker, func(a, b via.Pair) int {
+		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Follows, b.Follows))
+	})
+	if !known && l.isRelayed() && (i > 0 || len(l.bare) < maxBare) {
+		l.bare = slices.Insert(l.bare, i, marker)
+		l.bare = l.bare[max(0, len(l.bare)-maxBare):]
+		l.listens = true
+	}
+}
+
+// offerTimes lets a lane be bound by a series that has no up, when that is new or has moved to other times. It comes before the samples extend their series.
+func (in *Intake) offerTimes() {
+	if !in.speaksOfOthers() || len(in.Samples) == 0 {
+		return
+	}
+	sample := &in.Samples[len(in.Samples)-1]
+	s := in.at(sample.Series)
+	steady := s.has(regular) && sample.T/bindEvery == s.last/bindEvery
+	if steady || s.last == batch.Never || sample.Doubtful || sample.IsMarker() || len(in.upsOf(sample.Series)) > 0 {
+		return
+	}
+	in.offered = via.Pair{Follows: s.last, At: sample.T}
+	if n := len(in.Samples); n > 1 && in.Samples[n-2].Series == sample.Series {
+		in.offered.Follows = in.Samples[n-2].T
+	}
+	in.listens = true
+}
+
+// TakeListener returns nil unless there is something new to show.
+func (l *Lane) TakeListener() *via.Listener {
+	if !l.listens {
+		return nil
+	}
+	l.listens = false
+	address := via.Address{Producer: l.Producer, Replica: batch.HAReplica(l.Sender.ID)}
+	return &via.Listener{Address: address, Values: l.offered, Markers: slices.Clone(l.bare), Heard: l.scrapes.Heard()}
+}

@@ -1,0 +1,124 @@
+package lane
+
+import (
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/scrapes"
+	"vouch/internal/wire/batch"
+)
+
+// Failure belongs to the target. A sender that cannot reach one has nothing of it but its up, and may never have had more: the target
+// has just moved to it, or it has lost its folder. Its lane is then failing for the series that the target last had for anybody.
+
+// recentOutage is for how long a failure that is over still takes in series that another lane turns out to have had.
+const recentOutage = 15 * 60_000
+
+// inheritAll follows a change in the outcome of some target's scrapes.
+func (c *Common) inheritAll() {
+	for _, l := range c.Lanes {
+		var outages []scrapes.Outage
+		if c.Shared || l.collector() != nil { // A lone pusher has a break for each series that it has had.
+			outages = l.scrapes.Outages(c.Clock - recentOutage)
+		}
+		if len(outages) == 0 {
+			continue
+		}
+		byJob := map[string][]scrapes.Outage{}
+		for _, o := range outages {
+			byJob[l.job(o.Up)] = append(byJob[l.job(o.Up)], o)
+		}
+		for _, from := range c.Lanes {
+			l.inheritFrom(from, byJob)
+		}
+		l.derive()
+		l.record()
+	}
+}
+
+func (l *Lane) inheritFrom(from *Lane, byJob map[string][]scrapes.Outage) {
+	if !from.HasUp() || from.Sender.Kind == evidence.Export {
+		return
+	}
+	for i, s := range from.all {
+		outages := byJob[l.job(i)]
+		if len(outages) == 0 || s.has(isUp) || s.last == batch.Never || !l.mayInherit(i) {
+			continue
+		}
+		for _, up := range from.upsOf(i) {
+			if o, found := l.outageOf(up, outages); found {
+				l.inherit(i, from, up, o)
+			}
+		}
+	}
+}
+
+// mayInherit reports whether the lane has no word of its own on a series as of now.
+func (l *Lane) mayInherit(i int32) bool {
+	if _, stopped := l.scrapes.Stopped(i); stopped || scrapes.IsReport(l.metric(i)) {
+		return false
+	}
+	return !l.Has(i) || l.at(i).status == ended || l.at(i).first > l.oldest
+}
+
+// outageOf finds the one that is of another lane's up, under the same labels or, if that up has stopped by then, under others of its member.
+func (l *Lane) outageOf(up int32, outages []scrapes.Outage) (_ scrapes.Outage, found bool) {
+	const maxTried = 64
+	for _, o := range outages {
+		if o.Up == up {
+			return o, true
+		}
+	}
+	for _, o := range outages[:min(len(outages), maxTried)] {
+		beside := l.scrapes.PartingOf(up, batch.Forever-1).Reached > o.From
+		if !beside && l.memberOf(o.Up) == l.memberOf(up) {
+			return o, true
+		}
+	}
+	return scrapes.Outage{}, false
+}
+
+func (l *Lane) memberOf(i int32) uint64 { return l.Members.Key(l.Labels.Shapes()[i]) }
+
+func (l *Lane) inherit(i int32, from *Lane, up int32, o scrapes.Outage) {
+	s := from.at(i)
+	parting := from.scrapes.PartingOf(up, o.From)
+	gone := s.status == ended && parting.Reached >= s.lastScrape()+s.slack()+int64(bit(!s.has(stale)))
+	if gone || s.first >= o.Until || from != l && o.Reached >= s.first || o.Reached > s.lastScrape()+s.slack() {
+		return // A scrape has succeeded without the series.
+	}
+	b := scrapes.Break{Follows: batch.Never, At: max(o.From, s.first), Next: batch.Forever, Inherited: true}
+	if l.Has(i) && l.at(i).last >= b.At {
+		if l.at(i).first <= b.At {
+			return
+		}
+		b.Next = l.at(i).first
+	}
+	if parting.Removed != 0 {
+		b.Released = !parting.Failed
+	}
+	if parting.Removed != 0 && o.From <= parting.Removed+3*max(s.usual(0), l.at(o.Up).usual(0)) { // It has only moved.
+		b.At = parting.Removed
+		b.Released = false
+	}
+	l.scrapes.Stop(i, b)
+}
+
+// FailsElsewhere reports whether another sender finds one of the producer's targets failing. With honor_labels that target's
+// series can be in any shard, and only the collector that is letting it go knows which they are.
+func (l *Lane) FailsElsewhere() bool {
+	for _, other := range l.Lanes {
+		if other != l && other.scrapes.IsFailing() {
+			return true
+		}
+	}
+	return false
+}
+
+// IsSucceeded reports whether another sender has some series of the producer, or is a collector that is about to.
+func (l *Lane) IsSucceeded() bool {
+	for _, other := range l.Lanes {
+		if other != l && (other.open > 0 || other.collector() != nil && other.state != Retired && !other.isSilent()) {
+			return true
+		}
+	}
+	return false
+}

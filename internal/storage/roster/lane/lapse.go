@@ -1,0 +1,274 @@
+package lane
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/scrapes"
+	"vouch/internal/wire/batch"
+)
+
+// Silence proves nothing, and yet a Prometheus sends nothing for a job that is removed, and a sender that is replaced
+// says no goodbye. So a silent series lapses, but only once somebody who would know has carried on without it.
+
+// lapses is what one review has found out about who carries on. Each is nil until it is needed.
+type lapses struct {
+	unmarked map[int32]bool
+	live     []liveUp
+	newestOf map[source]int64
+	others   map[*Lane]*scrapes.Judge
+}
+
+// isSilent reports whether a sender has sent nothing for as long as makes a series overdue.
+func (l *Lane) isSilent() bool {
+	heard := l.heard
+	if l.stream != nil {
+		heard = max(l.stream.heard, l.stream.opened)
+	}
+	return l.Clock > max(heard, l.Listening)+l.Times.Overdue.Milliseconds()
+}
+
+// hasWaited reports whether the log has been listening for endAfter since a time.
+func (v *review) hasWaited(since int64) bool {
+	away := int64(0)
+	for _, outage := range v.Outages { // No sender could have come through then.
+		away += max(0, outage.To-max(outage.From, since))
+	}
+	return v.now > max(since+away+endAfter, v.Listening+v.overdue)
+}
+
+// abandoned reports whether an overdue series' producer has carried on without it for long enough.
+func (v *review) abandoned(s *series) bool {
+	usual := s.usual(v.interval)
+	return v.Through > s.last+usual+endAfter && v.hasWaited(max(s.heardAt()+usual, v.Returned))
+}
+
+// mayLapse reports whether what has carried on speaks for a series. Another cluster, a prober or another collector does not.
+func (v *review) mayLapse(i int32) bool {
+	s := v.at(i)
+	switch {
+	case s.imported():
+		return true
+	case !v.proves, !s.has(isUp) && v.judged.Fails(i, s.last):
+		return false
+	case v.collector() != nil:
+		return v.mayLapseForCollector(i)
+	case s.has(isUp):
+		return v.isRemovedUnmarked(i)
+	}
+	ups := v.upsOf(i)
+	if len(ups) == 0 {
+		return v.carriedOn()[source{member: v.memberOf(i)}] > s.last+endAfter
+	}
+	return !slices.ContainsFunc(ups, func(up int32) bool { return v.at(up).status == overdue && !v.isRemovedUnmarked(up) })
+}
+
+// mayLapseForCollector has the series of a collector that has died wait for it, unless another has taken its place.
+func (v *review) mayLapseForCollector(i int32) bool {
+	if !v.isSilent() {
+		return !v.stream.fails(batch.UnknownTarget)
+	}
+	if ups := v.upsOf(i); len(ups) > 0 {
+		return !slices.ContainsFunc(ups, func(up int32) bool { return v.at(up).status != ended })
+	}
+	succeeded := false
+	for _, other := range v.Lanes {
+		if c := other.collector(); c != nil && !other.isSilent() {
+			if c.fails(batch.UnknownTarget) {
+				return false
+			}
+			succeeded = succeeded || other.oldest > v.stream.sealed
+		}
+	}
+	return succeeded
+}
+
+// isRemovedUnmarked reports whether a pushed up that has fallen silent may be of a job that its sender has dropped or relabelled.
+func (v *review) isRemovedUnmarked(up int32) bool {
+	if removed, known := v.unmarked[up]; known {
+		return removed
+	}
+	s, origin := v.at(up), v.scrapes.Origin(up)
+	removed, anyUp, sameJob := false, false, false
+	for _, live := range v.liveUps() {
+		anyUp = true
+		replaces := v.job(live.up) == v.job(up) && v.memberOf(live.up) == v.memberOf(up)
+		sameJob = sameJob || replaces
+		switch sameOrigin := origin == 0 || origin == live.lane.scrapes.Origin(live.up); {
+		case replaces && live.lane.at(live.up).first > s.last:
+			removed = true
+		case sameOrigin && v.withoutJob(live.up) == v.withoutJob(up):
+			removed = true
+		}
+	}
+	member := source{member: v.memberOf(up)}
+	if !sameJob && v.carriedOn()[source{member.member, v.job(up), true}] > s.last+endAfter { // Only the up is no longer sent.
+		removed = true
+	}
+	if !anyUp && v.carriedOn()[member] > s.last+endAfter {
+		removed = true
+	}
+	if v.unmarked == nil {
+		v.unmarked = map[int32]bool{}
+	}
+	v.unmarked[up] = removed
+	return removed
+}
+
+func (l *Lane) withoutJob(i int32) uint64 {
+	hash, _ := l.Labels.Shapes()[i].HashWithoutLabels(nil, model.JobLabel)
+	return hash
+}
+
+// A liveUp is one that is on time for some lane.
+type liveUp struct {
+	lane *Lane
+	up   int32
+}
+
+// liveUps returns the first few.
+func (v *review) liveUps() []liveUp {
+	const most = 256
+	if v.live != nil {
+		return v.live
+	}
+	v.live = []liveUp{}
+	for _, l := range v.Lanes {
+		for up := range l.ups.All {
+			if s := l.at(up); l.state == Live && s.status <= delayed && !s.has(stale) && len(v.live) < most {
+				v.live = append(v.live, liveUp{l, up})
+			}
+		}
+	}
+	return v.live
+}
+
+// A source is a member of the producer, or one job of that in the lane under review.
+type source struct {
+	member uint64
+	job    string
+	ofJob  bool
+}
+
+// carriedOn returns each source's newest sample.
+func (v *review) carriedOn() map[source]int64 {
+	if v.newestOf != nil {
+		return v.newestOf
+	}
+	v.newestOf = map[source]int64{}
+	note := func(key source, at int64) { v.newestOf[key] = max(v.newestOf[key], at) }
+	for _, l := range v.Lanes {
+		for i, s := range l.all {
+			note(source{member: l.memberOf(i)}, s.last)
+			if l == v.Lane {
+				note(source{l.memberOf(i), l.job(i), true}, s.last)
+			}
+		}
+	}
+	return v.newestOf
+}
+
+// yields ends a series for a sender that has fallen silent on it, if another sender has shown what became of it. It reports whether it has.
+func (v *review) yields(i int32) bool {
+	s := v.at(i)
+	if s.status == failing && !v.isQuietOn(i) {
+		return false
+	}
+	for _, other := range v.Lanes {
+		if other == v.Lane || other.Sender.Kind == evidence.Import {
+			continue
+		}
+		if other.Has(i) && other.at(i).lastScrape() > s.lastScrape() {
+			if v.yieldsTo(other, i) {
+				return true
+			}
+		} else if lacked, found := v.lackedBy(other, i); found {
+			v.endBy(i, lacked)
+			return true
+		}
+	}
+	return false
+}
+
+// yieldsTo is for another lane that has had the series since.
+func (v *review) yieldsTo(other *Lane, i int32) bool {
+	s, theirs := v.at(i), other.at(i)
+	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped))
+	switch {
+	case marked && v.isQuietOn(i) && (other.hasReached(i, theirs.last) || v.isFollowedBy(other, i)):
+		v.endBy(i, max(theirs.last, theirs.lastScrape()))
+	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()):
+		v.end(i, v.now)
+	case theirs.status != ended && theirs.status != overdue && other.state == Live && v.hasWaited(s.heardAt()+s.usual(v.interval)):
+		v.end(i, v.now)
+	default:
+		return false
+	}
+	return true
+}
+
+func (l *Lane) isPartner(other *Lane) bool {
+	return l.Sender.Kind == evidence.Replica && other.Sender.Kind == evidence.Replica
+}
+
+// isRemovedByPartner reports whether the other replica has since ended a series that this one is silent on. That pages nobody.
+func (l *Lane) isRemovedByPartner(i int32) bool {
+	return l.Shared && slices.ContainsFunc(l.Lanes, func(other *Lane) bool {
+		return l.isPartner(other) && other.Has(i) && other.at(i).status == ended && other.at(i).has(stale) && other.at(i).last > l.at(i).last
+	})
+}
+
+// isQuietOn reports whether the lane has no news of a series' target either. Otherwise only one of its queues may have stalled.
+func (v *review) isQuietOn(i int32) bool {
+	if v.collector() != nil {
+		return v.isSilent()
+	}
+	return v.state != Live || slices.ContainsFunc(v.upsOf(i), func(up int32) bool { return v.at(up).status == overdue })
+}
+
+// hasReached reports whether a scrape of a series' target has succeeded since a time.
+func (l *Lane) hasReached(i int32, since int64) bool {
+	return slices.ContainsFunc(l.upsOf(i), func(up int32) bool { return l.scrapes.PartingOf(up, batch.Forever-1).Reached >= since })
+}
+
+// isFollowedBy reports whether another collector took a series' target over only once this one had gone. Two that run side by side need not keep the same series.
+func (l *Lane) isFollowedBy(other *Lane, i int32) bool {
+	if l.collector() == nil || other.collector() == nil {
+		return false
+	}
+	s := l.at(i)
+	lately := batch.Span{From: max(l.oldest, l.newest) - 2*s.usual(FirstInterval), To: max(l.newest, l.stream.sealed+l.stream.held)}
+	if ups := other.upsOf(i); len(ups) > 0 {
+		return !slices.ContainsFunc(ups, func(up int32) bool { return other.scrapes.ScrapedIn(up, lately) })
+	}
+	return other.oldest > lately.To
+}
+
+// lackedBy returns the time of a whole scrape without a series, by a collector that has taken this one's place.
+func (v *review) lackedBy(other *Lane, i int32) (at int64, found bool) {
+	s := v.at(i)
+	if s.has(isUp) || !v.isQuietOn(i) || !v.isFollowedBy(other, i) {
+		return 0, false
+	}
+	if v.others[other] == nil {
+		if v.others == nil {
+			v.others = map[*Lane]*scrapes.Judge{}
+		}
+		v.others[other] = new(other.judge())
+	}
+	lack, found := v.others[other].Outlasts(i, s.lastScrape()+s.slack())
+	return lack.At, found && other.attests(lack, s)
+}
+
+// endBy ends a series at the time of another sender's scrape.
+func (v *review) endBy(i int32, at int64) {
+	if s := v.at(i); s.has(stale) || s.status == failing {
+		v.end(i, at-1)
+		return
+	}
+	v.noteMissedBefore(i, at)
+	v.scrapes.GiveUpTarget(i, at)
+	v.endAt(i, at)
+}

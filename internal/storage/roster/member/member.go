@@ -1,0 +1,69 @@
+// Package member tells apart the sources that share one producer.
+//
+// Three Kubernetes clusters that each scrape kube-state-metrics:8080 have one value of instance, and twenty Telegraf agents
+// have none. Each is a member of its producer, and is missed, named and counted by itself. Shards, tokens and limits go by the producer.
+package member
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Labels names the labels whose values make a member, with commas between them.
+type Labels string
+
+// The labels that make a member of any producer, and those that do so too among the series that have no producer label.
+const (
+	Default      Labels = "cluster"
+	DefaultHosts Labels = "host,hostname,host_name"
+)
+
+// For returns the labels that make a member of a producer.
+func For(producer string, always, hosts Labels) Labels {
+	if producer != "" {
+		return always
+	}
+	return always + "," + hosts
+}
+
+func (m Labels) names(yield func(string) bool) {
+	for name := range strings.SplitSeq(string(m), ",") {
+		if name = strings.TrimSpace(name); name != "" && !yield(name) {
+			return
+		}
+	}
+}
+
+// Check says what is wrong with the names.
+func (m Labels) Check() error {
+	for name := range m.names {
+		if !model.UTF8Validation.IsValidLabelName(name) || strings.HasPrefix(name, model.ReservedLabelPrefix) || strings.ContainsAny(name, " =;") {
+			return fmt.Errorf("%q cannot tell sources apart; give label names with commas between them", name)
+		}
+	}
+	return nil
+}
+
+// Key is the same for the series of one member. It is 0 for those that have none of the labels. A scraped series belongs to
+// the member of its up, whatever labels its target has given it.
+func (m Labels) Key(series labels.Labels) (key uint64) {
+	for name := range m.names {
+		if value := series.Get(name); value != "" {
+			key += xxhash.Sum64String(value) * (xxhash.Sum64String(name) | 1)
+		}
+	}
+	return key
+}
+
+// Of returns the labels that name a series' member.
+func (m Labels) Of(series labels.Labels) labels.Labels {
+	b := labels.NewBuilder(labels.EmptyLabels())
+	for name := range m.names {
+		b.Set(name, series.Get(name))
+	}
+	return b.Labels()
+}
