@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
+	"vouch/internal/wire/batch"
 )
 
 // A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas

@@ -8,7 +8,7 @@ const distrustFor = 24 * 3600_000
 func (r *Roster) Disbelieve(id string) *Producer {
 	p := r.byID[id]
 	if p != nil {
-		p.foreign = max(p.foreign, r.clock+distrustFor)
+		p.Foreign = max(p.Foreign, r.clock+distrustFor)
 		r.revise(p, p.earliest)
 	}
 	return p
