@@ -22,6 +22,7 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 		}
 	}
 	from := p.senderOf(evidence.SenderOf(b))
+	r.learnName(from, b)
 	v.Epoch, v.Seq, _ = from.orNil().Sequence()
 	if from != nil && p.Shared {
 		v.FailsElsewhere = b.Kind == batch.Sequenced && from.FailsElsewhere()
