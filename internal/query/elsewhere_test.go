@@ -148,7 +148,9 @@ func TestAFailureIsNamedBeforeAnothersUpHasCome(t *testing.T) {
 	if a, err := s.Ask(`sum(x)`, querytest.At(fromStart(65))); err == nil && a.Certificate.Producers.AbsentCount == 0 {
 		symptom = errors.New("a sum without the series is clean")
 	}
-	testkit.KnownIssue(t, "pushgateway-failure-before-its-up", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }
 
 // The export at 70 is the first that its sender splits, and one of its two requests is lost.

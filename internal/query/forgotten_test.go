@@ -11,7 +11,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // scraped sends a collector's batch that states its series' interval, as at a first scrape. A seal of 0 makes it one from a spool.
@@ -107,7 +106,9 @@ func TestASeriesThatOnlyAPartOfAScrapeHasIsEnded(t *testing.T) {
 	} else if a.Certificate.Producers.AbsentCount > 0 {
 		err = fmt.Errorf("%v names a healthy host", a.Value)
 	}
-	testkit.KnownIssue(t, "a-series-in-a-part-of-a-scrape", err)
+	if err != nil {
+		t.Error(err)
+	}
 	s.until(420)
 	s.want(`sum(x)`, 420, "1")
 }
@@ -141,7 +142,9 @@ func TestASeriesWithNoWitnessIsEnded(t *testing.T) {
 			} else if a.Certificate.Producers.AbsentCount > 0 {
 				err = fmt.Errorf("%v names a healthy host", a.Value)
 			}
-			testkit.KnownIssue(t, "a-series-in-a-part-of-a-scrape", err)
+			if err != nil {
+				t.Error(err)
+			}
 			s.until(420)
 			s.want(`sum(x)`, 410, "1")
 		})
@@ -163,7 +166,9 @@ func TestASeriesThatGoesAsAnOlderFolderReturnsIsEnded(t *testing.T) {
 	} else if a.Certificate.Producers.AbsentCount > 0 {
 		err = fmt.Errorf("%v names a healthy host", a.Value)
 	}
-	testkit.KnownIssue(t, "a-series-in-a-part-of-a-scrape", err)
+	if err != nil {
+		t.Error(err)
+	}
 	s.until(420)
 	s.want(`sum(x)`, 410, "1")
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A story is what a Prometheus pushes of h after eight good scrapes, 10 s apart. Times count from the last of those.
@@ -110,6 +109,8 @@ func TestAPushedTargetThatFailsUnderNewLabelsIsNamed(t *testing.T) {
 		if s.hides(ago(30 * time.Second)) {
 			symptom = errors.New("nobody is named")
 		}
-		testkit.KnownIssue(s, "pushed-target-fails-under-new-labels", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }

@@ -849,7 +849,9 @@ func TestAHostIsNotFailingOnceTwoCollectorsHaveLetItsTargetGo(t *testing.T) {
 			s.expectNamed("pod", "")
 		})
 	}
-	testkit.KnownIssue(t, "a-failing-target-that-is-moved-in-haste", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }
 
 // The old collector's last scrape succeeds, and the other's, a second later, fails.

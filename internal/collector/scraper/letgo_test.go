@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // The second replica goes on scraping the target for three intervals after the others have let it go.
@@ -33,7 +32,9 @@ func TestATargetThatACollectorAndOneOfAPairLetGoIsNeverCleanAndAbsent(t *testing
 			})
 		}
 	}
-	testkit.KnownIssue(t, "a-collector-and-one-of-a-pair-let-a-target-go", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }
 
 // The pod is away for two intervals, and comes back at another address.
@@ -49,7 +50,9 @@ func TestAPodThatIsSoonBackAndFailingIsNamed(t *testing.T) {
 		if s.hides(ago(interval)) {
 			symptom = errors.New("it is clean and absent after a minute of failures")
 		}
-		testkit.KnownIssue(s, "a-pod-that-comes-back-failing", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }
 
@@ -73,5 +76,7 @@ func TestAHealthyTargetThatMovesToASlowerPrometheusIsNotNamed(t *testing.T) {
 			})
 		}
 	}
-	testkit.KnownIssue(t, "a-move-to-a-slower-prometheus-is-named", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }

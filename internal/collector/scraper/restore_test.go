@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/discovery"
 
 	"vouch/internal/collector/shardtest"
-	"vouch/tools/testkit"
 )
 
 // beforeTheBackup gives a site the target h and another that stays. Whatever follows is lost.
@@ -44,7 +43,9 @@ func TestATargetWhoseRemovalARestoreHasLostPagesNobody(t *testing.T) {
 		if s.pagesAfterRestore(func() { other.run(1, "x") }) {
 			symptom = errors.New("it is taken to be down")
 		}
-		testkit.KnownIssue(t, "a-restore-loses-a-removal", symptom)
+		if symptom != nil {
+			t.Error(symptom)
+		}
 	})
 }
 

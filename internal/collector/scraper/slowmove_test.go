@@ -84,7 +84,9 @@ func TestATargetWhoseNextSenderFailsJustAsItMovesIsNeverCleanAndAbsent(t *testin
 		if s.hides(start + 227_000) {
 			symptom = errors.New("it stays hidden just before that failure")
 		}
-		testkit.KnownIssue(s, "a-next-sender-that-fails-leaves-a-short-hole", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }
 

@@ -39,12 +39,15 @@ func (l *Lane) inheritFrom(from *Lane, byJob map[string][]scrapes.Outage) {
 		return
 	}
 	for i, s := range from.all {
-		outages := byJob[l.job(i)]
-		if len(outages) == 0 || s.has(isUp) || s.last == batch.Never || !l.mayInherit(i) {
+		if s.has(isUp) || s.last == batch.Never || !l.mayInherit(i) {
 			continue
 		}
-		for _, up := range from.upsOf(i) {
-			if o, found := l.outageOf(up, outages); found {
+		ups := from.upsOf(i)
+		if ups == nil {
+			ups = from.scrapes.UpsAt(s.last)
+		}
+		for _, up := range ups {
+			if o, found := l.outageOf(up, byJob[l.job(up)]); found {
 				l.inherit(i, from, up, o)
 			}
 		}
@@ -53,7 +56,7 @@ func (l *Lane) inheritFrom(from *Lane, byJob map[string][]scrapes.Outage) {
 
 // mayInherit reports whether the lane has no word of its own on a series as of now.
 func (l *Lane) mayInherit(i int32) bool {
-	if _, stopped := l.scrapes.Stopped(i); stopped || scrapes.IsReport(l.metric(i)) {
+	if b, stopped := l.scrapes.Stopped(i); stopped && !b.Inherited || scrapes.IsReport(l.metric(i)) {
 		return false
 	}
 	return !l.Has(i) || l.at(i).status == ended || l.at(i).first > l.oldest
@@ -116,9 +119,15 @@ func (l *Lane) FailsElsewhere() bool {
 // IsSucceeded reports whether another sender has some series of the producer, or is a collector that is about to.
 func (l *Lane) IsSucceeded() bool {
 	for _, other := range l.Lanes {
-		if other != l && (other.open > 0 || other.collector() != nil && other.state != Retired && !other.isSilent()) {
+		if other != l && (other.open > 0 || other.Claims()) {
 			return true
 		}
 	}
 	return false
+}
+
+// Claims reports whether it is a collector that has discovered a target of the producer, and has yet to scrape it.
+func (l *Lane) Claims() bool {
+	c := l.collector()
+	return c != nil && c.since == 0 && l.open == 0 && (l.state != Retired || c.opened > l.complete) && !l.isSilent()
 }

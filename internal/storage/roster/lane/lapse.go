@@ -249,7 +249,7 @@ func (l *Lane) isFollowedBy(other *Lane, i int32) bool {
 // lackedBy returns the time of a whole scrape without a series, by a collector that has taken this one's place.
 func (v *review) lackedBy(other *Lane, i int32) (at int64, found bool) {
 	s := v.at(i)
-	if s.has(isUp) || !v.isQuietOn(i) || !v.isFollowedBy(other, i) {
+	if s.has(isUp) || !v.isQuietOn(i) || !v.isFollowedBy(other, i) || !v.isOnTurn(i) {
 		return 0, false
 	}
 	if v.others[other] == nil {
@@ -258,7 +258,10 @@ func (v *review) lackedBy(other *Lane, i int32) (at int64, found bool) {
 		}
 		v.others[other] = new(other.judge())
 	}
-	lack, found := v.others[other].Outlasts(i, s.lastScrape()+s.slack())
+	lack, found := v.others[other].Lacks(i, s.lastScrape()+s.slack(), func(w int32) bool { return v.wasBeside(s, w) })
+	if _, inherited := other.scrapes.Stopped(i); lack.Outcome == scrapes.Failed && !inherited {
+		return 0, false
+	}
 	return lack.At, found && other.attests(lack, s)
 }
 

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
@@ -75,13 +77,17 @@ func (v *review) endOnProof(i int32) bool {
 	if s.has(isUp|stale|leftOut) || s.last == batch.Never || s.status == overdue && !v.proves {
 		return false
 	}
-	lack, found := v.judged.Lacks(i, s.lastScrape()+s.slack())
-	if !found || c != nil && !v.attests(lack, s) {
+	lack, found := v.judged.Lacks(i, s.lastScrape()+s.slack(), func(w int32) bool { return v.wasBeside(s, w) })
+	if !found {
+		return false
+	}
+	if c != nil && (!v.attests(lack, s) || !v.isOnTurn(i) || v.now <= s.heardAt()+s.usual(0)*3/2) {
 		return false
 	}
 	v.noteMissedBefore(i, lack.At)
 	switch {
 	case s.has(stamped) && lack.Outcome == scrapes.Failed:
+		v.endAt(i, max(lack.At, s.last+1))
 		v.setStatus(s, failing)
 		v.followCollector(c)
 		return true
@@ -96,6 +102,25 @@ func (v *review) endOnProof(i int32) bool {
 	return true
 }
 
+// wasBeside reports whether another series was in a series' last scrape, as far as its schedule shows.
+func (l *Lane) wasBeside(s *series, other int32) bool {
+	if !l.Has(other) {
+		return false
+	}
+	w, slack := l.at(other), s.slack()+l.at(other).slack()
+	if w.has(isUp) {
+		return l.scrapes.ScrapedIn(other, batch.Span{From: s.lastScrape() - slack - 1, To: s.lastScrape() + slack})
+	}
+	apart := w.lastScrape() - s.lastScrape()
+	return w.first <= s.lastScrape() && apart >= -slack && w.interval() > 0 && (apart+slack/2)%w.interval() <= slack
+}
+
+// isOnTurn reports whether a series' last sample may be from the target that its labels point to, if any. Labels alone can point to the wrong one.
+func (l *Lane) isOnTurn(i int32) bool {
+	s, ups := l.at(i), l.upsOf(i)
+	return len(ups) == 0 || slices.ContainsFunc(ups, func(up int32) bool { return l.wasBeside(s, up) || l.at(up).turnAt(s.last) })
+}
+
 // A stop is a break that a review has found. It is taken afterwards, since the review's verdicts must not change under it.
 type stop struct {
 	column int32
@@ -105,10 +130,10 @@ type stop struct {
 // attests reports whether a collector has sealed a whole interval past a scrape that lacks a series, so that no other of its targets has that.
 func (l *Lane) attests(lack scrapes.Lack, s *series) bool {
 	c, interval := l.stream, s.usual(FirstInterval)
-	if lack.Witnessed && c.fails(batch.UnknownTarget) { // The witness may be of another target.
+	if c.since == 0 || lack.Witnessed && c.fails(batch.UnknownTarget) { // The witness may be of another target.
 		return false
 	}
-	return min(c.sealed, l.Clock) >= lack.At+interval+jitter(interval)+2*s.slack()
+	return min(c.sealed, l.Clock) >= max(lack.At, c.since)+interval+jitter(interval)+2*s.slack()
 }
 
 // noteMissedBefore names the scrapes that lie between a series' last and the one that surely lacked it.

@@ -130,6 +130,17 @@ func (j *Judge) Ups(dst []Column, c Column) []Column {
 	return dst
 }
 
+// UpsAt returns the first few ups that have a turn at just some time.
+func (l *Lane) UpsAt(at int64) (ups []Column) {
+	own := l.own()
+	for _, t := range own[:min(len(own), maxStrangers)] {
+		if t.turns.has(at) {
+			ups = append(ups, t.up)
+		}
+	}
+	return ups
+}
+
 // successor returns the target that began, under other labels, once one had had its last scrape before a time, and when it began.
 // A target that was scraped by turns with the other is a second source, such as another cluster's, and no successor.
 func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, found bool) {

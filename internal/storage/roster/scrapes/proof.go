@@ -88,17 +88,16 @@ type Lack struct {
 	Outcome Outcome
 	// Dated says that the series' last sample had no timestamp of that target. Either its target dates it, or another sender had it.
 	Dated bool
-	// Witnessed says that the series has no up, and the scrape is that of another series of its job.
+	// Witnessed says that the series has no up, and the scrape is that of another series.
 	Witnessed bool
 }
 
 // Lacks returns the first scrape after a time that proves a series not to have been there, given that the lane has no later sample of it.
-// If its labels fit several targets, each must show that.
-func (j *Judge) Lacks(c Column, last int64) (lack Lack, found bool) {
+// If its labels fit several targets, each must show that. If they fit none, a series that was in its last scrape stands in for its up.
+func (j *Judge) Lacks(c Column, last int64, wasBeside func(Column) bool) (lack Lack, found bool) {
 	own := j.agreeing(c, last)
 	if own.n == 0 {
-		at, found := j.witnessed(c, last)
-		return Lack{At: at, Witnessed: true}, found
+		return j.witnessed(last, wasBeside)
 	}
 	lack.Dated = true
 	for _, place := range own.all() {
@@ -114,18 +113,6 @@ func (j *Judge) Lacks(c Column, last int64) (lack Lack, found bool) {
 		lack.Dated = lack.Dated && !turns.has(last)
 	}
 	return lack, true
-}
-
-// Outlasts is like Lacks, but passes over the scrapes that failed.
-func (j *Judge) Outlasts(c Column, last int64) (lack Lack, found bool) {
-	lack, found = j.Lacks(c, last)
-	own := j.agreeing(c, last)
-	for _, place := range own.all() {
-		if turns := j.lane.targets[place].turns; found && lack.Outcome == Failed && turns.has(lack.At) {
-			lack, found = j.Lacks(c, turns.until(turns.search(lack.At))-1)
-		}
-	}
-	return lack, found && lack.Outcome != Failed
 }
 
 // agreeing returns the targets that a series' labels agree with, and that had not been removed for good by its last sample. If some have that
@@ -254,39 +241,41 @@ func (j *Judge) Confirm(c Column, recovered int64) bool {
 	return true
 }
 
-// witnessed is Lacks for a series whose up is another producer's. Another series of its job stands in for that.
-func (j *Judge) witnessed(c Column, last int64) (at int64, found bool) {
-	if len(j.lane.whole) == 0 {
-		return 0, false
+func (j *Judge) witnessed(last int64, wasBeside func(Column) bool) (_ Lack, found bool) {
+	lack, known := j.witnesses[last]
+	if known || len(j.lane.whole) == 0 || len(j.witnesses) == maxSized {
+		return lack, known && lack.At != batch.Forever
 	}
-	if j.witnesses == nil {
-		j.findWitnesses()
-	}
-	w := j.witnesses[j.src.Labels(c).Get(model.JobLabel)]
-	for _, span := range j.lane.whole {
-		from := max(last, span.From)
-		if w.Last <= from {
-			break
-		}
-		if at = w.Last - (w.Last-from-1)/w.Interval*w.Interval; at <= span.To {
-			return max(at, w.First), true
-		}
-	}
-	return 0, false
-}
-
-// findWitnesses finds each job's newest series.
-func (j *Judge) findWitnesses() {
-	j.witnesses = map[string]Life{}
-	for c := range Column(j.src.Columns()) {
-		life := j.src.Life(c)
-		if life.Interval == 0 || life.Last > j.lane.sealed || j.lane.open(c) != nil {
+	lack = Lack{At: batch.Forever, Witnessed: true}
+	for w := range Column(j.src.Columns()) {
+		life := j.src.Life(w)
+		if life.Last <= last || life.Interval == 0 || !wasBeside(w) {
 			continue
 		}
-		if job := j.src.Labels(c).Get(model.JobLabel); life.Last > j.witnesses[job].Last {
-			j.witnesses[job] = life
+		if place, isUp := j.lane.find(w); isUp {
+			lack.At = j.firstProof(int32(place), last)
+			lack.Outcome, _ = j.lane.targets[place].turns.at(lack.At)
+			break
+		} else if !life.Marked && !IsReport(j.src.Labels(w).Get(model.MetricNameLabel)) {
+			lack.At = min(lack.At, j.lane.firstWhole(life, last))
 		}
 	}
+	if j.witnesses == nil {
+		j.witnesses = map[int64]Lack{}
+	}
+	j.witnesses[last] = lack
+	return lack, lack.At != batch.Forever
+}
+
+// firstWhole returns the first of a series' scrapes after a time that is whole, going back from its newest by its interval.
+func (l *Lane) firstWhole(w Life, after int64) int64 {
+	for _, span := range l.whole {
+		from := max(after, span.From, w.First-1)
+		if at := w.Last - (w.Last-from-1)/w.Interval*w.Interval; from < w.Last && at <= span.To {
+			return at
+		}
+	}
+	return batch.Forever
 }
 
 // Fails reports whether the target of a series that has stopped at a time, without a marker, is failing now, under any labels.

@@ -151,7 +151,7 @@ func TestWhatABreakMeans(t *testing.T) {
 		"a removal":                            {"x 11s...", "up 11s...", "...... E"},
 		"a failure until the removal":          {"x 11s...", "up 1100s.", "..ff.. E"},
 		"back failing long after the removal":  {"x 11s.........", "up 11s....00000", ".......ssssf F"},
-		"back failing at once":                 {"x 11s...", "up 11s.00", "..ssss F"},
+		"back failing at once":                 {"x 11s...", "up 11s.00", "..ffff F"},
 		"failing under new labels":             {"x 11s..", "up 11s..", "up,zone=b ...00", "..sss F"},
 		"another cluster's target fails":       {"x,zone=a 11s..", "up,zone=a 11s..", "up,zone=b 11100", "..... E"},
 		"honor_labels gives it another job":    {"x,job=k 11s...", "up 110000", "..ffff F"},
@@ -185,7 +185,7 @@ func TestOnlyAWholeScrapeOrARemovalEndsASeriesWithoutAMarker(t *testing.T) {
 		h := historyOf(c.rows...)
 		r := receive(h, h.cells())
 		j := r.lane.Judge(r)
-		if lack, found := j.Lacks(0, h.times[1]); found != (c.turn != 0) || found && lack.At != h.times[c.turn] {
+		if lack, found := j.Lacks(0, h.times[1], nil); found != (c.turn != 0) || found && lack.At != h.times[c.turn] {
 			t.Errorf("%s: %+v, %t", name, lack, found)
 		}
 	}

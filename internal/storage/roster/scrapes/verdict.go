@@ -69,7 +69,7 @@ type Judge struct {
 	down      []int32                    // see failing
 	stated    map[uint64]timeline[int32] // by targetKey
 	sizes     map[scrape]int
-	witnesses map[string]Life // by job
+	witnesses map[int64]Lack // by the time of the series' last sample
 }
 
 type question struct {
@@ -90,7 +90,7 @@ func (j *Judge) Verdict(c Column) Verdict {
 
 func (j *Judge) verdict(c Column, p pause) Verdict {
 	if p.Proven || len(j.lane.targets)+len(j.lane.words) == 0 && !j.lane.Attested {
-		return Verdict{}
+		return Verdict{Bare: !p.Proven}
 	}
 	q := question{p, j.labelled(c)}
 	v, known := j.known[q]
@@ -155,6 +155,13 @@ func (d *derivation) sharesTime(place int32) bool {
 	return marked || had
 }
 
+// outlives reports whether the series has had a value while a target was failing, and so is none of its.
+func (d *derivation) outlives(place int32) bool {
+	turns := d.lane.targets[place].turns
+	outcome, _ := turns.at(d.Follows)
+	return turns.has(d.Follows) && outcome == Failed && !d.lane.Attested
+}
+
 // followAll is for a series that has no timestamp of the targets that its labels point to.
 func (d *derivation) followAll(own []int32) {
 	loose := stranger
@@ -165,7 +172,7 @@ func (d *derivation) followAll(own []int32) {
 	}
 	ask := func(place int32) {
 		switch {
-		case slices.Contains(own, place):
+		case slices.Contains(own, place), d.outlives(place):
 		case d.sharesTime(place):
 			d.follow(place, byTime)
 			d.Bare = d.Bare && d.lane.targets[place].up == elsewhere
@@ -210,7 +217,9 @@ func (d *derivation) follow(place int32, by tie) {
 	}
 	before, after := t.turns.before(d.At), t.turns.after(d.At)
 	next, _ := t.turns.at(after)
-	owed := t.isAwaited() && d.mayLackTurn(t, by, before, after)
+	was, _ := t.turns.at(before)
+	onTurn := d.mayLackTurn(t, by, before, after)
+	owed := onTurn && t.isAwaited()
 	switch {
 	case after == batch.Forever && owed && t.givenUp == 0:
 		d.wait()
@@ -221,7 +230,12 @@ func (d *derivation) follow(place int32, by tie) {
 		if owed && d.Next != batch.Forever { // Or else the series is from before its sender had this target.
 			d.name(Failure, d.At, after)
 		}
-	case owed, next == Failed, next == forgotten:
+	case next == OK && was == OK && after-d.At < (d.At-before)*9/10: // It has a new address, and so other turns.
+		if owed {
+			d.name(Failure, d.At, after)
+		}
+	case t.up == elsewhere && was == OK && !onTurn:
+	case owed, next == Failed, next == forgotten, was == Failed && t.up == elsewhere:
 		d.walk(place, d.At, after)
 	}
 }
@@ -292,8 +306,9 @@ func (d *derivation) walk(place int32, since, turn int64) {
 			member = false
 		case Removed:
 			d.name(Failure, since, turn)
+			was := place
 			place, since, end = d.afterRemoval(place, turn, end)
-			starting = true
+			starting = starting || since == batch.Forever || place != was
 		default:
 			since = min(since, max(turn, d.At))
 			d.failRun(t, since, turn, end, starting)
