@@ -24,6 +24,10 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 	from := p.senderOf(evidence.SenderOf(b))
 	r.learnName(from, b)
 	v.Epoch, v.Seq, _ = from.orNil().Sequence()
+	if from != nil && p.Shared {
+		v.FailsElsewhere = b.Kind == batch.Sequenced && from.FailsElsewhere()
+		v.Succeeded = b.Kind == batch.Retire && from.IsSucceeded()
+	}
 	return taken, v, p.revisedAt
 }
 

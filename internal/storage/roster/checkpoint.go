@@ -239,6 +239,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))
+	p.listLanes()
+	r.showElsewhere(p)
 }
 
 func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {

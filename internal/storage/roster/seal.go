@@ -96,6 +96,7 @@ func (r *Roster) conclude(p *Producer) {
 	if r.change.published > sofar && p.Shared { // The verdict goes by who has published, too.
 		p.Changed = true
 	}
+	r.showElsewhere(p)
 	r.record(p)
 	if live && p.state != Live {
 		p.Arrived = min(p.Arrived, r.clock-1)

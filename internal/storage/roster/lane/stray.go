@@ -53,7 +53,7 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample, others []*Lane) int
 	owner := slices.IndexFunc(others, func(l *Lane) bool {
 		return l.Has(s.column) && l.Sender.Kind != evidence.Import && (l.at(s.column).last >= newest || l.at(s.column).status != ended)
 	})
-	if owner >= 0 && in.targets().of(s.column) != nil {
+	if owner >= 0 && in.upsOf(s.column) != nil {
 		return -1
 	}
 	return owner
