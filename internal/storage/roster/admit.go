@@ -24,6 +24,10 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 	from := p.senderOf(evidence.SenderOf(b))
 	r.learnName(from, b)
 	v.Epoch, v.Seq, _ = from.orNil().Sequence()
+	if from != nil && p.Shared {
+		v.FailsElsewhere = b.Kind == batch.Sequenced && from.FailsElsewhere()
+		v.Succeeded = b.Kind == batch.Retire && from.IsSucceeded()
+	}
 	return taken, v, p.revisedAt
 }
 
@@ -128,6 +132,10 @@ func (r *Roster) passToLane(in *intake) {
 	r.endRefusals(in)
 	learner.Samples = in.samples
 	learner.Refused = in.refused
+	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
+		learner.SetStraysAside(p.lanesBeside(in.sender))
+		in.samples = learner.Samples
+	}
 	learner.Take()
 	r.rejudgeYoung(in)
 	outcome := learner.Finish()

@@ -28,7 +28,7 @@ const (
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
 	return []*int64{&p.seal, &p.complete, &p.lateSeal, &p.Through, &p.earliest, &p.heard, &p.Arrived, &p.Returned,
-		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil}
+		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil}
 }
 
 func (l *Limits) durations() []*time.Duration {
@@ -239,6 +239,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))
+	p.listLanes()
+	r.showElsewhere(p)
 }
 
 func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/member"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 )
@@ -29,6 +30,7 @@ type Producer struct {
 	heard    int64 // the log time of its last news
 	interval int64 // the shortest usual interval among its series
 
+	shownUntil    int64        // what was unshown up to here is among its absences
 	excusedUntil  int64        // its silence may be a server's doing; see TurnedAway
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 
@@ -41,6 +43,7 @@ type Producer struct {
 
 	// The rest follows from the above, or is not in checkpoints.
 	verdict      []*Absence // what its lanes add up to
+	unshownGaps  []*Absence // the part of that which is from unshown.go
 	override     int        // where in the roster's overrides its times come from
 	bytes        int        // see labelBytes
 	charged      usage      // to its host; see account
@@ -69,7 +72,7 @@ type column struct {
 }
 
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
-	common := lane.Common{Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
+	common := lane.Common{Producer: id, Members: member.For(id, member.Default, member.DefaultHosts), Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
 	return &Producer{ID: id, Index: index, Common: common, recatalog: true, repaired: true, earliest: batch.Forever,
 		seal: batch.Never, complete: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever}}
 }
@@ -133,6 +136,7 @@ func (r *Roster) tidy(p *Producer) {
 	if p.splice != nil {
 		r.nameUnpublished(p, p.splice.CloseEnded(nil))
 	}
+	r.settleUnshown(p, r.clock-CutLife.Milliseconds())
 	r.forget(p)
 	for s := range p.lanes {
 		s.Tidy()

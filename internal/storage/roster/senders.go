@@ -38,6 +38,15 @@ func (p *Producer) lanes(yield func(*sender) bool) {
 	}
 }
 
+func (p *Producer) lanesBeside(s *sender) (others []*lane.Lane) {
+	for other := range p.lanes {
+		if other != s {
+			others = append(others, other.Lane)
+		}
+	}
+	return others
+}
+
 // senderOf returns nil for one that has no lane.
 func (p *Producer) senderOf(who evidence.Sender) *sender {
 	for s := range p.lanes {
@@ -86,7 +95,15 @@ func (p *Producer) addLane(l *lane.Lane) *sender {
 	}
 	p.senders[number] = &sender{Lane: l, number: publish.Lane(number), published: batch.Never, reliedOn: batch.Never}
 	p.Shared = len(p.senders) > 1
+	p.listLanes()
 	return p.senders[number]
+}
+
+func (p *Producer) listLanes() {
+	p.Lanes = nil
+	for s := range p.lanes {
+		p.Lanes = append(p.Lanes, s.Lane)
+	}
 }
 
 // storedNameOf returns the name under which a sender's samples are stored; see hidden.go.
@@ -139,5 +156,6 @@ func (r *Roster) release(p *Producer, s *sender) {
 	r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, s.Absences()), r.clock))
 	p.splice.Release(s.number)
 	p.senders[s.number] = nil
+	p.listLanes()
 	p.Changed = true
 }

@@ -18,7 +18,7 @@ import (
 //	named                        └───┘
 //
 // Nothing but a lane's cover takes an absence away, so a case that nobody has thought of names too much. What a lane covers and yet
-// is not in the published series, its Splice has named. That, and what limits have refused, are the producer's own absences.
+// is not in the published series is named too; see unshown.go.
 
 // addUp works out the verdict again if some lane has changed, and who is spare.
 func (r *Roster) addUp(p *Producer) {
@@ -65,9 +65,10 @@ type claim struct {
 
 func (p *Producer) claims() (all []claim) {
 	for s := range p.lanes {
-		c := claim{sender: s, absences: slices.Concat(s.Absences(), s.OpenAbsences()), away: map[int32][]batch.Span{}}
-		for i, between := range s.Away {
-			if p.Shared {
+		c := claim{sender: s, absences: slices.Concat(s.Absences(), s.OpenAbsences())}
+		if p.Shared {
+			c.away = map[int32][]batch.Span{}
+			for i, between := range s.Away {
 				c.away[i] = append(c.away[i], batch.Span{From: between.From - 1, To: between.To - 1})
 			}
 		}
@@ -90,7 +91,10 @@ func (p *Producer) judgeLanes() (verdict []*Absence) {
 			}
 		}
 	}
-	return verdict
+	if p.Shared {
+		p.unshownGaps = p.unshown(claims, verdict)
+	}
+	return append(verdict, p.unshownGaps...)
 }
 
 // uncovered returns what the other lanes leave of one lane's absence. With once, it leaves out what another's absence will name.
@@ -147,7 +151,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	for _, span := range rest {
 		part := e
 		part.Span = span
-		if span != e.Span && isSeam(part) {
+		if part.Span != e.Span && isSeam(part) {
 			continue
 		}
 		if part.Cause == Overdue && part.To < goesOn { // The series has not ended there, so later steps' windows lack that time too.
@@ -177,20 +181,21 @@ func isSeam(part absence.Extent) bool {
 	return part.Cause != Failing && part.To-part.From < part.Interval/2+absence.Jitter(part.Interval)
 }
 
-// cover returns the steps for which the lane has a series.
-func (c claim) cover(column int32) spans {
-	life := c.Life(column)
-	if life.From >= life.To {
-		return nil
+// lives returns the steps for which a series had not ended for the lane.
+func (c claim) lives(column int32) spans {
+	if life := c.Life(column); life.From < life.To {
+		return spans{life}.withoutAll(c.away[column])
 	}
-	cover := spans{life}
+	return nil
+}
+
+// cover returns those of them for which the lane has it.
+func (c claim) cover(column int32) spans {
+	cover := c.lives(column)
 	for _, a := range c.absences {
-		if a.Series.Has(column) {
+		if a.Cause != Delayed && a.Series.Has(column) {
 			cover = cover.without(a.Span)
 		}
-	}
-	for _, away := range c.away[column] {
-		cover = cover.without(away)
 	}
 	return cover
 }
@@ -281,4 +286,11 @@ func (p *Producer) restoreVerdict() {
 	for s := range p.lanes {
 		s.reliedOn = saved[s]
 	}
+}
+
+func (all spans) withoutAll(cuts []batch.Span) spans {
+	for _, cut := range cuts {
+		all = all.without(cut)
+	}
+	return all
 }

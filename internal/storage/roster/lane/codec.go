@@ -20,7 +20,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	e.PutByte(byte(l.Sender.Kind))
 	e.PutUvarint32(l.Sender.ID)
 	e.PutUvarintStr(l.Name)
-	e.PutByte(byte(l.state)<<1 | bit(l.untimed))
+	e.PutByte(byte(l.state)<<2 | bit(l.young)<<1 | bit(l.untimed))
 	e.PutUvarint(int(l.delay))
 	e.PutUvarint(int(l.lateDelay))
 	for _, t := range l.numbers() {
@@ -48,6 +48,8 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeAway(e)
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
+	e.PutByte(bit(l.confined))
+	l.scrapes.Encode(e)
 }
 
 // Decode reads a lane of a producer that has its labels, and leaves any error in d.
@@ -55,7 +57,8 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	sender := evidence.Sender{Kind: evidence.SenderKind(d.UpTo(uint64(evidence.Import))), ID: d.Uvarint32()}
 	l := New(producer, sender, d.Text(), 0)
 	head := d.Byte()
-	l.state = State(head >> 1)
+	l.state = State(head >> 2)
+	l.young = head&2 != 0
 	l.untimed = head&1 != 0
 	d.Require(l.state <= Retired)
 	l.delay = centis(d.Uvarint())
@@ -80,6 +83,9 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	l.decodeAway(d)
 	l.decodeRhythms(d)
 	l.decodeCounts(d)
+	l.confined = d.Byte() != 0
+	l.scrapes.Decode(d, l.Labels.Len())
+	l.restoreDerived()
 	return l
 }
 
@@ -113,7 +119,7 @@ func (c *stream) encode(e *encoding.Encbuf) {
 	for _, n := range []uint64{c.epoch, c.seq, c.nonce, uint64(c.held), uint64(bit(c.splits)), uint64(len(c.failing))} {
 		e.PutUvarint64(n)
 	}
-	for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed, c.opened) {
+	for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed, c.opened, c.since) {
 		e.PutVarint64(t)
 	}
 }
@@ -126,4 +132,5 @@ func (c *stream) decode(d *codec.Decoder) {
 	c.heard = d.Varint64()
 	c.sealed = d.Varint64()
 	c.opened = d.Varint64()
+	c.since = d.Varint64()
 }

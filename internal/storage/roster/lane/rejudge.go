@@ -19,7 +19,7 @@ const youngFor = 128
 // Young reports whether one of a batch's series is to be judged again if the batch has a late sample of it, and the times of its samples.
 func (in *Intake) Young(column int32) (_ batch.Span, young bool) {
 	s := in.at(column)
-	inferred := in.batch.Kind == batch.Push && !in.batch.Imported
+	inferred := in.batch.Kind == batch.Push && !in.batch.Imported && !s.has(stray)
 	counted := in.storedCount(column) != nil && in.storedCount(column).interval != 0
 	return batch.Span{From: s.first - 1, To: s.last}, inferred && !counted && s.last-s.first <= youngFor*s.usual(FirstInterval)
 }
@@ -49,7 +49,7 @@ func (in *Intake) Rejudge(column int32, sent []publish.Sample) {
 // replay returns a lane that has had only some samples of one series, in order.
 func (in *Intake) replay(column int32, sent []publish.Sample) *Lane {
 	common := &Common{Log: in.Log, Labels: shape.NewSet(new(shape.Pool)), Times: in.Times}
-	again := Intake{Lane: New(common, in.Sender, in.Name, 0), batch: in.batch, scraped: in.targets().of(column) != nil}
+	again := Intake{Lane: New(common, in.Sender, in.Name, 0), batch: in.batch, scraped: in.upsOf(column) != nil}
 	again.Enroll(common.Labels.Add(in.name(column)))
 	for _, sample := range sent {
 		again.extend(&Sample{Sample: sample}, true)

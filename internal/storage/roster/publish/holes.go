@@ -49,7 +49,8 @@ func (r *round) nameHoles(q queued, interval int64, f fate) {
 		case seam && (f == wasSupplied || r.publisher(q.column, last.T) != r.publisher(q.column, next.T)):
 			r.withhold(q, from, next.T)
 		case !continued, last.isValue() && next.T > q.t && last.T > q.t-leastGap(interval):
-		case f == wasSupplied && last.T < since && next.T < q.t: // That was for its last value to name.
+		case f == wasSupplied && last.T < since: // The rest was for its last value to name.
+			r.withhold(q, max(from, q.t), min(next.T, q.t+interval))
 		default:
 			r.withhold(q, from, min(next.T, q.t+interval))
 		}

@@ -97,7 +97,7 @@ func (r *round) raisedInterval(q queued, interval int64) int64 {
 		confirmed = confirmed || alike(rivals[1]) && (alike(rivals[0]) || alike(rivals[2]))
 	}
 	// All may have lost the same scrapes.
-	if keepsTime := (own[1]+interval/10)%interval <= interval/5; keepsTime && !confirmed && own[2] != 0 {
+	if keepsTime := (own[1]+interval/10)%interval <= interval/5; keepsTime && !confirmed && own[1] < 4*interval {
 		return 0
 	}
 	return own[1]
