@@ -126,6 +126,7 @@ func (c *column) encode(e *encoding.Encbuf) {
 	for _, w := range c.waiting {
 		e.PutByte(byte(w.lane))
 		e.PutByte(bit(w.marker) | bit(w.holds)<<1)
+		e.PutUvarint32(uint32(w.short))
 		putTimes(e, c.last, w.t, w.arrived, w.due)
 	}
 }
@@ -152,6 +153,7 @@ func (s *Splice) decodeColumn(d *codec.Decoder, i int32) {
 		flags := d.Byte()
 		w.marker = flags&1 != 0
 		w.holds = flags&2 != 0
+		w.short = int32(d.Uvarint32())
 		readTimes(d, c.last, &w.t, &w.arrived, &w.due)
 		s.insert(i, w)
 	}

@@ -20,10 +20,13 @@ type wait struct {
 	t       int64
 	arrived int64 // in the log's time
 	due     int64 // when to look at it again, unless news of its column comes first
+	short   int32 // by how much the seal is held before t, where the published series has missed a turn
 	lane    Lane
 	marker  bool // it is an ending, whether or not the lane has sent a marker for it
 	holds   bool // the seal
 }
+
+func (w wait) held() int64 { return w.t - int64(w.short) }
 
 // A birth is a published value of a series that was not in answers just before.
 type birth struct {
@@ -133,6 +136,13 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 		interval = cmp.Or(interval, c.group.interval())
 		brief := interval != 0 && interval <= holdingInterval || !s.source.Sender(w.lane).Scrapes
 		w.holds = brief && w.arrived <= w.t+holdingDelay
+		missed := c.last
+		if !c.ended {
+			missed += interval
+		}
+		if w.t-interval < missed && missed < w.t {
+			w.short = int32(w.t - missed)
+		}
 		w.due = s.leaderDue(w, i, interval)
 	}
 	s.insert(i, w)
@@ -168,7 +178,7 @@ func (s *Splice) insert(i int32, w wait) {
 	}
 	c.waiting = slices.Insert(c.waiting, place, w)
 	if w.holds {
-		s.holds[w.t]++
+		s.holds[w.held()]++
 	}
 	if w.due > w.arrived {
 		s.due = min(s.due, w.due)
@@ -177,8 +187,8 @@ func (s *Splice) insert(i int32, w wait) {
 
 func (s *Splice) remove(c *column, place int) {
 	if w := c.waiting[place]; w.holds {
-		if s.holds[w.t]--; s.holds[w.t] == 0 {
-			delete(s.holds, w.t)
+		if s.holds[w.held()]--; s.holds[w.held()] == 0 {
+			delete(s.holds, w.held())
 		}
 	}
 	c.waiting = slices.Delete(c.waiting, place, place+1)
