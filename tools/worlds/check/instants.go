@@ -20,7 +20,7 @@ func (o *oracle) answer(a world.Answer) {
 		switch t, ok := o.scrapeOf(s, a.Now); {
 		case !ok:
 			o.fail(Invented, "asked at %d: %v", a.Now, s)
-		case a.Caveat == "" && o.outdated(s.Series, t, a.At) && !o.lingers(a):
+		case a.Caveat == "" && o.outdated(s.Series, t, a.At) && !o.lingers(a) && !o.untimed(s.Series, t, a):
 			o.fail(Outdated, "asked at %d: %v is the value of %d", a.Now, s, t)
 		}
 	}
@@ -54,6 +54,14 @@ func (o *oracle) outdated(series world.Series, t, at int) bool {
 		}
 	}
 	return true
+}
+
+// untimed reports whether a value is a series' first, and at most one more has come. A series with a longer interval has sent the same.
+func (o *oracle) untimed(series world.Series, t int, a world.Answer) bool {
+	return o.everySender(func(sender int) bool {
+		saved := slices.DeleteFunc(slices.Clone(o.stored[sender][series]), func(s world.Sample) bool { return !o.saved(sender, s, a.Now) })
+		return len(saved) == 0 || len(saved) <= 2 && saved[0].T >= t && saved[len(saved)-1].V != world.Marker
+	})
 }
 
 // lingers reports whether a collector has just removed the target. Like a Prometheus, it shows the last values
@@ -112,7 +120,7 @@ func (o *oracle) owes(sender int, series world.Series, a world.Answer) bool {
 	if !o.has(o.turns[sender], series, a.At) {
 		return false
 	}
-	for twin := range o.twins(sender, a.Now) {
+	for _, twin := range o.twins(sender, series, a.Now) {
 		if !o.has(twin.Turns(sender), series, a.At) {
 			return false
 		}
@@ -133,7 +141,7 @@ func (o *oracle) has(turns []world.Turn, series world.Series, at int) bool {
 	if !series.Exposed() || series.Index > 0 {
 		return true
 	}
-	own, scraped := lastTurn(turns, at, world.Act.Succeeds)
+	own, scraped := lastTurn(turns, at, func(a world.Act) bool { return a.Succeeds() && !a.Drops(series) })
 	if scraped && own.Act == world.Ends {
 		return false
 	}

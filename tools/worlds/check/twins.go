@@ -1,45 +1,34 @@
 package check
 
 import (
-	"iter"
 	"slices"
 	"strings"
 
 	"vouch/tools/worlds/world"
 )
 
-// twins yields worlds in which a sender that was without the target or a series stayed so, and had sent exactly the same by now.
-// They are the only excuse for a clean answer that lacks a series: nobody can name what has left no trace.
+// twins yields worlds in which a sender that was without a series stayed so, and had sent exactly the same by now.
+// They are the only excuse for a clean answer that lacks it: nobody can name what has left no trace.
 //
 // A sender that falls silent has also, for a while, sent the same as one that removed the target. That is
 // no excuse, since the cluster knows that it is waiting.
-func (o *oracle) twins(sender, now int) iter.Seq[world.World] {
-	return func(yield func(world.World) bool) {
-		s := o.Senders[sender]
-		never := o.World
-		never.Senders = slices.Clone(o.Senders)
-		never.Senders[sender].Joins = 1
-		never.Senders[sender].Script = strings.Repeat(string(world.Removed), len(s.Script))
-		if o.sendsTheSame(never, sender, now) && !yield(never) {
-			return
-		}
-		last := world.OK
-		if s.Joins == 1 {
-			last = world.Removed
-		}
-		for i, act := range []world.Act(s.Script) {
-			twin := o.World
-			twin.Senders = slices.Clone(o.Senders)
-			twin.Senders[sender].Script = s.Script[:i] + strings.Repeat(string(last), len(s.Script)-i)
-			without := last == world.Removed || last == world.Ends
-			if without && o.sendsTheSame(twin, sender, now) && !yield(twin) {
-				return
-			}
-			if act != world.Down {
-				last = act
-			}
+func (o *oracle) twins(sender int, series world.Series, now int) []world.World {
+	s := o.Senders[sender]
+	endingIn := func(from int, act world.Act, joins int) world.World {
+		twin := o.World
+		twin.Senders = slices.Clone(o.Senders)
+		twin.Senders[sender].Script = s.Script[:from] + strings.Repeat(string(act), len(s.Script)-from)
+		twin.Senders[sender].Joins = joins
+		return twin
+	}
+	candidates := []world.World{endingIn(0, world.Removed, 1), endingIn(0, world.Ends, 1)}
+	turns := o.turns[sender]
+	for i := 1; i < len(turns); i++ {
+		if letter := turns[i].Letter; 0 < letter && letter < len(s.Script) && !o.has(turns, series, turns[i-1].T) {
+			candidates = append(candidates, endingIn(letter, world.Removed, s.Joins), endingIn(letter, world.Ends, s.Joins))
 		}
 	}
+	return slices.DeleteFunc(candidates, func(twin world.World) bool { return !o.sendsTheSame(twin, sender, now) })
 }
 
 // sendsTheSame reports whether the cluster would by now have the same samples from a sender in another world.

@@ -139,7 +139,7 @@ func (w World) Messages(sender int) []Message {
 	s := w.Senders[sender]
 	turns := w.Turns(sender)
 	messages := slices.DeleteFunc(w.Stored(sender), func(m Message) bool {
-		return slices.ContainsFunc(turns, func(turn Turn) bool { return turn.T == m.T && turn.Act.drops(m.Series) })
+		return slices.ContainsFunc(turns, func(turn Turn) bool { return turn.T == m.T && turn.Act.Drops(m.Series) })
 	})
 	for i := range messages {
 		m := &messages[i]

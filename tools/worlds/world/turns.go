@@ -7,6 +7,7 @@ type Turn struct {
 	T        int
 	Act      Act
 	Interval int
+	Letter   int // its place in the script, or 0 before that
 }
 
 func (s Sender) lastInterval() int { return cmp.Or(s.Then, s.Every) }
@@ -29,7 +30,7 @@ func (w World) Turns(sender int) (turns []Turn) {
 		}
 	}
 	for i := 0; t < end; i++ {
-		turn := Turn{T: t, Act: Act(s.Script[min(i, len(s.Script)-1)]), Interval: s.lastInterval()}
+		turn := Turn{T: t, Act: Act(s.Script[min(i, len(s.Script)-1)]), Interval: s.lastInterval(), Letter: i}
 		if turn.Act.Relabels() {
 			turn.T += s.Moves
 		}

@@ -56,8 +56,8 @@ func (a Act) Succeeds() bool { return a.Scrapes() && a != Fails && a != Relabell
 // Relabels reports whether the target has the further label.
 func (a Act) Relabels() bool { return a == Relabelled || a == RelabelledFailing }
 
-// drops reports whether a sample of the scrape is never sent.
-func (a Act) drops(s Series) bool {
+// Drops reports whether a sample of the scrape is never sent.
+func (a Act) Drops(s Series) bool {
 	return a == Unsent || a == PageUnsent && s.Exposed() || a == UpUnsent && s.Metric == Up
 }
 
