@@ -135,22 +135,24 @@ func (o *oracle) has(turns []world.Turn, series world.Series, at int) bool {
 	if !ok || last.Act == world.Removed || at > last.T+lapse {
 		return false
 	}
-	if newest, _ := lastTurn(turns, at, func(world.Act) bool { return true }); at >= newest.T+newest.Interval && newest.Act != world.Down {
+	newest, _ := lastTurn(turns, at, func(world.Act) bool { return true })
+	if at >= newest.T+newest.Interval && newest.Act != world.Down {
 		return false // One scrape loop has ended before the next begins, or an import is over.
 	}
-	if !series.Exposed() || series.Index > 0 {
-		return true
-	}
-	own, scraped := lastTurn(turns, at, func(a world.Act) bool { return a.Succeeds() && !a.Drops(series) })
-	if scraped && own.Act == world.Ends {
+	lacks := func(turn world.Turn) bool { return turn.Act == world.Ends && series.Exposed() && series.Index == 0 }
+	tells := func(a world.Act) bool { return a.Succeeds() && !a.Drops(series) }
+	own, _ := lastTurn(turns, at, tells)
+	if lacks(own) {
 		return false
 	}
-	if scraped && at < own.T+own.Interval {
+	next, _ := lastTurn(turns, own.T+own.Interval, tells)
+	if at < next.T && !lacks(next) {
 		return true
 	}
 	return !slices.ContainsFunc(o.turns, func(others []world.Turn) bool {
 		other, ok := lastTurn(others, at, world.Act.Succeeds)
-		return ok && other.Act == world.Ends
+		renamed := newest.Act == world.Down && other.T > last.T && other.Act.Relabels() != last.Act.Relabels()
+		return ok && (lacks(other) || renamed)
 	})
 }
 
