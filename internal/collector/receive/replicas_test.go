@@ -20,6 +20,7 @@ import (
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // A scheduled push is sent so long after the start.

@@ -25,17 +25,18 @@ func (r *round) decideMarker(q queued) (due int64) {
 	} else if !before.isValue() {
 		return decided // If an earlier value is yet published, queueEndings brings this up again.
 	}
+	// Another lane has supplied this scrape, so a marker is wanted only to keep two views apart.
 	carriedOn := after.isValue() && after.T <= before.T+widestGap(r.interval()) && r.isRivals(q.lane, q.column, after.T)
 	own, due := r.stateAt(q.lane, q.column, q.t)
 	if own == none { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
 	}
-	if carriedOn || own == has {
+	if own == has {
 		return decided
 	} else if r.mayWait(q, due) {
 		return due
 	}
-	if yield, due := r.othersYield(q, own); !yield {
+	if yield, due := r.othersYield(q, own <= ended && !carriedOn); !yield {
 		due = max(due, q.arrived+turnWait) // The rest of either lane's scrape may be in another piece.
 		if r.mayWait(q, due) {
 			return due
@@ -56,9 +57,8 @@ func (r *round) decideMarker(q queued) (due int64) {
 }
 
 // othersYield reports whether no other lane keeps a series in answers, which one lane does not have. That may change by due.
-func (r *round) othersYield(q queued, own state) (_ bool, due int64) {
-	// Silence alone proves nothing. A lane that is silent on a series has let it go only if it has others in its place.
-	proven := own <= ended
+// If the ending is not proven, as by mere silence, the lane must also have published others in its place.
+func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 	for _, other := range r.columns[q.column].tracks {
 		if other.lane == q.lane {
 			continue
