@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -18,7 +17,6 @@ import (
 	"vouch/internal/query/querytest"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A scraper is one of two that have a target, and scrapes it every 10 s. Its times are milliseconds from the start.
@@ -126,17 +124,18 @@ func TestAChangeOfSenderIsNoCounterReset(t *testing.T) {
 	for name, c := range map[string]struct {
 		old, next scraper
 		holes     bool
+		hole      [2]int // without those, the seconds of the only one
 	}{
 		"two collectors, the new one just after":   {old: scraper{sender: collectorOn(1), from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_001, until: never, takes: always(100)}},
 		"two collectors, the new one just before":  {old: scraper{sender: collectorOn(1), from: 10_001, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
 		"a collector after a pusher":               {old: scraper{from: 10_000, until: 305_000, takes: everyOther}, next: scraper{sender: collectorOn(2), from: 200_020, until: never, takes: always(100)}},
 		"a collector beside a pusher that retries": {old: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}, next: scraper{from: 10_020, until: 305_000, takes: always(100), retries: true}},
-		"a standby that retries":                   {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never, retries: true}},
+		"a standby that retries":                   {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never, retries: true}, hole: [2]int{310, 316}},
 		"a fast standby that retries":              {old: scraper{replica: 1, from: 10_000, until: 305_000}, next: scraper{replica: 2, from: 22_000, until: never, fast: 40_000, retries: true}, holes: true},
 		"a collector just before a pusher":         {old: scraper{from: 10_020, until: 305_000, takes: always(100)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never, takes: everyOther}},
 		"a collector after a pusher that is fast":  {old: scraper{from: 10_000, until: 305_000, fast: 23_000}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}},
 		"a collector after a pusher that is slow":  {old: scraper{from: 30_000, until: 305_000, fast: -23_000, refused: new(int)}, next: scraper{sender: collectorOn(2), from: 200_000, until: never}, holes: true},
-		"a replica that was slow dies":             {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never}},
+		"a replica that was slow dies":             {old: scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, next: scraper{replica: 2, from: 26_000, until: never}, hole: [2]int{310, 316}},
 		"the standby's clock is fast":              {old: scraper{replica: 1, from: 10_000, until: 305_000}, next: scraper{replica: 2, from: 22_000, until: never, fast: 40_000}, holes: true},
 		"the leader's clock is minutes slow":       {old: scraper{replica: 1, from: 10_000, until: 305_000, fast: -120_000}, next: scraper{replica: 2, from: 182_000, until: never}, holes: true},
 		"a fast standby has a lost scrape": {old: scraper{replica: 1, from: 10_000, until: never, misses: func(at int64) bool { return at == 300_000 }},
@@ -153,7 +152,7 @@ func TestAChangeOfSenderIsNoCounterReset(t *testing.T) {
 			}
 			for at := 190; at <= 450; at += 5 {
 				rate, clean := s.valueAt(`sum(rate(x_total[1m]))`, at)
-				if !clean && !c.holes || clean && !(500 < rate && rate < 2000) {
+				if touched := c.hole[0] <= at && at < c.hole[1]+60; clean == touched && !c.holes || clean && !(500 < rate && rate < 2000) {
 					t.Errorf("at %d the rate is %v; clean: %v", at, rate, clean)
 				}
 				if age, clean := s.valueAt(`time() - timestamp(x_total)`, at); clean && !(age < 20) {
@@ -240,13 +239,15 @@ func TestAStrayPushBesideTwoCollectorsIsSavedAndCostsNoSample(t *testing.T) {
 }
 
 // The pusher's last two samples that are dated before the collector's first were read after it.
-func TestAMisfitWhoseScrapeNobodyElseHasIsRefused(t *testing.T) {
+func TestASampleThatWouldFakeAResetIsKeptUnderItsSender(t *testing.T) {
 	s := newScene(t)
 	pusher := &scraper{from: 30_000, until: 305_000, fast: -33_000, refused: new(int)}
 	s.scrapeBy(300, map[string]func(int64) float64{"x_total": dayOld}, pusher, &scraper{sender: collectorOn(2), from: 200_000, until: 400_000})
 	sent, _ := s.valueAt(`count_over_time(up[10m])`, 194)
-	if saved, _ := s.valueAt(`count_over_time(x_total[10m])`, 194); saved == sent || saved+float64(*pusher.refused) != sent {
-		t.Errorf("of %v samples, %v are saved and %d refused", sent, saved, *pusher.refused)
+	shown, clean := s.valueAt(`count_over_time(x_total[10m])`, 194)
+	kept, _ := s.valueAt(`count_over_time(x_total{__sender__="anonymous"}[10m])`, 194)
+	if shown == sent || clean || kept != sent || *pusher.refused > 0 {
+		t.Errorf("of %v samples, %v are shown, %v kept and %d refused; clean: %v", sent, shown, kept, *pusher.refused, clean)
 	}
 }
 
@@ -254,11 +255,14 @@ func TestTwoUnlabelledPushersFakeNoCounterReset(t *testing.T) {
 	s := newScene(t)
 	s.scrapeBy(130, map[string]func(int64) float64{"x_total": dayOld},
 		&scraper{from: 10_000, until: 125_000, takes: always(300)}, &scraper{from: 100_100, until: 400_000})
-	var symptom error
-	if resets, clean := s.valueAt(`resets(x_total[1m])`, 115); clean && resets > 0 {
-		symptom = fmt.Errorf("it has %v resets, in a clean answer", resets)
+	if resets, clean := s.valueAt(`resets(x_total[1m])`, 115); clean || resets == 0 {
+		t.Errorf("it has %v resets; clean: %v", resets, clean)
 	}
-	testkit.KnownIssue(t, "senders-that-cannot-be-told-apart", symptom)
+	for _, expr := range []string{`up`, `resets(x_total[1m] offset 20s)`} {
+		if _, clean := s.valueAt(expr, 115); !clean {
+			t.Errorf("%s is named", expr)
+		}
+	}
 }
 
 // The followed replica lets go of the target at 100, and the other's next scrape is at its turn after that.
@@ -272,7 +276,7 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZero(t *testing.T) {
 				for at := 95; at < 150; at++ {
 					for _, expr := range []string{`sum(x_total)`, `sum(up)`} {
 						v, clean := s.valueAt(expr, at)
-						if hidden := until > 100_000 && at >= 100 && at < 100+int(turn/1000); clean == hidden || until > 100_000 && clean && math.IsNaN(v) {
+						if ended := until == 100_000 && at >= 100+int(turn/1000); !clean || math.IsNaN(v) != ended {
 							t.Errorf("at %d, %s is %v; clean: %v", at, expr, v, clean)
 						}
 					}
@@ -285,15 +289,15 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZero(t *testing.T) {
 // The followed replica ends the target at 70. The other scrapes it at 67, 77 and so on.
 func TestASeriesThatOneOfAPairEndsIsNoCleanZeroIfTheOtherIsBehind(t *testing.T) {
 	for name, c := range map[string]struct {
-		back, late int
-		other      map[int]string // what it sends in place of a value
-		hidden     [2]int
+		back, late    int
+		other         map[int]string // what it sends in place of a value
+		hidden, ended [2]int         // the seconds for which it is named, and those for which both have ended it
 	}{
-		"the first is back before the other's scrape arrives": {back: 80, late: 5, hidden: [2]int{70, 80}},
-		"the other is three scrapes behind":                   {back: 100, late: 30, hidden: [2]int{70, 77}},
-		"the other restarts":                                  {back: 999, other: map[int]string{77: "", 87: ""}, hidden: [2]int{70, 97}},
-		"both end it, and the other just before":              {back: 80, late: 5, other: map[int]string{67: "stale"}},
-		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}},
+		"the first is back before the other's scrape arrives": {back: 80, late: 5},
+		"the other is three scrapes behind":                   {back: 100, late: 30},
+		"the other restarts":                                  {back: 999, other: map[int]string{77: "", 87: ""}, hidden: [2]int{77, 97}},
+		"both end it, and the other just before":              {back: 80, late: 5, other: map[int]string{67: "stale"}, ended: [2]int{70, 77}},
+		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}, ended: [2]int{77, 97}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, `sum(x)`)
@@ -321,7 +325,8 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZeroIfTheOtherIsBehind(t *testing.T) 
 			}
 			for at := 60; at < 110; at++ {
 				v, clean := s.valueAt(`sum(x)`, at)
-				if hidden := c.hidden[0] <= at && at < c.hidden[1]; clean == hidden || c.hidden[0] != 0 && clean && v != 1 {
+				hidden, ended := c.hidden[0] <= at && at < c.hidden[1], c.ended[0] <= at && at < c.ended[1]
+				if clean == hidden || clean && (v == 1) == ended {
 					t.Errorf("at %d, the sum is %v; clean: %v", at, v, clean)
 				}
 			}
@@ -333,11 +338,9 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZeroBeforeTheOthersNextScrape(t *test
 	s := newScene(t)
 	s.scrapeBy(103, map[string]func(int64) float64{"x_total": dayOld},
 		&scraper{replica: 1, from: 10_000, until: 100_000, ends: true}, &scraper{replica: 2, from: 28_000, until: 400_000})
-	var symptom error
-	if v, clean := s.valueAt(`sum(x_total)`, 102); clean && math.IsNaN(v) {
-		symptom = errors.New("the sum is empty, and clean")
+	if v, clean := s.valueAt(`sum(x_total)`, 102); !clean || v != dayOld(98_000) {
+		t.Errorf("the sum is %v; clean: %v", v, clean)
 	}
-	testkit.KnownIssue(t, "one-of-a-pair-ends-a-series", symptom)
 }
 
 func TestAPairIsCountedOnceWhileALabelHasReachedOnlyOne(t *testing.T) {
@@ -359,11 +362,12 @@ func TestAPairIsCountedOnceWhileALabelHasReachedOnlyOne(t *testing.T) {
 		s.until(at + 4)
 		push(2, at+4, before, "1")
 	}
-	var symptom error
-	if n, clean := s.valueAt(`count(x)`, 190); clean && n != 1 {
-		symptom = fmt.Errorf("the count is %v, and clean", n)
+	if n, clean := s.valueAt(`count(x)`, 190); clean || n != 1 {
+		t.Errorf("the count is %v; clean: %v", n, clean)
 	}
-	testkit.KnownIssue(t, "a-pair-whose-labels-differ", symptom)
+	if n, _ := s.valueAt(`count(x{__sender__!=""})`, 190); n != 2 {
+		t.Errorf("the senders have %v series", n)
+	}
 }
 
 func TestAMoveLeavesTheLateSamplesOfOtherJobsAlone(t *testing.T) {

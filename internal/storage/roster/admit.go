@@ -129,6 +129,7 @@ func (r *Roster) passToLane(in *intake) {
 	learner.Begin(in.sender.Lane, b, in.columns, in.samples)
 	learner.Unsure = r.dropReplays(in)
 	r.save(in)
+	r.nameMixedCounters(in)
 	r.endRefusals(in)
 	learner.Samples = in.samples
 	learner.Refused = in.refused

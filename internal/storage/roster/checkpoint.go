@@ -201,6 +201,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 			s.Encode(e)
 			e.PutVarint64(s.published)
 			e.PutVarint64(s.reliedOn)
+			e.PutVarint64(s.mixedUntil)
 			e.PutUvarint64(s.within)
 			e.PutByte(bit(s.spare))
 		}
@@ -231,7 +232,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	p.senders = make([]*sender, d.UpTo(publish.MaxLanes))
 	for n := range p.senders {
 		if d.Byte() != 0 {
-			p.senders[n] = &sender{Lane: lane.Decode(d, &p.Common), number: publish.Lane(n), published: d.Varint64(), reliedOn: d.Varint64(), within: d.Uvarint64(), spare: d.Byte() != 0}
+			p.senders[n] = &sender{Lane: lane.Decode(d, &p.Common), number: publish.Lane(n), published: d.Varint64(), reliedOn: d.Varint64(), mixedUntil: d.Varint64(),
+				within: d.Uvarint64(), spare: d.Byte() != 0}
 		}
 	}
 	if p.Shared = len(p.senders) > 1; p.Shared {

@@ -19,10 +19,11 @@ type sender struct {
 	*lane.Lane
 	number publish.Lane
 
-	published int64  // its newest sample that has been published
-	reliedOn  int64  // up to when it makes good what another lane lacks
-	within    uint64 // the live lanes that are on time with all the series for which it is waited
-	spare     bool   // it is a slow standby, and answers do not wait for it; see isSpare
+	published  int64  // its newest sample that has been published
+	reliedOn   int64  // up to when it makes good what another lane lacks
+	mixedUntil int64  // up to when its ups have shown two schedules, or 0
+	within     uint64 // the live lanes that are on time with all the series for which it is waited
+	spare      bool   // it is a slow standby, and answers do not wait for it; see isSpare
 
 	hidden []storage.SeriesRef // by column, of its own series in the raw store
 }

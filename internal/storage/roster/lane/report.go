@@ -148,3 +148,29 @@ func (l *Lane) HasOwnSeries() bool {
 
 // LastGap returns the newest of the gaps from which the interval of one of its series is learned.
 func (l *Lane) LastGap(column int32) int64 { return int64(l.at(column).gaps[0]) }
+
+// LastTwoGaps is about the time that a series has taken for its newest three samples, and never long.
+func (l *Lane) LastTwoGaps(column int32) int64 {
+	s := l.at(column)
+	if s.gaps[1] == 0 {
+		return FirstInterval
+	}
+	return min(int64(s.gaps[0])+int64(s.gaps[1]), MaxInterval)
+}
+
+// CarriesOnEvenly reports whether each of a series' next samples follows at the gap that it had last.
+func (l *Lane) CarriesOnEvenly(samples []Sample) bool {
+	s := l.at(samples[0].Series)
+	last, gap := s.last, int64(s.gaps[0])
+	for i := range samples {
+		next := samples[i].T - last
+		if next <= 0 || gap != 0 && max(next-gap, gap-next) > gap/10 {
+			return false
+		}
+		if last != batch.Never {
+			gap = next
+		}
+		last = samples[i].T
+	}
+	return true
+}

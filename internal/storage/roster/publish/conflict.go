@@ -23,12 +23,15 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 		return decided
 	}
 	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
-	mayBeScraped := q.holds && r.meetsScraper(q.column) && r.kindOf(q.column, sample) == model.MetricTypeCounter
+	mayBeScraped := q.holds && r.meetsScraper(q.column) && KindOf(r.source, q.column, sample) == model.MetricTypeCounter
 	if due := q.arrived + upWait; mayBeScraped && r.mayWait(q, due) && !r.fits(q, sample, interval) {
 		return due
 	}
 	before, after := neighbours(published, q.t)
 	r.publish(q, sample, min(after.T, reach.To+1))
+	if q.marker {
+		return decided
+	}
 	r.closeHoles(q, before, after, interval)
 	r.nameConflict(q, interval)
 	r.queueEndings(q.column, q.t)
@@ -51,10 +54,13 @@ func (r *round) nameConflict(q queued, interval int64) {
 		if other.lane == q.lane || r.areRivals(q.lane, other.lane) {
 			continue
 		}
-		// One sample that is pushed into a scraped series makes two changes, and is no conflict.
+		// A few samples that are pushed into a scraped series are no conflict, unless more are to be expected.
 		least := 2
 		if r.meetsScraper(q.column) {
 			least = 3
+		}
+		if least > 2 && (!r.source.Standing(q.lane, q.column).Open || !r.source.Standing(other.lane, q.column).Open) {
+			continue
 		}
 		longer := max(interval, cmp.Or(r.source.Standing(other.lane, q.column).Interval, guessedInterval))
 		if changes := r.changesOfHands(q, other.lane, 2*longer); len(changes) >= least {

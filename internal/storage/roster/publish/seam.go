@@ -31,10 +31,14 @@ func (r *round) fits(q queued, sample Sample, interval int64) bool {
 	doubt := r.doubt(q.column, interval)
 	own := reading{sample, r.name(q.lane)}
 	before, after := neighbours(valuesOf(r.published(q.column, around(q.t, doubt-1))), q.t)
-	if before.isValue() && !r.joins(q.column, reading{before, r.publisher(q.column, before.T)}, own, doubt, interval) {
+	// A scraper loses no sample for what somebody else has pushed into its series.
+	matters := func(s Sample) bool {
+		return s.isValue() && (!r.source.Sender(q.lane).Scrapes || r.isRivals(q.lane, q.column, s.T))
+	}
+	if matters(before) && !r.joins(q.column, reading{before, r.publisher(q.column, before.T)}, own, doubt, interval) {
 		return false
 	}
-	return !after.isValue() || r.joins(q.column, own, reading{after, r.publisher(q.column, after.T)}, doubt, interval)
+	return !matters(after) || r.joins(q.column, own, reading{after, r.publisher(q.column, after.T)}, doubt, interval)
 }
 
 // doubt is by how much two lanes' samples of a column can be dated in the wrong order. A slow clock shows as a delay.
@@ -50,7 +54,7 @@ func (r *round) doubt(i int32, interval int64) int64 {
 
 // joins reports whether one reading may follow another that is within doubt of it.
 func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
-	kind := r.kindOf(i, next.Sample)
+	kind := KindOf(r.source, i, next.Sample)
 	if old.sender == next.sender || kind == model.MetricTypeGauge {
 		return true
 	}
@@ -81,10 +85,10 @@ func (r *round) actsLikeCounter(i int32, old, next reading, reach int64) bool {
 	return risen
 }
 
-// kindOf is a counter, a gauge or unknown.
-func (r *round) kindOf(i int32, s Sample) model.MetricType {
-	name := r.source.Labels(i).Get(model.MetricNameLabel)
-	declared := r.source.Type(i)
+// KindOf says whether a column, of which s is a value, is a counter, a gauge or of unknown type.
+func KindOf(source Source, i int32, s Sample) model.MetricType {
+	name := source.Labels(i).Get(model.MetricNameLabel)
+	declared := source.Type(i)
 	cumulative := declared == model.MetricTypeHistogram || declared == model.MetricTypeSummary
 	switch {
 	case s.H != nil && s.H.CounterResetHint == histogram.GaugeType, declared == model.MetricTypeGaugeHistogram:

@@ -127,14 +127,17 @@ func (r *round) run() {
 }
 
 func (r *round) decide(q queued) (due int64) {
-	if q.marker {
+	scrapes := r.source.Sender(q.lane).Scrapes
+	if q.marker && scrapes {
 		return r.decideMarker(q)
 	}
-	sample, ok := sampleAt(r.stored(q.column, r.name(q.lane), around(q.t, 1)), q.t)
+	sample, sent := sampleAt(r.stored(q.column, r.name(q.lane), around(q.t, 1)), q.t)
 	switch {
-	case !ok: // It has been deleted.
+	case q.marker && !(sent && sample.IsMarker()):
+		return r.decideMarker(q)
+	case !sent: // It has been deleted.
 		return decided
-	case r.source.Sender(q.lane).Scrapes:
+	case scrapes:
 		return r.decideScraped(q, sample)
 	}
 	return r.decidePushed(q, sample)
