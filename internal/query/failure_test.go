@@ -214,6 +214,7 @@ func TestAMarkerAmongFailuresThatWereDroppedIsNoEnding(t *testing.T) {
 }
 
 // Each series of a pair follows the replica that sent it first, so its markers and its up may be from different scrapes.
+// The first replica's scrape of 90 lasts until its own fails, at 110.
 func TestAPairsFailureIsNamedWhicheverReplicaASeriesFollows(t *testing.T) {
 	const up, x = "up{instance='a',job='j'} ", "x{instance='a',job='j'} "
 	for _, c := range []struct {
@@ -226,7 +227,7 @@ func TestAPairsFailureIsNamedWhicheverReplicaASeriesFollows(t *testing.T) {
 		{"for both", [2]bool{true, true}, 0, 200, true},
 		{"for both, with up in a slower queue", [2]bool{true, true}, 3, 200, true},
 		{"for both, with up in a stalled queue", [2]bool{true, true}, 500, 200, true},
-		{"for the series' replica alone", [2]bool{false, true}, 3, 110, true},
+		{"for the series' replica alone", [2]bool{false, true}, 3, 200, false},
 		{"for neither, as the series ends", [2]bool{}, 3, 200, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -241,7 +242,7 @@ func TestAPairsFailureIsNamedWhicheverReplicaASeriesFollows(t *testing.T) {
 			for now := 10; now < 260; now++ {
 				s.until(now)
 				for replica, turn := range []int{10, 0} { // up follows the first, and x the second.
-					if gone := failed(replica, now) || !c.wantNamed && now >= 100; now%20 == turn && now >= 20 && !gone {
+					if gone := failed(replica, now) || c.fails == [2]bool{} && now >= 100; now%20 == turn && now >= 20 && !gone {
 						push(replica, now, x+"1")
 					} else if now%20 == turn && gone && now < 120 {
 						push(replica, now, x+"stale")
@@ -252,12 +253,16 @@ func TestAPairsFailureIsNamedWhicheverReplicaASeriesFollows(t *testing.T) {
 				}
 				if now >= 100 && now < c.until && c.upLate < 10 {
 					a, err := s.Ask(`sum(x)`, querytest.At(s.Now()), querytest.MinCoverage(0))
-					if named := a.Certificate.Producers.AbsentCount > 0; err != nil || a.Certificate.Watermark >= certificate.Seconds(fromStart(100)) && named != c.wantNamed {
+					if err != nil {
+						t.Fatal(err)
+					}
+					had := a.Certificate.Watermark < certificate.Seconds(fromStart(110)) || c.fails[0] != c.fails[1]
+					if named := a.Certificate.Producers.AbsentCount > 0; named != (c.wantNamed && !had) || had && a.Value.String() == "" {
 						t.Fatalf("at %d, %v names %v (%v)", now, a.Value, a.Certificate.Producers.Absent, err)
 					}
 				}
 			}
-			s.wantNamed(`sum(x)`, 101, c.wantNamed)
+			s.wantNamed(`sum(x)`, 111, c.wantNamed)
 			s.wantNamed(`sum(x)`, c.until-1, c.wantNamed)
 			s.wantNamed(`sum(x)`, 240, false)
 		})

@@ -238,16 +238,16 @@ func TestAStrayPushBesideTwoCollectorsIsSavedAndCostsNoSample(t *testing.T) {
 	}
 }
 
-// The pusher's last two samples that are dated before the collector's first were read after it.
+// The standby's scrape of 306 was read before the dead replica's of 300, so it would make the counter fall.
 func TestASampleThatWouldFakeAResetIsKeptUnderItsSender(t *testing.T) {
 	s := newScene(t)
-	pusher := &scraper{from: 30_000, until: 305_000, fast: -33_000, refused: new(int)}
-	s.scrapeBy(300, map[string]func(int64) float64{"x_total": dayOld}, pusher, &scraper{sender: collectorOn(2), from: 200_000, until: 400_000})
-	sent, _ := s.valueAt(`count_over_time(up[10m])`, 194)
-	shown, clean := s.valueAt(`count_over_time(x_total[10m])`, 194)
-	kept, _ := s.valueAt(`count_over_time(x_total{__sender__="anonymous"}[10m])`, 194)
-	if shown == sent || clean || kept != sent || *pusher.refused > 0 {
-		t.Errorf("of %v samples, %v are shown, %v kept and %d refused; clean: %v", sent, shown, kept, *pusher.refused, clean)
+	s.scrapeBy(400, map[string]func(int64) float64{"x_total": dayOld},
+		&scraper{replica: 1, from: 10_000, until: 305_000, takes: always(8000)}, &scraper{replica: 2, from: 26_000, until: 500_000})
+	if n, clean := s.valueAt(`count_over_time(x_total[14s])`, 315); clean || !math.IsNaN(n) {
+		t.Errorf("%v samples are shown; clean: %v", n, clean)
+	}
+	if v, _ := s.valueAt(`x_total{__sender__="replica-00000002"}`, 315); v != dayOld(306_000) {
+		t.Errorf("its sender has %v", v)
 	}
 }
 
@@ -296,8 +296,8 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZeroIfTheOtherIsBehind(t *testing.T) 
 		"the first is back before the other's scrape arrives": {back: 80, late: 5},
 		"the other is three scrapes behind":                   {back: 100, late: 30},
 		"the other restarts":                                  {back: 999, other: map[int]string{77: "", 87: ""}, hidden: [2]int{77, 97}},
-		"both end it, and the other just before":              {back: 80, late: 5, other: map[int]string{67: "stale"}, ended: [2]int{70, 77}},
-		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}, ended: [2]int{77, 97}},
+		"both end it, and the other just before":              {back: 80, late: 5, other: map[int]string{67: "stale"}, ended: [2]int{70, 80}},
+		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}, ended: [2]int{77, 100}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, `sum(x)`)

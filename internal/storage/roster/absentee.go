@@ -124,6 +124,8 @@ func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
 // lastConcerned is the latest time at which a query can begin to evaluate, and still be concerned by an absence.
 func (a *Absentee) lastConcerned(m Missing) int64 {
 	switch {
+	case m.Of.Reason == absence.Conflict: // A window across it is wrong, and not just short.
+		return batch.Forever
 	case m.Of.Cause == Overdue:
 		return min(a.retired, m.Of.To)
 	case m.Of.Cause == Limited, m.Of.IsBlindGap():

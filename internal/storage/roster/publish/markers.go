@@ -144,7 +144,7 @@ func (r *round) queueEndings(i int32, t int64) {
 				r.queueEnding(own.lane, i, s.T)
 			}
 		}
-		if r.source.Standing(own.lane, i).Marker {
+		if own.last > t+apart && r.source.Standing(own.lane, i).Marker {
 			r.queueEnding(own.lane, i, own.last)
 		}
 	}
