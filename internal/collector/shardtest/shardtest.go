@@ -49,6 +49,7 @@ type Cluster struct {
 	mu       sync.Mutex // guards the rest
 	raw      *rawstore.DB
 	shard    *shard.Shard
+	doomed   *shard.Shard // takes the requests that are Lost
 	plan     *plan.Plan
 	served   map[uint64][]*plan.View
 	fault    Fault
@@ -74,11 +75,7 @@ func New(t testing.TB, label string) *Cluster {
 func (c *Cluster) Wipe() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	raw, _, err := rawstore.Open(rawstore.Config{Dir: c.t.TempDir(), ProducerLabel: c.label})
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	c.t.Cleanup(func() { raw.Close() })
+	raw := c.openRaw()
 	c.raw, c.shard = raw, shard.New(c.label, raw)
 	c.apply(nil)
 	c.shard.Tables().SetPlan(c.plan)
@@ -88,10 +85,30 @@ func (c *Cluster) Wipe() {
 func (c *Cluster) SetFault(f Fault) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.fault == Lost {
+	if f == Lost && c.fault != Lost {
+		c.doomed = c.copyOfShard()
+	} else if c.fault == Lost {
 		c.shard.Restored(time.Now().UnixMilli())
 	}
 	c.fault = f
+}
+
+// copyOfShard has its roster, and none of its samples.
+func (c *Cluster) copyOfShard() *shard.Shard {
+	s, err := shard.Restore(c.label, c.openRaw(), c.shard.Checkpoint())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return s
+}
+
+func (c *Cluster) openRaw() *rawstore.DB {
+	raw, _, err := rawstore.Open(rawstore.Config{Dir: c.t.TempDir(), ProducerLabel: c.label})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { raw.Close() })
+	return raw
 }
 
 // SetDelay holds back the replies to requests from now on.
@@ -144,8 +161,10 @@ func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
 	case Undecided:
 		return slices.Repeat([]batch.Verdict{{Outcome: batch.Unknown}}, len(encoded)), nil
 	case Lost:
-		const lostEpoch = 1000 // for an Open
-		return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved, Epoch: lostEpoch}}, len(encoded)), nil
+		kept := c.shard
+		defer func() { c.shard = kept }()
+		c.shard = c.doomed
+		return c.apply(encoded), nil
 	case ReplyLost:
 		c.apply(encoded)
 		return nil, errAway

@@ -26,6 +26,7 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 	v.Epoch, v.Seq, _ = from.orNil().Sequence()
 	if from != nil && p.Shared {
 		v.FailsElsewhere = b.Kind == batch.Sequenced && from.FailsElsewhere()
+		v.Ambiguous = b.Kind == batch.Sequenced && from.IsAmbiguous()
 		v.Succeeded = b.Kind == batch.Retire && from.IsSucceeded()
 	}
 	return taken, v, p.revisedAt

@@ -147,6 +147,11 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 			}
 			goesOn = max(goesOn, covered.To)
 		}
+		for _, away := range other.away[column] { // Another's successful scrape ends a series for a sender that is silent.
+			if e.Cause != Failing && e.From < away.From && e.Overlaps(away) && other.EndedBy(column, away.From+1) {
+				rest = rest.without(away)
+			}
+		}
 	}
 	for _, span := range rest {
 		part := e

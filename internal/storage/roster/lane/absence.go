@@ -181,5 +181,6 @@ func (l *Lane) OpenAbsences() []*absence.Absence {
 			}
 		}
 	}
+	l.addContest(&open, batch.Forever)
 	return append(open.Done(), l.derived...)
 }

@@ -26,11 +26,11 @@ func (f facts) Columns() int                      { return f.lane.Labels.Len() }
 func (f facts) Labels(column int32) labels.Labels { return f.lane.name(column) }
 
 func (f facts) Life(column int32) scrapes.Life {
-	if !f.lane.Has(column) || f.lane.at(column).has(stamped) {
+	if !f.lane.Has(column) {
 		return scrapes.Life{First: batch.Forever, Last: batch.Never}
 	}
 	s := f.lane.at(column)
-	return scrapes.Life{First: s.first, Last: s.last, Interval: s.interval(), Marked: s.has(stale)}
+	return scrapes.Life{First: s.first, Last: s.lastScrape(), Interval: s.interval(), Marked: s.has(stale)}
 }
 
 func (l *Lane) judge() scrapes.Judge { return l.scrapes.Judge(facts{l}) }
@@ -88,6 +88,9 @@ func (in *Intake) hearWhole() {
 		if !in.hasStamps(s.Series) {
 			span = batch.Span{From: min(span.From, s.T-1), To: max(span.To, s.T)}
 		}
+	}
+	for _, n := range in.notes {
+		span = batch.Span{From: min(span.From, n.T-1), To: max(span.To, n.T)}
 	}
 	switch {
 	case span.From > span.To:

@@ -119,7 +119,7 @@ func (c *stream) encode(e *encoding.Encbuf) {
 	for _, n := range []uint64{c.epoch, c.seq, c.nonce, uint64(c.held), uint64(bit(c.splits)), uint64(len(c.failing))} {
 		e.PutUvarint64(n)
 	}
-	for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed, c.opened, c.since) {
+	for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed, c.opened, c.since, int64(c.machine), c.contest.from, c.contest.since) {
 		e.PutVarint64(t)
 	}
 }
@@ -133,4 +133,6 @@ func (c *stream) decode(d *codec.Decoder) {
 	c.sealed = d.Varint64()
 	c.opened = d.Varint64()
 	c.since = d.Varint64()
+	c.machine = uint32(d.Varint64())
+	c.contest = contest{d.Varint64(), d.Varint64()}
 }

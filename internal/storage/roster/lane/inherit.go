@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
@@ -130,4 +132,17 @@ func (l *Lane) IsSucceeded() bool {
 func (l *Lane) Claims() bool {
 	c := l.collector()
 	return c != nil && c.since == 0 && l.open == 0 && (l.state != Retired || c.opened > l.complete) && !l.isSilent()
+}
+
+// IsClaimed reports whether the sender has let everything go, while another collector is about to scrape the producer.
+func (l *Lane) IsClaimed() bool {
+	if l.collector() == nil || !slices.ContainsFunc(l.Lanes, func(other *Lane) bool { return other != l && other.Claims() }) {
+		return false
+	}
+	for up := range l.ups.All {
+		if l.at(up).goesOn() {
+			return false
+		}
+	}
+	return l.HasUp()
 }

@@ -112,7 +112,7 @@ func (l *Lane) wasBeside(s *series, other int32) bool {
 		return l.scrapes.ScrapedIn(other, batch.Span{From: s.lastScrape() - slack - 1, To: s.lastScrape() + slack})
 	}
 	apart := w.lastScrape() - s.lastScrape()
-	return w.first <= s.lastScrape() && apart >= -slack && w.interval() > 0 && (apart+slack/2)%w.interval() <= slack
+	return w.first <= s.lastScrape()+slack && apart >= -slack && w.interval() > 0 && (apart+slack/2)%w.interval() <= slack
 }
 
 // isOnTurn reports whether a series' last sample may be from the target that its labels point to, if any. Labels alone can point to the wrong one.

@@ -18,6 +18,9 @@ type stream struct {
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
 
+	machine uint32 // see batch.Batch.Machine
+	contest contest
+
 	splits bool // an OTLP resource's requests have proved not to be whole exports
 }
 
@@ -83,6 +86,7 @@ func (in *Intake) advance() {
 		c.sealed = max(c.sealed, b.Seal)
 	}
 	in.hearSeal()
+	in.hearMachine()
 	for _, lost := range in.fewSpans(b.Lost) {
 		if lost.From < batch.Never || lost.To >= batch.Forever {
 			continue

@@ -1,6 +1,10 @@
 package lane
 
-import "vouch/internal/wire/batch"
+import (
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
 
 // upsOf returns a series' own ups: those that its labels agree with, or else the only one of its job. It is nil if labels do not tell.
 func (l *Lane) upsOf(column int32) []int32 {
@@ -19,3 +23,8 @@ func (s *series) turnAt(at int64) bool {
 
 // FailedAt reports whether a scrape is known to have failed at just some time.
 func (l *Lane) FailedAt(at int64) bool { return l.scrapes.FailedAt(at) }
+
+// EndedBy reports whether a scrape of a series' target succeeded at just the time of one of its stale markers.
+func (l *Lane) EndedBy(column int32, marker int64) bool {
+	return slices.ContainsFunc(l.upsOf(column), func(up int32) bool { return l.scrapes.PartingOf(up, marker).Reached == marker })
+}

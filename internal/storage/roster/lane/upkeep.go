@@ -13,6 +13,7 @@ func (l *Lane) Retire(at int64) {
 	for i := range l.all {
 		l.end(i, at)
 	}
+	l.endContest()
 	l.derive()
 	l.complete = at
 	l.arrivalStats = arrivalStats{lateSeal: batch.Forever}

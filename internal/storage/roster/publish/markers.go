@@ -30,6 +30,9 @@ func (r *round) decideMarker(q queued) (due int64) {
 	if own == none { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
 	}
+	if r.source.Sender(q.lane).Claimed {
+		due = max(due, before.T+widestGap(r.interval())+turnWait)
+	}
 	if carriedOn || own == has {
 		return decided
 	} else if r.mayWait(q, due) {

@@ -132,6 +132,8 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 		brief := interval != 0 && interval <= holdingInterval || !s.source.Sender(w.lane).Scrapes
 		w.holds = brief && w.arrived <= w.t+holdingDelay
 		w.due = s.leaderDue(w, i, interval)
+	} else {
+		w.holds = s.source.Sender(w.lane).Claimed
 	}
 	s.insert(i, w)
 	if w.due <= w.arrived || len(c.waiting) > 1 {

@@ -32,6 +32,8 @@ type Sender struct {
 	Name string
 	// Scrapes says that its samples are readings of a target, which another sender may read too.
 	Scrapes bool
+	// Claimed says that it has let its targets go, and another collector is about to scrape them. Its markers wait for that.
+	Claimed bool
 }
 
 // A Standing is what one lane has said of one series so far.
