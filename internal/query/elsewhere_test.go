@@ -36,7 +36,6 @@ func TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway(t *testing.T) {
 			t.Run(fmt.Sprint(shard, " ", story), func(t *testing.T) {
 				s := newScene(t, `sum(x)`)
 				up, series := pushgateway(s, id)
-				sent := 0
 				for step := range strings.FieldsSeq(story) {
 					switch step {
 					case "up":
@@ -49,11 +48,11 @@ func TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway(t *testing.T) {
 						s.Restart()
 						s.Backfill()
 					}
-					sent += s.MatchFailures()
+					s.MatchFailures()
 				}
 				s.until(700)
-				if sent += s.MatchFailures(); sent != 1 {
-					t.Errorf("the shards were told %d times", sent)
+				if sent := s.MatchFailures(); sent != 0 {
+					t.Errorf("the shards are still told %d things", sent)
 				}
 				s.want(`sum(x)`, 70, "incomplete; a absent")
 				s.want(`sum(x)`, 700, "incomplete; a absent")
@@ -123,7 +122,8 @@ func TestAnEndingIsNoPartOfTheFailureAtANewAddressThatFollowsIt(t *testing.T) {
 	for name, last := range map[string]struct {
 		up     string
 		failed int
-	}{"the scrape succeeded": {"1", 68}, "the target was gone for long": {"stale", 100}} {
+		want   string
+	}{"the scrape succeeded": {"1", 68, "1"}, "the target was gone for long": {"stale", 100, "1; a absent"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, `sum(x)`)
 			up, series := onlyPushgateway(s, "pushgateway")
@@ -133,7 +133,7 @@ func TestAnEndingIsNoPartOfTheFailureAtANewAddressThatFollowsIt(t *testing.T) {
 			s.send(up, last.failed, "up{instance='pushgateway'} 0")
 			s.MatchFailures()
 			s.until(120)
-			s.want(`sum(x)`, 120, "1")
+			s.want(`sum(x)`, 120, last.want)
 		})
 	}
 }

@@ -85,14 +85,14 @@ func TestATargetThatFailsAcrossARestartEndsNothing(t *testing.T) {
 
 func TestASeriesThatComesBackAfterItHasEndedHasAGap(t *testing.T) {
 	s := newScene(t)
-	west := &sender{series: `x{instance="a",cluster="west"} 1`, every: 15}
-	s.senders["west"], s.senders["east"] = west, &sender{series: `x{instance="a",cluster="east"} 1`, every: 15}
+	west := &sender{series: `x{instance="a",side="west"} 1`, every: 15}
+	s.senders["west"], s.senders["east"] = west, &sender{series: `x{instance="a",side="east"} 1`, every: 15}
 	s.until(60)
 	delete(s.senders, "west")
 	s.until(600)
 	s.senders["west"] = west
 	s.until(660)
-	s.want(`sum(count_over_time(x[1h]))`, 660, `52; a gap {cluster="west"}`)
+	s.want(`sum(count_over_time(x[1h]))`, 660, `52; a gap {side="west"}`)
 	s.want(`sum(count_over_time(x[1m]))`, 660, "8")
 }
 

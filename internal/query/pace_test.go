@@ -649,7 +649,7 @@ func TestAPusherThatTakesOverIsNotGivenItsCollectorsInterval(t *testing.T) {
 // A backlog comes after the live samples. Its first part ends with a failed scrape, and the rest is lost or comes later.
 func TestAFailureThatComesLateLastsThroughAHoleInItsUp(t *testing.T) {
 	const up, x = "up{instance='a',job='j'} ", "\nx{instance='a',job='j'} "
-	for rest, want := range map[string]string{"lost": `incomplete; a gap {__name__="x"}`, "late": "1"} {
+	for rest, want := range map[string]string{"lost": `incomplete; a failing {__name__="x"}`, "late": "1"} {
 		t.Run(rest, func(t *testing.T) {
 			s := newScene(t)
 			s.pushAt(up+"1"+x+"1", 5, 10, 15, 20)

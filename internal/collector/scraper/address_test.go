@@ -83,11 +83,20 @@ func TestWhatEndsAroundANewAddressIsNotNamed(t *testing.T) {
 		"the new address lacks it": {{13, 13, 1, onlyUp}, {21, 10, marker, onlyX}, {23, 23, 1, onlyUp}},
 		"it comes back without it": {{21, 10, marker, upAndX}, {27, 27, 1, onlyUp}},
 		"it had ended":             {{10, 10, marker, onlyX}, {10, 10, 1, onlyUp}, {27, 27, 0, onlyUp}},
-		"it was gone for long":     {{21, 10, marker, upAndX}, {57, 57, 0, onlyUp}},
 	}, func(s *site, last int64) {
-		for at := last + 15_000; at < last+570_000; at += 5000 {
+		for at := last + 16_500; at < last+570_000; at += 5000 { // The second replica's new address has been scraped by then.
 			if s.namedForX(at) {
 				s.Fatalf("it is named %d ms after its last value", at-last)
+			}
+		}
+	})
+}
+
+func TestATargetThatIsBackLongAfterItsRemovalIsNamedJustWhileItFails(t *testing.T) {
+	forStories(t, map[string]story{"": {{21, 10, marker, upAndX}, {57, 57, 0, onlyUp}}}, func(s *site, last int64) {
+		for at := last + 15_000; at < last+570_000; at += 5000 {
+			if named := s.namedForX(at); named != (at > last+57_000) {
+				s.Fatalf("%d ms after its last value, that it is named is %t", at-last, named)
 			}
 		}
 	})

@@ -662,8 +662,8 @@ func TestATargetThatIsReloadedAwayMovesToASlowerCollector(t *testing.T) {
 	}
 }
 
-// The first leaves x to the second, which signs off without having had it. So nobody has marked it, and its last value is in answers.
-func TestASeriesIsNamedIfItsSuccessorSignsOffToo(t *testing.T) {
+// The first leaves x to the second, which signs off without having had it. The first's marker has waited, and now holds.
+func TestASeriesEndsIfItsSuccessorSignsOffToo(t *testing.T) {
 	withSite(t, func(s *site) {
 		var wg sync.WaitGroup
 		other := newSite(s.T, s.cluster)
@@ -682,9 +682,7 @@ func TestASeriesIsNamedIfItsSuccessorSignsOffToo(t *testing.T) {
 		wg.Wait()
 		next := newSite(s.T, s.cluster).discoverAs("renamed", "5s", "/")
 		next.run(12, "y@h")
-		s.expectMarkers("x", 0)
-		s.expectNamed("h", "absent")
-		next.run(70, "y@h")
+		s.expectMarkers("x", 1)
 		s.expectNamed("h", "")
 	})
 }

@@ -364,7 +364,7 @@ func TestATargetThatFlapsAndGoesEndsAtTheFirstScrapeThatWasNotMade(t *testing.T)
 	})
 }
 
-// A pod is back under its labels, and fails its first scrapes as it starts. For a replica that has never let it go, it has moved.
+// A pod is back under its labels, and fails its first scrapes as it starts.
 func TestATargetThatAPairHasLetGoIsNotNamedForThatTimeWhenItReturns(t *testing.T) {
 	for _, next := range []batch.HAReplica{1, 2, 3} {
 		for _, delay := range []time.Duration{0, 4 * time.Second} {
@@ -376,8 +376,8 @@ func TestATargetThatAPairHasLetGoIsNotNamedForThatTimeWhenItReturns(t *testing.T
 				wg.Go(func() { s.asPrometheus(2, 0, turn{from: 2 * time.Second, until: 5 * interval, interval: interval}) })
 				s.asPrometheus(next, 0, turn{9 * interval, 12 * interval, interval, 1})
 				wg.Wait()
-				if named := s.cluster.NamedAt("h", start+7*interval.Milliseconds()); named != (next == 3) {
-					s.Errorf("when it is back for replica %d, that it is named for the time it was gone is %v", next, named)
+				if s.cluster.NamedAt("h", start+7*interval.Milliseconds()) {
+					s.Errorf("when it is back for replica %d, it is named for the time it was gone", next)
 				}
 			})
 		}

@@ -199,6 +199,8 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 	switch {
 	case marked && v.isQuietOn(i) && (other.hasReached(i, theirs.last) || v.isFollowedBy(other, i)):
 		v.endBy(i, max(theirs.last, theirs.lastScrape()))
+	case theirs.status == ended && v.isQuietOn(i) && v.isFollowedBy(other, i):
+		v.endBy(i, theirs.last+theirs.usual(FirstInterval))
 	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()):
 		v.end(i, v.now)
 	case theirs.status != ended && theirs.status != overdue && other.state == Live && v.hasWaited(s.heardAt()+s.usual(v.interval)):
