@@ -3,7 +3,6 @@ package receive
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -21,7 +20,6 @@ import (
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A scheduled push is sent so long after the start.
@@ -492,11 +490,9 @@ func TestAPairsSecondValueForATimeIsRefused(t *testing.T) {
 		if x := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats; len(x) != 12 || x[2].F != 1 {
 			t.Errorf("x is saved as %v", x)
 		}
-		var symptom error
-		if w.Code == http.StatusNoContent {
-			symptom = errors.New("a second value was acknowledged")
+		if w.Code != http.StatusBadRequest {
+			t.Errorf("a second value got %d", w.Code)
 		}
-		testkit.KnownIssue(t, "a-pairs-second-value", symptom)
 	})
 }
 

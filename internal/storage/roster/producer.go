@@ -133,6 +133,9 @@ func (r *Roster) tidy(p *Producer) {
 		}
 	}
 	p.settleAbsences(r.clock - CutLife.Milliseconds())
+	if p.splice != nil {
+		r.nameUnpublished(p, p.splice.CloseEnded(nil))
+	}
 	r.settleUnshown(p, r.clock-CutLife.Milliseconds())
 	r.forget(p)
 	for s := range p.lanes {

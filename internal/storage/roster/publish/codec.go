@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
@@ -54,6 +55,11 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 		e.PutUvarint(place + 1)
 		c.encode(e)
 	}
+	e.PutUvarint(len(s.open))
+	for _, i := range slices.Sorted(maps.Keys(s.open)) {
+		e.PutUvarint32(uint32(i))
+		putTimes(e, 0, s.open[i].From, s.open[i].To)
+	}
 }
 
 // Decode reads a Splice, and leaves any error in d. It asks nothing of source.
@@ -74,6 +80,11 @@ func Decode(d *codec.Decoder, source Source, shared *Rivals) *Splice {
 		if place := d.UpTo(uint64(len(groups))); place > 0 {
 			s.enter(i, groups[place-1].key)
 			s.decodeColumn(d, i)
+		}
+	}
+	for range d.Count() {
+		if i := d.Uvarint(); d.Require(uint(i) < uint(len(s.columns))) {
+			s.open[int32(i)] = batch.Span{From: d.Varint64(), To: d.Varint64()}
 		}
 	}
 	s.due = due
@@ -115,6 +126,7 @@ func (c *column) encode(e *encoding.Encbuf) {
 	for _, w := range c.waiting {
 		e.PutByte(byte(w.lane))
 		e.PutByte(bit(w.marker) | bit(w.holds)<<1)
+		e.PutUvarint32(uint32(w.short))
 		putTimes(e, c.last, w.t, w.arrived, w.due)
 	}
 }
@@ -141,6 +153,7 @@ func (s *Splice) decodeColumn(d *codec.Decoder, i int32) {
 		flags := d.Byte()
 		w.marker = flags&1 != 0
 		w.holds = flags&2 != 0
+		w.short = int32(d.Uvarint32())
 		readTimes(d, c.last, &w.t, &w.arrived, &w.due)
 		s.insert(i, w)
 	}
