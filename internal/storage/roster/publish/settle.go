@@ -121,6 +121,7 @@ func (r *round) run() {
 				continue
 			}
 			q.due = max(q.due, r.now+timerGrain)
+			q.holds = q.holds && q.due <= q.t+holdingInterval
 			r.insert(q.column, q.wait)
 		}
 	}

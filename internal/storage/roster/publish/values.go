@@ -2,6 +2,7 @@ package publish
 
 import (
 	"cmp"
+	"slices"
 
 	"vouch/internal/wire/batch"
 )
@@ -17,6 +18,12 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	unsure := r.columns[q.column].last != batch.Never && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
 	if due := q.arrived + cmp.Or(2*interval, longestFirstGap); unsure && r.mayWait(q, due) {
 		return due
+	}
+	raised, sure := r.raisedInterval(q, interval)
+	if due := q.arrived + raised + turnWait; raised != 0 && !sure && r.mayWait(q, due) {
+		return due
+	} else if sure {
+		interval = raised
 	}
 	interval = cmp.Or(interval, guessedInterval)
 	reach := around(q.t, 2*interval)
@@ -71,19 +78,20 @@ func (r *round) sharedInterval(q queued) int64 {
 			interval = shorter(interval, rivals)
 		}
 	}
-	return cmp.Or(r.raisedInterval(q, interval), interval, r.group.interval())
+	return cmp.Or(interval, r.group.interval())
 }
 
 // raisedInterval returns the gap before a value if it is long, and each rival has had one like it. Then the interval has been raised for
-// all, and no scrape is missing. Each lane by itself would take longer to believe that. Otherwise it returns 0.
-func (r *round) raisedInterval(q queued, interval int64) int64 {
-	if interval == 0 || !r.source.Standing(q.lane, q.column).Slowing {
-		return 0
+// all, and no scrape is missing. Each lane by itself would take longer to believe that. Otherwise it returns 0. Unless it is sure, the next samples will tell.
+func (r *round) raisedInterval(q queued, interval int64) (_ int64, sure bool) {
+	slowing := func(t track) bool { return r.source.Standing(t.lane, q.column).Slowing }
+	if interval == 0 || !slices.ContainsFunc(r.columns[q.column].tracks, slowing) {
+		return 0, false
 	}
 	own := gapsAround(r.sent(q.lane, q.column, around(q.t, apart)), q.t)
 	alike := func(gap int64) bool { return max(gap-own[1], own[1]-gap) <= own[1]/20 }
 	if own[1] < interval*5/4 {
-		return 0
+		return 0, false
 	}
 	confirmed := alike(own[0]) || alike(own[2])
 	for _, other := range r.columns[q.column].tracks {
@@ -92,15 +100,15 @@ func (r *round) raisedInterval(q queued, interval int64) int64 {
 		}
 		rivals := gapsAround(r.sent(other.lane, q.column, around(q.t, apart)), q.t)
 		if !alike(rivals[1]) && !alike(rivals[2]) {
-			return 0
+			return 0, false
 		}
 		confirmed = confirmed || alike(rivals[1]) && (alike(rivals[0]) || alike(rivals[2]))
 	}
-	// All may have lost the same scrapes.
-	if keepsTime := (own[1]+interval/10)%interval <= interval/5; keepsTime && !confirmed && own[1] < 4*interval {
-		return 0
+	mayBeLoss := (own[1]+interval/10)%interval <= interval/5 // All may have lost the same scrapes.
+	if mayBeLoss && !confirmed && own[2] != 0 {
+		return 0, false
 	}
-	return own[1]
+	return own[1], confirmed || !mayBeLoss
 }
 
 // gapsAround returns the last two gaps up to a time, and the next. Each is 0 if it is not known.
