@@ -149,6 +149,8 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	durationVar(f, &t.Limits.Ahead, "max-ahead", "how far in the future a sample may be")
 	f.IntVar(&t.Limits.MaxSeries, "max-series", t.Limits.MaxSeries, "the most series that one producer may have, not counting those that have ended")
 	f.IntVar(&t.Limits.MaxLabelBytes, "max-label-bytes", t.Limits.MaxLabelBytes, "the most bytes in the labels of one producer's series, and of all the ports of one host")
+	f.StringVar((*string)(&t.Limits.Members), "member-labels", string(t.Limits.Members), "the `labels`, between commas, that tell apart sources which share an instance. Each source is missed and counted by itself")
+	f.StringVar((*string)(&t.Limits.Hosts), "host-labels", string(t.Limits.Hosts), "more such `labels`, for series that have no instance")
 	f.StringVar(&t.Limits.ByLabel, "absence-for", "", "other times for the producers that a selector matches, as in '{job=\"batch\"} overdue=2m down-after=1h retire-after=2h'. Of several `settings`, between semicolons, the first that matches counts")
 
 	durationVar(f, &t.Defaults.MaxStaleness, "max-staleness", "a query's max_staleness, unless it gives one")

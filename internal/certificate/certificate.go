@@ -37,6 +37,7 @@ type Certificate struct {
 	Watermark     float64        `json:"watermark"`
 	MaxStaleness  float64        `json:"max_staleness"`
 	Error         Bound          `json:"error"`
+	Evidence      string         `json:"evidence,omitempty"` // "attested", "scraped" or "inferred": the weakest grounds on which a producer counts as complete
 	Producers     Producers      `json:"producers"`
 	WithheldCount int            `json:"withheld_count"`
 	Withheld      []Withheld     `json:"withheld"`
@@ -67,9 +68,20 @@ type Absent struct {
 	Through float64 `json:"through"`
 	// State is "absent" or "down" while its samples are not waited for. It is "failing", "limited" or "gap"
 	// if the query reads a time at which its scrapes failed, a limit refused its samples, or some never came.
+	// It is "conflict" if two sources wrote its series by turns then.
 	State string `json:"state"`
 	// Labels, unless empty, say that only its series with these labels are meant.
 	Labels labels.Labels `json:"labels,omitzero"`
+	// Member has those of the labels that name one of the producer's members, if it has several.
+	Member labels.Labels `json:"-"`
+}
+
+// Name is what a sentence calls it.
+func (a Absent) Name() string {
+	if a.Member.IsEmpty() {
+		return a.ID
+	}
+	return a.ID + a.Member.String()
 }
 
 // Withheld says that results with these labels are left out from From to To, both included.

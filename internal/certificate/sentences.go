@@ -15,7 +15,7 @@ func (c *Certificate) Warning() string {
 	if p := c.Producers; p.AbsentCount > 0 {
 		var names []string
 		for _, a := range p.Absent[:min(len(p.Absent), namedInWarning)] {
-			names = append(names, a.ID)
+			names = append(names, a.Name())
 		}
 		if p.AbsentCount > len(names) {
 			names = append(names, "...")

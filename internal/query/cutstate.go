@@ -229,6 +229,9 @@ func (a *attempt) certify() *refusal.Error {
 	given.ceiling = a.evidence.Watermark
 	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(a.evidence.Watermark), a.evidence.Bound
 	c.Producers = certificate.Producers{Required: r.Required, AbsentCount: a.evidence.Missing}
+	if grade, found := r.Grade(); found {
+		c.Evidence = grade.String()
+	}
 	if source == certificate.Summary {
 		c.Producers.Repaired = r.Repaired
 	}

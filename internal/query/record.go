@@ -63,5 +63,5 @@ func (a *attempt) record(c *archive.Contents) error {
 
 func entryOf(p roster.Absentee) certificate.Absent {
 	state, only := p.Describe()
-	return certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only}
+	return certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only, Member: p.Member}
 }

@@ -106,7 +106,7 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 				return
 			}
 		}
-		if by, ok := replaced[c.ID]; ok {
+		if by, ok := replaced[c.Key()]; ok {
 			changes = untilReplaced(changes, by.From)
 		}
 		t := presenceTimeline(name, changes)

@@ -102,6 +102,8 @@ func (t Tuning) Check() error {
 		{t.Limits.Overdue > 0, "--overdue must be more than 0"},
 		{t.Limits.Down >= t.Limits.Overdue, "--down-after must be at least --overdue"},
 		{t.Limits.Retire >= t.Limits.Down, "--retire-after must be at least --down-after"},
+		{t.Limits.Members.Check() == nil, fmt.Sprint("--member-labels: ", t.Limits.Members.Check())},
+		{t.Limits.Hosts.Check() == nil, fmt.Sprint("--host-labels: ", t.Limits.Hosts.Check())},
 		{t.Limits.Late > 0, "--max-late must be more than 0"},
 		{t.Limits.MaxLabelBytes > 0, "--max-label-bytes must be more than 0"},
 		{byLabel == nil, fmt.Sprint("--absence-for ", byLabel)},

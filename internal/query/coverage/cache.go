@@ -80,5 +80,5 @@ func (p *pairing) of(a *roster.Absentee) Replacement {
 	if p == nil || a.State == roster.Live {
 		return Replacement{}
 	}
-	return p.found[a.ID]
+	return p.found[a.Key()]
 }

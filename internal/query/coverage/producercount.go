@@ -24,6 +24,7 @@ type producerCount struct {
 	mu      sync.Mutex
 	horizon int64 // what bears only on earlier steps has not been entered
 	shards  []entered
+	divided []string // the producers that count as several members, in order
 	pairing *pairing // by which the absentees were excused
 	fleet   *follower
 	groups  []*group
@@ -66,8 +67,14 @@ func (c *class) steady() int { return max(0, c.members-c.aside) }
 // follow brings the producer count to a completeness report, for the steps from start on.
 func (t *producerCount) follow(r *roster.Completeness, start int64) {
 	size := 256
+	var divided []string
 	for _, list := range r.Lists {
+		divided = append(divided, list.Divided...)
 		size += 2*len(list.Catalogs) + 8*len(list.Absentees)
+	}
+	slices.Sort(divided)
+	if !slices.Equal(divided, t.divided) {
+		t.shards, t.divided = nil, divided
 	}
 	if len(t.shards) != len(r.Lists) || len(t.known)+len(t.classes)+len(t.signed) > size { // Old catalogs pile up.
 		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{ProducerList: &roster.ProducerList{}}}, len(r.Lists)), batch.Forever, nil
@@ -91,6 +98,16 @@ func (t *producerCount) follow(r *roster.Completeness, start int64) {
 		}
 		s.ProducerList, s.counted = list, t.recount(*s, list)
 	}
+}
+
+// owns reports whether a group is fed by one producer alone, which counts as one.
+func (t *producerCount) owns(p Pattern) bool {
+	if !t.operand.owns(p) {
+		return false
+	}
+	i, _ := p.find(t.producerLabel)
+	_, divided := slices.BinarySearch(t.divided, p[i].Value)
+	return !divided
 }
 
 // leave lets go of a completeness report. Counts that depend on a join between producers are no use for the next,

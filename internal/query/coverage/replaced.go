@@ -75,7 +75,7 @@ func Excuse(r *roster.Completeness, replacements map[string]Replacement) *roster
 	}
 	return r.With(func(a *roster.Absentee) *roster.Absentee {
 		if a.State != roster.Live && len(a.Missing) > 0 {
-			if by, ok := replacements[a.ID]; ok {
+			if by, ok := replacements[a.Key()]; ok {
 				return new(by.excuse(*a))
 			}
 		}
@@ -122,20 +122,20 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 		return nil
 	}
 	slices.SortFunc(leavers, func(a, b *roster.Absentee) int {
-		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Key(), b.Key()))
 	})
 	found := map[string]Replacement{}
 	for _, a := range leavers {
 		if by := pool.take(a, a.Through+handover); by != nil {
-			found[a.ID] = Replacement{by, batch.Never}
+			found[a.Key()] = Replacement{by, batch.Never}
 		}
 	}
 	for _, a := range leavers {
-		if _, done := found[a.ID]; done || a.State == roster.Retired {
+		if _, done := found[a.Key()]; done || a.State == roster.Retired {
 			continue
 		}
 		if by := pool.take(a, a.Gone); by != nil {
-			found[a.ID] = Replacement{by, by.Born - 1}
+			found[a.Key()] = Replacement{by, by.Born - 1}
 		}
 	}
 	return found
@@ -162,7 +162,7 @@ type kind struct {
 }
 
 func byBirth(a, b *roster.Catalog) int {
-	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.ID, b.ID))
+	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.Key(), b.Key()))
 }
 
 func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
@@ -176,7 +176,7 @@ func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
 		}
 		for _, a := range list.Absentees {
 			if a.Born >= since && a.State != roster.Live {
-				p.stopped[a.ID] = a.Through
+				p.stopped[a.Key()] = a.Through
 				if a.OnlyUnlisted {
 					newcomers = append(newcomers, a.Catalog)
 				}
@@ -241,7 +241,7 @@ func (p *pool) take(a *roster.Absentee, by int64) (taken *roster.Catalog) {
 		i, _ := slices.BinarySearchFunc(k.free, &roster.Catalog{Born: firstSuccessor(a)}, byBirth)
 		for ; i < len(k.free) && k.free[i].Born <= by && (taken == nil || byBirth(k.free[i], taken) < 0); i++ {
 			// One that went before the absentee, or along with it, has taken over nothing.
-			if last, stopped := p.stopped[k.free[i].ID]; (!stopped || last > a.Through) && k.hasLabels(k.free[i], jobs) {
+			if last, stopped := p.stopped[k.free[i].Key()]; (!stopped || last > a.Through) && k.hasLabels(k.free[i], jobs) {
 				taken, from, place = k.free[i], k, i
 			}
 		}

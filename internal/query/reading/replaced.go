@@ -19,7 +19,7 @@ func (o *Overlay) addEndings(u use, f *Fleet) {
 		return
 	}
 	for p := range f.Completeness.Absent {
-		successor, replaced := f.Replacements[p.ID]
+		successor, replaced := f.Replacements[p.Key()]
 		if !replaced || p.Gone == batch.Forever {
 			continue
 		}

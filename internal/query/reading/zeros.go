@@ -118,7 +118,7 @@ func carriedOn(p roster.Absentee, up labels.Labels, gap *roster.Absence) bool {
 // silence ends when the producer is replaced, and has nothing to say of the future.
 func (f *Fleet) silence(p roster.Absentee, m roster.Missing) silence {
 	s := silence{Silence: f.Silence(p, m)}
-	if by, replaced := f.Replacements[p.ID]; replaced && s.To == batch.Forever {
+	if by, replaced := f.Replacements[p.Key()]; replaced && s.To == batch.Forever {
 		s.To, s.ends = by.From, true
 	}
 	if s.To > f.Now {

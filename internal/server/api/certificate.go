@@ -28,6 +28,7 @@ func appendCertificate(dst []byte, c *certificate.Certificate) []byte {
 	dst = number(dst, "bound", c.Error.Bound)
 	dst = append(number(dst, "confidence", c.Error.Confidence), '}')
 
+	dst = optionalText(dst, "evidence", c.Evidence)
 	dst = append(key(dst, "producers"), '{')
 	dst = number(dst, "required", c.Producers.Required)
 	dst = number(dst, "repaired", c.Producers.Repaired)

@@ -59,7 +59,7 @@ func byID(a, b *Absentee) int {
 	case a.Catalog == b.Catalog:
 		return 0
 	}
-	return strings.Compare(a.ID, b.ID)
+	return cmp.Or(strings.Compare(a.ID, b.ID), strings.Compare(a.key, b.key))
 }
 
 // A latestAbsence is the one of an absentee's absences that ends last, which mostly settles whether a query is concerned.
@@ -147,6 +147,17 @@ func (m Missing) absent() bool { return m.Of == nil || m.Of.Open() && m.Of.Cause
 // Describe returns the state that a certificate gives the absentee and, unless all of its series are
 // meant, the labels that those have in common.
 func (a *Absentee) Describe() (state string, only labels.Labels) {
+	state, only = a.describeWithin()
+	if a.Member.IsEmpty() {
+		return state, only
+	}
+	b := labels.NewBuilder(only)
+	a.Member.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
+	return state, b.Labels()
+}
+
+// describeWithin is Describe without the labels that name a member.
+func (a *Absentee) describeWithin() (state string, only labels.Labels) {
 	if a.State == Absent || a.State == Down {
 		return a.State.String(), only
 	}

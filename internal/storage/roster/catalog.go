@@ -11,6 +11,8 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/member"
 	"vouch/internal/wire/batch"
 )
 
@@ -19,6 +21,8 @@ type Catalog struct {
 	ID string
 	// Common holds the labels that all the series share, which say what kind of host this is.
 	Common labels.Labels
+	// Member has the labels that name it, if the catalog is that of one of the producer's members.
+	Member labels.Labels
 	// Born is the time of the producer's oldest sample.
 	Born int64
 
@@ -26,12 +30,21 @@ type Catalog struct {
 	entries    []catalogEntry
 	absences   []*Absence
 	pauses     []*earlierPause // in order
-	times      times
+	times      traits
+	key        string // see Key
 	renumbered uint64
 	forgotten  int64    // see [Producer.Forgotten]
 	base       *Catalog // nil if it is its own
 
-	jobs atomic.Pointer[[]labels.Labels] // worked out when first asked for
+	jobs     atomic.Pointer[[]labels.Labels] // worked out when first asked for
+	division atomic.Pointer[division]        // likewise
+}
+
+// traits are what a catalog has of its producer's settings and senders.
+type traits struct {
+	times
+	members member.Labels
+	grade   evidence.Grade
 }
 
 // startingTogether is how far apart the first samples of a producer's series may be, as its targets' first scrapes are.
@@ -53,7 +66,7 @@ func (c *Catalog) Base() *Catalog { return cmp.Or(c.base, c) }
 
 // follow is for a catalog that no reader has seen yet. It reports whether the same selectors can match as in the old.
 func (c *Catalog) follow(old *Catalog) bool {
-	if old == nil || c.renumbered != old.renumbered || c.Born != old.Born || !slices.Equal(c.entries, old.entries) ||
+	if old == nil || c.renumbered != old.renumbered || c.Born != old.Born || c.times != old.times || !slices.Equal(c.entries, old.entries) ||
 		!slices.EqualFunc(c.pauses, old.pauses, (*earlierPause).equal) {
 		return false
 	}
@@ -106,7 +119,7 @@ func (c *Catalog) Jobs() []labels.Labels {
 // catalog reuses what it can of the last one, which may be nil.
 func (p *Producer) catalog(old *Catalog) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.Labels.List, entries: make([]catalogEntry, len(p.columns)),
-		absences: slices.Concat(p.absences, p.verdict, p.openUnpublished(), p.openRefusals()), times: p.Times, renumbered: p.renumbered, forgotten: p.Forgotten}
+		absences: slices.Concat(p.absences, p.verdict, p.openUnpublished(), p.openRefusals()), times: traits{p.Times, p.Members, p.grade()}, renumbered: p.renumbered, forgotten: p.Forgotten}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
 	kept, pauses := 0, []*earlierPause(nil)
 	if old != nil && old.renumbered == c.renumbered {

@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/member"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
@@ -58,6 +59,8 @@ func (r *Roster) Checkpoint() []byte {
 	putOutages(&e.Encbuf, r.outages)
 	putLosses(&e.Encbuf, r.lost)
 	e.PutUvarint64(r.doubtFloor)
+	e.PutUvarintStr(string(r.limits.Members))
+	e.PutUvarintStr(string(r.limits.Hosts))
 	r.encodeMetadata(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
@@ -113,6 +116,10 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.minutes = readRevisedMinutes(&d.Decoder)
 		r.outages = readOutages(&d.Decoder)
 		r.lost, r.doubtFloor = readLosses(&d.Decoder), d.Uvarint64()
+	}
+	if format == checkpointFormat {
+		limits.Members = member.Labels(d.Text())
+		limits.Hosts = member.Labels(d.Text())
 	}
 	r.setLimits(limits)
 	r.decodeMetadata(&d.Decoder, sinceFormat5)

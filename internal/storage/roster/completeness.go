@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -37,6 +38,8 @@ type Completeness struct {
 type source struct {
 	roster *Roster
 	publication
+	whole     *ProducerList // with no producer divided into its members
+	selectors []Selector
 }
 
 // A window says which absences concern a query.
@@ -101,6 +104,16 @@ func (g *Completeness) Narrow(windows batch.Span, first int64) {
 		}
 		g.Lists[i] = edit.done()
 	}
+}
+
+// Grade returns the weakest grounds on which any of the producers counts as complete. It reports false if there is no producer.
+func (g *Completeness) Grade() (weakest evidence.Grade, found bool) {
+	for grade := range evidence.Grades {
+		if slices.ContainsFunc(g.Lists, func(r *ProducerList) bool { return r.grades[grade] > 0 }) {
+			return grade, true
+		}
+	}
+	return 0, false
 }
 
 // Count is how many producers Absent has.

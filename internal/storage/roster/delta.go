@@ -173,9 +173,11 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 		old = new(Catalog)
 	}
 	e.putEndings(endings(c.entries, old.entries[:kept]))
-	for _, d := range fieldsOf(&c.times) {
+	for _, d := range fieldsOf(&c.times.times) {
 		e.PutVarint64(d.Milliseconds())
 	}
+	e.PutUvarintStr(string(c.times.members))
+	e.PutByte(byte(c.times.grade))
 	absence.AppendAll(&e.Encbuf, c.absences, old.absences)
 	putPauses(&e.Encbuf, c.pauses, old.pauses)
 }

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/member"
 )
 
 const (
@@ -33,6 +34,9 @@ type Limits struct {
 	Down    time.Duration // for this long, what is missing counts against coverage
 	Retire  time.Duration // silent for this long, a producer is no longer named
 	ByLabel string        `json:",omitempty"` // other values of those three, between semicolons; see CheckByLabel
+
+	// Members names the labels that tell apart the sources of one producer, and Hosts those that do so too for the producer "".
+	Members, Hosts member.Labels
 
 	Wait  time.Duration // summaries wait for a sender whose usual delay is up to this
 	Late  time.Duration // the oldest sample that is taken
@@ -65,7 +69,8 @@ func (r *Roster) under(p Pressure) bool { return r.clock < r.pressedUntil[p] }
 // DefaultLimits are those of the public interface.
 func DefaultLimits() Limits {
 	return Limits{Overdue: 10 * time.Second, Down: 15 * time.Minute, Retire: 24 * time.Hour, Wait: 45 * time.Second,
-		Late: 24 * time.Hour, Ahead: time.Minute, MaxSeries: 200_000, MaxLabelBytes: 64 << 20}
+		Late: 24 * time.Hour, Ahead: time.Minute, MaxSeries: 200_000, MaxLabelBytes: 64 << 20,
+		Members: member.Default, Hosts: member.DefaultHosts}
 }
 
 // times are the limits that may differ by label.
@@ -127,7 +132,8 @@ func (r *Roster) setLimits(l Limits) {
 	old := r.limits
 	r.limits = l
 	r.tellLanes()
-	if r.overrides != nil && l.ByLabel == old.ByLabel && l.times() == old.times() {
+	sameMembers := l.Members == old.Members && l.Hosts == old.Hosts
+	if r.overrides != nil && sameMembers && l.ByLabel == old.ByLabel && l.times() == old.times() {
 		return
 	}
 	r.overrides, _ = l.overrides() // A server does not start with a bad one.
@@ -146,8 +152,11 @@ func (r *Roster) classify(p *Producer, names shape.List) {
 			break
 		}
 	}
-	if t := r.overrides[p.override].times; t != p.Times {
-		p.Times, p.recatalog = t, true
+	t, members := r.overrides[p.override].times, member.For(p.ID, r.limits.Members, r.limits.Hosts)
+	if t != p.Times || members != p.Members {
+		p.Times = t
+		p.Members = members
+		p.recatalog = true
 		r.touch(p)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 )
 
@@ -15,9 +16,9 @@ func (r *Roster) appendMemberChanges(changes []Change, m *Catalog, producer *Pro
 	note := func(e absence.Extent) {
 		wait := m.times.Overdue.Milliseconds()
 		if e.Untimed {
-			wait += maxInterval
+			wait += lane.MaxInterval
 		} else if absentees { // It may have been removed, and its markers be on their way.
-			wait = max(wait, removalWait(e.Interval))
+			wait = max(wait, lane.RemovalWait(e.Interval))
 		}
 		if from := r.clearOfOutages(e.From + absence.Jitter(e.Interval) + producer.longestDelay() + wait); from < e.To {
 			away = append(away, batch.Span{From: from, To: e.To})
@@ -58,3 +59,14 @@ func (r *Roster) appendMemberChanges(changes []Change, m *Catalog, producer *Pro
 	}
 	return changes
 }
+
+func (c *Catalog) hasUp(among absence.Set) bool {
+	for i := range among.All {
+		if c.isUp(int(i)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *published) mayLackMember() bool { return len(p.catalog.absences) > 0 && p.catalog.isDivided() }

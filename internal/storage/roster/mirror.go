@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"unique"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/member"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -145,9 +148,11 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	if !d.endings(c.entries) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
-	for _, field := range fieldsOf(&c.times) {
+	for _, field := range fieldsOf(&c.times.times) {
 		*field = time.Duration(d.Varint64()) * time.Millisecond
 	}
+	c.times.members = unique.Make(member.Labels(d.Bytes())).Value()
+	c.times.grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
 	c.absences = absence.ReadAll(&d.Decoder, old.absences, len(c.entries))
 	c.pauses = readPauses(&d.Decoder, old.pauses)
 	return c

@@ -9,7 +9,6 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
-	"vouch/internal/storage/roster/member"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 )
@@ -72,7 +71,7 @@ type column struct {
 }
 
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
-	common := lane.Common{Producer: id, Members: member.For(id, member.Default, member.DefaultHosts), Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
+	common := lane.Common{Producer: id, Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
 	return &Producer{ID: id, Index: index, Common: common, recatalog: true, repaired: true, earliest: batch.Forever,
 		seal: batch.Never, complete: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever}}
 }

@@ -3,6 +3,7 @@ package roster
 import (
 	"slices"
 
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -15,21 +16,26 @@ type ProducerList struct {
 	// Through and Delay are kept up only for those that are not live: [Completeness.Absent] has the rest.
 	Absentees []*Absentee
 
+	// Divided has the producers whose members the list has in their place. Those come once for each member in Producers.
+	Divided []string
+
 	Newest      int64 // no member or absentee was born later
 	FirstSilent int64 // the least Through of the absentees that have a Gone and lack something
 
-	latest              []latestAbsence // by absentee, side by side for a quick count
-	always              int             // absentees that every answer names
-	until               int64           // the others lack nothing after this
-	partial, retired    []*Absentee     // the absentees with an Absence, and those of them that have retired
-	waived, waivedFixed int             // absentees that are waited for but not required, and those of them that are repaired
+	divided             int                    // how many of the catalogs have several members
+	grades              [evidence.Grades]int32 // how many have each
+	latest              []latestAbsence        // by absentee, side by side for a quick count
+	always              int                    // absentees that every answer names
+	until               int64                  // the others lack nothing after this
+	partial, retired    []*Absentee            // the absentees with an Absence, and those of them that have retired
+	waived, waivedFixed int                    // absentees that are waited for but not required, and those of them that are repaired
 }
 
 var emptyList = (&ProducerList{Newest: batch.Never}).withAbsentees(nil)
 
 // withAbsentees returns a producer list of the same members.
 func (o *ProducerList) withAbsentees(absentees []*Absentee) *ProducerList {
-	r := &ProducerList{Producers: o.Producers, Catalogs: o.Catalogs, Newest: o.Newest, Absentees: absentees,
+	r := &ProducerList{Producers: o.Producers, Catalogs: o.Catalogs, Newest: o.Newest, Absentees: absentees, Divided: o.Divided, divided: o.divided, grades: o.grades,
 		FirstSilent: batch.Forever, until: batch.Never, latest: make([]latestAbsence, len(absentees))}
 	for i, a := range absentees {
 		r.latest[i] = a.latest
@@ -63,6 +69,8 @@ type listEdit struct {
 	from          *ProducerList
 	catalogs      []*Catalog // nil while they are the same
 	newest        int64
+	divided       int
+	grades        [evidence.Grades]int32
 	gone, arrived []*Absentee
 }
 
@@ -82,6 +90,12 @@ func (e *listEdit) setCatalog(place int, c *Catalog) {
 	}
 	if e.catalogs == nil {
 		e.catalogs, e.newest = slices.Clone(e.from.Catalogs), e.from.Newest
+		e.divided, e.grades = e.from.divided, e.from.grades
+	}
+	e.divided += int(bit(c.isDivided())) - int(bit(e.catalogs[place].isDivided()))
+	e.grades[c.times.grade]++
+	if old := e.catalogs[place]; old != nil {
+		e.grades[old.times.grade]--
 	}
 	e.catalogs[place], e.newest = c, max(e.newest, c.Born)
 }
@@ -95,6 +109,7 @@ func (e *listEdit) done() *ProducerList {
 	}
 	if e.catalogs != nil {
 		r.Catalogs, r.Newest = e.catalogs, e.newest
+		r.divided, r.grades = e.divided, e.grades
 	}
 	return r
 }

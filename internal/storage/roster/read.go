@@ -56,8 +56,8 @@ func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Completeness) (mat
 	g.Required, g.Repaired = g.Required+all.required-list.waived, g.Repaired+all.repaired-list.waivedFixed
 
 	r.mu.RLock()
-	defer r.mu.RUnlock()
 	if position < r.oldest {
+		r.mu.RUnlock()
 		return false, ErrExpired
 	}
 	edit := listEdit{from: list}
@@ -67,9 +67,16 @@ func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Completeness) (mat
 	for _, producer := range members.onlyUnlisted {
 		edit.replace(nil, g.judge(s, &r.published[producer], position, false, d))
 	}
-	g.Lists, g.sources = append(g.Lists, edit.done()), append(g.sources, source{r, publication{position: position, clock: clock}})
 	g.Watermark, g.Forgotten = min(g.Watermark, r.forgottenSeal(position, d.Reads.From)), max(g.Forgotten, r.forgotten)
-	return s.sharedScope != nil || members.sharedScope != nil || r.forgotten > d.Reads.From, nil
+	matched = s.sharedScope != nil || members.sharedScope != nil || r.forgotten > d.Reads.From
+	r.mu.RUnlock()
+
+	whole := edit.done()
+	list, more := s.byMember(whole)
+	g.Required += more
+	g.Lists = append(g.Lists, list)
+	g.sources = append(g.sources, source{r, publication{position: position, clock: clock}, whole, s.selectors})
+	return matched, nil
 }
 
 // judge takes a producer whose absence depends on the request, and returns its Absentee or nil. matches is false if

@@ -122,13 +122,19 @@ func (g *Completeness) Recalling(questions []Question, series []map[string][]Rec
 	fuller := *g
 	fuller.Lists, fuller.Recall, fuller.Copies, fuller.Plain = slices.Clone(g.Lists), nil, map[*Catalog]bool{}, g
 	for i, list := range g.Lists {
+		if list.Divided != nil {
+			list = g.sources[i].whole
+		}
 		for n := range found[i] {
 			m := &found[i][n]
 			m.recall(list, series[i][m.catalog.ID], answered)
 			fuller.Copies[m.catalog] = true
+			for _, member := range m.catalog.divide().members {
+				fuller.Copies[member] = true
+			}
 		}
 		if len(found[i]) > 0 {
-			fuller.Lists[i] = list.with(found[i])
+			fuller.Lists[i], _ = NewScope(g.sources[i].selectors).byMember(list.with(found[i]))
 		}
 	}
 	return &fuller, nil
@@ -228,6 +234,9 @@ func (o *ProducerList) with(some []recalling) *ProducerList {
 		edit.replace(m.was, m.absent)
 	}
 	members.Producers, members.Catalogs = append(members.Producers, o.Producers[next:]...), append(members.Catalogs, o.Catalogs[next:]...)
+	for _, c := range members.Catalogs {
+		members.divided += int(bit(c.isDivided()))
+	}
 	edit.from = members
 	return edit.done()
 }

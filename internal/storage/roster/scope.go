@@ -315,10 +315,11 @@ type Scope struct {
 	seen      int         // of the roster's change log
 	unmatched []candidate // those that a Fill has left when it was stopped
 	members
-	series []int32        // how many of each of the shared scope's are selected
-	joined uint64         // from this position on, all the members could match
-	forgot uint64         // the roster's forgotAt
-	filter *absenceFilter // nil while nobody lacks only some of its series
+	series       []int32        // how many of each of the shared scope's are selected
+	joined       uint64         // from this position on, all the members could match
+	forgot       uint64         // the roster's forgotAt
+	memberFilter *memberFilter  // nil while no producer has several members
+	filter       *absenceFilter // nil while nobody lacks only some of its series
 }
 
 // members are the producers that can match.

@@ -160,3 +160,17 @@ func (r *Roster) release(p *Producer, s *sender) {
 	p.listLanes()
 	p.Changed = true
 }
+
+// grade is the weakest among the senders that still have series, or among all if none has.
+func (p *Producer) grade() evidence.Grade {
+	weakest := evidence.Grades
+	for s := range p.lanes {
+		if s.Progress().Open > 0 || p.Active() == 0 && s.Len() > 0 {
+			weakest = min(weakest, s.Grade())
+		}
+	}
+	if weakest == evidence.Grades {
+		return evidence.Inferred
+	}
+	return weakest
+}

@@ -27,8 +27,9 @@ type spliceSource struct {
 func (s spliceSource) Labels(column int32) labels.Labels { return s.producer.name(column) }
 
 func (s spliceSource) Group(column int32) uint64 {
-	hash, _ := s.producer.name(column).HashForLabels(nil, model.MetricNameLabel, "cluster", model.JobLabel)
-	return hash
+	l := s.producer.name(column)
+	hash, _ := l.HashForLabels(nil, model.MetricNameLabel, model.JobLabel)
+	return hash + s.producer.Members.Key(l)
 }
 
 func (s spliceSource) Type(column int32) model.MetricType {

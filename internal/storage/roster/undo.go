@@ -18,7 +18,7 @@ type catalogUndo struct {
 	endings  []ending // as they were, of the series that have ended, come back or gained older samples
 	absences []*Absence
 	pauses   []*earlierPause
-	times    times
+	times    traits
 	whole    *Catalog // instead of the rest, if series were forgotten
 }
 

@@ -72,11 +72,14 @@ type Change struct {
 func (r *Roster) noteStateChanges(b *update) {
 	if n := len(r.publications); n > 1 && r.publications[n-2].clock/tidyEvery != b.clock/tidyEvery {
 		maps.DeleteFunc(r.unsteady, func(p *Producer, _ struct{}) bool {
-			return p.lastTransition <= r.oldest && r.published[p.Index].State != Absent
+			return p.lastTransition <= r.oldest && r.published[p.Index].State != Absent && !r.published[p.Index].mayLackMember()
 		})
 	}
 	for _, item := range b.items {
 		p, was := item.producer, item.Progress
+		if item.mayLackMember() {
+			r.unsteady[p] = struct{}{}
+		}
 		if p.Index < len(r.published) {
 			if was = r.published[p.Index].Progress; was.State == item.State && was.Through != batch.Never {
 				continue
@@ -124,6 +127,13 @@ func (r *Roster) Presence(position uint64, since, overdue int64, absentees bool,
 	trace := func(p *published) {
 		then, known := p.at(position)
 		if !known {
+			return
+		} else if c := p.catalogAt(position); c.isDivided() {
+			for _, m := range c.divide().members {
+				if m.names.Len() > 0 {
+					visit(m, r.appendMemberChanges(changes[:0], m, &then, first.clock, absentees))
+				}
+			}
 			return
 		} else if then.State != Absent && p.producer.lastTransition <= first.position {
 			changes = append(changes[:0], Change{first.clock, then.State})

@@ -66,3 +66,16 @@ type Effect struct {
 	// Only a late Published or Erased changes a value.
 	Late bool
 }
+
+// A Grade says how well it is known when a producer's samples are due. The weakest comes first.
+type Grade uint8
+
+// The grades.
+const (
+	Inferred Grade = iota // from the times of each series' own samples
+	Scraped               // from those of its target's up
+	Attested              // a collector or an import has stated it
+	Grades                // counts them
+)
+
+func (g Grade) String() string { return [...]string{"inferred", "scraped", "attested"}[g] }
