@@ -48,6 +48,7 @@ func (r *spreadRig) wantCounts(t *testing.T, selector, cut, want string) *query.
 	t.Helper()
 	req := query.Request{Expr: fmt.Sprintf(`sum by (__sender__) (count_over_time(%s[1h])) / 4`, selector), Grid: querytest.At(fromStart(195)), Options: query.Defaults()}
 	req.Cut = cut
+	req.Source = certificate.Exact
 	a, err := r.spread.Query(t.Context(), req)
 	if err != nil {
 		t.Fatal(err)
