@@ -54,11 +54,11 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 	}
 	interval = cmp.Or(interval, p.interval, lane.FirstInterval)
 	for _, hole := range holes {
-		// The step from one sender's times to another's may be a little over half an interval longer than usual.
-		// And two that are healthy see a series begin or end up to an interval apart.
-		grace := interval * 65 / 100
-		if hole.From < p.columns[column].first || owners.At(hole.From+1) == "" {
-			grace = interval + absence.Jitter(interval)
+		grace := interval + absence.Jitter(interval) // Two healthy senders see a series begin or end up to that far apart.
+		if owner := claimOf(owners.At(hole.From+1), claims); owner != nil && hole.From >= p.columns[column].first {
+			grace = interval*155/100 - absence.ShortOf(0, owner.Standing(column).Interval) // The widest step from one's times to another's.
+		} else if slices.ContainsFunc(named, func(a *Absence) bool { return a.Cause != Delayed && a.Lacks(column, hole.To+1) }) {
+			grace = 0 // It has not ended.
 		}
 		if hole.To == batch.Forever {
 			hole = batch.Span{From: hole.From + grace, To: unbounded}
@@ -77,14 +77,14 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 
 // shownBy returns the steps for which the published series is whole, in a time for which it is one sender's, or a stale marker.
 func shownBy(sender string, owned batch.Span, column int32, claims []claim) (shown spans) {
-	n := slices.IndexFunc(claims, func(c claim) bool { return c.Name == sender })
+	owner := claimOf(sender, claims)
 	if sender == "" {
 		return nil
-	} else if n < 0 || claims[n].IsStray(column) { // Its lane has been released, or promises nothing.
+	} else if owner == nil || owner.IsStray(column) { // Its lane has been released, or promises nothing.
 		return spans{owned}
 	}
-	half := claims[n].Standing(column).Interval / 2
-	for _, covered := range claims[n].cover(column) {
+	half := owner.Standing(column).Interval / 2
+	for _, covered := range owner.cover(column) {
 		// If it came back just before another took over, its sample was too near to that one's to be published.
 		overtaken := covered.From > owned.From && covered.From >= owned.To-half
 		if part := (batch.Span{From: max(covered.From, owned.From), To: min(covered.To, owned.To)}); part.From < part.To && !overtaken {
@@ -92,6 +92,13 @@ func shownBy(sender string, owned batch.Span, column int32, claims []claim) (sho
 		}
 	}
 	return shown
+}
+
+func claimOf(sender string, claims []claim) *claim {
+	if n := slices.IndexFunc(claims, func(c claim) bool { return c.Name == sender }); n >= 0 {
+		return &claims[n]
+	}
+	return nil
 }
 
 // settleUnshown keeps for good what was unshown before a time, since lanes do not remember their past for long.
