@@ -144,6 +144,8 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 			w.short = int32(w.t - missed)
 		}
 		w.due = s.leaderDue(w, i, interval)
+	} else {
+		w.holds = s.source.Sender(w.lane).Claimed
 	}
 	s.insert(i, w)
 	if w.due <= w.arrived || len(c.waiting) > 1 {
