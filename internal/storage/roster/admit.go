@@ -129,15 +129,16 @@ func (r *Roster) passToLane(in *intake) {
 	}
 	learner.Begin(in.sender.Lane, b, in.columns, in.samples)
 	learner.Unsure = r.dropReplays(in)
+	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
+		learner.Samples = in.samples
+		learner.FindStrays()
+	}
 	r.save(in)
 	r.endRefusals(in)
 	learner.Samples = in.samples
 	learner.Refused = in.refused
-	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
-		learner.SetStraysAside(p.lanesBeside(in.sender))
-		in.samples = learner.Samples
-	}
 	learner.Take()
+	in.samples = learner.Samples
 	r.rejudgeYoung(in)
 	outcome := learner.Finish()
 	if outcome.News {

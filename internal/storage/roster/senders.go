@@ -38,15 +38,6 @@ func (p *Producer) lanes(yield func(*sender) bool) {
 	}
 }
 
-func (p *Producer) lanesBeside(s *sender) (others []*lane.Lane) {
-	for other := range p.lanes {
-		if other != s {
-			others = append(others, other.Lane)
-		}
-	}
-	return others
-}
-
 // senderOf returns nil for one that has no lane.
 func (p *Producer) senderOf(who evidence.Sender) *sender {
 	for s := range p.lanes {

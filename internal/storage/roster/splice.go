@@ -43,7 +43,7 @@ func (s spliceSource) Type(column int32) model.MetricType {
 
 func (s spliceSource) Sender(number publish.Lane) publish.Sender {
 	l := s.producer.senders[number]
-	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.HasUp()
+	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.Scrapes()
 	return publish.Sender{Name: l.Name, Scrapes: !pushes, Claimed: l.IsClaimed()}
 }
 

@@ -99,6 +99,7 @@ type Intake struct {
 	turned   bool         // a target has not simply gone on as it was
 	reopened bool         // late samples have changed how a series is judged
 
+	ownerOf    map[int32]*Lane            // by series, of those that the batch has strays of
 	proven     map[int32]provenPace       // by series
 	verdicts   map[int32][]verdict        // by series, in order
 	resumed    map[int32][]absence.Extent // what stamped series have missed, until their next samples
@@ -130,6 +131,7 @@ func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Samp
 
 // Take makes the samples a part of their series.
 func (in *Intake) Take() {
+	in.setStraysAside()
 	in.hearUps()
 	in.followScrapes()
 	in.markFinal()

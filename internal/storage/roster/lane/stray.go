@@ -8,65 +8,102 @@ import (
 )
 
 // Anybody can push a few samples into a series that another sender has, such as a backfill of a hole. That is no promise of
-// more. So an anonymous sample that has no up, and whose time another sender accounts for, is a stray: it is stored and
+// more. So an anonymous sample whose time another sender accounts for is a stray, unless it is from a scrape of its own. A
+// copy of that sender's scrape, with its timestamps to the millisecond, is none. A stray is stored and
 // published, and makes good what that sender lacks, but nothing is expected to follow it. Strays that come live and keep a
 // schedule are a sender's like any other from their fourth on.
 
-// SetStraysAside takes them out of an anonymous batch's samples. It comes before Take. others are the producer's other lanes.
-func (in *Intake) SetStraysAside(others []*Lane) {
-	late := make([]Intake, len(others))
-	rest := in.Samples[:0]
+// FindStrays comes before an anonymous batch's samples are stored.
+func (in *Intake) FindStrays() {
+	in.ownerOf = map[int32]*Lane{}
+	for _, ups := range [...]bool{true, false} {
+		for samples := range BySeries(in.Samples) {
+			s := in.at(samples[0].Series)
+			if s.has(isUp) != ups || s.last != batch.Never && !s.has(stray) {
+				continue
+			}
+			if owner := in.ownerOfStrays(s, samples); owner != nil {
+				in.ownerOf[s.column] = owner
+				s.flags |= stray
+			} else if s.has(stray) {
+				in.noteAway(s.column, s.first, s.last+1, 0)
+				s.flags &^= stray
+			}
+		}
+	}
+}
+
+// setStraysAside takes them out of the batch's samples, and gives those that are late to the lanes that have their series.
+func (in *Intake) setStraysAside() {
+	if len(in.ownerOf) == 0 {
+		return
+	}
+	late, rest := map[*Lane][]Sample{}, in.Samples[:0]
 	for samples := range BySeries(in.Samples) {
-		s := in.at(samples[0].Series)
-		owner := -1
-		if s.last == batch.Never || s.has(stray) {
-			owner = in.ownerOfStrays(s, samples, others)
-		}
-		if owner >= 0 {
-			late[owner].addLate(others[owner], samples)
-			in.noteStrays(s, samples)
+		owner := in.ownerOf[samples[0].Series]
+		if owner == nil {
+			rest = append(rest, samples...)
 			continue
-		} else if s.has(stray) {
-			in.noteAway(s.column, s.first, s.last+1, 0)
-			s.flags &^= stray
 		}
-		rest = append(rest, samples...)
+		for _, s := range samples {
+			if s.T < owner.at(s.Series).last && !s.IsMarker() {
+				late[owner] = append(late[owner], Sample{Series: s.Series, Doubtful: true, Sample: s.Sample})
+			}
+		}
+		in.noteStrays(in.at(samples[0].Series), samples)
 	}
 	in.Samples = rest
-	for n := range late {
-		if owner := &late[n]; owner.Samples != nil {
-			owner.batch = in.batch
-			owner.takeLate()
+	for _, owner := range in.Lanes {
+		if late[owner] != nil {
+			(&Intake{Lane: owner, Samples: late[owner], batch: in.batch}).takeLate()
 			owner.record()
 		}
 	}
 }
 
-// ownerOfStrays returns the place of the lane that accounts for the times of a series' samples, or -1 if they are no strays.
-func (in *Intake) ownerOfStrays(s *series, samples []Sample, others []*Lane) int {
+// ownerOfStrays returns the lane that accounts for the times of a series' samples, or nil if they are no strays.
+func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 	newest := samples[len(samples)-1].T
 	keepsSchedule := s.gaps[1] != 0 && in.steady(s) && Similar(samples[0].T-s.last, s.interval())
 	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
-	if s.has(isUp) || keepsSchedule && live {
-		return -1
+	if keepsSchedule && live {
+		return nil
 	}
-	owner := slices.IndexFunc(others, func(l *Lane) bool {
-		return l.Has(s.column) && l.Sender.Kind != evidence.Import && (l.at(s.column).last >= newest || l.at(s.column).status != ended)
-	})
-	if owner >= 0 && in.upsOf(s.column) != nil {
-		return -1
+	copied := false
+	for _, l := range in.Lanes {
+		if l == in.Lane || !l.Has(s.column) || l.Sender.Kind == evidence.Import {
+			continue
+		}
+		theirs := l.at(s.column)
+		isCopy := l.collector() != nil && theirs.isOnSchedule(samples[0].T)
+		copied = copied || isCopy
+		accounts := isCopy || theirs.last >= newest || theirs.status != ended
+		if accounts && (owner == nil || theirs.first <= newest && theirs.last > owner.at(s.column).last) {
+			owner = l
+		}
+	}
+	if owner == nil || copied {
+		return owner
+	} else if s.has(isUp) || slices.ContainsFunc(in.upsOf(s.column), func(up int32) bool { return !in.IsStray(up) }) {
+		return nil
 	}
 	return owner
 }
 
-// addLate picks the strays that are late samples to the lane that has their series.
-func (in *Intake) addLate(l *Lane, strays []Sample) {
-	in.Lane = l
-	for _, s := range strays {
-		if s.T < l.at(s.Series).last && !s.IsMarker() {
-			in.Samples = append(in.Samples, Sample{Series: s.Series, Doubtful: true, Sample: s.Sample})
+// isOnSchedule is true to the millisecond, which another scraper's times hardly ever are.
+func (s *series) isOnSchedule(t int64) bool {
+	interval := s.interval()
+	return t == s.last || t == s.first || interval > 0 && ((t-s.last)%interval == 0 || (t-s.first)%interval == 0)
+}
+
+// Scrapes reports whether the sender has an up that is no stray.
+func (l *Lane) Scrapes() bool {
+	for up := range l.ups.All {
+		if !l.IsStray(up) {
+			return true
 		}
 	}
+	return false
 }
 
 func (in *Intake) noteStrays(s *series, samples []Sample) {

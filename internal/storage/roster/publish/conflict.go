@@ -8,7 +8,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// upWait is how long a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
+// upWait is how long after its time a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
 const upWait = 10_000
 
 // decidePushed publishes a value of a sender that does not scrape. No other sender's value stands for it.
@@ -16,21 +16,24 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	interval := cmp.Or(r.intervalAt(q.lane, q.column, q.t), r.interval())
 	reach := around(q.t, 2*interval)
 	published := r.published(q.column, reach)
+	stray := r.source.Standing(q.lane, q.column).Stray
 	if there, taken := sampleAt(published, q.t); taken {
-		if !there.SameValue(sample) {
+		if !there.SameValue(sample) && !stray {
 			r.decideOn(q, Conflict, batch.Span{From: q.t - 1, To: q.t + widestGap(interval)})
 		}
 		return decided
 	}
 	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
 	mayBeScraped := q.holds && r.meetsScraper(q.column) && r.kindOf(q.column, sample) == model.MetricTypeCounter
-	if due := q.arrived + upWait; mayBeScraped && r.mayWait(q, due) && !r.fits(q, sample, interval) {
+	if due := min(q.arrived, q.t) + upWait; mayBeScraped && r.mayWait(q, due) && !r.fits(q, sample, interval) {
 		return due
 	}
 	before, after := neighbours(published, q.t)
 	r.publish(q, sample, min(after.T, reach.To+1))
 	r.closeHoles(q, before, after, interval)
-	r.nameConflict(q, interval)
+	if !stray {
+		r.nameConflict(q, interval)
+	}
 	r.queueEndings(q.column, q.t)
 	return decided
 }
@@ -48,7 +51,7 @@ func (r *round) meetsScraper(i int32) bool {
 // by turns. Their values are of different things, so that neither a rate nor a sum over them means anything.
 func (r *round) nameConflict(q queued, interval int64) {
 	for _, other := range r.columns[q.column].tracks {
-		if other.lane == q.lane || r.areRivals(q.lane, other.lane) {
+		if other.lane == q.lane || r.areRivals(q.lane, other.lane) || r.source.Standing(other.lane, q.column).Stray {
 			continue
 		}
 		// One sample that is pushed into a scraped series makes two changes, and is no conflict.

@@ -134,7 +134,7 @@ func (r *round) decide(q queued) (due int64) {
 	switch {
 	case !ok: // It has been deleted.
 		return decided
-	case r.source.Sender(q.lane).Scrapes:
+	case r.source.Sender(q.lane).Scrapes && !r.source.Standing(q.lane, q.column).Stray:
 		return r.decideScraped(q, sample)
 	}
 	return r.decidePushed(q, sample)
