@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // forSlowMoves has a target leave a sender at 5 s after 200 s, for one at a minute whose first scrape is at some time, and fails.
@@ -67,7 +66,9 @@ func TestATargetThatMovesToASlowerPrometheusThatHasFailedIsNeverCleanAndAbsent(t
 func TestATargetThatMovesToAPrometheusThatFailsAtTheCollectorsOwnTimesIsNeverCleanAndAbsent(t *testing.T) {
 	for _, first := range atTheCollectorsTimes {
 		withSite(t, func(s *site) {
-			testkit.KnownIssue(s, "a-next-sender-that-fails-leaves-a-short-hole", s.moveToAPrometheus([]batch.HAReplica{0}, first, 1))
+			if err := s.moveToAPrometheus([]batch.HAReplica{0}, first, 1); err != nil {
+				s.Error(err)
+			}
 		})
 	}
 }

@@ -54,7 +54,7 @@ type Batch struct {
 	HAReplica HAReplica // Push: which of several senders of the same series it came from
 	Sender    string    // a name for people: the value of the replica label or, in an Open, the collector's host
 	Imported  bool      // Push: it is history from no replica, and may be as old as the retention
-	Confined  bool      // Push: its sender may write only one host, and so says nothing about other producers
+	Confined  bool      // its sender may write only one host, and so says nothing about other producers
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
 
 	Origin  uint32 // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it

@@ -173,15 +173,15 @@ func HeaderOf(encoded []byte) (Header, error) {
 	return h, r.Err()
 }
 
-// Confine makes an encoded Push one that is Confined, in place. It leaves any other batch as it is.
+// Confine makes an encoded batch one that is Confined, in place.
 func Confine(encoded []byte) {
 	r := codec.NewDecoder(encoded)
 	h := readHeader(&r)
 	switch {
-	case r.Err() != nil || h.Kind != Push:
+	case r.Err() != nil:
 	case h.version > fifthVersion:
 		encoded[len(encoded)-h.afterFlags-1] |= confinedFlag
-	case h.Epoch == 0:
+	case h.Kind == Push && h.Epoch == 0:
 		encoded[len(encoded)-r.Len()-1] = 1 // The header ends with the epoch; see moveOldFlags.
 	}
 }

@@ -26,6 +26,7 @@ func (h *Header) readOldKind(r *codec.Decoder) {
 
 // moveOldFlags takes two flags out of the numbers that stood for them.
 func (b *Batch) moveOldFlags() {
+	b.Confined = true // A collector's batch has no room to say.
 	switch b.Kind {
 	case Push:
 		b.Confined = b.Epoch != 0

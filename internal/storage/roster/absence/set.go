@@ -51,3 +51,11 @@ func (s Set) All(yield func(int32) bool) {
 		}
 	}
 }
+
+// Len counts its members.
+func (s Set) Len() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}

@@ -25,6 +25,8 @@ type facts struct{ lane *Lane }
 func (f facts) Columns() int                      { return f.lane.Labels.Len() }
 func (f facts) Labels(column int32) labels.Labels { return f.lane.name(column) }
 
+func (f facts) Member(column int32) uint64 { return f.lane.memberOf(column) }
+
 func (f facts) Life(column int32) scrapes.Life {
 	if !f.lane.Has(column) {
 		return scrapes.Life{First: batch.Forever, Last: batch.Never}
@@ -60,6 +62,13 @@ func (in *Intake) hearUps() {
 			in.hearUp(s)
 		}
 	}
+	for _, turn := range in.batch.Turns {
+		if !in.batch.Confined {
+			in.scrapes.Hear(turn)
+			in.listens = true
+			in.reopened = true
+		}
+	}
 	if in.batch.Kind != batch.Push {
 		in.hearWhole()
 		return
@@ -67,12 +76,6 @@ func (in *Intake) hearUps() {
 	for _, at := range in.batch.Failing[:min(len(in.batch.Failing), maxDerived)] {
 		if at > 0 && at <= in.Clock+in.Ahead && in.scrapes.ToldOf(at) == 0 {
 			in.scrapes.Told(at, batch.Forever)
-		}
-	}
-	if in.speaksOfOthers() {
-		for _, turn := range in.batch.Turns {
-			in.scrapes.Hear(turn)
-			in.listens = true
 		}
 	}
 }
@@ -137,9 +140,15 @@ func (l *Lane) tellFailures(before []int64) {
 func (in *Intake) hearUp(s *Sample) {
 	changes := in.scrapes.Scraped(s.Series, s.T, s.outcome())
 	in.turned = in.turned || changes
+	in.reopened = in.reopened || s.Doubtful && in.scrapes.NeedsReview()
+	if changes && !s.Doubtful && s.outcome() == scrapes.OK {
+		in.noteOpening(s.T)
+	}
 	in.eventful = in.eventful || in.scrapes.NeedsReview() // A marker may have waited for it.
 	if in.speaksOfOthers() {
 		in.scrapes.NoteSize(in.open - in.reports)
+	}
+	if in.isRelayed() {
 		in.showTurn(s, changes)
 	}
 	if in.batch.Origin != 0 && !s.Doubtful {
@@ -149,6 +158,7 @@ func (in *Intake) hearUp(s *Sample) {
 
 // hearBreaks takes a batch's other samples, before they fill gaps or extend their series.
 func (in *Intake) hearBreaks() {
+	j := in.judge()
 	for i := range in.Samples {
 		sample := &in.Samples[i]
 		s := in.at(sample.Series)
@@ -161,20 +171,28 @@ func (in *Intake) hearBreaks() {
 		case sample.IsMarker():
 			in.hearMarker(sample, follows)
 		case sample.Doubtful || follows != s.last || s.status > delayed || s.has(stale):
-			in.hearValue(sample)
+			in.hearValue(sample, &j)
 		case in.scrapes.IsCount(sample.Series):
 			in.hearCount(sample)
 		}
 	}
 }
 
-func (in *Intake) hearValue(sample *Sample) {
+func (in *Intake) hearValue(sample *Sample, j *scrapes.Judge) {
 	i := sample.Series
 	if b, stopped := in.scrapes.Stopped(i); stopped && in.collector() == nil && b.At < sample.T && in.scrapes.ToldOf(b.At) > sample.T {
 		in.scrapes.Told(b.At, sample.T) // Only its series show when a failure is over that a pusher has told of.
 	}
+	if s := in.at(i); s.inBreak() && !sample.Doubtful && in.isRemoteWrite() && in.reports > 0 {
+		if recovered := j.Verdict(i).Recovered; recovered != 0 && recovered < sample.T {
+			j.Confirm(i, recovered)
+		}
+	}
 	in.scrapes.Sample(i, sample.T)
 	isNew := in.at(i).last == batch.Never
+	if isNew || in.at(i).status == ended {
+		in.noteNewcomer(sample)
+	}
 	if in.scrapes.IsCount(i) || isNew && in.isRemoteWrite() && in.metric(i) == scrapes.CountName {
 		in.hearCount(sample)
 	}

@@ -12,7 +12,7 @@ import (
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (l *Lane) numbers() []*int64 {
-	return []*int64{&l.complete, &l.due, &l.lateSeal, &l.oldest, &l.newest, &l.heard, &l.revived, &l.interval, &l.reviewed, &l.holders, &l.unreviewed}
+	return []*int64{&l.complete, &l.due, &l.lateSeal, &l.oldest, &l.newest, &l.heard, &l.revived, &l.interval, &l.reviewed, &l.holders, &l.unreviewed, &l.opening.at, &l.opening.heard}
 }
 
 // Encode writes all that later records depend on. Equal lanes give equal bytes.

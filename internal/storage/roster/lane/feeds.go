@@ -36,7 +36,7 @@ type shown struct {
 func (in *Intake) speaksOfOthers() bool { return in.isRemoteWrite() && !in.batch.Confined }
 
 func (l *Lane) isRelayed() bool {
-	return !l.confined && (l.Sender.Kind == evidence.Anonymous || l.Sender.Kind == evidence.Replica)
+	return !l.confined && l.Sender.Kind != evidence.Export && l.Sender.Kind != evidence.Import
 }
 
 // feedOf is the same for a target under any labels.
@@ -46,7 +46,7 @@ func (l *Lane) feedOf(up int32) uint64 {
 	_, _ = d.WriteString(l.Producer)
 	_, _ = d.Write(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(len(l.Producer))))
 	_, _ = d.WriteString(l.job(up))
-	return d.Sum64()
+	return l.address().Target(d.Sum64())
 }
 
 // showTurn shows every turn of a target that has other producers' series. Of any other it shows those around a failure.
@@ -65,6 +65,38 @@ func (l *Lane) showTurns(up int32, since int64) {
 		l.turns = append(l.turns, batch.Turn{Target: target, At: at, Outcome: outcome})
 	})
 	l.turns = slices.Compact(l.turns)
+}
+
+// showSequels shows another lane's failures as further turns of the targets that this one has let go. Only this one's
+// timestamps lead to their series.
+func (l *Lane) showSequels(next *Lane, byJob map[string][]scrapes.Outage) {
+	if next == l || !l.isRelayed() || !next.isRelayed() {
+		return
+	}
+	for up := range l.ups.All {
+		s := l.at(up)
+		o, found := next.outageOf(up, byJob[l.job(up)])
+		if !found || !s.has(stale) || o.Until <= s.last+1 {
+			continue
+		}
+		l.showTurns(up, batch.Never)
+		l.turns = append(l.turns, batch.Turn{Target: l.feedOf(up), At: max(o.From, s.last+1), Outcome: scrapes.Failed})
+		if o.Until != batch.Forever {
+			l.turns = append(l.turns, batch.Turn{Target: l.feedOf(up), At: o.Until, Outcome: o.Then})
+		}
+	}
+}
+
+// giveUpTarget is for any series. If it is an up, those that rest on it need wait for it no longer.
+func (l *Lane) giveUpTarget(i int32, at int64) {
+	l.scrapes.GiveUpTarget(i, at)
+	if l.IsUp(i) && !l.at(i).has(stale) && l.isRelayed() && (l.scrapes.HasFailed(i) || l.scrapes.HasSeriesElsewhere()) {
+		l.turns = append(l.turns, batch.Turn{Target: l.feedOf(i), At: max(at, l.at(i).last+1), Outcome: scrapes.Removed})
+	}
+}
+
+func (l *Lane) address() via.Address {
+	return via.Address{Producer: l.Producer, Collector: l.collector() != nil, Sender: l.Sender.ID}
 }
 
 // showAllTurns is for a lane from a checkpoint.
@@ -119,6 +151,5 @@ func (l *Lane) TakeListener() *via.Listener {
 		return nil
 	}
 	l.listens = false
-	address := via.Address{Producer: l.Producer, Replica: batch.HAReplica(l.Sender.ID)}
-	return &via.Listener{Address: address, Values: l.offered, Markers: slices.Clone(l.bare), Heard: l.scrapes.Heard()}
+	return &via.Listener{Address: l.address(), Values: l.offered, Markers: slices.Clone(l.bare), Heard: l.scrapes.Heard()}
 }

@@ -30,6 +30,7 @@ func (c *Common) inheritAll() {
 		}
 		for _, from := range c.Lanes {
 			l.inheritFrom(from, byJob)
+			from.showSequels(l, byJob)
 		}
 		l.derive()
 		l.record()
@@ -141,7 +142,7 @@ func (l *Lane) IsClaimed() bool {
 	}
 	for up := range l.ups.All {
 		if l.at(up).goesOn() {
-			return false
+			return l.leaving
 		}
 	}
 	return l.HasUp()

@@ -96,6 +96,7 @@ type Intake struct {
 	filled   bool         // a sample has shrunk an absence
 	news     bool         // a sample is the newest of its series
 	eventful bool         // one has done more than carry its series on
+	newcomer bool         // see noteNewcomer
 	turned   bool         // a target has not simply gone on as it was
 	reopened bool         // late samples have changed how a series is judged
 
@@ -175,6 +176,7 @@ func (in *Intake) Finish() Outcome {
 	if in.derive() {
 		in.reopened = true
 	}
+	in.leaving = false
 	if in.turned {
 		in.inheritAll()
 	}
@@ -189,7 +191,7 @@ func (in *Intake) Finish() Outcome {
 
 // mayPutOffReview reports whether the batch is a piece of an uneventful scrape, and a review would not be worth its cost yet.
 func (in *Intake) mayPutOffReview() bool {
-	if !in.isRemoteWrite() || in.state != Live || in.eventful || in.turned || in.early || in.Changed {
+	if !in.isRemoteWrite() || in.state != Live || in.eventful || in.turned || in.opening.at != 0 || in.early || in.Changed {
 		return false
 	}
 	return in.unreviewed < in.holders || in.unreviewed*visitsPerSample+fewSeries < int64(len(in.series))

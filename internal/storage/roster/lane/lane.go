@@ -120,6 +120,7 @@ type Lane struct {
 	absences  []*absence.Absence // the closed ones; replaced, never changed
 	omissions absence.Builder    // see proveSplit
 	scrapes   scrapes.Lane
+	opening   opening
 	confined  bool // its last samples came with a host's token
 
 	// The rest follows from the above, or is empty between records.
@@ -131,6 +132,7 @@ type Lane struct {
 	missingUntil int64              // the end of the last of its absences
 	noted        absence.Builder
 	endings      []Ending
+	leaving      bool // the batch in hand lets a target go
 	shown
 }
 

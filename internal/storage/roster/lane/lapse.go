@@ -15,6 +15,7 @@ import (
 
 // lapses is what one review has found out about who carries on. Each is nil until it is needed.
 type lapses struct {
+	lapsed   int64 // now, if a series has lapsed that nobody else has. The lane must not retire before that
 	unmarked map[int32]bool
 	live     []liveUp
 	newestOf map[source]int64
@@ -97,7 +98,7 @@ func (v *review) isRemovedUnmarked(up int32) bool {
 		replaces := v.job(live.up) == v.job(up) && v.memberOf(live.up) == v.memberOf(up)
 		sameJob = sameJob || replaces
 		switch sameOrigin := origin == 0 || origin == live.lane.scrapes.Origin(live.up); {
-		case replaces && live.lane.at(live.up).first > s.last:
+		case replaces && sameOrigin && live.lane.at(live.up).first > s.last:
 			removed = true
 		case sameOrigin && v.withoutJob(live.up) == v.withoutJob(up):
 			removed = true
@@ -202,6 +203,7 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 	case theirs.status == ended && v.isQuietOn(i) && v.isFollowedBy(other, i):
 		v.endBy(i, theirs.last+theirs.usual(FirstInterval))
 	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()):
+		v.lapsed = v.now
 		v.end(i, v.now)
 	case theirs.status != ended && theirs.status != overdue && other.state == Live && v.hasWaited(s.heardAt()+s.usual(v.interval)):
 		v.end(i, v.now)

@@ -35,6 +35,7 @@ func (in *Intake) readNotes() {
 		} else if n.Kind == batch.Left {
 			n.Kind = batch.Removed
 		}
+		in.leaving = in.leaving || n.Kind == batch.Removed
 		in.notes = append(in.notes, n)
 	}
 	slices.SortStableFunc(in.notes, compareNotes)

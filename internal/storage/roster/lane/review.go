@@ -94,7 +94,7 @@ func (l *Lane) end(i int32, at int64) {
 	case s.status == overdue || l.state != Live:
 		l.noted.Add(l.missingOf(i, absence.Overdue, at), i)
 	}
-	l.scrapes.GiveUpTarget(i, at)
+	l.giveUpTarget(i, at)
 	l.setStatus(l.at(i), ended)
 }
 
@@ -129,17 +129,19 @@ const (
 func (l *Lane) Review(news, accompanied bool) {
 	v := review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
 	v.judged = l.judge()
+	v.lapsed = batch.Never
 	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery
 	l.reviewed = l.Clock
 	l.unreviewed = 0
 	v.weighAll()
+	v.awaitOpening()
 	for _, s := range v.stopped {
 		l.scrapes.Stop(s.column, s.Break)
 	}
 	l.derive()
 	switch {
 	case l.open == 0 && len(l.series) > 0:
-		l.Retire(max(l.newest, min(l.unscrapedUntil(l.noted), l.Clock)))
+		l.Retire(max(l.newest, v.lapsed, min(l.unscrapedUntil(l.noted), l.Clock)))
 		return
 	case l.state != Live && v.timely && news:
 		l.setState(Live)
@@ -163,6 +165,9 @@ func (l *Lane) setState(to State) {
 // ReviewIsDue reports whether one of a live lane's timers has run out, or a review that was put off may find something.
 func (l *Lane) ReviewIsDue() bool {
 	overdue := l.Clock > max(l.due, l.Listening)+l.Times.Overdue.Milliseconds()
+	if l.state == Absent { // It may have waited for a series whose target is back.
+		return overdue && l.reviewed <= l.due+l.Times.Overdue.Milliseconds()
+	}
 	return l.state == Live && (overdue || l.unreviewed >= max(l.holders, 1))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
 )
 
@@ -28,7 +29,14 @@ func (l *Lane) SignOff() {
 	if c.seq == 0 { // It has come back and made no seal, so the last one says nothing of the time in which it was away.
 		at = max(at, c.opened)
 	}
+	told := c.failing
+	c.failing = nil
+	l.tellFailures(told)
+	j := l.judge()
 	for i, s := range l.all {
+		if s.inBreak() && j.Verdict(i).State == scrapes.Ended { // It is not given up, since another collector may yet find its target failing.
+			l.setStatus(s, ended)
+		}
 		if c.seq == 0 && s.status != ended && !s.has(stale|stamped) { // A restore has lost its marker.
 			l.endings = append(l.endings, Ending{i, max(at, s.last+1)})
 		}

@@ -91,8 +91,9 @@ func (l *Lane) Turns(up Column, since int64, yield func(at int64, outcome Outcom
 // An Outage is a target's latest failed scrapes.
 type Outage struct {
 	Up          Column
-	Reached     int64 // the last scrape before them that succeeded, or batch.Never
-	From, Until int64 // the first of them, and the turn after the last or batch.Forever
+	Reached     int64   // the last scrape before them that succeeded, or batch.Never
+	From, Until int64   // the first of them, and the turn after the last or batch.Forever
+	Then        Outcome // of that turn
 }
 
 // Outages yields those that have lasted until a time.
@@ -104,7 +105,8 @@ func (l *Lane) Outages(since int64) (all []Outage) {
 		}
 		if i >= 0 && t.turns[i].value == Failed && t.givenUp == 0 {
 			from := t.turns.since(i)
-			all = append(all, Outage{t.up, t.turns.lastWith(OK, from), from, t.turns.until(i)})
+			then, _ := t.turns.at(t.turns.until(i))
+			all = append(all, Outage{t.up, t.turns.lastWith(OK, from), from, t.turns.until(i), then})
 		}
 	}
 	return all

@@ -18,6 +18,7 @@ type Source interface {
 	Columns() int
 	Labels(Column) labels.Labels
 	Life(Column) Life
+	Member(Column) uint64 // see package member
 }
 
 // A Life is what the lane has had of one series.

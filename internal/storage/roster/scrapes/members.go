@@ -118,7 +118,24 @@ func (j *Judge) labelled(c Column) (own targetList) {
 			own.add(place)
 		}
 	}
-	return own
+	return m.closest(own, name)
+}
+
+// closest picks, of the targets that agree with a series, the one with most labels of those whose labels it has all of.
+// Without any such, relabelling has dropped some, and all remain.
+func (m *members) closest(agreeing targetList, series labels.Labels) targetList {
+	best, most := agreeing, 0
+	for _, place := range agreeing.all() {
+		hasAll := true
+		m.names[place].Range(func(l labels.Label) { hasAll = hasAll && series.Has(l.Name) })
+		if n := m.names[place].Len(); hasAll && n > most {
+			best, most = targetList{}, n
+			best.add(place)
+		} else if hasAll && n == most {
+			best.add(place)
+		}
+	}
+	return best
 }
 
 // Ups appends the ups that a series' labels agree with, or else the only one of its job.
@@ -157,6 +174,9 @@ func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, 
 	for _, other := range family {
 		turns := j.lane.targets[other].turns
 		first := turns.after(last)
+		if !j.areOfOneMember(place, other) {
+			continue
+		}
 		if was, had := turns.at(turns.before(last + 1)); other == place || had && was != Removed && !j.lapsedBefore(turns, last) {
 			continue
 		}
@@ -165,6 +185,11 @@ func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, 
 		}
 	}
 	return next, began, found
+}
+
+func (j *Judge) areOfOneMember(a, b int32) bool {
+	one, other := j.lane.targets[a].up, j.lane.targets[b].up
+	return one == elsewhere || other == elsewhere || j.src.Member(one) == j.src.Member(other)
 }
 
 // maxFamily is how many targets of one job and producer are taken for one whose labels change. More are a prober's.

@@ -182,6 +182,14 @@ func (j *Judge) meetsCount(s scrape) bool {
 	return known && short == 0
 }
 
+// IsShort reports whether a scrape has succeeded, and its count or some of its samples have not come.
+func (j *Judge) IsShort(up Column, at int64) bool {
+	place, _ := j.lane.find(up)
+	outcome, _ := j.lane.targets[place].turns.at(at)
+	short, known := j.shortBy(scrape{int32(place), at})
+	return outcome == OK && (!known || short > 0)
+}
+
 // shortBy returns how many more samples a successful scrape states than the lane has with its timestamp.
 func (j *Judge) shortBy(s scrape) (_ int, known bool) {
 	outcome, scraped := j.lane.targets[s.place].turns.at(s.at)

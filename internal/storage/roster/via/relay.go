@@ -12,10 +12,34 @@ import (
 // A lane is bound to at most maxBound targets, and told of at most maxTargets. Several share its timestamps only if their sender scrapes them at once.
 const maxBound, maxTargets = 4, 32
 
-// An Address is that of a lane of remote write.
+// An Address is that of a lane.
 type Address struct {
-	Producer string
-	Replica  batch.HAReplica
+	Producer  string
+	Collector bool   // or else it is one of remote write
+	Sender    uint32 // the collector's stream, or the replica
+}
+
+// Target makes a batch.Turn.Target of a hash. A collector's has its stream in the upper half, so that only its own lanes hear of it.
+// The series and the up of a pushed target need not have the same replica label.
+func (a Address) Target(hash uint64) uint64 {
+	if a.Collector {
+		return uint64(a.Sender|1)<<32 | hash>>32
+	}
+	return hash &^ (1 << 32)
+}
+
+func (a Address) mayHave(target uint64) bool {
+	if a.Collector {
+		return uint32(target>>32) == a.Sender|1
+	}
+	return target>>32&1 == 0
+}
+
+func (a Address) batch(turns []batch.Turn) batch.Batch {
+	if a.Collector {
+		return batch.Batch{Producer: a.Producer, Kind: batch.Resend, Stream: batch.Stream(a.Sender), Turns: turns}
+	}
+	return batch.Batch{Producer: a.Producer, Kind: batch.Push, HAReplica: batch.HAReplica(a.Sender), Turns: turns}
 }
 
 // A Pair is the times of two samples in a row of a series.
@@ -79,11 +103,11 @@ func (s *Listeners) Relay(shards []*Feeds, since int64) (batches []batch.Batch) 
 	}
 	for l, turns := range r.lacking {
 		if turns = l.fitting(turns); len(turns) > 0 {
-			batches = append(batches, batch.Batch{Producer: l.Producer, Kind: batch.Push, HAReplica: l.Replica, Turns: turns})
+			batches = append(batches, l.batch(turns))
 		}
 	}
 	slices.SortFunc(batches, func(a, b batch.Batch) int {
-		return cmp.Or(cmp.Compare(a.Producer, b.Producer), cmp.Compare(a.HAReplica, b.HAReplica))
+		return cmp.Or(cmp.Compare(a.Producer, b.Producer), cmp.Compare(a.HAReplica, b.HAReplica), cmp.Compare(a.Stream, b.Stream))
 	})
 	return batches
 }
@@ -128,7 +152,7 @@ func (r round) offer(f feed) {
 	var seen map[*Listener]bool
 	visit := func(listeners []*Listener) {
 		for _, l := range listeners {
-			if seen[l] {
+			if seen[l] || !l.mayHave(f[0].Target) {
 				continue
 			} else if seen == nil {
 				seen = map[*Listener]bool{}

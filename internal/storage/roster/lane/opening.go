@@ -1,0 +1,69 @@
+package lane
+
+import (
+	"slices"
+)
+
+// A Prometheus sends one scrape in several requests. Once a target is known, each of its series is waited for. But nobody knows the
+// series of its first good scrape, so the rest of that is waited for as a whole.
+
+// An opening is such a scrape.
+type opening struct {
+	at    int64 // its time, or 0 if none is waited for
+	heard int64 // the log time of its first piece
+}
+
+// noteOpening takes a time at which a target may have begun.
+func (in *Intake) noteOpening(at int64) {
+	if in.isRemoteWrite() && in.opening.at == 0 && in.Clock-at <= in.Wait {
+		in.opening = opening{at, in.Clock}
+		in.eventful = true
+	}
+}
+
+// noteNewcomer takes the value of a series that is new or had ended. If all the lane's targets have ended too, its up is still to come.
+func (in *Intake) noteNewcomer(sample *Sample) {
+	if in.newcomer || sample.Doubtful || !in.isRemoteWrite() || in.reports == 0 {
+		return
+	}
+	in.newcomer = true
+	ups := in.upsOf(sample.Series)
+	removed := len(ups) > 0 && !slices.ContainsFunc(ups, func(up int32) bool { return !in.at(up).has(stale) })
+	if removed || !in.HasUp() && in.oldest == sample.T {
+		in.noteOpening(sample.T)
+	}
+}
+
+// awaitOpening holds the seal before a first scrape that has not come whole.
+func (v *review) awaitOpening() {
+	o := v.opening
+	if o.at == 0 {
+		return
+	}
+	if v.now > o.heard+v.overdue*3/4 || v.isWhole(o.at) {
+		v.opening = opening{}
+		return
+	}
+	v.complete = min(v.complete, o.at-1)
+	v.next = min(v.next, o.heard-v.overdue/4)
+}
+
+// isWhole goes by the scrape's count if its sender states one. Otherwise a target that is back takes its up and any one series,
+// and a new producer is not held up, since many senders have nothing but one request to send.
+func (v *review) isWhole(at int64) bool {
+	ups := v.scrapes.UpsAt(at)
+	switch {
+	case v.reports > v.ups.Len():
+		return len(ups) > 0 && !slices.ContainsFunc(ups, func(up int32) bool { return v.judged.IsShort(up, at) })
+	case v.oldest == at:
+		return true
+	}
+	hasOthers, hadOthers := false, false
+	for _, s := range v.all {
+		if !s.has(isUp) {
+			hadOthers = true
+			hasOthers = hasOthers || s.last >= at
+		}
+	}
+	return len(ups) > 0 && (hasOthers || !hadOthers)
+}
