@@ -28,24 +28,3 @@ func (l *Lane) FailedAt(at int64) bool { return l.scrapes.FailedAt(at) }
 func (l *Lane) EndedBy(column int32, marker int64) bool {
 	return slices.ContainsFunc(l.upsOf(column), func(up int32) bool { return l.scrapes.PartingOf(up, marker).Reached == marker })
 }
-
-// A Grade says how a lane knows which samples were due.
-type Grade uint8
-
-// The grades, from the weakest.
-const (
-	Inferred Grade = iota // from the gaps between them
-	Scraped               // each up shows a scrape, and its outcome
-	Attested              // the sender states its intervals, and how far it is complete
-)
-
-// Grade is that of the lane's evidence.
-func (l *Lane) Grade() Grade {
-	switch {
-	case l.scrapes.Attested:
-		return Attested
-	case l.HasUp():
-		return Scraped
-	}
-	return Inferred
-}
