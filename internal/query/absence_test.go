@@ -245,7 +245,7 @@ func TestWhatAKilledCollectorMissedStaysNamed(t *testing.T) {
 			s.until(100)
 			s.want(`sum(x)`, 65, `incomplete; a gap`)
 			s.want(`sum(x)`, 70, "1")
-			s.want(`old`, 65, `incomplete; a gap`)
+			s.want(`old`, 65, map[batch.Stream]string{1: `incomplete; a gap`, 2: `incomplete; a gap {__name__="old"}`}[stream])
 			s.want(`old`, 70, "0 series") // The first scrape that lacked it.
 			s.want(`old`, 100, "0 series")
 			s.until(400)

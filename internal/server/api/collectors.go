@@ -153,6 +153,7 @@ func permit(grant access.Grant, encoded [][]byte) (permitted [][]byte, refused [
 		if refused[i] = maySubmit(grant, one); refused[i] != nil {
 			continue
 		} else if !grant.Has(access.Write) {
+			one = batch.Confinable(one)
 			batch.Confine(one)
 		}
 		permitted = append(permitted, one)

@@ -33,7 +33,7 @@ func TestAServerWithAStalledMirrorSaysNothingOfARecovery(t *testing.T) {
 			push(marked, "x", "a", 10_000, math.Float64frombits(value.StaleNaN))
 			push(first, "up", "b", 10_000, 0)
 			push(second, "up", "c", 10_000, 0)
-			told := tell(second)
+			tell(second)
 			push(first, "up", "b", 20_000, 1)
 			if recovers {
 				push(stalled, "up", "c", 10_000, 0)
@@ -41,8 +41,9 @@ func TestAServerWithAStalledMirrorSaysNothingOfARecovery(t *testing.T) {
 			}
 			marked.until(start + 20_000)
 			second.until(start + 20_000)
-			if told += tell(second); told != 1+int(bit(recovers)) {
-				t.Fatalf("the other servers told the shard %d times", told)
+			tell(second)
+			if failing := marked.producers[0].Active() > 0; !failing && !recovers {
+				t.Fatal("the series has ended, though a target that may be its own is failing")
 			}
 			if tell(stalled) > 0 {
 				t.Error("it contradicts the other servers")

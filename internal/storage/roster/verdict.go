@@ -7,6 +7,7 @@ import (
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 )
 
@@ -59,13 +60,14 @@ func (p *Producer) compareLanes() {
 // A claim is what one lane says that it lacks.
 type claim struct {
 	*sender
+	splice   *publish.Splice
 	absences []*Absence
 	away     map[int32][]batch.Span // the steps, by column
 }
 
 func (p *Producer) claims() (all []claim) {
 	for s := range p.lanes {
-		c := claim{sender: s, absences: slices.Concat(s.Absences(), s.OpenAbsences())}
+		c := claim{sender: s, splice: p.splice, absences: slices.Concat(s.Absences(), s.OpenAbsences())}
 		if p.Shared {
 			c.away = map[int32][]batch.Span{}
 			for i, between := range s.Away {
@@ -141,7 +143,9 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	for _, other := range others {
 		cover := other.cover(column)
 		for _, covered := range cover {
-			if e.Overlaps(covered) {
+			if e.Cause == Failing && len(rest) > 0 && other.stopsNear(column, covered, e.From) {
+				rest[0].From = min(rest[0].From, other.shownUntil(column, covered))
+			} else if e.Overlaps(covered) {
 				other.reliedOn = max(other.reliedOn, min(covered.To, e.To))
 				rest = rest.without(covered)
 			}
@@ -178,6 +182,20 @@ func liveFrom(column int32, others []claim) int64 {
 		}
 	}
 	return first
+}
+
+// shownUntil returns the end of a part of the lane's cover, or the stale marker that hides its last value.
+func (c claim) shownUntil(column int32, covered batch.Span) int64 {
+	if at, _, marker := c.splice.Newest(column); marker && at > c.Standing(column).Last {
+		return min(covered.To, at-1)
+	}
+	return covered.To
+}
+
+// stopsNear reports whether the lane's cover ends within an interval of when another's failure begins. Either's marker may be the one that is published.
+func (c claim) stopsNear(column int32, covered batch.Span, failed int64) bool {
+	end := c.shownUntil(column, covered)
+	return max(end-failed, failed-end) < c.Standing(column).Interval
 }
 
 // isSeam reports whether what is left of an absence is only the step from one sender's times to another's.

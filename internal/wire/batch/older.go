@@ -26,7 +26,6 @@ func (h *Header) readOldKind(r *codec.Decoder) {
 
 // moveOldFlags takes two flags out of the numbers that stood for them.
 func (b *Batch) moveOldFlags() {
-	b.Confined = true // A collector's batch has no room to say.
 	switch b.Kind {
 	case Push:
 		b.Confined = b.Epoch != 0
@@ -57,4 +56,13 @@ func AppendOldVerdicts(dst []byte, verdicts []Verdict) []byte {
 
 func (v *Verdict) moveOldFlags() {
 	v.Detail, v.FailsElsewhere = strings.CutSuffix(v.Detail, oldFailsElsewhere)
+}
+
+// Confinable returns a batch in a version that has room for Confine. One that cannot be read is left for the shard to refuse.
+func Confinable(encoded []byte) []byte {
+	var b Batch
+	if len(encoded) == 0 || encoded[0] > fifthVersion || b.Decode(encoded) != nil || b.Kind == Push {
+		return encoded
+	}
+	return b.AppendTo(nil)
 }

@@ -47,7 +47,7 @@ func (l *Lane) inheritFrom(from *Lane, byJob map[string][]scrapes.Outage) {
 		}
 		ups := from.upsOf(i)
 		if ups == nil {
-			ups = from.scrapes.UpsAt(s.last)
+			ups = from.upsBeside(s)
 		}
 		for _, up := range ups {
 			if o, found := l.outageOf(up, byJob[l.job(up)]); found {
@@ -146,4 +146,20 @@ func (l *Lane) IsClaimed() bool {
 		}
 	}
 	return l.HasUp()
+}
+
+// upsBeside returns the first few ups that were in a series' last scrape.
+func (l *Lane) upsBeside(s *series) (ups []int32) {
+	const maxTried = 64
+	tried := 0
+	for up := range l.ups.All {
+		if l.wasBeside(s, up) {
+			ups = append(ups, up)
+		}
+		tried++
+		if tried == maxTried {
+			break
+		}
+	}
+	return ups
 }

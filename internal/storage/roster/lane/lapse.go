@@ -177,6 +177,7 @@ func (v *review) yields(i int32) bool {
 	if s.status == failing && !v.isQuietOn(i) {
 		return false
 	}
+	lacked, sure := batch.Forever, false
 	for _, other := range v.Lanes {
 		if other == v.Lane || other.Sender.Kind == evidence.Import {
 			continue
@@ -185,12 +186,15 @@ func (v *review) yields(i int32) bool {
 			if v.yieldsTo(other, i) {
 				return true
 			}
-		} else if lacked, found := v.lackedBy(other, i); found {
-			v.endBy(i, lacked)
-			return true
+		} else if at, attested := v.lackedBy(other, i); at != batch.Forever {
+			lacked = min(lacked, at)
+			sure = sure || attested
 		}
 	}
-	return false
+	if sure {
+		v.endBy(i, lacked)
+	}
+	return sure
 }
 
 // yieldsTo is for another lane that has had the series since.
@@ -199,7 +203,7 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped))
 	switch {
 	case marked && v.isQuietOn(i) && (other.hasReached(i, theirs.last) || v.isFollowedBy(other, i)):
-		v.endBy(i, max(theirs.last, theirs.lastScrape()))
+		v.endBy(i, max(theirs.last, theirs.lastScrape(), s.last+s.usual(0)))
 	case theirs.status == ended && v.isQuietOn(i) && v.isFollowedBy(other, i):
 		v.endBy(i, theirs.last+theirs.usual(FirstInterval))
 	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()):
@@ -250,11 +254,12 @@ func (l *Lane) isFollowedBy(other *Lane, i int32) bool {
 	return other.oldest > lately.To
 }
 
-// lackedBy returns the time of a whole scrape without a series, by a collector that has taken this one's place.
-func (v *review) lackedBy(other *Lane, i int32) (at int64, found bool) {
+// lackedBy returns the time of a whole scrape without a series, by a collector that has taken this one's place, or
+// batch.Forever. It is attested once that collector has gone on for long enough.
+func (v *review) lackedBy(other *Lane, i int32) (at int64, attested bool) {
 	s := v.at(i)
 	if s.has(isUp) || !v.isQuietOn(i) || !v.isFollowedBy(other, i) || !v.isOnTurn(i) {
-		return 0, false
+		return batch.Forever, false
 	}
 	if v.others[other] == nil {
 		if v.others == nil {
@@ -262,11 +267,18 @@ func (v *review) lackedBy(other *Lane, i int32) (at int64, found bool) {
 		}
 		v.others[other] = new(other.judge())
 	}
-	lack, found := v.others[other].Lacks(i, s.lastScrape()+s.slack(), func(w int32) bool { return v.wasBeside(s, w) })
-	if _, inherited := other.scrapes.Stopped(i); lack.Outcome == scrapes.Failed && !inherited {
-		return 0, false
+	lack, found := v.others[other].Lacks(i, s.lastScrape()+s.slack(), func(w int32) bool { return v.stoppedWith(s, w) })
+	if _, inherited := other.scrapes.Stopped(i); !found || lack.Outcome == scrapes.Failed && !inherited {
+		return batch.Forever, false
 	}
-	return lack.At, found && other.attests(lack, s)
+	return lack.At, other.attests(lack, s)
+}
+
+// stoppedWith is wasBeside for a lane that is silent.
+// Without markers, the times are too rough to tell one failure from another.
+func (l *Lane) stoppedWith(s *series, other int32) bool {
+	vague := s.has(stamped) && s.status == failing && l.stream.failures() > 1
+	return !vague && l.wasBeside(s, other)
 }
 
 // endBy ends a series at the time of another sender's scrape.

@@ -102,6 +102,12 @@ func (v *review) endOnProof(i int32) bool {
 	return true
 }
 
+// isPassedOver reports whether a collector has sealed two of a series' turns without it.
+func (l *Lane) isPassedOver(s *series) bool {
+	c := l.collector()
+	return c != nil && s.has(unsealed) && c.sealed > s.lastScrape()+2*s.usual(FirstInterval)
+}
+
 // wasBeside reports whether another series was in a series' last scrape, as far as its schedule shows.
 func (l *Lane) wasBeside(s *series, other int32) bool {
 	if !l.Has(other) {

@@ -63,7 +63,7 @@ func (v *review) weigh(i int32) {
 	s := v.at(i)
 	_, due := v.expectOf(i)
 	timely, late := v.timeliness(s, due, v.state == Live)
-	if late && s.last < v.newest && v.endOnProof(i) {
+	if (late || v.isPassedOver(s)) && s.last < v.newest && v.endOnProof(i) {
 		return
 	}
 	v.timely = v.timely || timely

@@ -146,7 +146,10 @@ func (j *Judge) firstProof(place int32, after int64) int64 {
 			break
 		}
 	}
-	for _, span := range j.lane.whole {
+	for n, span := range j.lane.whole {
+		if span.From < after && n+1 < len(j.lane.whole) { // The run that had the series would have marked it.
+			continue
+		}
 		if at := turns.after(max(after, span.From)); at <= span.To && turns.has(at) {
 			first = min(first, at)
 		}

@@ -92,6 +92,9 @@ func (j *Judge) verdict(c Column, p pause) Verdict {
 	if p.Proven || len(j.lane.targets)+len(j.lane.words) == 0 && !j.lane.Attested {
 		return Verdict{Bare: !p.Proven}
 	}
+	if _, marker := searchPauses(j.lane.pauses[c], p.Follows); marker { // Only a value shows whose series it is.
+		p.Follows = batch.Never
+	}
 	q := question{p, j.labelled(c)}
 	v, known := j.known[q]
 	if known {
@@ -159,7 +162,8 @@ func (d *derivation) sharesTime(place int32) bool {
 func (d *derivation) outlives(place int32) bool {
 	turns := d.lane.targets[place].turns
 	outcome, _ := turns.at(d.Follows)
-	return turns.has(d.Follows) && outcome == Failed && !d.lane.Attested
+	before, _ := turns.at(turns.before(d.Follows))
+	return turns.has(d.Follows) && outcome == Failed && before == Failed && !d.lane.Attested
 }
 
 // followAll is for a series that has no timestamp of the targets that its labels point to.
@@ -347,7 +351,7 @@ func (d *derivation) afterRemoval(place int32, removed, back int64) (next int32,
 	case !returns:
 	case outcome == Failed && turn <= removed+3*step+jitter(step): // It has only got a new address, or new labels.
 		return next, max(removed, d.At), turn
-	case outcome == OK && d.Follows < turn && turn < d.At:
+	case outcome == OK && d.Follows != batch.Never && d.Follows < turn && turn < d.At:
 		d.Replaced = turn
 	case outcome == OK && next == place && d.Next <= turn+jitter(step) && !d.lane.Attested:
 		// A Prometheus marks a target whose interval is raised as if it had been removed.

@@ -175,6 +175,22 @@ func (l *Listener) has(t batch.Turn) bool {
 	})
 }
 
+// hasHeardSuccess reports whether the lane knows of a good scrape from a time on. Later turns say nothing more of a marker then.
+func (l *Listener) hasHeardSuccess(target uint64, since int64) bool {
+	var first, last batch.Turn
+	for _, t := range l.Heard {
+		if t.Target == target && t.At < since {
+			last = t
+		} else if t.Target == target && first.At == 0 {
+			first = t
+		}
+		if t.Target == target && t.At >= since && t.Outcome == batch.ScrapeOK {
+			return first.At == since || first.Outcome != batch.ScrapeOK || last.Outcome != batch.ScrapeOK // Or else its own turn may be late.
+		}
+	}
+	return false
+}
+
 // needs returns the turns of a feed that bear on a listener.
 func (l *Listener) needs(f feed) (turns []batch.Turn) {
 	bound := slices.ContainsFunc(l.Heard, func(t batch.Turn) bool { return t.Target == f[0].Target && t.Binds })
@@ -183,6 +199,9 @@ func (l *Listener) needs(f feed) (turns []batch.Turn) {
 		bound = true
 	}
 	for _, m := range l.Markers {
+		if l.hasHeardSuccess(f[0].Target, m.At) {
+			continue
+		}
 		_, marked := f.search(m.At)
 		_, followed := f.search(m.Follows)
 		around := f.around(m.At)
