@@ -57,3 +57,12 @@ func AppendOldVerdicts(dst []byte, verdicts []Verdict) []byte {
 func (v *Verdict) moveOldFlags() {
 	v.Detail, v.FailsElsewhere = strings.CutSuffix(v.Detail, oldFailsElsewhere)
 }
+
+// Confinable returns a batch in a version that has room for Confine. One that cannot be read is left for the shard to refuse.
+func Confinable(encoded []byte) []byte {
+	var b Batch
+	if len(encoded) == 0 || encoded[0] > fifthVersion || b.Decode(encoded) != nil || b.Kind == Push {
+		return encoded
+	}
+	return b.AppendTo(nil)
+}

@@ -30,6 +30,7 @@ func (c *Common) inheritAll() {
 		}
 		for _, from := range c.Lanes {
 			l.inheritFrom(from, byJob)
+			from.showSequels(l, byJob)
 		}
 		l.derive()
 		l.record()
@@ -46,7 +47,7 @@ func (l *Lane) inheritFrom(from *Lane, byJob map[string][]scrapes.Outage) {
 		}
 		ups := from.upsOf(i)
 		if ups == nil {
-			ups = from.scrapes.UpsAt(s.last)
+			ups = from.upsBeside(s)
 		}
 		for _, up := range ups {
 			if o, found := l.outageOf(up, byJob[l.job(up)]); found {
@@ -141,8 +142,24 @@ func (l *Lane) IsClaimed() bool {
 	}
 	for up := range l.ups.All {
 		if l.at(up).goesOn() {
-			return false
+			return l.leaving
 		}
 	}
 	return l.HasUp()
+}
+
+// upsBeside returns the first few ups that were in a series' last scrape.
+func (l *Lane) upsBeside(s *series) (ups []int32) {
+	const maxTried = 64
+	tried := 0
+	for up := range l.ups.All {
+		if l.wasBeside(s, up) {
+			ups = append(ups, up)
+		}
+		tried++
+		if tried == maxTried {
+			break
+		}
+	}
+	return ups
 }

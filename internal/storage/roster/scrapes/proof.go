@@ -146,7 +146,10 @@ func (j *Judge) firstProof(place int32, after int64) int64 {
 			break
 		}
 	}
-	for _, span := range j.lane.whole {
+	for n, span := range j.lane.whole {
+		if span.From < after && n+1 < len(j.lane.whole) { // The run that had the series would have marked it.
+			continue
+		}
 		if at := turns.after(max(after, span.From)); at <= span.To && turns.has(at) {
 			first = min(first, at)
 		}
@@ -180,6 +183,14 @@ func targetKey(l labels.Labels) uint64 {
 func (j *Judge) meetsCount(s scrape) bool {
 	short, known := j.shortBy(s)
 	return known && short == 0
+}
+
+// IsShort reports whether a scrape has succeeded, and its count or some of its samples have not come.
+func (j *Judge) IsShort(up Column, at int64) bool {
+	place, _ := j.lane.find(up)
+	outcome, _ := j.lane.targets[place].turns.at(at)
+	short, known := j.shortBy(scrape{int32(place), at})
+	return outcome == OK && (!known || short > 0)
 }
 
 // shortBy returns how many more samples a successful scrape states than the lane has with its timestamp.
