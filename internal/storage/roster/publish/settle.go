@@ -128,7 +128,7 @@ func (r *round) run() {
 }
 
 func (r *round) decide(q queued) (due int64) {
-	scrapes := r.source.Sender(q.lane).Scrapes
+	scrapes := r.source.Sender(q.lane).Scrapes && !r.source.Standing(q.lane, q.column).Stray
 	if q.marker && scrapes {
 		return r.decideMarker(q)
 	}
