@@ -213,7 +213,7 @@ func TestAMarkerAmongFailuresThatWereDroppedIsNoEnding(t *testing.T) {
 	s.wantNamed(`sum(x) or vector(0)`, 2401, true)
 }
 
-// Each series of a pair follows the replica that sent it first, so its markers and its up may be from different scrapes.
+// An answer has the value of either replica, or names the failure.
 // The first replica's scrape of 90 lasts until its own fails, at 110.
 func TestAPairsFailureIsNamedWhicheverReplicaASeriesFollows(t *testing.T) {
 	const up, x = "up{instance='a',job='j'} ", "x{instance='a',job='j'} "

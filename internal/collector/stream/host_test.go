@@ -16,6 +16,7 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/promql/partial"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 )
 
@@ -106,9 +107,13 @@ func (h *host) expectState(want roster.State) {
 // expectAllSaved checks the samples in the raw store against those that were scraped.
 func (h *host) expectAllSaved() {
 	h.Helper()
-	saved := h.cluster.Saved()
+	saved := map[string][]promql.FPoint{} // Of two collectors, only one is published.
+	for _, s := range h.cluster.Saved() {
+		name := labels.NewBuilder(s.Metric).Del(publish.Label).Labels().String()
+		saved[name] = append(saved[name], s.Floats...)
+	}
 	for _, s := range h.scraped {
-		if !slices.ContainsFunc(saved[s.Labels.String()].Floats, func(p promql.FPoint) bool {
+		if !slices.ContainsFunc(saved[s.Labels.String()], func(p promql.FPoint) bool {
 			return p.T == s.T && math.Float64bits(p.F) == math.Float64bits(s.F)
 		}) {
 			h.Fatalf("%s at %d is not saved", s.Labels, s.T)

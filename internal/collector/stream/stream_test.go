@@ -308,7 +308,7 @@ func TestAShardThatKnowsNothingGetsANewEpoch(t *testing.T) {
 func TestAForgottenSeriesListIsSentAgain(t *testing.T) {
 	withHost(t, func(h *host) {
 		h.run(15 * time.Second)
-		for i := range knownSeriesLists {
+		for i := range 600 { // More than a shard remembers.
 			push := batch.Batch{Producer: h.name}
 			push.Samples.Add(h.sample(fmt.Sprint("pushed", i), 0, 0).Labels, []promql.FPoint{{T: time.Now().UnixMilli()}}, nil)
 			if _, err := h.cluster.Send(h.Context(), [][]byte{push.AppendTo(nil)}); err != nil {

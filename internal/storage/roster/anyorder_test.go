@@ -194,6 +194,8 @@ func (s *pushedShard) admit(b *batch.Batch) {
 			return s.saved[column]
 		},
 	})
+	s.Publish()
+	follow(s.t, s.mirror, s.Roster)
 }
 
 func (s *pushedShard) restart() {

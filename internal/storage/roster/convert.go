@@ -56,9 +56,7 @@ func (r *Roster) readMergedProducer(p *Producer, names []labels.Labels, d *codec
 	r.decodeRefused(p, d)
 	failures := d.Count()
 	for range failures {
-		readLabels(d)
-		d.Varint64()
-		d.Varint64()
+		merged.SetFailure(readLabels(d), d.Varint64(), d.Varint64())
 	}
 	merged.ReadAbsences(d)
 	for range d.Count() {

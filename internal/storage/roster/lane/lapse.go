@@ -247,7 +247,7 @@ func (l *Lane) isFollowedBy(other *Lane, i int32) bool {
 		return false
 	}
 	s := l.at(i)
-	lately := batch.Span{From: max(l.oldest, l.newest) - 2*s.usual(FirstInterval), To: max(l.newest, l.stream.sealed+l.stream.held)}
+	lately := batch.Span{From: max(l.oldest, l.newest) - 2*s.usual(FirstInterval), To: max(l.newest, l.stream.sealed+l.stream.held-1)}
 	if ups := other.upsOf(i); len(ups) > 0 {
 		return !slices.ContainsFunc(ups, func(up int32) bool { return other.scrapes.ScrapedIn(up, lately) })
 	}

@@ -4,9 +4,12 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -17,6 +20,7 @@ type Merged struct {
 	all     *Lane // has every series, at the place of its column
 	streams []*Lane
 	senders []evidence.Sender // by column
+	failing map[int32]int64   // the ups that are 0, and since when
 }
 
 // NewMerged takes the numbers that the checkpoint has for the whole producer.
@@ -28,7 +32,7 @@ func NewMerged(producer *Common, g Progress, earliest, due int64) *Merged {
 	l.oldest = earliest
 	l.heard = g.Heard
 	l.arrivalStats = arrivalStats{delay: centisOf(g.Delay), lateDelay: centisOf(g.LateDelay), lateSeal: g.LateSeal, untimed: g.Untimed}
-	return &Merged{all: l}
+	return &Merged{all: l, failing: map[int32]int64{}}
 }
 
 // ReadStreams reads the collectors and OTLP resources.
@@ -162,6 +166,7 @@ func (m *Merged) Divide(laneOf func(evidence.Sender) *Lane) (rest []*absence.Abs
 	}
 	for _, l := range lanes {
 		l.takeShare(m.all)
+		l.recallScrapes(m.failing)
 	}
 	for _, a := range m.all.absences {
 		if a.Cause == absence.Limited {
@@ -219,4 +224,53 @@ func (l *Lane) takeShare(from *Lane) {
 		l.state = Retired
 		l.complete = l.newest
 	}
+}
+
+// SetFailure takes a time in which a target's scrapes failed. Those that are over have left their absences.
+func (m *Merged) SetFailure(up labels.Labels, from, to int64) {
+	if column, known := m.all.Labels.Find(up); known && to == batch.Forever {
+		m.failing[column] = from
+	}
+}
+
+// recallScrapes gives package scrapes the facts that the series' states imply.
+func (l *Lane) recallScrapes(failingSince map[int32]int64) {
+	for i, s := range l.all {
+		since, fails := failingSince[i]
+		switch {
+		case s.last == batch.Never:
+		case s.has(isUp) && s.has(stale):
+			l.scrapes.Scraped(i, s.last, scrapes.Removed)
+		case s.has(isUp) && s.status == ended:
+		case s.has(isUp) && fails:
+			l.scrapes.Scraped(i, min(since, s.last), scrapes.Failed)
+			l.scrapes.Scraped(i, s.last, scrapes.Failed)
+		case s.has(isUp):
+			l.scrapes.Scraped(i, s.last-s.interval(), scrapes.OK)
+			l.scrapes.Scraped(i, s.last, scrapes.OK)
+		case s.inBreak() && s.status != ended:
+			l.scrapes.Stop(i, scrapes.Break{Follows: s.last - int64(s.gaps[0]), At: s.last, Next: batch.Forever})
+		case s.remoteWritten() && l.metric(i) == scrapes.CountName:
+			l.scrapes.Counted(i, s.first-1, 0) // No scrape has that time.
+		}
+	}
+	if c := l.collector(); c != nil {
+		l.scrapes.Sealed(c.sealed)
+		l.tellFailures(nil)
+	}
+	var untold []int64
+	j := l.judge()
+	for i, s := range l.all {
+		if s.status == failing && s.inBreak() && j.Verdict(i).State != scrapes.Failing { // Its up is another producer's, or another replica's.
+			untold = append(untold, s.last)
+		}
+	}
+	for _, at := range untold {
+		l.scrapes.Told(at, batch.Forever)
+		if c := l.collector(); c != nil && !c.fails(at) {
+			c.failing = append(c.failing, at)
+			slices.Sort(c.failing)
+		}
+	}
+	l.restoreDerived()
 }

@@ -59,6 +59,16 @@ func (r *round) decideMarker(q queued) (due int64) {
 	return decided
 }
 
+// isTakenOver reports whether a rival has had its first value of a series between a marker and a time.
+func (r *round) isTakenOver(q queued, by int64) bool {
+	for _, other := range r.columns[q.column].tracks {
+		if q.t < other.first && other.first <= by && r.areRivals(q.lane, other.lane) {
+			return true
+		}
+	}
+	return false
+}
+
 // othersYield reports whether no other lane keeps a series in answers, which one lane does not have. That may change by due.
 // If the ending is not proven, as by mere silence, the lane must also have published others in its place.
 func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {

@@ -139,7 +139,7 @@ func (d *derivation) run(own []int32) {
 	}
 	told := d.lane.ToldOf(d.At)
 	switch {
-	case told != 0 && !sure, told != 0 && d.lane.Attested && len(d.Missing) == 0:
+	case told != 0 && !sure && !d.hasRecoveredElsewhere(), told != 0 && d.lane.Attested && len(d.Missing) == 0:
 		d.fail(Failure, d.At, told)
 		d.recover(told)
 		d.Member = told == batch.Forever
@@ -150,6 +150,9 @@ func (d *derivation) run(own []int32) {
 		d.State = Ended
 	}
 }
+
+// hasRecoveredElsewhere reports whether a target has shown the end of the failure, which a pusher's word alone never would.
+func (d *derivation) hasRecoveredElsewhere() bool { return d.Recovered != 0 && !d.lane.Attested }
 
 func (d *derivation) sharesTime(place int32) bool {
 	turns := d.lane.targets[place].turns
