@@ -14,9 +14,9 @@ import (
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 )
 
@@ -109,7 +109,7 @@ func (h *host) expectAllSaved() {
 	h.Helper()
 	saved := map[string][]promql.FPoint{} // Of two collectors, only one is published.
 	for _, s := range h.cluster.Saved() {
-		name := labels.NewBuilder(s.Metric).Del(publish.Label).Labels().String()
+		name := labels.NewBuilder(s.Metric).Del(engine.SenderLabel).Labels().String()
 		saved[name] = append(saved[name], s.Floats...)
 	}
 	for _, s := range h.scraped {

@@ -27,6 +27,7 @@ func (r *round) decideMarker(q queued) (due int64) {
 	}
 	// Another lane has supplied this scrape, so a marker is wanted only to keep two views apart.
 	carriedOn := after.isValue() && after.T <= before.T+widestGap(r.interval()) && r.isRivals(q.lane, q.column, after.T)
+	carriedOn = carriedOn || r.isTakenOver(q, before.T+widestGap(r.interval()))
 	own, due := r.stateAt(q.lane, q.column, q.t)
 	if own == none { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
