@@ -76,6 +76,9 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 		}
 		theirs := l.at(s.column)
 		isCopy := l.collector() != nil && theirs.isOnSchedule(samples[0].T)
+		if s.has(isUp) && samples[0].IsZero() && !l.FailedAt(samples[0].T) { // Somebody else cannot reach the target.
+			isCopy = false
+		}
 		copied = copied || isCopy
 		accounts := isCopy || theirs.last >= newest || theirs.status != ended
 		if accounts && (owner == nil || theirs.first <= newest && theirs.last > owner.at(s.column).last) {
