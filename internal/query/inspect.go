@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/wire/batch"
@@ -24,9 +25,6 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	e.Unplannable = a.query.unplannable
 	if !a.usualLookback() {
 		e.Unplannable = errors.New("it sets its own lookback_delta")
-	}
-	if a.past != nil {
-		e.Unplannable = errArchived
 	}
 	if e.Unplannable != nil {
 		return nil
@@ -122,7 +120,7 @@ func (a *attempt) heed(annos []partial.Annotation) {
 // placed ends a note on a metric with the place where the query takes its rate, as the engine does.
 func (a *attempt) placed(note string) string {
 	parser.Inspect(a.query.expr, func(n parser.Node, _ []parser.Node) error {
-		if c, ok := n.(*parser.Call); ok && (c.Func.Name == "rate" || c.Func.Name == "increase") {
+		if c, ok := n.(*parser.Call); ok && function.Extrapolates.In(c) {
 			for _, matchers := range parser.ExtractSelectors(c) {
 				if strings.HasSuffix(note, `"`+engine.MetricName(matchers)+`"`) {
 					note += " (" + c.Args[0].PositionRange().StartPosInput(a.req.Expr, 0) + ")"
@@ -153,10 +151,12 @@ func (a *attempt) alignInstant() (step int64) {
 	return step
 }
 
+// present is how old a time may be, in milliseconds, and still be a client's "now".
+const present = 2000
+
 // mayMoveBack reports whether an instant query asks for the newest answer, rather than for a time that is complete.
 // A client's "now" is rounded, and has had to travel, so it is often complete on arrival. A rule means its step.
 func (a *attempt) mayMoveBack() bool {
-	const present = 2000
 	asked := a.req.Grid.End
 	return a.grid.End < asked || a.alerting == nil && (asked >= a.cut.taken-present || a.req.Source == certificate.Summary)
 }

@@ -30,16 +30,11 @@ func (a *attempt) fromRaw(ctx context.Context) error {
 		return err
 	}
 	var err error
-	if a.past != nil {
-		err = a.recall(ctx)
-	}
-	if err == nil && a.evidence.Stale() == nil {
+	if a.evidence.Stale() == nil {
 		err = a.evaluateRaw(ctx)
 	}
 	refused := a.certify()
-	if a.past != nil {
-		a.certifyPast(refused)
-	}
+	a.certifyPinned(refused)
 	c.Checks = append(failed, slices.DeleteFunc(c.Checks, func(check certificate.Check) bool {
 		return slices.ContainsFunc(failed, func(f certificate.Check) bool { return f.Name == check.Name })
 	})...)
@@ -55,19 +50,21 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		return err
 	}
 	if a.grid.Len() > 0 {
-		expr, err := a.layReading()
+		// `@ end()` and the like mean the request's own times, not the watermark.
+		expr, err := engine.Resolve(a.layReading(), a.req.Grid)
 		if err != nil {
 			return err
 		}
-		// `@ end()` and the like mean the request's own times, not the watermark.
-		expr, err = engine.Resolve(expr, a.req.Grid)
-		if err != nil {
+		if expr, err = a.readRules(ctx, expr); err != nil {
 			return err
+		} else if a.req.takeView != nil {
+			return a.req.takeView(ctx, a)
 		}
 		from, to := engine.Span(expr, a.grid, a.req.Lookback)
 		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
 		a.refine(sources, expr)
-		if a.req.Class != exact.Alert || !a.query.onlyBuiltin() { // A dead host's page waits for nobody's slot.
+		isPage := a.req.Class == exact.Alert && a.query.onlyBuiltin() // That of a dead host waits for nobody's slot.
+		if !isPage && !a.onlyTiles {
 			if err := a.metered.Meter.Admit(ctx, sources.cost()); err != nil {
 				return err
 			}
@@ -81,7 +78,7 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			return err
 		}
 		a.annotate(annos)
-		if to > a.evidence.Watermark {
+		if a.query.rules.Reads(batch.Span{From: from - 1, To: to}).To > a.evidence.Watermark {
 			a.answer.Warnings = append(a.answer.Warnings, "Vouch: the query reads past the watermark, where it sees no samples, so its newest points may change.")
 		}
 	}
@@ -102,6 +99,7 @@ func (a *attempt) claim(samples int64) exact.Claim {
 // A source is a shard that may have samples for a query, at the cut.
 type source struct {
 	shard.Reader
+	index     int
 	position  uint64
 	elsewhere bool
 	// Estimates of what the query decodes and computes there.
@@ -119,15 +117,19 @@ func elsewhere(s shard.Reader) bool {
 
 // sources leaves out the shards whose rosters rule out a matching sample in the span.
 func (a *attempt) sources(reads batch.Span) (all sources) {
+	if a.onlyTiles {
+		return nil
+	}
 	known := a.query.split != nil || !engine.CallsInfo(a.query.expr) // It selects as it runs.
-	for i, scope := range a.query.scopesFor(len(a.shards)) {
+	for i, scope := range a.query.own().scopesFor(len(a.shards)) {
 		s, position := a.shards[i], a.cut.positions[i]
-		if known && s.Roster().Lacks(scope, position, reads) {
+		patched := a.overlay != nil && len(a.completeness.Lists[i].Absentees) > 0 // A reading may make samples up.
+		if known && !patched && s.Roster().Lacks(scope, position, reads) {
 			continue
 		}
 		size := scope.Size(s.Roster())
 		minutes := float64(max(0, min(reads.To, size.Latest)-max(reads.From, size.Earliest))) / 60_000
-		all = append(all, source{s, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.grid.Len()),
+		all = append(all, source{s, i, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.grid.Len()),
 			cmp.Or(int64(size.Series)*60_000/max(1, size.PerMinute), 15_000)})
 	}
 	return all
@@ -179,8 +181,8 @@ func (a *attempt) rawAtCut(from sources) storage.Queryable {
 	if a.derived != nil {
 		own = append(own, member{Queryable: a.derived.Builtin()})
 	}
-	if a.past != nil {
-		own = append(own, member{Queryable: a.past})
+	if a.query.seesAlerts {
+		all = union{{Queryable: a.withAlerts(all, a.query.anyNameHasAlerts, false)}}
 	}
 	return append(union{{Queryable: withoutOwn{all}}}, own...)
 }
