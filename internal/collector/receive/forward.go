@@ -101,11 +101,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if len(p.samples.Times) > 0 {
 		out.newest = slices.Max(p.samples.Times)
 	}
-	var earlier map[string][]int64
 	confined := !access.GrantOf(ctx).Has(access.Write) // to one host, and then it says nothing about others
-	if !confined {
-		earlier = r.failures.match(p, r.cluster.Clock().Now().UnixMilli())
-	}
 	for i := range p.groups {
 		switch g := &p.groups[i]; {
 		case only == nil:
@@ -116,7 +112,6 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 			out.addWithSeriesList(p, g)
 		}
 	}
-	out.addFailing(p, earlier)
 	for i := 0; confined && i < len(out.encoded); i++ { // The servers see only the gateway's token.
 		batch.Confine(out.encoded[i])
 	}

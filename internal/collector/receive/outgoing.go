@@ -113,7 +113,6 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
 	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata, b.Exemplars = g.producer, batch.Push, g.replica, g.stream, g.metadata, g.exemplars
-	b.Failing = g.failing
 	b.Sender = g.sender
 	b.Partial = p.incomplete[g.stream]
 	b.Samples.Reset()

@@ -74,8 +74,7 @@ type group struct {
 	groupKey
 	sender      string // the value of its replica label
 	series      []series
-	fingerprint uint64  // of the series' labels, in order
-	failing     []int64 // see failedScrapes
+	fingerprint uint64 // of the series' labels, in order
 
 	metadata      []batch.Metadata
 	described     map[string]bool

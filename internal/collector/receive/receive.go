@@ -72,7 +72,6 @@ type receiver struct {
 	crowd       share.Crowd // of the hosts that push with tokens of their own
 	heldUp      share.Crowd // of the hosts in the write token's pushes that the cluster was too busy for
 	started     time.Time
-	failures    failedScrapes
 }
 
 // DefaultReplicaLabel is the external label that tells a pair of Prometheus servers apart.

@@ -44,7 +44,8 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 	interval := s.source.Standing(lane, i).Interval
 	own.extend(t, marker, interval)
 	_, open := s.open[i]
-	if (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
+	claimed := marker && s.source.Sender(lane).Claimed
+	if claimed || (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
 		s.await(i, wait{t: t, arrived: now, lane: lane, marker: marker}, interval)
 		return false
 	}
@@ -67,7 +68,7 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 // continues reports whether a sample just carries on a series that its lane leads.
 func (s *Splice) continues(lane Lane, c *column, t int64, marker bool) bool {
 	owned := c.owner == lane || c.last == batch.Never
-	if t <= c.last || !owned || marker && (len(c.tracks) > 1 || s.source.Sender(lane).Claimed) {
+	if t <= c.last || !owned || marker && len(c.tracks) > 1 {
 		return false
 	}
 	for _, w := range c.group.writers {

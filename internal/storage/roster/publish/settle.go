@@ -129,7 +129,7 @@ func (r *round) run() {
 
 func (r *round) decide(q queued) (due int64) {
 	scrapes := r.source.Sender(q.lane).Scrapes && !r.source.Standing(q.lane, q.column).Stray
-	if q.marker && scrapes {
+	if q.marker && !r.source.Standing(q.lane, q.column).Stray {
 		return r.decideMarker(q)
 	}
 	sample, sent := sampleAt(r.stored(q.column, r.name(q.lane), around(q.t, 1)), q.t)
