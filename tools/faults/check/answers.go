@@ -50,7 +50,7 @@ func (c *checker) answers() {
 	var checked, repeated, withAbsent, withWithheld int
 	for _, q := range c.Queries {
 		reply := q.Reply()
-		if q.Class == record.Dump || q.Class == record.Restored {
+		if q.Class == record.Dump || q.Class == record.Restored || q.Class == record.BySender {
 			continue
 		} else if !q.OK() {
 			c.refusal(q, reply)

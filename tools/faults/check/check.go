@@ -93,6 +93,7 @@ func Run(r *record.Record) Report {
 	if c.dumps() {
 		c.answers()
 		c.restored()
+		c.senders()
 	}
 	c.bulk()
 	c.plans()

@@ -54,7 +54,7 @@ func TestATwinExcusesOnlyTheScrapesThatItFenced(t *testing.T) {
 		}},
 	})
 	for at, want := range map[float64]bool{10: false, 18: true} {
-		if got := c.mayBeLost(record.Scrape{At: second(at), Producer: "h", Collector: "h"}, nil); got != want {
+		if got := c.neverPromised(record.Scrape{At: second(at), Producer: "h", Collector: "h"}, nil); got != want {
 			t.Errorf("the scrape at %v may be lost: %t", at, got)
 		}
 	}

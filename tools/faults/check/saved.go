@@ -143,7 +143,7 @@ func (c *checker) scrapes(p *history, dump []record.Series) {
 		case saved:
 			readings := append(whole(p.Scrape(s.N)), workload.Reading{Labels: p.Series("up"), V: 1})
 			p.writes = append(p.writes, &write{producer: p, t: t, readings: readings, sent: s.At, collector: s.Collector})
-		case s.At.Before(c.end) && !c.mayBeLost(s, failed) && !c.sharesStamp(s, stamps):
+		case s.At.Before(c.end) && !c.hasRival(s) && !c.neverPromised(s, failed) && !c.sharesStamp(s, stamps):
 			c.broke(Saved, s.At, "scrape %d of %s by %s is lost", s.N, p.ID, s.Collector)
 		}
 	}
@@ -165,11 +165,9 @@ func (c *checker) sharesStamp(s record.Scrape, stamps map[int]int64) bool {
 // inHand is how long a collector may keep a scrape in memory alone: it sends a batch every five seconds.
 const inHand = 5500 * time.Millisecond
 
-// mayBeLost reports whether a scrape was never promised: it is on record as failed, the host had another
-// collector, or its collector died with it in hand or lost its spool before it was acknowledged.
-func (c *checker) mayBeLost(s record.Scrape, failed []time.Time) bool {
-	if c.happened(record.Contested, s.Producer, c.begin, s.At) ||
-		slices.ContainsFunc(failed, func(t time.Time) bool { return t.Sub(s.At).Abs() < interval }) {
+// neverPromised reports whether a scrape is on record as failed, or its collector died with it in hand or lost its spool before it was acknowledged.
+func (c *checker) neverPromised(s record.Scrape, failed []time.Time) bool {
+	if slices.ContainsFunc(failed, func(t time.Time) bool { return t.Sub(s.At).Abs() < interval }) {
 		return true
 	}
 	_, atRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At.Add(inHand))

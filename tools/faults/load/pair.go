@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,8 @@ type Pair struct {
 	// Dead keeps a replica from scraping. Held keeps it from sending, so that it has a backlog afterwards.
 	Dead, Held [2]atomic.Bool
 
-	load *Load
+	load  *Load
+	acked [2][]int64 // the times of each replica's samples
 }
 
 var pairPanel = workload.Query{
@@ -33,7 +35,7 @@ var pairPanel = workload.Query{
 }
 
 // WithPair runs script while a pair pushes, and a panel counts its samples. One replica must be sending at all
-// times, and failovers must be a window apart. Then every server must hold one sample for each scrape.
+// times, and failovers must be a window apart. Then every server must show one sample for each scrape, and all of them by sender.
 func (l *Load) WithPair(ctx context.Context, script func(*Pair)) {
 	p, start := &Pair{load: l}, time.Now()
 	var running sync.WaitGroup
@@ -52,6 +54,7 @@ func (l *Load) WithPair(ctx context.Context, script func(*Pair)) {
 	running.Wait()
 	for server := range l.Servers() {
 		p.audit(ctx, server, start, end)
+		p.auditSenders(ctx, server, end)
 	}
 }
 
@@ -70,6 +73,9 @@ func (p *Pair) push(ctx context.Context, replica int, origin int64) {
 			series = append(series, prompb.TimeSeries{Labels: prompb.FromLabels(l, nil), Samples: backlog})
 		}
 		p.load.deliver(context.WithoutCancel(ctx), "a replica's write", replica, series)
+		for _, s := range backlog {
+			p.acked[replica] = append(p.acked[replica], s.Timestamp)
+		}
 		backlog = nil
 	}
 }
@@ -119,6 +125,26 @@ func (p *Pair) audit(ctx context.Context, server int, start, end time.Time) {
 	p.demand(e, "a pair's shortest gap", min(shortest, most), least, most)
 	p.demand(e, "a pair's longest gap", max(longest, edge), least, most)
 	p.demand(e, "the change to a pair's values", altered, 0, 0)
+}
+
+// auditSenders requires each target to have one series for each replica, with just the samples that it had acknowledged.
+func (p *Pair) auditSenders(ctx context.Context, server int, end time.Time) {
+	e := p.load.send(ctx, p.load.question(record.Other, workload.Query{Expr: `paired{__sender__!=""}[1h]`}, end, "min_coverage", "0"), server, patience)
+	var result []record.Series
+	if data := e.Reply().Data; data != nil {
+		result = data.Result
+	}
+	p.demand(e, "a pair's series by sender", float64(len(result)), 2*pairTargets, 2*pairTargets)
+	for _, acked := range p.acked {
+		n, _ := slices.BinarySearch(acked, end.UnixMilli()+1)
+		whole := 0.0
+		for _, s := range result {
+			if slices.EqualFunc(s.Values, acked[:n], func(got record.Point, t int64) bool { return got.T == t && got.V == float64(t) }) {
+				whole++
+			}
+		}
+		p.demand(e, "a replica's whole series", whole, pairTargets, pairTargets)
+	}
 }
 
 func (p *Pair) demand(e record.Exchange, kind string, got, least, most float64) {

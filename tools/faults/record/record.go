@@ -134,6 +134,7 @@ const (
 	Audit     = "audit"     // after the run: must be answered
 	Dump      = "dump"      // after the run: every raw sample
 	Restored  = "restored"  // likewise, of a cluster that began with the backup
+	BySender  = "by sender" // after the run: which of the hosts' scrapes each sender has
 )
 
 // A BulkPush is one remote write of the bulk fleet: a producer's scrapes up to the one before To, or a late sample.
