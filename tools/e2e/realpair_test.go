@@ -25,14 +25,14 @@ type replica struct {
 func (r *replica) configure(team string) {
 	harness.Must(r.t, os.WriteFile(r.config, fmt.Appendf(nil, `
 global:
-  scrape_interval: 2s
-  external_labels: {prometheus: monitoring/k8s, prometheus_replica: %s}
+  scrape_interval: 1s
+  external_labels: {prometheus: monitoring/k8s, __replica__: %s}
 scrape_configs:
   - job_name: node
     static_configs: [{targets: [%q], labels: {team: %s}}]
 remote_write:
   - url: %s/api/v1/write
-    queue_config: {min_shards: 4, batch_send_deadline: 500ms}
+    queue_config: {min_shards: 4, batch_send_deadline: 200ms}
 `, r.name, r.exporter, team, r.gateway), 0o600))
 }
 
@@ -74,7 +74,7 @@ func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 		})
 	}
 	scrapes := func(r *replica, team string) string {
-		return fmt.Sprintf(`count_over_time(up{__sender__=~".*%s",team=%q}[10s]) >= 5`, r.name, team)
+		return fmt.Sprintf(`count_over_time(up{__sender__=~".*%s",team=%q}[4s]) >= 4`, r.name, team)
 	}
 
 	a.start()
@@ -83,7 +83,7 @@ func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 	b.start()
 	await(scrapes(&b, "old"))
 	a.Stop(syscall.SIGKILL)
-	await(fmt.Sprintf(`node_time_seconds > %d`, time.Now().Unix()+12))
+	await(fmt.Sprintf(`node_time_seconds > %d`, time.Now().Unix()+4))
 	a.start()
 	await(scrapes(&a, "old"))
 	relabelled := model.Now()
@@ -117,5 +117,5 @@ func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 		}
 	}
 	awaitValue(t, c, 2, 0, "sum(resets("+requests+"[10m]))", "min_coverage", "0")
-	awaitValue(t, c, 2, 1, `max_over_time(count_over_time(node_time_seconds{team="old"}[10s])[10m:1s]) <= bool 6`, "min_coverage", "0")
+	awaitValue(t, c, 2, 1, `max_over_time(count_over_time(node_time_seconds{team="old"}[10s])[10m:1s]) <= bool 11`, "min_coverage", "0")
 }

@@ -117,7 +117,7 @@ func (c *checker) scrapes(p *history, dump []record.Series) {
 		}
 		return dump[i].Values
 	}
-	stamps := map[int]int64{}
+	stamps := c.keptStamps(p.ID)
 	for _, point := range points(workload.Ordinal) {
 		stamps[int(point.V)] = point.T // A second copy is left over when the dump is compared.
 	}
@@ -148,7 +148,10 @@ func (c *checker) scrapes(p *history, dump []record.Series) {
 		}
 	}
 	slices.SortFunc(p.writes, func(a, b *write) int { return cmp.Compare(a.t, b.t) })
-	p.gaps = p.holes()
+	if c.happened(record.Contested, p.ID, c.begin, c.end) {
+		c.keepShown(p, dump)
+	}
+	p.gaps = append(p.gaps, p.holes()...)
 }
 
 func whole(halves [2][]workload.Reading) []workload.Reading {
