@@ -35,13 +35,15 @@ func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
 			e.Prefetch(ctx)
 		}
 	})
+	prefetching.Go(func() { e.tendTiles(ctx) })
 	var warmed *plan.Plan
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-sweep.C:
-			e.cache.sweep(e.cfg.Now().UnixMilli())
+			e.cache.sweep(e.Now())
+			e.shares.sweep(e.Now())
 		case <-upkeep.C:
 			if p := e.cfg.Plan(); p != warmed {
 				if r, err := e.Rollout(ctx); err == nil && !r.Backfilling {

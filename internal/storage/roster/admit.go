@@ -26,6 +26,7 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 	v.Epoch, v.Seq, _ = from.orNil().Sequence()
 	if from != nil && p.Shared {
 		v.FailsElsewhere = b.Kind == batch.Sequenced && from.FailsElsewhere()
+		v.Ambiguous = b.Kind == batch.Sequenced && from.IsAmbiguous()
 		v.Succeeded = b.Kind == batch.Retire && from.IsSucceeded()
 	}
 	return taken, v, p.revisedAt
@@ -128,15 +129,17 @@ func (r *Roster) passToLane(in *intake) {
 	}
 	learner.Begin(in.sender.Lane, b, in.columns, in.samples)
 	learner.Unsure = r.dropReplays(in)
+	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
+		learner.Samples = in.samples
+		learner.FindStrays()
+	}
 	r.save(in)
+	r.nameMixedCounters(in)
 	r.endRefusals(in)
 	learner.Samples = in.samples
 	learner.Refused = in.refused
-	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
-		learner.SetStraysAside(p.lanesBeside(in.sender))
-		in.samples = learner.Samples
-	}
 	learner.Take()
+	in.samples = learner.Samples
 	r.rejudgeYoung(in)
 	outcome := learner.Finish()
 	if outcome.News {

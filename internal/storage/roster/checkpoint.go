@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/member"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
@@ -58,6 +59,8 @@ func (r *Roster) Checkpoint() []byte {
 	putOutages(&e.Encbuf, r.outages)
 	putLosses(&e.Encbuf, r.lost)
 	e.PutUvarint64(r.doubtFloor)
+	e.PutUvarintStr(string(r.limits.Members))
+	e.PutUvarintStr(string(r.limits.Hosts))
 	r.encodeMetadata(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
@@ -113,6 +116,10 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.minutes = readRevisedMinutes(&d.Decoder)
 		r.outages = readOutages(&d.Decoder)
 		r.lost, r.doubtFloor = readLosses(&d.Decoder), d.Uvarint64()
+	}
+	if format == checkpointFormat {
+		limits.Members = member.Labels(d.Text())
+		limits.Hosts = member.Labels(d.Text())
 	}
 	r.setLimits(limits)
 	r.decodeMetadata(&d.Decoder, sinceFormat5)
@@ -201,6 +208,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 			s.Encode(e)
 			e.PutVarint64(s.published)
 			e.PutVarint64(s.reliedOn)
+			e.PutVarint64(s.mixedUntil)
 			e.PutUvarint64(s.within)
 			e.PutByte(bit(s.spare))
 		}
@@ -231,7 +239,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	p.senders = make([]*sender, d.UpTo(publish.MaxLanes))
 	for n := range p.senders {
 		if d.Byte() != 0 {
-			p.senders[n] = &sender{Lane: lane.Decode(d, &p.Common), number: publish.Lane(n), published: d.Varint64(), reliedOn: d.Varint64(), within: d.Uvarint64(), spare: d.Byte() != 0}
+			p.senders[n] = &sender{Lane: lane.Decode(d, &p.Common), number: publish.Lane(n), published: d.Varint64(), reliedOn: d.Varint64(), mixedUntil: d.Varint64(),
+				within: d.Uvarint64(), spare: d.Byte() != 0}
 		}
 	}
 	if p.Shared = len(p.senders) > 1; p.Shared {

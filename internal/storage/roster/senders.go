@@ -19,10 +19,11 @@ type sender struct {
 	*lane.Lane
 	number publish.Lane
 
-	published int64  // its newest sample that has been published
-	reliedOn  int64  // up to when it makes good what another lane lacks
-	within    uint64 // the live lanes that are on time with all the series for which it is waited
-	spare     bool   // it is a slow standby, and answers do not wait for it; see isSpare
+	published  int64  // its newest sample that has been published
+	reliedOn   int64  // up to when it makes good what another lane lacks
+	mixedUntil int64  // up to when its ups have shown two schedules, or 0
+	within     uint64 // the live lanes that are on time with all the series for which it is waited
+	spare      bool   // it is a slow standby, and answers do not wait for it; see isSpare
 
 	hidden []storage.SeriesRef // by column, of its own series in the raw store
 }
@@ -36,15 +37,6 @@ func (p *Producer) lanes(yield func(*sender) bool) {
 			return
 		}
 	}
-}
-
-func (p *Producer) lanesBeside(s *sender) (others []*lane.Lane) {
-	for other := range p.lanes {
-		if other != s {
-			others = append(others, other.Lane)
-		}
-	}
-	return others
 }
 
 // senderOf returns nil for one that has no lane.
@@ -158,4 +150,18 @@ func (r *Roster) release(p *Producer, s *sender) {
 	p.senders[s.number] = nil
 	p.listLanes()
 	p.Changed = true
+}
+
+// grade is the weakest among the senders that still have series, or among all if none has.
+func (p *Producer) grade() evidence.Grade {
+	weakest := evidence.Grades
+	for s := range p.lanes {
+		if s.Progress().Open > 0 || p.Active() == 0 && s.Len() > 0 {
+			weakest = min(weakest, s.Grade())
+		}
+	}
+	if weakest == evidence.Grades {
+		return evidence.Inferred
+	}
+	return weakest
 }

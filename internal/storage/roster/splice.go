@@ -27,8 +27,9 @@ type spliceSource struct {
 func (s spliceSource) Labels(column int32) labels.Labels { return s.producer.name(column) }
 
 func (s spliceSource) Group(column int32) uint64 {
-	hash, _ := s.producer.name(column).HashForLabels(nil, model.MetricNameLabel, "cluster", model.JobLabel)
-	return hash
+	l := s.producer.name(column)
+	hash, _ := l.HashForLabels(nil, model.MetricNameLabel, model.JobLabel)
+	return hash + s.producer.Members.Key(l)
 }
 
 func (s spliceSource) Type(column int32) model.MetricType {
@@ -43,8 +44,8 @@ func (s spliceSource) Type(column int32) model.MetricType {
 
 func (s spliceSource) Sender(number publish.Lane) publish.Sender {
 	l := s.producer.senders[number]
-	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.HasUp()
-	return publish.Sender{Name: l.Name, Scrapes: !pushes}
+	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.Scrapes()
+	return publish.Sender{Name: l.Name, Scrapes: !pushes, Claimed: l.IsClaimed()}
 }
 
 func (s spliceSource) Standing(number publish.Lane, column int32) publish.Standing {

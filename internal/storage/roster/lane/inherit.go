@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
@@ -28,6 +30,7 @@ func (c *Common) inheritAll() {
 		}
 		for _, from := range c.Lanes {
 			l.inheritFrom(from, byJob)
+			from.showSequels(l, byJob)
 		}
 		l.derive()
 		l.record()
@@ -44,7 +47,7 @@ func (l *Lane) inheritFrom(from *Lane, byJob map[string][]scrapes.Outage) {
 		}
 		ups := from.upsOf(i)
 		if ups == nil {
-			ups = from.scrapes.UpsAt(s.last)
+			ups = from.upsBeside(s)
 		}
 		for _, up := range ups {
 			if o, found := l.outageOf(up, byJob[l.job(up)]); found {
@@ -130,4 +133,33 @@ func (l *Lane) IsSucceeded() bool {
 func (l *Lane) Claims() bool {
 	c := l.collector()
 	return c != nil && c.since == 0 && l.open == 0 && (l.state != Retired || c.opened > l.complete) && !l.isSilent()
+}
+
+// IsClaimed reports whether the sender has let everything go, while another collector is about to scrape the producer.
+func (l *Lane) IsClaimed() bool {
+	if l.collector() == nil || !slices.ContainsFunc(l.Lanes, func(other *Lane) bool { return other != l && other.Claims() }) {
+		return false
+	}
+	for up := range l.ups.All {
+		if l.at(up).goesOn() {
+			return l.leaving
+		}
+	}
+	return l.HasUp()
+}
+
+// upsBeside returns the first few ups that were in a series' last scrape.
+func (l *Lane) upsBeside(s *series) (ups []int32) {
+	const maxTried = 64
+	tried := 0
+	for up := range l.ups.All {
+		if l.wasBeside(s, up) {
+			ups = append(ups, up)
+		}
+		tried++
+		if tried == maxTried {
+			break
+		}
+	}
+	return ups
 }

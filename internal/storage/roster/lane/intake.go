@@ -96,9 +96,11 @@ type Intake struct {
 	filled   bool         // a sample has shrunk an absence
 	news     bool         // a sample is the newest of its series
 	eventful bool         // one has done more than carry its series on
+	newcomer bool         // see noteNewcomer
 	turned   bool         // a target has not simply gone on as it was
 	reopened bool         // late samples have changed how a series is judged
 
+	ownerOf    map[int32]*Lane            // by series, of those that the batch has strays of
 	proven     map[int32]provenPace       // by series
 	verdicts   map[int32][]verdict        // by series, in order
 	resumed    map[int32][]absence.Extent // what stamped series have missed, until their next samples
@@ -130,6 +132,7 @@ func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Samp
 
 // Take makes the samples a part of their series.
 func (in *Intake) Take() {
+	in.setStraysAside()
 	in.hearUps()
 	in.followScrapes()
 	in.markFinal()
@@ -175,6 +178,7 @@ func (in *Intake) Finish() Outcome {
 	if in.derive() {
 		in.reopened = true
 	}
+	in.leaving = false
 	if in.turned {
 		in.inheritAll()
 	}
@@ -189,7 +193,7 @@ func (in *Intake) Finish() Outcome {
 
 // mayPutOffReview reports whether the batch is a piece of an uneventful scrape, and a review would not be worth its cost yet.
 func (in *Intake) mayPutOffReview() bool {
-	if !in.isRemoteWrite() || in.state != Live || in.eventful || in.turned || in.early || in.Changed {
+	if !in.isRemoteWrite() || in.state != Live || in.eventful || in.turned || in.opening.at != 0 || in.early || in.Changed {
 		return false
 	}
 	return in.unreviewed < in.holders || in.unreviewed*visitsPerSample+fewSeries < int64(len(in.series))

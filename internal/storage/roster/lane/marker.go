@@ -102,6 +102,12 @@ func (v *review) endOnProof(i int32) bool {
 	return true
 }
 
+// isPassedOver reports whether a collector has sealed two of a series' turns without it.
+func (l *Lane) isPassedOver(s *series) bool {
+	c := l.collector()
+	return c != nil && s.has(unsealed) && c.sealed > s.lastScrape()+2*s.usual(FirstInterval)
+}
+
 // wasBeside reports whether another series was in a series' last scrape, as far as its schedule shows.
 func (l *Lane) wasBeside(s *series, other int32) bool {
 	if !l.Has(other) {
@@ -112,7 +118,7 @@ func (l *Lane) wasBeside(s *series, other int32) bool {
 		return l.scrapes.ScrapedIn(other, batch.Span{From: s.lastScrape() - slack - 1, To: s.lastScrape() + slack})
 	}
 	apart := w.lastScrape() - s.lastScrape()
-	return w.first <= s.lastScrape() && apart >= -slack && w.interval() > 0 && (apart+slack/2)%w.interval() <= slack
+	return w.first <= s.lastScrape()+slack && apart >= -slack && w.interval() > 0 && (apart+slack/2)%w.interval() <= slack
 }
 
 // isOnTurn reports whether a series' last sample may be from the target that its labels point to, if any. Labels alone can point to the wrong one.

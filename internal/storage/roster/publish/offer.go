@@ -44,7 +44,8 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 	interval := s.source.Standing(lane, i).Interval
 	own.extend(t, marker, interval)
 	_, open := s.open[i]
-	if (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
+	claimed := marker && s.source.Sender(lane).Claimed
+	if claimed || (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
 		s.await(i, wait{t: t, arrived: now, lane: lane, marker: marker}, interval)
 		return false
 	}
@@ -144,6 +145,8 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 			w.short = int32(w.t - missed)
 		}
 		w.due = s.leaderDue(w, i, interval)
+	} else {
+		w.holds = s.source.Sender(w.lane).Claimed
 	}
 	s.insert(i, w)
 	if w.due <= w.arrived || len(c.waiting) > 1 {

@@ -32,6 +32,8 @@ type Sender struct {
 	Name string
 	// Scrapes says that its samples are readings of a target, which another sender may read too.
 	Scrapes bool
+	// Claimed says that it has let its targets go, and another collector is about to scrape them. Its markers wait for that.
+	Claimed bool
 }
 
 // A Standing is what one lane has said of one series so far.
@@ -41,6 +43,7 @@ type Standing struct {
 	Slowing     bool  // its newest gap is longer than Interval, which may have been raised
 	Delay       int64 // from a sample's time to its arrival, as a rule
 	Marker      bool  // the newest sample is a stale marker
+	Stray       bool  // its samples were only pushed into another sender's series, and promise nothing
 	Open        bool  // more values are owed: it has not ended or lapsed, and its target is not failing
 }
 
