@@ -97,6 +97,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		return nil, err
 	}
 	p.confine(access.GrantOf(ctx))
+	p.scratch.Origin = originOf(ctx)
 	out := &outgoing{refusals: p.refusals}
 	if len(p.samples.Times) > 0 {
 		out.newest = slices.Max(p.samples.Times)

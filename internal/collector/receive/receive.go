@@ -113,7 +113,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		var saved counts
 		body, err := readBody(w, req, &held)
 		if err == nil {
-			saved, err = r.forward(req.Context(), proto, body, &held)
+			saved, err = r.forward(withOrigin(req), proto, body, &held)
 		}
 		if errors.Is(err, errBusy) && r.crowdedOut(req, body != nil) {
 			r.cluster.TurnedAway()

@@ -105,7 +105,9 @@ func TestAFailingTargetThatMovesIsStillFailingThoughItsOldCollectorCannotBeTold(
 		if s.cluster.NamedIn("pod", batch.Span{From: ago(6 * time.Second), To: ago(0)}) == "" {
 			symptom = errors.New("nobody is named")
 		}
-		testkit.KnownIssue(s, "a-failing-target-that-is-moved-in-haste", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 var marker = math.Float64frombits(value.StaleNaN)
@@ -287,7 +286,9 @@ func TestAHostBehindHonorLabelsIsFailingIfItsTargetLeavesAPrometheusForACollecto
 		if !s.cluster.NamedAt("pod", ago(5*time.Second)) {
 			symptom = errors.New("nobody is named")
 		}
-		testkit.KnownIssue(s, "a-failing-target-that-is-moved-in-haste", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }
 
@@ -400,6 +401,8 @@ func TestATargetThatGoesAsOneOfAPairRestartsIsNotNamedAfterwards(t *testing.T) {
 		if s.cluster.NamedAt("h", ago(0)) || s.cluster.Pages("h") {
 			symptom = errors.New("it is taken for dead")
 		}
-		testkit.KnownIssue(s, "a-target-that-goes-as-one-of-a-pair-restarts", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }

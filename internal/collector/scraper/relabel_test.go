@@ -10,8 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/scrape"
-
-	"vouch/tools/testkit"
 )
 
 // loopOfTeam returns a loop of the target h with a label for its team. It has yet to be listed.
@@ -176,7 +174,9 @@ func TestADatedSeriesIsThereOnceItsLabelsHaveChangedBack(t *testing.T) {
 		if value.IsStaleNaN(all[len(all)-1].F) && !s.cluster.NamedAt("h", ago(10*time.Second)) {
 			symptom = errors.New("it is clean and absent")
 		}
-		testkit.KnownIssue(s, "labels-that-change-back-hide-a-dated-sample", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }
 

@@ -169,7 +169,15 @@ func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
 		c.apply(encoded)
 		return nil, errAway
 	default:
+		defer c.relay()
 		return c.apply(encoded), nil
+	}
+}
+
+// relay does what a server does for the series whose up is another producer's.
+func (c *Cluster) relay() {
+	for _, b := range c.shard.Roster().RelayTurns([]*roster.Roster{c.shard.Roster()}, batch.Never) {
+		c.apply([][]byte{b.AppendTo(nil)})
 	}
 }
 

@@ -32,7 +32,7 @@ func (f facts) Life(column int32) scrapes.Life {
 		return scrapes.Life{First: batch.Forever, Last: batch.Never}
 	}
 	s := f.lane.at(column)
-	return scrapes.Life{First: s.first, Last: s.lastScrape(), Interval: s.interval(), Marked: s.has(stale)}
+	return scrapes.Life{First: s.first, Last: s.lastScrape(), Interval: s.interval(), Marked: s.has(stale), Heard: f.lane.heardFor(column)}
 }
 
 func (l *Lane) judge() scrapes.Judge { return l.scrapes.Judge(facts{l}) }
@@ -212,15 +212,12 @@ func (in *Intake) hearCount(sample *Sample) {
 
 func (in *Intake) hearMarker(marker *Sample, follows int64) {
 	i := marker.Series
-	if in.stamped.Has(i) {
-		return
-	}
 	b := scrapes.Break{Follows: follows, At: marker.T, Next: batch.Forever}
 	if marker.T <= in.at(i).last {
 		b = in.around(marker)
 	}
-	// A scrape that fails leaves no values.
-	b.Proven = !in.HasUp() && in.isRemoteWrite() && in.hasValueBeside(marker)
+	// Notes judge a stamped series. And a scrape that fails leaves no values.
+	b.Proven = in.stamped.Has(i) || !in.HasUp() && in.isRemoteWrite() && in.hasValueBeside(marker)
 	in.scrapes.Stop(i, b)
 }
 

@@ -59,7 +59,7 @@ func (l *Lane) inheritFrom(from *Lane, byJob map[string][]scrapes.Outage) {
 
 // mayInherit reports whether the lane has no word of its own on a series as of now.
 func (l *Lane) mayInherit(i int32) bool {
-	if b, stopped := l.scrapes.Stopped(i); stopped && !b.Inherited || scrapes.IsReport(l.metric(i)) {
+	if b, stopped := l.scrapes.Stopped(i); stopped && !b.Inherited && !b.Proven || scrapes.IsReport(l.metric(i)) {
 		return false
 	}
 	return !l.Has(i) || l.at(i).status == ended || l.at(i).first > l.oldest

@@ -77,7 +77,7 @@ func (v *review) endOnProof(i int32) bool {
 	if s.has(isUp|stale|leftOut) || s.last == batch.Never || s.status == overdue && !v.proves {
 		return false
 	}
-	lack, found := v.judged.Lacks(i, s.lastScrape()+s.slack(), func(w int32) bool { return v.wasBeside(s, w) })
+	lack, found := v.judged.Lacks(i, max(s.lastScrape()+s.slack(), v.heardFor(i)), func(w int32) bool { return v.wasBeside(s, w) })
 	if !found {
 		return false
 	}
@@ -100,6 +100,15 @@ func (v *review) endOnProof(i int32) bool {
 		v.stopped = append(v.stopped, stop{i, scrapes.Break{Follows: s.last, At: lack.At, Next: batch.Forever}})
 	}
 	return true
+}
+
+// heardFor returns a time just after the last turn for which a series has come that is counted against its up's, or else 0.
+func (l *Lane) heardFor(i int32) int64 {
+	c := l.storedCount(i)
+	if c == nil || c.interval == 0 || c.strays > 0 {
+		return 0
+	}
+	return c.turn + jitter(int64(c.interval))
 }
 
 // isPassedOver reports whether a collector has sealed two of a series' turns without it.
@@ -145,6 +154,9 @@ func (l *Lane) attests(lack scrapes.Lack, s *series) bool {
 // noteMissedBefore names the scrapes that lie between a series' last and the one that surely lacked it.
 func (l *Lane) noteMissedBefore(i int32, lacked int64) {
 	s := l.at(i)
+	if c := l.storedCount(i); c != nil && lacked-l.heardFor(i) <= int64(c.interval) {
+		return
+	}
 	if lacked-s.lastScrape() > s.usual(l.firstPace(s))*3/2+s.slack() {
 		l.noted.Add(l.missingOf(i, absence.Gap, lacked-1), i)
 	}

@@ -120,6 +120,10 @@ func (in *Intake) followScrapes() {
 		if n.Kind == batch.Gone && !s.has(isUp) && in.failsAt(i, n.T) {
 			n.Kind = batch.Failed
 		}
+		if n.Kind == batch.Stamped && in.isHidden(i, n.T) && len(in.between(i, s.last, batch.Forever)) == 0 {
+			n.Kind = batch.Failed
+			wasEnded = false
+		}
 		missed := n.T-s.heardAt() > max(int64(n.Before), s.interval())*3/2+rounding
 		switch {
 		case n.Kind == batch.Failed || s.status == ended:
@@ -143,6 +147,13 @@ func (in *Intake) followScrapes() {
 			s.delay, s.lastDelay, in.news = centisOf(int64(n.Lag)), 0, true
 		}
 	}
+}
+
+// isHidden reports whether the sample that a scrape has of a stamped series lies behind a stale marker, where a query would have seen it.
+func (l *Lane) isHidden(i int32, scrape int64) bool {
+	const lookback = 5 * 60_000
+	b, stopped := l.scrapes.Stopped(i)
+	return stopped && b.At == l.at(i).last && b.At < scrape && scrape <= b.Follows+lookback
 }
 
 func (l *Lane) failsAt(i int32, at int64) bool {
@@ -303,7 +314,7 @@ func (c *stream) fails(at int64) bool {
 // note that ends the failure be lost, the failure is over when neither the collector nor an up tells of any.
 func (v *review) stampedFails(i int32) bool {
 	c := v.collector()
-	if c.failures() == 0 && !v.judged.Fails(i, v.at(i).last) {
+	if c.failures() == 0 && !v.judged.Fails(i, v.at(i).last) && !v.isHidden(i, v.now) {
 		v.noted.Add(v.at(i).missing(absence.Failing, v.now), i)
 		return false
 	}

@@ -92,7 +92,9 @@ func (l *Lane) end(i int32, at int64) {
 	case s.status == failing:
 		l.noted.Add(s.missing(absence.Failing, at), i)
 	case s.status == overdue || l.state != Live:
-		l.noted.Add(l.missingOf(i, absence.Overdue, at), i)
+		e := l.missingOf(i, absence.Overdue, at)
+		e.OnlyImported = l.isRemovedByPartner(i)
+		l.noted.Add(e, i)
 	}
 	l.giveUpTarget(i, at)
 	l.setStatus(l.at(i), ended)

@@ -81,6 +81,9 @@ func (l *Lane) LoseUntil(restored, sealed int64) {
 
 // HasUndecided reports whether a lane that is not live has series that a review may end.
 func (l *Lane) HasUndecided() bool {
+	if l.state == Absent && l.open > 0 && slices.ContainsFunc(l.Lanes, func(other *Lane) bool { return other.state == Retired }) {
+		return true
+	}
 	return l.state == Absent && slices.ContainsFunc(l.series, func(s series) bool { return s.status == overdue || s.status == failing })
 }
 

@@ -25,6 +25,7 @@ type Source interface {
 type Life struct {
 	First, Last int64 // the times of its oldest and newest samples. Last is batch.Never if it has none
 	Interval    int64 // 0 if it is not known
+	Heard       int64 // if its target dates it, the last turn for which it has surely come. Otherwise 0
 	Marked      bool  // the newest is a stale marker
 }
 

@@ -208,7 +208,7 @@ func (j *Judge) shortBy(s scrape) (_ int, known bool) {
 const maxSized = 16
 
 // size counts the series that a scrape had, as far as their first and last samples and their breaks show. One whose sample of that
-// scrape was lost counts too, and is named for its gap. One that its target dates does not count, since nothing says which scrape had it.
+// scrape was lost counts too, and is named for its gap.
 func (j *Judge) size(s scrape) (size int, known bool) {
 	if size, known = j.sizes[s]; known || len(j.sizes) == maxSized {
 		return size, known
@@ -217,7 +217,8 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 	for c := range Column(j.src.Columns()) {
 		life := j.src.Life(c)
 		_, onTurn := turns.at(life.Last)
-		if life.First > s.at || life.Last < s.at || !onTurn || life.Marked && life.Last == s.at || j.lane.pausedAt(c, s.at) {
+		had := onTurn && life.Last >= s.at || life.Heard >= s.at
+		if life.First > s.at || !had || life.Marked && life.Last == s.at || j.lane.pausedAt(c, s.at) {
 			continue
 		}
 		if name := j.src.Labels(c); Agree(up, name) && !IsReport(name.Get(model.MetricNameLabel)) {
