@@ -106,9 +106,16 @@ func TestAHoleAmongTheFirstSamplesToArriveIsNamed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	} else if a.Certificate.Producers.AbsentCount == 0 {
-		err = fmt.Errorf("6 samples were due, and the answer is clean: %v", a.Value)
+		t.Errorf("6 samples were due, and the answer is clean: %v", a.Value)
 	}
-	testkit.KnownIssue(t, "a-hole-among-the-first-samples-to-arrive", err)
+}
+
+func TestExtraLateSamplesAmongASeriesFirstAreNoInterval(t *testing.T) {
+	s := newScene(t)
+	s.pushAt(paced, 20, 40, 60, 80, 100, 120)
+	s.send(&sender{}, 21, paced)
+	s.send(&sender{}, 22, paced)
+	s.want(`sum(count_over_time(x[2m]))`, 120, "8")
 }
 
 // A target under honor_labels fails at 25 s and at 45 s. What shows that it had recovered in between arrives last.

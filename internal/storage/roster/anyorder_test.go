@@ -184,16 +184,20 @@ func (s *pushedShard) until(now int64) {
 
 func (s *pushedShard) admit(b *batch.Batch) {
 	s.Begin(s.position+1, s.clock)
-	admit(s.Roster, b, testStore{
+	admit(s.Roster, b, s.store())
+}
+
+func (s *pushedShard) store() testStore {
+	return testStore{
 		put: func(_ storage.SeriesRef, _ labels.Labels, x *Sample) (storage.SeriesRef, error) {
 			s.saved[x.Series] = append(s.saved[x.Series], promql.FPoint{T: x.T, F: x.F})
 			return 0, nil
 		},
 		saved: func(l labels.Labels) []promql.FPoint {
-			column, _ := s.byID[b.Producer].Find(l)
+			column, _ := s.producers[0].Find(l)
 			return s.saved[column]
 		},
-	})
+	}
 	s.Publish()
 	follow(s.t, s.mirror, s.Roster)
 }
@@ -203,6 +207,7 @@ func (s *pushedShard) restart() {
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	r.Attach(s.store(), nil)
 	r.Publish()
 	s.Roster, s.mirror = r, NewMirror("instance")
 }

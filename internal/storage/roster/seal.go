@@ -86,8 +86,9 @@ func (r *Roster) retire(p *Producer) {
 func (r *Roster) conclude(p *Producer) {
 	// A silent lane's series are overdue one by one beside a live lane, and otherwise absent with their producer.
 	live := p.hasLiveLane(nil)
+	changed := live != (p.state == Live) || live && p.Changed
 	for s := range p.lanes {
-		if p.Shared && live != (p.state == Live) && s.State() == lane.Absent && s.Progress().Open > 0 {
+		if p.Shared && changed && s.State() == lane.Absent && s.Progress().Open > 0 {
 			r.review(p, s, false)
 		}
 	}

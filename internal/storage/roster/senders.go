@@ -28,7 +28,7 @@ type sender struct {
 	hidden []storage.SeriesRef // by column, of its own series in the raw store
 }
 
-const tooManySenders = "its producer already has 64 other senders; give each sender one value of the replica label"
+const tooManySenders = "its producer already has 17 other replicas or 64 other senders; give each sender one value of the replica label"
 
 // lanes yields the producer's senders.
 func (p *Producer) lanes(yield func(*sender) bool) {
@@ -60,14 +60,17 @@ func (s *sender) orNil() *lane.Lane {
 // join gives a batch's sender a lane. It returns nil if there is no room.
 func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 	who := evidence.SenderOf(b)
-	if who.Kind == evidence.Export && !r.makeRoom(p, maxExportLanes) {
+	if who.Kind == evidence.Export && !r.makeRoom(p, maxExportLanes, anySender) {
 		// All of an export's samples are published either way. Without a lane, only what it leaves out goes unnoticed until that is overdue.
 		who = evidence.Sender{Kind: evidence.Anonymous}
 		if s := p.senderOf(who); s != nil {
 			return s
 		}
 	}
-	if !r.makeRoom(p, publish.MaxLanes) {
+	if who.Kind == evidence.Replica && !r.makeRoom(p, maxReplicaLanes, isReplica) {
+		return nil
+	}
+	if !r.makeRoom(p, publish.MaxLanes, anySender) {
 		return nil
 	}
 	if p.splice == nil && len(p.senders) > 0 {
@@ -75,6 +78,13 @@ func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 	}
 	return p.addLane(lane.New(&p.Common, who, storedNameOf(who), p.interval))
 }
+
+// maxReplicaLanes is far more than anybody runs. Replicas all have the same series, and each is weighed against every other.
+const maxReplicaLanes = 17
+
+func anySender(*sender) bool { return true }
+
+func isReplica(s *sender) bool { return s.Sender.Kind == evidence.Replica }
 
 // maxExportLanes leaves room for other senders beside the OTLP resources, of which one producer may have thousands.
 const maxExportLanes = publish.MaxLanes - 8
@@ -108,11 +118,13 @@ func storedNameOf(who evidence.Sender) string {
 
 var kindNames = [...]string{evidence.Anonymous: "anonymous", evidence.Collector: "collector", evidence.Replica: "replica", evidence.Export: "otlp", evidence.Import: "import"}
 
-// makeRoom reports whether the producer has fewer than so many lanes, once it has released the quietest that it can do without.
-func (r *Roster) makeRoom(p *Producer, most int) bool {
+// makeRoom reports whether the producer has fewer than so many lanes that count, once it has released the quietest that it can do without.
+func (r *Roster) makeRoom(p *Producer, most int, counts func(*sender) bool) bool {
 	var all []*sender
-	if len(p.senders) >= most {
-		all = slices.Collect(p.lanes)
+	for s := range p.lanes {
+		if counts(s) {
+			all = append(all, s)
+		}
 	}
 	if len(all) < most {
 		return true

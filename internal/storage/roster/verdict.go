@@ -160,7 +160,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	for _, span := range rest {
 		part := e
 		part.Span = span
-		if part.Span != e.Span && isSeam(part) {
+		if part.Span != e.Span && isSeam(part, own.Times) {
 			continue
 		}
 		if part.Cause == Overdue && part.To < goesOn { // The series has not ended there, so later steps' windows lack that time too.
@@ -198,10 +198,17 @@ func (c claim) stopsNear(column int32, covered batch.Span, failed int64) bool {
 	return max(end-failed, failed-end) < c.Standing(column).Interval
 }
 
-// isSeam reports whether what is left of an absence is only the step from one sender's times to another's.
-// As within a lane, it takes an interval and a half to miss a sample. A failure leaves a marker, which shows however short it is.
-func isSeam(part absence.Extent) bool {
-	return part.Cause != Failing && part.To-part.From < part.Interval/2+absence.Jitter(part.Interval)
+// isSeam reports whether what is left of an absence is only the step from one sender's times to another's. As within a lane, it takes
+// an interval and a half to miss a sample, or the first wait after a series' first. A failure leaves a marker, which shows however short it is.
+func isSeam(part absence.Extent, t times) bool {
+	length := part.To - part.From
+	switch {
+	case part.Cause == Failing:
+		return false
+	case part.Untimed && part.Interval == 0:
+		return length <= t.FirstWait()
+	}
+	return length < part.Interval/2+absence.Jitter(part.Interval)
 }
 
 // lives returns the steps for which a series had not ended for the lane.

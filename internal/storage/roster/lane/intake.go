@@ -88,17 +88,18 @@ type Intake struct {
 	Refused int      // samples of the batch that are not among those
 	Unsure  bool     // replicas may differ on that number
 
-	batch    *batch.Batch
-	columns  []int32      // of the batch's series; -1 for one that was refused
-	notes    []batch.Note // by series, then time
-	stamped  absence.Set  // the series that have notes on their scrapes
-	early    bool         // a sample has come out of turn
-	filled   bool         // a sample has shrunk an absence
-	news     bool         // a sample is the newest of its series
-	eventful bool         // one has done more than carry its series on
-	newcomer bool         // see noteNewcomer
-	turned   bool         // a target has not simply gone on as it was
-	reopened bool         // late samples have changed how a series is judged
+	batch     *batch.Batch
+	columns   []int32      // of the batch's series; -1 for one that was refused
+	notes     []batch.Note // by series, then time
+	stamped   absence.Set  // the series that have notes on their scrapes
+	early     bool         // a sample has come out of turn
+	filled    bool         // a sample has shrunk an absence
+	news      bool         // a sample is the newest of its series
+	strayNews bool         // so is a stray
+	eventful  bool         // one has done more than carry its series on
+	newcomer  bool         // see noteNewcomer
+	turned    bool         // a target has not simply gone on as it was
+	reopened  bool         // late samples have changed how a series is judged
 
 	ownerOf    map[int32]*Lane            // by series, of those that the batch has strays of
 	proven     map[int32]provenPace       // by series
@@ -188,7 +189,7 @@ func (in *Intake) Finish() Outcome {
 		in.heard = in.Clock
 		in.unreviewed += int64(len(in.Samples))
 	}
-	return Outcome{News: in.news, Named: named, Review: in.reopened || in.news && !in.mayPutOffReview()}
+	return Outcome{News: in.news || in.strayNews, Named: named, Review: in.reopened || in.news && !in.mayPutOffReview()}
 }
 
 // mayPutOffReview reports whether the batch is a piece of an uneventful scrape, and a review would not be worth its cost yet.

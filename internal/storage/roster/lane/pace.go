@@ -134,6 +134,8 @@ func (s *series) leavesPace(gap int64) bool {
 		return max(gap, longer)-min(gap, interval) > jitter(interval)
 	} else if s.gaps[1] == 0 || !hasRoom(gap, interval) {
 		return false
+	} else if s.sender == evidence.Replica { // The other's samples are not published for a time that seems to lack none.
+		return s.keepsTime(longer) && s.keepsTime(gap)
 	}
 	return longer-interval <= jitter(interval) && s.skips(gap, MaxGap)
 }

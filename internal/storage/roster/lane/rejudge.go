@@ -27,11 +27,17 @@ func (in *Intake) Young(column int32) (_ batch.Span, young bool) {
 // Rejudge takes all that the sender has sent of a young series, after Take. It names the gaps that would have been named in order.
 func (in *Intake) Rejudge(column int32, sent []publish.Sample) {
 	s := in.at(column)
-	if len(sent) < 2 || sent[len(sent)-1].T != s.last {
+	samples := make([]Sample, len(sent))
+	for i := range sent {
+		samples[i].Sample = sent[i]
+	}
+	// Late samples may also be extra ones between the others. So only the pace that most gaps have is believed.
+	pace := medianGap(samples)
+	if pace == 0 || sent[len(sent)-1].T != s.last || !keepsPace(samples, pace) {
 		return
 	}
 	ordered := in.replay(column, sent)
-	if again := ordered.series[0]; again.gaps[0] != 0 && s.gaps != again.gaps {
+	if again := ordered.series[0]; Similar(again.interval(), pace) && s.gaps != again.gaps {
 		s.gaps = again.gaps
 		s.former = again.former
 		s.alike = again.alike
@@ -40,10 +46,18 @@ func (in *Intake) Rejudge(column int32, sent []publish.Sample) {
 		in.Changed = true
 	}
 	for _, gap := range slices.Concat(ordered.absences, ordered.noted) {
-		if gap.Cause == absence.Gap && !in.explains(column, gap.Extent) {
+		if gap.Cause == absence.Gap && Similar(gap.Interval, pace) && gap.To-gap.From > pace/2+jitter(pace) && !in.explains(column, gap.Extent) {
 			in.noted.Add(gap.Extent, column)
 		}
 	}
+}
+
+func keepsPace(samples []Sample, pace int64) bool {
+	alike := 0
+	for i := 1; i < len(samples); i++ {
+		alike += int(bit(Similar(samples[i].T-samples[i-1].T, pace)))
+	}
+	return alike >= 2 && 2*alike >= len(samples)-1
 }
 
 // replay returns a lane that has had only some samples of one series, in order.

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 
 	"vouch/internal/storage/roster/evidence"
@@ -10,8 +11,7 @@ import (
 // Anybody can push a few samples into a series that another sender has, such as a backfill of a hole. That is no promise of
 // more. So an anonymous sample whose time another sender accounts for is a stray, unless it is from a scrape of its own. A
 // copy of that sender's scrape, with its timestamps to the millisecond, is none. A stray is stored and
-// published, and makes good what that sender lacks, but nothing is expected to follow it. Strays that come live and keep a
-// schedule are a sender's like any other from their fourth on.
+// published, and makes good what that sender lacks, but nothing is expected to follow it.
 
 // FindStrays comes before an anonymous batch's samples are stored.
 func (in *Intake) FindStrays() {
@@ -22,11 +22,12 @@ func (in *Intake) FindStrays() {
 			if s.has(isUp) != ups || s.last != batch.Never && !s.has(stray) {
 				continue
 			}
-			if owner := in.ownerOfStrays(s, samples); owner != nil {
+			if owner := in.ownerOfStrays(s, samples); owner != nil && !in.isSenderAfterAll(s, samples, owner.at(s.column)) {
 				in.ownerOf[s.column] = owner
 				s.flags |= stray
 			} else if s.has(stray) {
-				in.noteAway(s.column, s.first, s.last+1, 0)
+				in.noteAway(s.column, s.first, s.last-s.interval(), 0)
+				in.setStatus(s, overdue)
 				s.flags &^= stray
 			}
 		}
@@ -64,11 +65,6 @@ func (in *Intake) setStraysAside() {
 // ownerOfStrays returns the lane that accounts for the times of a series' samples, or nil if they are no strays.
 func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 	newest := samples[len(samples)-1].T
-	keepsSchedule := s.gaps[1] != 0 && in.steady(s) && Similar(samples[0].T-s.last, s.interval())
-	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
-	if keepsSchedule && live {
-		return nil
-	}
 	copied := false
 	for _, l := range in.Lanes {
 		if l == in.Lane || !l.Has(s.column) || l.Sender.Kind == evidence.Import {
@@ -88,6 +84,22 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 		return nil
 	}
 	return owner
+}
+
+// isSenderAfterAll reports whether a series has had three strays in place of its owner's samples, or has them live and on a schedule of their own.
+func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owners *series) bool {
+	times := []int64{s.last - cmp.Or(int64(s.gaps[0]), MaxGap), s.last}
+	for _, sample := range samples[max(0, len(samples)-3):] {
+		if sample.T > s.last {
+			times = append(times, sample.T)
+		}
+	}
+	if len(times) > 2 && times[len(times)-3] > owners.last {
+		return true
+	}
+	newest := samples[len(samples)-1].T
+	keepsSchedule := s.has(regular) && Similar(samples[0].T-s.last, s.interval()) && !owners.isOnSchedule(newest)
+	return keepsSchedule && newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
 }
 
 // isOnSchedule is true to the millisecond, which another scraper's times hardly ever are.
@@ -113,6 +125,7 @@ func (in *Intake) noteStrays(s *series, samples []Sample) {
 		if s.last != batch.Never && sample.T > s.last {
 			s.learnGap(sample.T-s.last, true, false)
 		}
+		in.strayNews = in.strayNews || sample.T > s.last
 		s.last = max(s.last, sample.T)
 	}
 	s.flags |= stray
