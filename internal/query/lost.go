@@ -3,11 +3,9 @@ package query
 import (
 	"fmt"
 	"slices"
-	"strings"
-
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -39,7 +37,7 @@ func (a *attempt) lost(yield func(int, batch.Span) bool) {
 func (a *attempt) warnOfLoss() {
 	read := batch.Span{From: batch.Forever, To: batch.Never}
 	note := func(span batch.Span) {
-		if !a.query.onlyAlerts && (a.readsAnyOf(span) || a.past != nil && a.past.restsOn(span)) {
+		if !a.query.onlyAlerts && (a.readsAnyOf(span) || a.view.RestsOn(span)) {
 			read = batch.Span{From: min(read.From, span.From), To: max(read.To, span.To)}
 		}
 	}
@@ -67,7 +65,7 @@ func (a *attempt) readsAnyOf(span batch.Span) bool {
 	if a.grid.Len() == 0 || rule == nil {
 		return a.grid.Len() > 0
 	}
-	windows, _ := rule.Windows(a.grid)
+	windows, _ := a.windows(rule, a.grid)
 	windows.From -= max(0, a.req.Lookback-engine.Lookback).Milliseconds()
 	return span.From < windows.To && span.To > windows.From
 }
@@ -98,6 +96,9 @@ func (a *attempt) doubtPresence() {
 			doubt(span, lostWeighs)
 		}
 	}
+	if a.view.DoubtsPresence() && !a.foundPresent() {
+		a.answer.Unknown = append(a.answer.Unknown, coverage.Withheld{From: a.grid.Start, To: a.grid.End})
+	}
 	for _, hole := range a.droppedEarly() {
 		if !a.foundPresent() {
 			doubt(batch.Span{From: hole.From, To: hole.To}, a.now-hole.To)
@@ -107,6 +108,5 @@ func (a *attempt) doubtPresence() {
 
 // foundPresent reports whether the rule is only an `absent`, and false. No further sample could change that.
 func (a *attempt) foundPresent() bool {
-	call, ok := engine.Unwrap(a.query.expr).(*parser.Call)
-	return ok && strings.HasPrefix(call.Func.Name, "absent") && len(engine.ToMatrix(a.answer.Value)) == 0
+	return function.Negates.In(engine.Unwrap(a.query.expr)) && len(engine.ToMatrix(a.answer.Value)) == 0
 }
