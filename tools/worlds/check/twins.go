@@ -49,3 +49,10 @@ func (o *oracle) sendsTheSame(twin world.World, sender, now int) bool {
 	}
 	return true
 }
+
+// neverExposed reports whether a target without any series of its own would have had all its senders send the same.
+func (o *oracle) neverExposed(series world.Series, now int) bool {
+	twin := o.World
+	twin.Wide = 0
+	return series.Exposed() && o.everySender(func(sender int) bool { return o.sendsTheSame(twin, sender, now) })
+}
