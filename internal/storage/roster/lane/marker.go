@@ -84,6 +84,9 @@ func (v *review) endOnProof(i int32) bool {
 	if c != nil && (!v.attests(lack, s) || !v.isOnTurn(i) || v.now <= s.heardAt()+s.usual(0)*3/2) {
 		return false
 	}
+	if c != nil && !s.has(stamped) && s.last > c.since { // It has had the series in this run and lost nothing since, so it would have sent a marker.
+		return false
+	}
 	v.noteMissedBefore(i, lack.At)
 	switch {
 	case s.has(stamped) && lack.Outcome == scrapes.Failed:

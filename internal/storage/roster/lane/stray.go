@@ -75,7 +75,7 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 			continue
 		}
 		theirs := l.at(s.column)
-		isCopy := l.collector() != nil && theirs.isOnSchedule(samples[0].T)
+		isCopy := l.collector() != nil && newest >= theirs.first && theirs.isOnSchedule(samples[0].T)
 		copied = copied || isCopy
 		accounts := isCopy || theirs.last >= newest || theirs.status != ended
 		if accounts && (owner == nil || theirs.first <= newest && theirs.last > owner.at(s.column).last) {
