@@ -2,11 +2,13 @@ package reading
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -30,7 +32,7 @@ type Overlay struct {
 	reads     batch.Span
 	patches   map[string]*patch // by the labels' bytes
 	producers map[string]bool
-	theirs    *labels.Matcher
+	theirs    func() (*labels.Matcher, error)
 	// The patches need the saved samples between these times, which may be more than the query does.
 	readsBackTo, readsOnTo int64
 }
@@ -43,10 +45,11 @@ type use struct {
 	ranged   bool
 	counter  bool // the rate of its series is asked for
 	sloped   bool // their change is, up or down
+	varies   bool // how much they vary is
 }
 
 // Lay returns the overlay for an expression that has been through [Mark], or nil if the reading changes nothing that it reads.
-func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) (_ *Overlay, err error) {
+func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) *Overlay {
 	if r.Kind == Fuller || r.Kind == Emptied {
 		r.Kind = Gone
 	}
@@ -66,10 +69,10 @@ func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet) (_ *Overlay
 		o.addZeros(ups, f)
 	}
 	if len(o.patches) == 0 {
-		return nil, nil
+		return nil
 	}
-	o.theirs, err = o.matchProducers(f.ProducerLabel)
-	return o, err
+	o.theirs = sync.OnceValues(func() (*labels.Matcher, error) { return Among(f.ProducerLabel, slices.Sorted(o.Producers())) })
+	return o
 }
 
 func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
@@ -83,8 +86,9 @@ func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
 			selector: roster.NewSelector(s.LabelMatchers),
 			marked:   slices.ContainsFunc(s.LabelMatchers, isMark),
 			ranged:   slices.ContainsFunc(path, isRange),
-			counter:  slices.ContainsFunc(path, takesCounters),
-			sloped:   slices.ContainsFunc(path, takesSlope) || s.OriginalOffset != 0,
+			counter:  slices.ContainsFunc(path, function.OfCounter.In),
+			varies:   slices.ContainsFunc(path, function.OfVariation.In),
+			sloped:   slices.ContainsFunc(path, function.OfSlope.In) || s.OriginalOffset != 0,
 		}
 		if isUp(s.LabelMatchers) {
 			ups = append(ups, u)
@@ -99,16 +103,6 @@ func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
 func isRange(n parser.Node) bool {
 	_, ok := n.(*parser.MatrixSelector)
 	return ok
-}
-
-func takesCounters(n parser.Node) bool {
-	call, ok := n.(*parser.Call)
-	return ok && (call.Func.Name == "rate" || call.Func.Name == "irate" || call.Func.Name == "increase")
-}
-
-func takesSlope(n parser.Node) bool {
-	call, ok := n.(*parser.Call)
-	return ok && slices.Contains([]string{"delta", "idelta", "deriv", "predict_linear", "double_exponential_smoothing"}, call.Func.Name)
 }
 
 // eachGap visits what is missing from the time that the query reads. Nobody misses a pod that has a successor.
@@ -154,6 +148,7 @@ func (o *Overlay) addCarried(ups, others []use, f *Fleet) {
 				series := o.carry(p, m, l)
 				series.counter = series.counter || u.counter
 				series.sloped = series.sloped || u.sloped
+				series.varies = series.varies || u.varies
 			})
 		}
 	})
@@ -230,6 +225,9 @@ func (o *Overlay) Away() (all []Lack) {
 	}
 	return all
 }
+
+// Len is the number of series that it changes.
+func (o *Overlay) Len() int { return len(o.patches) }
 
 // Cost estimates the samples of the series that it changes, at the usual interval.
 func (o *Overlay) Cost() int64 {

@@ -27,6 +27,7 @@ func (r *round) decideMarker(q queued) (due int64) {
 	}
 	// Another lane has supplied this scrape, so a marker is wanted only to keep two views apart.
 	carriedOn := after.isValue() && after.T <= before.T+widestGap(r.interval()) && r.isRivals(q.lane, q.column, after.T)
+	carriedOn = carriedOn || r.isTakenOver(q, before.T+widestGap(r.interval()))
 	own, due := r.stateAt(q.lane, q.column, q.t)
 	if own == none { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
@@ -57,6 +58,16 @@ func (r *round) decideMarker(q queued) (due int64) {
 		}
 	}
 	return decided
+}
+
+// isTakenOver reports whether a rival has had its first value of a series between a marker and a time.
+func (r *round) isTakenOver(q queued, by int64) bool {
+	for _, other := range r.columns[q.column].tracks {
+		if q.t < other.first && other.first <= by && r.areRivals(q.lane, other.lane) {
+			return true
+		}
+	}
+	return false
 }
 
 // othersYield reports whether no other lane keeps a series in answers, which one lane does not have. That may change by due.
