@@ -99,7 +99,7 @@ func TestOnlyALookUpBySenderSeesTheLabel(t *testing.T) {
 	} {
 		matchers, _ := engine.ParseSelector(selector)
 		ctx, done := r.spread.Metered(t.Context())
-		stored, err := r.spread.Stored(ctx, [][]*labels.Matcher{matchers})
+		stored, err := r.spread.Lookup(ctx, [][]*labels.Matcher{matchers}, epoch, r.Now())
 		if err != nil {
 			t.Fatal(err)
 		}
