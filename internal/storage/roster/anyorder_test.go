@@ -185,6 +185,8 @@ func (s *pushedShard) until(now int64) {
 func (s *pushedShard) admit(b *batch.Batch) {
 	s.Begin(s.position+1, s.clock)
 	admit(s.Roster, b, s.store())
+	s.Publish()
+	follow(s.t, s.mirror, s.Roster)
 }
 
 func (s *pushedShard) store() testStore {
@@ -198,8 +200,6 @@ func (s *pushedShard) store() testStore {
 			return s.saved[column]
 		},
 	}
-	s.Publish()
-	follow(s.t, s.mirror, s.Roster)
 }
 
 func (s *pushedShard) restart() {

@@ -211,6 +211,7 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 		v.end(i, v.now)
 	case s.sender == evidence.Anonymous && s.gaps[1] == 0 && !v.Scrapes(): // They were strays that happened to come first.
 		v.end(i, theirs.lastScrape())
+		s.flags |= stray
 	case theirs.status != ended && theirs.status != overdue && other.state == Live && v.hasWaited(s.heardAt()+s.usual(v.interval)):
 		v.end(i, v.now)
 	default:

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"slices"
 
 	"vouch/internal/storage/roster/evidence"
@@ -22,7 +21,7 @@ func (in *Intake) FindStrays() {
 			if s.has(isUp) != ups || s.last != batch.Never && !s.has(stray) {
 				continue
 			}
-			if owner := in.ownerOfStrays(s, samples); owner != nil && !in.isSenderAfterAll(s, samples, owner.at(s.column)) {
+			if owner := in.ownerOfStrays(s, samples); owner != nil && !in.isSenderAfterAll(s, samples, owner) {
 				in.ownerOf[s.column] = owner
 				s.flags |= stray
 			} else if s.has(stray) {
@@ -34,7 +33,7 @@ func (in *Intake) FindStrays() {
 	}
 }
 
-// setStraysAside takes them out of the batch's samples, and gives those that are late to the lanes that have their series.
+// setStraysAside takes them out of the batch's samples, and gives those that are late or copies to the lanes that have their series.
 func (in *Intake) setStraysAside() {
 	if len(in.ownerOf) == 0 {
 		return
@@ -47,8 +46,10 @@ func (in *Intake) setStraysAside() {
 			continue
 		}
 		for _, s := range samples {
-			if s.T < owner.at(s.Series).last && !s.IsMarker() {
-				late[owner] = append(late[owner], Sample{Series: s.Series, Doubtful: true, Sample: s.Sample})
+			theirs := owner.at(s.Series)
+			isCopy := owner.collector() != nil && theirs.isOnSchedule(s.T) && theirs.status < failing && !theirs.has(stale|stamped)
+			if !s.IsMarker() && (s.T < theirs.last || s.T > theirs.last && isCopy) {
+				late[owner] = append(late[owner], Sample{Series: s.Series, Doubtful: s.T < theirs.last, Sample: s.Sample})
 			}
 		}
 		in.noteStrays(in.at(samples[0].Series), samples)
@@ -56,7 +57,10 @@ func (in *Intake) setStraysAside() {
 	in.Samples = rest
 	for _, owner := range in.Lanes {
 		if late[owner] != nil {
-			(&Intake{Lane: owner, Samples: late[owner], batch: in.batch}).takeLate()
+			theirs := Intake{Lane: owner, Samples: late[owner], batch: &batch.Batch{Kind: batch.Resend, Partial: true}}
+			theirs.takeLate()
+			theirs.extendAll(true)
+			theirs.extendAll(false)
 			owner.record()
 		}
 	}
@@ -76,7 +80,7 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 			isCopy = false
 		}
 		copied = copied || isCopy
-		accounts := isCopy || theirs.last >= newest || theirs.status != ended
+		accounts := theirs.last >= newest || theirs.status != ended
 		if accounts && (owner == nil || theirs.first <= newest && theirs.last > owner.at(s.column).last) {
 			owner = l
 		}
@@ -89,20 +93,16 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 	return owner
 }
 
-// isSenderAfterAll reports whether a series has had three strays in place of its owner's samples, or has them live and on a schedule of their own.
-func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owners *series) bool {
-	times := []int64{s.last - cmp.Or(int64(s.gaps[0]), MaxGap), s.last}
-	for _, sample := range samples[max(0, len(samples)-3):] {
-		if sample.T > s.last {
-			times = append(times, sample.T)
-		}
-	}
-	if len(times) > 2 && times[len(times)-3] > owners.last {
-		return true
-	}
+// isSenderAfterAll reports whether a series' strays keep a schedule, and arrive by it. Beside a sender that is on time it takes
+// one more of them, and times of their own.
+func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) bool {
 	newest := samples[len(samples)-1].T
-	keepsSchedule := s.has(regular) && Similar(samples[0].T-s.last, s.interval()) && !owners.isOnSchedule(newest)
-	return keepsSchedule && newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
+	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
+	if !live || !Similar(samples[0].T-s.last, s.interval()) {
+		return false
+	}
+	theirs := owner.at(s.column)
+	return owner.state != Live || theirs.status > delayed || s.has(regular) && !theirs.isOnSchedule(newest)
 }
 
 // isOnSchedule is true to the millisecond, which another scraper's times hardly ever are.
