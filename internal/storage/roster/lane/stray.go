@@ -10,8 +10,7 @@ import (
 // Anybody can push a few samples into a series that another sender has, such as a backfill of a hole. That is no promise of
 // more. So an anonymous sample whose time another sender accounts for is a stray, unless it is from a scrape of its own. A
 // copy of that sender's scrape, with its timestamps to the millisecond, is none. A stray is stored and
-// published, and makes good what that sender lacks, but nothing is expected to follow it. Strays that come live and keep a
-// schedule are a sender's like any other from their fourth on.
+// published, and makes good what that sender lacks, but nothing is expected to follow it.
 
 // FindStrays comes before an anonymous batch's samples are stored.
 func (in *Intake) FindStrays() {
@@ -22,18 +21,19 @@ func (in *Intake) FindStrays() {
 			if s.has(isUp) != ups || s.last != batch.Never && !s.has(stray) {
 				continue
 			}
-			if owner := in.ownerOfStrays(s, samples); owner != nil {
+			if owner := in.ownerOfStrays(s, samples); owner != nil && !in.isSenderAfterAll(s, samples, owner) {
 				in.ownerOf[s.column] = owner
 				s.flags |= stray
 			} else if s.has(stray) {
-				in.noteAway(s.column, s.first, s.last+1, 0)
+				in.noteAway(s.column, s.first, s.last-s.interval(), 0)
+				in.setStatus(s, overdue)
 				s.flags &^= stray
 			}
 		}
 	}
 }
 
-// setStraysAside takes them out of the batch's samples, and gives those that are late to the lanes that have their series.
+// setStraysAside takes them out of the batch's samples, and gives those that are late or copies to the lanes that have their series.
 func (in *Intake) setStraysAside() {
 	if len(in.ownerOf) == 0 {
 		return
@@ -46,8 +46,10 @@ func (in *Intake) setStraysAside() {
 			continue
 		}
 		for _, s := range samples {
-			if s.T < owner.at(s.Series).last && !s.IsMarker() {
-				late[owner] = append(late[owner], Sample{Series: s.Series, Doubtful: true, Sample: s.Sample})
+			theirs := owner.at(s.Series)
+			isCopy := owner.collector() != nil && theirs.isOnSchedule(s.T) && theirs.status < failing && !theirs.has(stale|stamped)
+			if !s.IsMarker() && (s.T < theirs.last || s.T > theirs.last && isCopy) {
+				late[owner] = append(late[owner], Sample{Series: s.Series, Doubtful: s.T < theirs.last, Sample: s.Sample})
 			}
 		}
 		in.noteStrays(in.at(samples[0].Series), samples)
@@ -55,7 +57,10 @@ func (in *Intake) setStraysAside() {
 	in.Samples = rest
 	for _, owner := range in.Lanes {
 		if late[owner] != nil {
-			(&Intake{Lane: owner, Samples: late[owner], batch: in.batch}).takeLate()
+			theirs := Intake{Lane: owner, Samples: late[owner], batch: &batch.Batch{Kind: batch.Resend, Partial: true}}
+			theirs.takeLate()
+			theirs.extendAll(true)
+			theirs.extendAll(false)
 			owner.record()
 		}
 	}
@@ -64,11 +69,6 @@ func (in *Intake) setStraysAside() {
 // ownerOfStrays returns the lane that accounts for the times of a series' samples, or nil if they are no strays.
 func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 	newest := samples[len(samples)-1].T
-	keepsSchedule := s.gaps[1] != 0 && in.steady(s) && Similar(samples[0].T-s.last, s.interval())
-	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
-	if keepsSchedule && live {
-		return nil
-	}
 	copied := false
 	for _, l := range in.Lanes {
 		if l == in.Lane || !l.Has(s.column) || l.Sender.Kind == evidence.Import {
@@ -80,7 +80,7 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 			isCopy = false
 		}
 		copied = copied || isCopy
-		accounts := isCopy || theirs.last >= newest || theirs.status != ended
+		accounts := theirs.last >= newest || theirs.status != ended
 		if accounts && (owner == nil || theirs.first <= newest && theirs.last > owner.at(s.column).last) {
 			owner = l
 		}
@@ -91,6 +91,18 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 		return nil
 	}
 	return owner
+}
+
+// isSenderAfterAll reports whether a series' strays keep a schedule, and arrive by it. Beside a sender that is on time it takes
+// one more of them, and times of their own.
+func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) bool {
+	newest := samples[len(samples)-1].T
+	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
+	if !live || !Similar(samples[0].T-s.last, s.interval()) {
+		return false
+	}
+	theirs := owner.at(s.column)
+	return owner.state != Live || theirs.status > delayed || s.has(regular) && !theirs.isOnSchedule(newest)
 }
 
 // isOnSchedule is true to the millisecond, which another scraper's times hardly ever are.
@@ -116,6 +128,7 @@ func (in *Intake) noteStrays(s *series, samples []Sample) {
 		if s.last != batch.Never && sample.T > s.last {
 			s.learnGap(sample.T-s.last, true, false)
 		}
+		in.strayNews = in.strayNews || sample.T > s.last
 		s.last = max(s.last, sample.T)
 	}
 	s.flags |= stray
