@@ -73,7 +73,7 @@ func (l *Lane) addContest(to *absence.Builder, until int64) {
 	if l.stream == nil || l.stream.contest.since == 0 {
 		return
 	}
-	e := absence.Extent{Cause: absence.Gap, Span: batch.Span{From: l.stream.contest.from, To: until}, Merged: true}
+	e := absence.Extent{Cause: absence.Gap, Span: batch.Span{From: l.stream.contest.from, To: until}, Reason: absence.Conflict}
 	for i, s := range l.all {
 		if s.status != ended || s.last > e.From {
 			to.Add(e, i)

@@ -206,7 +206,7 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 		v.endBy(i, max(theirs.last, theirs.lastScrape(), s.last+s.usual(0)))
 	case theirs.status == ended && v.isQuietOn(i) && v.isFollowedBy(other, i):
 		v.endBy(i, theirs.last+theirs.usual(FirstInterval))
-	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()):
+	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()) && !v.judged.Fails(i, s.last):
 		v.lapsed = v.now
 		v.end(i, v.now)
 	case s.sender == evidence.Anonymous && s.gaps[1] == 0 && !v.Scrapes(): // They were strays that happened to come first.

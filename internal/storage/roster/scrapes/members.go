@@ -177,7 +177,7 @@ func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, 
 		if !j.areOfOneMember(place, other) {
 			continue
 		}
-		if was, had := turns.at(turns.before(last + 1)); other == place || had && was == OK && !j.lapsedBefore(turns, last) {
+		if was, had := turns.at(turns.before(last + 1)); other == place || had && was == OK && !turns.hasMissedTurn(last) {
 			continue
 		}
 		if is, has := turns.at(first); has && is != Removed && (!found || first < began) {
@@ -195,8 +195,3 @@ func (j *Judge) areOfOneMember(a, b int32) bool {
 // maxFamily is how many targets of one job and producer are taken for one whose labels change. More are a prober's.
 const maxFamily = 64
 
-// lapsedBefore reports whether a target had missed two turns by a time, as one does whose sender restarts with other labels.
-func (j *Judge) lapsedBefore(turns timeline[Outcome], at int64) bool {
-	last := turns.before(at + 1)
-	return (at-last)/2 > turns.stepBefore(last)
-}

@@ -255,3 +255,10 @@ func (l timeline[V]) lastWith(v V, before int64) int64 {
 	}
 	return batch.Never
 }
+
+// hasMissedTurn reports whether a further time was due by one.
+func (l timeline[V]) hasMissedTurn(by int64) bool {
+	last := l.before(by + 1)
+	step := l.stepBefore(last)
+	return by-last >= step-jitter(step)
+}
