@@ -98,7 +98,7 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) bool {
 	newest := samples[len(samples)-1].T
 	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
-	if !live || !Similar(samples[0].T-s.last, s.interval()) {
+	if s.gaps[0] == 0 || !live || !Similar(samples[0].T-s.last, s.interval()) {
 		return false
 	}
 	theirs := owner.at(s.column)
