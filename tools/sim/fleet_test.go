@@ -129,11 +129,9 @@ func TestAHostWhoseOtherJobIsRefusedHasNotRetired(t *testing.T) {
 }
 
 func TestAnImportBeforeASecondSampleWithholdsNothing(t *testing.T) {
-	_, err := runFleet(t, 32001829, true)
-	if err != nil && !strings.Contains(err.Error(), "map[job:web] is withheld") {
-		t.Fatal(err)
+	if _, err := runFleet(t, 32001829, true); err != nil {
+		t.Error(err)
 	}
-	testkit.KnownIssue(t, "an-import-before-a-second-sample", err)
 }
 
 func TestASignOffBeforeAFirstSealNamesTheMissedScrapes(t *testing.T) {

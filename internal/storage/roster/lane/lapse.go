@@ -202,6 +202,8 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 	s, theirs := v.at(i), other.at(i)
 	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped))
 	switch {
+	case s.imported(): // History is owed only up to where the series is live.
+		v.end(i, theirs.first-1)
 	case marked && v.isQuietOn(i) && (other.hasReached(i, theirs.last) || v.isFollowedBy(other, i)):
 		v.endBy(i, max(theirs.last, theirs.lastScrape(), s.last+s.usual(0)))
 	case theirs.status == ended && v.isQuietOn(i) && v.isFollowedBy(other, i):

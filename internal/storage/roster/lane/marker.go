@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
@@ -160,7 +161,7 @@ func (l *Lane) noteMissedBefore(i int32, lacked int64) {
 	if c := l.storedCount(i); c != nil && lacked-l.heardFor(i) <= int64(c.interval) {
 		return
 	}
-	if lacked-s.lastScrape() > s.usual(l.firstPace(s))*3/2+s.slack() {
+	if lacked-s.lastScrape() > s.usual(cmp.Or(l.firstPace(s), FirstInterval))*3/2+s.slack() {
 		l.noted.Add(l.missingOf(i, absence.Gap, lacked-1), i)
 	}
 }

@@ -132,7 +132,7 @@ func (l *Lane) Review(news, accompanied bool) {
 	v := review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
 	v.judged = l.judge()
 	v.lapsed = batch.Never
-	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery
+	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery || l.Shared && l.Changed && l.state != Live
 	l.reviewed = l.Clock
 	l.unreviewed = 0
 	v.weighAll()

@@ -34,6 +34,8 @@ type Sender struct {
 	Scrapes bool
 	// Claimed says that it has let its targets go, and another collector is about to scrape them. Its markers wait for that.
 	Claimed bool
+	// Gone says that it is a collector that has fallen silent. None of its scrapes is worth waiting for.
+	Gone bool
 }
 
 // A Standing is what one lane has said of one series so far.

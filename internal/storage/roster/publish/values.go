@@ -16,7 +16,7 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	interval := r.sharedInterval(q)
 	// Whether it is the scrape of a published sample may show only with its lane's next.
 	unsure := r.columns[q.column].last != batch.Never && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
-	if due := q.arrived + cmp.Or(2*interval, longestFirstGap); unsure && r.mayWait(q, due) {
+	if due := q.arrived + cmp.Or(2*interval, longestFirstGap); unsure && !r.isOwnerGone(q.column) && r.mayWait(q, due) {
 		return due
 	}
 	raised, sure := r.raisedInterval(q, interval)
@@ -64,6 +64,11 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 		r.queueRivalsTurn(q, interval)
 	}
 	return decided
+}
+
+func (s *Splice) isOwnerGone(i int32) bool {
+	owner := s.columns[i].owner
+	return owner != nobody && s.source.Sender(owner).Gone
 }
 
 // sharedInterval is the shortest of a lane's and those of its rivals that have the series at about its time. So the
@@ -141,7 +146,7 @@ func (r *round) isSupplied(q queued, published []Sample, interval int64) bool {
 func (s *Splice) leaderDue(w wait, i int32, interval int64) int64 {
 	c := &s.columns[i]
 	leader := s.leaderOver(c.group, w.lane)
-	if leader == nil {
+	if leader == nil || s.source.Sender(leader.lane).Gone {
 		return decided
 	} else if interval == 0 {
 		return w.arrived + turnWait
