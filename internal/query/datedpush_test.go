@@ -374,17 +374,15 @@ func TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon(t *testing.T) {
 	testkit.KnownIssue(t, "a-pushed-target-with-its-own-timestamps-is-named", c.comesTooLate(193))
 }
 
-// Only a stale marker tells a container that has ended from a queue that has stalled, and by default Prometheus writes none for it.
+// By default Prometheus writes no stale marker for a container that has ended. Its count tells that from a queue that has stalled.
 func TestAPushedContainerThatEndsWithoutAMarkerIsNotNamed(t *testing.T) {
-	c := newCountedTarget(t, 15)
-	for range 4 {
-		c.scrape(1)
+	for count, stalled := range []bool{false, true} {
+		c := newCountedTarget(t, 15)
+		for range 4 {
+			c.scrape(1)
+			c.pushAt(fmt.Sprint("scrape_samples_post_metric_relabeling{instance='a',job='j'} ", count), c.turn)
+		}
+		c.wantNamed(`sum(x)`, c.turn, stalled)
+		c.wantNamed(`sum(count_over_time(x[2m]))`, c.turn, stalled)
 	}
-	a, err := c.Ask(`sum(x)`, querytest.At(c.Now()), querytest.MinCoverage(0))
-	if err != nil {
-		t.Fatal(err)
-	} else if a.Certificate.Producers.AbsentCount > 0 {
-		err = fmt.Errorf("the answer names %v", a.Certificate.Producers.Absent)
-	}
-	testkit.KnownIssue(t, "a-pushed-target-with-its-own-timestamps-is-named", err)
 }

@@ -142,6 +142,9 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	goesOn := batch.Never // the end of the series' last life
 	for _, other := range others {
 		cover := other.cover(column)
+		if e.Cause == Failing && cover != nil {
+			cover = other.shownAfter(e.From+1, column, cover)
+		}
 		for _, covered := range cover {
 			if e.Cause == Failing && len(rest) > 0 && other.stopsNear(column, covered, e.From) {
 				rest[0].From = min(rest[0].From, other.shownUntil(column, covered))
@@ -182,6 +185,20 @@ func liveFrom(column int32, others []claim) int64 {
 		}
 	}
 	return first
+}
+
+// shownAfter returns a lane's cover, or, if a stale marker was published at a time, the parts of it in which the lane is published.
+func (c claim) shownAfter(marker int64, column int32, cover spans) spans {
+	owners := c.splice.Schedule().Of(c.Labels.At(int(column)))
+	if owners.At(marker) != "" && cover[0].From < marker { // A lane that is alone publishes its markers itself.
+		return cover
+	}
+	for name, owned := range owners.During(batch.Span{From: marker - 1, To: batch.Forever}) {
+		if name != c.Name {
+			cover = cover.without(owned)
+		}
+	}
+	return cover
 }
 
 // shownUntil returns the end of a part of the lane's cover, or the stale marker that hides its last value.

@@ -179,6 +179,9 @@ func (in *Intake) resume(sample *Sample) {
 	case s.gaps[1] == 0 && s.gaps[0] != 0 && s.gaps[0] < oneRound && gap <= long: // A sender that has stalled sends two at once.
 	case s.skips(gap, long), in.flaps(i, gap, long),
 		s.gaps[0] == 0 && (in.interval != 0 || in.batch.Kind == batch.Push) && gap > max(in.Times.FirstWait(), in.interval*3/2):
+		if in.wasLacked(sample) {
+			return
+		}
 		e := s.missing(absence.Gap, sample.T-1)
 		e.Unproven = s.former != 0
 		in.noted.Add(e, i)

@@ -8,6 +8,7 @@ import (
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
 )
 
@@ -106,6 +107,7 @@ type Intake struct {
 	verdicts   map[int32][]verdict        // by series, in order
 	resumed    map[int32][]absence.Extent // what stamped series have missed, until their next samples
 	valued     map[jobScrape]bool         // nil until needed; see hasValueBeside
+	judged     *scrapes.Judge             // likewise; see wasLacked
 	awayOf     map[int32][]awayTime       // likewise
 	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 

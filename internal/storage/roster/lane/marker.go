@@ -105,6 +105,24 @@ func (v *review) endOnProof(i int32) bool {
 	return true
 }
 
+// wasLacked is endOnProof for a pushed series that is back before any review has found that one whole scrape lacked it.
+func (in *Intake) wasLacked(sample *Sample) bool {
+	i, s := sample.Series, in.at(sample.Series)
+	if !in.isRemoteWrite() || s.has(isUp) || in.reports <= in.ups.Len() || sample.T-s.last > s.interval()*5/2 {
+		return false
+	}
+	if in.judged == nil {
+		in.judged = new(in.judge())
+	}
+	lack, found := in.judged.Lacks(i, s.last, nil)
+	if !found || lack.Dated || lack.At >= sample.T || lack.Outcome != scrapes.OK {
+		return false
+	}
+	in.endings = append(in.endings, Ending{i, lack.At})
+	in.noteAway(i, lack.At, sample.T, 0)
+	return true
+}
+
 // heardFor returns a time just after the last turn for which a series has come that is counted against its up's, or else 0.
 func (l *Lane) heardFor(i int32) int64 {
 	c := l.storedCount(i)

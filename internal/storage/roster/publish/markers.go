@@ -80,6 +80,10 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 		rival := r.areRivals(q.lane, other.lane)
 		switch state, due := r.stateAt(other.lane, q.column, q.t); {
 		case rival && r.showsMore(q.lane, other.lane, q.t):
+			if replaced := r.turnOf(q.lane, q.t, r.lackedBy(other.lane, q.t)); state == has && replaced > q.t {
+				r.queueEnding(q.lane, q.column, replaced) // Until then, answers would have neither.
+				return false, decided
+			}
 			proven = true
 		case !state.holds():
 		case state == silent && rival && r.publishesTurn(q.lane, q.t, r.group.columns):
@@ -96,20 +100,28 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 
 // showsMore reports whether a lane has published, for its scrape at t, a series of the group that another lane lacks.
 func (r *round) showsMore(lane, other Lane, t int64) bool {
-	var lacking []int32
+	return r.publishesTurn(lane, t, r.lackedBy(other, t))
+}
+
+func (r *round) lackedBy(other Lane, t int64) (lacking []int32) {
 	for _, i := range r.doubtful(other, t) {
 		if state, _ := r.stateAt(other, i, t); !state.holds() {
 			lacking = append(lacking, i)
 		}
 	}
-	return r.publishesTurn(lane, t, lacking)
+	return lacking
 }
 
 // publishesTurn reports whether a lane has published a value of any of some columns for its scrape at t.
 func (r *round) publishesTurn(lane Lane, t int64, columns []int32) bool {
+	return r.turnOf(lane, t, columns) != batch.Never
+}
+
+// turnOf returns the time of such a value, or batch.Never.
+func (r *round) turnOf(lane Lane, t int64, columns []int32) int64 {
 	scrape := around(t, r.interval()/2)
 	if w := r.group.writer(lane); w == nil || w.last <= scrape.From {
-		return false
+		return batch.Never
 	}
 	for _, i := range columns {
 		if own := r.columns[i].track(lane); own == nil || own.last <= scrape.From {
@@ -117,11 +129,11 @@ func (r *round) publishesTurn(lane Lane, t int64, columns []int32) bool {
 		}
 		for _, s := range r.published(i, scrape) {
 			if s.isValue() && r.publisher(i, s.T) == r.name(lane) {
-				return true
+				return s.T
 			}
 		}
 	}
-	return false
+	return batch.Never
 }
 
 // sweep follows a turn with which a lane may have changed whose view the group shows. It brings up the series that the lane may lack.

@@ -194,4 +194,3 @@ func (j *Judge) areOfOneMember(a, b int32) bool {
 
 // maxFamily is how many targets of one job and producer are taken for one whose labels change. More are a prober's.
 const maxFamily = 64
-
