@@ -51,7 +51,7 @@ func (v *review) mayLapse(i int32) bool {
 	s := v.at(i)
 	switch {
 	case s.imported():
-		return true
+		return !v.FailsElsewhere()
 	case !v.proves, !s.has(isUp) && v.judged.Fails(i, s.last):
 		return false
 	case v.collector() != nil:
@@ -203,7 +203,12 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped))
 	switch {
 	case s.imported(): // History is owed only up to where the series is live.
-		v.end(i, theirs.first-1)
+		if s.inBreak() {
+v.end(i, theirs.first-1)
+} else {
+v.noteMissedBefore(i, theirs.first)
+v.setStatus(s, ended)
+}
 	case marked && v.isQuietOn(i) && (other.hasReached(i, theirs.last) || v.isFollowedBy(other, i)):
 		v.endBy(i, max(theirs.last, theirs.lastScrape(), s.last+s.usual(0)))
 	case theirs.status == ended && v.isQuietOn(i) && v.isFollowedBy(other, i):

@@ -172,7 +172,9 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		return false, decided
 	}
 	for _, i := range r.doubtful(q.lane, q.t) {
-		if _, found := r.rivalsValue(q.lane, i, scrape); i == q.column || !found {
+		t, found := r.rivalsValue(q.lane, i, scrape)
+		succeeds := t < q.t && r.isOwnerGone(i) // Publishing this value ends the series that its lane lacks.
+		if i == q.column || !found || succeeds {
 			continue
 		}
 		switch state, due := r.stateAt(q.lane, i, q.t); {
