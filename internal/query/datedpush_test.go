@@ -377,12 +377,14 @@ func TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon(t *testing.T) {
 // By default Prometheus writes no stale marker for a container that has ended. Its count tells that from a queue that has stalled.
 func TestAPushedContainerThatEndsWithoutAMarkerIsNotNamed(t *testing.T) {
 	for count, stalled := range []bool{false, true} {
-		c := newCountedTarget(t, 15)
-		for range 4 {
-			c.scrape(1)
-			c.pushAt(fmt.Sprint("scrape_samples_post_metric_relabeling{instance='a',job='j'} ", count), c.turn)
-		}
-		c.wantNamed(`sum(x)`, c.turn, stalled)
-		c.wantNamed(`sum(count_over_time(x[2m]))`, c.turn, stalled)
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			c := newCountedTarget(t, 15)
+			for range 4 {
+				c.scrape(1)
+				c.pushAt(fmt.Sprint("scrape_samples_post_metric_relabeling{instance='a',job='j'} ", count), c.turn)
+			}
+			c.wantNamed(`sum(x)`, c.turn, stalled)
+			c.wantNamed(`sum(count_over_time(x[2m]))`, c.turn, stalled)
+		})
 	}
 }

@@ -55,19 +55,21 @@ func TestASilentTargetLapsesOnlyIfItsOwnSenderCarriesOn(t *testing.T) {
 
 func TestAWholeScrapeEndsAPushedSeriesWhoseMarkerARestoreHasLost(t *testing.T) {
 	for _, stated := range []int{1, 2} {
-		s, goes := newScene(t, `sum(x)`), "\nx{instance='a',job='j',k='goes'} 2"
-		s.senders["a"] = &sender{series: upOfJ + "1" + xOfJ + "1" + goes + countOfJ + "2", every: 5}
-		s.until(100)
-		s.senders["a"].series = fmt.Sprint(upOfJ, 1, xOfJ, 1, countOfJ, stated)
-		s.ShardOf("a").Restored(fromStart(130))
-		s.Jump(fromStart(130))
-		s.until(180)
-		s.wantNamed(`sum(x)`, 120, true)
-		if stated == 1 {
-			s.want(`sum(x)`, 180, "1")
-		} else { // Its queue has stalled.
-			s.wantNamed(`sum(x)`, 180, true)
-		}
+		t.Run(fmt.Sprint(stated), func(t *testing.T) {
+			s, goes := newScene(t, `sum(x)`), "\nx{instance='a',job='j',k='goes'} 2"
+			s.senders["a"] = &sender{series: upOfJ + "1" + xOfJ + "1" + goes + countOfJ + "2", every: 5}
+			s.until(100)
+			s.senders["a"].series = fmt.Sprint(upOfJ, 1, xOfJ, 1, countOfJ, stated)
+			s.ShardOf("a").Restored(fromStart(130))
+			s.Jump(fromStart(130))
+			s.until(180)
+			s.wantNamed(`sum(x)`, 120, true)
+			if stated == 1 {
+				s.want(`sum(x)`, 180, "1")
+			} else { // Its queue has stalled.
+				s.wantNamed(`sum(x)`, 180, true)
+			}
+		})
 	}
 }
 
@@ -88,40 +90,44 @@ func TestARelabelledTargetEndsWhereItsSuccessorBegins(t *testing.T) {
 
 func TestTheHoleOfARaisedIntervalIsNamedOnceTheTargetIsBack(t *testing.T) {
 	for every, named := range map[int]bool{30: true, 5: false} {
-		s := newScene(t, `sum(x)`)
-		s.pushAt(upOfJ+"1"+xOfJ+"1", 85, 90, 95, 100)
-		s.until(111)
-		s.send(&sender{}, 105, upOfJ+"stale"+xOfJ+"stale")
-		s.pushAt(upOfJ+"1"+xOfJ+"1", 125, 125+every, 125+2*every)
-		s.wantNamed(`sum(x)`, 115, named)
+		t.Run(fmt.Sprint(every), func(t *testing.T) {
+			s := newScene(t, `sum(x)`)
+			s.pushAt(upOfJ+"1"+xOfJ+"1", 85, 90, 95, 100)
+			s.until(111)
+			s.send(&sender{}, 105, upOfJ+"stale"+xOfJ+"stale")
+			s.pushAt(upOfJ+"1"+xOfJ+"1", 125, 125+every, 125+2*every)
+			s.wantNamed(`sum(x)`, 115, named)
+		})
 	}
 }
 
 func TestAFirstScrapeIsWaitedForUntilItMeetsItsCount(t *testing.T) {
 	for _, rest := range []string{"comes", "is dropped"} {
-		s := newScene(t)
-		s.senders["b"] = &sender{series: "x{instance='b'} 1", every: 1}
-		passed := func() bool {
-			a, err := s.Ask(`sum(x)`, querytest.At(s.Now()), querytest.MinCoverage(0))
-			if err != nil {
-				t.Fatal(err)
+		t.Run(fmt.Sprint(rest), func(t *testing.T) {
+			s := newScene(t)
+			s.senders["b"] = &sender{series: "x{instance='b'} 1", every: 1}
+			passed := func() bool {
+				a, err := s.Ask(`sum(x)`, querytest.At(s.Now()), querytest.MinCoverage(0))
+				if err != nil {
+					t.Fatal(err)
+				}
+				return a.Certificate.Watermark >= certificate.Seconds(fromStart(30))
 			}
-			return a.Certificate.Watermark >= certificate.Seconds(fromStart(30))
-		}
-		s.pushAt(upOfJ+"0"+countOfJ+"0", 10, 20)
-		s.pushAt(upOfJ+"1"+xOfJ+"1"+countOfJ+"2", 30)
-		s.until(33)
-		if passed() {
-			t.Errorf("the rest %s: half of a scrape is in a clean answer", rest)
-		}
-		if rest == "comes" {
-			s.send(&sender{}, 30, "x{instance='a',job='j',k='2'} 1")
-		} else {
-			s.until(39)
-		}
-		if !passed() {
-			t.Errorf("the rest %s: it is still waited for", rest)
-		}
+			s.pushAt(upOfJ+"0"+countOfJ+"0", 10, 20)
+			s.pushAt(upOfJ+"1"+xOfJ+"1"+countOfJ+"2", 30)
+			s.until(33)
+			if passed() {
+				t.Errorf("the rest %s: half of a scrape is in a clean answer", rest)
+			}
+			if rest == "comes" {
+				s.send(&sender{}, 30, "x{instance='a',job='j',k='2'} 1")
+			} else {
+				s.until(39)
+			}
+			if !passed() {
+				t.Errorf("the rest %s: it is still waited for", rest)
+			}
+		})
 	}
 }
 
