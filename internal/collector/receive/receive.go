@@ -72,7 +72,6 @@ type receiver struct {
 	crowd       share.Crowd // of the hosts that push with tokens of their own
 	heldUp      share.Crowd // of the hosts in the write token's pushes that the cluster was too busy for
 	started     time.Time
-	failures    failedScrapes
 }
 
 // DefaultReplicaLabel is the external label that tells a pair of Prometheus servers apart.
@@ -114,7 +113,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		var saved counts
 		body, err := readBody(w, req, &held)
 		if err == nil {
-			saved, err = r.forward(req.Context(), proto, body, &held)
+			saved, err = r.forward(withOrigin(req), proto, body, &held)
 		}
 		if errors.Is(err, errBusy) && r.crowdedOut(req, body != nil) {
 			r.cluster.TurnedAway()

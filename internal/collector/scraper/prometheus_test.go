@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 var marker = math.Float64frombits(value.StaleNaN)
@@ -287,7 +286,9 @@ func TestAHostBehindHonorLabelsIsFailingIfItsTargetLeavesAPrometheusForACollecto
 		if !s.cluster.NamedAt("pod", ago(5*time.Second)) {
 			symptom = errors.New("nobody is named")
 		}
-		testkit.KnownIssue(s, "a-failing-target-that-is-moved-in-haste", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }
 
@@ -364,7 +365,7 @@ func TestATargetThatFlapsAndGoesEndsAtTheFirstScrapeThatWasNotMade(t *testing.T)
 	})
 }
 
-// A pod is back under its labels, and fails its first scrapes as it starts. For a replica that has never let it go, it has moved.
+// A pod is back under its labels, and fails its first scrapes as it starts.
 func TestATargetThatAPairHasLetGoIsNotNamedForThatTimeWhenItReturns(t *testing.T) {
 	for _, next := range []batch.HAReplica{1, 2, 3} {
 		for _, delay := range []time.Duration{0, 4 * time.Second} {
@@ -376,8 +377,8 @@ func TestATargetThatAPairHasLetGoIsNotNamedForThatTimeWhenItReturns(t *testing.T
 				wg.Go(func() { s.asPrometheus(2, 0, turn{from: 2 * time.Second, until: 5 * interval, interval: interval}) })
 				s.asPrometheus(next, 0, turn{9 * interval, 12 * interval, interval, 1})
 				wg.Wait()
-				if named := s.cluster.NamedAt("h", start+7*interval.Milliseconds()); named != (next == 3) {
-					s.Errorf("when it is back for replica %d, that it is named for the time it was gone is %v", next, named)
+				if s.cluster.NamedAt("h", start+7*interval.Milliseconds()) {
+					s.Errorf("when it is back for replica %d, it is named for the time it was gone", next)
 				}
 			})
 		}
@@ -400,6 +401,8 @@ func TestATargetThatGoesAsOneOfAPairRestartsIsNotNamedAfterwards(t *testing.T) {
 		if s.cluster.NamedAt("h", ago(0)) || s.cluster.Pages("h") {
 			symptom = errors.New("it is taken for dead")
 		}
-		testkit.KnownIssue(s, "a-target-that-goes-as-one-of-a-pair-restarts", symptom)
+		if symptom != nil {
+			s.Error(symptom)
+		}
 	})
 }

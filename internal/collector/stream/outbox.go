@@ -3,6 +3,7 @@ package stream
 import (
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type outbox struct {
 	scraping bool
 	// stopped means that no more are to come only because the collector is stopping. Its targets are still there.
 	stopped bool
+	// restates means that the producer is to sign off once more, since a restore may have lost that.
+	restates bool
 	// era changes whenever an epoch is abandoned, even one that was never granted.
 	era uint64
 
@@ -167,8 +170,9 @@ func (o *outbox) next(now time.Time) *Request {
 }
 
 func (o *outbox) choose(now time.Time) *Request {
-	if o.epoch == 0 && (o.scraping || len(o.queue) > 0) && !now.Before(o.reopenAt) {
-		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce})
+	if o.epoch == 0 && (o.scraping || o.restates || len(o.queue) > 0) && !now.Before(o.reopenAt) {
+		host, _ := os.Hostname() // Without it, the collector is known by its number alone.
+		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce, Sender: host})
 	}
 	if !o.welcome && (o.backlog || o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > probeAfter) {
 		return &Request{probe: true, Encoded: [][]byte{batch.Probe(o.producer)}}

@@ -13,6 +13,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/member"
 )
 
 const (
@@ -32,6 +34,9 @@ type Limits struct {
 	Down    time.Duration // for this long, what is missing counts against coverage
 	Retire  time.Duration // silent for this long, a producer is no longer named
 	ByLabel string        `json:",omitempty"` // other values of those three, between semicolons; see CheckByLabel
+
+	// Members names the labels that tell apart the sources of one producer, and Hosts those that do so too for the producer "".
+	Members, Hosts member.Labels
 
 	Wait  time.Duration // summaries wait for a sender whose usual delay is up to this
 	Late  time.Duration // the oldest sample that is taken
@@ -64,13 +69,14 @@ func (r *Roster) under(p Pressure) bool { return r.clock < r.pressedUntil[p] }
 // DefaultLimits are those of the public interface.
 func DefaultLimits() Limits {
 	return Limits{Overdue: 10 * time.Second, Down: 15 * time.Minute, Retire: 24 * time.Hour, Wait: 45 * time.Second,
-		Late: 24 * time.Hour, Ahead: time.Minute, MaxSeries: 200_000, MaxLabelBytes: 64 << 20}
+		Late: 24 * time.Hour, Ahead: time.Minute, MaxSeries: 200_000, MaxLabelBytes: 64 << 20,
+		Members: member.Default, Hosts: member.DefaultHosts}
 }
 
 // times are the limits that may differ by label.
-type times struct{ Overdue, Down, Retire time.Duration }
+type times = lane.Times
 
-func (t *times) fields() []*time.Duration { return []*time.Duration{&t.Overdue, &t.Down, &t.Retire} }
+func fieldsOf(t *times) []*time.Duration { return []*time.Duration{&t.Overdue, &t.Down, &t.Retire} }
 
 // An override gives other times to the producers that have a series which its selector matches.
 type override struct {
@@ -88,7 +94,7 @@ func (l Limits) CheckByLabel() error {
 
 // overrides ends with one that matches everything.
 func (l Limits) overrides() (all []override, err error) {
-	usual := times{l.Overdue, l.Down, l.Retire}
+	usual := l.times()
 	for line := range strings.FieldsFuncSeq(l.ByLabel, func(r rune) bool { return r == ';' }) {
 		o, bad := parseOverride(strings.TrimSpace(line), usual)
 		if bad != nil {
@@ -125,13 +131,15 @@ func parseOverride(line string, usual times) (o override, err error) {
 func (r *Roster) setLimits(l Limits) {
 	old := r.limits
 	r.limits = l
-	if r.overrides != nil && l.ByLabel == old.ByLabel && (times{l.Overdue, l.Down, l.Retire} == times{old.Overdue, old.Down, old.Retire}) {
+	r.tellLanes()
+	sameMembers := l.Members == old.Members && l.Hosts == old.Hosts
+	if r.overrides != nil && sameMembers && l.ByLabel == old.ByLabel && l.times() == old.times() {
 		return
 	}
 	r.overrides, _ = l.overrides() // A server does not start with a bad one.
 	for _, p := range r.producers {
 		p.override = len(r.overrides) - 1
-		r.classify(p, p.names.List)
+		r.classify(p, p.Labels.List)
 	}
 }
 
@@ -144,8 +152,11 @@ func (r *Roster) classify(p *Producer, names shape.List) {
 			break
 		}
 	}
-	if t := r.overrides[p.override].times; t != p.times {
-		p.times, p.recatalog = t, true
+	t, members := r.overrides[p.override].times, member.For(p.ID, r.limits.Members, r.limits.Hosts)
+	if t != p.Times || members != p.Members {
+		p.Times = t
+		p.Members = members
+		p.recatalog = true
 		r.touch(p)
 	}
 }
@@ -163,8 +174,8 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 		return fmt.Sprintf("it has more than %d labels", maxLabels)
 	case r.under(PressureCritical):
 		return memoryIsFull
-	case p.active-ending >= r.limits.MaxSeries:
-		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.active-ending)
+	case p.Active()-ending >= r.limits.MaxSeries:
+		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.Active()-ending)
 	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:
 		return fmt.Sprintf("its producer's labels already take %d KiB, the limit; drop some series or raise it", p.bytes>>10)
 	case (r.hostOf(p.ID).bytes+labelBytes(l) > r.limits.MaxLabelBytes || r.isFull(p.ID)):
@@ -172,3 +183,17 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 	}
 	return ""
 }
+
+// laneBytes is what a producer is charged for having series in more than one lane.
+func (p *Producer) laneBytes() int {
+	if !p.Shared {
+		return 0
+	}
+	copies := -len(p.columns)
+	for s := range p.lanes {
+		copies += s.Len()
+	}
+	return max(copies, 0) * seriesOverhead
+}
+
+func (l Limits) times() times { return times{Overdue: l.Overdue, Down: l.Down, Retire: l.Retire} }

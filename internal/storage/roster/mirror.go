@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"unique"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/member"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -69,7 +72,7 @@ func (d *labelDecoder) update(has []published) (b update) {
 	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64()}
 	b.outages = readOutages(&d.Decoder)
 	b.lost = readLosses(&d.Decoder)
-	b.began = readListed(&d.Decoder, b.clock)
+	b.turns = batch.ReadTurns(&d.Decoder)
 	b.minutes = readRevisedMinutes(&d.Decoder)
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
@@ -145,9 +148,11 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	if !d.endings(c.entries) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
-	for _, field := range c.times.fields() {
+	for _, field := range fieldsOf(&c.times.times) {
 		*field = time.Duration(d.Varint64()) * time.Millisecond
 	}
+	c.times.members = unique.Make(member.Labels(d.Bytes())).Value()
+	c.times.grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
 	c.absences = absence.ReadAll(&d.Decoder, old.absences, len(c.entries))
 	c.pauses = readPauses(&d.Decoder, old.pauses)
 	return c

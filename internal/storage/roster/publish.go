@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 )
 
@@ -25,10 +26,10 @@ type Progress struct {
 }
 
 func (p *Producer) progress(position uint64) Progress {
-	g := Progress{position: position, Seal: p.complete, Through: p.through, forgotten: p.forgotten, interval: int32(p.interval),
+	g := Progress{position: position, Seal: p.complete, Through: p.Through, forgotten: p.Forgotten, interval: int32(p.interval),
 		delay: p.delay, lateDelay: p.lateDelay, State: p.state, waited: p.state == Live, untimed: p.untimed, repaired: p.repaired}
 	if p.lateDelay > 0 {
-		g.lateLag = int32(min(max(0, p.complete-p.lateSeal), maxGap))
+		g.lateLag = int32(min(max(0, p.complete-p.lateSeal), lane.MaxGap))
 	}
 	if p.partly && g.waited {
 		g.State = Absent
@@ -96,14 +97,14 @@ type update struct {
 	deletions   []deletion
 	outages     []batch.Span    // all of them, if they have changed
 	lost        losses          // all of them
-	began       []listedFailure // the failures of pushed targets that have begun or ended
+	turns       []batch.Turn    // see package via
 	minutes     []revisedMinute // all of them, if they have changed
 }
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.began, nil}
-	r.began = nil
+	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.turns, nil}
+	r.turns = nil
 	if !slices.Equal(r.outages, r.shownOutages) {
 		b.outages = r.outages
 	}
@@ -111,7 +112,8 @@ func (r *Roster) Publish() {
 		b.minutes = slices.Clone(r.minutes)
 	}
 	for _, p := range r.touched {
-		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
+		p.showPublishers()
+		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.Arrived, producer: p}
 		if isPublished(r.published, p) {
 			item.catalog = r.published[p.Index].catalog
 		}
@@ -151,7 +153,7 @@ func (r *Roster) show(b *update) {
 	}
 	r.listDeletions(b.deletions)
 	r.showLost(b.lost)
-	r.showBegan(b.began)
+	r.feeds.Add(b.turns)
 	if b.outages != nil {
 		r.shownOutages = b.outages
 	}
@@ -175,6 +177,8 @@ func (r *Roster) show(b *update) {
 		p.expire(r.oldest)
 	}
 	if n := len(r.publications); n > 1 && r.publications[n-2].clock/tidyEvery != b.clock/tidyEvery {
+		r.feeds.Expire(b.clock)
+		r.listeners.Expire(b.clock)
 		for i := range r.published { // Those that have left are in no update.
 			r.published[i].producer.expire(r.oldest)
 		}

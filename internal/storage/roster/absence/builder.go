@@ -80,6 +80,11 @@ func (n Builder) AddedTo(closed []*Absence, clock int64) []*Absence {
 			all = append(all, a)
 		}
 	}
+	return Bounded(all, clock)
+}
+
+// Bounded merges the most alike of some closed absences until they are few enough. It changes the list.
+func Bounded(all []*Absence, clock int64) []*Absence {
 	for len(all) > MaxClosed {
 		i, j := mostAlike(all, clock)
 		all[i] = all[i].Merge(all[j])
@@ -92,6 +97,9 @@ func (n Builder) AddedTo(closed []*Absence, clock int64) []*Absence {
 // joins reports whether a new absence and an old one lose nothing by being one.
 func (a *Absence) joins(old *Absence) bool {
 	if a.Episode && old.Cause == Limited && old.Overlaps(a.Span) {
+		return true
+	}
+	if a.Reason == Conflict && old.Reason == Conflict && old.Overlaps(a.Span) && old.Series.Meets(a.Series) { // It goes on.
 		return true
 	}
 	otherJob := a.Unlisted != nil && !old.mayJoin(a.Unlisted.ValuesOf(model.JobLabel))

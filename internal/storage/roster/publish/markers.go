@@ -25,17 +25,22 @@ func (r *round) decideMarker(q queued) (due int64) {
 	} else if !before.isValue() {
 		return decided // If an earlier value is yet published, queueEndings brings this up again.
 	}
+	// Another lane has supplied this scrape, so a marker is wanted only to keep two views apart.
 	carriedOn := after.isValue() && after.T <= before.T+widestGap(r.interval()) && r.isRivals(q.lane, q.column, after.T)
+	carriedOn = carriedOn || r.isTakenOver(q, before.T+widestGap(r.interval()))
 	own, due := r.stateAt(q.lane, q.column, q.t)
 	if own == none { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
 	}
-	if carriedOn || own == has {
+	if r.source.Sender(q.lane).Claimed {
+		due = max(due, before.T+widestGap(r.interval())+turnWait)
+	}
+	if own == has {
 		return decided
 	} else if r.mayWait(q, due) {
 		return due
 	}
-	if yield, due := r.othersYield(q, own); !yield {
+	if yield, due := r.othersYield(q, own <= ended && !carriedOn); !yield {
 		due = max(due, q.arrived+turnWait) // The rest of either lane's scrape may be in another piece.
 		if r.mayWait(q, due) {
 			return due
@@ -49,16 +54,25 @@ func (r *round) decideMarker(q queued) (due int64) {
 			continue
 		}
 		if _, next := neighbours(r.sent(other.lane, q.column, reach), q.t); next.isValue() { // The marker hides what that lane has all along.
-			r.withhold(q, q.t, min(next.T, after.T), false)
+			r.withhold(q, q.t, min(next.T, after.T))
 		}
 	}
 	return decided
 }
 
+// isTakenOver reports whether a rival has had its first value of a series between a marker and a time.
+func (r *round) isTakenOver(q queued, by int64) bool {
+	for _, other := range r.columns[q.column].tracks {
+		if q.t < other.first && other.first <= by && r.areRivals(q.lane, other.lane) {
+			return true
+		}
+	}
+	return false
+}
+
 // othersYield reports whether no other lane keeps a series in answers, which one lane does not have. That may change by due.
-func (r *round) othersYield(q queued, own state) (_ bool, due int64) {
-	// Silence alone proves nothing. A lane that is silent on a series has let it go only if it has others in its place.
-	proven := own <= ended
+// If the ending is not proven, as by mere silence, the lane must also have published others in its place.
+func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 	for _, other := range r.columns[q.column].tracks {
 		if other.lane == q.lane {
 			continue
@@ -66,6 +80,10 @@ func (r *round) othersYield(q queued, own state) (_ bool, due int64) {
 		rival := r.areRivals(q.lane, other.lane)
 		switch state, due := r.stateAt(other.lane, q.column, q.t); {
 		case rival && r.showsMore(q.lane, other.lane, q.t):
+			if replaced := r.turnOf(q.lane, q.t, r.lackedBy(other.lane, q.t)); state == has && replaced > q.t {
+				r.queueEnding(q.lane, q.column, replaced) // Until then, answers would have neither.
+				return false, decided
+			}
 			proven = true
 		case !state.holds():
 		case state == silent && rival && r.publishesTurn(q.lane, q.t, r.group.columns):
@@ -82,20 +100,28 @@ func (r *round) othersYield(q queued, own state) (_ bool, due int64) {
 
 // showsMore reports whether a lane has published, for its scrape at t, a series of the group that another lane lacks.
 func (r *round) showsMore(lane, other Lane, t int64) bool {
-	var lacking []int32
+	return r.publishesTurn(lane, t, r.lackedBy(other, t))
+}
+
+func (r *round) lackedBy(other Lane, t int64) (lacking []int32) {
 	for _, i := range r.doubtful(other, t) {
 		if state, _ := r.stateAt(other, i, t); !state.holds() {
 			lacking = append(lacking, i)
 		}
 	}
-	return r.publishesTurn(lane, t, lacking)
+	return lacking
 }
 
 // publishesTurn reports whether a lane has published a value of any of some columns for its scrape at t.
 func (r *round) publishesTurn(lane Lane, t int64, columns []int32) bool {
+	return r.turnOf(lane, t, columns) != batch.Never
+}
+
+// turnOf returns the time of such a value, or batch.Never.
+func (r *round) turnOf(lane Lane, t int64, columns []int32) int64 {
 	scrape := around(t, r.interval()/2)
 	if w := r.group.writer(lane); w == nil || w.last <= scrape.From {
-		return false
+		return batch.Never
 	}
 	for _, i := range columns {
 		if own := r.columns[i].track(lane); own == nil || own.last <= scrape.From {
@@ -103,11 +129,11 @@ func (r *round) publishesTurn(lane Lane, t int64, columns []int32) bool {
 		}
 		for _, s := range r.published(i, scrape) {
 			if s.isValue() && r.publisher(i, s.T) == r.name(lane) {
-				return true
+				return s.T
 			}
 		}
 	}
-	return false
+	return batch.Never
 }
 
 // sweep follows a turn with which a lane may have changed whose view the group shows. It brings up the series that the lane may lack.
@@ -144,7 +170,7 @@ func (r *round) queueEndings(i int32, t int64) {
 				r.queueEnding(own.lane, i, s.T)
 			}
 		}
-		if r.source.Standing(own.lane, i).Marker {
+		if own.last > t+apart && r.source.Standing(own.lane, i).Marker {
 			r.queueEnding(own.lane, i, own.last)
 		}
 	}
@@ -172,6 +198,7 @@ func (r *round) queueRivalsTurn(q queued, interval int64) {
 func (r *round) queueEnding(lane Lane, i int32, t int64) {
 	if e := (ending{lane, i, t}); !r.seen[e] {
 		r.seen[e] = true
-		r.queue = append(r.queue, queued{wait: wait{t: t, arrived: r.now, lane: lane, marker: true}, column: i, inferred: true})
+		holds := r.swept[birth{r.group, lane, t}] && r.now <= t+holdingDelay // Until then, answers would have both the old series and the new.
+		r.queue = append(r.queue, queued{wait: wait{t: t, arrived: r.now, lane: lane, marker: true, holds: holds}, column: i, inferred: true})
 	}
 }

@@ -20,10 +20,13 @@ type wait struct {
 	t       int64
 	arrived int64 // in the log's time
 	due     int64 // when to look at it again, unless news of its column comes first
+	short   int32 // by how much the seal is held before t, where the published series has missed a turn
 	lane    Lane
 	marker  bool // it is an ending, whether or not the lane has sent a marker for it
 	holds   bool // the seal
 }
+
+func (w wait) held() int64 { return w.t - int64(w.short) }
 
 // A birth is a published value of a series that was not in answers just before.
 type birth struct {
@@ -40,7 +43,9 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 	s.meet(lane, c)
 	interval := s.source.Standing(lane, i).Interval
 	own.extend(t, marker, interval)
-	if !s.continues(lane, c, t, marker) && !s.claimAlone(own, i, t) {
+	_, open := s.open[i]
+	claimed := marker && s.source.Sender(lane).Claimed
+	if claimed || (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
 		s.await(i, wait{t: t, arrived: now, lane: lane, marker: marker}, interval)
 		return false
 	}
@@ -122,15 +127,28 @@ func (s *Splice) End(lane Lane, i int32, t, now int64) {
 func (s *Splice) await(i int32, w wait, interval int64) {
 	c := &s.columns[i]
 	if !w.marker && s.areRivals(w.lane, c.owner) {
-		interval = shorter(interval, s.source.Standing(c.owner, i).Interval)
-		if c.covers(w.t, interval) {
+		owners := s.source.Standing(c.owner, i).Interval
+		if c.covers(w.t, interval, owners) {
 			return
 		}
+		interval = shorter(interval, owners)
 	}
 	if !w.marker {
 		interval = cmp.Or(interval, c.group.interval())
-		w.holds = interval != 0 && interval <= holdingInterval && w.arrived <= w.t+holdingDelay
+		brief := interval != 0 && interval <= holdingInterval || !s.source.Sender(w.lane).Scrapes
+		// From the published series' next turn on, a leader that was on time would hold the seal anyway.
+		isTurn := interval != 0 && w.t >= c.last+interval-interval/10
+		w.holds = (brief || isTurn) && w.arrived <= w.t+holdingDelay
+		missed := c.last
+		if !c.ended {
+			missed += interval
+		}
+		if w.t-interval < missed && missed < w.t {
+			w.short = int32(w.t - missed)
+		}
 		w.due = s.leaderDue(w, i, interval)
+	} else {
+		w.holds = s.source.Sender(w.lane).Claimed
 	}
 	s.insert(i, w)
 	if w.due <= w.arrived || len(c.waiting) > 1 {
@@ -138,9 +156,10 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 	}
 }
 
-// covers reports whether the owner's newest values leave no room for another lane's at t.
-func (c *column) covers(t, interval int64) bool {
-	return !c.ended && c.since <= t && t < c.last+leastGap(interval) && int64(c.widest) <= widestGap(interval)
+// covers reports whether the owner's newest values leave no room for another lane's at t, given the intervals of both.
+func (c *column) covers(t, own, owners int64) bool {
+	interval := shorter(own, owners)
+	return isSure(interval, own) && !c.ended && c.since <= t && t < c.last+leastGap(interval) && int64(c.widest) <= widestGap(interval)
 }
 
 // dropCovered ends the waits whose scrapes a column's owner has just supplied. interval is the owner's.
@@ -148,7 +167,7 @@ func (s *Splice) dropCovered(i int32, interval int64) {
 	c := &s.columns[i]
 	for len(c.waiting) > 0 {
 		w := c.waiting[0]
-		if w.marker || !s.areRivals(w.lane, c.owner) || !c.covers(w.t, shorter(interval, s.source.Standing(w.lane, i).Interval)) {
+		if w.marker || !s.areRivals(w.lane, c.owner) || !c.covers(w.t, s.source.Standing(w.lane, i).Interval, interval) {
 			s.hurry(i)
 			return
 		}
@@ -164,7 +183,7 @@ func (s *Splice) insert(i int32, w wait) {
 	}
 	c.waiting = slices.Insert(c.waiting, place, w)
 	if w.holds {
-		s.holds[w.t]++
+		s.holds[w.held()]++
 	}
 	if w.due > w.arrived {
 		s.due = min(s.due, w.due)
@@ -173,8 +192,8 @@ func (s *Splice) insert(i int32, w wait) {
 
 func (s *Splice) remove(c *column, place int) {
 	if w := c.waiting[place]; w.holds {
-		if s.holds[w.t]--; s.holds[w.t] == 0 {
-			delete(s.holds, w.t)
+		if s.holds[w.held()]--; s.holds[w.held()] == 0 {
+			delete(s.holds, w.held())
 		}
 	}
 	c.waiting = slices.Delete(c.waiting, place, place+1)
@@ -214,4 +233,7 @@ func (s *Splice) Hold() int64 {
 }
 
 // Waits reports whether a column has samples that are not decided. It must not be forgotten until they are.
-func (s *Splice) Waits(i int32) bool { return int(i) < len(s.columns) && len(s.columns[i].waiting) > 0 }
+func (s *Splice) Waits(i int32) bool {
+	_, open := s.open[i]
+	return open || int(i) < len(s.columns) && len(s.columns[i].waiting) > 0
+}

@@ -31,10 +31,14 @@ func (r *round) fits(q queued, sample Sample, interval int64) bool {
 	doubt := r.doubt(q.column, interval)
 	own := reading{sample, r.name(q.lane)}
 	before, after := neighbours(valuesOf(r.published(q.column, around(q.t, doubt-1))), q.t)
-	if before.isValue() && !r.joins(q.column, reading{before, r.publisher(q.column, before.T)}, own, doubt, interval) {
+	// A scraper loses no sample for what somebody else has pushed into its series.
+	matters := func(s Sample) bool {
+		return s.isValue() && (!r.source.Sender(q.lane).Scrapes || r.isRivals(q.lane, q.column, s.T))
+	}
+	if matters(before) && !r.joins(q.column, reading{before, r.publisher(q.column, before.T)}, own, doubt, interval) {
 		return false
 	}
-	return !after.isValue() || r.joins(q.column, own, reading{after, r.publisher(q.column, after.T)}, doubt, interval)
+	return !matters(after) || r.joins(q.column, own, reading{after, r.publisher(q.column, after.T)}, doubt, interval)
 }
 
 // doubt is by how much two lanes' samples of a column can be dated in the wrong order. A slow clock shows as a delay.
@@ -50,27 +54,41 @@ func (r *round) doubt(i int32, interval int64) int64 {
 
 // joins reports whether one reading may follow another that is within doubt of it.
 func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
-	kind := r.kindOf(i, next.Sample)
+	kind := KindOf(r.source, i, next.Sample)
 	if old.sender == next.sender || kind == model.MetricTypeGauge {
 		return true
 	}
-	falls := func(of reading, after int64) int {
-		return r.countFalls(of.sender, i, batch.Span{From: after, To: of.T}, doubt)
-	}
-	if kind == model.MetricTypeUnknown && max(falls(old, old.T-gaugeSamples*interval), falls(next, next.T-gaugeSamples*interval)) >= leastFalls {
+	if kind == model.MetricTypeUnknown && !r.actsLikeCounter(i, old, next, max(gaugeSamples*interval, doubt)) {
 		return true
 	}
+	fell := func(of reading, after int64) bool {
+		falls, _ := r.countSteps(of.sender, i, batch.Span{From: after, To: of.T}, doubt)
+		return falls > 0
+	}
 	// A fall of the new lane within doubt may be one that the old lane saw up to doubt before that, and an interval.
-	if falls(old, old.T-3*doubt) > 0 {
+	if fell(old, old.T-3*doubt) {
 		return false
 	}
-	return !isFall(old.Sample, next.Sample) || falls(next, old.T-doubt) > 0
+	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
 }
 
-// kindOf is a counter, a gauge or unknown.
-func (r *round) kindOf(i int32, s Sample) model.MetricType {
-	name := r.source.Labels(i).Get(model.MetricNameLabel)
-	declared := r.source.Type(i)
+// actsLikeCounter reports whether a series has risen within reach of a seam, and neither lane has seen it fall more than a reset explains.
+func (r *round) actsLikeCounter(i int32, old, next reading, reach int64) bool {
+	risen := false
+	for _, of := range []reading{old, next} {
+		falls, rises := r.countSteps(of.sender, i, around(of.T, reach), 0)
+		if falls >= leastFalls {
+			return false
+		}
+		risen = risen || rises > 0
+	}
+	return risen
+}
+
+// KindOf says whether a column, of which s is a value, is a counter, a gauge or of unknown type.
+func KindOf(source Source, i int32, s Sample) model.MetricType {
+	name := source.Labels(i).Get(model.MetricNameLabel)
+	declared := source.Type(i)
 	cumulative := declared == model.MetricTypeHistogram || declared == model.MetricTypeSummary
 	switch {
 	case s.H != nil && s.H.CounterResetHint == histogram.GaugeType, declared == model.MetricTypeGaugeHistogram:
@@ -85,15 +103,19 @@ func (r *round) kindOf(i int32, s Sample) model.MetricType {
 	return model.MetricTypeUnknown
 }
 
-// countFalls counts a sender's values in a span that are lower than its one before, which may be up to reach before the span.
-func (r *round) countFalls(sender string, i int32, span batch.Span, reach int64) (n int) {
+// countSteps counts a sender's values in a span that are lower and higher than its one before, which may be up to reach before the span.
+func (r *round) countSteps(sender string, i int32, span batch.Span, reach int64) (falls, rises int) {
 	values := valuesOf(r.sentBy(sender, i, batch.Span{From: span.From - reach, To: span.To}, r.stored))
 	for j := 1; j < len(values); j++ {
-		if values[j].T > span.From && isFall(values[j-1], values[j]) {
-			n++
+		switch {
+		case values[j].T <= span.From:
+		case isFall(values[j-1], values[j]):
+			falls++
+		case values[j].F > values[j-1].F:
+			rises++
 		}
 	}
-	return n
+	return falls, rises
 }
 
 // isFall reports whether rate would see a reset between two values.

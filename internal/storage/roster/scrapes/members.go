@@ -118,7 +118,24 @@ func (j *Judge) labelled(c Column) (own targetList) {
 			own.add(place)
 		}
 	}
-	return own
+	return m.closest(own, name)
+}
+
+// closest picks, of the targets that agree with a series, the one with most labels of those whose labels it has all of.
+// Without any such, relabelling has dropped some, and all remain.
+func (m *members) closest(agreeing targetList, series labels.Labels) targetList {
+	best, most := agreeing, 0
+	for _, place := range agreeing.all() {
+		hasAll := true
+		m.names[place].Range(func(l labels.Label) { hasAll = hasAll && series.Has(l.Name) })
+		if n := m.names[place].Len(); hasAll && n > most {
+			best, most = targetList{}, n
+			best.add(place)
+		} else if hasAll && n == most {
+			best.add(place)
+		}
+	}
+	return best
 }
 
 // Ups appends the ups that a series' labels agree with, or else the only one of its job.
@@ -128,6 +145,17 @@ func (j *Judge) Ups(dst []Column, c Column) []Column {
 		dst = append(dst, j.lane.targets[place].up)
 	}
 	return dst
+}
+
+// UpsAt returns the first few ups that have a turn at just some time.
+func (l *Lane) UpsAt(at int64) (ups []Column) {
+	own := l.own()
+	for _, t := range own[:min(len(own), maxStrangers)] {
+		if t.turns.has(at) {
+			ups = append(ups, t.up)
+		}
+	}
+	return ups
 }
 
 // successor returns the target that began, under other labels, once one had had its last scrape before a time, and when it began.
@@ -146,7 +174,10 @@ func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, 
 	for _, other := range family {
 		turns := j.lane.targets[other].turns
 		first := turns.after(last)
-		if was, had := turns.at(turns.before(last + 1)); other == place || had && was != Removed && !j.lapsedBefore(turns, last) {
+		if !j.areOfOneMember(place, other) {
+			continue
+		}
+		if was, had := turns.at(turns.before(last + 1)); other == place || had && was == OK && !turns.hasMissedTurn(last) {
 			continue
 		}
 		if is, has := turns.at(first); has && is != Removed && (!found || first < began) {
@@ -156,11 +187,10 @@ func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, 
 	return next, began, found
 }
 
+func (j *Judge) areOfOneMember(a, b int32) bool {
+	one, other := j.lane.targets[a].up, j.lane.targets[b].up
+	return one == elsewhere || other == elsewhere || j.src.Member(one) == j.src.Member(other)
+}
+
 // maxFamily is how many targets of one job and producer are taken for one whose labels change. More are a prober's.
 const maxFamily = 64
-
-// lapsedBefore reports whether a target had missed two turns by a time, as one does whose sender restarts with other labels.
-func (j *Judge) lapsedBefore(turns timeline[Outcome], at int64) bool {
-	last := turns.before(at + 1)
-	return (at-last)/2 > turns.stepBefore(last)
-}

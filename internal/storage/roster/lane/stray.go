@@ -1,0 +1,139 @@
+package lane
+
+import (
+	"slices"
+
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/wire/batch"
+)
+
+// Anybody can push a few samples into a series that another sender has, such as a backfill of a hole. That is no promise of
+// more. So an anonymous sample whose time another sender accounts for is a stray, unless it is from a scrape of its own. A
+// copy of that sender's scrape, with its timestamps to the millisecond, is none. A stray is stored and
+// published, and makes good what that sender lacks, but nothing is expected to follow it.
+
+// FindStrays comes before an anonymous batch's samples are stored.
+func (in *Intake) FindStrays() {
+	in.ownerOf = map[int32]*Lane{}
+	for _, ups := range [...]bool{true, false} {
+		for samples := range BySeries(in.Samples) {
+			s := in.at(samples[0].Series)
+			if s.has(isUp) != ups || s.last != batch.Never && !s.has(stray) {
+				continue
+			}
+			if owner := in.ownerOfStrays(s, samples); owner != nil && !in.isSenderAfterAll(s, samples, owner) {
+				in.ownerOf[s.column] = owner
+				s.flags |= stray
+			} else if s.has(stray) {
+				in.noteAway(s.column, s.first, s.last-s.interval(), 0)
+				in.setStatus(s, overdue)
+				s.flags &^= stray
+			}
+		}
+	}
+}
+
+// setStraysAside takes them out of the batch's samples, and gives those that are late or copies to the lanes that have their series.
+func (in *Intake) setStraysAside() {
+	if len(in.ownerOf) == 0 {
+		return
+	}
+	late, rest := map[*Lane][]Sample{}, in.Samples[:0]
+	for samples := range BySeries(in.Samples) {
+		owner := in.ownerOf[samples[0].Series]
+		if owner == nil {
+			rest = append(rest, samples...)
+			continue
+		}
+		for _, s := range samples {
+			theirs := owner.at(s.Series)
+			isCopy := owner.collector() != nil && theirs.isOnSchedule(s.T) && theirs.status < failing && !theirs.has(stale|stamped)
+			if !s.IsMarker() && (s.T < theirs.last || s.T > theirs.last && isCopy) {
+				late[owner] = append(late[owner], Sample{Series: s.Series, Doubtful: s.T < theirs.last, Sample: s.Sample})
+			}
+		}
+		in.noteStrays(in.at(samples[0].Series), samples)
+	}
+	in.Samples = rest
+	for _, owner := range in.Lanes {
+		if late[owner] != nil {
+			theirs := Intake{Lane: owner, Samples: late[owner], batch: &batch.Batch{Kind: batch.Resend, Partial: true}}
+			theirs.takeLate()
+			theirs.extendAll(true)
+			theirs.extendAll(false)
+			owner.record()
+		}
+	}
+}
+
+// ownerOfStrays returns the lane that accounts for the times of a series' samples, or nil if they are no strays.
+func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
+	newest := samples[len(samples)-1].T
+	copied := false
+	for _, l := range in.Lanes {
+		if l == in.Lane || !l.Has(s.column) || l.Sender.Kind == evidence.Import {
+			continue
+		}
+		theirs := l.at(s.column)
+		isCopy := l.collector() != nil && theirs.isOnSchedule(samples[0].T)
+		if s.has(isUp) && samples[0].IsZero() && !l.FailedAt(samples[0].T) { // Somebody else cannot reach the target.
+			isCopy = false
+		}
+		copied = copied || isCopy
+		accounts := theirs.last >= newest || theirs.status != ended
+		if accounts && (owner == nil || theirs.first <= newest && theirs.last > owner.at(s.column).last) {
+			owner = l
+		}
+	}
+	if owner == nil || copied {
+		return owner
+	} else if s.has(isUp) || slices.ContainsFunc(in.upsOf(s.column), func(up int32) bool { return !in.IsStray(up) }) {
+		return nil
+	}
+	return owner
+}
+
+// isSenderAfterAll reports whether a series' strays keep a schedule, and arrive by it. Beside a sender that is on time it takes
+// one more of them, and times of their own.
+func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) bool {
+	newest := samples[len(samples)-1].T
+	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
+	if s.gaps[0] == 0 || !live || !Similar(samples[0].T-s.last, s.interval()) {
+		return false
+	}
+	theirs := owner.at(s.column)
+	return owner.state != Live || theirs.status > delayed || s.has(regular) && !theirs.isOnSchedule(newest)
+}
+
+// isOnSchedule is true to the millisecond, which another scraper's times hardly ever are.
+func (s *series) isOnSchedule(t int64) bool {
+	interval := s.interval()
+	return t == s.last || t == s.first || interval > 0 && ((t-s.last)%interval == 0 || (t-s.first)%interval == 0)
+}
+
+// Scrapes reports whether the sender has an up that is no stray.
+func (l *Lane) Scrapes() bool {
+	for up := range l.ups.All {
+		if !l.IsStray(up) {
+			return true
+		}
+	}
+	return false
+}
+
+func (in *Intake) noteStrays(s *series, samples []Sample) {
+	in.setStatus(s, ended)
+	s.first = min(s.first, samples[0].T)
+	for _, sample := range samples {
+		if s.last != batch.Never && sample.T > s.last {
+			s.learnGap(sample.T-s.last, true, false)
+		}
+		in.strayNews = in.strayNews || sample.T > s.last
+		s.last = max(s.last, sample.T)
+	}
+	s.flags |= stray
+	s.hear(in.Clock)
+}
+
+// IsStray reports whether all that the sender has sent of a series are strays.
+func (l *Lane) IsStray(column int32) bool { return l.Has(column) && l.at(column).has(stray) }
