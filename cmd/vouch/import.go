@@ -67,6 +67,7 @@ timestamps of their own, so both would be kept. Samples that this Prometheus sen
 		if oldest := link.Clock().Now().Add(batch.ImportMargin - link.Retention()).UnixMilli(); link.Retention() > 0 && oldest > job.From {
 			cmd.PrintErrf("Leaving out what is from before %s, which is beyond the cluster's --retention.\n", timeText(oldest))
 			job.From = oldest
+			job.Cut = true
 		}
 		dir, _ := filepath.Abs(args[0]) // It has been opened.
 		mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in, " ", source.Blocks()), From: job.From, History: link.History()}

@@ -145,7 +145,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	durationVar(f, &t.Limits.Overdue, "overdue", "how late a producer may be before it is absent")
 	durationVar(f, &t.Limits.Down, "down-after", "the silence after which a producer no longer counts against coverage")
 	durationVar(f, &t.Limits.Retire, "retire-after", "the silence after which a producer is no longer named")
-	durationVar(f, &t.Limits.Late, "max-late", "the age of the oldest sample that is taken")
+	durationVar(f, &t.Limits.Late, "max-late", "the age of the oldest pushed sample that is taken; a collector's spool may be older")
 	durationVar(f, &t.Limits.Ahead, "max-ahead", "how far in the future a sample may be")
 	f.IntVar(&t.Limits.MaxSeries, "max-series", t.Limits.MaxSeries, "the most series that one producer may have, not counting those that have ended")
 	f.IntVar(&t.Limits.MaxLabelBytes, "max-label-bytes", t.Limits.MaxLabelBytes, "the most bytes in the labels of one producer's series, and of all the ports of one host")

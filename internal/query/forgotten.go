@@ -8,13 +8,13 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
-	"vouch/internal/wire/batch"
 )
 
 // Coverage asks here for the series that the rosters have forgotten, when an old step lacks a producer. They are looked up in
@@ -127,28 +127,70 @@ func (a *attempt) lookupsFor(questions []roster.Question) map[sliceKey][]*labels
 	return lookups
 }
 
-// byProducer has each series once, with the time of all its slices.
+// byProducer has each life of a series once, with the time of all its slices.
 func (a *attempt) byProducer(series []roster.Recalled) map[string][]roster.Recalled {
 	slices.SortFunc(series, func(a, b roster.Recalled) int { return labels.Compare(a.Labels, b.Labels) })
 	all := map[string][]roster.Recalled{}
-	for i, s := range series {
-		id := s.Labels.Get(a.cfg.ProducerLabel)
-		own := all[id]
-		if i > 0 && labels.Equal(series[i-1].Labels, s.Labels) {
-			own[len(own)-1] = together(own[len(own)-1], s)
-		} else {
-			all[id] = append(own, s)
+	for len(series) > 0 {
+		n := 1
+		for n < len(series) && labels.Equal(series[0].Labels, series[n].Labels) {
+			n++
 		}
+		id := series[0].Labels.Get(a.cfg.ProducerLabel)
+		all[id] = append(all[id], joinLives(series[:n])...)
+		series = series[n:]
 	}
 	return all
 }
 
-// together is the same in any order.
-func together(a, b roster.Recalled) roster.Recalled {
-	if labels.Compare(b.Labels, a.Labels) < 0 {
-		a.Labels = b.Labels
+// joinLives makes one of those that no pause divides, in place. The result is the same in any order.
+func joinLives(lives []roster.Recalled) []roster.Recalled {
+	slices.SortFunc(lives, func(a, b roster.Recalled) int { return cmp.Compare(a.First, b.First) })
+	joined := lives[:1]
+	for _, next := range lives[1:] {
+		last := &joined[len(joined)-1]
+		if !last.Reaches(next.First) {
+			joined = append(joined, next)
+			continue
+		}
+		if labels.Compare(next.Labels, last.Labels) < 0 {
+			last.Labels = next.Labels
+		}
+		if next.Last == last.Last {
+			last.Ended = last.Ended && next.Ended
+		} else if next.Last > last.Last {
+			last.Last = next.Last
+			last.Ended = next.Ended
+		}
 	}
-	return roster.Recalled{Labels: a.Labels, First: min(a.First, b.First), Last: max(a.Last, b.Last)}
+	return joined
+}
+
+// appendLives reads a series' samples in a span. The lives have no labels yet.
+func appendLives(lives []roster.Recalled, it chunkenc.Iterator, first, last int64) (_ []roster.Recalled, samples int64) {
+	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+		t := it.AtT()
+		if t < first || t > last {
+			continue
+		}
+		if samples == 0 || !lives[len(lives)-1].Reaches(t) {
+			lives = append(lives, roster.Recalled{First: t})
+		}
+		samples++
+		life := &lives[len(lives)-1]
+		life.Last = t
+		life.Ended = isAtMarker(it, kind)
+	}
+	return lives, samples
+}
+
+func isAtMarker(it chunkenc.Iterator, kind chunkenc.ValueType) bool {
+	if kind == chunkenc.ValFloat {
+		_, f := it.At()
+		return value.IsStaleNaN(f)
+	}
+	_, h := it.AtFloatHistogram(nil)
+	return value.IsStaleNaN(h.Sum)
 }
 
 // slice reads one from the raw store, unless it is known and has not been revised since.
@@ -196,30 +238,38 @@ func (a *attempt) readSlice(key sliceKey, matchers []*labels.Matcher) (s slice, 
 	defer querier.Close()
 	set := querier.Select(exact.WithClaim(&a.metered, a.claim(sliceCost)), false, hints, slices.Clone(matchers)...)
 	var it chunkenc.Iterator
-	places := map[string]int{} // by producer, if its series are alike
+	var lives []roster.Recalled
+	alike := map[string][]roster.Recalled{} // by producer
 	for s.work <= mostRecalled && set.Next() {
-		one, samples := roster.Recalled{First: batch.Forever}, int64(0)
-		for it = set.At().Iterator(it); it.Next() != chunkenc.ValNone; {
-			if t := it.AtT(); hints.Start <= t && t <= hints.End {
-				one.First, one.Last, samples = min(one.First, t), t, samples+1
-			}
-		}
+		var samples int64
+		it = set.At().Iterator(it)
+		lives, samples = appendLives(lives[:0], it, hints.Start, hints.End)
 		if err := cmp.Or(it.Err(), a.charge(meter.Cost{Work: seriesCost + samples})); err != nil {
 			return s, err
 		} else if samples == 0 {
 			continue
 		}
-		one.Labels, s.work = set.At().Labels().Copy(), s.work+seriesCost+samples
-		id, size := one.Labels.Get(a.cfg.ProducerLabel), entryBytes+int64(one.Labels.ByteSize())
-		if i, seen := places[id]; seen {
-			s.series[i] = together(s.series[i], one)
-			continue
-		} else if key.alike { // Which of them comes first must not bear on the bound.
-			places[id], s.work = len(s.series), s.work+2*entryBytes
-		} else {
-			s.work += size
+		name := set.At().Labels().Copy()
+		for i := range lives {
+			lives[i].Labels = name
 		}
-		s.series, s.bytes = append(s.series, one), s.bytes+size
+		s.work += seriesCost + samples
+		if !key.alike {
+			s.work += int64(len(lives))*entryBytes + int64(name.ByteSize())
+			s.series = append(s.series, lives...)
+			continue
+		}
+		id := name.Get(a.cfg.ProducerLabel)
+		if alike[id] == nil { // Which of them comes first must not bear on the bound.
+			s.work += 2 * entryBytes
+		}
+		alike[id] = append(alike[id], lives...)
+	}
+	for _, all := range alike {
+		s.series = append(s.series, joinLives(all)...)
+	}
+	for _, life := range s.series {
+		s.bytes += entryBytes + int64(life.Labels.ByteSize())
 	}
 	if s.work > mostRecalled {
 		s.series, s.bytes = nil, 0

@@ -31,14 +31,23 @@ func (a *attempt) warnOfRetention() {
 	if horizon > 0 && a.readsBefore(horizon) {
 		a.answer.BeyondRetention = true
 		a.warnOfTimeBefore(horizon)
+	} else if cut := a.importCut(); cut > horizon && a.readsBefore(cut) {
+		a.warnOfTimeBefore(cut)
 	} else if horizon <= 0 {
 		a.warnOfCutImport()
 	}
 }
 
-// warnOfCutImport covers the history that an import has left out for the retention, until the first samples are dropped
+// importCut is the time before which an import has left history out for the retention, or zero.
+func (a *attempt) importCut() (latest int64) {
+	for _, s := range a.shards {
+		latest = max(latest, s.Roster().ImportCut())
+	}
+	return latest
+}
+
+// warnOfCutImport is for an importer before 0.4, which did not state its cut. It covers the history that was left out for the retention, until the first samples are dropped
 // and the horizon covers it. The sign is that the shards' samples begin at the retention's edge, or before.
-// To raise the horizon would be simpler, but that would outlast a second import under a longer retention.
 func (a *attempt) warnOfCutImport() {
 	if a.cfg.Retention == nil {
 		return

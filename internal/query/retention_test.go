@@ -17,7 +17,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestAQueryBeyondRetentionSaysSo(t *testing.T) {
@@ -54,8 +53,9 @@ func TestHistoryThatAnImportLeftOutForTheRetentionIsNotACleanZero(t *testing.T) 
 	r := querytest.New(t, 2, now)
 	r.Limits.Keep = 15 * 24 * time.Hour
 	r.Advance(time.Second)
+	var stated batch.Import
 	imports := func(host string, from, to int64) {
-		b := batch.Batch{Producer: host, Kind: batch.Push, Imported: true}
+		b := batch.Batch{Producer: host, Kind: batch.Push, Imported: true, Import: stated}
 		var points []promql.FPoint
 		for at := from; at <= to; at += 5 * minute {
 			points = append(points, promql.FPoint{T: at, F: 1})
@@ -76,13 +76,16 @@ func TestHistoryThatAnImportLeftOutForTheRetentionIsNotACleanZero(t *testing.T) 
 	imports("young", now-3*day, now)
 	f(`sum(count_over_time(x[19d]))`, now-10*minute, false) // It has no older samples.
 
+	stated = batch.Import{From: now - 15*day + 5*minute, Cut: true}
 	imports("down", now-15*day+120*minute, now) // Its Prometheus has older samples, but was down when the import begins.
-	var symptom error
-	if a, err := r.Ask(`sum(x) or vector(0)`, querytest.At(now-17*day), querytest.MinCoverage(0)); err == nil && !strings.Contains(strings.Join(a.Warnings, " "), "retention") {
-		symptom = fmt.Errorf("%v has no warning of the retention", a.Value)
+	for range 2 {
+		f(`sum(x) or vector(0)`, now-17*day, true)
+		f(`sum(x) or vector(0)`, now-15*day+20*minute, false)
+		r.Restart()
+		r.Advance(time.Second)
 	}
-	testkit.KnownIssue(t, "an-import-whose-cut-cannot-be-seen", symptom)
 
+	stated = batch.Import{} // An older importer says nothing.
 	imports("old", now-15*day+10*minute, now)
 	for range 2 {
 		f(`sum(count_over_time(x[19d]))`, now-10*minute, true)
@@ -96,6 +99,9 @@ func TestHistoryThatAnImportLeftOutForTheRetentionIsNotACleanZero(t *testing.T) 
 	r.Limits.Keep = 30 * 24 * time.Hour // The operator has seen what was left out.
 	r.Advance(time.Minute)
 	imports("old", now-20*day, now-15*day+5*minute)
+	f(`sum(count_over_time(x[25d]))`, now-10*minute, true) // The other has yet to be imported again.
+	stated = batch.Import{From: now - 20*day}
+	imports("down", now-20*day, now-16*day)
 	f(`sum(count_over_time(x[25d]))`, now-10*minute, false)
 }
 
@@ -159,4 +165,25 @@ func TestEverySourceHidesWhatTheLogHasExpired(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASpoolIsTakenAsFarBackAsTheRetention(t *testing.T) {
+	const day, now = 24 * 60 * minute, epoch + 20*24*60*minute
+	r := querytest.New(t, 1, now)
+	r.Limits.Keep = 15 * 24 * time.Hour
+	r.Advance(time.Second)
+	f := func(kind batch.Kind, age int64, taken bool) {
+		t.Helper()
+		b := batch.Batch{Producer: "a", Kind: kind}
+		b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), []promql.FPoint{{T: now - age, F: 1}}, nil)
+		v := r.Send(&b)
+		r.Advance(time.Second)
+		a, err := r.Ask(`x`, querytest.At(now-age), querytest.MinCoverage(0))
+		if err != nil || (a.Value.String() != "") != taken || (v.Refused == 0) != taken {
+			t.Errorf("a batch of kind %d that is %d days old gets %+v, and x is %v, %v", kind, age/day, v, a.Value, err)
+		}
+	}
+	f(batch.Resend, 16*day, false)
+	f(batch.Resend, 3*day, true)
+	f(batch.Push, 2*day, false)
 }

@@ -14,6 +14,7 @@ import (
 // may come before that, and one that is older than its series' newest sample must come with it.
 type history struct {
 	producer string
+	job      batch.Import
 	samples  batch.Samples
 	ups      batch.Samples  // those of them that are a target's up
 	failed   map[int64]bool // the times at which the up of any target turned to 0, imported or not
@@ -50,7 +51,7 @@ func (h *history) encode(part batch.Samples) []byte {
 	if len(part.Times) > batchSamples {
 		return nil
 	}
-	b, marked := batch.Batch{Producer: h.producer, Kind: batch.Push, Imported: true, Samples: part}, markedIn(&part)
+	b, marked := batch.Batch{Producer: h.producer, Kind: batch.Push, Imported: true, Import: h.job, Samples: part}, markedIn(&part)
 	if ups := h.upsAt(marked); len(ups.Times) > 0 && len(part.Times) < len(h.samples.Times) {
 		b.Samples = batch.Join(&part, &ups)
 	}

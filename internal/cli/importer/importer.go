@@ -47,6 +47,7 @@ var (
 // A Job says what to import.
 type Job struct {
 	From, To int64 // both included
+	Cut      bool  // From is later than was asked for, because of the retention
 	Matchers []*labels.Matcher
 	Labels   map[string]string // for each series that lacks them, like Prometheus's external labels
 }
@@ -67,6 +68,9 @@ func Run(ctx context.Context, from storage.Queryable, link *uplink.Uplink, job J
 		producers, err := r.read(ctx, start, end)
 		if err != nil {
 			return p, fmt.Errorf("cannot read Prometheus's samples: %w", err)
+		}
+		for _, h := range producers {
+			h.job = batch.Import{From: job.From, Cut: job.Cut}
 		}
 		next, err := deliver(ctx, link, producers, p)
 		if err != nil {

@@ -315,7 +315,6 @@ func TestAHostThatComesBackMakesNoOutageGood(t *testing.T) {
 				say(`x{instance="back",pod=%q} 1`, map[bool]string{false: "first", true: "another"}[how == "another pod"])
 			}
 		})
-		var symptom error
 		const expr = `sum(count_over_time(x[15s])) or vector(0)`
 		then := querytest.At(epoch + 17*step.Milliseconds())
 		got := describe(f.Ask(expr, then))
@@ -323,12 +322,7 @@ func TestAHostThatComesBackMakesNoOutageGood(t *testing.T) {
 			got, _ = f.ask(expr, then)
 		}
 		if got != "refused: incomplete" {
-			symptom = fmt.Errorf("with %s it is %s", how, got)
-		}
-		if how == "forty times" {
-			testkit.KnownIssue(t, "a-series-that-comes-back-makes-an-outage-good", symptom)
-		} else if symptom != nil {
-			t.Error(symptom)
+			t.Errorf("with %s it is %s", how, got)
 		}
 	}
 }

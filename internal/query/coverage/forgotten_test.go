@@ -301,3 +301,34 @@ func TestAnOutageStaysWithheldHoweverMuchIsForgotten(t *testing.T) {
 func without(all, sorted []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { _, found := slices.BinarySearch(sorted, s); return found })
 }
+
+// One host is dark twice: while the group's only other host has its series, and while that series is away.
+func TestAPauseStillCountsOnceTheRosterHasForgottenIt(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		f := playing(t, 200, func(at int, say func(string, ...any)) {
+			if at < 5 || at > 8 && at < 35 || at > 39 {
+				say(`x{instance="dark"} 1`)
+			}
+			say(`y{instance="back"} 1`)
+			switch {
+			case at == 20, ends && at == 70:
+				say(`x{instance="back"} stale`)
+			case at < 20, at > 60 && (at < 70 || !ends):
+				say(`x{instance="back"} 1`)
+			}
+		})
+		for _, when := range []string{"at first", "later", "after a restart"} {
+			for at, want := range map[int64]string{7: "=1", 37: "refused: incomplete"} {
+				if got := describe(f.Ask(`sum(count_over_time(x[15s])) or vector(0)`, querytest.At(epoch+at*step.Milliseconds()))); got != want {
+					t.Errorf("%s, step %d is %s, want %s; the series ends: %t", when, at, got, want, ends)
+				}
+			}
+			f.Limits.Late = time.Minute
+			f.forget()
+			f.Advance(2 * time.Minute)
+			if when == "later" {
+				f.Restart()
+			}
+		}
+	}
+}

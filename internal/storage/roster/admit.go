@@ -106,6 +106,9 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 		p.lists.remember(seriesList{b.Samples.Digest, columns, r.position}, len(p.columns))
 	}
 	r.describe(b.Metadata)
+	if b.Imported {
+		r.noteImport(p, b.Import)
+	}
 
 	// A certificate that names a producer gives its newest sample, so every query node must have that before the ack.
 	named := p.slow() || len(p.verdict)+len(p.absences)+len(p.refused)+len(r.noted) > 0

@@ -29,7 +29,7 @@ const (
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
 	return []*int64{&p.seal, &p.complete, &p.lateSeal, &p.Through, &p.earliest, &p.heard, &p.Arrived, &p.Returned,
-		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil}
+		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.importedFrom, &p.importCut}
 }
 
 func (l *Limits) durations() []*time.Duration {
@@ -136,6 +136,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.account(p)
 		p.restoreVerdict()
 	}
+	r.findImportCut()
 	r.decodeLate(&d, format == checkpointFormat)
 	if sinceFormat5 && d.Len() > 0 {
 		r.savedSilences = readOutages(&d.Decoder)
@@ -185,6 +186,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		e.PutVarint64(int64(c.added - before.added))
 		before = c
 	}
+	p.encodeReborn(e)
 	e.PutUvarint(len(p.refused))
 	for _, s := range p.refused {
 		putLabels(e, s.labels)
@@ -229,6 +231,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		c = column{first: c.first + d.Varint64(), last: c.last + d.Varint64(), added: c.added + uint64(d.Varint64())}
 		p.addColumn(l, c)
 	}
+	p.decodeReborn(d)
 	r.decodeRefused(p, d)
 	r.setAbsences(p, absence.ReadAll(d, nil, len(names)))
 	for range d.Count() {

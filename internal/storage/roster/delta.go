@@ -85,6 +85,7 @@ func (b *update) encode(after uint64, has []published) Delta {
 	e.PutVarint64(b.clock)
 	putOutages(&e.Encbuf, b.outages)
 	putLosses(&e.Encbuf, b.lost)
+	e.PutVarint64(b.importCut)
 	e.B = batch.AppendTurns(e.B, b.turns)
 	putRevisedMinutes(&e.Encbuf, b.minutes)
 	e.PutUvarint(len(b.metadata))

@@ -90,6 +90,7 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 		}
 	}
 	p.columns = columns
+	p.renumberReborn(places)
 	p.Labels = p.Labels.Without(func(i int) bool { return places[i] < 0 })
 	p.lists = seriesLists{}
 	p.Common.Renumber(places)

@@ -3,7 +3,6 @@ package roster
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -52,10 +51,7 @@ func (r *Roster) sift(in *intake) {
 	if p.Through == batch.Never {
 		r.hearUnsaved(p)
 	}
-	late := r.limits.Late
-	if in.batch.Imported {
-		late = cmp.Or(r.limits.Keep, math.MaxInt64)
-	}
+	late := r.limits.LateFor(in.batch)
 	oldest, newest := r.clock-late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
 	next := 0
 	for i, end := range all.Ends {

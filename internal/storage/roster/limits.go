@@ -1,8 +1,10 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/member"
+	"vouch/internal/wire/batch"
 )
 
 const (
@@ -197,3 +200,19 @@ func (p *Producer) laneBytes() int {
 }
 
 func (l Limits) times() times { return times{Overdue: l.Overdue, Down: l.Down, Retire: l.Retire} }
+
+// longestSpool bounds how old a collector's spooled samples may be under a long retention. Older ones come of a wrong clock.
+const longestSpool = 30 * 24 * time.Hour
+
+// LateFor is the age of the oldest sample that is taken from a batch. An import and a collector's spool may
+// be the only copy of their samples, and so may reach back as far as the retention.
+func (l Limits) LateFor(b *batch.Batch) time.Duration {
+	kept := cmp.Or(l.Keep, math.MaxInt64)
+	switch {
+	case b.Imported:
+		return kept
+	case b.Kind == batch.Resend:
+		return max(l.Late, min(kept, longestSpool))
+	}
+	return l.Late
+}

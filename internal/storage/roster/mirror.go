@@ -72,6 +72,7 @@ func (d *labelDecoder) update(has []published) (b update) {
 	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64()}
 	b.outages = readOutages(&d.Decoder)
 	b.lost = readLosses(&d.Decoder)
+	b.importCut = d.Varint64()
 	b.turns = batch.ReadTurns(&d.Decoder)
 	b.minutes = readRevisedMinutes(&d.Decoder)
 	for range d.Count() {

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
@@ -72,15 +73,104 @@ func (all spans) withoutCover(column int32, except *sender, claims []claim) span
 	return all
 }
 
+// A seriesPause is one series' interlude.
+type seriesPause struct {
+	column int32
+	interlude
+}
+
+func (p *Producer) seriesPauses() (all []seriesPause) {
+	for i, pause := range p.interludes {
+		all = append(all, seriesPause{i, pause})
+	}
+	return all
+}
+
+// forgetEarlierLives takes the pauses that a producer had before its lanes were tidied. A series must not seem to have been there
+// during one that has gone, or that its catalog will have no room for. So the roster forgets all of the series' life up to there, as it
+// forgets a series that has ended, and a reader who needs that time looks it up.
+func (p *Producer) forgetEarlierLives(before []seriesPause, clock int64) {
+	if len(before) == 0 {
+		return
+	}
+	stays := map[seriesPause]bool{}
+	var distinct []interlude
+	for _, pause := range p.seriesPauses() {
+		stays[pause] = true
+		distinct = append(distinct, pause.interlude)
+	}
+	slices.SortFunc(distinct, interlude.compare)
+	distinct = slices.Compact(distinct)
+	var oldestKept interlude
+	if extra := len(distinct) - maxEarlierPauses/2; extra > 0 { // The rest of the room is for those to come before the next time.
+		oldestKept = distinct[extra]
+	}
+	for _, pause := range before {
+		isKept := stays[pause] && pause.compare(oldestKept) >= 0
+		if isKept || pause.back <= p.reborn[pause.column] {
+			continue
+		}
+		if p.reborn == nil {
+			p.reborn = map[int32]uint32{}
+		}
+		p.reborn[pause.column] = pause.back
+		p.Forgotten = max(p.Forgotten, min(int64(pause.left)*1000, clock-CutLife.Milliseconds()))
+		p.Changed = true
+	}
+}
+
+func (p *Producer) renumberReborn(places []int32) {
+	if len(p.reborn) == 0 {
+		return
+	}
+	moved := map[int32]uint32{}
+	for i, back := range p.reborn {
+		if places[i] >= 0 {
+			moved[places[i]] = back
+		}
+	}
+	p.reborn = moved
+}
+
+func (p *Producer) encodeReborn(e *encoding.Encbuf) {
+	e.PutUvarint(len(p.reborn))
+	for _, i := range slices.Sorted(maps.Keys(p.reborn)) {
+		e.PutUvarint(int(i))
+		e.PutUvarint32(p.reborn[i])
+	}
+}
+
+func (p *Producer) decodeReborn(d *codec.Decoder) {
+	for range d.Count() {
+		if p.reborn == nil {
+			p.reborn = map[int32]uint32{}
+		}
+		i, back := d.Uvarint64(), d.Uvarint32()
+		if d.Require(i < uint64(len(p.columns))) {
+			p.reborn[int32(i)] = back
+		}
+	}
+}
+
 // addPauses gives a new catalog its producer's pauses, and uses the old one's where they have not changed.
 func (c *Catalog) addPauses(p *Producer, old []*earlierPause) {
-	for i, pause := range p.interludes {
+	for i, back := range p.reborn {
+		c.entries[i].began = back
+	}
+	listed := func(yield func(int32, interlude) bool) {
+		for i, pause := range p.interludes {
+			if pause.back > p.reborn[i] && !yield(i, pause) {
+				return
+			}
+		}
+	}
+	for i, pause := range listed {
 		if pause.left >= c.entries[i].pause.left {
 			c.entries[i].pause = pause
 		}
 	}
 	var kept []interlude
-	for i, pause := range p.interludes {
+	for i, pause := range listed {
 		if pause.left < c.entries[i].pause.left {
 			kept = append(kept, pause)
 		}
@@ -91,7 +181,7 @@ func (c *Catalog) addPauses(p *Producer, old []*earlierPause) {
 	for _, pause := range kept {
 		c.pauses = append(c.pauses, &earlierPause{interlude: pause})
 	}
-	for i, pause := range p.interludes {
+	for i, pause := range listed {
 		if n, found := slices.BinarySearchFunc(kept, pause, interlude.compare); found && pause.left < c.entries[i].pause.left {
 			c.pauses[n].series.Add(i)
 		}

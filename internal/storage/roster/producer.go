@@ -33,12 +33,15 @@ type Producer struct {
 	excusedUntil  int64        // its silence may be a server's doing; see TurnedAway
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 
-	columns  []column
-	senders  []*sender       // by the numbers of their lanes; nil where one has been released
-	splice   *publish.Splice // nil until it has had a second sender
-	lists    seriesLists
-	absences []*Absence      // the closed ones that are no lane's; replaced, never changed
-	refused  []refusedSeries // in order
+	columns []column
+	senders []*sender       // by the numbers of their lanes; nil where one has been released
+	splice  *publish.Splice // nil until it has had a second sender
+	lists   seriesLists
+
+	reborn                  map[int32]uint32 // by column, the end of the newest pause that is forgotten; see forgetEarlierLives
+	importedFrom, importCut int64            // see noteImport
+	absences                []*Absence       // the closed ones that are no lane's; replaced, never changed
+	refused                 []refusedSeries  // in order
 
 	// The rest follows from the above, or is not in checkpoints.
 	verdict      []*Absence // what its lanes add up to
@@ -137,9 +140,11 @@ func (r *Roster) tidy(p *Producer) {
 	}
 	r.settleUnshown(p, r.clock-CutLife.Milliseconds())
 	r.forget(p)
+	pauses := p.seriesPauses()
 	for s := range p.lanes {
 		s.Tidy()
 	}
+	p.forgetEarlierLives(pauses, r.clock)
 	r.expireRefused(p)
 	r.expireAbsences(p)
 	r.releaseIdle(p)

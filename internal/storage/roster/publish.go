@@ -103,7 +103,7 @@ type update struct {
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.turns, nil}
+	b := update{publication{position: r.position, clock: r.clock, importCut: r.importCut}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.turns, nil}
 	r.turns = nil
 	if !slices.Equal(r.outages, r.shownOutages) {
 		b.outages = r.outages
@@ -153,6 +153,7 @@ func (r *Roster) show(b *update) {
 	}
 	r.listDeletions(b.deletions)
 	r.showLost(b.lost)
+	r.shownImportCut.Store(b.importCut)
 	r.feeds.Add(b.turns)
 	if b.outages != nil {
 		r.shownOutages = b.outages

@@ -60,11 +60,15 @@ func (g *Completeness) EachForgotten(visit func(list int, a *Absentee, m Missing
 	}
 }
 
-// A Recalled is a series from the raw store, with the times of the first and the last of its samples that were looked at.
+// A Recalled is one life of a series in the raw store, with the times of the first and the last of its samples that were looked at.
 type Recalled struct {
 	Labels      labels.Labels
 	First, Last int64
+	Ended       bool // the last is a stale marker
 }
+
+// Reaches reports whether a sample at a later time belongs to the same life.
+func (r Recalled) Reaches(t int64) bool { return !r.Ended || t-r.Last <= shortestPause }
 
 // SpanOf covers the times of some questions.
 func SpanOf(questions []Question) batch.Span {

@@ -59,6 +59,7 @@ type Roster struct {
 	doubtFloor   uint64                      // likewise of the last Doubt, which is no restore otherwise
 	horizon      int64                       // see Horizon
 	lost         losses                      // see lost.go
+	importCut    int64                       // the latest of the producers'
 	producers    []*Producer
 	shapes       shape.Pool
 	rivals       publish.Rivals
@@ -89,6 +90,7 @@ type Roster struct {
 	refusedBytes   int // see maxRefusedBytes
 	refusal        atomic.Pointer[Refusal]
 	publishedLost  atomic.Pointer[losses]
+	shownImportCut atomic.Int64
 	deletedAt      atomic.Uint64 // the position of the last deletion, published or not
 	deletionsNoted atomic.Uint64 // rises with each deletion, and again when that is published
 	lendsFrom      atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
@@ -136,6 +138,7 @@ type Roster struct {
 type publication struct {
 	position    uint64
 	clock       int64
+	importCut   int64
 	transitions int // the end of the log of transitions
 }
 

@@ -11,8 +11,10 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
 )
 
 // A build has one set of rules, and those of an older format made something else of the same records. Replicas have
@@ -151,6 +153,7 @@ func (f *follower) convert(ctx context.Context) error {
 	}
 
 	f.converting = true
+	f.lists = newListMemory(f.core.Roster())
 	f.core.Tables().UnloadAfter(f.core.Position())
 	for next := f.core.Position() + 1; next <= end; {
 		entries, err := cfg.Log.Read(ctx, f.stream, next)
@@ -187,4 +190,32 @@ func loosened(limits shard.Limits) shard.Limits {
 	limits.MaxSeries = max(limits.MaxSeries, limits.MaxSeries*factor) // The product may overflow.
 	limits.MaxLabelBytes = max(limits.MaxLabelBytes, limits.MaxLabelBytes*factor)
 	return limits
+}
+
+// A listMemory has every series list that a digest in an older log can stand for. These rules may drop a list sooner
+// than the old ones did, and the sender of an acknowledged batch will not come back with it.
+type listMemory struct {
+	inCheckpoint map[string]roster.KnownLists // by producer
+	inLog        map[batch.Digest]batch.SeriesList
+}
+
+func newListMemory(r *roster.Roster) listMemory {
+	m := listMemory{map[string]roster.KnownLists{}, map[batch.Digest]batch.SeriesList{}}
+	for _, p := range r.Producers() {
+		m.inCheckpoint[p.ID] = p.KnownLists()
+	}
+	return m
+}
+
+// complete remembers a batch's list, or gives the batch the list that it has left out.
+func (m listMemory) complete(b *batch.Batch) {
+	s := &b.Samples
+	if len(s.SeriesList) > 0 {
+		m.inLog[s.SeriesList.Digest()] = slices.Clone(s.SeriesList)
+		return
+	}
+	s.SeriesList = m.inLog[s.Digest]
+	if s.SeriesList == nil {
+		s.SeriesList = m.inCheckpoint[b.Producer].Find(s.Digest)
+	}
 }

@@ -117,3 +117,23 @@ func TestAConversionKeepsACollectorsBatchThatIsOutOfSequenceByTheNewRules(t *tes
 	nodes[0].start()
 	wantOneState(t, nodes[:1], append(saved, scraped))
 }
+
+func TestAConversionKeepsABatchWhoseListTheNewRulesHaveDropped(t *testing.T) {
+	nodes, saved := stopAsOlderFormat(t)
+	for _, listed := range []sample{saved[0], saved[len(saved)-1]} { // The list of one is in the checkpoint, and that of the other in the log.
+		var batches [][]byte
+		for i := range 600 {
+			b := batch.Batch{Producer: listed.producer}
+			b.Samples.Add(labels.FromStrings("__name__", "other", "instance", b.Producer, "i", fmt.Sprint(i)), []promql.FPoint{{T: listed.t}}, nil)
+			batches = append(batches, b.AppendTo(nil))
+		}
+		next := sample{listed.producer, listed.t + 1000}
+		var b batch.Batch
+		must(t, b.Decode(next.encode()))
+		b.Samples.SeriesList = nil
+		nodes[0].appendOlder(append(batches, b.AppendTo(nil))...)
+		saved = append(saved, next)
+	}
+	nodes[0].start()
+	wantOneState(t, nodes[:1], saved)
+}

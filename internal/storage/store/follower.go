@@ -30,10 +30,11 @@ type follower struct {
 	breaks       []uint64         // the positions after which a restore or a recovery may have lost records
 	blanks       map[uint64]int64 // those after which a recovery has emptied some, and until when
 
-	caughtUp    bool // it has published a tick that was sent since the opening
-	converting  bool // see convert.go
-	conversions int  // how many such records it has applied
-	afterEmpty  bool // the last entry stood for some that the log may have lost
+	caughtUp    bool       // it has published a tick that was sent since the opening
+	converting  bool       // see convert.go
+	conversions int        // how many such records it has applied
+	lists       listMemory // while converting
+	afterEmpty  bool       // the last entry stood for some that the log may have lost
 
 	reported  uint64 // the position that our peers were last told
 	reportDue bool
@@ -231,6 +232,9 @@ func (f *follower) admit(encoded []byte) (d decision, err error) {
 		return d, err
 	} else if err != nil {
 		return decision{verdict: invalid(err)}, nil
+	}
+	if f.converting {
+		f.lists.complete(&f.batch)
 	}
 	d.verdict, d.after, err = f.core.Admit(&f.batch)
 	if b := &f.batch; b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.verdict.Outcome) { // Then its collector will not send it again.

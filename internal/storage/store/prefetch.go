@@ -58,9 +58,8 @@ func (r *replica) prefetchHere(ctx context.Context, encoded []byte) (_ []byte, e
 	var b batch.Batch
 	if core := r.core.Load(); core != nil && b.Decode(encoded) == nil {
 		span := batch.SpanOf(encoded)
-		if !b.Imported { // An older sample is refused without being looked for.
-			span.From = max(span.From, r.store.cfg.Clock.Now().Add(-r.store.cfg.Limits.Late).UnixMilli())
-		}
+		oldest := r.store.cfg.Clock.Now().UnixMilli() - r.store.cfg.Limits.LateFor(&b).Milliseconds()
+		span.From = max(span.From, oldest) // An older sample is refused without being looked for.
 		err = core.Prefetch(ctx, &b, span)
 	}
 	return nil, err

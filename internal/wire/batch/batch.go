@@ -61,6 +61,8 @@ type Batch struct {
 	Machine uint32 // Sequenced: if the producer's name is one like localhost, a hash of what its collector means by that. Otherwise 0
 	Turns   []Turn // Push, from a server: scrapes of other producers' targets that may have series of this one
 
+	Import Import // of an Imported batch, if its importer says
+
 	Samples   Samples
 	Metadata  []Metadata
 	Exemplars []Exemplar
@@ -79,6 +81,12 @@ type Batch struct {
 // UnknownTarget is last in a collector's Failing while it has a target that it has not reached since it
 // started, and whose series may be any producer's. Nothing that it sends then shows that a series has gone.
 const UnknownTarget = Forever
+
+// An Import describes the whole job that a batch is part of.
+type Import struct {
+	From int64 // the time at which it begins, or 0 if that is not stated
+	Cut  bool  // its source has older samples, which were left out for the retention
+}
 
 // A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
 type Stream uint32

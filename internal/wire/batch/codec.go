@@ -26,6 +26,7 @@ const (
 	partialFlag
 	sourceFlag
 	senderFlag // it has an origin, a machine or turns
+	importFlag // it describes its import
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -43,6 +44,7 @@ func flagIf(set bool, flag byte) byte {
 //	held | nonce | block(notes)
 //	origin | machine | turns, if a flag says so
 //	sender, likewise
+//	import's beginning | whether that is a cut, likewise
 //	for each step with partials: step | block(view list) | its digest | rows
 //	block(exemplars), if there are any
 //
@@ -51,6 +53,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
 	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
 	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag)
+	flags |= flagIf(b.Import.From != 0, importFlag)
 	dst = appendBytes(append(dst, version), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
@@ -74,6 +77,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	}
 	if flags&senderFlag != 0 {
 		dst = appendBytes(dst, b.Sender)
+	}
+	if flags&importFlag != 0 {
+		dst = append(binary.AppendVarint(dst, b.Import.From), flagIf(b.Import.Cut, 1))
 	}
 	dst = appendPartials(dst, b.Partials)
 	if len(b.Exemplars) > 0 {
@@ -128,6 +134,10 @@ func (b *Batch) Decode(src []byte) error {
 	}
 	if string(sender) != b.Sender { // Batches mostly follow one of the same sender, and then this allocates nothing.
 		b.Sender = string(sender)
+	}
+	b.Import = Import{}
+	if h.flags&importFlag != 0 {
+		b.Import = Import{From: r.Varint64(), Cut: r.Byte() != 0}
 	}
 	if h.version <= secondVersion {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()

@@ -185,6 +185,10 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		}
 	}
 	refused, clock := 0, o.logs[p.shard][position].clock
+	late := o.limits.Late
+	if b.Kind == batch.Resend { // A spool is taken for 30 days.
+		late = max(late, 30*24*3600_000)
+	}
 	var belied error
 	o.each(b, func(l labels.Labels, s sample) {
 		if in := p.find(l); in != nil && !s.marker() && !s.pushed {
@@ -195,7 +199,7 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		s.position = position
 		switch {
 		case a.replay:
-		case s.t < clock-o.limits.Late || s.t > clock+o.limits.Ahead:
+		case s.t < clock-late || s.t > clock+o.limits.Ahead:
 			refused++
 			if s.t < clock {
 				a.tooOld = append(a.tooOld, debt{labels: l, t: s.t, every: max(firstRhythm, p.longestGap())})
