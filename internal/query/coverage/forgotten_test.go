@@ -318,7 +318,7 @@ func TestAPauseStillCountsOnceTheRosterHasForgottenIt(t *testing.T) {
 			}
 		})
 		for _, when := range []string{"at first", "later", "after a restart"} {
-			for at, want := range map[int64]string{7: "=1", 37: "refused: incomplete"} {
+			for at, want := range map[int64]string{7: "all=1", 37: "refused: incomplete"} {
 				if got := describe(f.Ask(`sum(count_over_time(x[15s])) or vector(0)`, querytest.At(epoch+at*step.Milliseconds()))); got != want {
 					t.Errorf("%s, step %d is %s, want %s; the series ends: %t", when, at, got, want, ends)
 				}
