@@ -204,11 +204,11 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 	switch {
 	case s.imported(): // History is owed only up to where the series is live.
 		if s.inBreak() {
-v.end(i, theirs.first-1)
-} else {
-v.noteMissedBefore(i, theirs.first)
-v.setStatus(s, ended)
-}
+			v.end(i, theirs.first-1)
+		} else {
+			v.noteMissedBefore(i, theirs.first)
+			v.setStatus(s, ended)
+		}
 	case marked && v.isQuietOn(i) && (other.hasReached(i, theirs.last) || v.isFollowedBy(other, i)):
 		v.endBy(i, max(theirs.last, theirs.lastScrape(), s.last+s.usual(0)))
 	case theirs.status == ended && v.isQuietOn(i) && v.isFollowedBy(other, i):

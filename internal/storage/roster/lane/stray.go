@@ -1,8 +1,6 @@
 package lane
 
 import (
-	"slices"
-
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
@@ -87,10 +85,26 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 	}
 	if owner == nil || copied {
 		return owner
-	} else if s.has(isUp) || slices.ContainsFunc(in.upsOf(s.column), func(up int32) bool { return !in.IsStray(up) }) {
+	} else if s.has(isUp) || in.mayHaveScraped(s.column, samples[0].T) {
 		return nil
 	}
 	return owner
+}
+
+// mayHaveScraped reports whether the sender has an up of its own with a series' job, or with a sample's time.
+func (in *Intake) mayHaveScraped(column int32, t int64) bool {
+	const mostTried = 64
+	tried := 0
+	for up := range in.ups.All {
+		if in.IsStray(up) {
+			continue
+		}
+		tried++
+		if tried > mostTried || in.at(up).last == t || in.job(up) == in.job(column) || len(in.between(up, t-1, t+1)) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // isSenderAfterAll reports whether a series' strays keep a schedule, and arrive by it. Beside a sender that is on time it takes
