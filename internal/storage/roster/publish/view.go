@@ -185,9 +185,9 @@ func (s *Splice) surelyHas(lane Lane, i int32, t int64) bool {
 // stateAt also says when a series that is pending will be silent.
 func (r *round) stateAt(lane Lane, i int32, t int64) (_ state, due int64) {
 	own := r.columns[i].track(lane)
-	if own == nil || t < own.first-leastGap(r.interval()) {
+	if own == nil || t < own.first {
 		return none, decided
-	} else if t < own.first || r.surelyHas(lane, i, t) { // A target may date the series of one scrape differently.
+	} else if r.surelyHas(lane, i, t) {
 		return has, decided
 	}
 	standing := r.source.Standing(lane, i)
