@@ -69,7 +69,7 @@ func (v *review) mayLapse(i int32) bool {
 // mayLapseForCollector has the series of a collector that has died wait for it, unless another has taken its place.
 func (v *review) mayLapseForCollector(i int32) bool {
 	if !v.isSilent() {
-		return !v.stream.fails(batch.UnknownTarget)
+		return !v.stream.fails(batch.UnknownTarget) && v.hasWaited(v.stream.opened)
 	}
 	if ups := v.upsOf(i); len(ups) > 0 {
 		return !slices.ContainsFunc(ups, func(up int32) bool { return v.at(up).status != ended })
