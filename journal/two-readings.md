@@ -71,7 +71,7 @@ All of this is in `query/reading/presence.go`.
 
 ## Through recording rules
 
-Once recorded names were no longer expanded, the seeded test spelled each rule with them too, and over half of its seeds failed. `job:load / job:up > k` paged for a dead host, because `up` was carried on only beside a load in the same expression.
+Once recorded names were no longer expanded, the seeded test spelled each rule with them too, and at least 12 of 25 seeds failed. `job:load / job:up > k` paged for a dead host, because `up` was carried on only beside a load in the same expression.
 Now the outermost query says which hosts have loads, and the steps of a rule on `up` are evaluated for that query alone. So are those of every reading that breaks a tie, which for a window of 30 days would stall the rule. Beyond an hour, such a selector gets one of the two main readings instead, which are kept.
 The same test found that an evaluation which was cancelled had been kept as a failure of its recording rule.
 
