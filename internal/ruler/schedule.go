@@ -22,6 +22,8 @@ import (
 const (
 	// pollEvery is how often a step that is due is looked at until it is complete.
 	pollEvery = 25 * time.Millisecond
+	// A step that has been due for longWait is looked at only every longPoll. When a zone goes dark, all rules wait at once.
+	longWait, longPoll = 2000, 100
 	// retryAfter is how long a slot rests after a step that could not be taken.
 	retryAfter = 250 * time.Millisecond
 	// idleFor bounds the scheduler's sleep, and so the time to notice that a server has gone.
@@ -150,6 +152,9 @@ func (r *Ruler) ready(s *slot, shards []shard.Reader, now int64) bool {
 	complete := r.complete(s, state, shards) && r.inTurn(s, step)
 	if !complete {
 		s.incomplete = now
+		if now-s.due > longWait {
+			s.due = now - now%longPoll + longPoll
+		}
 	}
 	return complete
 }
