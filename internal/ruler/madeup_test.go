@@ -3,6 +3,9 @@ package ruler
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
 )
 
 // Each host has a sensor that is never still, and a job that runs every 50 s. A third of the hosts are cut off for a time.
@@ -72,4 +75,26 @@ func TestALostQuorumPagesThroughARecordedCountToo(t *testing.T) {
 			`alert: Total, expr: total < 20`, `alert: Mean, expr: total / members < 6`)
 		wantTold(t, told, "firing Direct"+at, "firing Recorded"+at)
 	}
+}
+
+// Three hosts serve 10 requests a second each. After two hours one goes dark, and four minutes later the others fail all their requests.
+func TestALongWindowOfARecordedNameIsDecidedLikeAShortOne(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, interval: 1m, rules: [{record: good, expr: 'sum(rate(ok[2m]))'}, {record: bad, expr: 'sum(rate(failed[2m]))'},
+		{alert: Spent, expr: 'sum_over_time(bad[30d]) / sum_over_time(good[30d]) > 0.01'},
+		{alert: Dipped, expr: 'min_over_time(good[100m]) < 25 and on () vector(time()) > `+fmt.Sprint(epoch/1000+110*60)+`'}]}]`)
+	for second := 15; second <= 130*60; second += 15 {
+		d.Advance(15 * time.Second)
+		for i := range 3 {
+			if i > 0 || second < 120*60 {
+				d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf("ok{instance='h%d'} %d\nfailed{instance='h%[1]d'} %[3]d", i, 10*min(second, 124*60), 10*max(0, second-124*60)))...)
+			}
+		}
+		d.catchUp()
+		if second == 124*60 {
+			wantTold(t, d.told)
+		}
+	}
+	wantTold(t, d.told, "firing Dipped ", "firing Spent ")
 }
