@@ -105,6 +105,9 @@ func (l *Lane) inherit(i int32, from *Lane, up int32, o scrapes.Outage) {
 		b.At = parting.Removed
 		b.Released = false
 	}
+	if theirs, stopped := from.scrapes.Stopped(i); stopped && s.status == failing { // It is one outage, and counts against coverage once.
+		b.At = min(b.At, theirs.At)
+	}
 	l.scrapes.Stop(i, b)
 }
 

@@ -37,7 +37,7 @@ func (l *Lane) SignOff() {
 		if s.inBreak() && j.Verdict(i).State == scrapes.Ended { // It is not given up, since another collector may yet find its target failing.
 			l.setStatus(s, ended)
 		}
-		if c.seq == 0 && s.status != ended && !s.has(stale|stamped) { // A restore has lost its marker.
+		if c.seq == 0 && s.last < l.Restored && s.status != ended && !s.has(stale|stamped) { // A restore has lost its marker.
 			l.endings = append(l.endings, Ending{i, max(at, s.last+1)})
 		}
 		since, interval := at-s.lastScrape(), s.interval()

@@ -233,7 +233,7 @@ func (d *derivation) follow(place int32, by tie) {
 	case by == bystander, by == stranger && !owed:
 	case after == batch.Forever:
 		d.followSilent(place, before, owed)
-	case before == batch.Never && (next != Failed || after > d.At+lookback):
+	case before == batch.Never && (next != Failed || after > d.At+lookback && !d.Inherited):
 		if owed && d.Next != batch.Forever { // Or else the series is from before its sender had this target.
 			d.name(Failure, d.At, after)
 		}
