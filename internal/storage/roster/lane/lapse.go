@@ -209,10 +209,8 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 			v.noteMissedBefore(i, theirs.first)
 			v.setStatus(s, ended)
 		}
-	case marked && v.isQuietOn(i) && (other.hasReached(i, theirs.last) || v.isFollowedBy(other, i)):
-		v.endBy(i, max(theirs.last, theirs.lastScrape(), s.last+s.usual(0)))
-	case theirs.status == ended && v.isQuietOn(i) && v.isFollowedBy(other, i):
-		v.endBy(i, theirs.last+theirs.usual(FirstInterval))
+	case theirs.status == ended && v.isQuietOn(i) && (v.isFollowedBy(other, i) || marked && other.hasReached(i, theirs.last)):
+		v.endAfter(other, i)
 	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()) && !v.judged.Fails(i, s.last):
 		v.lapsed = v.now
 		v.end(i, v.now)
@@ -289,6 +287,24 @@ func (v *review) lackedBy(other *Lane, i int32) (at int64, attested bool) {
 func (l *Lane) stoppedWith(s *series, other int32) bool {
 	vague := s.has(stamped) && s.status == failing && l.stream.failures() > 1
 	return !vague && l.wasBeside(s, other)
+}
+
+// endAfter ends a series that another sender has had since, and has ended. If that one has a stale marker, it has waited for this lane.
+func (v *review) endAfter(other *Lane, i int32) {
+	theirs := other.at(i)
+	b, stopped := other.scrapes.Stopped(i)
+	switch s := v.at(i); {
+	case theirs.has(stale):
+		v.endBy(i, theirs.last)
+	case stopped:
+		v.endBy(i, b.At)
+	case s.status == failing:
+		v.end(i, theirs.lastScrape())
+	default:
+		v.noteMissedBefore(i, theirs.lastScrape())
+		v.giveUpTarget(i, theirs.last)
+		v.setStatus(s, ended)
+	}
 }
 
 // endBy ends a series at the time of another sender's scrape.
