@@ -51,6 +51,7 @@ type check struct {
 	selectors [][]*labels.Matcher
 	views     []*view
 	watermark int64
+	reach     int64
 	windows   batch.Span
 	named     map[string]certificate.Absent
 }
@@ -62,7 +63,8 @@ func (o *Oracle) Check(q Query, a Answer) error {
 		return err
 	}
 	c := &check{Query: q, Answer: a, selectors: parser.ExtractSelectors(expr), watermark: millis(a.Watermark), named: map[string]certificate.Absent{}}
-	c.windows = batch.Span{From: min(q.Start, c.watermark) - reach(expr), To: q.End}
+	c.reach = reach(expr)
+	c.windows = batch.Span{From: min(q.Start, c.watermark) - c.reach, To: q.End}
 	if a.Refused == refusal.Stale || c.watermark < q.Start && q.Step != 0 { // It has no steps of its own.
 		c.windows.From = batch.Never
 	}
@@ -133,8 +135,8 @@ func (c *check) checkProducers() error {
 			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.shownThrough)
 		case away && v.punctual() && !v.justRestored() && v.delay() <= c.Query.MaxStaleness:
 			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
-		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down) &&
-			(a.State == "down" && !v.partly() || a.State == "absent" && v.delay() <= v.limits.Overdue/2):
+		case a.State == "down" && v.now().clock <= v.through+v.limits.Down && !v.partly(),
+			a.State == "absent" && v.now().clock > v.newest()+v.limits.Down && v.delay() <= v.limits.Overdue/2:
 			return fmt.Errorf("%s is called %s, %d ms after its last sample", v.id, a.State, v.now().clock-v.through)
 		case !away && v.known() && v.overdue():
 			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
@@ -159,12 +161,14 @@ func (c *check) checkAcknowledged() error {
 	for _, v := range c.views {
 		_, named := c.named[v.id]
 		for _, s := range v.series {
-			if named && slices.ContainsFunc(s.samples, func(x sample) bool { return x.acked && x.t > v.through }) {
-				return fmt.Errorf("%s is named with samples up to %d, but a later one of %s was acknowledged", v.id, v.through, s.labels)
+			if named && slices.ContainsFunc(s.kept, func(x sample) bool {
+				return x.acked && x.position > v.position() && x.t > v.shownThrough && s.showsAtOnce(x)
+			}) {
+				return fmt.Errorf("%s is named with samples up to %d, but a later one of %s was acknowledged", v.id, v.shownThrough, s.labels)
 			}
-			missed := func(x sample) bool { return x.acked && x.position > v.position() && x.t <= c.End }
-			if i := slices.IndexFunc(s.samples, missed); i >= 0 && selected(c.selectors, s.labels) {
-				return fmt.Errorf("%s at %d was acknowledged, but is at position %d, after the cut", s.labels, s.samples[i].t, s.samples[i].position)
+			missed := func(x sample) bool { return x.acked && x.position > v.position() && x.t <= c.End && s.showsAtOnce(x) }
+			if i := slices.IndexFunc(s.kept, missed); i >= 0 && selected(c.selectors, s.labels) {
+				return fmt.Errorf("%s at %d was acknowledged, but is at position %d, after the cut", s.labels, s.kept[i].t, s.kept[i].position)
 			}
 		}
 	}
@@ -245,6 +249,7 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 		}
 		a, named := c.named[v.id]
 		isComplete, isMissing := v.standing(t, group, named && isAway(a))
+		isMissing = isMissing || v.mayClash(group, batch.Span{From: t - c.reach, To: t})
 		sure = sure && v.known()
 		surely, perhaps := v.joined(group)
 		count(&complete, isComplete && t >= perhaps, sure && t >= surely && !isMissing && (!named || t <= v.through+v.limits.Down))
@@ -315,14 +320,14 @@ func (v *view) standing(t int64, group labels.Labels, away bool) (complete, miss
 	if !away {
 		return true, missing
 	}
-	if t > v.through+v.limits.Down {
+	if t > v.newest()+v.limits.Down {
 		return false, missing
 	}
 	rhythm := v.rhythm
 	if slices.ContainsFunc(v.within(group), series.untimed) {
 		rhythm = max(rhythm, firstRhythm+v.limits.Overdue)
 	}
-	return t <= max(v.sealed, v.through+rhythm), missing || t > v.surelyComplete()
+	return t <= max(v.sealed, v.newest()+rhythm), missing || t > v.surelyComplete()
 }
 
 // surelyComplete is a time up to which the producer has sealed or pushed every series.

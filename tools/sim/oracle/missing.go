@@ -68,7 +68,7 @@ func (v *view) mayLack(group labels.Labels, span batch.Span) bool {
 			}
 		}
 	}
-	return overlaps(lost) || slices.ContainsFunc(v.within(group), func(s series) bool {
+	return overlaps(lost) || v.mayClash(group, span) || slices.ContainsFunc(v.within(group), func(s series) bool {
 		return slices.ContainsFunc(append(s.holes(), v.dueAtSignOff(s)...), func(hole batch.Span) bool {
 			return overlaps(hole) && v.mayBeReal(hole)
 		})

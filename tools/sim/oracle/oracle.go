@@ -64,7 +64,7 @@ type admission struct {
 
 type series struct {
 	labels  labels.Labels
-	samples []sample // by time: the first to arrive for each, from any sender
+	samples []sample // by time: the first to arrive for each, from any sender, but for what is pushed ahead of a collector
 	kept    []sample // likewise, each sender's
 	shown   []sample // those that queries read, with the position from which they do
 }
@@ -264,8 +264,8 @@ func search(samples []sample, t int64) (int, bool) {
 func (o *Oracle) Acknowledged(b *batch.Batch) {
 	o.each(b, func(l labels.Labels, s sample) {
 		if in := o.producer(b.Producer).find(l); in != nil {
-			if i, ok := in.search(s.t); ok {
-				in.samples[i].acked = true
+			for i, _ := search(in.kept, s.t); i < len(in.kept) && in.kept[i].t == s.t; i++ {
+				in.kept[i].acked = in.kept[i].acked || s.sameSender(in.kept[i])
 			}
 		}
 	})

@@ -24,7 +24,7 @@ func (o *Oracle) Rewind(shard int, position uint64) (givenUp int) {
 func (p *producer) rewind(position uint64, retiredBefore int64) (givenUp int) {
 	later := func(x sample) bool { return x.position > position }
 	for _, s := range p.series {
-		for _, x := range s.samples {
+		for _, x := range s.kept {
 			if later(x) && x.acked {
 				givenUp++
 			}
@@ -79,7 +79,7 @@ func (p *producer) resume(clock int64) {
 // the times of those samples any more, so another in the same turn makes one good.
 func (c *check) unpaid(v *view, a arrival) []debt {
 	return slices.DeleteFunc(slices.Clone(a.givenUp), func(d debt) bool {
-		return d.t > c.lastStep() || slices.ContainsFunc(v.find(d.labels).samples, func(x sample) bool {
+		return d.t > c.lastStep() || slices.ContainsFunc(v.find(d.labels).kept, func(x sample) bool {
 			return x.pushed && x.position > a.position && max(x.t-d.t, d.t-x.t) < usualTurn
 		})
 	})

@@ -40,13 +40,37 @@ func (p *producer) keep(l labels.Labels, s sample, a *arrival) bool {
 	if later >= 0 && in.kept[i+later].t == s.t {
 		return in.kept[i+later].sameValue(s)
 	}
-	a.news = a.news || later < 0
 	in.kept = slices.Insert(in.kept, i, s)
 	p.unstored = append(p.unstored, arrived{in, s})
+	if s.pushed && in.collected() && s.t > in.last().t { // It is a stray, which is shown but promises nothing.
+		return true
+	}
+	a.news = a.news || later < 0
 	if i, had := in.search(s.t); !had {
 		in.samples = slices.Insert(in.samples, i, s)
 	}
 	return true
+}
+
+func (s *series) collected() bool {
+	return slices.ContainsFunc(s.kept, func(x sample) bool { return !x.pushed })
+}
+
+// clashes returns the times at which a pushed sample and its neighbour cannot be from one source, and so may be named as a conflict.
+func (s series) clashes() (all []batch.Span) {
+	for i := 1; i < len(s.kept); i++ {
+		a, b := s.kept[i-1], s.kept[i]
+		twoSources := (a.pushed || b.pushed) && (!a.sameSender(b) || a.position > b.position)
+		if twoSources && (b.f < a.f || a.t == b.t && !a.sameValue(b) || a.h != nil && b.h != nil && b.h.Count < a.h.Count) {
+			all = append(all, batch.Span{From: a.t - 1, To: b.t + firstRhythm})
+		}
+	}
+	return all
+}
+
+// disputed reports whether one collector has ended a series that another may still have.
+func (v *view) disputed(s series) bool {
+	return s.last().marker() && v.lingers(s, arrival{position: v.position(), stream: s.last().stream})
 }
 
 // An arrived is a sample of the record in hand.
@@ -153,3 +177,19 @@ func (s series) standsIn(i int, x sample, interval int64) bool {
 	around := batch.Span{From: x.t - interval, To: x.t + interval}
 	return i > 0 && s.shown[i-1].t > around.From || i < len(s.shown) && s.shown[i].t < around.To
 }
+
+// showsAtOnce reports whether a sample was shown by the record that brought it, and so was no copy and no standby's.
+func (s *series) showsAtOnce(x sample) bool {
+	i, shown := search(s.shown, x.t)
+	return shown && s.shown[i].position == x.position
+}
+
+// mayClash reports whether a conflict may be named in a span. Unlike a gap, it counts against every window that it touches.
+func (v *view) mayClash(group labels.Labels, span batch.Span) bool {
+	return slices.ContainsFunc(v.within(group), func(s series) bool {
+		return slices.ContainsFunc(s.clashes(), func(clash batch.Span) bool { return clash.From < span.To && clash.To > span.From })
+	})
+}
+
+// newest is the time of the producer's newest sample, were it a stray.
+func (v *view) newest() int64 { return max(v.through, v.shownThrough) }

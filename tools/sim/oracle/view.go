@@ -148,7 +148,7 @@ func (v *view) mustBeRetired() bool {
 func (v *view) lingers(s series, signOff arrival) bool {
 	return slices.ContainsFunc(s.kept, func(x sample) bool {
 		return x.stream != signOff.stream && x.position < signOff.position &&
-			v.log[x.position].clock+firstRhythm+endAfter+v.limits.Overdue > v.log[signOff.position].clock
+			v.log[x.position].listened+firstRhythm+endAfter+v.limits.Overdue > v.log[signOff.position].listened
 	})
 }
 
@@ -161,6 +161,9 @@ func (v *view) punctual() bool {
 	then, grace := v.log[news.position], v.limits.Overdue*4/10
 	fresh := func(t int64) bool { return t >= then.clock-grace && t <= then.clock+v.limits.Ahead }
 	for _, s := range v.saved {
+		if v.disputed(s) {
+			return false
+		}
 		if last := s.last(); !last.marker() && v.log[last.position].clock+s.between() < then.clock-grace {
 			return false // Its sender's clock is fast, so it is fresher than it seems.
 		}
@@ -222,7 +225,8 @@ func (v *view) lacks(d debt) bool {
 		return d.every == 0
 	}
 	s := v.saved[i]
-	at, paid := s.search(d.t)
+	at, _ := s.search(d.t)
+	paid := slices.ContainsFunc(s.kept, func(x sample) bool { return x.t == d.t && x.position <= v.position() })
 	if _, scraped := s.scraper(); d.every == 0 && !scraped {
 		return false // A pusher has taken it over.
 	} else if paid || d.every == 0 {
