@@ -69,6 +69,9 @@ func (v *view) mayLack(group labels.Labels, span batch.Span) bool {
 		}
 	}
 	return overlaps(lost) || v.mayClash(group, span) || slices.ContainsFunc(v.within(group), func(s series) bool {
+		if v.disputed(s) && span.To >= s.last().t {
+			return true
+		}
 		return slices.ContainsFunc(append(s.holes(), v.dueAtSignOff(s)...), func(hole batch.Span) bool {
 			return overlaps(hole) && v.mayBeReal(hole)
 		})

@@ -42,10 +42,11 @@ func (p *producer) keep(l labels.Labels, s sample, a *arrival) bool {
 	}
 	in.kept = slices.Insert(in.kept, i, s)
 	p.unstored = append(p.unstored, arrived{in, s})
-	if s.pushed && in.collected() && s.t > in.last().t { // It is a stray, which is shown but promises nothing.
+	stray := s.pushed && in.collected() // It is shown, but promises nothing.
+	if stray && s.t > in.last().t {
 		return true
 	}
-	a.news = a.news || later < 0
+	a.news = a.news || later < 0 && !stray
 	if i, had := in.search(s.t); !had {
 		in.samples = slices.Insert(in.samples, i, s)
 	}
