@@ -78,7 +78,10 @@ func TestARelabelledTargetEndsWhereItsSuccessorBegins(t *testing.T) {
 	s := newScene(t, `sum(x)`)
 	s.pushAt(upOfJ+"1"+xOfJ+"1", 10, 20, 30, 40)
 	const renamed = "up{instance='a',job='j',team='t'} 1\nx{instance='a',job='j',team='t'} 1"
-	s.pushAt(renamed, 44, 54)
+	s.pushAt(renamed, 44)
+	s.until(47)
+	s.want(`sum(x)`, 47, "1")
+	s.pushAt(renamed, 54)
 	s.until(61)
 	s.send(&sender{}, 50, upOfJ+"stale"+xOfJ+"stale")
 	s.pushAt(renamed, 64, 74)

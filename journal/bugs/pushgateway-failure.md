@@ -8,6 +8,6 @@
 
 **Fix.** The gateway remembers for 5 minutes when an `up` turned to 0, and who had stale markers when. Where the times are equal, in either order, it tells that producer's shard in `Batch.Failing`. If the two pass through different gateways, [the servers do](pushgateway-failure-through-two-gateways.md).
 
-**Test.** `TestAProducerIsToldOfAFailureThatAnothersUpShows` and `TestAGatewaysWordTurnsMarkersIntoAFailure`.
+**Test.** `TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway` and `TestAGatewaysWordTurnsMarkersIntoAFailure`.
 
-**Cost.** It takes format 5, and up to 16 MiB in a gateway, which now looks at every sample. A series with no `up` of its own that ends in the very millisecond in which another target begins to fail is named as failing.
+**Cost.** Gateways no longer do this, since [servers relay the scrapes](../ending-on-proof.md#targets-whose-series-are-elsewhere). A series with no `up` of its own that ends in the very millisecond in which another target begins to fail is named as failing.

@@ -8,6 +8,6 @@
 
 **Fix.** A sign-off does not end a series that was only left to that collector. It falls overdue, and ends as a pushed one does.
 
-**Test.** `TestASeriesIsNamedIfItsSuccessorSignsOffToo`.
+**Test.** `TestASeriesEndsIfItsSuccessorSignsOffToo`.
 
 **Cost.** It is part of format 5. Such a host is named for five minutes if somebody else scrapes it under other labels. If nobody does, it is named until an operator or a day's silence retires it. To avoid both, let each collector scrape its targets before it signs off, and stop them a few seconds apart.

@@ -40,12 +40,34 @@ func (v *review) awaitOpening() {
 	if o.at == 0 {
 		return
 	}
+	if v.mayReplace(o.at) { // The other target's timer ends the wait.
+		v.complete = min(v.complete, o.at-1)
+		return
+	}
 	if v.now > o.heard+v.overdue*3/4 || v.isWhole(o.at) {
 		v.opening = opening{}
 		return
 	}
 	v.complete = min(v.complete, o.at-1)
 	v.next = min(v.next, o.heard-v.overdue/4)
+}
+
+// mayReplace reports whether a first scrape may be that of a target under new labels, whose old ones are still waited for. Both would be counted.
+func (v *review) mayReplace(at int64) bool {
+	const longestInterval, mostTargets = 30_000, 64 // A longer wait would make answers stale.
+	if v.state != Live || v.ups.Len() > mostTargets {
+		return false
+	}
+	began := v.scrapes.UpsAt(at)
+	for up := range v.ups.All {
+		s := v.at(up)
+		_, due := v.expect(s)
+		waited := s.status == expected && s.last < at && v.now <= due+v.overdue && 0 < s.interval() && s.interval() <= longestInterval
+		if waited && slices.ContainsFunc(began, func(next int32) bool { return v.job(next) == v.job(up) && v.memberOf(next) == v.memberOf(up) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // isWhole goes by the scrape's count if its sender states one. Otherwise a target that is back takes its up and any one series,

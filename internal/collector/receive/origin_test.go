@@ -1,0 +1,37 @@
+package receive
+
+import (
+	"net/http"
+	"testing"
+
+	"vouch/internal/wire/access"
+)
+
+func TestAGatewayPassesOnAHostsPushConfined(t *testing.T) {
+	for role, want := range map[access.Role]bool{access.Host: true, access.Write: false} {
+		g := newGateway(t)
+		open := g.handler
+		g.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			open.ServeHTTP(w, access.WithGrant(r, access.Grant{Role: role, Producer: "a"}))
+		})
+		g.write(http.StatusNoContent, "", sample(g.now, 0, "__name__", "up", "instance", "a"))
+		if b := g.cluster.Admitted()[0]; b.Confined != want {
+			t.Errorf("with a %s token it is %+v", role, b)
+		}
+	}
+}
+
+func TestAPushHasTheOriginOfItsAddressWhateverItsPort(t *testing.T) {
+	g := newGateway(t)
+	open := g.handler
+	for _, address := range []string{"10.0.0.1:1000", "10.0.0.1:2000", "10.0.0.2:1000"} {
+		g.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.RemoteAddr = address
+			open.ServeHTTP(w, r)
+		})
+		g.write(http.StatusNoContent, "", sample(g.now, 1, "__name__", "up", "instance", "a"))
+	}
+	if b := g.cluster.Admitted(); b[0].Origin == 0 || b[0].Origin != b[1].Origin || b[0].Origin == b[2].Origin {
+		t.Errorf("the origins are %d, %d and %d", b[0].Origin, b[1].Origin, b[2].Origin)
+	}
+}

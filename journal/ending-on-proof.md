@@ -1,0 +1,65 @@
+# A series ends only on proof
+
+## The problem
+
+A failed scrape and an ending leave the same stale markers. Until 0.3 a marker was an ending unless the roster found a failure to match it with. Each order of arrival, each
+kind of sender and each way of moving a target needed its own path that took an ending back: `reopen`, `explain`, `doubtMarkers`, `clearMarkers`, `markFinal`, `bequeath` and more,
+some 2,400 lines. Every path that was missing was a clean zero. A dozen known issues were of that kind, and about half of the fixes bred another.
+
+What a Prometheus 2.42 really sends rules out the easy answers:
+
+- A scrape that fails by `sample_limit` leaves no markers at all, and one that fails on a bad line leaves them for half of its series. So failure cannot hang on markers.
+- Its count, `scrape_samples_post_metric_relabeling`, was right in 1,080 of 1,080 ordinary scrapes, but is too high under `write_relabel_configs`. So the count can prove a scrape whole, and cannot be required.
+- A job that is deleted sends nothing. So silence has to end a series in the end.
+
+## What was chosen
+
+`roster/scrapes` keeps facts and derives verdicts. The facts are each `up`'s outcomes, as runs, and each marker with its neighbours. A verdict follows the outcomes from the marker until a scrape
+succeeds. Late samples add facts, and the verdict is derived again, so there is no repair path. It sees one sender. What concerns several is in two small files of `roster/lane`: a lane that finds a target failing
+inherits its series, and a silent lane lapses only beside somebody who would know.
+
+| option | why not |
+| --- | --- |
+| More paths for more orders | It had stopped converging. |
+| A bitmap of series for each scrape, 32 to a lane | It costs every sample, and a kubelet gives each sample a time of its own, so the bitmaps would be evicted at once. The same answers follow from each series' first and last sample and its breaks, and are only needed once a series is late. |
+| Ending a series as soon as its `up` has a marker, or its count is met | Its own marker is mostly in another queue, and a marker of ours would take the place of a value that was only late. So proof is looked for once the series is overdue. |
+| Naming a relabelled target for five minutes | Tried in 0.3, and undone: every rollout paged. Now it is named just while `up` is 0, and counts against coverage after a minute. |
+
+## Targets whose series are elsewhere
+
+Behind a Pushgateway the `up` is in another shard. Gateways and servers used to match times, and tell the markers' shard a verdict. Servers with a lagging mirror could contradict each other, and a marker
+that came first was clean. Now servers relay the *turns*, which are facts, and the lane derives as it does for its own `up`. A lane is bound while it is healthy, to a target that has its last two timestamps
+and states more samples than it has series, and then its markers wait. A healthy bound lane costs the log nothing: turns are relayed only around its markers. The gateways' matching is deleted.
+
+The same relay closed the hasty move of a failing Pushgateway between collectors, for which a list of producers had been planned. The next sender's failure is shown as further turns of the old sender's target.
+
+## Inventory
+
+A collector was to state each scrape's members and its next turn. Its seals and notes turned out to say enough, so its batches did not change, and older collectors keep their grade. Three small things were added:
+
+- A collector that has opened a stream and not yet scraped *claims* the producer. Another's sign-off then waits for up to an interval and a half before its markers are published.
+- The verdict on a sign-off says whether anybody else has the producer. Only if not is it repeated after a restore. Every epoch after a restore is above the restore's time, so the collector needs no other signal.
+- A loopback name comes with a hash of the machine and the URL. Always renaming `localhost` was rejected: it breaks the dashboards of everybody who has one host, and does not separate clones that share a host name.
+  With three collectors on one machine, both rounds of renaming took 30 s, in which the producer was named as a conflict.
+
+## Wrong guesses
+
+The test that shuffles facts from seeds found five faults in the first draft, all in how runs are kept. 30,000 seeds pass now.
+
+- The verdict walked runs, so a failure that arrived as two runs got two minutes of grace. It must walk outcomes.
+- Jittery runs were merged into one in which any time counted as a turn. A run that lacked every other scrape then vouched for the lost ones.
+- Three thresholds sat exactly on a multiple of the interval, so 20 ms of jitter decided them.
+
+The older tests found these:
+
+- Any series of the same job was taken as a witness for one without an `up`. One target's recovery then ended another's series. A witness must have been in the series' last scrape.
+- A lane that yielded to another wrote its marker at its own next turn, a time that no scrape had. It uses the other's.
+- A lapse retired a lane at its last sample, which made the five minutes for which it had been named clean afterwards.
+- A failure was excused wherever another lane covered it, even when the published series showed the failure's marker.
+
+## What is left
+
+- A break's facts are kept for two hours, and a target's for 128 changes of outcome. A marker among outcomes that were dropped is named. A first `up` that comes over two hours after a series has returned no longer makes its break a failure.
+- A lane hears of at most 32 other producers' targets that fail in one millisecond.
+- Between a removal and the next sender's first scrape, nobody has the target, and answers given then are clean.
+- Until the old labels' markers have come, answers wait for a pushed target that was relabelled. At intervals over 30 s they cannot, and it counts twice until then, as in its own Prometheus.
