@@ -45,6 +45,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [upgrades](upgrades.md): one format for the cluster, so that two builds can run side by side
 - [format-6](format-6.md): one set of rules, entered by one restart
 - [retention-in-the-log](retention-in-the-log.md): making replicas and summaries agree on what has gone
+- [lifetimes](lifetimes.md): when a series was there, once the roster has forgotten its pauses
 - [lost-spans](lost-spans.md): damage that is no loss, and a loss that must not keep a restore from being ready
 - [raw-store](raw-store.md): the store that replaced Prometheus's TSDB
 - [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different

@@ -34,6 +34,7 @@ An owner used to answer only from its own replica. With different shards convert
 The tail was acknowledged. While it is replayed:
 
 - A collector's batch that is out of sequence or fenced by the new count is saved as a resend.
+- A batch may give only the digest of its series list. The converter keeps every list of the checkpoint and of the tail beside the roster, so that it does not matter when the new rules drop one.
 - The limits on series and on label bytes are four times as high, since the new rules end fewer series. Lifting them altogether would let in a flood that the old rules had refused.
 - Saved summaries of positions after the checkpoint are dropped. The old build wrote that file while it went on applying records.
 

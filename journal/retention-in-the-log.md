@@ -34,3 +34,8 @@ One wrong guess: hiding only the series whose wanted times reach below the floor
 A file is as new as its newest sample, so files with imported history and one live sample [outlasted newer files](bugs/an-import-pushes-newer-samples-out.md).
 Writing old samples to files of their own was rejected: merges take neighbours, and the two kinds would alternate. Refusing imports that do not fit is not enough, since live samples fill the room later.
 So before a file goes for room, any file that begins over an hour earlier is written anew without its oldest part. Imports are refused too, from seven eighths of the limit, so that the operator learns of it.
+
+## A spool may be as old as the retention
+
+A collector's spool holds days, but `--max-late` took one, so a longer outage lost scrapes that were safe on disk. A longer default would also keep ended series in memory for that long.
+Imports already reach back to the retention by looking in the raw store, so resent batches now do the same, up to 30 days. The price is that a host's token can add to its own history for that long.

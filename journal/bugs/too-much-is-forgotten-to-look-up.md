@@ -9,5 +9,6 @@ The roster's own verdict then stands.
 
 **Fix.** None for what is beyond the bound. With no bound, a week's graph of a large fleet reads as much as its exact answer, which is what summaries are for. Refusing it, or withholding every step in doubt, takes that graph
 from every large fleet, since one always lacks somebody. A rule that waited for a lookup would page late just when many hosts are missing and the exact budget is busy.
+[Lifetimes in the cold index](../lifetimes.md) would move the bound, and not remove it.
 
 **Test.** `TestAnOutageStaysWithheldHoweverMuchIsForgotten` in `internal/query/coverage`, which is expected to fail.

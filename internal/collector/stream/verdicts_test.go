@@ -1,12 +1,15 @@
 package stream
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
@@ -88,4 +91,28 @@ func TestAnUpThatIsNoTargetsOwnDoesNotKeepItsStreamRunning(t *testing.T) {
 		time.Sleep(quietAfter + time.Minute)
 		h.expectState(roster.Retired)
 	})
+}
+
+// So a cluster cannot know whether anybody is meant to carry on a job whose history it imports.
+func TestACollectorThatHasNeverCalledLooksLikeNone(t *testing.T) {
+	received := map[bool][][]byte{}
+	for _, hasCollector := range []bool{false, true} {
+		withHost(t, func(h *host) {
+			history := batch.Batch{Producer: h.name, Imported: true}
+			history.Samples.Add(h.sample("up", 0, 1).Labels, []promql.FPoint{{T: time.Now().UnixMilli(), F: 1}}, nil)
+			if _, err := h.cluster.Send(h.Context(), [][]byte{history.AppendTo(nil)}); err != nil {
+				h.Fatal(err)
+			}
+			h.cluster.SetFault(shardtest.Away)
+			if hasCollector {
+				h.run(7 * time.Minute)
+			}
+			for _, b := range h.cluster.Admitted() {
+				received[hasCollector] = append(received[hasCollector], b.AppendTo(nil))
+			}
+		})
+	}
+	if len(received[true]) != 1 || !slices.EqualFunc(received[true], received[false], bytes.Equal) {
+		t.Errorf("the cluster gets %x with the collector, and %x without", received[true], received[false])
+	}
 }

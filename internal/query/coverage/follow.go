@@ -296,7 +296,7 @@ func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 		both = slices.CompactFunc(both, func(a, b labels.Label) bool { return a.Name == b.Name })
 		for _, end := range f.climb(trail{Pattern: both, whole: true, blind: t.blind, during: partner.during}, h.next, until) {
 			hash := end.hash()
-			if i, twice := seen[hash]; twice && end.whole {
+			if i, twice := seen[hash]; twice && end.whole && !keepsApart(ends, i, end.during) {
 				ends[i].during = hull(ends[i].during, end.during)
 			} else {
 				seen[hash], ends = len(ends), append(ends, end)
@@ -309,6 +309,14 @@ func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 	}
 	f.beyond[at] = ends
 	return ends, true
+}
+
+// keepsApart reports whether some steps need a trail of their own beside one with the same labels, because a
+// partner was away in between. They get one only while that cannot turn the trails into a crowd.
+func keepsApart(trails []trail, same int, steps batch.Span) bool {
+	other := trails[same].during
+	pause := max(steps.From, other.From) > min(steps.To, other.To)+endingTogether
+	return pause && len(trails) < creditPerSeries/4
 }
 
 // pay returns some trails, or one that knows nothing if they cannot be afforded.
@@ -332,12 +340,12 @@ func (f *follower) index(h *hop) map[uint64][]trail {
 	for c := range f.catalogs {
 		for i := 0; i < len(h.join.partners) && f.effort.spend(nil, c.Names().Len()/16); i++ {
 			s := &h.join.partners[i]
-			s.selector.Lifetimes(c, func(l labels.Labels, life batch.Span) {
+			s.selector.Stays(c, func(l labels.Labels, life batch.Span) {
 				for _, t := range f.follow(s, l, h.join.other) {
 					p, during := h.join.other.up(t.Pattern), overlap(t.during, s.stepsWith(life))
 					known = known && t.whole
 					key := h.join.key(p).hash()
-					if at, twice := seen[p.hash()]; twice {
+					if at, twice := seen[p.hash()]; twice && !keepsApart(index[key], at, during) {
 						index[key][at].during = hull(index[key][at].during, during)
 					} else {
 						seen[p.hash()], index[key] = len(index[key]), append(index[key], trail{Pattern: p, during: during})

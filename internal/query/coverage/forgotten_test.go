@@ -332,3 +332,23 @@ func TestAPauseStillCountsOnceTheRosterHasForgottenIt(t *testing.T) {
 		}
 	}
 }
+
+// The other pod of the dark host's team has no owner at that time, and so is in no team.
+func TestAPartnerThatComesBackMakesNoOutageGood(t *testing.T) {
+	f := playing(t, 80, func(at int, say func(string, ...any)) {
+		if at < 35 || at > 39 {
+			say(`x{instance="dark",pod="a"} 1`)
+		}
+		say(`x{instance="well",pod="b"} 1`)
+		say(`owner{instance="kube",pod="a",team="t"} 1`)
+		if at == 10 {
+			say(`owner{instance="kube",pod="b",team="t"} stale`)
+		} else if at < 10 || at > 60 {
+			say(`owner{instance="kube",pod="b",team="t"} 1`)
+		}
+	})
+	const expr = `sum by (team) (count_over_time(x[15s]) * on (pod) group_left (team) owner) or vector(0)`
+	if got := describe(f.Ask(expr, querytest.At(epoch+37*step.Milliseconds()))); got != "all=0 -t" {
+		t.Errorf("it is %s", got)
+	}
+}
