@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -166,9 +167,16 @@ func (f *Fleet) checkCertified(a *Answer) Verdict {
 		}
 		return f.scrapedBy(h, end)
 	}
+	b := bounds{f: f, a: a, end: end, claimed: claimed, through: through, unsettled: map[*Host]bool{}}
 	for _, h := range s.hosts {
 		_, absent := through[h]
-		n := claimed(h)
+		n, unheard := claimed(h), !absent && !h.heardBy(a.Sent)
+		if unheard || h.feeds != nil && h.ackedBy(a.Sent) < f.scrapedBy(h, end) {
+			b.unsettled[h] = true
+		}
+		if unheard {
+			continue // Nobody can miss a new producer.
+		}
 		if sent := h.sentBy(a.Done); n > sent {
 			return wrong("undeclared absence", "%s counts as complete up to %s, but had not sent its scrape of %s",
 				h.name(), f.timeOf(h, n-1), f.timeOf(h, sent))
@@ -181,7 +189,11 @@ func (f *Fleet) checkCertified(a *Answer) Verdict {
 			return wrong("undeclared absence", "%s died after %s and counts as complete", h.name(), f.timeOf(h, n-1))
 		}
 	}
-	if v := f.checkCoverage(a.Certificate, q, got, s, through); v.isWrong() {
+	doubt, v := b.check(q, s)
+	if v.isWrong() {
+		return v
+	}
+	if v := f.checkCoverage(a, q, got, s, through); v.isWrong() {
 		return v
 	}
 
@@ -199,14 +211,84 @@ func (f *Fleet) checkCertified(a *Answer) Verdict {
 		case "rank":
 			l.rank = width * c.Error.Bound
 		}
-		if diffs, err = f.compareAt(got, q, s, claimed, l); err != nil {
+		if diffs, err = f.compareAt(got, q, s, b.most, l); len(diffs) > 0 && diffs[0].t >= doubt {
+			diffs, err = f.compareAt(got, q, s, b.least, l)
+		}
+		if err != nil {
 			return unchecked(err)
 		} else if len(diffs) == 0 {
 			return verdict
 		}
 		verdict = Verdict{Name: "outside its probabilistic bound", Detail: diffs[0].String()}
 	}
+	if diffs[0].t >= doubt {
+		return Verdict{Name: undecided, Detail: fmt.Sprintf("right before %s, then: %s", doubt, diffs[0])}
+	}
 	return wrong("values", "%d points differ, first: %s", len(diffs), diffs[0])
+}
+
+// bounds says how many scrapes of each series an answer must have, and how many it may have. Both are what
+// the certificate claims for the host, with two exceptions: a new series, which nobody can miss, and the series
+// of an absent host behind a sender, since `through` tells only of its foremost queue. Those must have
+// what was acknowledged before the query was sent, and may have what was sent before the answer came.
+type bounds struct {
+	f         *Fleet
+	a         *Answer
+	end       Millis
+	claimed   func(*Host) int
+	through   map[*Host]Millis
+	unsettled map[*Host]bool // those that can have such series
+}
+
+func (b bounds) least(t track) int { return b.upTo(t, track.ackedBy, b.a.Sent) }
+func (b bounds) most(t track) int  { return b.upTo(t, track.sentBy, b.a.Done) }
+
+func (b bounds) upTo(t track, count func(track, time.Time) int, by time.Time) int {
+	if b.unsettled[t.Host] {
+		if _, absent := b.through[t.Host]; absent || t.ackedBy(b.a.Sent) <= max(0, t.born) {
+			return min(b.claimed(t.Host), count(t, by))
+		}
+	}
+	return b.claimed(t.Host)
+}
+
+// check holds the certificate against the ledger of each series that the query reads from an unsettled host.
+// It returns the time from which points depend on samples that were in flight.
+func (b bounds) check(q Query, s scope) (doubt Millis, v Verdict) {
+	f, doubt := b.f, forever
+	root, err := promParser.ParseExpr(q.Expr)
+	if err != nil || len(b.unsettled) == 0 {
+		return doubt, v
+	}
+	for _, matchers := range parser.ExtractSelectors(root) {
+		f.selected(matchers, func(fam *family, st *stream, part int, hosts []*Host) {
+			for _, h := range hosts {
+				if !b.unsettled[h] {
+					continue
+				}
+				for _, sp := range f.spans(h, fam, f.dueBy(h, s.from-1), f.scrapedBy(h, b.end)) {
+					t := newTrack(h, fam, st, part, &sp)
+					within := func(n int) int { return min(max(sp.from, n), sp.to) }
+					least, most := within(b.least(t)), within(b.most(t))
+					switch acked, sent := within(t.ackedBy(b.a.Sent)), within(t.sentBy(b.a.Done)); {
+					case !spanMatches(&sp, st.series[part], matchers):
+					case least > sent:
+						v = wrong("undeclared absence", "%s counts as complete up to %s, but had not sent all its %s of %s",
+							h.name(), f.timeOf(h, least-1), fam.Name, f.timeOf(h, sent))
+					case most < acked:
+						v = wrong("acknowledged samples left out", "%s is cut at %s, but some of its %s of %s was acknowledged",
+							h.name(), b.through[h], fam.Name, f.timeOf(h, most))
+					case least < most:
+						doubt = min(doubt, f.timeOf(h, least))
+					}
+				}
+			}
+		})
+	}
+	if doubt < forever && (s.to > q.End || strings.Contains(q.Expr, "@")) {
+		doubt = 0 // Any point may read them.
+	}
+	return doubt, v
 }
 
 func (c *Certificate) withholds(l labels.Labels, t Millis) bool {
@@ -226,8 +308,8 @@ func hasAll(l labels.Labels, group map[string]string) bool {
 
 // checkCoverage checks that groups are withheld when they are under min_coverage, and only then.
 // Where the documents leave open who a group's producers are, it takes the target's side.
-func (f *Fleet) checkCoverage(c *Certificate, q Query, got Result, s scope, through map[*Host]Millis) Verdict {
-	least := q.param("min_coverage", 0.9)
+func (f *Fleet) checkCoverage(a *Answer, q Query, got Result, s scope, through map[*Host]Millis) Verdict {
+	c, least := a.Certificate, q.param("min_coverage", 0.9)
 	if least == 0 || aboutPresence(q.Expr) {
 		if len(c.Withheld) > 0 {
 			return wrong("withheld without cause", "%v, of a query that is never withheld", c.Withheld[0].Labels)
@@ -239,9 +321,9 @@ func (f *Fleet) checkCoverage(c *Certificate, q Query, got Result, s scope, thro
 		return unchecked(err)
 	}
 	feeders := f.feeders(root, s)
-	// members gives a group's hosts and when its absent ones stop. They are `known` unless a label
-	// other than the hosts' own could narrow them down.
-	members := func(group map[string]string) (hosts []*Host, stops []Millis, known bool) {
+	sides := f.sides(root, q)
+	// members gives a group's hosts. They are `known` unless a label other than the hosts' own could narrow them down.
+	members := func(group map[string]string) (hosts []*Host, known bool) {
 		var matchers []*labels.Matcher
 		known = true
 		for name, v := range group {
@@ -255,30 +337,52 @@ func (f *Fleet) checkCoverage(c *Certificate, q Query, got Result, s scope, thro
 		if fed := feeders(group); fed != nil {
 			hosts = fed
 		}
+		return hosts, known
+	}
+	stopsOf := func(hosts []*Host) (stops []Millis) {
 		for _, h := range hosts {
 			if t, absent := through[h]; absent {
 				stops = append(stops, t)
 			}
 		}
-		return hosts, stops, known
+		return stops
 	}
-	blank := map[*Host]bool{} // the hosts of groups that are withheld from start to end
-	for _, w := range c.Withheld {
-		hosts, stops, known := members(w.Labels)
-		complete := 0
+	checkCause := func(w Withheld, hosts []*Host, known bool) Verdict {
+		stops := stopsOf(hosts)
+		// Of the sound hosts, those count as complete that are there at the last withheld step.
+		sound, complete, whole, to := 0, 0, forever, min(s.to, fromSeconds(w.To))
 		for _, h := range hosts {
-			if _, absent := through[h]; !absent && f.scrapedBy(h, s.to) == f.dueBy(h, s.to) {
-				complete++
+			if stop, absent := through[h]; absent {
+				whole = min(whole, stop)
+				if h.feeds != nil {
+					whole = min(whole, f.timeOf(h, h.ackedBy(a.Sent)-1))
+				}
+			} else if f.scrapedBy(h, s.to) == f.dueBy(h, s.to) {
+				sound++
+				if (h.first == 0 || h.heardBy(a.Sent) && f.timeOf(h, h.first) <= to-max(0, q.Start-s.from)) && to < f.timeOf(h, h.last) {
+					complete++
+				}
 			}
 		}
 		if len(through) == 0 || known && len(stops) > 0 && complete > 0 && covered(complete, len(stops), least) ||
-			len(stops) == 0 && len(hosts) > 0 && complete == len(hosts) {
+			len(stops) == 0 && len(hosts) > 0 && sound == len(hosts) {
 			return wrong("withheld without cause", "%v has %d complete producers and %d absent", w.Labels, complete, len(stops))
 		}
 		from := max(q.Start, fromSeconds(w.From))
-		if len(stops) > 0 && from+q.Step+60_000 < slices.Min(stops) {
-			return wrong("withheld without cause", "%v from %s, but it is complete up to %s", w.Labels, from, slices.Min(stops))
+		if len(stops) > 0 && from+q.Step+60_000 < whole {
+			return wrong("withheld without cause", "%v from %s, but it is complete up to %s", w.Labels, from, whole)
 		}
+		return Verdict{Name: right}
+	}
+	blank := map[*Host]bool{} // the hosts of groups that are withheld from start to end
+	for _, w := range c.Withheld {
+		hosts, known := members(w.Labels)
+		if v := checkCause(w, hosts, known); v.isWrong() && !slices.ContainsFunc(sides(w.Labels, hosts), func(side []*Host) bool {
+			return len(stopsOf(side)) > 0 && !checkCause(w, side, known).isWrong()
+		}) {
+			return v
+		}
+		from := max(q.Start, fromSeconds(w.From))
 		for _, h := range hosts {
 			if known && from == q.Start && fromSeconds(w.To) >= q.End {
 				blank[h] = true
@@ -296,26 +400,173 @@ func (f *Fleet) checkCoverage(c *Certificate, q Query, got Result, s scope, thro
 		times[p.series] = append(times[p.series], p.t)
 	}
 	for series, l := range got.labels {
-		if l.Has("instance") {
+		if l.Has("instance") || l.IsEmpty() && f.addsAConstant(root) {
 			continue
 		}
-		hosts, stops, known := members(l.Map())
+		hosts, known := members(l.Map())
+		stops := f.heldAgainst(hosts, through, a.Done)
 		for _, t := range times[series] {
-			read, missing := t-(q.End-s.to), 0 // less any offset
+			read := t - (q.End - s.to) // less any offset
 			if !strings.Contains(q.Expr, "@") {
 				read = min(read, newestRead(root, t))
 			}
-			for _, stop := range stops {
-				if stop+f.interval <= read && (read-stop).Duration() < lookback {
-					missing++
+			lacks := func(stops []Millis) (missing int) {
+				for _, stop := range stops {
+					if stop+f.interval <= read && (read-stop).Duration() < lookback {
+						missing++
+					}
 				}
+				return missing
 			}
-			if known && missing > 0 && !mentionsPresence(q.Expr) && !covered(len(hosts)-missing, missing, least) {
+			if missing := lacks(stops); known && missing > 0 && !mentionsPresence(q.Expr) && !covered(len(hosts)-missing, missing, least) &&
+				slices.ContainsFunc(sides(l.Map(), hosts), func(side []*Host) bool {
+					n := lacks(f.heldAgainst(side, through, a.Done))
+					return n > 0 && !covered(len(side)-n, n, least)
+				}) {
 				return wrong("under coverage", "%s at %s lacks %d of %d producers", series, t, missing, len(hosts))
 			}
 		}
 	}
 	return Verdict{Name: right}
+}
+
+// sides returns a function that divides a group's hosts by operand, since each is judged on its own. A host
+// label of the group that an operand neither gives to the result nor is matched on does not narrow that operand.
+func (f *Fleet) sides(root parser.Expr, q Query) func(group map[string]string, pooled []*Host) [][]*Host {
+	var paths [][]parser.Node
+	var hosts []func() []*Host
+	parser.Inspect(root, func(node parser.Node, path []parser.Node) error {
+		if selector, ok := node.(*parser.VectorSelector); ok {
+			path := append(slices.Clone(path), node)
+			paths = append(paths, path)
+			hosts = append(hosts, sync.OnceValue(func() []*Host {
+				if asksPresence(selector, path) {
+					return nil
+				}
+				whole, _ := f.scope(q)
+				s, _ := f.scope(Query{Start: min(whole.from+Millis(lookback.Milliseconds()), whole.to), End: whole.to, Step: 1}.
+					with(&parser.VectorSelector{LabelMatchers: selector.LabelMatchers}))
+				return s.hosts
+			}))
+		}
+		return nil
+	})
+	return func(group map[string]string, pooled []*Host) (all [][]*Host) {
+		if len(paths) < 2 {
+			return [][]*Host{pooled}
+		}
+		member := map[*Host]bool{}
+		for _, h := range pooled {
+			member[h] = true
+		}
+		for i, path := range paths {
+			var matchers []*labels.Matcher
+			wider := false
+			for _, name := range f.labelNames {
+				if v, has := group[name]; has && f.narrows(name, path) {
+					matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, name, v))
+				} else if has {
+					wider = true
+				}
+			}
+			if wider {
+				all = append(all, f.filter(hosts[i](), matchers))
+			} else {
+				all = append(all, slices.DeleteFunc(slices.Clone(hosts[i]()), func(h *Host) bool { return !member[h] }))
+			}
+		}
+		return all
+	}
+}
+
+// narrows is false if the selector at the end of the path feeds results whatever their value of a host label:
+// through scalar(), or as the side of a join that gives no labels and is matched on others.
+func (f *Fleet) narrows(name string, path []parser.Node) bool {
+	for i, node := range path {
+		switch n := node.(type) {
+		case *parser.Call:
+			if n.Func.Name == "scalar" {
+				return false
+			}
+		case *parser.BinaryExpr:
+			m := n.VectorMatching
+			if m == nil || n.Op == parser.LOR || (path[i+1] == n.RHS) == (m.Card == parser.CardOneToMany) || slices.Contains(m.Include, name) {
+				continue
+			}
+			if m.On && !slices.ContainsFunc(m.MatchingLabels, func(l string) bool {
+				return l == name || slices.Contains(f.within[l], name) ||
+					slices.ContainsFunc(f.families, func(fam *family) bool { return fam.Churn.Label == l }) // Its values are one host's.
+			}) || !m.On && slices.Contains(m.MatchingLabels, name) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// addsAConstant says whether an expression is like `sum by (l) (x) or vector(0)`, where every x has an l.
+// No group can then match the series {}, which is there whatever is withheld.
+func (f *Fleet) addsAConstant(root parser.Expr) (found bool) {
+	or, ok := unwrap(root).(*parser.BinaryExpr)
+	if !ok || or.Op != parser.LOR || or.VectorMatching.On || len(or.VectorMatching.MatchingLabels)+len(parser.ExtractSelectors(or.RHS)) > 0 {
+		return false
+	}
+	parser.Inspect(or.LHS, func(node parser.Node, _ []parser.Node) error {
+		if agg, ok := node.(*parser.AggregateExpr); ok {
+			found = found || slices.ContainsFunc(agg.Grouping, func(name string) bool { return f.alwaysHas(or.LHS, name) })
+		}
+		return nil
+	})
+	return found
+}
+
+// alwaysHas is true if every series that an expression selects has a label, and nothing in it can take that away.
+func (f *Fleet) alwaysHas(e parser.Expr, name string) bool {
+	has := !oneOf(name, "__name__ le")
+	parser.Inspect(e, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.AggregateExpr:
+			has = has && (n.Op == parser.TOPK || n.Op == parser.BOTTOMK || slices.Contains(n.Grouping, name) != n.Without)
+		case *parser.BinaryExpr:
+			has = has && (n.VectorMatching == nil || slices.Contains(n.VectorMatching.MatchingLabels, name) == n.VectorMatching.On)
+		case *parser.Call:
+			has = has && !oneOf(n.Func.Name, "vector absent absent_over_time label_replace label_join")
+		case *parser.VectorSelector:
+			f.selected(n.LabelMatchers, func(_ *family, st *stream, part int, _ []*Host) {
+				has = has && slices.ContainsFunc(st.series[part], func(s slot) bool { return s.name == name && (s.from >= 0 || s.fixed != "") })
+			})
+		}
+		return nil
+	})
+	return has
+}
+
+// heldAgainst gives the stops of a group's absent hosts, less those that a target may excuse: one that had
+// nothing left to send but its stale markers, one too new to have shown its interval, and one for each new host
+// with the same labels that began at most 2 minutes before it stopped, and outlived it, and so may have replaced it.
+func (f *Fleet) heldAgainst(hosts []*Host, through map[*Host]Millis, done time.Time) (stops []Millis) {
+	newcomers, byKind := map[string]int{}, map[string][]Millis{}
+	for _, h := range hosts {
+		stop, absent := through[h]
+		if !absent || stop >= f.timeOf(h, h.last-1) || h.first > 0 && stop < f.timeOf(h, h.first+2) {
+			continue
+		}
+		if len(f.alike) == 0 {
+			stops = append(stops, stop)
+		} else {
+			byKind[h.kind()] = append(byKind[h.kind()], stop)
+		}
+	}
+	for kind, list := range byKind {
+		slices.Sort(list)
+		for _, h := range f.alike[kind] {
+			if f.timeOf(h, h.first) >= list[0]-120_000 && h.sentBy(done) > f.dueBy(h, list[0]) {
+				newcomers[kind]++
+			}
+		}
+		stops = append(stops, list[min(len(list), newcomers[kind]):]...)
+	}
+	return stops
 }
 
 // newestRead is the newest time whose samples an expression reads at step t. A subquery stops at a
@@ -358,7 +609,7 @@ func (f *Fleet) feeders(root parser.Expr, s scope) func(group map[string]string)
 				f.selected(selector.LabelMatchers, func(fam *family, st *stream, part int, hosts []*Host) {
 					for _, h := range hosts {
 						for _, sp := range f.spans(h, fam, f.dueBy(h, s.from-1), f.dueBy(h, s.to)) {
-							if h.end.Load() == 0 || !spanMatches(&sp, st.series[part], selector.LabelMatchers) {
+							if h.stillborn() || !spanMatches(&sp, st.series[part], selector.LabelMatchers) {
 								continue
 							}
 							b := labels.NewBuilder(labels.EmptyLabels())
@@ -465,15 +716,19 @@ func presenceSelectors(expr string) (presence, all int) {
 			return nil
 		}
 		all++
-		if selector.Name == "up" || slices.ContainsFunc(path, func(n parser.Node) bool {
-			call, ok := n.(*parser.Call)
-			return ok && oneOf(call.Func.Name, "absent absent_over_time present_over_time")
-		}) {
+		if asksPresence(selector, path) {
 			presence++
 		}
 		return nil
 	})
 	return presence, all
+}
+
+func asksPresence(selector *parser.VectorSelector, path []parser.Node) bool {
+	return selector.Name == "up" || slices.ContainsFunc(path, func(n parser.Node) bool {
+		call, ok := n.(*parser.Call)
+		return ok && oneOf(call.Func.Name, "absent absent_over_time present_over_time")
+	})
 }
 
 func aboutPresence(expr string) bool {

@@ -21,10 +21,11 @@ import (
 
 type Options struct {
 	Cluster, Write, Read, Oracle string
-	KeepWrong                    string
+	KeepWrong, Alertmanager      string
 	Pids, Loads                  []float64
 	Params                       map[string]string
 	Peer, Declare, Recorded      bool
+	Ruler                        bool
 	Check                        int
 	Brief                        float64
 	CheckTime, Settle            time.Duration
@@ -38,6 +39,12 @@ func main() {
 		"each in turn over one preload, and stops after one in which a tenth of the queries fail", numbers(&o.Loads))
 	history := flag.Duration("history", -1, "overrides the workload's history")
 	duration := flag.Duration("duration", -1, "overrides the workload's duration")
+	senders := flag.Int("senders", -1, "put this many `hosts` behind each Prometheus-like sender; with 0, each host pushes for itself")
+	// Pairs show what a standby's samples cost, and the ruler how late pages come. Both are off because a peer has no such thing, and
+	// the figures would not compare. Turn them on to measure Vouch as it is run. They are no gain, and journal/worlds.md has a run with both.
+	pairs := flag.Bool("pairs", false, "make each sender a pair, told apart by __replica__")
+	flag.BoolVar(&o.Ruler, "ruler", false, "load the rules into the target's ruler, in place of sending them as queries, and time its pages")
+	flag.StringVar(&o.Alertmanager, "alertmanager", "", "with --ruler, be the target's Alertmanager at this `host:port`, in place of polling for pages")
 	// This finds a mistake in a workload without a cluster, and is off since nothing is then run. Nothing was measured, and the journal has no entry on it.
 	validate := flag.Bool("validate", false, "check and describe the workload, then exit")
 	flag.StringVar(&o.Cluster, "cluster", "", "the target's cluster.json `file`")
@@ -67,7 +74,7 @@ func main() {
 	flag.BoolVar(&o.Recorded, "recorded", false, "query those rules' series instead")
 	jsonPath := flag.String("json", "", "also write the report to this `file` (- for only JSON, on stdout)")
 	flag.Parse()
-	if !oneOf(o.Oracle, "engine self") || flag.NArg() > 0 || *workload == "" {
+	if !oneOf(o.Oracle, "engine self") || flag.NArg() > 0 || *workload == "" || o.Alertmanager != "" && !o.Ruler {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -80,6 +87,13 @@ func main() {
 	if *duration > 0 {
 		w.Duration = Millis(duration.Milliseconds())
 	}
+	if *senders >= 0 {
+		w.Senders.Hosts = *senders
+	}
+	if *pairs && w.Senders.Hosts == 0 {
+		exitOn(errors.New("--pairs needs senders"))
+	}
+	w.Senders.Pairs = w.Senders.Pairs || *pairs
 	r, err := newRun(w, o)
 	exitOn(err)
 	if *validate {
@@ -126,19 +140,31 @@ type run struct {
 	target    *Target
 	eventful  [][2]Millis // the times around events
 
+	beaconHosts []*Host
+	paged       atomic.Pointer[Ruler] // hears what is sent to --alertmanager
+
 	mu     sync.Mutex
 	report Report
 }
 
 func newRun(w *Workload, o *Options) (r *run, err error) {
-	r = &run{w: w, o: o}
+	r, w.stages = &run{w: w, o: o}, len(o.Loads)
 	if r.fleet, err = newFleet(w, now()); err != nil {
 		return nil, err
 	}
 	if r.producers, err = newProducers(w, r.fleet); err != nil {
 		return nil, err
 	}
-	r.report.Workload, err = r.fleet.describe(w, slices.Max(o.Loads))
+	if r.report.Workload, err = r.fleet.describe(w, slices.Max(o.Loads)); err != nil {
+		return nil, err
+	}
+	if n := len(r.producers.senders); n > 0 {
+		r.report.Workload += fmt.Sprintf("; %d senders of %d queues", n, w.Senders.Queues)
+	}
+	if o.Ruler {
+		r.report.Workload += "; rules in the ruler"
+		err = r.addBeacons()
+	}
 	return r, err
 }
 
@@ -163,6 +189,13 @@ func (r *run) execute(ctx context.Context) (err error) {
 	var instances struct{ Data []string }
 	if r.target.callJSON(ctx, "GET", "/api/v1/label/instance/values", nil, &instances) == nil && slices.Contains(instances.Data, "host-0") {
 		return errors.New("the target already has samples from host-0; start it empty")
+	}
+	if r.o.Alertmanager != "" {
+		stop, err := r.serveAlertmanager()
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	logf("%s", r.report.Workload)
 	start := time.Now()
@@ -197,6 +230,9 @@ func (r *run) execute(ctx context.Context) (err error) {
 		}
 	}
 	end := now()
+	if len(r.w.Fleet.Turnover) > 0 && end > r.fleet.epoch+r.w.horizon() {
+		r.fail("preloading and planning took so long that the turnover of hosts had ended")
+	}
 	r.report.Unacknowledged = r.producers.drain(ctx, end)
 	sleepUntil(ctx, time.Now().Add(r.o.Settle))
 	r.report.Audit = r.audit(ctx, end)
@@ -207,11 +243,12 @@ func (r *run) execute(ctx context.Context) (err error) {
 	deadline := time.Now().Add(r.o.CheckTime)
 	for i, st := range stages {
 		r.check(ctx, st, time.Until(deadline)/time.Duration(len(stages)-i))
+		st.ruler.check(ctx, r.o.CheckTime/time.Duration(4*len(stages)))
 		report := r.report.Stages[i]
 		report.fill(st.stats)
 		r.report.Wrong += st.stats.wrong
 		checked := report.Counts["checked_uniform"]
-		if r.certified() && st.load > 0 && r.o.Check > 0 && total(checked) == checked["unchecked"] {
+		if r.certified() && st.load > 0 && r.o.Check > 0 && total(checked) == checked["unchecked"]+checked[undecided] {
 			r.fail("no answer could be checked at query load %g", st.load)
 		}
 	}

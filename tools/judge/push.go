@@ -26,7 +26,8 @@ type Ledger struct {
 	mu          sync.Mutex
 	preloaded   int // this many were acknowledged before any query; sent and acked start after them
 	sent, acked []time.Time
-	troubles    []Millis // late acknowledgements and replays
+	troubles    []Millis    // late acknowledgements and replays
+	holds       [][2]Millis // when a fault kept something back: from the time of its samples, until it was let go
 }
 
 func (l *Ledger) locked(f func()) {
@@ -43,12 +44,41 @@ func (l *Ledger) countBy(times *[]time.Time, t time.Time) (n int) {
 func (l *Ledger) sentBy(t time.Time) int  { return l.countBy(&l.sent, t) }
 func (l *Ledger) ackedBy(t time.Time) int { return l.countBy(&l.acked, t) }
 
+// hold records that a fault keeps back samples of time t, until release is called.
+func (l *Ledger) hold(t Millis) (release func()) {
+	var i int
+	l.locked(func() { i, l.holds = len(l.holds), append(l.holds, [2]Millis{t, forever}) })
+	return func() { l.locked(func() { l.holds[i][1] = now() }) }
+}
+
+// heldUntil says until when faults kept back any of the host's samples up to time t, or those of its senders.
+func (h *Host) heldUntil(t Millis) (until Millis) {
+	scan := func(l *Ledger) {
+		l.locked(func() {
+			for _, hold := range l.holds {
+				if hold[0] <= t {
+					until = max(until, hold[1])
+				}
+			}
+		})
+	}
+	scan(&h.Ledger)
+	for _, feed := range h.feeds {
+		scan(&feed.stalls)
+	}
+	return until
+}
+
+// heardBy is false of a successor until its first scrape is acknowledged.
+func (h *Host) heardBy(t time.Time) bool { return h.first == 0 || h.ackedBy(t) > h.first }
+
 // Producers sends every host's scrapes, and acts out the workload's faults.
 type Producers struct {
-	fleet  *Fleet
-	urls   []string
-	client *http.Client
-	faults [][]*Fault // by host id
+	fleet   *Fleet
+	urls    []string
+	client  *http.Client
+	faults  [][]*Fault // by host id
+	senders []*sender
 
 	liveSince Millis
 	zero      atomic.Int64          // the time that the faults' `at` counts from; 0 before there is one
@@ -73,7 +103,7 @@ func newProducers(w *Workload, f *Fleet) (*Producers, error) {
 		} else if fault.Hosts != nil {
 			hosts = hosts[:min(len(hosts), scaled(float64(len(hosts)), *fault.Hosts))]
 		}
-		for _, h := range hosts {
+		for _, h := range withSuccessors(hosts) {
 			if fault.Kind == "dead" && fault.Ago > 0 {
 				h.end.Store(int64(f.scrapedBy(h, f.epoch+w.History-fault.Ago)))
 			} else {
@@ -81,14 +111,14 @@ func newProducers(w *Workload, f *Fleet) (*Producers, error) {
 			}
 		}
 	}
-	return p, nil
+	return p, p.addSenders(w.Senders)
 }
 
 // preload sends the history in batches, all hosts in step, until it has caught up with the clock
 // or, close to it, gains on it no more.
 func (p *Producers) preload(parent context.Context) error {
 	f := p.fleet
-	const batch = 20
+	const batch, mostSamples = 20, 400_000
 	for until, before := f.epoch, Millis(math.MaxInt64); ; {
 		behind := now() - until
 		if behind <= f.interval || behind < batch*f.interval && behind >= before {
@@ -98,7 +128,8 @@ func (p *Producers) preload(parent context.Context) error {
 		ctx, cancel := context.WithTimeout(parent, 5*time.Minute)
 		parallel(len(f.hosts), 128, func(i int) {
 			h := f.hosts[i]
-			if to := f.scrapedBy(h, until); to > h.preloaded && ctx.Err() == nil {
+			for f.scrapedBy(h, until) > h.preloaded && ctx.Err() == nil {
+				to := min(f.scrapedBy(h, until), h.preloaded+1+mostSamples/(1+f.seriesCount(h)))
 				p.deliver(ctx, f.encode(h, h.preloaded, to), h.id)
 				h.preloaded = to
 			}
@@ -114,12 +145,23 @@ func (p *Producers) preload(parent context.Context) error {
 // start runs the live scrapes until ctx ends.
 func (p *Producers) start(ctx context.Context, wg *sync.WaitGroup) {
 	p.liveSince = now()
+	for i, s := range p.senders {
+		for n, q := range s.queues {
+			wg.Go(func() { p.runQueue(ctx, wg, s, q, i*len(s.queues)+n) })
+		}
+	}
 	for _, h := range p.fleet.hosts {
-		wg.Go(func() { p.run(ctx, wg, h) })
+		if h.feeds == nil {
+			wg.Go(func() { p.run(ctx, wg, h, nil) })
+		}
+		for _, feed := range h.feeds {
+			wg.Go(func() { p.run(ctx, wg, h, feed) })
+		}
 	}
 }
 
-func (p *Producers) run(ctx context.Context, wg *sync.WaitGroup, h *Host) {
+// run makes a host's scrapes, and gives them to the feed's sender or, if that is nil, pushes them.
+func (p *Producers) run(ctx context.Context, wg *sync.WaitGroup, h *Host, feed *feed) {
 	url := h.id
 	for k := h.preloaded; k < int(h.end.Load()); k++ {
 		due := p.fleet.timeOf(h, k)
@@ -135,13 +177,16 @@ func (p *Producers) run(ctx context.Context, wg *sync.WaitGroup, h *Host) {
 			return
 		}
 		delay, _ := p.strikes(h, "late", k, due)
-		for !p.draining.Load() {
-			if _, cut := p.strikes(h, "cutoff", k, now()); !cut && now() >= due+delay {
-				break
-			}
-			if !sleepUntil(ctx, time.Now().Add(50*time.Millisecond)) {
-				return
-			}
+		p.holdWhile(ctx, &h.Ledger, due, func() bool {
+			_, cut := p.strikes(h, "cutoff", k, now())
+			return cut || now() < due+delay
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		if feed != nil {
+			p.enqueue(ctx, feed, k)
+			continue
 		}
 
 		body, sent := p.fleet.encode(h, k, k+1), time.Now()
@@ -159,19 +204,31 @@ func (p *Producers) run(ctx context.Context, wg *sync.WaitGroup, h *Host) {
 		p.stats.Load().observe("push_ack", time.Since(sent))
 
 		if delay, replay := p.strikes(h, "replay", k, due); replay {
-			next := url + 1
-			wg.Go(func() {
-				if sleepUntil(ctx, (now() + delay).Time()) {
-					h.locked(func() { h.troubles = append(h.troubles, now()) })
-					status := 0
-					for i := 0; i < len(p.urls) && status == 0; i++ {
-						status, _ = p.post(ctx, body, next+i)
-					}
-					p.stats.Load().count("replays", outcome(status))
-				}
-			})
+			p.replay(ctx, wg, h, body, url+1, delay)
 		}
 	}
+}
+
+// holdWhile keeps back samples of time t for as long as a fault says, or until the drain.
+func (p *Producers) holdWhile(ctx context.Context, l *Ledger, t Millis, held func() bool) {
+	if held() {
+		defer l.hold(t)()
+		for !p.draining.Load() && held() && sleepUntil(ctx, time.Now().Add(50*time.Millisecond)) {
+		}
+	}
+}
+
+func (p *Producers) replay(ctx context.Context, wg *sync.WaitGroup, h *Host, body []byte, url int, delay Millis) {
+	wg.Go(func() {
+		if sleepUntil(ctx, (now() + delay).Time()) {
+			h.locked(func() { h.troubles = append(h.troubles, now()) })
+			status := 0
+			for i := 0; i < len(p.urls) && status == 0; i++ {
+				status, _ = p.post(ctx, body, url+i)
+			}
+			p.stats.Load().count("replays", outcome(status))
+		}
+	})
 }
 
 // strikes says whether a fault of this kind hits scrape k at time t, and with what delay.
@@ -240,15 +297,19 @@ func outcome(status int) string {
 func (p *Producers) drain(ctx context.Context, t Millis) (pending int) {
 	p.draining.Store(true)
 	for deadline := time.Now().Add(time.Minute); sleepUntil(ctx, time.Now().Add(100*time.Millisecond)); {
-		pending = 0
-		for _, h := range p.fleet.hosts {
-			pending += max(0, p.fleet.scrapedBy(h, t)-h.ackedBy(time.Now()))
-		}
-		if pending == 0 || time.Now().After(deadline) {
+		if pending = p.fleet.owed(t, time.Now()); pending == 0 || time.Now().After(deadline) {
 			break
 		}
 	}
 	return pending
+}
+
+// owed counts the scrapes up to t that were not acknowledged by a time.
+func (f *Fleet) owed(t Millis, by time.Time) (n int) {
+	for _, h := range f.hosts {
+		n += max(0, f.scrapedBy(h, t)-h.ackedBy(by))
+	}
+	return n
 }
 
 var scratch = sync.Pool{New: func() any { return new([2][]byte) }}
@@ -257,7 +318,19 @@ var scratch = sync.Pool{New: func() any { return new([2][]byte) }}
 func (f *Fleet) encode(h *Host, from, to int) []byte {
 	bufs := scratch.Get().(*[2][]byte)
 	defer scratch.Put(bufs)
-	req, series := bufs[0][:0], bufs[1]
+	req, replica := bufs[0][:0], ""
+	if h.feeds != nil {
+		replica = h.feeds[0].replica
+	}
+	series := f.encodeSeries(bufs[1], h, from, to, replica, func(_ track, series []byte) {
+		req = append(appendField(req, 1, len(series)), series...)
+	})
+	bufs[0], bufs[1] = req, snappy.Encode(series[:cap(series)], req)
+	return bytes.Clone(bufs[1])
+}
+
+// encodeSeries emits each series of those scrapes as a TimeSeries message, made in a buffer that it returns.
+func (f *Fleet) encodeSeries(series []byte, h *Host, from, to int, replica string, emit func(track, []byte)) []byte {
 	for _, fam := range f.families {
 		for _, sp := range f.spans(h, fam, from, to) {
 			for i := range fam.streams {
@@ -265,10 +338,10 @@ func (f *Fleet) encode(h *Host, from, to int) []byte {
 				for part, slots := range fam.streams[i].series {
 					series = series[:0]
 					for _, s := range slots {
-						v := s.value(&sp)
-						series = appendField(series, 1, fieldSize(len(s.name))+fieldSize(len(v)))
-						series = append(appendField(series, 1, len(s.name)), s.name...)
-						series = append(appendField(series, 2, len(v)), v...)
+						series = appendLabel(series, s.name, s.value(&sp))
+						if replica != "" && s.name == "__name__" {
+							series = appendLabel(series, "__replica__", replica)
+						}
 					}
 					for k := sp.from; k < sp.to; k++ {
 						t := uint64(f.timeOf(h, k))
@@ -276,13 +349,18 @@ func (f *Fleet) encode(h *Host, from, to int) []byte {
 						series = binary.LittleEndian.AppendUint64(series, math.Float64bits(src.at(&sp, part, k)))
 						series = binary.AppendUvarint(append(series, 2<<3), t)
 					}
-					req = append(appendField(req, 1, len(series)), series...)
+					emit(newTrack(h, fam, &fam.streams[i], part, &sp), series)
 				}
 			}
 		}
 	}
-	bufs[0], bufs[1] = req, snappy.Encode(series[:cap(series)], req)
-	return bytes.Clone(bufs[1])
+	return series
+}
+
+func appendLabel(b []byte, name, v string) []byte {
+	b = appendField(b, 1, fieldSize(len(name))+fieldSize(len(v)))
+	b = append(appendField(b, 1, len(name)), name...)
+	return append(appendField(b, 2, len(v)), v...)
 }
 
 // appendField starts a length-delimited protobuf field.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -106,6 +107,7 @@ type Answer struct {
 	Sent, Done time.Time
 	Failure    string // why there is no data, if there is none
 	Reply
+	suspicion float64 // how near to trouble it was
 }
 
 type Reply struct {
@@ -151,7 +153,7 @@ func (t *Target) ask(ctx context.Context, q Query, timeout Millis) *Answer {
 	return a
 }
 
-// callJSON is call with JSON both ways.
+// callJSON is call with JSON both ways. The reply is not read if it is nil.
 func (t *Target) callJSON(ctx context.Context, method, path string, body []byte, reply any) error {
 	status, text, err := t.call(ctx, method, path, "application/json", body)
 	if err != nil {
@@ -159,6 +161,9 @@ func (t *Target) callJSON(ctx context.Context, method, path string, body []byte,
 	}
 	if status/100 != 2 {
 		return fmt.Errorf("%s %s: HTTP %d: %.300s", method, path, status, text)
+	}
+	if reply == nil {
+		return nil
 	}
 	return json.Unmarshal(text, reply)
 }
@@ -207,18 +212,27 @@ func (t *Target) awaitPlan(ctx context.Context, version int64) error {
 	return nil
 }
 
-// find picks the process with this name, or one with this role.
-func (t *Target) find(name string, dice uint64) (*Process, error) {
+// find picks the process with this name, or one with this role, or all whose names fit a pattern like server-*.
+func (t *Target) find(name string, dice uint64) ([]*Process, error) {
 	var found []*Process
+	prefix, all := strings.CutSuffix(name, "*")
 	for _, p := range t.Processes {
-		if (p.Name == name || p.Role == name) && p.Pid > 1 && len(p.Argv) > 0 {
+		if (p.Name == name || p.Role == name || all && strings.HasPrefix(p.Name, prefix)) && p.Pid > 1 && len(p.Argv) > 0 {
 			found = append(found, p)
 		}
 	}
 	if len(found) == 0 {
 		return nil, fmt.Errorf("an event needs process %q from --cluster", name)
 	}
-	return found[dice%uint64(len(found))], nil
+	if all {
+		return found, nil
+	}
+	return []*Process{found[dice%uint64(len(found))]}, nil
+}
+
+// wholeRole says whether no other process has the role of the first of these.
+func (t *Target) wholeRole(some []*Process) bool {
+	return !slices.ContainsFunc(t.Processes, func(p *Process) bool { return p.Role == some[0].Role && !slices.Contains(some, p) })
 }
 
 // disrupt kills, pauses or wipes a process, and undoes that after e.For or when ctx ends.
@@ -311,21 +325,23 @@ func usage(pid int) (cpu, rss float64) {
 }
 
 // meter follows processes, across restarts, until a time. It returns each one's CPU seconds and
-// the peak of their summed RSS.
-func meter(ctx context.Context, processes []*Process, until time.Time) (cpu map[string]float64, peak float64) {
+// the peak of their summed RSS, and gives each reading of the two sums to tell.
+func meter(ctx context.Context, processes []*Process, until time.Time, tell func(cpu, rss float64)) (cpu map[string]float64, peak float64) {
 	cpu, last := map[string]float64{}, map[int]float64{}
 	for _, p := range processes {
 		last[p.pid()], _ = usage(p.pid())
 	}
 	for time.Now().Before(until) && sleepUntil(ctx, time.Now().Add(min(200*time.Millisecond, time.Until(until)))) {
-		total := 0.0
+		used, total := 0.0, 0.0
 		for _, p := range processes {
 			pid := p.pid()
 			if seconds, rss := usage(pid); rss > 0 {
 				cpu[p.Name] += seconds - last[pid]
+				used += seconds - last[pid]
 				last[pid], total = seconds, total+rss
 			}
 		}
+		tell(used, total)
 		peak = max(peak, total)
 	}
 	return cpu, peak
