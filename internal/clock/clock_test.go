@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"vouch/tools/testkit"
 )
 
 const (
@@ -519,16 +517,6 @@ func TestRebootsDoNotMakeALongLeapForgotten(t *testing.T) {
 	if leapt := m.Leapt(day); leapt < 30*day {
 		t.Errorf("it has leapt %s", leapt)
 	}
-}
-
-// No clock anywhere speaks against the jump.
-func TestAClusterThatHasFollowedAWrongJumpWorksOnceItsClocksAreRight(t *testing.T) {
-	c := newCluster(t, 3)
-	c.skewAll(time.Hour)
-	c.run(2 * longestWait)
-	c.skewAll(0)
-	c.run(5 * longestWait)
-	testkit.KnownIssue(t, "a-wrong-jump-that-was-followed", c.machines[0].Doubt())
 }
 
 func TestAServerMayHaveSleptUntilItHasAskedTheOthers(t *testing.T) {

@@ -165,13 +165,6 @@ func TestTheLostHalfOfAFirstSplitExportIsNamed(t *testing.T) {
 			s.until(70)
 			s.send(whole, 70, halves[1-lost])
 			s.until(75)
-			if lost == 0 {
-				var symptom error
-				if a, err := s.Ask(`sum(count_over_time(z[30s]))`, querytest.At(fromStart(70))); err == nil && a.Certificate.Producers.AbsentCount == 0 {
-					symptom = errors.New("a count without it is clean until the sender is seen to split")
-				}
-				testkit.KnownIssue(t, "the-lost-half-of-a-first-split-export", symptom)
-			}
 			for _, half := range halves {
 				s.senders[half] = &sender{series: half, every: 10, stream: 1}
 			}

@@ -1,4 +1,4 @@
-# A Prometheus that moves a target's turn by over half an interval leaves a gap (open)
+# A Prometheus that moves a target's turn by over half an interval leaves a gap (a limit)
 
 **How it showed.** A simulated Prometheus pushes a target with its `up`, and moves its turn. That left a `gap` for good if the first scrape at the new turn came over 25 s after the last at an interval of 15 s, over 45 s at 30 s, and over 90 s at 60 s. At 5 s it left none.
 
@@ -11,4 +11,4 @@ For a turn that is drawn at random, that is too late for 1 target in 18 at 15 s,
 `up` does not tell the two apart, as it has the same gap. In both, a sample was due and over 10 s overdue, and a window over that time has fewer samples than its interval promises. Leaving both clean would hide a loss, where naming both costs one gap of under an interval.
 A collector [says when a turn has moved](reload-moved-a-targets-turn.md).
 
-**Test.** `TestAPushedTargetWhoseTurnMovesIsNotNamed`, of which the gaps of over 45 s are expected to fail.
+**Test.** `TestAPushedTargetWhoseTurnMovesIsNotNamed` has the gaps of up to 45 s. For longer ones, `TestATurnThatMovesFarIsNamedLikeALossBeforeARestart` shows that both histories send the same bytes, and pins the answer.

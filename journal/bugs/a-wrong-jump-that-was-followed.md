@@ -1,4 +1,4 @@
-# A cluster that has followed a jump of all the fleet's clocks stops once they are right (open)
+# A cluster that has followed a jump of all the fleet's clocks stops once they are right (a limit)
 
 **How it showed.** All clocks were an hour ahead for two minutes. The cluster followed them after one. When they were corrected, it refused queries and samples with 503 for the hour, and paged `VouchTimeUnknown`. Nothing was deleted, and senders kept their samples.
 
@@ -12,4 +12,4 @@ No rule does better at the time. Take a fleet whose clocks are all stepped an ho
 
 Nor is there a safe way on afterwards. To stay ahead would date every scrape an hour late, so that a query for the true present got hour-old values, clean. To go back would put new scrapes beneath those that were saved for that hour, where counters run backwards, and change steps that were certified and decided. That needs acknowledged samples to be given up, which is what a restore does, on an operator's word.
 
-**Test.** `TestAClusterThatHasFollowedAWrongJumpWorksOnceItsClocksAreRight` in `internal/clock`, which is expected to fail.
+**Test.** `TestAWrongJumpOfAllClocksIsFollowedLikeTheEndOfAPause` in `internal/clock` shows that the readings are the same, and that the cluster refuses once its clocks are corrected.

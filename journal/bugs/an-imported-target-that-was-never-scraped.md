@@ -1,4 +1,4 @@
-# A target whose collector stops before its first scrape is not named for long, though its history is imported (open)
+# A target whose collector stops before its first scrape is not named for long, though its history is imported (a limit)
 
 **How it showed.** In untidy fleet 31000989, a host that pushed one job got a collector for another. That was stopped for half an hour, before its first scrape and before the cluster had heard from it. The second job's history was then imported.
 Seven minutes later, an answer lacked that job and did not name the host.
@@ -9,4 +9,4 @@ Seven minutes later, an answer lacked that job and did not name the host.
 
 **Fix.** None. Nothing that the cluster has received tells this from the history of a job that was dropped, and that must not be named for good.
 
-**Test.** `TestAnImportedTargetIsNamedUntilItsFirstScrape` in `tools/sim`, which is expected to fail.
+**Test.** `TestAnImportedJobWhoseCollectorNeverCallsEndsLikeADroppedOne` shows that both histories send the same bytes, and pins the answer.

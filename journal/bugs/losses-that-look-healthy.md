@@ -1,4 +1,4 @@
-# A pusher's loss is clean if a healthy sender could have sent the same (open)
+# A pusher's loss is clean if a healthy sender could have sent the same (a limit)
 
 **How it showed.** Five ways remain in which a pushed series lacks a sample and the answer is clean. Each has a healthy twin with the very same timestamps, here at an interval of 5 s.
 
@@ -18,4 +18,4 @@
 The fourth is named for its first ten gaps, but for a series that was never regular only the first two make the interval. Where the turns can be counted, [they now are](a-loss-beside-a-late-sample-was-clean.md).
 A jitter of up to a quarter of the interval [is now told from a loss](a-jittery-pusher-was-misjudged.md), once there are enough samples to fit a schedule to. A collector states its intervals, and has none of this.
 
-**Test.** `TestLossesThatLookLikeAHealthySender`, which is expected to fail for each, and `TestLossesAreNamedJustAfterASeriesWasGivenUp` for the last. `TestAFourthPauseOfTheSameLengthIsNamed` in `tools/sim` has three long pauses that pass for an interval, and is expected to fail too.
+**Test.** `TestALossThatAHealthySenderCouldHaveSentIsClean` shows that the first four pairs send the same bytes, and `TestLossesAfterTwoLongSilencesPassForANewInterval` the last. After only one long silence the losses are named: `TestLossesAreNamedJustAfterASeriesWasGivenUp`. Seed 16005350 of `tools/sim` met the fourth, as three long pauses.

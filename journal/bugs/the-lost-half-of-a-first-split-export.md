@@ -1,4 +1,4 @@
-# The lost half of the first OTLP export that its sender splits is clean for a while (open)
+# The lost half of the first OTLP export that its sender splits is clean for a while (a limit)
 
 **How it showed.** A sender began to split its exports over two requests, and one request of the first such export was lost. Its series seemed to have ended and come back, and a count over that time was short and clean for good.
 
@@ -8,6 +8,6 @@
 
 **Fix.** Once it has been, within two exports of the series' return, the time for which the series was left out is a gap. Until then no fix is possible: a complete export without the series is the same request, and naming both would name every series that ends.
 
-**Test.** `TestTheLostHalfOfAFirstSplitExportIsNamed`, of which the part before that is expected to fail.
+**Test.** `TestTheLostHalfOfAFirstSplitExportIsCleanLikeAnEnding` shows that both histories send the same bytes, and pins the answer. `TestTheLostHalfOfAFirstSplitExportIsNamed` has the time after that.
 
 **Cost.** The rule is part of format 5.

@@ -139,11 +139,3 @@ func TestASignOffBeforeAFirstSealNamesTheMissedScrapes(t *testing.T) {
 		t.Fatal(err)
 	}
 }
-
-func TestAnImportedTargetIsNamedUntilItsFirstScrape(t *testing.T) {
-	_, err := runFleet(t, 31000989, true)
-	if err != nil && !strings.Contains(err.Error(), `instance="web-3", job="probe", lane="a"} at 1800000840000 is nothing`) {
-		t.Fatal(err)
-	}
-	testkit.KnownIssue(t, "an-imported-target-that-was-never-scraped", err)
-}

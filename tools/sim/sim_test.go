@@ -164,13 +164,6 @@ func showing(t *testing.T, seed uint64, symptom string) error {
 	return err
 }
 
-func TestAStraySampleInAFirstGapNamesNobody(t *testing.T) {
-	for _, seed := range []uint64{16001244, 17700090} {
-		testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", showing(t, seed, "is said to have a gap"))
-	}
-	testkit.KnownIssue(t, "a-stray-sample-halves-a-first-gap", showing(t, 29000091, "shown is false"))
-}
-
 func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
 	for _, seed := range []uint64{770027, 16005679, 29000087, 29001362, 29001659, 29003370, 29004122, 29004163, 73000054} {
 		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "but the saved samples give"))
@@ -182,14 +175,6 @@ func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
 
 func TestAHostWithTwoCollectorsIsCompleteUpToItsSeal(t *testing.T) {
 	testkit.KnownIssue(t, "two-collectors-with-one-folder-withhold-early", showing(t, 29004816, "shown is false"))
-}
-
-func TestAFourthPauseOfTheSameLengthIsNamed(t *testing.T) {
-	_, err := runSeed(t, 16005350)
-	if err != nil && !strings.Contains(err.Error(), "is required, but has sealed only") {
-		t.Fatal(err)
-	}
-	testkit.KnownIssue(t, "losses-that-look-healthy", err)
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

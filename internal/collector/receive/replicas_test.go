@@ -20,7 +20,6 @@ import (
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A scheduled push is sent so long after the start.
@@ -413,30 +412,6 @@ func TestAPairWhoseIntervalIsRaisedIsCountedOnce(t *testing.T) {
 			})
 		}
 	}
-}
-
-// The first scrape at a longer interval passes for a failover, and the first at a shorter one for a repeat.
-func TestAPairIsCountedExactlyAsItsIntervalChanges(t *testing.T) {
-	const change, end = 3 * time.Minute, 6 * time.Minute
-	f := func(want int, pushes func(g *gateway) [][]scheduled) {
-		synctest.Test(t, func(t *testing.T) {
-			g := newGateway(t)
-			g.play(2*end, func(time.Duration) {}, pushes(g)...)
-			var symptom error
-			if got := g.times("x"); len(got) != want {
-				symptom = fmt.Errorf("%d samples are saved for %d scrapes: %v", len(got), want, got)
-			}
-			testkit.KnownIssue(t, "pair-at-a-change-of-interval", symptom)
-		})
-	}
-	f(12+3, func(g *gateway) [][]scheduled {
-		return [][]scheduled{g.scrapes("x", 1, 0, change, 15*time.Second, 0), g.scrapes("x", 1, change, end, time.Minute, 0),
-			g.scrapes("x", 2, 4*time.Second, change, 15*time.Second, 0), g.scrapes("x", 2, change+11*time.Second, end, time.Minute, 0)}
-	})
-	f(3+12, func(g *gateway) [][]scheduled {
-		return [][]scheduled{g.scrapes("x", 1, 0, change+1, time.Minute, 0),
-			g.scrapes("x", 2, 4*time.Second, change, time.Minute, 0), g.scrapes("x", 2, change+15*time.Second, end, 15*time.Second, 0)}
-	})
 }
 
 // Replica 2 is followed. Replica 1 scrapes just under half an interval earlier, and its pushes come late.

@@ -1,0 +1,30 @@
+package worlds
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"vouch/tools/worlds/world"
+)
+
+// To wait for the slower replica's next scrape would make a host absent in every failover.
+func TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied(t *testing.T) {
+	const nextScrape = 100 // of the one that has slowed down
+	var sent [][]world.Delivery
+	for _, name := range []string{"replica:od replica:o,phase=3", "replica:o,then=30 replica:o,phase=3"} {
+		_, record, _ := judge(t, name)
+		sent = append(sent, slices.DeleteFunc(record.Deliveries, func(d world.Delivery) bool { return d.Now >= nextScrape }))
+		if !slices.ContainsFunc(record.Published, func(s world.Sample) bool { return s.T == 83 }) {
+			t.Errorf("%s: the other replica has not taken over: %v", name, record.Published)
+		}
+		for _, a := range record.Live {
+			if a.Now < nextScrape && a.Caveat != "" {
+				t.Errorf("%s: at %d, %s", name, a.Now, a.Caveat)
+			}
+		}
+	}
+	if !reflect.DeepEqual(sent[0], sent[1]) {
+		t.Errorf("the worlds can be told apart:\n%v\n%v", sent[0], sent[1])
+	}
+}
