@@ -97,11 +97,14 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		return nil, err
 	}
 	p.confine(access.GrantOf(ctx))
-	out := &outgoing{refusals: p.refusals}
+	out := &outgoing{intervals: &r.intervals, refusals: p.refusals}
 	if len(p.samples.Times) > 0 {
 		out.newest = slices.Max(p.samples.Times)
 	}
 	confined := !access.GrantOf(ctx).Has(access.Write) // to one host, and then it says nothing about others
+	if !confined {
+		r.intervals.watch(p, r.cluster.Clock().Now().UnixMilli())
+	}
 	for i := range p.groups {
 		switch g := &p.groups[i]; {
 		case only == nil:

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -94,4 +95,28 @@ func describe(wire []byte) string {
 		pairs = append(pairs, fmt.Sprintf("%s=%q", strings.ToValidUTF8(l.Name, "?"), l.Value))
 	}
 	return "series {" + strings.Join(pairs, ", ") + "}"
+}
+
+// labelOf returns the value of one label, or nil. Like listLabels, it trusts the protobuf.
+func labelOf(wire []byte, wanted string) []byte {
+	for m := (message{rest: wire}); m.next(); {
+		if m.tag != seriesLabel {
+			continue
+		}
+		if name, value, _ := splitLabel(m.bytes); string(name) == wanted {
+			return value
+		}
+	}
+	return nil
+}
+
+// upName is the label __name__="up" as a push holds it, after its tag and length. Its first bytes begin any metric's name.
+var upName, anyName = []byte("\x0a\x08__name__\x12\x02up"), []byte("\x0a\x08__name__")
+
+// isUp seldom has to search, since the name nearly always comes first.
+func isUp(wire []byte) bool {
+	if len(wire) > 2 && bytes.HasPrefix(wire[2:], anyName) {
+		return bytes.HasPrefix(wire[2:], upName)
+	}
+	return string(labelOf(wire, model.MetricNameLabel)) == "up"
 }

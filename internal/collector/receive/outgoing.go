@@ -1,8 +1,10 @@
 package receive
 
 import (
+	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"vouch/internal/wire/batch"
@@ -10,6 +12,7 @@ import (
 
 // outgoing is the batches that a push has become. It shares no memory with the push.
 type outgoing struct {
+	intervals *jobIntervals
 	refusals
 	encoded [][]byte
 	batches []pending
@@ -52,6 +55,9 @@ func (o *outgoing) addWithSeriesList(p *push, g *group) {
 			o.refusals.add("%s: %v", describe(s.labels), err)
 			b.Partial = true // It is no whole export without that series.
 			continue
+		}
+		if len(seriesList) == 0 && g.stream == 0 { // Only a batch that has labels can be a new target's.
+			b.Interval = uint32(min(o.intervals.of(set.Get(model.JobLabel)), math.MaxUint32))
 		}
 		start := len(seriesList)
 		seriesList = seriesList.Append(set)
@@ -114,6 +120,7 @@ func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
 	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata, b.Exemplars = g.producer, batch.Push, g.replica, g.stream, g.metadata, g.exemplars
 	b.Sender = g.sender
+	b.Interval = 0
 	b.Partial = p.incomplete[g.stream]
 	b.Samples.Reset()
 	return b

@@ -67,6 +67,7 @@ type receiver struct {
 	cluster     Cluster
 	memory      *share.Uploads
 	decoders    *decoders
+	intervals   jobIntervals
 	seriesLists *seriesLists
 	backlogs    backlogs
 	crowd       share.Crowd // of the hosts that push with tokens of their own

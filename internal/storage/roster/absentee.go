@@ -88,6 +88,9 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 		if p.untimed {
 			from = p.Through + c.times.FirstWait()
 		}
+		if c.times.finished {
+			from = a.Gone
+		}
 		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
 	}
 	return a.shared()

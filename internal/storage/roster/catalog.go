@@ -43,8 +43,9 @@ type Catalog struct {
 // traits are what a catalog has of its producer's settings and senders.
 type traits struct {
 	times
-	members member.Labels
-	grade   evidence.Grade
+	members  member.Labels
+	grade    evidence.Grade
+	finished bool // it is a job that has finished, so its silence does not count against coverage
 }
 
 // startingTogether is how far apart the first samples of a producer's series may be, as its targets' first scrapes are.
@@ -80,6 +81,25 @@ func (c *Catalog) Names() shape.List { return c.names }
 
 // Absences returns what the producer lacks, in part or for a time. The list is shared.
 func (c *Catalog) Absences() []*Absence { return c.absences }
+
+// Beside returns, in the form of an absence, the series that the producer still had when one of its absences began.
+func (c *Catalog) Beside(a *Absence) *Absence {
+	turn := batch.Span{From: a.From + a.Interval/2, To: a.From + a.Interval/2 + 1}
+	var lacking absence.Set
+	for _, other := range c.absences {
+		if other.Cause != Delayed && !other.Untimed && other.Overlaps(turn) {
+			lacking = lacking.Union(other.Series)
+		}
+	}
+	beside := &Absence{Extent: a.Extent}
+	for i, e := range c.entries {
+		lives := int64(e.began)*1000 <= turn.To+a.Interval && (e.active() || int64(e.ended)*1000 >= a.From)
+		if lives && !lacking.Has(int32(i)) && !a.Series.Has(int32(i)) {
+			beside.Series.Add(int32(i))
+		}
+	}
+	return beside
+}
 
 // Jobs returns, for each value of the label job in order, the labels that all those series share. If every
 // series has been forgotten, it goes by those that missed something. The list is shared.
@@ -119,7 +139,7 @@ func (c *Catalog) Jobs() []labels.Labels {
 // catalog reuses what it can of the last one, which may be nil.
 func (p *Producer) catalog(old *Catalog) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.Labels.List, entries: make([]catalogEntry, len(p.columns)),
-		absences: slices.Concat(p.absences, p.verdict, p.openUnpublished(), p.openRefusals()), times: traits{p.Times, p.Members, p.grade()}, renumbered: p.renumbered, forgotten: p.Forgotten}
+		absences: slices.Concat(p.absences, p.verdict, p.openUnpublished(), p.openRefusals()), times: traits{p.Times, p.Members, p.grade(), p.hasFinished()}, renumbered: p.renumbered, forgotten: p.Forgotten}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
 	kept, pauses := 0, []*earlierPause(nil)
 	if old != nil && old.renumbered == c.renumbered {

@@ -179,6 +179,7 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 	}
 	e.PutUvarintStr(string(c.times.members))
 	e.PutByte(byte(c.times.grade))
+	e.PutByte(bit(c.times.finished))
 	absence.AppendAll(&e.Encbuf, c.absences, old.absences)
 	putPauses(&e.Encbuf, c.pauses, old.pauses)
 }

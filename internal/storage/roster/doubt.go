@@ -49,7 +49,7 @@ func (r *Roster) dropReplays(in *intake) (unsure bool) {
 		old := s.Doubtful && s.T < surelyKept
 		unsure = unsure || old
 		repeated := kept > 0 && in.samples[kept-1].Series == s.Series && in.samples[kept-1].T == s.T
-		if s.Found == lane.Conflicts || s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample) {
+		if s.Found == lane.Conflicts && !(s.Start && in.batch.Stream != 0) || s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample) {
 			in.refuse(in.nameForReason(s.Series), s.T, secondValue)
 		}
 		// An import repeats an up for the stale markers in its batch.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
@@ -67,10 +68,11 @@ func (r *Roster) sift(in *intake) {
 			if all.Histograms != nil {
 				s.H = all.Histograms[next]
 			}
-			why, limited := "", false
+			why, limited, harmless := "", false, false
 			switch {
 			case s.T < oldest:
-				why, limited = fmt.Sprintf("more than %s old", late), true
+				harmless = s.IsEmpty() && in.isOldStart(i, next, oldest)
+				why, limited = fmt.Sprintf("more than %s old", late), !harmless
 			case s.T > newest:
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
@@ -94,7 +96,7 @@ func (r *Roster) sift(in *intake) {
 				l = in.labelsOf(i)
 				brief = absence.Brief(l)
 			}
-			if in.refused == 0 {
+			if in.refused == 0 && !harmless {
 				r.refusal.Store(&Refusal{r.clock, in.batch.Producer, why})
 			}
 			in.refuse(l, s.T, why)
@@ -103,6 +105,20 @@ func (r *Roster) sift(in *intake) {
 			}
 		}
 	}
+}
+
+// isOldStart reports whether a zero that is too old is for the time at which its series began to count, and so no loss. Then it is the
+// only sample for a long time, where that of a backlog would have a successor. It takes places in the batch.
+func (in *intake) isOldStart(series, sample int, oldest int64) bool {
+	all := &in.batch.Samples
+	first, end := all.Bounds(series)
+	next := batch.Forever
+	if sample+1 < end {
+		next = all.Times[sample+1]
+	}
+	next = min(next, in.sender.orNil().Standing(in.columns[series]).First)
+	pushed := in.batch.Kind == batch.Push && !in.batch.Imported
+	return pushed && sample == first && next != batch.Forever && next > oldest+lane.MaxInterval && in.labelsOf(series).Get(model.MetricNameLabel) != "up"
 }
 
 // labelsOf takes a place in the batch's list.

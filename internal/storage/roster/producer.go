@@ -131,6 +131,7 @@ func (r *Roster) tidy(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
+	p.settleExcuses(r.clock - CutLife.Milliseconds())
 	p.settleAbsences(r.clock - CutLife.Milliseconds())
 	if p.splice != nil {
 		r.nameUnpublished(p, p.splice.CloseEnded(nil))

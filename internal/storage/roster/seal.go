@@ -34,6 +34,8 @@ func (r *Roster) judge(p *Producer) {
 		switch {
 		case s.ReviewIsDue():
 			r.review(p, s, false)
+		case r.retireFinished(s):
+			r.change.reviewed = true
 		case !p.Shared || s.State() != lane.Absent || s.Progress().Open == 0:
 		case r.clock > s.Progress().Heard+retireAfter:
 			s.Retire(r.clock)

@@ -32,7 +32,7 @@ type excuse struct {
 	fresh bool   // it has sent only one sample. Otherwise it may have been removed
 }
 
-// everExcused is the excuse of a producer of which only imported series are silent.
+// everExcused is the excuse of a producer of which only imported series are silent, or those of jobs that have finished.
 var everExcused = excuse{until: math.MaxUint32, fresh: true}
 
 // excuse returns the first to run out among the producer's silent targets, or among its series if it has no `up`.
@@ -52,7 +52,7 @@ func (p *Producer) excuse() excuse {
 		}
 	}
 	switch {
-	case onlyImported:
+	case onlyImported, p.hasFinished():
 		return everExcused
 	case first.Until == 0 || first.Until == batch.Forever:
 		return excuse{}

@@ -84,7 +84,7 @@ func (p *Producer) judgeLanes() (verdict []*Absence) {
 	p.partly = false
 	claims := p.claims()
 	for _, own := range claims {
-		for _, a := range own.absences {
+		for _, a := range own.excuse(own.absences) {
 			for _, rest := range uncovered(a, own, claims, true) {
 				verdict = append(verdict, rest)
 				if rest.Open() && rest.Cause == Overdue && own.LacksUp(rest.Series) {

@@ -53,6 +53,7 @@ type Batch struct {
 	Stream    Stream    // the collector or, for a Push that is a whole OTLP export, the resource
 	HAReplica HAReplica // Push: which of several senders of the same series it came from
 	Sender    string    // a name for people: the value of the replica label or, in an Open, the collector's host
+	Interval  uint32    // Push: that at which the gateway has seen other targets of its job scraped, or 0
 	Imported  bool      // Push: it is history from no replica, and may be as old as the retention
 	Confined  bool      // its sender may write only one host, and so says nothing about other producers
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does

@@ -24,8 +24,9 @@ const (
 	importedFlag = 1 << iota
 	confinedFlag
 	partialFlag
-	sourceFlag
-	senderFlag // it has an origin, a machine or turns
+	sourceFlag // it has an origin, a machine or turns
+	senderFlag
+	intervalFlag
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -42,7 +43,7 @@ func flagIf(set bool, flag byte) byte {
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
 //	origin | machine | turns, if a flag says so
-//	sender, likewise
+//	sender | interval, each likewise
 //	for each step with partials: step | block(view list) | its digest | rows
 //	block(exemplars), if there are any
 //
@@ -50,7 +51,7 @@ func flagIf(set bool, flag byte) byte {
 func (b *Batch) AppendTo(dst []byte) []byte {
 	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
 	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
-	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag)
+	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag) | flagIf(b.Interval != 0, intervalFlag)
 	dst = appendBytes(append(dst, version), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
@@ -74,6 +75,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	}
 	if flags&senderFlag != 0 {
 		dst = appendBytes(dst, b.Sender)
+	}
+	if b.Interval != 0 {
+		dst = binary.AppendUvarint(dst, uint64(b.Interval))
 	}
 	dst = appendPartials(dst, b.Partials)
 	if len(b.Exemplars) > 0 {
@@ -128,6 +132,10 @@ func (b *Batch) Decode(src []byte) error {
 	}
 	if string(sender) != b.Sender { // Batches mostly follow one of the same sender, and then this allocates nothing.
 		b.Sender = string(sender)
+	}
+	b.Interval = 0
+	if h.flags&intervalFlag != 0 {
+		b.Interval = uint32(r.Positive(math.MaxUint32))
 	}
 	if h.version <= secondVersion {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()

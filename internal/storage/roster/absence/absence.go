@@ -38,7 +38,8 @@ const (
 	Plain       Reason = iota
 	Unpublished        // a Gap for which a sender has samples that could not be published
 	Conflict           // a Gap in which two sources have written the series by turns
-	Excused            // its sender has shown that it leaves such series out, so it does not count against coverage
+	Excused            // its sender has shown that it leaves such series out, so it counts only in the groups that its member no longer feeds
+	Finished           // its sender is a job that has finished, so it does not count against coverage
 )
 
 // An Absence says that some of a producer's series lack samples for a time. It never changes once published.
@@ -84,7 +85,7 @@ func (e Extent) Counted(down int64) batch.Span {
 		since -= ShortOf(0, e.Interval)
 	}
 	to := min(e.To, since+down)
-	if e.Untimed || e.Reason == Excused {
+	if e.Untimed || e.Reason == Excused || e.Reason == Finished {
 		return batch.Span{From: to, To: to}
 	} else if e.Merged || e.Reason == Conflict {
 		return e.Span

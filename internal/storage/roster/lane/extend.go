@@ -82,7 +82,7 @@ func (in *Intake) judgeGap(sample *Sample, first bool) {
 	if s.gaps[0] == 0 {
 		in.continueHistory(s)
 	}
-	settled, noted := in.isSettled(sample.Series), in.noted
+	settled, noted := in.isSettled(sample.Series) || in.datedBack.Has(sample.Series), in.noted
 	if settled { // Its timestamps are only learned from.
 		in.noted = nil
 	}

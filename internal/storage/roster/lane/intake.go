@@ -18,6 +18,7 @@ type Sample struct {
 	Doubtful bool
 	SameHole bool    // no saved sample lies between it and the one before
 	Found    Finding // a lane may take a sample as new though it is not Vacant; see the roster's doubt.go
+	Start    bool    // it is a zero for the time at which its series began to count; see markStarts
 	final    bool    // it is a late stale marker
 	stated   int32   // the time to its series' next sample unless that is missing, if an import says so
 	resumes  int64   // when a stale marker's series has its next sample, or 0 if that is not known
@@ -88,17 +89,19 @@ type Intake struct {
 	Refused int      // samples of the batch that are not among those
 	Unsure  bool     // replicas may differ on that number
 
-	batch    *batch.Batch
-	columns  []int32      // of the batch's series; -1 for one that was refused
-	notes    []batch.Note // by series, then time
-	stamped  absence.Set  // the series that have notes on their scrapes
-	early    bool         // a sample has come out of turn
-	filled   bool         // a sample has shrunk an absence
-	news     bool         // a sample is the newest of its series
-	eventful bool         // one has done more than carry its series on
-	newcomer bool         // see noteNewcomer
-	turned   bool         // a target has not simply gone on as it was
-	reopened bool         // late samples have changed how a series is judged
+	batch     *batch.Batch
+	columns   []int32      // of the batch's series; -1 for one that was refused
+	notes     []batch.Note // by series, then time
+	stamped   absence.Set  // the series that have notes on their scrapes
+	datedBack absence.Set  // those that are dated far back, and have missed no scrape
+	starts    bool         // some sample is a Start
+	early     bool         // a sample has come out of turn
+	filled    bool         // a sample has shrunk an absence
+	news      bool         // a sample is the newest of its series
+	eventful  bool         // one has done more than carry its series on
+	newcomer  bool         // see noteNewcomer
+	turned    bool         // a target has not simply gone on as it was
+	reopened  bool         // late samples have changed how a series is judged
 
 	ownerOf    map[int32]*Lane            // by series, of those that the batch has strays of
 	proven     map[int32]provenPace       // by series
@@ -118,12 +121,16 @@ func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Samp
 	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0]}
 	in.join()
 	Sort(samples)
+	in.takeHint()
+	in.markStarts()
 	in.listen()
 	in.readNotes()
 	for i := range samples {
 		s := &samples[i]
 		s.Doubtful = s.T <= max(l.at(s.Series).last, l.Forgotten)
-		l.oldest = min(l.oldest, s.T)
+		if !s.Start {
+			l.oldest = min(l.oldest, s.T)
+		}
 	}
 	if b.Imported {
 		in.readIntervals()

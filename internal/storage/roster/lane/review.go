@@ -2,6 +2,7 @@ package lane
 
 import (
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
 )
@@ -65,6 +66,9 @@ func (v *review) weigh(i int32) {
 	timely, late := v.timeliness(s, due, v.state == Live)
 	if (late || v.isPassedOver(s)) && s.last < v.newest && v.endOnProof(i) {
 		return
+	}
+	if late && v.leavingWait(i, due) > 0 {
+		timely, late = true, false
 	}
 	v.timely = v.timely || timely
 	if s.status != overdue {
@@ -158,7 +162,7 @@ func (l *Lane) Review(news, accompanied bool) {
 }
 
 func (l *Lane) setState(to State) {
-	l.Changed = l.Changed || l.Shared && l.state != to
+	l.Changed = l.Changed || (l.Shared || l.Sender.Kind == evidence.Export) && l.state != to
 	l.state = to
 }
 
@@ -222,6 +226,8 @@ func (v *review) seal(accompanied bool) {
 			}
 		}
 		switch delay := l.delayOf(s); {
+		case late && wasLive && v.awaitMarkers(i, mark, due):
+			continue
 		case late:
 			l.setStatus(s, overdue)
 			continue
