@@ -472,7 +472,9 @@ type lack struct {
 func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	lacks := make([]lack, 0, 8)
 	for _, m := range a.Missing {
-		if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
+		if unexcused, excused := a.Unexcused(m); excused {
+			lacks = t.appendExcused(lacks, a, unexcused)
+		} else if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
 			lacks = append(lacks, lack{m, t.remember(t.partOf(a.Base(), m))})
 		}
 	}
@@ -531,6 +533,19 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 			}
 		}
 	}
+}
+
+// appendExcused has series that their sender leaves out count only in the groups that it has not fed with others. Or else those would seem to be zero.
+func (t *producerCount) appendExcused(lacks []lack, a *roster.Absentee, m roster.Missing) []lack {
+	if !t.reaches(m.To) {
+		return lacks
+	}
+	fed := t.find(t.partOf(a.Base(), roster.Missing{Span: m.Span, Of: a.Beside(m.Of)}))
+	starved := slices.DeleteFunc(slices.Clone(t.remember(t.partOf(a.Base(), m)).groups), fed.has)
+	if len(starved) == 0 {
+		return lacks
+	}
+	return append(lacks, lack{m, t.classOf(starved...)})
 }
 
 // carried returns the groups that an absentee goes on feeding though some of its series have stopped, with the steps after which it has.

@@ -144,6 +144,16 @@ type Missing struct {
 	Of         *Absence // nil if it is about all of the producer's active series, from now on
 }
 
+// Unexcused reports whether something is missing only because its sender leaves it out, and returns it as it would count otherwise.
+func (a *Absentee) Unexcused(m Missing) (_ Missing, excused bool) {
+	if m.Of == nil || m.Of.Reason != absence.Excused {
+		return m, false
+	}
+	plain := m.Of.Extent
+	plain.Reason = absence.Plain
+	return Missing{plain.Counted(a.times.Down.Milliseconds()), m.Of}, true
+}
+
 // absent reports whether the samples are not waited for at this cut. Every answer that they could match says so.
 func (m Missing) absent() bool { return m.Of == nil || m.Of.Open() && m.Of.Cause <= Delayed }
 

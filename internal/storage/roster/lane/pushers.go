@@ -79,7 +79,7 @@ func (l *Lane) HasFinished() bool {
 func (v *review) leavingWait(i int32, due int64) int64 {
 	s := v.at(i)
 	interval := s.usual(v.firstPace(s))
-	if v.state != Live || s.status == overdue || !v.isRemoteWrite() || interval == 0 || interval > longestPodInterval+jitter(interval) {
+	if v.state != Live || s.status == overdue || !s.remoteWritten() || interval == 0 || interval > longestPodInterval+jitter(interval) {
 		return 0
 	}
 	wait, turn := RemovalWait(interval)-MarkersWithin, s.last+interval
