@@ -98,6 +98,7 @@ type Intake struct {
 	early     bool         // a sample has come out of turn
 	filled    bool         // a sample has shrunk an absence
 	news      bool         // a sample is the newest of its series
+	strayNews bool         // so is a stray
 	eventful  bool         // one has done more than carry its series on
 	newcomer  bool         // see noteNewcomer
 	turned    bool         // a target has not simply gone on as it was
@@ -195,7 +196,7 @@ func (in *Intake) Finish() Outcome {
 		in.heard = in.Clock
 		in.unreviewed += int64(len(in.Samples))
 	}
-	return Outcome{News: in.news, Named: named, Review: in.reopened || in.news && !in.mayPutOffReview()}
+	return Outcome{News: in.news || in.strayNews, Named: named, Review: in.reopened || in.news && !in.mayPutOffReview()}
 }
 
 // mayPutOffReview reports whether the batch is a piece of an uneventful scrape, and a review would not be worth its cost yet.
