@@ -131,8 +131,6 @@ func (r *Roster) passToLane(in *intake) {
 	learner.Unsure = r.dropReplays(in)
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
 		learner.Samples = in.samples
-		learner.DropStarts()
-		in.samples = learner.Samples
 		learner.FindStrays()
 	}
 	r.save(in)

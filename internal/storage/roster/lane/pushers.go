@@ -110,8 +110,8 @@ func (v *review) awaitMarkers(i int32, mark, due int64) bool {
 	return true
 }
 
-// DropStarts takes the start zeros out of the samples, once they are stored.
-func (in *Intake) DropStarts() {
+// dropStarts takes the start zeros out of the samples, once they are stored.
+func (in *Intake) dropStarts() {
 	if in.starts {
 		in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool { return s.Start })
 	}
