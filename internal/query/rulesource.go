@@ -110,7 +110,7 @@ func earliestOf(shards []shard.Reader) int64 {
 func (s *ruleSource) Earliest() int64  { return s.earliest() }
 func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
 
-func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64) int64 {
+func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64, readsAfter int64) int64 {
 	q, err := s.outer.preparedOf(r).query()
 	if err != nil {
 		return batch.Forever // It fails whatever the samples.
@@ -118,7 +118,8 @@ func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64) int64 {
 	shards, first := s.outer.shards, batch.Forever
 	for i, scope := range q.awaitedScopes(len(shards)) {
 		if q.need.Includes(i, len(shards)) {
-			first = min(first, shards[i].Roster().FirstEverRevised(scope, after[i]))
+			deleted := shards[i].Roster().FirstDeleted(scope, after[i], func() int64 { return readsAfter })
+			first = min(first, deleted, shards[i].Roster().FirstEverAdded(scope, after[i]))
 		}
 	}
 	return first
@@ -236,13 +237,13 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 		found.Withheld, _ = a.withheldOf(a.view, lens.MinCoverage)
 	} else if err := a.judgeValues(ctx); err != nil {
 		return nil, err
-	} else if a.alerting != nil {
+	} else if a.inReading() {
 		found.Withheld = a.fallingShort()
 	} else {
 		a.decideCoverage()
 		found.Withheld = a.withheld
 	}
-	if a.alerting != nil {
+	if a.inReading() {
 		for p := range a.completeness.Absent {
 			for _, m := range p.Missing {
 				found.NoteAbsence(a.reader, p.ID, lackOf(m), m.Span)

@@ -85,16 +85,22 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 	}
 	if owner == nil || copied {
 		return owner
-	} else if s.has(isUp) || in.scrapesJobOf(s.column) {
+	} else if s.has(isUp) || in.mayHaveScraped(s.column, samples[0].T) {
 		return nil
 	}
 	return owner
 }
 
-// scrapesJobOf reports whether the sender has an up of a series' job that is no stray. That may be new in this very batch.
-func (in *Intake) scrapesJobOf(column int32) bool {
+// mayHaveScraped reports whether the sender has an up of its own with a series' job, or with a sample's time.
+func (in *Intake) mayHaveScraped(column int32, t int64) bool {
+	const mostTried = 64
+	tried := 0
 	for up := range in.ups.All {
-		if !in.IsStray(up) && in.job(up) == in.job(column) {
+		if in.IsStray(up) {
+			continue
+		}
+		tried++
+		if tried > mostTried || in.at(up).last == t || in.job(up) == in.job(column) || len(in.between(up, t-1, t+1)) > 0 {
 			return true
 		}
 	}
