@@ -110,6 +110,8 @@ func (*memory) Delete([]*labels.Matcher, int64, int64, func([]labels.Labels)) er
 
 func (*memory) Horizon() int64 { return 0 }
 
+func (*memory) WholeFrom() int64 { return 0 }
+
 func (*memory) RaiseHorizon(int64) {}
 
 func (m *memory) Appender(context.Context) storage.Appender { return &appender{memory: m} }

@@ -55,6 +55,7 @@ type Roster struct {
 	listening    int64                       // timers count from here at the earliest
 	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
 	minutes      []revisedMinute             // see revisedminutes.go
+	wholeFrom    int64                       // see SetWholeFrom
 	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
 	doubtFloor   uint64                      // likewise of the last Doubt, which is no restore otherwise
 	horizon      int64                       // see Horizon

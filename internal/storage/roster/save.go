@@ -32,6 +32,10 @@ func (r *Roster) Attach(store Store, onEffect func(evidence.Effect)) {
 	r.onEffect = onEffect
 }
 
+// SetWholeFrom says, before each record, from what time on every replica's store has all its samples, or zero for always.
+// No decision on what is published rests on an older sample, which one replica may have dropped and another not.
+func (r *Roster) SetWholeFrom(t int64) { r.wholeFrom = t }
+
 // Err is the first error from reading the store. The roster is of no use after that.
 func (r *Roster) Err() error { return r.err }
 

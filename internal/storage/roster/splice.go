@@ -57,6 +57,12 @@ func (s spliceSource) Standing(number publish.Lane, column int32) publish.Standi
 }
 
 func (s spliceSource) Read(column int32, sender string, span batch.Span) (samples []publish.Sample) {
+	if whole := s.roster.wholeFrom; whole != 0 && span.From < whole {
+		span.From = whole - 1
+	}
+	if span.From >= span.To {
+		return nil
+	}
 	refs := []storage.SeriesRef{0}
 	if sender == "" {
 		refs[0] = s.producer.columns[column].ref

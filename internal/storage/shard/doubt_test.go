@@ -91,6 +91,7 @@ func TestTheRosterIsTheSameWhetherOrNotTheRetentionHasDroppedWhatIsRepeated(t *t
 		for i, horizon := range []int64{batch.Never, old + 60_000} {
 			r, store := openWatched(t)
 			r.takeOne(t, start, pointsOf(2, history...))
+			store.RaiseWholeFrom(old + 60_001)
 			store.horizon = horizon
 			r.takeOne(t, start+300_000, again)
 			checkpoints[i] = r.Checkpoint()
@@ -129,6 +130,7 @@ func TestTheRosterIsTheSameWhetherOrNotTheRetentionHasDroppedASlowSeriesScrape(t
 	for i, horizon := range []int64{batch.Never, start - 120*minute} {
 		r, store := openWatched(t)
 		r.takeOne(t, start, followed)
+		store.RaiseWholeFrom(start - 120*minute + 1)
 		store.horizon = horizon
 		r.takeOne(t, start+1000, standby)
 		checkpoints[i] = r.Checkpoint()

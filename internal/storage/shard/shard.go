@@ -28,6 +28,8 @@ type Raw interface {
 	Delete(matchers []*labels.Matcher, first, last int64, announce func([]labels.Labels)) error
 	// Horizon is the time before which retention may have dropped samples, and moves well before it does.
 	Horizon() int64
+	// WholeFrom is the time from which on no replica drops a sample, or zero. Unlike Horizon, it comes from the log.
+	WholeFrom() int64
 	// RaiseHorizon moves it to at least t, and drops nothing.
 	RaiseHorizon(t int64)
 }
@@ -102,6 +104,7 @@ func (s *Shard) Checkpoint() []byte { return s.roster.Checkpoint() }
 // position, however it happened to fetch them.
 func (s *Shard) Begin(position uint64, logTime int64) {
 	if s.Publish() == nil {
+		s.roster.SetWholeFrom(s.raw.store.WholeFrom())
 		s.roster.Begin(position, logTime)
 		if horizon := s.roster.Horizon(); horizon > 0 {
 			s.raw.store.RaiseHorizon(horizon)

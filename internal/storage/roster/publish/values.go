@@ -15,7 +15,7 @@ const slowerLeader = 15_000
 func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	interval := r.sharedInterval(q)
 	// Whether it is the scrape of a published sample may show only with its lane's next.
-	unsure := r.columns[q.column].last != batch.Never && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
+	unsure := r.isNearRival(q) && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
 	if due := q.arrived + cmp.Or(2*interval, longestFirstGap); unsure && !r.isOwnerGone(q.column) && r.mayWait(q, due) {
 		return due
 	}
@@ -64,6 +64,13 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 		r.queueRivalsTurn(q, interval)
 	}
 	return decided
+}
+
+// isNearRival reports whether a value's series is published, and a rival has had it lately.
+func (r *round) isNearRival(q queued) bool {
+	c := &r.columns[q.column]
+	isNear := func(t track) bool { return r.areRivals(q.lane, t.lane) && t.last > q.t-apart }
+	return c.last != batch.Never && slices.ContainsFunc(c.tracks, isNear)
 }
 
 func (s *Splice) isOwnerGone(i int32) bool {
