@@ -88,6 +88,9 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 		if p.untimed {
 			from = p.Through + c.times.FirstWait()
 		}
+		if c.times.finished {
+			from = a.Gone
+		}
 		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
 	}
 	return a.shared()
@@ -139,6 +142,16 @@ func (a *Absentee) lastConcerned(m Missing) int64 {
 type Missing struct {
 	batch.Span          // the times at which it counts against coverage
 	Of         *Absence // nil if it is about all of the producer's active series, from now on
+}
+
+// Unexcused reports whether something is missing only because its sender leaves it out, and returns it as it would count otherwise.
+func (a *Absentee) Unexcused(m Missing) (_ Missing, excused bool) {
+	if m.Of == nil || m.Of.Reason != absence.Excused {
+		return m, false
+	}
+	plain := m.Of.Extent
+	plain.Reason = absence.Plain
+	return Missing{plain.Counted(a.times.Down.Milliseconds()), m.Of}, true
 }
 
 // absent reports whether the samples are not waited for at this cut. Every answer that they could match says so.
