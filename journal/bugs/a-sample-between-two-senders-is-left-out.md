@@ -1,4 +1,4 @@
-# Where two senders of one series meet, a sample that got a 2xx can be left out (open)
+# Where two senders of one series meet, a sample that got a 2xx could be left out
 
 **How it showed.** In seed 16005679 of `TestSeeds`, a pusher sent counters that another clock had dated, 5 s from a collector's. Some were acknowledged and not saved, and a rate differed by 0.4% from that of all acknowledged samples.
 So it was in seeds 29004122 and 29004163. Seeds 29000087, 29001659, 29003370 and 73000054 do the same with two collectors of one host. So does 29001362, with a gauge that had risen four times in a row: for one step, a clean answer had the other collector's reading, which was 6 s older.
@@ -12,5 +12,6 @@ Once a series has had two replicas, or a replica and a collector, a sample that 
 **Cause.** It is the price of [the guard against false counter resets](two-senders-faked-a-counter-reset.md). The sample would make a counter fall, and the other sender has one within half an interval. A standby's samples are acknowledged before anybody knows whether they will be needed.
 
 **Fix.** Saving them all was the behaviour before, and made clean rates thousands of times too high. [The guard has been narrowed](a-misfit-cost-acknowledged-samples.md), and refuses a sample whose scrape nobody else has, where it can. Refusing the rest would answer every move of a target with errors, for scrapes that the cluster has.
+What closed it is [a lane for each sender](../publishing.md). Every sample is stored and can be read by `__sender__`, and a turn that cannot be shown is named.
 
-**Test.** `TestASampleThatIsSentBesideACollectorsIsSaved` in `tools/sim`, which is expected to fail.
+**Test.** `TestASampleThatIsSentBesideACollectorsIsSaved` in `tools/sim`, whose oracle now demands every sample under its sender.

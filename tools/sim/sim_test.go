@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"vouch/tools/testkit"
 )
 
 var (
@@ -155,27 +154,19 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 	}
 }
 
-// showing runs a seed, which may fail only with a symptom.
-func showing(t *testing.T, seed uint64, symptom string) error {
-	_, err := runSeed(t, seed)
-	if err != nil && !strings.Contains(err.Error(), symptom) {
-		t.Fatalf("seed %d %v", seed, err)
+func passes(t *testing.T, seeds ...uint64) {
+	for _, seed := range seeds {
+		if _, err := runSeed(t, seed); err != nil {
+			t.Errorf("seed %d %v", seed, err)
+		}
 	}
-	return err
 }
 
 func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
-	for _, seed := range []uint64{770027, 16005679, 29000087, 29001362, 29001659, 29003370, 29004122, 29004163, 73000054} {
-		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "but the saved samples give"))
-	}
-	for _, seed := range []uint64{770088, 27000195, 29000701} {
-		testkit.KnownIssue(t, "a-sample-between-two-senders-is-left-out", showing(t, seed, "it would pass for a reset"))
-	}
+	passes(t, 770027, 770088, 16005679, 27000195, 29000087, 29000701, 29001362, 29001659, 29003370, 29004122, 29004163, 73000054)
 }
 
-func TestAHostWithTwoCollectorsIsCompleteUpToItsSeal(t *testing.T) {
-	testkit.KnownIssue(t, "two-collectors-with-one-folder-withhold-early", showing(t, 29004816, "shown is false"))
-}
+func TestAHostWithTwoCollectorsIsCompleteUpToItsSeal(t *testing.T) { passes(t, 29004816) }
 
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(3) {

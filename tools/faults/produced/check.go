@@ -221,13 +221,20 @@ func (c *check) checkWithheld() error {
 	return nil
 }
 
-// standing counts the producers of a group that may be held against it at a step, and those that surely count for it.
+// A member is a producer's series of one cluster. Coverage counts each as a producer.
+type member struct {
+	*producer
+	cluster string
+}
+
+// standing counts the members of a group that may be held against it at a step, and those that surely count for it.
 func (c *check) standing(group map[string]string, t int64) (missing, complete int) {
-	lacking, sure := map[*producer]bool{}, map[*producer][]*Series{}
+	lacking, sure := map[member]bool{}, map[member][]*Series{}
 	for _, s := range c.matching {
 		if !has(s.Labels, group) {
 			continue
 		}
+		m := member{s.producer, s.Labels.Get("cluster")}
 		at := span{t - 1 - s.Lag, t + 1 + s.Lag}
 		// Until a collector has caught up, it is complete only as far as it has said, though later samples may be in.
 		catchingUp := slices.ContainsFunc(s.producer.silences, func(h span) bool {
@@ -239,18 +246,18 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		justFailed := slices.ContainsFunc(s.failures, func(from int64) bool { return from <= t && t <= from+downAfter })
 		// One that is not waited for is complete only as far as its slowest series.
 		if catchingUp || (lacks(s) || c.tooLate(s) && slices.ContainsFunc(s.producer.series, lacks)) && (t <= c.downSince(s, t)+s.Every+s.Lag+downAfter || justFailed) {
-			lacking[s.producer] = true
+			lacking[m] = true
 		} else if i, _ := s.search(t); i > 0 && i < len(s.samples) && c.saved(s.samples[i-1]) && !s.samples[i-1].marker() {
-			sure[s.producer] = append(sure[s.producer], s)
+			sure[m] = append(sure[m], s)
 		}
 	}
-	maps.DeleteFunc(sure, func(p *producer, _ []*Series) bool {
+	maps.DeleteFunc(sure, func(p member, _ []*Series) bool {
 		return lacking[p] || slices.ContainsFunc(c.joined, func(side []*labels.Matcher) bool {
 			return !slices.ContainsFunc(sure[p], func(s *Series) bool { return matches(s.Labels, side) })
 		})
 	})
 	if len(sure) > 0 {
-		maps.DeleteFunc(lacking, func(p *producer, _ bool) bool { return p.replaced })
+		maps.DeleteFunc(lacking, func(p member, _ bool) bool { return p.replaced })
 	}
 	return len(lacking), len(sure)
 }

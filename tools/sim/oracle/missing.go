@@ -137,7 +137,7 @@ func (v *view) missedUntil(d debt) int64 {
 
 // partly reports whether some of the producer's series may be overdue while others are not.
 func (v *view) partly() bool {
-	return slices.ContainsFunc(v.saved, func(s series) bool { return !s.last().marker() && s.last().t < v.through })
+	return slices.ContainsFunc(v.saved, func(s series) bool { return !s.last().marker() && s.last().t < v.through || v.disputed(s) })
 }
 
 // delay is the most that can be taken for a sender's usual delay: that of two samples in a row, or of the oldest
