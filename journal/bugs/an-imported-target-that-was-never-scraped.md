@@ -9,4 +9,4 @@ Seven minutes later, an answer lacked that job and did not name the host.
 
 **Fix.** None. Nothing that the cluster has received tells this from the history of a job that was dropped, and that must not be named for good.
 
-**Test.** `TestACollectorThatHasNeverCalledLooksLikeNone` in `internal/collector/stream`.
+**Test.** `TestAnImportedJobWhoseCollectorNeverCallsEndsLikeADroppedOne` shows that both histories send the same bytes, and pins the answer.

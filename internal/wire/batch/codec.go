@@ -24,8 +24,9 @@ const (
 	importedFlag = 1 << iota
 	confinedFlag
 	partialFlag
-	sourceFlag
-	senderFlag // it has an origin, a machine or turns
+	sourceFlag // it has an origin, a machine or turns
+	senderFlag
+	intervalFlag
 	importFlag // it describes its import
 )
 
@@ -43,7 +44,7 @@ func flagIf(set bool, flag byte) byte {
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
 //	origin | machine | turns, if a flag says so
-//	sender, likewise
+//	sender | interval, each likewise
 //	import's beginning | whether that is a cut, likewise
 //	for each step with partials: step | block(view list) | its digest | rows
 //	block(exemplars), if there are any
@@ -52,7 +53,7 @@ func flagIf(set bool, flag byte) byte {
 func (b *Batch) AppendTo(dst []byte) []byte {
 	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
 	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
-	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag)
+	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag) | flagIf(b.Interval != 0, intervalFlag)
 	flags |= flagIf(b.Import.From != 0, importFlag)
 	dst = appendBytes(append(dst, version), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
@@ -77,6 +78,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	}
 	if flags&senderFlag != 0 {
 		dst = appendBytes(dst, b.Sender)
+	}
+	if b.Interval != 0 {
+		dst = binary.AppendUvarint(dst, uint64(b.Interval))
 	}
 	if flags&importFlag != 0 {
 		dst = append(binary.AppendVarint(dst, b.Import.From), flagIf(b.Import.Cut, 1))
@@ -134,6 +138,10 @@ func (b *Batch) Decode(src []byte) error {
 	}
 	if string(sender) != b.Sender { // Batches mostly follow one of the same sender, and then this allocates nothing.
 		b.Sender = string(sender)
+	}
+	b.Interval = 0
+	if h.flags&intervalFlag != 0 {
+		b.Interval = uint32(r.Positive(math.MaxUint32))
 	}
 	b.Import = Import{}
 	if h.flags&importFlag != 0 {
