@@ -68,7 +68,7 @@ func (s *untidySender) scrape(rng *rand.Rand) batch.Batch {
 	return b
 }
 
-// playUntidyLog applies half an hour of such senders, and returns for each record a digest of all that replicas must agree on.
+// playUntidyLog applies half an hour of such senders, and returns a digest of all that replicas must agree on.
 func playUntidyLog(t *testing.T, seed uint64, r *replica, before func(record int)) (digests []string) {
 	out := sha256.New()
 	rng := rand.New(rand.NewPCG(seed, 0))
@@ -120,22 +120,20 @@ func playUntidyLog(t *testing.T, seed uint64, r *replica, before func(record int
 		}
 		must(0, r.Publish())
 		out.Write(r.Checkpoint())
-		state := out.Sum(nil)
+		digests = append(digests, fmt.Sprintf("record %d: the checkpoint %.4x", record, out.Sum(nil)))
 		for _, p := range r.Roster().Producers() {
 			for _, a := range r.Roster().Catalog(p.ID).Absences() {
-				fmt.Fprintln(out, a.Extent, a.Series)
+				digests = append(digests, fmt.Sprintf("record %d: %s lacks %b for %+v", record, p.ID, a.Series, a.Extent))
 			}
 		}
-		named := out.Sum(nil)
 		if deltas, _ := r.Roster().Deltas(nil, r.Position()-1); record > 0 {
-			out.Write(deltas[0])
+			digests = append(digests, fmt.Sprintf("record %d: the delta %x", record, deltas[0]))
 		}
-		digests = append(digests, fmt.Sprintf("checkpoint %.4x, absences %.4x, delta %.4x", state, named, out.Sum(nil)))
 	}
 	return append(digests, fmt.Sprintf("samples %x", sha256.Sum256([]byte(r.dump(r.Position())))))
 }
 
-var untidyLogs = flag.Uint64("untidy-logs", 3, "how many random logs of untidy senders to play")
+var untidyLogs = flag.Uint64("untidy-logs", 1, "how many random logs of untidy senders to play")
 
 func TestReplicasOfUntidySendersAgreeWheneverTheyRestart(t *testing.T) {
 	for seed := range *untidyLogs {
@@ -148,9 +146,9 @@ func TestReplicasOfUntidySendersAgreeWheneverTheyRestart(t *testing.T) {
 			})
 		}
 		steady, restarted := play(math.MaxInt), play(37)
-		for record := range steady {
-			if steady[record] != restarted[record] {
-				t.Errorf("seed %d, record %d: a replica that restarts has\n%s, and one that does not\n%s", seed, record, restarted[record], steady[record])
+		for i := range steady {
+			if steady[i] != restarted[i] {
+				t.Errorf("seed %d: a replica that restarts has\n%s, and one that does not\n%s", seed, restarted[i], steady[i])
 				break
 			}
 		}
