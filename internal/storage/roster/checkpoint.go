@@ -134,7 +134,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	for _, p := range r.producers {
 		r.classify(p, p.Labels.List)
 		r.account(p)
-		p.restoreVerdict()
+		p.Changed = false
 	}
 	r.decodeLate(&d, format == checkpointFormat)
 	if sinceFormat5 && d.Len() > 0 {
@@ -174,7 +174,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	for _, n := range []uint64{p.revisedAt, uint64(p.lastCollector), uint64(p.delay), uint64(p.lateDelay)} {
 		e.PutUvarint64(n)
 	}
-	e.PutByte(byte(p.state)<<3 | bit(p.untimed)<<1)
+	e.PutByte(byte(p.state)<<3 | bit(p.untimed)<<1 | bit(p.partly))
 	for _, t := range p.numbers() {
 		e.PutVarint64(*t)
 	}
@@ -217,6 +217,9 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		p.splice.Encode(e)
 		e.PutVarint64(p.late.keptAt(p.Position))
 	}
+	// The verdict went by the intervals of its time, so working it out again could give another.
+	absence.AppendAll(e, p.verdict, p.closedInLanes())
+	e.PutUvarint(len(p.unshownGaps))
 }
 
 func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder) {
@@ -247,6 +250,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.splice = publish.Decode(d, spliceSource{r, p}, &r.rivals)
 		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}
+	p.verdict = absence.ReadAll(d, p.closedInLanes(), len(names))
+	p.unshownGaps = p.verdict[len(p.verdict)-int(d.UpTo(uint64(len(p.verdict)))):]
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))
 	p.listLanes()
 	r.showElsewhere(p)
@@ -259,6 +264,7 @@ func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {
 	p.lateDelay = centis(d.Uvarint())
 	head := d.Byte()
 	p.untimed = head&2 != 0
+	p.partly = head&1 != 0
 	d.Require(State(head>>3) <= Retired)
 	r.setState(p, State(head>>3))
 }
@@ -279,4 +285,11 @@ func (p *Producer) decodeList(d *codec.Decoder) (list seriesList) {
 		list.columns = append(list.columns, int32(i))
 	}
 	return list
+}
+
+func (p *Producer) closedInLanes() (all []*Absence) {
+	for s := range p.lanes {
+		all = append(all, s.Absences()...)
+	}
+	return all
 }

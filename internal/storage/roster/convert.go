@@ -187,6 +187,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 	if p.Shared {
 		p.splice = publish.New(spliceSource{r, p}, numbers[0], len(p.columns), &r.rivals, numbers[1:]...)
 	}
+	p.verdict = p.judgeLanes()
 }
 
 // admitHeld comes before the clock moves, since the samples were acknowledged and must not have grown too old.

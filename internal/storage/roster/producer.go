@@ -40,16 +40,17 @@ type Producer struct {
 	absences []*Absence      // the closed ones that are no lane's; replaced, never changed
 	refused  []refusedSeries // in order
 
+	verdict     []*Absence // what its lanes add up to
+	unshownGaps []*Absence // the end of that list, which is from unshown.go
+
 	// The rest follows from the above, or is not in checkpoints.
-	verdict      []*Absence // what its lanes add up to
-	unshownGaps  []*Absence // the part of that which is from unshown.go
-	override     int        // where in the roster's overrides its times come from
-	bytes        int        // see labelBytes
-	charged      usage      // to its host; see account
-	missingUntil int64      // the end of the last of its absences
-	revisedAt    uint64     // the position of its last revision
-	generation   uint64     // counts changes to its labels
-	renumbered   uint64     // counts the times that they lost some
+	override     int    // where in the roster's overrides its times come from
+	bytes        int    // see labelBytes
+	charged      usage  // to its host; see account
+	missingUntil int64  // the end of the last of its absences
+	revisedAt    uint64 // the position of its last revision
+	generation   uint64 // counts changes to its labels
+	renumbered   uint64 // counts the times that they lost some
 	touched      bool
 	recatalog    bool
 	repaired     bool

@@ -97,16 +97,3 @@ func (p *Producer) openUnpublished() []*Absence {
 	}
 	return all.Done()
 }
-
-// with adds a span, which becomes one with those that it touches.
-func (all spans) with(more batch.Span) spans {
-	first := 0
-	for first < len(all) && all[first].To < more.From {
-		first++
-	}
-	end := first
-	for ; end < len(all) && all[end].From <= more.To; end++ {
-		more = batch.Span{From: min(more.From, all[end].From), To: max(more.To, all[end].To)}
-	}
-	return slices.Replace(all, first, end, more)
-}

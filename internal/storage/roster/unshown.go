@@ -34,25 +34,30 @@ func (p *Producer) unshown(claims []claim, named []*Absence) []*Absence {
 }
 
 func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (gaps spans) {
-	// What is left of all time once the lives and what is shown have been taken out in turn.
-	lifeless, interval := spans{{From: batch.Never, To: batch.Forever}}, int64(0)
+	var holes spans
+	var interval int64
 	for _, c := range claims {
 		for _, life := range c.lives(column) {
 			if life.To > p.shownUntil {
-				lifeless = lifeless.without(life)
+				holes = holes.with(life)
 				interval = max(interval, c.Standing(column).Interval)
 			}
 		}
 	}
-	holes := spans{{From: batch.Never, To: batch.Forever}}.withoutAll(lifeless)
-	holes = holes.withoutAll(provenGone(column, claims))
 	if holes == nil {
 		return nil
 	}
+	var shown []batch.Span
 	owners := p.splice.Schedule().Of(p.name(column))
 	for name, owned := range owners.During(batch.Span{From: max(holes[0].From, p.columns[column].first-1), To: batch.Forever}) {
-		holes = holes.withoutAll(shownBy(name, owned, column, claims))
+		more := shownBy(name, owned, column, claims)
+		shown = append(shown, more...)
+		if len(more) > 0 && more[0].From <= p.shownUntil { // What lies before that is settled.
+			shown = append(shown, batch.Span{From: batch.Never, To: more[0].From})
+			break
+		}
 	}
+	holes = holes.withoutAll(shown)
 	interval = cmp.Or(interval, p.interval, lane.FirstInterval)
 	for _, hole := range holes {
 		grace := interval + absence.Jitter(interval) // Two healthy senders see a series begin or end up to that far apart.
@@ -94,7 +99,7 @@ func provenGone(column int32, claims []claim) (gone []batch.Span) {
 }
 
 // shownBy returns the steps for which the published series is whole, in a time for which it is one sender's, or a stale marker.
-func shownBy(sender string, owned batch.Span, column int32, claims []claim) (shown spans) {
+func shownBy(sender string, owned batch.Span, column int32, claims []claim) spans {
 	owner := claimOf(sender, claims)
 	if sender == "" {
 		return nil
@@ -102,14 +107,10 @@ func shownBy(sender string, owned batch.Span, column int32, claims []claim) (sho
 		return spans{owned}
 	}
 	half := owner.Standing(column).Interval / 2
-	for _, covered := range owner.cover(column) {
+	return slices.DeleteFunc(owner.cover(column).within(owned), func(part batch.Span) bool {
 		// If it came back just before another took over, its sample was too near to that one's to be published.
-		overtaken := covered.From > owned.From && covered.From >= owned.To-half
-		if part := (batch.Span{From: max(covered.From, owned.From), To: min(covered.To, owned.To)}); part.From < part.To && !overtaken {
-			shown = append(shown, part)
-		}
-	}
-	return shown
+		return part.From > owned.From && part.From >= owned.To-half
+	})
 }
 
 func claimOf(sender string, claims []claim) *claim {

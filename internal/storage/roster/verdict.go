@@ -63,12 +63,15 @@ type claim struct {
 	splice   *publish.Splice
 	absences []*Absence
 	away     map[int32][]batch.Span // the steps, by column
+	beside   []*Absence             // those that overlap the other lane's absence in hand
+	covers   map[int32]spans        // those that were costly to work out
 }
 
 func (p *Producer) claims() (all []claim) {
 	for s := range p.lanes {
 		c := claim{sender: s, splice: p.splice, absences: slices.Concat(s.Absences(), s.OpenAbsences())}
 		if p.Shared {
+			c.covers = map[int32]spans{}
 			c.away = map[int32][]batch.Span{}
 			for i, between := range s.Away {
 				c.away[i] = append(c.away[i], batch.Span{From: between.From - 1, To: between.To - 1})
@@ -109,7 +112,7 @@ func uncovered(a *Absence, own claim, claims []claim, once bool) []*Absence {
 	var others []claim
 	for _, other := range claims {
 		if other.sender != own.sender {
-			other.absences = slices.DeleteFunc(slices.Clone(other.absences), func(b *Absence) bool { return b.Cause == Delayed || !b.Overlaps(a.Span) })
+			other.beside = slices.DeleteFunc(slices.Clone(other.absences), func(b *Absence) bool { return b.Cause == Delayed || !b.Overlaps(a.Span) })
 			others = append(others, other)
 		}
 	}
@@ -135,24 +138,23 @@ func uncovered(a *Absence, own claim, claims []claim, once bool) []*Absence {
 
 // uncoveredParts is uncovered for one series.
 func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (parts []absence.Extent) {
-	rest := spans{e.Span}
+	whole := e.Span
 	if own.Sender.Kind == evidence.Import && e.Cause == Overdue {
-		rest[0].To = max(e.To, liveFrom(column, others))
+		whole.To = max(e.To, liveFrom(column, others))
 	}
+	rest := spans{whole}
 	goesOn := batch.Never // the end of the series' last life
 	for _, other := range others {
 		cover := other.cover(column)
 		if e.Cause == Failing && cover != nil {
 			cover = other.shownAfter(e.From+1, column, cover)
 		}
-		for _, covered := range cover {
-			if e.Cause == Failing && len(rest) > 0 && other.stopsNear(column, covered, e.From) {
-				rest[0].From = min(rest[0].From, other.shownUntil(column, covered))
-			} else if e.Overlaps(covered) {
-				other.reliedOn = max(other.reliedOn, min(covered.To, e.To))
-				rest = rest.without(covered)
-			}
-			goesOn = max(goesOn, covered.To)
+		if covered := cover.within(whole); covered != nil {
+			other.reliedOn = max(other.reliedOn, covered[len(covered)-1].To)
+			rest = rest.withoutAll(covered)
+		}
+		if len(cover) > 0 {
+			goesOn = max(goesOn, cover[len(cover)-1].To)
 		}
 		for _, away := range other.away[column] { // Another's successful scrape ends a series for a sender that is silent.
 			if e.Cause != Failing && e.From < away.From && e.Overlaps(away) && other.EndedBy(column, away.From+1) {
@@ -238,11 +240,19 @@ func (c claim) lives(column int32) spans {
 
 // cover returns those of them for which the lane has it.
 func (c claim) cover(column int32) spans {
-	cover := c.lives(column)
+	cover, known := c.covers[column]
+	if known {
+		return cover
+	}
+	var lacks []batch.Span
 	for _, a := range c.absences {
 		if a.Cause != Delayed && a.Series.Has(column) {
-			cover = cover.without(a.Span)
+			lacks = append(lacks, a.Span)
 		}
+	}
+	cover = c.lives(column).withoutAll(lacks)
+	if len(cover) > 1 {
+		c.covers[column] = cover
 	}
 	return cover
 }
@@ -251,7 +261,7 @@ func (c claim) cover(column int32) spans {
 // Of two that weigh the same, the sender that had the series last knows best.
 func isNamedByOther(part batch.Span, column int32, a *Absence, own claim, others []claim) bool {
 	for _, other := range others {
-		for _, b := range other.absences {
+		for _, b := range other.beside {
 			if b.From > part.From || b.To < part.To || !b.Series.Has(column) {
 				continue
 			}
@@ -305,39 +315,4 @@ func (p *Producer) settle(due func(*Absence) bool) {
 			own.SetAbsences(absence.Bounded(settled, p.Clock))
 		}
 	}
-}
-
-// spans are in order, and apart.
-type spans []batch.Span
-
-func (all spans) without(cut batch.Span) (rest spans) {
-	for _, s := range all {
-		if before := (batch.Span{From: s.From, To: min(s.To, cut.From)}); before.From < before.To {
-			rest = append(rest, before)
-		}
-		if after := (batch.Span{From: max(s.From, cut.To), To: s.To}); after.From < after.To {
-			rest = append(rest, after)
-		}
-	}
-	return rest
-}
-
-// restoreVerdict is for a producer from a checkpoint. Who is relied on stays as it was saved, since the seal depends on that.
-func (p *Producer) restoreVerdict() {
-	saved := map[*sender]int64{}
-	for s := range p.lanes {
-		saved[s] = s.reliedOn
-	}
-	p.verdict = p.judgeLanes()
-	p.Changed = false
-	for s := range p.lanes {
-		s.reliedOn = saved[s]
-	}
-}
-
-func (all spans) withoutAll(cuts []batch.Span) spans {
-	for _, cut := range cuts {
-		all = all.without(cut)
-	}
-	return all
 }

@@ -16,7 +16,7 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	interval := r.sharedInterval(q)
 	// Whether it is the scrape of a published sample may show only with its lane's next.
 	unsure := r.columns[q.column].last != batch.Never && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
-	if due := q.arrived + cmp.Or(2*interval, longestFirstGap); unsure && !r.isOwnerGone(q.column) && r.mayWait(q, due) {
+	if due := q.arrived + cmp.Or(2*interval, longestFirstGap); unsure && r.mayBeOwners(q) && r.mayWait(q, due) {
 		return due
 	}
 	raised, sure := r.raisedInterval(q, interval)
@@ -64,6 +64,12 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 		r.queueRivalsTurn(q, interval)
 	}
 	return decided
+}
+
+// mayBeOwners reports whether a value's scrape may be one that its series' owner supplies.
+func (r *round) mayBeOwners(q queued) bool {
+	owner := r.columns[q.column].owner
+	return (owner == nobody || r.areRivals(q.lane, owner)) && !r.isOwnerGone(q.column)
 }
 
 func (s *Splice) isOwnerGone(i int32) bool {
