@@ -116,6 +116,9 @@ func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) boo
 		return false
 	}
 	theirs := owner.at(s.column)
+	if s.interval() > max(theirs.interval(), FirstInterval)*3/2 && !s.has(regular) { // Two long pauses are often about alike.
+		return false
+	}
 	return owner.state != Live || theirs.status > delayed || s.has(regular) && !theirs.isOnSchedule(newest)
 }
 
