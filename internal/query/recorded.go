@@ -37,12 +37,20 @@ type ruleState struct {
 	view         *recording.View
 	viewed       *recording.Evidence      // the view's
 	aggregations map[string]promql.Matrix // the values of its recording.Aggregations
+	allPoints    bool                     // totals have proved not to do
 	onlyTiles    bool                     // it reads no saved sample itself
 }
 
 // fromRules answers. Tiles are summaries too, so that is the source unless this very request has had raw samples read.
 func (a *attempt) fromRules(ctx context.Context) error {
 	err := a.fromRaw(ctx)
+	if a.view.LackedPoints() {
+		a.allPoints, a.view, a.viewed = true, nil, nil
+		if !a.nested {
+			a.source = nil // It takes a new cut.
+		}
+		err = a.fromRaw(ctx)
+	}
 	readsRaw := a.view != nil && (!a.onlyTiles || a.source.readRaw.Load() && a.req.Source != certificate.Summary)
 	if c := &a.answer.Certificate; a.req.Source != certificate.Exact && !readsRaw && c.Verifiable == nil {
 		c.Source = certificate.Summary
@@ -83,8 +91,8 @@ func (a *attempt) keptUpTo(watermark int64) int64 {
 	if a.query.rules == nil || !isClient || a.req.Grid.End < a.now-recent.Milliseconds() {
 		return watermark
 	}
-	if g := a.req.Grid; g.Step == 0 && len(a.query.rules.Planned()) > 0 && g.End >= min(watermark, a.now-present) {
-		watermark = partial.Floor(watermark, plan.BaseStep.Milliseconds()) // Summaries have those parts only at such times.
+	if g := a.req.Grid; g.Step == 0 && a.query.rules.Aggregates() && g.End >= min(watermark, a.now-present) {
+		watermark = partial.Floor(watermark, plan.BaseStep.Milliseconds()) // Aggregations are kept only at such times.
 	}
 	behind, held := 0, watermark
 	for r := range a.query.rules.Rules {
@@ -145,7 +153,7 @@ func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Exp
 		_, failure := (&certificate.Evidence{Source: certificate.Summary, Unplannable: why}).Verify(nil)
 		return nil, failure
 	}
-	if err := a.view.Fill(ctx); err != nil || a.req.takeView != nil {
+	if err := a.view.Fill(ctx, a.req.EverySample || a.allPoints); err != nil || a.req.takeView != nil {
 		return nil, err
 	}
 	if !a.nested {
@@ -153,7 +161,18 @@ func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Exp
 			return nil, err
 		}
 	}
-	return rest, a.evaluateAggregations(ctx, aggregations)
+	if err := a.evaluateAggregations(ctx, aggregations); err != nil || !a.recurs() {
+		return rest, err
+	}
+	selects, err := a.view.Recur(ctx, &rest, a.aggregations, a.evidence.Missing == 0)
+	a.onlyTiles = a.onlyTiles || !selects
+	return rest, err
+}
+
+// recurs reports whether a client has asked before, for what has the same value at a step whatever the request.
+func (a *attempt) recurs() bool {
+	isUsual := a.req.Source != certificate.Exact && a.usualLookback() && a.query.builtins == 0 && !engine.DependsOnGrid(a.query.expr)
+	return isUsual && !a.nested && !a.inReading() && !a.firstTime()
 }
 
 // whyNotSummaries is lenient with an alerting rule, which asks for summaries only to learn whether it will be slow.

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/query/recording"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -179,14 +180,23 @@ func (s *ruleSource) Evaluate(ctx context.Context, r *recording.Rule, g engine.G
 		if a.view != nil {
 			result.Notes = a.view.Notes()
 		}
+		if r.IsUnnamed() && len(a.answer.Warnings)+len(a.answer.Infos) > 0 {
+			result.Notes = append(result.Notes, recording.Noted{Note: recording.Note{Kind: recording.Annotated}, From: g.Start, To: g.End})
+		}
 		s.note(a)
 		return nil
 	})
-	_, isBug := errors.AsType[*Bug](err)
-	if errors.Is(err, meter.ErrLimit) || Failed(err) && !isBug && !errors.Is(err, recording.ErrFilling) {
+	if isOfExpression(ctx, err) || errors.Is(err, meter.ErrLimit) {
 		return nil, recording.Fail(err)
 	}
 	return result, err
+}
+
+// isOfExpression reports whether an error follows from a rule and its samples. That is kept, and even pinned, so trouble in reading them must not pass for it.
+func isOfExpression(ctx context.Context, err error) bool {
+	_, isBug := errors.AsType[*Bug](err)
+	isOfStorage := engine.IsOfStorage(err) || errors.Is(err, rawstore.ErrDamaged)
+	return Failed(err) && ctx.Err() == nil && !isBug && !isOfStorage && !errors.Is(err, recording.ErrFilling)
 }
 
 // note takes what the request is to know of a nested attempt.
@@ -210,7 +220,7 @@ func (s *ruleSource) Judge(ctx context.Context, r *recording.Rule, g engine.Grid
 		}
 		return err
 	})
-	if _, isBug := errors.AsType[*Bug](err); Failed(err) && !isBug { // Evaluating it will say so.
+	if isOfExpression(ctx, err) { // Evaluating it will say so.
 		return &recording.Evidence{RawFrom: batch.Forever}, nil
 	}
 	return found, err

@@ -46,6 +46,9 @@ func (r *Ruler) apply(raw shardlog.Entry) alert.Effects {
 	if afterBreak {
 		r.keepUnlisted(e.Time)
 	}
+	if e.Edit != nil && r.Ready() {
+		r.prepareBook(raw.Position, &e)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if afterBreak {

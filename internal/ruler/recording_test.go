@@ -1,15 +1,19 @@
 package ruler
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 )
 
 func TestAFailingRecordingRuleSaysSoAndSparesItsNamesakes(t *testing.T) {
@@ -242,4 +246,94 @@ func TestAnAlertFollowsARuleWithTheEndInsideASubquery(t *testing.T) {
 	}, `record: busiest, expr: 'max_over_time((x and topk(1, x @ end()))[10s:5s])'`, `alert: High, expr: busiest > 5`, `alert: Was, expr: busiest offset 1m > 5`)
 	slices.Sort(told)
 	wantTold(t, told, "firing High a at -105", "firing High b at 0", "firing Was a at -105", "firing Was b at 60", "resolved High a at 0", "resolved Was a at 60")
+}
+
+func TestARuleThatKeepsAValueDoesSoThroughAnEditARestartAndTheRetention(t *testing.T) {
+	d := newArchiveDesk(t)
+	const rules = `groups: [{name: g, interval: 1m, rules: [{record: kept, expr: 'max(event > %d) or kept'}]}]`
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `event{instance="e"} 7 stale`)...)
+	d.load("rules", fmt.Sprintf(rules, 0))
+	d.archiveAll()
+	d.load("rules", fmt.Sprintf(rules, 10))
+	for range 14 {
+		d.Advance(10 * time.Minute)
+		d.archiveAll()
+	}
+	d.Rig.Delete(`event`, batch.Span{From: 0, To: batch.Forever})
+	d.Checkpoint()
+	d.Restart()
+	d.wantValues(`kept`, d.Now(), "", 7)
+}
+
+func TestAnAggregationOfRecordedSeriesIsJudgedByTheHostsBehindThem(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("rules", `groups: [{name: g, rules: [{record: host, expr: 2 * load}, {record: depot, expr: sum by (depot) (host)}]}]`)
+	hosts := newHosts(2, 15)
+	for second := int64(0); second <= 900; second++ {
+		d.Jump(epoch + 1000*second)
+		for i, h := range hosts {
+			h.load = 1
+			if dark := i < 2 && second/100 == 2 || h.depot == "d1" && second/100 == 6; !dark {
+				d.Push(h.scrape(d.Now(), 1, 1)...)
+			}
+		}
+	}
+	for recorded, raw := range map[string]string{
+		`host * 1`: `2 * load`, `sum(host)`: `sum(2 * load)`, `sum(depot)`: `sum(2 * load)`, `depot * 1`: `sum by (depot) (2 * load)`,
+		`sum(host{depot="d1"})`: `sum(2 * load{depot="d1"})`, `1 * depot{depot="d0"}`: `sum by (depot) (2 * load{depot="d0"})`,
+		`min_over_time(host[1h])`: `2 * min_over_time(load[1h])`, `sum(host offset 1m) / sum(load)`: `sum(2 * load offset 1m) / sum(load)`,
+		`sum(load * on (instance) host)`: `sum(2 * load)`, `depot{depot="d1"} * 1 or on () vector(0)`: `sum by (depot) (2 * load{depot="d1"}) or on () vector(0)`,
+	} {
+		for _, g := range []engine.Grid{{Start: epoch + 90_000, End: epoch + 870_000, Step: 15_000}, querytest.At(epoch + 270_000), querytest.At(epoch + 660_000), querytest.At(epoch + 855_000)} {
+			if got, want := outcome(d.Ask(recorded, g)), outcome(d.Ask(raw, g)); got != want {
+				t.Errorf("%s on %v is\n%s\nand %s is\n%s", recorded, g, got, raw, want)
+			}
+		}
+	}
+	// Two of 15 hosts are too many, so those steps are gaps. A dark depot's last values would otherwise count too.
+	d.wantValues(`count_over_time(depot[14m])`, epoch+855_000, "certificate", 56-7, 56-7)
+	if a := must(d.Ask(`count_over_time(depot[14m])`, querytest.At(epoch+855_000), querytest.MinCoverage(0))); !slices.Equal(values(a), []float64{56, 56}) {
+		t.Errorf("with nothing withheld there are %v steps", values(a))
+	}
+}
+
+func TestRemoteReadHasRecordedSeriesAndAlerts(t *testing.T) {
+	d := newDeskWithAnAlert(t)
+	d.load("rules", `groups: [{name: g, rules: [{record: r, expr: load and on () vector(time()) % 60 != 45}]}]`)
+	for selector, want := range map[string]string{`r`: "r 1 1 NaN 1", `ALERTS`: "ALERTS 1 1 1 1", `{instance="h"}`: "ALERTS 1 1 1 1 load 1 1 1 1 r 1 1 NaN 1", `r{__sent__=""}`: ""} {
+		matchers := must(engine.ParseSelector(selector))
+		q := must(must(d.Engine.Samples(t.Context(), matchers, epoch, d.Now())).Querier(epoch, d.Now()))
+		var got []string
+		for set := q.Select(t.Context(), true, nil, matchers...); set.Next(); {
+			got = append(got, strings.Clone(set.At().Labels().Get("__name__")))
+			for _, p := range engine.AppendSamples(promql.Series{}, set.At().Iterator(nil)).Floats {
+				got = append(got, fmt.Sprint(p.F))
+			}
+		}
+		q.Close()
+		if strings.Join(got, " ") != want {
+			t.Errorf("%s has %q, want %q", selector, got, want)
+		}
+	}
+}
+
+// BenchmarkRefresh is that of a panel over an hour of 2,000 hosts, which have a rule's series each.
+func BenchmarkRefresh(b *testing.B) {
+	d := newDesk(b, epoch+3600_000)
+	for i := range 2000 {
+		d.Push(querytest.Series(b, epoch, 15*time.Second, fmt.Sprintf(`x_total{instance="h%d",depot="d%d"} 0+%[1]dx240`, i, i%10))...)
+	}
+	d.load("rules", `groups: [{name: g, rules: [{record: host, expr: 'rate(x_total[1m])'}, {record: depot, expr: 'sum by (depot) (rate(x_total[1m]))'}]}]`)
+	for _, expr := range []string{`sum by (depot) (rate(x_total[1m]))`, `depot`, `sum by (depot) (host)`, `host{instance="h7"}`, `topk(5, host)`} {
+		b.Run(expr, func(b *testing.B) {
+			req := query.Request{Expr: expr, Grid: engine.Grid{Start: epoch + 120_000, End: d.Now(), Step: 15_000}, Options: query.Defaults(), Encode: make([]byte, 0, 1<<20)}
+			for range 3 {
+				must(d.Engine.Query(b.Context(), req))
+			}
+			b.ReportAllocs()
+			for b.Loop() {
+				must(d.Engine.Query(b.Context(), req))
+			}
+		})
+	}
 }

@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ type recordings struct {
 	newest atomic.Pointer[recorded]
 	book   atomic.Pointer[recording.Book] // the last that was made of the newest, from which the next takes what it can
 	kept   []*recorded                    // oldest first; guarded by the ruler's lock
+	next   *recorded                      // the follower's; see prepareBook
 }
 
 // recorded is one state of them.
@@ -49,6 +51,8 @@ func (r *Ruler) publishRecordings() {
 	sameSteps := func(a, b *pinned.Term) bool { return a.Until == b.Until && a.Closed == b.Closed }
 	if sameRules && maps.EqualFunc(old.Terms, now.Terms, sameSteps) {
 		now.Book = old.Book
+	} else if all.next != nil && all.next.edited == now.edited {
+		now.Book, all.next = all.next.Book, nil
 	} else {
 		now.Book = all.lazyBook(l.Files, now)
 	}
@@ -59,18 +63,37 @@ func (r *Ruler) publishRecordings() {
 	}
 }
 
+// prepareBook makes the book that an edit will lead to, so that queries go on by the old one meanwhile. Only the follower may call it.
+func (r *Ruler) prepareBook(position uint64, e *entry) {
+	current := r.KnownRecordings().Book()
+	defer runtime.KeepAlive(current)
+	l := r.ledger.Clone()
+	l.Apply(position, e.Time, &e.Record)
+	if l.Edited() == position {
+		next := &recorded{State: recording.State{Terms: l.Pinned()}, at: l.Now, edited: position}
+		next.Book = r.recordings.lazyBook(l.Files, next)
+		next.Book()
+		r.recordings.next = next
+	}
+}
+
 // lazyBook makes a book only if it is asked for, as most are not while the log is replayed. An old one lasts only while it is in use.
 func (all *recordings) lazyBook(files map[string]rule.File, of *recorded) func() *recording.Book {
 	var mu sync.Mutex
 	var made weak.Pointer[recording.Book]
+	var id atomic.Uint64
 	return func() *recording.Book {
+		if last := all.book.Load(); last != nil && last.ID == id.Load() {
+			return last
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		book := made.Value()
 		if book == nil {
 			book = newBook(rule.NewSet(files), of.Terms, of.at, all.book.Load())
 			made = weak.Make(book)
-			if all.newest.Load().edited == of.edited {
+			id.Store(book.ID)
+			if all.newest.Load().edited <= of.edited {
 				all.book.Store(book)
 			}
 		}

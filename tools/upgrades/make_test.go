@@ -84,18 +84,27 @@ func TestMakeFixture(t *testing.T) {
 		}
 	}
 	f.AlertBegan = regexp.MustCompile(`"activeAt":"[^"]*"`).FindString(s.awaitPage("/api/v1/alerts", "Pushing"))
-	for i, server := range s.servers {
-		server.Stop(syscall.SIGKILL)
-		harness.Must(t, os.RemoveAll(filepath.Join(s.dir, fmt.Sprint("server-", i), "reserve"))) // It is megabytes of random bytes.
-	}
+	s.killServers()
 	time.Sleep(10 * time.Second)
 	f.Scrapes = scrapes.Load() - 1
 	collector.Stop(syscall.SIGTERM)
 	f.End = time.Now().Unix()
+	s.pack("senders", f)
+}
 
-	text, err := json.Marshal(f)
+func (s *site) killServers() {
+	for i, server := range s.servers {
+		server.Stop(syscall.SIGKILL)
+		harness.Must(s.t, os.RemoveAll(filepath.Join(s.dir, fmt.Sprint("server-", i), "reserve"))) // It is megabytes of random bytes.
+	}
+}
+
+// pack writes the site and some facts about it as a fixture.
+func (s *site) pack(kind string, facts any) {
+	t := s.t
+	text, err := json.Marshal(facts)
 	harness.Must(t, errors.Join(err, os.WriteFile(filepath.Join(s.dir, "facts.json"), text, 0o644)))
-	out, err := os.Create("testdata/senders-of-" + filepath.Base(filepath.Dir(s.binary)) + ".zip")
+	out, err := os.Create("testdata/" + kind + "-of-" + filepath.Base(filepath.Dir(s.binary)) + ".zip")
 	harness.Must(t, err)
 	packed := zip.NewWriter(out)
 	harness.Must(t, errors.Join(packed.AddFS(os.DirFS(s.dir)), packed.Close(), out.Close()))

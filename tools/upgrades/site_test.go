@@ -72,11 +72,11 @@ func (s *site) startServers(flags ...string) {
 }
 
 // restore starts the servers on empty folders, from the backup.
-func (s *site) restore() {
+func (s *site) restore(flags ...string) {
 	for i := range s.servers {
 		harness.Must(s.t, os.RemoveAll(filepath.Join(s.dir, fmt.Sprint("server-", i))))
 	}
-	s.startServers("--restore", filepath.Join(s.dir, "backup"))
+	s.startServers(append([]string{"--restore", filepath.Join(s.dir, "backup")}, flags...)...)
 }
 
 func (s *site) startCollector(config string) *harness.Program {

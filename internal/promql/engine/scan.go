@@ -3,7 +3,9 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -179,13 +181,23 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 		}
 	}
 	if err := set.Err(); err != nil {
-		return nil, fmt.Errorf("expanding series: %w", err)
+		return nil, fmt.Errorf("%s%w", ofStorage, err)
 	}
 	if s.call != nil && m.ContainsSameLabelset() { // The stock engine knows when that is an error.
 		return nil, nil
 	}
 	s.annos.Merge(set.Warnings())
 	return m, nil
+}
+
+// ofStorage comes before the error of a series set, here and in the stock engine. Only its text is left once it has crossed the network.
+const ofStorage = "expanding series: "
+
+// IsOfStorage reports whether an evaluation has failed because its samples could not be read.
+func IsOfStorage(err error) bool {
+	_, isOfFile := errors.AsType[*fs.PathError](err)
+	_, isMarked := errors.AsType[promql.ErrStorage](err)
+	return isOfFile || isMarked || err != nil && strings.Contains(err.Error(), ofStorage)
 }
 
 // add appends the results for one series, unless it has histograms that aggregates are not enough for.

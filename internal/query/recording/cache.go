@@ -34,7 +34,8 @@ type shelfKey struct {
 
 // A shelf is a row that requests share.
 type shelf struct {
-	usedAt atomic.Int64
+	usedAt  atomic.Int64
+	mayThin atomic.Bool // some reader takes its totals
 	// One request at a time evaluates a few steps, and one many, so that a crowd does either once.
 	live, history chan struct{}
 
@@ -88,7 +89,7 @@ func (c *Cache) drop(key shelfKey) {
 	s.dropped = true
 }
 
-// makeRoom drops the shelves that were used least lately, if the cache is over its limit.
+// makeRoom thins the shelves that were used least lately, and then drops them, if the cache is over its limit.
 func (c *Cache) makeRoom() {
 	if c.bytes.Load() <= c.limit {
 		return
@@ -99,11 +100,20 @@ func (c *Cache) makeRoom() {
 	for key, s := range c.shelves {
 		usedAt[key] = s.usedAt.Load()
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(usedAt), func(a, b shelfKey) int { return cmp.Compare(usedAt[a], usedAt[b]) }) {
-		if c.bytes.Load() <= c.limit/8*7 {
-			return
+	keys := slices.SortedFunc(maps.Keys(usedAt), func(a, b shelfKey) int { return cmp.Compare(usedAt[a], usedAt[b]) })
+	for _, shrink := range []func(shelfKey){c.thin, c.drop} {
+		for i := 0; i < len(keys) && c.bytes.Load() > c.limit/8*7; i++ {
+			shrink(keys[i])
 		}
-		c.drop(key)
+	}
+}
+
+// thin is called with the cache's lock held.
+func (c *Cache) thin(key shelfKey) {
+	if s := c.shelves[key]; s.mayThin.Load() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		c.set(s, s.row.thinned())
 	}
 }
 

@@ -22,6 +22,8 @@ func (r *Rule) sees(other *Rule, step int64) int64 {
 	return step - 1
 }
 
+func (r *Rule) seesEarlierStepOf(other *Rule) bool { return r.sees(other, 0) < 0 }
+
 func (r *Rule) inCycleWith(other *Rule) bool {
 	return r != nil && r.ReadsItself() && other.ReadsItself() && r.cycle[0] == other.cycle[0]
 }

@@ -15,14 +15,15 @@ type Kind uint8
 
 // The kinds.
 const (
-	Failed  Kind = iota // the rule with the Labels fails, with the error in Text
-	LeftOut             // the selector in Text does without sent series that may be copies
-	Doubted             // and those with the Labels may well be none
-	Pinned              // the name in Text is read from its pinned steps
-	Lacking             // the name in Text has lost the steps from Since to Until
-	Absent              // a producer was when the steps were pinned
-	unknown             // the results with the Labels are computed from a rule that fails
-	cause               // see basis
+	Failed    Kind = iota // the rule with the Labels fails, with the error in Text
+	LeftOut               // the selector in Text does without sent series that may be copies
+	Doubted               // and those with the Labels may well be none
+	Pinned                // the name in Text is read from its pinned steps
+	Lacking               // the name in Text has lost the steps from Since to Until
+	Absent                // a producer was when the steps were pinned
+	Annotated             // the engine has something to say of an unnamed rule
+	unknown               // the results with the Labels are computed from a rule that fails
+	cause                 // see basis
 )
 
 // A Note is something that holds of some steps, and of all that is computed from them.

@@ -27,6 +27,8 @@ type Query struct {
 	makesSeries bool            // it or a rule behind it has results without samples
 	reach       reach           // of its steps, if it is a rule's
 	operands    sync.Map        // see View.operand
+	unnamed     sync.Map        // see View.unnamedRule
+	aggregates  bool
 
 	apart   sync.Once
 	planned []string
@@ -161,6 +163,11 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 		q.uses = append(q.uses, &use{matchers: s.matchers, rules: reads[place]})
 		s.selector.LabelMatchers = append(slices.Clip(s.matchers), labels.MustNewMatcher(labels.MatchNotEqual, coverage.Recorded, strconv.Itoa(place)))
 	})
+	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
+		a, ok := n.(*parser.AggregateExpr)
+		q.aggregates = q.aggregates || ok && coverage.IsOperand(a)
+		return nil
+	})
 	q.readsUp = len(reading.UpSelectors(expr)) > 0
 	for r := range q.Rules {
 		q.hasTerms = q.hasTerms || r.Term != 0
@@ -201,6 +208,9 @@ func (q *Query) Rules(yield func(*Rule) bool) {
 		}
 	}
 }
+
+// Aggregates reports whether it merges series anywhere.
+func (q *Query) Aggregates() bool { return q.aggregates }
 
 // ReadsRules reports whether any selector does.
 func (q *Query) ReadsRules() bool { return len(q.below) > 0 }

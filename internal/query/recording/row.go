@@ -29,7 +29,7 @@ func (r row) with(more row) row {
 			}
 			first = kept
 		}
-		if first < end {
+		if first < end && !r[first].thin {
 			var pieces []piece
 			for _, old := range r[first:end] {
 				pieces = append(pieces, piece{old, old.known.without(t.known)})
@@ -48,7 +48,7 @@ func (r row) before(time int64) row {
 		return r
 	}
 	kept := slices.Clone(r[:n])
-	if steps := r[n].known.and(r[n].between(r[n].start, time-1)); !steps.empty() {
+	if steps := r[n].known.and(r[n].between(r[n].start, time-1)); !steps.empty() && !r[n].thin {
 		kept = append(kept, join(piece{r[n], steps}))
 	}
 	return kept
@@ -73,7 +73,7 @@ func (r row) collect(pieces []piece, w wanted, basis basis) (_ []piece, lacking 
 			r = r[r.from(start):]
 		}
 		for ; len(r) > 0 && r[0].start == start; r = r[1:] {
-			if found := r[0].holding(steps, basis); !found.empty() {
+			if found := r[0].holding(steps, basis); !found.empty() && (!r[0].thin || w.takesTotalOf(r[0]) && found == r[0].known) {
 				pieces = append(pieces, piece{r[0], found})
 				steps = steps.without(found)
 			}

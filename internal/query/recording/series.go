@@ -76,7 +76,11 @@ func (s *selected) eachRun(yield func(run, stepSet) bool) {
 	}
 }
 
-func (r run) floats(steps stepSet, visit func(t int64, f float64)) {
+func (s *selected) floats(r run, steps stepSet, visit func(t int64, f float64)) {
+	if r.piece.thin && r.series.total != nil {
+		s.read.lackedPoints = true
+		return
+	}
 	n := 0
 	for step := range r.series.steps.all {
 		if steps.has(step) {
@@ -106,7 +110,7 @@ func (s *selected) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 		if r.part.rule.Sent {
 			into = &sent
 		}
-		r.floats(steps, func(t int64, f float64) { *into = append(*into, point{t: t, until: r.part.until(t), f: f}) })
+		s.floats(r, steps, func(t int64, f float64) { *into = append(*into, point{t: t, until: r.part.until(t), f: f}) })
 		for _, p := range r.series.histograms {
 			if steps.has(r.piece.step(p.T)) {
 				*into = append(*into, point{t: p.T, until: r.part.until(p.T), h: p.H})
@@ -210,7 +214,7 @@ func (s *selected) Aggregate(into *window.Series) (ok bool, _ error) {
 			continue
 		}
 		points := room[:0]
-		r.floats(steps, func(t int64, f float64) { points = append(points, promql.FPoint{T: t, F: f}) })
+		s.floats(r, steps, func(t int64, f float64) { points = append(points, promql.FPoint{T: t, F: f}) })
 		into.AddPoints(points)
 	}
 	return true, nil

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/wire/refusal"
 )
 
 // A State is the recording rules at a position of the alerts' log. It never changes.
@@ -217,6 +218,9 @@ var errLacking = errors.New("some steps have yet to be evaluated")
 func (s *Session) fill(ctx context.Context, pieces []piece, h *held, w wanted, basis basis, mayEvaluate bool) ([]piece, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if w.totals && h.shelf != nil {
+		h.shelf.mayThin.Store(true)
+	}
 	if !h.looked {
 		s.look(h)
 	}
@@ -235,6 +239,8 @@ func (s *Session) fill(ctx context.Context, pieces []piece, h *held, w wanted, b
 	if err := s.evaluateAll(ctx, h, lacking, basis); err != nil {
 		return nil, err
 	}
-	found, _ = h.row.collect(pieces, w, basis)
+	if found, lacking = h.row.collect(pieces, w, basis); len(lacking) > 0 {
+		return nil, refusal.New(refusal.Unavailable, "%d steps of %s are lacking after they were evaluated; retry, and report this as a bug", len(lacking), h.rule.Name)
+	}
 	return found, nil
 }

@@ -88,6 +88,7 @@ type tile struct {
 	series          []series
 	notes           map[Note]stepSet
 	basis           *[TileSteps]uint64 // of each step; nil if they rest on the saved samples alone
+	thin            bool               // its series that have totals have no floats
 	bytes           int64
 }
 

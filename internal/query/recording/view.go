@@ -40,6 +40,8 @@ type read struct {
 	lens  Lens
 	parts []part
 	sent  bool // samples have been sent that it may match
+
+	lackedPoints bool
 }
 
 // A part is what it reads of one rule.
@@ -80,7 +82,7 @@ func (s *Session) Open(ctx context.Context, q *Query, reader *Rule, expr parser.
 		if p.layout, err = s.layoutOf(ctx, p.rule, p.wanted.span); err != nil {
 			return nil, err
 		}
-		if isEarlierStep := reader.sees(p.rule, 0) < 0; isEarlierStep { // It has been judged in its turn.
+		if reader.seesEarlierStepOf(p.rule) { // It has been judged in its turn.
 			continue
 		}
 		if p.evidence, err = s.evidenceOn(ctx, p, rd.lens, complete); err != nil {
@@ -114,7 +116,7 @@ func (v *View) newRead(u *use, at site) *read {
 	ends.Start, ends.End = ends.Start+after, ends.End+after
 	for i := 0; i < len(u.rules) && ends.Len() > 0; i++ {
 		r := u.rules[i]
-		p := part{rule: r, through: min(v.session.Watermark, v.reader.sees(r, v.grid.End)), stale: u.staleOf(r)}
+		p := part{rule: r, through: min(v.session.Watermark, v.reader.sees(r, v.grid.End)), stale: u.staleOf(r, v.reader)}
 		p.wanted = wanted{interval: r.Interval, at: ends, width: before + after}
 		from := ends.Start - p.wanted.width + 1
 		if before == 0 {
@@ -157,7 +159,7 @@ func (s site) isCompared() bool {
 }
 
 // staleOf returns the time at which a rule's last step no longer stands. After an edit, that is its successor's first.
-func (u *use) staleOf(r *Rule) int64 {
+func (u *use) staleOf(r, reader *Rule) int64 {
 	if !r.ended() {
 		return forever
 	}
@@ -168,7 +170,11 @@ func (u *use) staleOf(r *Rule) int64 {
 			next = other
 		}
 	}
-	return floor(r.steps.to, next.Interval) + next.Interval
+	first := floor(r.steps.to, next.Interval) + next.Interval
+	if reader.seesEarlierStepOf(next) { // A rule that keeps a value carries on from its last version.
+		return first + 1
+	}
+	return first
 }
 
 func (v *View) parts(yield func(*read, *part) bool) {
@@ -181,10 +187,11 @@ func (v *View) parts(yield func(*read, *part) bool) {
 	}
 }
 
-// Fill gets the values of the steps, and evaluates those that nobody has yet.
-func (v *View) Fill(ctx context.Context) error {
+// Fill gets the values of the steps, and evaluates those that nobody has yet. Without allPoints, it may get only totals; see LackedPoints.
+func (v *View) Fill(ctx context.Context, allPoints bool) error {
 	var lacking []func(context.Context) error
 	for rd, p := range v.parts {
+		p.wanted.totals, p.wanted.gaps = !allPoints && rd.takesTotals(), rd.gaps(p)
 		err := v.fill(ctx, rd, p, v.reader != nil)
 		if errors.Is(err, errLacking) {
 			lacking = append(lacking, func(ctx context.Context) error { return v.fill(ctx, rd, p, true) })

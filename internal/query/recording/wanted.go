@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/query/coverage"
 )
 
 // forever is later than any step, and -forever earlier. Both leave room for arithmetic.
@@ -55,6 +56,9 @@ type wanted struct {
 	interval int64       // the rule's
 	at       engine.Grid // the ends of the selector's windows
 	width    int64       // of each. That of an instant selector is the interval, so that it has just the last step
+
+	totals bool                // will do for their points,
+	gaps   []coverage.Withheld // unless some of these are to be left out
 }
 
 func (w wanted) within(s span) wanted {
