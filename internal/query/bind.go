@@ -59,14 +59,18 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 		cached = &written.forClients
 	}
 	now := binding{book: book.ID, alerts: written.mayMatchAlerts && e.derived.HasAlerts(), query: written}
-	if b := cached.Load(); b != nil && b.book == now.book && b.alerts == now.alerts {
-		return b.query
+	was := cached.Load()
+	if was != nil && was.book == now.book && was.alerts == now.alerts {
+		return was.query
 	}
 	var alerts [][]*labels.Matcher
 	if now.alerts {
 		alerts = alertsByPatterns(written.expr, forClient)
 	}
-	if q := book.Bind(written.expr); q != nil || alerts != nil {
+	q := book.Bind(written.expr)
+	if was != nil && was.alerts == now.alerts && q.ReadsSame(was.query.rules) { // The edit was of other rules.
+		now.query = was.query
+	} else if q != nil || alerts != nil {
 		now.query = e.bind(written, q, alerts)
 		now.query.anyNameHasAlerts = forClient
 	}

@@ -59,8 +59,11 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			return err
 		} else if a.req.takeView != nil {
 			return a.req.takeView(ctx, a)
+		} else if a.results != nil && a.fresh.Len() == 0 {
+			a.finishCached(nil, nil)
+			return nil
 		}
-		from, to := engine.Span(expr, a.grid, a.req.Lookback)
+		from, to := engine.Span(expr, a.evaluated(), a.req.Lookback)
 		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
 		a.refine(sources, expr)
 		isPage := a.req.Class == exact.Alert && a.query.onlyBuiltin() // That of a dead host waits for nobody's slot.
@@ -77,6 +80,10 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		if err := a.chargeReply(value); err != nil {
 			return err
 		}
+		if a.results != nil {
+			a.finishCached(value, annos)
+			return nil
+		}
 		a.annotate(annos)
 		if a.query.rules.Reads(batch.Span{From: from - 1, To: to}).To > a.evidence.Watermark {
 			a.answer.Warnings = append(a.answer.Warnings, "Vouch: the query reads past the watermark, where it sees no samples, so its newest points may change.")
@@ -84,6 +91,14 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 	}
 	a.finish(value)
 	return nil
+}
+
+// evaluated returns the steps that the exact path has to evaluate.
+func (a *attempt) evaluated() engine.Grid {
+	if a.results != nil {
+		return a.fresh
+	}
+	return a.grid
 }
 
 // claim is what one read asks of another server's budget. Reads come many at a time, so even

@@ -37,19 +37,20 @@ type ruleState struct {
 	view         *recording.View
 	viewed       *recording.Evidence      // the view's
 	aggregations map[string]promql.Matrix // the values of its recording.Aggregations
+	results      *resultsCache            // locked; nil if it has none
 	allPoints    bool                     // totals have proved not to do
 	onlyTiles    bool                     // it reads no saved sample itself
 }
 
 // fromRules answers. Tiles are summaries too, so that is the source unless this very request has had raw samples read.
 func (a *attempt) fromRules(ctx context.Context) error {
-	err := a.fromRaw(ctx)
+	err := a.fromRulesCached(ctx)
 	if a.view.LackedPoints() {
 		a.allPoints, a.view, a.viewed = true, nil, nil
 		if !a.nested {
 			a.source = nil // It takes a new cut.
 		}
-		err = a.fromRaw(ctx)
+		err = a.fromRulesCached(ctx)
 	}
 	readsRaw := a.view != nil && (!a.onlyTiles || a.source.readRaw.Load() && a.req.Source != certificate.Summary)
 	if c := &a.answer.Certificate; a.req.Source != certificate.Exact && !readsRaw && c.Verifiable == nil {
@@ -144,7 +145,8 @@ func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Exp
 	if err != nil {
 		return nil, err
 	}
-	rest, aggregations, onlyRules := recording.Apart(expr, a.grid, a.standsAlone)
+	a.fresh = a.freshSteps()
+	rest, aggregations, onlyRules := recording.Apart(expr, a.fresh, a.standsAlone)
 	a.onlyTiles = onlyRules && !hasSent
 	if slices.ContainsFunc(a.viewed.Notes, func(n recording.Noted) bool { return n.Kind == recording.Pinned }) {
 		a.answer.Certificate.Verifiable = new(false)
@@ -161,18 +163,7 @@ func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Exp
 			return nil, err
 		}
 	}
-	if err := a.evaluateAggregations(ctx, aggregations); err != nil || !a.recurs() {
-		return rest, err
-	}
-	selects, err := a.view.Recur(ctx, &rest, a.aggregations, a.evidence.Missing == 0)
-	a.onlyTiles = a.onlyTiles || !selects
-	return rest, err
-}
-
-// recurs reports whether a client has asked before, for what has the same value at a step whatever the request.
-func (a *attempt) recurs() bool {
-	isUsual := a.req.Source != certificate.Exact && a.usualLookback() && a.query.builtins == 0 && !engine.DependsOnGrid(a.query.expr)
-	return isUsual && !a.nested && !a.inReading() && !a.firstTime()
+	return rest, a.evaluateAggregations(ctx, aggregations)
 }
 
 // whyNotSummaries is lenient with an alerting rule, which asks for summaries only to learn whether it will be slow.

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/recording"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/promjson"
 )
@@ -44,6 +45,9 @@ type resultsCache struct {
 	annotated []stepAnnotations
 	bytes     int64
 	edits     int // counts the changes of its last step
+
+	basis      recording.Basis // of its steps, if it reads rules,
+	sameBefore int64           // and the first at which that has just changed
 
 	askedAt   int64      // by a client
 	recurring *recurring // nil unless it has been prefetched
@@ -110,7 +114,7 @@ func (t *track) keep(first, end int) {
 // resultsCache returns the request's, or nil if it is not of the kind that recurs.
 func (a *attempt) resultsCache() *resultsCache {
 	q, g := a.query, a.req.Grid
-	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || q.split == nil || a.inReading() {
+	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || q.split == nil && !a.keepsResults() || a.inReading() {
 		return nil
 	} else if g.Step == 0 && (a.firstTime() || q.expr.Type() != parser.ValueTypeVector || g.End < a.now-recursWithin) {
 		return nil
@@ -126,10 +130,14 @@ func (a *attempt) resultsCache() *resultsCache {
 	}
 	if q.caches == nil || len(q.caches) == maxResultsCaches {
 		q.caches = map[cacheKey]*resultsCache{}
-		q.bytes.Store(q.ownBytes + q.scopeBytes.Load() + q.slices.size())
+		q.own().countWithoutResults()
 	}
 	q.caches[key] = new(resultsCache)
 	return q.caches[key]
+}
+
+func (q *prepared) countWithoutResults() {
+	q.bytes.Store(q.ownBytes + q.scopeBytes.Load() + q.slices.size())
 }
 
 // lock waits for the other viewers of a panel. If one of them has meanwhile fixed a cut that has all that this
@@ -221,34 +229,42 @@ func (m *resultsCache) remember(annos []partial.Annotation, last, first int64) [
 }
 
 // refresh adds the fresh steps to a results cache, and answers from it.
-func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
+func (a *attempt) refresh(ctx context.Context, m *resultsCache) (err error) {
+	var r result
+	if a.fresh.Len() > 0 {
+		r, err = a.evaluate(ctx, true, nil)
+	}
+	if err == nil {
+		a.answerWith(m, r)
+	}
+	return err
+}
+
+// answerWith is refresh, given the result of those steps.
+func (a *attempt) answerWith(m *resultsCache, r result) {
 	g := a.grid
 	var unkept annotations.Annotations
 	if a.fresh.Len() > 0 {
-		r, err := a.evaluate(ctx, true, nil)
-		if err != nil {
-			return err
-		}
 		m.extend(a.fresh, r)
 		if len(r.annos) > 0 && r.annotated == nil {
 			m.positions, unkept = nil, r.annos
 		}
 		bytes := m.size()
 		// In a full cache, those that only slide along keep their points, and newcomers wait for the sweep.
-		if fits := a.cache.grow(a.query, bytes-m.bytes); bytes > a.cache.limit/resultsShare || !fits && bytes > 2*m.bytes {
+		if fits := a.cache.grow(a.query.own(), bytes-m.bytes); bytes > a.cache.limit/resultsShare || !fits && bytes > 2*m.bytes {
 			defer a.empty(m)
 		}
 		m.bytes = bytes
 	}
 	if a.req.prefetch {
 		a.decideCoverage() // Its counts are then up to date too.
-		return nil
+		return
 	}
 	a.annotate(unkept.Merge(annotationsOn(m.annotated, g)))
 	if g.Step == 0 {
 		a.bound(m.bounds)
 		a.finish(slices.Clone(m.value))
-		return nil
+		return
 	}
 	first := int((g.Start - m.grid.Start) / g.Step)
 	if m.bounds != nil {
@@ -257,11 +273,10 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 	blank := a.decideCoverage()
 	data, empty := m.appendData(a.req.Encode, first, first+g.Len(), &a.withheld)
 	a.answer.Data, a.evidence.Blank = data, empty && blank
-	return nil
 }
 
 func (a *attempt) empty(m *resultsCache) {
-	a.cache.grow(a.query, -m.bytes)
+	a.cache.grow(a.query.own(), -m.bytes)
 	m.restart(0, 1)
 	m.positions, m.bytes = nil, 0
 }
@@ -274,6 +289,9 @@ func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 	}
 	readsAfter := func() int64 { return a.reads(m.grid).From }
 	stable := batch.Forever
+	if a.query.rules != nil {
+		stable = m.sameBefore
+	}
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
 		if m.positions[i] > a.cut.positions[i] { // The shard has gone from a copy to a mirror, or back.
 			return 0

@@ -180,9 +180,6 @@ func (s *ruleSource) Evaluate(ctx context.Context, r *recording.Rule, g engine.G
 		if a.view != nil {
 			result.Notes = a.view.Notes()
 		}
-		if r.IsUnnamed() && len(a.answer.Warnings)+len(a.answer.Infos) > 0 {
-			result.Notes = append(result.Notes, recording.Noted{Note: recording.Note{Kind: recording.Annotated}, From: g.Start, To: g.End})
-		}
 		s.note(a)
 		return nil
 	})

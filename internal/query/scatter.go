@@ -36,7 +36,7 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 			}
 		}
 	}
-	return engine.Eval(ctx, expr, a.grid, in)
+	return engine.Eval(ctx, expr, a.evaluated(), in)
 }
 
 // shipsLess guesses whether the pieces' results are smaller than the samples that they read. Only

@@ -111,6 +111,8 @@ type layeredWorld struct {
 	spools [][]promql.Series // by host
 	until  []int64           // when each sends again
 	asked  []askedAtCut
+	panels []string
+	kinds  []reading.Kind // of the readings to check
 }
 
 type askedAtCut struct {
@@ -171,6 +173,7 @@ func (w *layeredWorld) deleteSome() {
 	if span.From >= span.To {
 		return
 	}
+	w.kinds = w.kinds[:1] // Without the sample that ended a gap, a reading depends on how far back its query looks.
 	matchers := w.Rig.Delete(oneOf(w.rng, `x`, `y{depot="d1"}`, `{instance="h2"}`), span)
 	for i, s := range w.saved {
 		if engine.Matches(matchers, s.Metric) {
@@ -231,7 +234,27 @@ func (w *layeredWorld) check() {
 			want, _, err := w.stock(w.t.Context(), recorded, q.expr, g)
 			w.wantSame(fmt.Sprint(q.expr, " on ", g), q.answer, &query.Answer{Value: must(want, err)})
 		}
-		w.checkLens(q, []reading.Kind{reading.None, reading.Gone}[i%2])
+		w.checkLens(q, w.kinds[i%len(w.kinds)])
+	}
+}
+
+// refresh holds some panels, whose results are cached, to what a request without that cache gives.
+func (w *layeredWorld) refresh() {
+	for len(w.panels) < 6 {
+		expr, _ := w.question()
+		w.panels = append(w.panels, expr)
+	}
+	for i, expr := range w.panels {
+		end := w.Now()/5000*5000 - 5000*w.rng.Int64N(2)
+		g := engine.Grid{Start: end - 120_000, End: end, Step: 5000}
+		if i%3 == 0 {
+			g = querytest.At(w.Now())
+		}
+		got, err := w.Ask(expr, g, func(r *query.Request) { r.Encode = []byte{} })
+		want, wantErr := w.Ask(expr, g, func(r *query.Request) { r.Encode = []byte{} }, atCutOf(got))
+		if query.Failed(err) || (err == nil) != (wantErr == nil) || string(got.Data) != string(want.Data) {
+			w.t.Errorf("the panel %s on %v is\n%s (%v), want\n%s (%v)", expr, g, got.Data, err, want.Data, wantErr)
+		}
 	}
 }
 
@@ -258,10 +281,13 @@ func FuzzLayeredRulesEqualARecordingMadeInOrder(f *testing.F) {
 		// A rule that reads itself begins a day before it is loaded.
 		w := &layeredWorld{desk: newDesk(t, epoch), t: t, rng: rand.New(rand.NewPCG(seed, 0)), stock: enginetest.Stock(t), spools: make([][]promql.Series, hosts), until: make([]int64, hosts)}
 		w.ledger.Now = epoch + 24*3600_000
-		w.layers = randomLayers(w.rng)
+		w.layers, w.kinds = randomLayers(w.rng), []reading.Kind{reading.None, reading.Gone}
 		w.loadLayers()
 		for round := 0; round < 12 && !t.Failed(); round++ {
-			w.run(oneOf(w.rng, 3, 20, 60, 200))
+			for range oneOf(w.rng, 1, 2, 5, 15) {
+				w.run(1 + w.rng.IntN(20))
+				w.refresh()
+			}
 			switch w.rng.IntN(6) {
 			case 0, 1:
 				w.deleteSome()

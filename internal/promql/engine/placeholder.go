@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"math"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -103,14 +102,4 @@ func (q *placeholderQuerier) Close() error {
 		return nil
 	}
 	return q.opened.Close()
-}
-
-// HasPlaceholders reports whether an expression has any.
-func HasPlaceholders(e parser.Expr) bool {
-	return slices.ContainsFunc(parser.ExtractSelectors(e), isPlaceholder)
-}
-
-// HasOnlyPlaceholders reports whether it has no other selector.
-func HasOnlyPlaceholders(e parser.Expr) bool {
-	return len(slices.DeleteFunc(parser.ExtractSelectors(e), isPlaceholder)) == 0 && !CallsInfo(e)
 }

@@ -73,10 +73,12 @@ func (c *Cache) resize(s *shelf, bytes int64) {
 
 // set is called with the shelf's lock held.
 func (c *Cache) set(s *shelf, r row) {
-	if !r.same(s.row) {
-		s.row = r
-		c.resize(s, r.bytes())
+	same := 0
+	for same < min(len(r), len(s.row)) && r[same] == s.row[same] {
+		same++
 	}
+	c.resize(s, s.bytes-s.row[same:].bytes()+r[same:].bytes())
+	s.row = r
 }
 
 // drop is called with the cache's lock held. Sessions that have the shelf go on using it.

@@ -19,7 +19,7 @@ import (
 const queryPoints, querySteps = 1 << 20, 32 * TileSteps
 
 // evaluateAll evaluates the steps at some times. It takes more at once while that is quick, and their results are few.
-func (s *Session) evaluateAll(ctx context.Context, h *held, times []int64, basis basis) error {
+func (s *Session) evaluateAll(ctx context.Context, h *held, times []int64, basis Basis) error {
 	for most := TileSteps; len(times) > 0; {
 		if len(times) > fewSteps && s.exhausted() {
 			return ErrFilling
@@ -49,7 +49,7 @@ func (s *Session) exhausted() bool {
 }
 
 // evaluate makes tiles of g's steps. A failure costs only the steps at which it happens, as in Prometheus.
-func (s *Session) evaluate(ctx context.Context, h *held, g engine.Grid, basis basis) (points int, _ error) {
+func (s *Session) evaluate(ctx context.Context, h *held, g engine.Grid, basis Basis) (points int, _ error) {
 	r := h.rule
 	var result *Result
 	err := Fail(errors.New("each of its steps is a query of its own"))
@@ -71,7 +71,7 @@ func (s *Session) evaluate(ctx context.Context, h *held, g engine.Grid, basis ba
 	return result.Series.TotalSamples(), s.keep(h, tilesOf(result.Series, r.relabelNotes(result.Notes), g, r.Interval, basis), result.Unsettled)
 }
 
-func (s *Session) evaluateHalves(ctx context.Context, h *held, g engine.Grid, basis basis) (points int, _ error) {
+func (s *Session) evaluateHalves(ctx context.Context, h *held, g engine.Grid, basis Basis) (points int, _ error) {
 	first, second := g, g
 	first.End, second.Start = g.At(g.Len()/2-1), g.At(g.Len()/2)
 	if _, err := s.evaluate(ctx, h, first, basis); err != nil {

@@ -15,15 +15,14 @@ type Kind uint8
 
 // The kinds.
 const (
-	Failed    Kind = iota // the rule with the Labels fails, with the error in Text
-	LeftOut               // the selector in Text does without sent series that may be copies
-	Doubted               // and those with the Labels may well be none
-	Pinned                // the name in Text is read from its pinned steps
-	Lacking               // the name in Text has lost the steps from Since to Until
-	Absent                // a producer was when the steps were pinned
-	Annotated             // the engine has something to say of an unnamed rule
-	unknown               // the results with the Labels are computed from a rule that fails
-	cause                 // see basis
+	Failed  Kind = iota // the rule with the Labels fails, with the error in Text
+	LeftOut             // the selector in Text does without sent series that may be copies
+	Doubted             // and those with the Labels may well be none
+	Pinned              // the name in Text is read from its pinned steps
+	Lacking             // the name in Text has lost the steps from Since to Until
+	Absent              // a producer was when the steps were pinned
+	unknown             // the results with the Labels are computed from a rule that fails
+	cause               // see Basis
 )
 
 // A Note is something that holds of some steps, and of all that is computed from them.
@@ -70,10 +69,10 @@ func (r *Rule) relabelNotes(notes []Noted) []Noted {
 	return notes
 }
 
-// A basis has, for each step, a hash of all that its value depends on besides the saved samples: the absences that a
+// A Basis has, for each step, a hash of all that its value depends on besides the saved samples: the absences that a
 // reading makes up for, and the withheld steps that a range leaves out. Those change without a revision. So they are worked
 // out for each request, from the rosters, and a step that was evaluated on another basis is not used.
-type basis []basisEdge
+type Basis []basisEdge
 
 // A basisEdge has the hash from a time on.
 type basisEdge struct {
@@ -82,7 +81,7 @@ type basisEdge struct {
 }
 
 // basisOf also returns the steps that have one.
-func basisOf(notes []Noted) (b basis, steps []span) {
+func basisOf(notes []Noted) (b Basis, steps []span) {
 	for _, n := range notes {
 		if n.Kind == cause {
 			b = append(b, basisEdge{n.From, n.hash}, basisEdge{n.To + 1, -n.hash})
@@ -96,9 +95,26 @@ func basisOf(notes []Noted) (b basis, steps []span) {
 	return b, steps
 }
 
-func (b basis) at(step int64) uint64 {
+func (b Basis) at(step int64) uint64 {
 	if i := sort.Search(len(b), func(i int) bool { return b[i].from > step }); i > 0 {
 		return b[i-1].hash
 	}
 	return 0
+}
+
+// Basis returns that of the steps.
+func (e *Evidence) Basis() Basis {
+	b, _ := basisOf(e.Notes)
+	return b
+}
+
+// FirstDifference returns the first time from one on at which two bases differ.
+func (b Basis) FirstDifference(o Basis, from int64) int64 {
+	first := int64(forever)
+	for _, edge := range slices.Concat(b, o) {
+		if t := max(edge.from, from); t < first && b.at(t) != o.at(t) {
+			first = t
+		}
+	}
+	return first
 }

@@ -28,7 +28,7 @@ type layout struct {
 }
 
 func (s *Session) layoutOf(ctx context.Context, r *Rule, steps span) (l layout, _ error) {
-	if r == s.Pinning {
+	if r == s.Pinning && !r.ReadsItself() {
 		return layout{evaluated: []span{steps}}, nil
 	}
 	term := s.State.Terms[r.Term]

@@ -27,7 +27,7 @@ type Query struct {
 	makesSeries bool            // it or a rule behind it has results without samples
 	reach       reach           // of its steps, if it is a rule's
 	operands    sync.Map        // see View.operand
-	unnamed     sync.Map        // see View.unnamedRule
+	repeats     bool
 	aggregates  bool
 
 	apart   sync.Once
@@ -38,7 +38,7 @@ type Query struct {
 type use struct {
 	matchers []*labels.Matcher
 	rules    []*Rule
-	lag      lag // in a rule's query
+	lag      lag
 }
 
 // A site is a selector in its expression.
@@ -121,7 +121,20 @@ func (b *Book) Bind(expr parser.Expr) *Query {
 	if !found {
 		return nil
 	}
-	return newQuery(expr, rulesOf(reads))
+	q := newQuery(expr, rulesOf(reads))
+	q.measure(1)
+	q.repeats = !engine.DependsOnGrid(expr) && q.reach.ahead == 0 && q.reach.until == 0
+	return q
+}
+
+// Repeats reports whether the query's value at a step follows from the samples up to then alone.
+func (q *Query) Repeats() bool { return q.repeats }
+
+// ReadsSame reports whether two queries of one expression read the same rules. Either may be nil.
+func (q *Query) ReadsSame(o *Query) bool {
+	return q != nil && o != nil && slices.EqualFunc(q.uses, o.uses, func(a, b *use) bool {
+		return a == nil && b == nil || a != nil && b != nil && slices.Equal(a.rules, b.rules)
+	})
 }
 
 func rulesOf(reads [][]*node) [][]*Rule {

@@ -65,13 +65,20 @@ func (r row) bytes() (n int64) {
 func (r row) same(o row) bool { return len(r) == len(o) && (len(r) == 0 || &r[0] == &o[0]) }
 
 // collect appends the pieces that have some wanted steps on a basis, and returns the times of the steps that none has.
-func (r row) collect(pieces []piece, w wanted, basis basis) (_ []piece, lacking []int64) {
+func (r row) collect(pieces []piece, w wanted, basis Basis) (_ []piece, lacking []int64) {
 	width := TileSteps * w.interval
 	for start := floor(w.from, width); start <= w.to; start = floor(w.next(start+width), width) {
-		steps := w.stepsOf(start)
 		if len(r) > 0 && r[0].start < start {
 			r = r[r.from(start):]
 		}
+		if w.totals && w.dense() && basis == nil && len(r) > 0 && r[0].start == start {
+			if all := r.stack(); all != nil && w.takesTotalOf(all) {
+				pieces, r = append(pieces, piece{all, all.known}), r[stackTiles:]
+				start += (stackTiles - 1) * width
+				continue
+			}
+		}
+		steps := w.stepsOf(start)
 		for ; len(r) > 0 && r[0].start == start; r = r[1:] {
 			if found := r[0].holding(steps, basis); !found.empty() && (!r[0].thin || w.takesTotalOf(r[0]) && found == r[0].known) {
 				pieces = append(pieces, piece{r[0], found})
@@ -86,7 +93,7 @@ func (r row) collect(pieces []piece, w wanted, basis basis) (_ []piece, lacking 
 }
 
 // holding returns those of some steps that the tile has on a basis.
-func (t *tile) holding(steps stepSet, basis basis) stepSet {
+func (t *tile) holding(steps stepSet, basis Basis) stepSet {
 	steps = steps.and(t.known)
 	if basis != nil {
 		for step := range steps.all {

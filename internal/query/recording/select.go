@@ -62,7 +62,11 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	if rd == nil {
 		return q.selectSaved(ctx, sorted, hints, matchers)
 	}
-	own := rd.selected(matchers)
+	times := q.times
+	if hints != nil {
+		times = span{hints.Start, hints.End}
+	}
+	own := rd.selected(matchers, times)
 	set := &seriesList{}
 	if rd.sent {
 		var err error
@@ -100,14 +104,17 @@ func (v *View) readOfInfo() (all *read) {
 	return all
 }
 
-// selected returns the series of a read that some matchers match.
-func (rd *read) selected(matchers []*labels.Matcher) (found []*selected) {
+// selected returns the series of a read that some matchers match, with at least their points at some times.
+func (rd *read) selected(matchers []*labels.Matcher, times span) (found []*selected) {
 	byID := map[seriesID]*selected{} // nil for those that do not match
 	var last *selected               // Most rules have one series, and a month has hundreds of tiles.
 	for i := range rd.parts {
 		p := &rd.parts[i]
 		for j := range p.pieces {
 			piece := &p.pieces[j]
+			if piece.start > times.to || piece.start < times.from && rd.lastSeen(p, piece) < times.from {
+				continue
+			}
 			for k := range piece.series {
 				s := &piece.series[k]
 				if len(s.histograms) == 0 && s.steps.and(piece.steps).empty() {
@@ -119,7 +126,7 @@ func (rd *read) selected(matchers []*labels.Matcher) (found []*selected) {
 				}
 				if !seen {
 					if engine.Matches(matchers, s.id.Value()) {
-						last = &selected{id: s.id, read: rd, runs: make([]run, 0, min(len(p.pieces)-j, 1+1024/len(piece.series)))}
+						last = &selected{id: s.id, read: rd, from: times.from, runs: make([]run, 0, min(len(p.pieces)-j, 1+1024/len(piece.series)))}
 						found = append(found, last)
 					}
 					byID[s.id] = last
@@ -131,6 +138,15 @@ func (rd *read) selected(matchers []*labels.Matcher) (found []*selected) {
 		}
 	}
 	return found
+}
+
+// lastSeen returns the last time at which a piece has a sample for a selector, or a stale marker that it heeds.
+func (rd *read) lastSeen(p *part, piece *piece) int64 {
+	next := piece.time(piece.steps.last() + 1)
+	if rd.isRange() {
+		return next - p.rule.Interval
+	}
+	return next
 }
 
 type seriesList struct {

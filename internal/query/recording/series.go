@@ -21,6 +21,7 @@ import (
 type selected struct {
 	id    seriesID
 	read  *read
+	from  int64          // no earlier time is looked at
 	runs  []run          // in order for each rule
 	saved storage.Series // nil unless samples were sent with the same labels
 }
@@ -65,6 +66,9 @@ func (s *selected) eachRun(yield func(run, stepSet) bool) {
 			gaps = spansOf(r.part.index(s.read.gaps(r.part)), s.Labels())
 		}
 		steps := r.piece.steps
+		if s.from > r.piece.start {
+			steps = steps.and(r.piece.between(s.from-r.piece.interval, forever))
+		}
 		for _, gap := range gaps {
 			if gap.to >= r.piece.start && gap.from < r.piece.time(TileSteps) {
 				steps = steps.without(r.piece.between(gap.from, gap.to))

@@ -215,7 +215,7 @@ func (s *Session) takeTurn(ctx context.Context, h *held, steps int) (done func()
 var errLacking = errors.New("some steps have yet to be evaluated")
 
 // fill appends the pieces that have some of a rule's steps, and evaluates those that it lacks if it may.
-func (s *Session) fill(ctx context.Context, pieces []piece, h *held, w wanted, basis basis, mayEvaluate bool) ([]piece, error) {
+func (s *Session) fill(ctx context.Context, pieces []piece, h *held, w wanted, basis Basis, mayEvaluate bool) ([]piece, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if w.totals && h.shelf != nil {

@@ -58,9 +58,9 @@ type request struct {
 	session *Session
 }
 
-func (request) Newest() []uint64                   { return nil }
-func (request) FirstRevised(*Rule, []uint64) int64 { return forever }
-func (request) Earliest() int64                    { return 0 }
+func (request) Newest() []uint64                          { return nil }
+func (request) FirstRevised(*Rule, []uint64, int64) int64 { return forever }
+func (request) Earliest() int64                           { return 0 }
 
 func (request) Judge(context.Context, *Rule, engine.Grid, Lens) (*Evidence, error) {
 	return new(Evidence), nil

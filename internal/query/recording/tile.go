@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -87,8 +88,9 @@ type tile struct {
 	known           stepSet // the steps that were evaluated
 	series          []series
 	notes           map[Note]stepSet
-	basis           *[TileSteps]uint64 // of each step; nil if they rest on the saved samples alone
-	thin            bool               // its series that have totals have no floats
+	basis           *[TileSteps]uint64    // of each step; nil if they rest on the saved samples alone
+	stack           atomic.Pointer[stack] // the last that began with it
+	thin            bool                  // its series that have totals have no floats
 	bytes           int64
 }
 
@@ -167,7 +169,7 @@ func (t *tile) totalOf(s *series) *total {
 }
 
 // tilesOf cuts a rule's results on g into tiles. No two of the results have the same labels.
-func tilesOf(results promql.Matrix, notes []Noted, g engine.Grid, interval int64, basis basis) (made row) {
+func tilesOf(results promql.Matrix, notes []Noted, g engine.Grid, interval int64, basis Basis) (made row) {
 	byStart := map[int64]*tile{}
 	for i := range g.Len() {
 		time := g.At(i)
@@ -192,7 +194,7 @@ func tilesOf(results promql.Matrix, notes []Noted, g engine.Grid, interval int64
 	return made
 }
 
-func (t *tile) addStep(time int64, basis basis) {
+func (t *tile) addStep(time int64, basis Basis) {
 	t.known.add(t.step(time))
 	if basis != nil {
 		t.setBasis(t.step(time), basis.at(time))

@@ -119,7 +119,7 @@ func (v *View) hasShownSeries(operand parser.Expr) bool {
 	if rd == nil {
 		return false
 	}
-	for _, s := range rd.selected(rd.use.matchers) {
+	for _, s := range rd.selected(rd.use.matchers, always) {
 		p := s.runs[0].part
 		if p.evidence == nil {
 			return true
@@ -238,9 +238,8 @@ func (v *View) Evidence() *Evidence {
 		e.RawFrom, e.Required = min(e.RawFrom, p.evidence.RawFrom), max(e.Required, p.evidence.Required)
 		e.Notes = rd.appendNotes(e.Notes, p, p.evidence.Notes)
 		for _, w := range rd.gaps(p) {
-			id := hash(labels.New(w.Pattern...).Hash(), uint64(w.From), uint64(w.To))
 			if rd.mayMatch(w.Pattern) {
-				e.Notes = rd.appendNotes(e.Notes, p, []Noted{{Note{Kind: cause, hash: id}, w.From, w.To}})
+				e.Notes = rd.appendNotes(e.Notes, p, []Noted{{Note{Kind: cause, hash: p.hashOfGap(w)}, w.From, w.To}})
 			}
 		}
 	}
@@ -249,6 +248,17 @@ func (v *View) Evidence() *Evidence {
 		e.Frozen = v.follow(v.expr, v.grid, false, func(e *Evidence) []coverage.Withheld { return e.Frozen })
 	}
 	return e
+}
+
+// hashOfGap leaves out the ends that are beyond what is read, so that a gap stays the same while a graph slides over it.
+func (p *part) hashOfGap(gap coverage.Withheld) uint64 {
+	if gap.From <= p.wanted.from {
+		gap.From = -forever
+	}
+	if gap.To >= p.wanted.to {
+		gap.To = forever
+	}
+	return hash(labels.New(gap.Pattern...).Hash(), uint64(gap.From), uint64(gap.To))
 }
 
 // gaps returns the steps that a selector leaves out of a part.

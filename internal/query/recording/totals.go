@@ -10,7 +10,8 @@ import (
 	"vouch/internal/query/coverage"
 )
 
-// A month's window reads the points of two tiles, and the totals of the hundreds between them. So when memory is short,
+// A month's window reads the points of two tiles, and the totals of the hundreds between them. So each run of
+// those has one total too. And when memory is short,
 // those tiles are thinned: they keep only their totals, which take a fifth of the room. Whoever needs their points has them evaluated again.
 
 // wholeTiles is how many of a row's last tiles are never thinned, since graphs of the last hours read them.
@@ -23,8 +24,7 @@ func (r row) thinned() row {
 		if whole.thin || whole.known.len() < TileSteps {
 			continue
 		}
-		t := new(*whole)
-		t.series = slices.Clone(t.series)
+		t := &tile{start: whole.start, interval: whole.interval, known: whole.known, series: slices.Clone(whole.series), notes: whole.notes, basis: whole.basis, bytes: whole.bytes}
 		for j := range t.series {
 			if s := &t.series[j]; s.total != nil {
 				t.bytes -= 8 * int64(cap(s.floats))
@@ -34,6 +34,49 @@ func (r row) thinned() row {
 		r[i] = t
 	}
 	return r
+}
+
+// stackTiles is the length of such a run. A month at 15 s then has 21 of them, and at most 62 other tiles.
+const stackTiles = 32
+
+// A stack is a thin tile that stands for a run of whole ones. Its steps are so many times as far apart.
+type stack struct {
+	*tile // nil if they have more than totals
+	of    [stackTiles]*tile
+}
+
+// stack returns the tile for the run with which the row begins, or nil.
+func (r row) stack() *tile {
+	width := TileSteps * r[0].interval
+	if len(r) < stackTiles || r[0].start%(stackTiles*width) != 0 || r[stackTiles-1].start != r[0].start+(stackTiles-1)*width {
+		return nil
+	}
+	s := r[0].stack.Load()
+	if s == nil || s.of != [stackTiles]*tile(r) {
+		s = &stack{stackOf(r[:stackTiles]), [stackTiles]*tile(r)}
+		r[0].stack.Store(s)
+	}
+	return s.tile
+}
+
+func stackOf(run row) *tile {
+	all := &tile{start: run[0].start, interval: stackTiles * run[0].interval, known: stepsBetween(0, TileSteps), thin: true}
+	totals := map[seriesID]*total{}
+	for _, t := range run {
+		if t.known != all.known || t.notes != nil || slices.ContainsFunc(t.series, func(s series) bool { return s.total == nil }) {
+			return nil
+		}
+		for _, s := range t.series {
+			if totals[s.id] == nil {
+				totals[s.id] = &total{Aggregate: s.total.Aggregate}
+				all.series = append(all.series, series{id: s.id, steps: all.known, total: totals[s.id]})
+			} else {
+				totals[s.id].Append(&s.total.Aggregate)
+			}
+			totals[s.id].sum.Include(&s.total.sum)
+		}
+	}
+	return all
 }
 
 // takesTotals reports whether the engine is likely to be content with totals for a selector, wherever no window ends.
@@ -51,7 +94,7 @@ func (rd *read) takesTotals() bool {
 
 // takesTotalOf reports whether each window has either all of a tile's steps, or none.
 func (w wanted) takesTotalOf(t *tile) bool {
-	steps := span{t.start, t.time(TileSteps - 1)}
+	steps := span{t.start, t.time(TileSteps) - w.interval}
 	cuts := func(edgeBeforeEnd int64) bool {
 		end := w.at.Start
 		if w.at.Step > 0 {
