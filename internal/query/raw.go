@@ -67,8 +67,9 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
 		a.refine(sources, expr)
 		isPage := a.req.Class == exact.Alert && a.query.onlyBuiltin() // That of a dead host waits for nobody's slot.
-		if !isPage && !a.onlyTiles {
-			if err := a.metered.Meter.Admit(ctx, sources.cost()); err != nil {
+		cost := sources.cost() + a.view.Samples()*int64(a.evaluated().Len())/int64(a.grid.Len())
+		if isLight := a.onlyTiles && cost < scatterCost; !isPage && !isLight {
+			if err := a.metered.Meter.Admit(ctx, cost); err != nil {
 				return err
 			}
 		}

@@ -83,6 +83,9 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	s.cutText = sync.OnceValue(s.cut.String)
 	cache, shared := a.tiles.cacheFor(a.shards, a.req.Cut == "")
 	longest := longestFill
+	if a.req.Class == exact.Alert { // Other rules wait for its worker.
+		longest = time.Second
+	}
 	if deadline, ok := ctx.Deadline(); ok {
 		longest = min(longest, time.Until(deadline)/2)
 	}
@@ -111,19 +114,21 @@ func earliestOf(shards []shard.Reader) int64 {
 func (s *ruleSource) Earliest() int64  { return s.earliest() }
 func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
 
-func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64, readsAfter int64) int64 {
+func (s *ruleSource) Revised(r *recording.Rule, after []uint64) (added int64, deleted batch.Span) {
+	added, deleted = batch.Forever, batch.Span{From: batch.Forever, To: batch.Never}
 	q, err := s.outer.preparedOf(r).query()
 	if err != nil {
-		return batch.Forever // It fails whatever the samples.
+		return added, deleted // It fails whatever the samples.
 	}
-	shards, first := s.outer.shards, batch.Forever
-	for i, scope := range q.awaitedScopes(len(shards)) {
+	shards := s.outer.shards
+	for i, scope := range q.scopesFor(len(shards)) {
 		if q.need.Includes(i, len(shards)) {
-			deleted := shards[i].Roster().FirstDeleted(scope, after[i], func() int64 { return readsAfter })
-			first = min(first, deleted, shards[i].Roster().FirstEverAdded(scope, after[i]))
+			gone := shards[i].Roster().Deleted(q.selectors, after[i])
+			deleted = batch.Span{From: min(deleted.From, gone.From), To: max(deleted.To, gone.To)}
+			added = min(added, shards[i].Roster().FirstEverAdded(scope, after[i]))
 		}
 	}
-	return first
+	return added, deleted
 }
 
 // nest returns an attempt at the same cut, from whose value nothing is withheld.

@@ -637,3 +637,28 @@ func TestTheLastStepsOfOneOfANamesRulesAreNotLeftOutOnceItIsDeleted(t *testing.T
 	}
 	d.wantValues(`sum(r)`, epoch+58*archiveMinute, "", 6)
 }
+
+func TestANewRuleHasHistoryUnlessItTakesThePlaceOfAnother(t *testing.T) {
+	d := newArchiveDesk(t)
+	load := func(depots ...string) {
+		var rules []string
+		for pair := range slices.Chunk(depots, 2) {
+			rules = append(rules, fmt.Sprintf(`{record: r, expr: '%s * count(load{depot="d2"})', labels: {vouch_retention: 30d, of: %s}}`, pair[1], pair[0]))
+		}
+		d.load("rules", "groups: [{name: g, interval: 1m, rules: ["+strings.Join(rules, ",")+"]}]")
+		d.archiveAll()
+		d.carryOn(time.Minute)
+	}
+	const then = epoch + 40*archiveMinute
+	load("a", "1")
+	load("a", "2", "b", "10") // One is edited, and one is new.
+	d.wantValues(`r`, then, "archive", 3, 30)
+	d.wantValues(`r`, d.Now(), "", 6, 30)
+	load("a", "2", "c", "10") // The second gets another label, and must not count twice.
+	d.wantValues(`r`, then, "archive", 3, 30)
+	d.wantValues(`r{of="c"}`, d.Now(), "", 30)
+	load("a", "4", "c", "10") // Its second version has had no step pinned yet.
+	d.wantValues(`r{of="a"}`, then, "archive", 3)
+	d.wantValues(`r{of="a"}`, d.Now()-archiveMinute, "", 6)
+	d.wantValues(`r{of="a"}`, d.Now(), "", 12)
+}

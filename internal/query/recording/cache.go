@@ -34,8 +34,9 @@ type shelfKey struct {
 
 // A shelf is a row that requests share.
 type shelf struct {
-	usedAt  atomic.Int64
-	mayThin atomic.Bool // some reader takes its totals
+	usedAt   atomic.Int64
+	readFrom atomic.Int64 // the first step that was wanted since the last sweep
+	mayThin  atomic.Bool  // some reader takes its totals
 	// One request at a time evaluates a few steps, and one many, so that a crowd does either once.
 	live, history chan struct{}
 
@@ -55,12 +56,25 @@ func (c *Cache) shelf(key shelfKey, use int64) *shelf {
 		c.mu.Lock()
 		if s = c.shelves[key]; s == nil {
 			s = &shelf{live: make(chan struct{}, 1), history: make(chan struct{}, 1)}
+			s.readFrom.Store(forever)
 			c.shelves[key] = s
 		}
 		c.mu.Unlock()
 	}
 	s.usedAt.Store(use)
 	return s
+}
+
+// noteRead is for a shelf that may be nil.
+func (s *shelf) noteRead(w wanted) {
+	if s == nil {
+		return
+	} else if w.totals {
+		s.mayThin.Store(true)
+	}
+	for first := s.readFrom.Load(); w.from < first && !s.readFrom.CompareAndSwap(first, w.from); {
+		first = s.readFrom.Load()
+	}
 }
 
 // resize is called with the shelf's lock held.
@@ -120,13 +134,18 @@ func (c *Cache) thin(key shelfKey) {
 }
 
 // Sweep drops the shelves that no session has used since an earlier call returned a mark, such as those of rules that are gone.
+// Of the others it drops the tiles that every window has left behind.
 func (c *Cache) Sweep(mark int64) (next int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for key, s := range c.shelves {
 		if s.usedAt.Load() <= mark {
 			c.drop(key)
+			continue
 		}
+		s.mu.Lock()
+		c.set(s, s.row.without(span{-forever, s.readFrom.Swap(forever) - 1}))
+		s.mu.Unlock()
 	}
 	return c.uses.Load()
 }

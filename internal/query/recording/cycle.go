@@ -65,7 +65,9 @@ func (s *Session) dueSteps(members []*held, through int64) (due []dueStep) {
 		s.look(h)
 		r := h.rule
 		steps := r.steps.within(span{max(s.State.Terms[r.Term].Through()+1, s.Horizon, s.firstWithResults(r)), through})
-		_, lacking := h.row.collect(nil, wanted{span: steps.steps(r.Interval), interval: r.Interval}, nil)
+		w := wanted{span: steps.steps(r.Interval), interval: r.Interval}
+		h.shelf.noteRead(w)
+		_, lacking := h.row.collect(nil, w, nil)
 		for _, time := range lacking {
 			due = append(due, dueStep{h, time})
 		}

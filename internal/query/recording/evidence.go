@@ -25,10 +25,10 @@ type Evidence struct {
 	Required int   // the most producers behind a pinned step
 }
 
-// judged is the evidence on a span of a rule's steps.
-type judged struct {
+// A judging is that of a span of a rule's steps, through a lens.
+type judging struct {
+	shelfKey
 	span
-	*Evidence
 }
 
 // NoteAbsence says that a producer of a rule lacks samples in a span, and counts against coverage in another.
@@ -46,12 +46,9 @@ func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete b
 	if hasTerms := r.Term != 0 || r.Query == nil || r.Query.hasTerms; !hasTerms && !changesAll && (complete || lens == Lens{}) {
 		return nil, nil
 	}
-	key := shelfKey{version: r.version, lens: lens}
-	s.mu.Lock()
-	known := s.evidence[key]
-	s.mu.Unlock()
-	if known.Evidence != nil && p.wanted.span.within(known.span) == p.wanted.span {
-		return known.Evidence, nil
+	key := judging{shelfKey{version: r.version, lens: lens}, p.wanted.span}
+	if known := s.knownEvidence(key); known != nil {
+		return known, nil
 	}
 	e, err := s.judge(ctx, p, lens)
 	if err != nil {
@@ -63,12 +60,23 @@ func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete b
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.evidence == nil {
-		s.evidence = map[shelfKey]judged{}
+		s.evidence, s.widest = map[judging]*Evidence{}, map[shelfKey]span{}
 	}
-	if known.Evidence == nil || p.wanted.to-p.wanted.from >= known.to-known.from {
-		s.evidence[key] = judged{p.wanted.span, e}
+	s.evidence[key] = e
+	if widest := s.widest[key.shelfKey]; key.to-key.from >= widest.to-widest.from {
+		s.widest[key.shelfKey] = key.span
 	}
 	return e, nil
+}
+
+// knownEvidence keeps layers of rules from multiplying the work.
+func (s *Session) knownEvidence(key judging) *Evidence {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if widest := s.widest[key.shelfKey]; key.within(widest) == key.span {
+		key.span = widest
+	}
+	return s.evidence[key]
 }
 
 func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, error) {

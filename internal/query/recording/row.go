@@ -42,16 +42,22 @@ func (r row) with(more row) row {
 }
 
 // before returns the row without its steps from a time on.
-func (r row) before(time int64) row {
-	n := sort.Search(len(r), func(i int) bool { return r[i].time(r[i].known.last()) >= time })
-	if n == len(r) {
+func (r row) before(time int64) row { return r.without(span{time, 4 * forever}) }
+
+// without returns it without those in a span.
+func (r row) without(s span) row {
+	first := sort.Search(len(r), func(i int) bool { return r[i].time(r[i].known.last()) >= s.from })
+	end := first + sort.Search(len(r)-first, func(i int) bool { return r[first+i].time(r[first+i].known.first()) > s.to })
+	if first == end {
 		return r
 	}
-	kept := slices.Clone(r[:n])
-	if steps := r[n].known.and(r[n].between(r[n].start, time-1)); !steps.empty() && !r[n].thin {
-		kept = append(kept, join(piece{r[n], steps}))
+	kept := slices.Clone(r[:first])
+	for _, t := range slices.Compact(row{r[first], r[end-1]}) {
+		if steps := t.known.without(t.between(s.from, s.to)); !steps.empty() && !t.thin {
+			kept = append(kept, join(piece{t, steps}))
+		}
 	}
-	return kept
+	return append(kept, r[end:]...)
 }
 
 func (r row) bytes() (n int64) {

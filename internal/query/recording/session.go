@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
@@ -42,9 +43,8 @@ type Source interface {
 	Judge(ctx context.Context, r *Rule, g engine.Grid, lens Lens) (*Evidence, error)
 	// Newest returns each shard's position now, which may be after the cut.
 	Newest() []uint64
-	// FirstRevised returns the earliest time of a rule's inputs that has changed after a position of each shard.
-	// It may pass over the samples up to readsAfter.
-	FirstRevised(r *Rule, after []uint64, readsAfter int64) int64
+	// Revised says what has become of a rule's inputs after a position of each shard: the earliest time for which some have come, and the times at which some have gone.
+	Revised(r *Rule, after []uint64) (added int64, deleted batch.Span)
 	// Earliest returns a time before which there is no sample at all.
 	Earliest() int64
 }
@@ -90,7 +90,8 @@ type Session struct {
 
 	mu       sync.Mutex
 	held     map[shelfKey]*held
-	evidence map[shelfKey]judged
+	evidence map[judging]*Evidence
+	widest   map[shelfKey]span // that it has, of each rule
 }
 
 // held is a shelf as one session sees it: the steps that are right at its cut.
@@ -136,17 +137,25 @@ func (r *Rule) volatile() bool {
 	return r.Query.volatile || slices.ContainsFunc(r.cycle, func(member *Rule) bool { return member.Query.volatile })
 }
 
-// firstRevised returns the first of a rule's steps that may have changed after a position of each shard, as far as that bears on a row.
-func (s *Session) firstRevised(r *Rule, of row, after []uint64) int64 {
+// unrevised returns a rule's row without the steps that may have changed after a position of each shard.
+// The retention deletes the oldest samples all the time, which must not cost a month of later steps.
+func (s *Session) unrevised(r *Rule, steps row, after []uint64) row {
+	if len(steps) == 0 {
+		return steps
+	}
 	reach := r.Query.reach
 	for _, member := range r.cycle {
 		reach = reach.or(member.Query.reach)
 	}
-	readsAfter := int64(-forever)
-	if len(of) > 0 && len(r.cycle) == 0 && reach.until <= 0 { // Otherwise a step may depend on samples of any age.
-		readsAfter = of[0].start - reach.back - 1
+	added, deleted := s.Source.Revised(r, after)
+	if deleted.From < deleted.To {
+		lost := span{reach.firstReader(deleted.From + 1), min(deleted.To, forever) + reach.back}
+		if r.ReadsItself() && lost.to > s.State.Terms[r.Term].Through() { // Each later step rests on those.
+			lost.to = forever
+		}
+		steps = steps.without(lost)
 	}
-	return reach.firstReader(s.Source.FirstRevised(r, after, readsAfter))
+	return steps.before(reach.firstReader(added))
 }
 
 // look takes from the shelf the steps that are right at the cut. First it drops from the shelf those that have been revised.
@@ -159,12 +168,10 @@ func (s *Session) look(h *held) {
 	shelf.mu.Lock()
 	defer shelf.mu.Unlock()
 	newest := s.Source.Newest() // A revision that comes after this is found now, or by the next look.
-	if len(shelf.row) > 0 {
-		s.Cache.set(shelf, shelf.row.before(s.firstRevised(h.rule, shelf.row, shelf.checked)))
-	}
+	s.Cache.set(shelf, s.unrevised(h.rule, shelf.row, shelf.checked))
 	shelf.checked, h.row = newest, shelf.row
-	if len(h.row) > 0 && !slices.Equal(newest, s.Cut) {
-		h.row = h.row.before(s.firstRevised(h.rule, h.row, s.Cut))
+	if !slices.Equal(newest, s.Cut) {
+		h.row = s.unrevised(h.rule, h.row, s.Cut)
 	}
 }
 
@@ -175,7 +182,7 @@ func (s *Session) keep(h *held, made row, unsettled bool) error {
 		defer s.Cache.makeRoom()
 		shelf.mu.Lock()
 		defer shelf.mu.Unlock()
-		shared = made.before(min(s.firstRevised(h.rule, made, s.Cut), h.rule.Query.reach.firstReader(s.Watermark+1)))
+		shared = s.unrevised(h.rule, made, s.Cut).before(h.rule.Query.reach.firstReader(s.Watermark + 1))
 		s.made.Add(shared.bytes())
 		inStep := shelf.row.same(h.row) && shared.same(made)
 		s.Cache.set(shelf, shelf.row.with(shared))
@@ -218,9 +225,7 @@ var errLacking = errors.New("some steps have yet to be evaluated")
 func (s *Session) fill(ctx context.Context, pieces []piece, h *held, w wanted, basis Basis, mayEvaluate bool) ([]piece, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if w.totals && h.shelf != nil {
-		h.shelf.mayThin.Store(true)
-	}
+	h.shelf.noteRead(w)
 	if !h.looked {
 		s.look(h)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/wire/batch"
 )
 
 const (
@@ -46,21 +47,31 @@ type server struct {
 	cache    *Cache
 	deadline time.Time
 	steps    atomic.Int64
+
+	position uint64 // of the last revision, which was this:
+	added    int64
+	deleted  batch.Span
 }
 
 func newServer(limit int64, rules ...pinned.Definition) *server {
 	return &server{book: bookOf(nil, rules...), cache: NewCache(limit), deadline: time.Now().Add(time.Hour)}
 }
 
-// A request is a Source whose samples never change.
+// A request is a Source.
 type request struct {
 	*server
 	session *Session
 }
 
-func (request) Newest() []uint64                          { return nil }
-func (request) FirstRevised(*Rule, []uint64, int64) int64 { return forever }
-func (request) Earliest() int64                           { return 0 }
+func (r request) Newest() []uint64 { return []uint64{r.position} }
+func (request) Earliest() int64    { return 0 }
+
+func (r request) Revised(_ *Rule, after []uint64) (int64, batch.Span) {
+	if after[0] == r.position {
+		return forever, batch.Span{}
+	}
+	return r.added, r.deleted
+}
 
 func (request) Judge(context.Context, *Rule, engine.Grid, Lens) (*Evidence, error) {
 	return new(Evidence), nil
@@ -85,7 +96,7 @@ func (r request) evaluate(ctx context.Context, q *Query, reader *Rule, g engine.
 }
 
 func (s *server) ask(expr string, g engine.Grid) (parser.Value, error) {
-	r := request{s, &Session{State: new(State), Cache: s.cache, Watermark: g.End, Deadline: s.deadline, Charge: func(int64) error { return nil }}}
+	r := request{s, &Session{State: new(State), Cache: s.cache, Cut: []uint64{s.position}, Watermark: g.End, Deadline: s.deadline, Charge: func(int64) error { return nil }}}
 	r.session.Source = r
 	return r.evaluate(context.Background(), s.book.Bind(must(engine.Parse(expr))), nil, g, false)
 }
@@ -128,6 +139,19 @@ func TestEachStepIsEvaluatedOnceAndOnlyIfItIsRead(t *testing.T) {
 	f(`max_over_time(short[1d])`, at(now), 0)
 	s.book = bookOf(s.book, slos(4, "1d")...)
 	f(`long`, at(now+15*second), 1+5760)
+
+	s.position, s.added = 1, now-60*second
+	f(`long{slo="0"}`, at(now+15*second), 1+6)
+	s.position, s.added, s.deleted = 2, forever, batch.Span{From: 0, To: now - day + 3600*second}
+	f(`long{slo="0"}`, at(now+15*second), 1+239)
+
+	before := s.cache.Bytes()
+	mark := s.cache.Sweep(0)
+	f(`long{slo="0"}`, at(now+15*second), 0)
+	f(`short{slo="1"}`, at(now), 0)
+	if s.cache.Sweep(mark) <= mark || s.cache.Bytes() > before/20 {
+		t.Errorf("%d of %d bytes are left for two steps", s.cache.Bytes(), before)
+	}
 }
 
 func TestLayersThatEachReadTheLastTwiceCostOneStepEach(t *testing.T) {
@@ -214,8 +238,9 @@ func TestARowHasTheLastValueThatEachStepWasGiven(t *testing.T) {
 		r = r.with(tilesOf(promql.Matrix{s}, nil, g, 1, nil))
 		if rng.IntN(20) == 0 {
 			from := rng.Int64N(900)
-			r = r.before(from)
-			maps.DeleteFunc(want, func(t int64, _ float64) bool { return t >= from })
+			to := from + rng.Int64N(900)
+			r = r.without(span{from, to})
+			maps.DeleteFunc(want, func(t int64, _ float64) bool { return from <= t && t <= to })
 		}
 		got, last := map[int64]float64{}, int64(-1)
 		for _, tile := range r {

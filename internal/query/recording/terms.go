@@ -14,7 +14,7 @@ import (
 func ChangeOf(terms pinned.Terms, before, after *Book, usual int64) *pinned.Change {
 	e := edit{
 		Change: &pinned.Change{End: map[pinned.Serial][]pinned.Definition{}, Retention: map[pinned.Serial]int64{}},
-		terms:  terms, before: before, byName: map[string][]pinned.Serial{}, usual: usual,
+		terms:  terms, before: before, after: after, byName: map[string][]pinned.Serial{}, usual: usual,
 	}
 	serials := slices.Sorted(maps.Keys(terms))
 	for _, serial := range serials {
@@ -31,7 +31,7 @@ func ChangeOf(terms pinned.Terms, before, after *Book, usual int64) *pinned.Chan
 		case is != nil && is.meaning == was.meaning:
 			goesOn[is] = true
 			e.retain(serial, is)
-		case len(t.Blocks) == 0: // It has just been loaded, or cannot be pinned. So it goes like any other rule.
+		case !t.HasPast(): // It has just been loaded, or cannot be pinned. So it goes like any other rule.
 			e.End[serial], e.Retention[serial] = nil, 0
 		default:
 			e.End[serial] = was.text()
@@ -47,10 +47,10 @@ func ChangeOf(terms pinned.Terms, before, after *Book, usual int64) *pinned.Chan
 
 type edit struct {
 	*pinned.Change
-	terms  pinned.Terms
-	before *Book
-	byName map[string][]pinned.Serial
-	usual  int64
+	terms         pinned.Terms
+	before, after *Book
+	byName        map[string][]pinned.Serial
+	usual         int64
 }
 
 func (e *edit) retentionOf(n *node) int64 {
@@ -68,7 +68,7 @@ func (e *edit) retain(serial pinned.Serial, n *node) {
 		return
 	}
 	for _, other := range e.byName[n.Name] {
-		if t := e.terms[other]; other == serial || len(t.Blocks) > 0 && t.Sent == n.Sent && labels.Equal(t.Labels, n.Labels) {
+		if t := e.terms[other]; other == serial || t.HasPast() && t.Sent == n.Sent && labels.Equal(t.Labels, n.Labels) {
 			e.Retention[other] = retention
 		}
 	}
@@ -86,7 +86,8 @@ func (e *edit) begin(n *node) {
 		_, ends := e.End[serial]
 		switch {
 		case unchanged || t.Sent != n.Sent:
-		case ends && len(t.Blocks) > 0:
+		case ends && differ(t.Labels, n.Labels) && e.hasSuccessor(t):
+		case ends && t.HasPast():
 			b.Succeeds = true
 			if labels.Equal(t.Labels, n.Labels) {
 				e.retain(serial, n)
@@ -101,6 +102,12 @@ func (e *edit) begin(n *node) {
 	} else if b.Retention > 0 || b.After > 0 || b.Succeeds {
 		e.Begin = append(e.Begin, b)
 	}
+}
+
+// hasSuccessor reports whether a rule with a term's name and labels is loaded after the edit.
+func (e *edit) hasSuccessor(t *pinned.Term) bool {
+	same := e.after.index.byName[t.Name]
+	return same != nil && slices.ContainsFunc(same.all, func(n *node) bool { return n.written() && labels.Equal(n.Labels, t.Labels) })
 }
 
 // isBack reports whether a term that has ended was of this very rule.

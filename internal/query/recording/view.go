@@ -1,11 +1,13 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -199,19 +201,50 @@ func (v *View) Fill(ctx context.Context, allPoints bool) error {
 			return err
 		}
 	}
-	if len(lacking) == 1 {
-		return lacking[0](ctx)
+	return together(ctx, lacking)
+}
+
+// together does some jobs on half the cores. A panic in one goes on in the caller, whose query it ends.
+func together(ctx context.Context, jobs []func(context.Context) error) error {
+	if len(jobs) == 0 {
+		return nil
+	} else if len(jobs) == 1 {
+		return jobs[0](ctx)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	var panicked atomic.Pointer[string]
+	group, own := errgroup.WithContext(ctx)
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
-	for i := 0; i < len(lacking) && ctx.Err() == nil; i++ {
-		group.Go(func() error { return lacking[i](ctx) })
+	for i := 0; i < len(jobs) && own.Err() == nil && panicked.Load() == nil; i++ {
+		group.Go(func() error {
+			defer func() {
+				if value := recover(); value != nil {
+					panicked.Store(new(fmt.Sprint(value)))
+				}
+			}()
+			return jobs[i](own)
+		})
 	}
-	ended := ctx.Err()
-	if err := group.Wait(); err != nil {
-		return err
+	err := group.Wait()
+	if value := panicked.Load(); value != nil {
+		panic(*value)
 	}
-	return ended
+	return cmp.Or(err, ctx.Err())
+}
+
+// Samples estimates how many the engine will read of a view that is filled. The view may be nil.
+func (v *View) Samples() (n int64) {
+	if v != nil {
+		for _, p := range v.parts {
+			for _, piece := range p.pieces {
+				if p.wanted.takesTotalOf(piece.tile) {
+					n += int64(len(piece.series))
+				} else {
+					n += int64(len(piece.series) * piece.steps.len())
+				}
+			}
+		}
+	}
+	return n
 }
 
 func (v *View) fill(ctx context.Context, rd *read, p *part, mayEvaluate bool) (err error) {

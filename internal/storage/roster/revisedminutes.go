@@ -13,7 +13,7 @@ import (
 // the steps of recording rules cannot. So the shard also keeps how far back revisions have reached, a minute of them at a time, and without
 // their producers. Nothing that the roster decides depends on that.
 
-// maxRevisedMinutes counts only those that had a revision. Beyond it the oldest are merged, which only ever covers more.
+// maxRevisedMinutes counts only those that had a revision. Beyond it two are merged, which only ever covers more.
 const maxRevisedMinutes = 64
 
 // A revisedMinute sums up the revisions of one minute of log time.
@@ -33,10 +33,26 @@ func (r *Roster) noteRevisedMinute(from int64) {
 		return
 	}
 	if len(all) == maxRevisedMinutes {
-		all[1].first, all[1].from = all[0].first, min(all[0].from, all[1].from)
-		all = slices.Delete(all, 0, 1)
+		i := closestMinutes(all, minute)
+		all[i+1].first, all[i+1].from = all[i].first, min(all[i].from, all[i+1].from)
+		all = slices.Delete(all, i, i+1)
 	}
 	r.minutes = append(all, revisedMinute{minute, r.position, r.position, from})
+}
+
+// closestMinutes returns the first of the two neighbours that span the least time for their age. So whoever
+// last looked an hour ago is not told of last month's import.
+func closestMinutes(all []revisedMinute, now int64) int {
+	spread := func(i int) float64 {
+		return float64(all[i+1].minute-all[i-1].minute) / float64(max(1, now-all[i+1].minute))
+	}
+	closest := 1
+	for i := 2; i+1 < len(all); i++ {
+		if spread(i) < spread(closest) {
+			closest = i
+		}
+	}
+	return closest
 }
 
 // FirstEverAdded is FirstAdded for a position of any age. Of the revisions that are no longer listed, everybody's count.

@@ -59,6 +59,9 @@ func (t *Term) Through() int64 {
 	return lastStep(t.Blocks)
 }
 
+// HasPast reports whether some of its steps are pinned, or those of a term that it succeeds were.
+func (t *Term) HasPast() bool { return len(t.Blocks) > 0 || t.After > 0 && t.Retention > 0 }
+
 func lastStep(blocks []Block) int64 {
 	if len(blocks) == 0 {
 		return 0
@@ -127,12 +130,16 @@ func (all Terms) Edit(c *Change, position uint64, now int64) Terms {
 		next.change(serial, func(t *Term) { t.Retention = retention })
 	}
 	maps.DeleteFunc(next, func(_ Serial, t *Term) bool { return t.Until != 0 && t.Retention == 0 })
-	for i, b := range c.Begin {
+	serial := Serial(position << 24)
+	for _, b := range c.Begin {
 		t := &Term{Definition: b.Definition, Began: now, After: b.After}
 		if b.Succeeds {
 			t.After = now
 		}
-		next[Serial(position<<24+uint64(i))] = t
+		for next[serial] != nil {
+			serial++
+		}
+		next[serial] = t
 	}
 	return next
 }
