@@ -59,13 +59,17 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			return err
 		} else if a.req.takeView != nil {
 			return a.req.takeView(ctx, a)
+		} else if a.results != nil && a.fresh.Len() == 0 {
+			a.finishCached(nil, nil)
+			return nil
 		}
-		from, to := engine.Span(expr, a.grid, a.req.Lookback)
+		from, to := engine.Span(expr, a.evaluated(), a.req.Lookback)
 		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
 		a.refine(sources, expr)
 		isPage := a.req.Class == exact.Alert && a.query.onlyBuiltin() // That of a dead host waits for nobody's slot.
-		if !isPage && !a.onlyTiles {
-			if err := a.metered.Meter.Admit(ctx, sources.cost()); err != nil {
+		cost := sources.cost() + a.view.Samples()*int64(a.evaluated().Len())/int64(a.grid.Len())
+		if isLight := a.onlyTiles && cost < scatterCost; !isPage && !isLight {
+			if err := a.metered.Meter.Admit(ctx, cost); err != nil {
 				return err
 			}
 		}
@@ -77,6 +81,10 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		if err := a.chargeReply(value); err != nil {
 			return err
 		}
+		if a.results != nil {
+			a.finishCached(value, annos)
+			return nil
+		}
 		a.annotate(annos)
 		if a.query.rules.Reads(batch.Span{From: from - 1, To: to}).To > a.evidence.Watermark {
 			a.answer.Warnings = append(a.answer.Warnings, "Vouch: the query reads past the watermark, where it sees no samples, so its newest points may change.")
@@ -84,6 +92,14 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 	}
 	a.finish(value)
 	return nil
+}
+
+// evaluated returns the steps that the exact path has to evaluate.
+func (a *attempt) evaluated() engine.Grid {
+	if a.results != nil {
+		return a.fresh
+	}
+	return a.grid
 }
 
 // claim is what one read asks of another server's budget. Reads come many at a time, so even

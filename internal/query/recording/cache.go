@@ -34,7 +34,9 @@ type shelfKey struct {
 
 // A shelf is a row that requests share.
 type shelf struct {
-	usedAt atomic.Int64
+	usedAt   atomic.Int64
+	readFrom atomic.Int64 // the first step that was wanted since the last sweep
+	mayThin  atomic.Bool  // some reader takes its totals
 	// One request at a time evaluates a few steps, and one many, so that a crowd does either once.
 	live, history chan struct{}
 
@@ -54,12 +56,25 @@ func (c *Cache) shelf(key shelfKey, use int64) *shelf {
 		c.mu.Lock()
 		if s = c.shelves[key]; s == nil {
 			s = &shelf{live: make(chan struct{}, 1), history: make(chan struct{}, 1)}
+			s.readFrom.Store(forever)
 			c.shelves[key] = s
 		}
 		c.mu.Unlock()
 	}
 	s.usedAt.Store(use)
 	return s
+}
+
+// noteRead is for a shelf that may be nil.
+func (s *shelf) noteRead(w wanted) {
+	if s == nil {
+		return
+	} else if w.totals {
+		s.mayThin.Store(true)
+	}
+	for first := s.readFrom.Load(); w.from < first && !s.readFrom.CompareAndSwap(first, w.from); {
+		first = s.readFrom.Load()
+	}
 }
 
 // resize is called with the shelf's lock held.
@@ -72,10 +87,12 @@ func (c *Cache) resize(s *shelf, bytes int64) {
 
 // set is called with the shelf's lock held.
 func (c *Cache) set(s *shelf, r row) {
-	if !r.same(s.row) {
-		s.row = r
-		c.resize(s, r.bytes())
+	same := 0
+	for same < min(len(r), len(s.row)) && r[same] == s.row[same] {
+		same++
 	}
+	c.resize(s, s.bytes-s.row[same:].bytes()+r[same:].bytes())
+	s.row = r
 }
 
 // drop is called with the cache's lock held. Sessions that have the shelf go on using it.
@@ -88,7 +105,7 @@ func (c *Cache) drop(key shelfKey) {
 	s.dropped = true
 }
 
-// makeRoom drops the shelves that were used least lately, if the cache is over its limit.
+// makeRoom thins the shelves that were used least lately, and then drops them, if the cache is over its limit.
 func (c *Cache) makeRoom() {
 	if c.bytes.Load() <= c.limit {
 		return
@@ -99,22 +116,36 @@ func (c *Cache) makeRoom() {
 	for key, s := range c.shelves {
 		usedAt[key] = s.usedAt.Load()
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(usedAt), func(a, b shelfKey) int { return cmp.Compare(usedAt[a], usedAt[b]) }) {
-		if c.bytes.Load() <= c.limit/8*7 {
-			return
+	keys := slices.SortedFunc(maps.Keys(usedAt), func(a, b shelfKey) int { return cmp.Compare(usedAt[a], usedAt[b]) })
+	for _, shrink := range []func(shelfKey){c.thin, c.drop} {
+		for i := 0; i < len(keys) && c.bytes.Load() > c.limit/8*7; i++ {
+			shrink(keys[i])
 		}
-		c.drop(key)
+	}
+}
+
+// thin is called with the cache's lock held.
+func (c *Cache) thin(key shelfKey) {
+	if s := c.shelves[key]; s.mayThin.Load() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		c.set(s, s.row.thinned())
 	}
 }
 
 // Sweep drops the shelves that no session has used since an earlier call returned a mark, such as those of rules that are gone.
+// Of the others it drops the tiles that every window has left behind.
 func (c *Cache) Sweep(mark int64) (next int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for key, s := range c.shelves {
 		if s.usedAt.Load() <= mark {
 			c.drop(key)
+			continue
 		}
+		s.mu.Lock()
+		c.set(s, s.row.without(span{-forever, s.readFrom.Swap(forever) - 1}))
+		s.mu.Unlock()
 	}
 	return c.uses.Load()
 }

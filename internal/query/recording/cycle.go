@@ -22,6 +22,8 @@ func (r *Rule) sees(other *Rule, step int64) int64 {
 	return step - 1
 }
 
+func (r *Rule) seesEarlierStepOf(other *Rule) bool { return r.sees(other, 0) < 0 }
+
 func (r *Rule) inCycleWith(other *Rule) bool {
 	return r != nil && r.ReadsItself() && other.ReadsItself() && r.cycle[0] == other.cycle[0]
 }
@@ -63,7 +65,9 @@ func (s *Session) dueSteps(members []*held, through int64) (due []dueStep) {
 		s.look(h)
 		r := h.rule
 		steps := r.steps.within(span{max(s.State.Terms[r.Term].Through()+1, s.Horizon, s.firstWithResults(r)), through})
-		_, lacking := h.row.collect(nil, wanted{span: steps.steps(r.Interval), interval: r.Interval}, nil)
+		w := wanted{span: steps.steps(r.Interval), interval: r.Interval}
+		h.shelf.noteRead(w)
+		_, lacking := h.row.collect(nil, w, nil)
 		for _, time := range lacking {
 			due = append(due, dueStep{h, time})
 		}

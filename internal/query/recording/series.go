@@ -21,6 +21,7 @@ import (
 type selected struct {
 	id    seriesID
 	read  *read
+	from  int64          // no earlier time is looked at
 	runs  []run          // in order for each rule
 	saved storage.Series // nil unless samples were sent with the same labels
 }
@@ -65,6 +66,9 @@ func (s *selected) eachRun(yield func(run, stepSet) bool) {
 			gaps = spansOf(r.part.index(s.read.gaps(r.part)), s.Labels())
 		}
 		steps := r.piece.steps
+		if s.from > r.piece.start {
+			steps = steps.and(r.piece.between(s.from-r.piece.interval, forever))
+		}
 		for _, gap := range gaps {
 			if gap.to >= r.piece.start && gap.from < r.piece.time(TileSteps) {
 				steps = steps.without(r.piece.between(gap.from, gap.to))
@@ -76,7 +80,11 @@ func (s *selected) eachRun(yield func(run, stepSet) bool) {
 	}
 }
 
-func (r run) floats(steps stepSet, visit func(t int64, f float64)) {
+func (s *selected) floats(r run, steps stepSet, visit func(t int64, f float64)) {
+	if r.piece.thin && r.series.total != nil {
+		s.read.lackedPoints = true
+		return
+	}
 	n := 0
 	for step := range r.series.steps.all {
 		if steps.has(step) {
@@ -106,7 +114,7 @@ func (s *selected) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 		if r.part.rule.Sent {
 			into = &sent
 		}
-		r.floats(steps, func(t int64, f float64) { *into = append(*into, point{t: t, until: r.part.until(t), f: f}) })
+		s.floats(r, steps, func(t int64, f float64) { *into = append(*into, point{t: t, until: r.part.until(t), f: f}) })
 		for _, p := range r.series.histograms {
 			if steps.has(r.piece.step(p.T)) {
 				*into = append(*into, point{t: p.T, until: r.part.until(p.T), h: p.H})
@@ -210,7 +218,7 @@ func (s *selected) Aggregate(into *window.Series) (ok bool, _ error) {
 			continue
 		}
 		points := room[:0]
-		r.floats(steps, func(t int64, f float64) { points = append(points, promql.FPoint{T: t, F: f}) })
+		s.floats(r, steps, func(t int64, f float64) { points = append(points, promql.FPoint{T: t, F: f}) })
 		into.AddPoints(points)
 	}
 	return true, nil
