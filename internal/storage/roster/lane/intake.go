@@ -19,6 +19,7 @@ type Sample struct {
 	Doubtful bool
 	SameHole bool    // no saved sample lies between it and the one before
 	Found    Finding // a lane may take a sample as new though it is not Vacant; see the roster's doubt.go
+	Start    bool    // it is a zero for the time at which its series began to count; see markStarts
 	final    bool    // it is a late stale marker
 	stated   int32   // the time to its series' next sample unless that is missing, if an import says so
 	resumes  int64   // when a stale marker's series has its next sample, or 0 if that is not known
@@ -93,6 +94,8 @@ type Intake struct {
 	columns   []int32      // of the batch's series; -1 for one that was refused
 	notes     []batch.Note // by series, then time
 	stamped   absence.Set  // the series that have notes on their scrapes
+	datedBack absence.Set  // those that are dated far back, and have missed no scrape
+	starts    bool         // some sample is a Start
 	early     bool         // a sample has come out of turn
 	filled    bool         // a sample has shrunk an absence
 	news      bool         // a sample is the newest of its series
@@ -121,12 +124,16 @@ func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Samp
 	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0]}
 	in.join()
 	Sort(samples)
+	in.takeHint()
+	in.markStarts()
 	in.listen()
 	in.readNotes()
 	for i := range samples {
 		s := &samples[i]
 		s.Doubtful = s.T <= max(l.at(s.Series).last, l.Forgotten)
-		l.oldest = min(l.oldest, s.T)
+		if !s.Start {
+			l.oldest = min(l.oldest, s.T)
+		}
 	}
 	if b.Imported {
 		in.readIntervals()
@@ -135,6 +142,7 @@ func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Samp
 
 // Take makes the samples a part of their series.
 func (in *Intake) Take() {
+	in.dropStarts()
 	in.setStraysAside()
 	in.hearUps()
 	in.followScrapes()
