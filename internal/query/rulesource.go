@@ -15,6 +15,7 @@ import (
 	"vouch/internal/query/recording"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -82,6 +83,9 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	s.cutText = sync.OnceValue(s.cut.String)
 	cache, shared := a.tiles.cacheFor(a.shards, a.req.Cut == "")
 	longest := longestFill
+	if a.req.Class == exact.Alert { // Other rules wait for its worker.
+		longest = time.Second
+	}
 	if deadline, ok := ctx.Deadline(); ok {
 		longest = min(longest, time.Until(deadline)/2)
 	}
@@ -110,19 +114,21 @@ func earliestOf(shards []shard.Reader) int64 {
 func (s *ruleSource) Earliest() int64  { return s.earliest() }
 func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
 
-func (s *ruleSource) FirstRevised(r *recording.Rule, after []uint64, readsAfter int64) int64 {
+func (s *ruleSource) Revised(r *recording.Rule, after []uint64) (added int64, deleted batch.Span) {
+	added, deleted = batch.Forever, batch.Span{From: batch.Forever, To: batch.Never}
 	q, err := s.outer.preparedOf(r).query()
 	if err != nil {
-		return batch.Forever // It fails whatever the samples.
+		return added, deleted // It fails whatever the samples.
 	}
-	shards, first := s.outer.shards, batch.Forever
-	for i, scope := range q.awaitedScopes(len(shards)) {
+	shards := s.outer.shards
+	for i, scope := range q.scopesFor(len(shards)) {
 		if q.need.Includes(i, len(shards)) {
-			deleted := shards[i].Roster().FirstDeleted(scope, after[i], func() int64 { return readsAfter })
-			first = min(first, deleted, shards[i].Roster().FirstEverAdded(scope, after[i]))
+			gone := shards[i].Roster().Deleted(q.selectors, after[i])
+			deleted = batch.Span{From: min(deleted.From, gone.From), To: max(deleted.To, gone.To)}
+			added = min(added, shards[i].Roster().FirstEverAdded(scope, after[i]))
 		}
 	}
-	return first
+	return added, deleted
 }
 
 // nest returns an attempt at the same cut, from whose value nothing is withheld.
@@ -182,11 +188,17 @@ func (s *ruleSource) Evaluate(ctx context.Context, r *recording.Rule, g engine.G
 		s.note(a)
 		return nil
 	})
-	_, isBug := errors.AsType[*Bug](err)
-	if errors.Is(err, meter.ErrLimit) || Failed(err) && !isBug && !errors.Is(err, recording.ErrFilling) {
+	if isOfExpression(ctx, err) || errors.Is(err, meter.ErrLimit) {
 		return nil, recording.Fail(err)
 	}
 	return result, err
+}
+
+// isOfExpression reports whether an error follows from a rule and its samples. That is kept, and even pinned, so trouble in reading them must not pass for it.
+func isOfExpression(ctx context.Context, err error) bool {
+	_, isBug := errors.AsType[*Bug](err)
+	isOfStorage := engine.IsOfStorage(err) || errors.Is(err, rawstore.ErrDamaged)
+	return Failed(err) && ctx.Err() == nil && !isBug && !isOfStorage && !errors.Is(err, recording.ErrFilling)
 }
 
 // note takes what the request is to know of a nested attempt.
@@ -210,7 +222,7 @@ func (s *ruleSource) Judge(ctx context.Context, r *recording.Rule, g engine.Grid
 		}
 		return err
 	})
-	if _, isBug := errors.AsType[*Bug](err); Failed(err) && !isBug { // Evaluating it will say so.
+	if isOfExpression(ctx, err) { // Evaluating it will say so.
 		return &recording.Evidence{RawFrom: batch.Forever}, nil
 	}
 	return found, err
