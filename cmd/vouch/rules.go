@@ -119,7 +119,7 @@ func showFiles(cmd *cobra.Command, r *remote, verb string, names []string) error
 func alertingFlags(f *pflag.FlagSet, s *ruler.Settings) {
 	f.Var(listFlag{&s.Files, filepath.Abs}, "rules", "Prometheus rule `files`, as patterns; they are reloaded when they change")
 	f.Var(listFlag{&s.Alertmanagers, func(url string) (string, error) { return url, nil }}, "alertmanager", "`URLs` of the Alertmanagers to notify")
-	f.Var(pathFlag{&s.ConfigFile}, "alerting-config", "a Prometheus configuration `file`, for its external_labels and alerting section")
+	f.Var(pathFlag{&s.ConfigFile}, "alerting-config", "a Prometheus configuration `file`, for its alerting section, external_labels, evaluation_interval and rule_query_offset")
 	// With this and --min-coverage 0, Vouch passes all four groups of Prometheus's suite for alert generators, and with its defaults none.
 	// It is off because an outage of Vouch would then resolve every alert, and pages would not name the missing hosts. Turn it on for that
 	// suite, or for a receiver that takes nothing else: journal/compliance.md.

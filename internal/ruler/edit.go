@@ -56,7 +56,7 @@ func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte) error {
 		} else if err := ctx.Err(); err != nil {
 			return fmt.Errorf("the rules were not changed; send the change again: %w", err)
 		}
-		file, err := rule.Parse(contents[name])
+		file, err := r.Defaults().Parse(contents[name])
 		if err != nil {
 			if errs = append(errs, inFile(name, err)); len(errs) == maxBadFiles {
 				break
@@ -83,8 +83,8 @@ func (r *Ruler) reloadFiles(ctx context.Context) error {
 	if len(r.cfg.Files) == 0 {
 		return Invalid{errors.New("this server was started without --rules; use PUT /api/v1/rules/files/<name>")}
 	}
-	version := fingerprint(r.cfg.Files)
-	files, err := readFiles(r.cfg.Files)
+	version := fingerprint(r.cfg.Files, r.Defaults())
+	files, err := readFiles(r.cfg.Files, r.Defaults())
 	if err == nil {
 		err = r.edit(ctx, func(old *rule.Set) alert.Edit { return difference(old.Files, files) })
 	}
@@ -195,7 +195,7 @@ func root(patterns []string) string {
 
 // readFiles names each file by its path from the patterns' root. So servers may keep the tree in different
 // places, and a file that is added renames no other. Its error has the mistakes of all the files.
-func readFiles(patterns []string) (map[string]rule.File, error) {
+func readFiles(patterns []string, defaults rule.Defaults) (map[string]rule.File, error) {
 	paths, err := find(patterns)
 	if err != nil {
 		return nil, err
@@ -206,7 +206,7 @@ func readFiles(patterns []string) (map[string]rule.File, error) {
 		var f rule.File
 		content, err := os.ReadFile(path)
 		if err == nil {
-			f, err = rule.Parse(content)
+			f, err = defaults.Parse(content)
 		}
 		if err != nil {
 			errs = append(errs, inFile(path, err))
@@ -235,8 +235,8 @@ func (r *Ruler) watchFiles(ctx context.Context) {
 		return
 	}
 	var loaded uint64
-	found := foundFiles{Ruler: r, version: fingerprint(r.cfg.Files)}
-	for now, previous := found.version, found.version; ; previous, now = now, fingerprint(r.cfg.Files) {
+	found := foundFiles{Ruler: r, version: fingerprint(r.cfg.Files, r.Defaults())}
+	for now, previous := found.version, found.version; ; previous, now = now, fingerprint(r.cfg.Files, r.Defaults()) {
 		if now != loaded && now == previous {
 			load := r.Reload
 			if now == found.version {
@@ -286,7 +286,7 @@ func (s *foundFiles) load(ctx context.Context) error {
 	if s.changed && !slices.ContainsFunc(s.cfg.Members(), differs) {
 		return s.reloadFiles(ctx)
 	}
-	files, _ := readFiles(s.cfg.Files) // They were sound when the cluster had them.
+	files, _ := readFiles(s.cfg.Files, s.Defaults()) // They were sound when the cluster had them.
 	if e := difference(l.Files, files); len(e.Put)+len(e.Remove) > 0 {
 		s.cfg.Logger.Warn("this server's rule files are older than the cluster's rules, which stay; update the files, or reload to go back to them")
 	}
@@ -314,8 +314,11 @@ func (r *Ruler) noteDisk(ctx context.Context, version uint64) (err error) {
 }
 
 // fingerprint is the same on all servers that have the same files. It reads them, since an edit may keep a file's size and time.
-func fingerprint(patterns []string) uint64 {
+func fingerprint(patterns []string, defaults rule.Defaults) uint64 {
 	digest, top := xxhash.New(), root(patterns)
+	if defaults != (rule.Defaults{}) {
+		fmt.Fprintln(digest, defaults)
+	}
 	paths, _ := find(patterns) // reloadFiles reports it, and any file that cannot be read.
 	for _, path := range paths {
 		absolute, _ := filepath.Abs(path)

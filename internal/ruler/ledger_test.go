@@ -127,7 +127,7 @@ func TestARestartTakesTheRulesBackOnlyIfAllServersHaveGoneBack(t *testing.T) {
 		}
 		r, stop := start(t, log, name, filepath.Join(dirs[name], "*"))
 		defer stop()
-		version := fingerprint(r.cfg.Files)
+		version := fingerprint(r.cfg.Files, rule.Defaults{})
 		eventually(t, "it has looked at its files", func() bool { return r.Ledger().Disks[name] == version })
 		eventually(t, "the cluster has the right files", func() bool { return len(r.Ledger().Files) == want })
 	}

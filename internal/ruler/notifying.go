@@ -31,6 +31,8 @@ func (r *Ruler) Reload(ctx context.Context) error {
 	if err != nil {
 		return Invalid{err}
 	}
+	before := r.defaults.Load()
+	r.takeDefaults(alerting)
 	if len(r.cfg.Files) > 0 {
 		err = r.reloadFiles(ctx)
 	}
@@ -38,6 +40,8 @@ func (r *Ruler) Reload(ctx context.Context) error {
 	if _, mistaken := errors.AsType[Invalid](err); !mistaken {
 		r.notifier.Configure(alerting)
 		r.evaluator.externalLabels.Store(new(alerting.GlobalConfig.ExternalLabels.Map()))
+	} else {
+		r.defaults.Store(before)
 	}
 	return err
 }

@@ -78,6 +78,7 @@ type Ruler struct {
 	barrier   atomic.Uint64 // the ruler is ready once it has applied this position
 
 	rules     atomic.Pointer[rule.Set] // nil until it is ready
+	defaults  atomic.Pointer[rule.Defaults]
 	lease     rulesLease
 	confirmed atomic.Int64              // since opened: when the last record of its own that it has applied was sent
 	sightless atomic.Bool               // the shards could not be read at the last try
@@ -124,6 +125,7 @@ func New(cfg Config) (*Ruler, error) {
 	r.metrics = newMetrics(r)
 	r.notifier = r.newNotifier()
 	r.notifier.Configure(alerting)
+	r.takeDefaults(alerting)
 	r.barrier.Store(math.MaxUint64)
 	cfg.Engine.Derive(r)
 	return r, nil
@@ -138,7 +140,7 @@ func (s Settings) Check() error {
 
 // CheckFiles reports what is wrong with the rule files.
 func (s Settings) CheckFiles() error {
-	files, err := readFiles(s.Files)
+	files, err := readFiles(s.Files, rule.Defaults{})
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,20 @@
 package ruler
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
+	"os"
+	"time"
 
 	promconfig "github.com/prometheus/common/config"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
+
+	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/yamlfile"
 )
 
 // alertingConfig joins the configuration file and the URLs.
@@ -21,6 +27,9 @@ func (s Settings) alertingConfig() (cfg *config.Config, err error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot use --alerting-config: %w", err)
+	}
+	if content, _ := os.ReadFile(s.ConfigFile); yamlfile.HasMore(content) {
+		return nil, errors.New("--alerting-config has several YAML documents, and only the first would count; merge them")
 	}
 	for _, am := range cfg.AlertingConfig.AlertmanagerConfigs {
 		for _, found := range am.ServiceDiscoveryConfigs {
@@ -40,6 +49,26 @@ func (s Settings) alertingConfig() (cfg *config.Config, err error) {
 		cfg.AlertingConfig.AlertmanagerConfigs = append(cfg.AlertingConfig.AlertmanagerConfigs, alertmanagerAt(u))
 	}
 	return cfg, nil
+}
+
+// DefaultsOf returns what a Prometheus configuration says about all rules.
+func DefaultsOf(cfg *config.Config) rule.Defaults {
+	global := cfg.GlobalConfig
+	return rule.Defaults{Interval: time.Duration(global.EvaluationInterval), Offset: time.Duration(global.RuleQueryOffset)}
+}
+
+// Defaults returns what --alerting-config said about all rules when it was last read.
+func (r *Ruler) Defaults() rule.Defaults {
+	if d := r.defaults.Load(); d != nil {
+		return *d
+	}
+	return rule.Defaults{}
+}
+
+func (r *Ruler) takeDefaults(cfg *config.Config) {
+	if r.cfg.ConfigFile != "" {
+		r.defaults.Store(new(DefaultsOf(cfg)))
+	}
 }
 
 func httpURL(text string) (*url.URL, error) {

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
@@ -18,39 +20,56 @@ import (
 	"vouch/internal/ruler"
 )
 
+// insteadOf says what takes the place of each part of a prometheus.yml that a collector ignores.
+var insteadOf = map[string]string{
+	"rule_files":   "A collector ignores rule_files. Give them to the servers, with --rules or `vouch rules apply`.",
+	"alerting":     "A collector ignores alerting. Give this file to the servers as --alerting-config.",
+	"remote_write": noRemotes,
+	"remote_read":  noRemotes,
+	"storage":      "storage is ignored. The servers have --retention, --retention-bytes and --max-late.",
+	"otlp":         "otlp is ignored. Give promote_resource_attributes to the gateways as --otlp-promote. They translate names as Prometheus does by default.",
+
+	scraper.LaterDocuments: "Only the first YAML document of a prometheus.yml is read, as in Prometheus. Merge the others into it.",
+}
+
+const noRemotes = "remote_write and remote_read are ignored: Vouch sends samples nowhere else, and reads only its own."
+
 func (c *Check) addConfig(path string, content []byte) error {
 	if cfg, err := scraper.Load(path, nil, slog.New(slog.DiscardHandler)); err != nil {
 		c.blocks(path, "A collector would not start: "+err.Error())
 	} else {
 		c.checkConfig(path, cfg)
 	}
+	for _, key := range scraper.Ignored(string(content)) {
+		c.differs(path, cmp.Or(insteadOf[key], key+" is ignored: Vouch has no such settings."))
+	}
 	var rules struct { // They are read even if the rest cannot be.
 		Patterns []string `yaml:"rule_files"`
 	}
 	_ = yaml.Unmarshal(content, &rules) // The mistake has been noted.
 	for _, pattern := range rules.Patterns {
-		c.differs(path, "A collector ignores rule_files. Give them to the servers, with --rules or `vouch rules apply`.")
 		if !filepath.IsAbs(pattern) {
 			pattern = filepath.Join(filepath.Dir(path), pattern)
 		}
 		files, _ := filepath.Glob(pattern) // Likewise.
+		if len(files) == 0 && strings.ContainsAny(pattern, "*?[") {
+			c.differs(path+": "+pattern, "These rule_files match no file. The servers refuse such a pattern in --rules.")
+		} else if len(files) == 0 {
+			c.blocks(path+": "+pattern, "These rule_files do not exist.")
+		}
 		for _, file := range files {
 			content, err := os.ReadFile(file)
 			if err != nil {
 				return err
 			}
-			c.addRules(file, content)
+			c.ruleTexts = append(c.ruleTexts, ruleText{file, content})
 		}
 	}
 	return nil
 }
 
 func (c *Check) checkConfig(path string, cfg *config.Config) {
-	if len(cfg.RemoteWriteConfigs)+len(cfg.RemoteReadConfigs) > 0 {
-		c.differs(path, "remote_write and remote_read are ignored: Vouch sends samples nowhere else, and reads only its own.")
-	}
 	if len(cfg.AlertingConfig.AlertmanagerConfigs) > 0 {
-		c.differs(path, "A collector ignores alerting. Give this file to the servers as --alerting-config.")
 		if err := (ruler.Settings{ConfigFile: path}).Check(); err != nil {
 			c.blocks(path, "A server would not start: "+err.Error())
 		}
@@ -58,7 +77,7 @@ func (c *Check) checkConfig(path string, cfg *config.Config) {
 	if !cfg.GlobalConfig.ExternalLabels.IsEmpty() {
 		c.differs(path, "external_labels become labels of every scraped series, as with remote write. The replica label does not. Give the others to `vouch import --label`.")
 	}
-	c.evaluationInterval = cfg.GlobalConfig.EvaluationInterval
+	c.defaults = ruler.DefaultsOf(cfg)
 	for _, job := range cfg.ScrapeConfigs {
 		c.report.Jobs++
 		c.checkJob(fmt.Sprintf("%s: job %s", path, job.JobName), job)

@@ -5,10 +5,10 @@ package migration
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
+	"strings"
 
-	"github.com/prometheus/common/model"
+	"go.yaml.in/yaml/v3"
 
 	"vouch/internal/query"
 	"vouch/internal/query/recording"
@@ -35,10 +35,16 @@ type Report struct {
 type Check struct {
 	ProducerLabel string
 
-	report             Report
-	evaluationInterval model.Duration
-	ruleFiles          map[string]rule.File
-	queries            []placedQuery
+	report    Report
+	defaults  rule.Defaults // of the prometheus.yml, if there is one
+	ruleTexts []ruleText
+	ruleFiles map[string]rule.File
+	queries   []placedQuery
+}
+
+type ruleText struct {
+	path    string
+	content []byte
 }
 
 type placedQuery struct{ place, expr string }
@@ -62,20 +68,31 @@ func (c *Check) Add(path string) error {
 	switch {
 	case err != nil:
 		return err
-	case filepath.Ext(path) == ".json":
+	case isRuleFile(content):
+		c.ruleTexts = append(c.ruleTexts, ruleText{path, content})
+	case strings.EqualFold(filepath.Ext(path), ".json"):
 		c.addDashboard(path, content)
-	case isRuleFile.Match(content):
-		c.addRules(path, content)
 	default:
 		return c.addConfig(path, content)
 	}
 	return nil
 }
 
-var isRuleFile = regexp.MustCompile(`(?m)^"?groups"?:`)
+func isRuleFile(content []byte) bool {
+	var file struct{ Groups yaml.Node }
+	if yaml.Unmarshal(content, &file) != nil { // Its mistake is to be reported as what it was meant to be.
+		return strings.Contains("\n"+string(content), "\ngroups:")
+	}
+	return !file.Groups.IsZero()
+}
 
 // Report is to be called once, after the last Add.
 func (c *Check) Report() Report {
+	for _, text := range c.ruleTexts {
+		c.addRules(text.path, text.content)
+	}
+	c.checkSubqueries()
+
 	rules := rule.NewSet(c.ruleFiles)
 	book := recording.NewBook(recording.Contents{Rules: rules.Definitions(), Volatile: query.SeesBuiltin}, nil)
 	c.checkRules(rules, book)

@@ -50,7 +50,7 @@ func TestDifferencesAreFoundThroughRecordedNames(t *testing.T) {
 		"./rules.yml", "groups: [{name: g, rules: [{record: first, expr: 'sum(x @ 1)'}]}]",
 		"prometheus.yml", "rule_files: [rules.*]\nscrape_configs: [{job_name: node, static_configs: [{targets: ['localhost:9100']}]}]",
 		"board.json", `{"panels": [{"targets": [{"expr": "first"}, {"expr": "sum(x) or vector(0)"}, {"expr": "quantile(0.5, x)"}]}]}`),
-		"job node] A target on loopback", "ignores rule_files", "group g] A group without an interval", "Recording rules have history",
+		"job node] A target on loopback", "ignores rule_files", "group g] These go by evaluation_interval", "Recording rules have history",
 		`rule "first"] These are answered from raw samples`, "`or vector(0)`", "quantile() across")
 }
 
@@ -69,6 +69,31 @@ func TestABoundThatACollectorWouldWriteOtherwiseIsReported(t *testing.T) {
 		got := check(t, "alerts.yml", fmt.Sprintf("groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'sum(x{%s}) > 1'}]}]", matcher))
 		if strings.Contains(fmt.Sprint(got), `as "1.0"`) != reported {
 			t.Errorf("for %s, got %q", matcher, got)
+		}
+	}
+}
+
+func TestAllThatIsIgnoredIsReported(t *testing.T) {
+	for content, want := range map[string]string{
+		"otlp: {promote_resource_attributes: [host.name]}":        "--otlp-promote",
+		"storage: {tsdb: {out_of_order_time_window: 1h}}":         "--max-late",
+		"runtime: {gogc: 50}":                                     "runtime is ignored",
+		"global: {query_log_file: queries.log}":                   "query_log_file is ignored",
+		"rule_files: [freezers.yml]":                              "do not exist",
+		"rule_files: ['rules/*.yml']":                             "match no file",
+		"global: {}\n---\nscrape_configs: [{job_name: node}]":     "first YAML document",
+		"\ufeffgroups: [{name: g, rules: [{alert: A, expr: x}]}]": "evaluation_interval",
+	} {
+		path := t.TempDir() + "/file.yml"
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		check := Check{ProducerLabel: "instance"}
+		if err := check.Add(path); err != nil {
+			t.Fatal(err)
+		}
+		if got := fmt.Sprint(check.Report()); !strings.Contains(got, want) {
+			t.Errorf("%q: got %s, want %s", content, got, want)
 		}
 	}
 }

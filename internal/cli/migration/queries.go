@@ -1,8 +1,10 @@
 package migration
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -12,7 +14,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"go.yaml.in/yaml/v3"
 
 	"vouch/internal/cli/planfile"
 	"vouch/internal/promql/engine"
@@ -46,13 +47,21 @@ func (c *Check) addRules(path string, content []byte) {
 		c.ruleFiles = map[string]rule.File{}
 	}
 	c.ruleFiles[filepath.Clean(path)] = file
-	var written struct {
-		Groups []struct{ Name, Interval string }
+	inPrometheus, _ := cmp.Or(c.defaults, rule.Defaults{Interval: time.Minute}).Parse(content)
+	for i, g := range inPrometheus.Groups {
+		if !reflect.DeepEqual(g, file.Groups[i]) {
+			c.differs(path+": group "+g.Name, needsGlobal)
+		}
 	}
-	_ = yaml.Unmarshal(content, &written) // It has just been parsed.
-	for _, g := range written.Groups {
-		if g.Interval == "" && time.Duration(c.evaluationInterval) != plan.BaseStep {
-			c.differs(path+": group "+g.Name, "A group without an interval is evaluated every 15s, whatever evaluation_interval says.")
+}
+
+const needsGlobal = "These go by evaluation_interval or rule_query_offset, so give prometheus.yml to the servers as --alerting-config. " +
+	"Otherwise a group without an interval is evaluated every 15s, and a subquery without a step every minute."
+
+func (c *Check) checkSubqueries() {
+	for _, q := range c.queries {
+		if engine.WithSubqueryStep(q.expr, c.defaults.Interval) != q.expr {
+			c.differs(q.place, needsGlobal)
 		}
 	}
 }

@@ -7,14 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/rulefmt"
-	"github.com/prometheus/prometheus/promql/parser"
-
-	"vouch/internal/promql/engine"
+	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -38,13 +33,15 @@ type Found struct {
 
 // Add reads one file, of any of the three kinds.
 func (f *Found) Add(content []byte, o Options) error {
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
 	if !bytes.HasPrefix(bytes.TrimSpace(content), []byte("{")) {
 		return f.addRules(content)
 	}
 	var file struct {
 		apiv1.Set
 		dashboard
-		Dashboard *dashboard // as Grafana's API wraps it
+		Groups    json.RawMessage // of a rule file
+		Dashboard *dashboard      // as Grafana's API wraps it
 	}
 	if err := json.Unmarshal(content, &file); err != nil {
 		return fmt.Errorf("cannot read the JSON: %w", err)
@@ -54,6 +51,8 @@ func (f *Found) Add(content []byte, o Options) error {
 		f.addDashboard(file.Dashboard, o)
 	case file.Panels != nil || file.Rows != nil:
 		f.addDashboard(&file.dashboard, o)
+	case file.Groups != nil:
+		return f.addRules(content)
 	case file.Queries != nil:
 		for _, q := range file.Queries {
 			f.add(q)
@@ -74,19 +73,15 @@ func (f *Found) add(q apiv1.Declared) {
 }
 
 func (f *Found) addRules(content []byte) error {
-	file, errs := rulefmt.Parse(content, false, model.UTF8Validation, linkedParser{}, slog.New(slog.DiscardHandler))
-	if len(errs) > 0 {
-		return fmt.Errorf("cannot read it as a Prometheus rule file: %w", errors.Join(errs...))
+	file, err := rule.Parse(content)
+	if err != nil {
+		return fmt.Errorf("cannot read it as a Prometheus rule file: %w", err)
 	}
 	for _, group := range file.Groups {
-		for _, rule := range group.Rules {
-			f.add(apiv1.Declared{Expr: rule.Expr, Step: apiv1.Duration(group.Interval)})
+		step := time.Duration(group.Interval) * time.Millisecond
+		for _, r := range group.Rules {
+			f.add(apiv1.Declared{Expr: r.Expr, Step: apiv1.Duration(step)})
 		}
 	}
 	return nil
 }
-
-// linkedParser accepts just what the servers do. Rule files need no other method.
-type linkedParser struct{ parser.Parser }
-
-func (linkedParser) ParseExpr(text string) (parser.Expr, error) { return engine.Parse(text) }

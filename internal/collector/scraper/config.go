@@ -6,10 +6,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	common "github.com/prometheus/common/config"
 	"github.com/prometheus/prometheus/config"
+	"go.yaml.in/yaml/v3"
+
+	"vouch/internal/wire/yamlfile"
 )
 
 // sampleLimit is the default sample_limit: as many series as a cluster lets a producer have by default.
@@ -21,9 +25,6 @@ func Load(file string, vars map[string]string, logger *slog.Logger) (*config.Con
 	cfg, err := load(file, vars, logger)
 	if err != nil {
 		return nil, fmt.Errorf("cannot load the scrape configuration %s: %w", file, err)
-	}
-	if len(cfg.RemoteWriteConfigs)+len(cfg.RemoteReadConfigs)+len(cfg.RuleFiles)+len(cfg.AlertingConfig.AlertmanagerConfigs) > 0 {
-		logger.Warn("a collector uses only global and scrape_configs; the rest is ignored", "file", file)
 	}
 	return cfg, nil
 }
@@ -41,11 +42,17 @@ func load(file string, vars map[string]string, logger *slog.Logger) (*config.Con
 	if err != nil {
 		return nil, explainDiscovery(err)
 	}
+	if keys := Ignored(text); len(keys) > 0 {
+		logger.Warn("a collector ignores these parts of its configuration; `vouch check` says what takes their place", "file", file, "ignored", keys)
+	}
 	cfg.SetDirectory(filepath.Dir(file))
 	if cfg.ScrapeConfigs, err = cfg.GetScrapeConfigs(); err != nil {
 		return nil, explainDiscovery(err)
 	}
 	cfg.ScrapeConfigFiles = nil
+	if len(cfg.ScrapeConfigs) == 0 {
+		logger.Warn("the configuration has no scrape_configs, so nothing is scraped", "file", file)
+	}
 	for _, job := range cfg.ScrapeConfigs {
 		// Prometheus's default is no limit, which lets one target take all of its host's memory.
 		job.SampleLimit = cmp.Or(job.SampleLimit, sampleLimit)
@@ -55,6 +62,29 @@ func load(file string, vars map[string]string, logger *slog.Logger) (*config.Con
 		}
 	}
 	return cfg, nil
+}
+
+// LaterDocuments stands, in the result of Ignored, for all that follows a file's first YAML document.
+const LaterDocuments = "later YAML documents"
+
+// Ignored lists the parts of a configuration that a collector does not go by. Sections that are empty do not count.
+func Ignored(text string) (keys []string) {
+	var sections map[string]any
+	_ = yaml.Unmarshal([]byte(text), &sections) // Load says what is wrong.
+	for key, value := range sections {
+		used := key == "global" || key == "scrape_configs" || key == "scrape_config_files"
+		if !used && value != nil {
+			keys = append(keys, key)
+		}
+	}
+	if global, _ := sections["global"].(map[string]any); global["query_log_file"] != nil {
+		keys = append(keys, "query_log_file")
+	}
+	slices.Sort(keys)
+	if yamlfile.HasMore([]byte(text)) {
+		keys = append(keys, LaterDocuments)
+	}
+	return keys
 }
 
 func explainDiscovery(err error) error {

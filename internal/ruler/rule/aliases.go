@@ -1,7 +1,6 @@
 package rule
 
 import (
-	"bytes"
 	"fmt"
 
 	"go.yaml.in/yaml/v3"
@@ -11,11 +10,7 @@ import (
 const maxAliasBytes = 16 << 20
 
 // checkAliases refuses a file that would swell as it is read. A tree of nodes has each alias only as a pointer.
-func checkAliases(content []byte) error {
-	var root yaml.Node
-	if !bytes.Contains(content, []byte("&")) || yaml.Unmarshal(content, &root) != nil {
-		return nil // It has no anchor, or Prometheus says what is wrong.
-	}
+func checkAliases(roots []*yaml.Node) error {
 	var (
 		anchored = map[*yaml.Node]int{} // An alias within its own anchor finds nothing here, and Prometheus refuses it.
 		repeated int
@@ -41,6 +36,8 @@ func checkAliases(content []byte) error {
 		}
 		return size
 	}
-	measure(&root)
+	for _, root := range roots {
+		measure(root)
+	}
 	return err
 }

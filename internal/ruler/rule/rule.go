@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
+	"go.yaml.in/yaml/v3"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
@@ -60,26 +61,30 @@ type Spec struct {
 	Annotations   labels.Labels `json:",omitzero"`
 }
 
-// Parse checks a rule file. Its error has a line for each mistake, which starts with where it is.
-func Parse(content []byte) (File, error) {
-	if err := checkAliases(content); err != nil {
-		return File{}, err
-	}
+// add takes the groups of the first document in content. root is that document in its place in the file.
+func (d *fileReader) add(content []byte, root *yaml.Node) error {
 	parsed, errs := parse(content)
 	if len(errs) > 0 {
-		return File{}, locate(content, errs)
+		return locate(content, errs)
 	}
-	var f File
-	places := locationsOf(content).Groups
-	repeated := 0
+	var locations fileLocations
+	if err := root.Decode(&locations); err != nil {
+		return err
+	}
+	places := locations.Groups
 	for i, g := range parsed.Groups {
+		if d.named[g.Name] {
+			return fmt.Errorf("%sthe file has another group named %q", at(&places[i].has.Name), g.Name)
+		}
+		d.named[g.Name] = true
 		for name, value := range g.Labels {
-			repeated += (len(name) + len(value)) * len(g.Rules)
+			d.repeated += (len(name) + len(value)) * len(g.Rules)
 		}
-		if repeated > maxAliasBytes { // Each rule gets a copy of them, as it would of an alias.
-			return File{}, fmt.Errorf("%sthe groups' labels up to here repeat more than %d MiB in their rules; split the file", at(&places[i].has.Name), maxAliasBytes>>20)
+		if d.repeated > maxAliasBytes { // Each rule gets a copy of them, as it would of an alias.
+			return fmt.Errorf("%sthe groups' labels up to here repeat more than %d MiB in their rules; split the file", at(&places[i].has.Name), maxAliasBytes>>20)
 		}
-		group := Group{Name: g.Name, Interval: cmp.Or(millis(g.Interval), plan.BaseStep.Milliseconds()), Limit: g.Limit}
+		interval := cmp.Or(time.Duration(g.Interval), d.Interval, plan.BaseStep)
+		group := Group{Name: g.Name, Interval: interval.Milliseconds(), Offset: d.Offset.Milliseconds(), Limit: g.Limit}
 		if g.QueryOffset != nil {
 			group.Offset = millis(*g.QueryOffset)
 		}
@@ -95,7 +100,7 @@ func Parse(content []byte) (File, error) {
 				errs = append(errs, fmt.Errorf("%s%w", at(places[i].has.Rules[j].node), err))
 			}
 			group.Rules = append(group.Rules, Spec{
-				Name: cmp.Or(r.Alert, r.Record), Records: r.Record != "", Expr: r.Expr, Line: places[i].has.Rules[j].node.Line,
+				Name: cmp.Or(r.Alert, r.Record), Records: r.Record != "", Expr: engine.WithSubqueryStep(r.Expr, d.Interval), Line: places[i].has.Rules[j].node.Line,
 				For: millis(r.For), KeepFiringFor: millis(r.KeepFiringFor), Retention: retention,
 				Labels: labels.FromMap(all), Annotations: labels.FromMap(r.Annotations),
 			})
@@ -103,9 +108,9 @@ func Parse(content []byte) (File, error) {
 				errs = append(errs, fmt.Errorf("%s%w", at(places[i].has.Rules[j].node), err))
 			}
 		}
-		f.Groups = append(f.Groups, group)
+		d.file.Groups = append(d.file.Groups, group)
 	}
-	return f, errors.Join(errs[:min(len(errs), maxMistakes)]...)
+	return errors.Join(errs[:min(len(errs), maxMistakes)]...)
 }
 
 func parse(content []byte) (*rulefmt.RuleGroups, []error) {

@@ -60,7 +60,7 @@ func FuzzPlanSet(f *testing.F) {
 		if err := c.readBody(); err != nil {
 			t.Fatal(err)
 		}
-		queries, err := readQueries(t.Context(), c)
+		queries, err := readQueries(t.Context(), c, 0)
 		if err != nil {
 			return
 		}

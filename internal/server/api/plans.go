@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
@@ -39,7 +40,7 @@ func declared(q plan.Query) apiv1.Declared {
 // queryBytes is about what a query takes, besides its text, from the request to the reply.
 const queryBytes = 512
 
-func readQueries(ctx context.Context, c *call) ([]plan.Query, error) {
+func readQueries(ctx context.Context, c *call, subqueryStep time.Duration) ([]plan.Query, error) {
 	var counted struct{ Queries itemCount }
 	if err := c.count(&counted); err != nil {
 		return nil, err
@@ -57,7 +58,7 @@ func readQueries(ctx context.Context, c *call) ([]plan.Query, error) {
 	}
 	queries := make([]plan.Query, len(set.Queries))
 	for i, d := range set.Queries {
-		queries[i] = plan.Query{Expr: d.Expr, Step: cmp.Or(time.Duration(d.Step), plan.BaseStep), Range: time.Duration(d.Range)}
+		queries[i] = plan.Query{Expr: engine.WithSubqueryStep(d.Expr, subqueryStep), Step: cmp.Or(time.Duration(d.Step), plan.BaseStep), Range: time.Duration(d.Range)}
 		if queries[i].Step < time.Millisecond {
 			return nil, badRequest("query %d: the step must be at least 1ms", i+1)
 		}
@@ -70,7 +71,7 @@ func readQueries(ctx context.Context, c *call) ([]plan.Query, error) {
 }
 
 func putSet(ctx context.Context, c *call, b *Backend) error {
-	queries, err := readQueries(ctx, c)
+	queries, err := readQueries(ctx, c, b.Ruler.Defaults().Interval)
 	if err = cmp.Or(checkSetName(c), err); err != nil {
 		return err
 	}
@@ -191,7 +192,7 @@ func rollout(ctx context.Context, c *call, b *Backend) error {
 }
 
 func explain(ctx context.Context, c *call, b *Backend) error {
-	queries, err := readQueries(ctx, c)
+	queries, err := readQueries(ctx, c, b.Ruler.Defaults().Interval)
 	if err != nil {
 		return err
 	}

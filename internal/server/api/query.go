@@ -105,7 +105,8 @@ func (a *API) answer(ctx context.Context, c *call, req query.Request) (*query.An
 	if b == nil {
 		return &query.Answer{Certificate: blankCertificate(req.Options)}, errStarting
 	}
-	answer, err := b.Engine.Query(a.allowing(ctx, c), req)
+	req.Expr = engine.WithSubqueryStep(req.Expr, b.Ruler.Defaults().Interval)
+	answer, err := query.KeepingStarts(a.allowing(ctx, c), b.Engine, req)
 	if err == nil && answer.Certificate.Certified != nil {
 		answer.Warnings[0] = c.warning()
 	}

@@ -1,0 +1,120 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+)
+
+// farAhead is how far in the future an instant query must be for its time to be meant, and not to be a fast clock's "now".
+const farAhead = time.Minute
+
+const emptyWindowWarning = "A window of this query begins after the newest complete time, and so is empty. Ask for a range that ends now, such as \"Today so far\"."
+
+// KeepingStarts is Engine.Query for a client. Grafana asks for "Today" as increase(x[1d]) at the coming midnight. That is
+// answered at the watermark like any later time, but its windows must not move back with it, into yesterday.
+func KeepingStarts(ctx context.Context, e *Engine, req Request) (*Answer, error) {
+	if req.Grid.Step != 0 || millis(req.Grid.End-presentOf(e, req)) <= farAhead {
+		return e.Query(ctx, req)
+	}
+	expr, err := engine.Parse(req.Expr)
+	if err != nil {
+		return e.Query(ctx, req)
+	}
+	// A query with the same selectors and no windows to speak of finds the watermark cheaply.
+	probe, cutting := req, windowCut{by: math.MaxInt64 / 2}
+	probe.Expr = cutting.text(expr)
+	if !cutting.changed || len(parser.ExtractSelectors(expr)) == 0 {
+		return e.Query(ctx, req)
+	}
+	probe.Source = certificate.Exact
+	probe.MinCoverage = 0
+	probe.Quiet = true
+	probe.Encode = nil
+	found, err := e.Query(ctx, probe)
+	if err != nil {
+		return found, err
+	}
+	at := min(req.Grid.End, int64(math.Round(found.Certificate.Watermark*1000)))
+	cutting = windowCut{by: millis(req.Grid.End - at), blank: true}
+	req.Expr = cutting.text(expr)
+	req.Grid = engine.Grid{Start: at, End: at}
+	req.Cut = found.Certificate.Cut
+	req.Quiet = true // Its text is new at every refresh.
+	answer, err := e.Query(ctx, req)
+	if err == nil && cutting.emptied {
+		beforeLast := max(0, len(answer.Warnings)-1) // The last is about absence.
+		if answer.Certificate.Certified != nil {
+			beforeLast = max(1, beforeLast) // The first says that it is not certified.
+		}
+		answer.Warnings = slices.Insert(answer.Warnings, beforeLast, emptyWindowWarning)
+	}
+	return answer, err
+}
+
+// presentOf returns when the request's cut was taken, so that it gives the same answer later.
+func presentOf(e *Engine, req Request) int64 {
+	if req.Cut != "" {
+		c, _ := parseCut(req.Cut, 0) // Its time comes before its positions. Query checks the whole.
+		if c.taken != 0 {
+			return c.taken
+		}
+	}
+	return e.cfg.Now().UnixMilli()
+}
+
+// A windowCut rewrites an instant query for an earlier time, so that each selector reads what it would have, up to that time.
+type windowCut struct {
+	by    time.Duration // how much earlier
+	blank bool          // a window of which nothing is left is to select no series
+
+	changed bool // some window or offset is shorter
+	emptied bool // nothing is left of some window
+}
+
+func (c *windowCut) text(expr parser.Expr) string {
+	expr = engine.Clone(expr)
+	c.rewrite(&expr)
+	return engine.Print(expr)
+}
+
+func (c *windowCut) rewrite(expr *parser.Expr) {
+	switch n := (*expr).(type) {
+	case *parser.VectorSelector:
+		if n.Timestamp == nil {
+			c.shorten(&n.OriginalOffset, nil)
+		}
+	case *parser.MatrixSelector:
+		s := n.VectorSelector.(*parser.VectorSelector)
+		if s.Timestamp == nil && c.shorten(&s.OriginalOffset, &n.Range) {
+			s.LabelMatchers = append(s.LabelMatchers, labels.MustNewMatcher(labels.MatchNotEqual, "__future__", ""))
+		}
+	case *parser.SubqueryExpr: // Its steps stay where they are, and so do the windows within it.
+		if n.Timestamp == nil && c.shorten(&n.OriginalOffset, &n.Range) {
+			n.Expr = &parser.AggregateExpr{Op: parser.TOPK, Param: &parser.NumberLiteral{}, Expr: n.Expr}
+		}
+	default:
+		engine.EachChild(n, c.rewrite)
+	}
+}
+
+// shorten takes the time out of an offset, and what is left of it out of a window. It reports whether the window is to be blanked.
+func (c *windowCut) shorten(offset, window *time.Duration) bool {
+	c.changed = c.changed || *offset != 0 || window != nil
+	beyond := max(0, c.by-*offset)
+	*offset = max(0, *offset-c.by)
+	if window == nil {
+		return false
+	}
+	empty := *window <= beyond
+	*window = max(time.Millisecond, *window-beyond)
+	c.emptied = c.emptied || empty
+	return empty && c.blank
+}

@@ -1,0 +1,56 @@
+package rule
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"vouch/internal/wire/yamlfile"
+)
+
+// Defaults are what the global section of a prometheus.yml gives to the groups that say nothing else.
+// They are zero for a cluster that has no such file.
+type Defaults struct {
+	Interval time.Duration // evaluation_interval, which is also the step of a subquery that names none
+	Offset   time.Duration // rule_query_offset
+}
+
+// Parse checks a rule file for a cluster that has no Defaults.
+func Parse(content []byte) (File, error) { return Defaults{}.Parse(content) }
+
+// Parse checks a rule file, and returns the groups of all its YAML documents.
+// Its error has a line for each mistake, which starts with where it is.
+func (d Defaults) Parse(content []byte) (File, error) {
+	roots, unreadable := yamlfile.Documents(content)
+	if err := checkAliases(roots); err != nil {
+		return File{}, err
+	}
+	if len(roots) == 0 {
+		roots = []*yaml.Node{{}} // It is empty, or Prometheus says what is wrong.
+	}
+	r := fileReader{Defaults: d, named: map[string]bool{}}
+	if err := r.add(content, roots[0]); err != nil {
+		return r.file, err
+	}
+	for _, root := range roots[1:] {
+		text, err := yaml.Marshal(root)
+		if err == nil {
+			err = r.add(text, root)
+		}
+		if err != nil {
+			place := at(root) + "in the YAML document that starts here: "
+			return File{}, fmt.Errorf("%s%s", place, strings.ReplaceAll(err.Error(), "\n", "\n"+place))
+		}
+	}
+	return r.file, unreadable
+}
+
+// A fileReader gathers the groups of one file.
+type fileReader struct {
+	Defaults
+	file     File
+	named    map[string]bool // the groups so far
+	repeated int             // bytes of groups' labels that have been copied to their rules
+}

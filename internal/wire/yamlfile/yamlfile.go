@@ -1,0 +1,33 @@
+// Package yamlfile finds all the documents of a YAML file. Prometheus's loaders read the first and pass over the rest.
+package yamlfile
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Documents returns the root of each document, up to the first that is not YAML. A file's first document is always
+// listed, if it has one. Later ones are left out if they are empty, as after a closing "---".
+func Documents(content []byte) (roots []*yaml.Node, _ error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	for {
+		var document yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return roots, nil
+		} else if err != nil {
+			return roots, err
+		}
+		if root := document.Content[0]; len(roots) == 0 || root.Tag != "!!null" {
+			roots = append(roots, root)
+		}
+	}
+}
+
+// HasMore reports whether anything follows a file's first document.
+func HasMore(content []byte) bool {
+	roots, err := Documents(content)
+	return len(roots) > 1 || len(roots) == 1 && err != nil
+}
