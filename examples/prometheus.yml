@@ -10,7 +10,6 @@ remote_write:
     tls_config: {ca_file: /etc/vouch/write/ca.crt}
     queue_config:
       batch_send_deadline: 1s # Answers wait for every producer, so the default of 5s makes all of them older.
-      retry_on_http_429: true # Or Prometheus drops what a busy gateway has asked it to send again.
 
 scrape_configs:
   - job_name: vouch # for grafana/vouch-dashboard.json and rules/vouch.yml

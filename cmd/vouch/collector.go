@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"math"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +42,15 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f.StringSliceVar(&cfg.Servers, "servers", []string{defaultServer}, "`URLs` of some servers; the rest are learned")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` on which to take pushes, and queries for the servers")
 	f.StringVar(&cfg.Status, "status", "", "`host:port` for metrics, health, targets and reloading alone; --listen serves them too")
-	f.StringVar(&cfg.ReplicaLabel, "replica-label", receive.DefaultReplicaLabel, "`label` that tells apart senders of the same series, which are then counted once; the same on every gateway")
+	f.StringSliceVar((*[]string)(&cfg.ReplicaLabels), "replica-label", receive.DefaultReplicaLabels, "`labels` that tell apart senders of the same series, which are then counted once; the same on every gateway")
+	f.StringSliceVar(&cfg.Promoted, "otlp-promote", nil, "`attributes` of an OTLP resource that become labels of its series; the same on every gateway")
+	// With the fallback, two hosts' counters had their true rate of 2, and without it 6,008. It is off in older clusters because it gives
+	// their series a new label. Turn it on there once dashboards and rules allow for that: journal/real-senders.md.
+	f.StringSliceVar(&cfg.InstanceFrom, "otlp-instance-from", nil, "`attributes` that give the instance of an OTLP resource without service.instance.id; the same on every gateway (default: "+
+		strings.Join(receive.DefaultInstanceFrom, ",")+", but none in a cluster that was founded before 0.4)")
+	// This gives scripts one URL for deletions too. Nothing was measured. It is off because any viewer of Grafana can post to its data
+	// source's URL. Turn it on for a gateway that is no data source: journal/real-senders.md.
+	f.BoolVar(&cfg.AllowDeletion, "allow-deletion", false, "without --credentials: pass on requests that delete series, remove servers or recover")
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml; SIGHUP reloads it")
 	f.StringToStringVar(&cfg.ConfigVars, "config-var", nil, "`name=value` to put in place of each ${name} in --config")
 	// With a folder, scrapes outlive a restart during an outage, and series that go meanwhile get their stale markers. How many that saves was

@@ -40,9 +40,11 @@ type Config struct {
 	Client     *http.Client // for reaching the servers; nil means one with the port's credentials
 	Logger     *slog.Logger
 
-	ConfigVars   map[string]string // for each ${name} in ConfigFile
-	Reload       <-chan os.Signal  // has ConfigFile read again
-	ReplicaLabel string            // never saved; "" means receive.DefaultReplicaLabel
+	ConfigVars map[string]string // for each ${name} in ConfigFile
+	Reload     <-chan os.Signal  // has ConfigFile read again
+
+	receive.Settings      // without ReplicaLabels, it has the default ones
+	AllowDeletion    bool // a gateway without credentials passes on requests that delete data
 }
 
 // DefaultSpoolLimit holds days of a typical host's samples.
@@ -58,6 +60,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if len(cfg.ReplicaLabels) == 0 {
+		cfg.ReplicaLabels = receive.DefaultReplicaLabels
 	}
 	if err := cfg.checkAccess(); err != nil {
 		return err
@@ -86,7 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Port.Credentials.Export(status.registry)
 	wg.Go(func() { status.targets.reloadOnSignal(ctx) })
 	if cfg.Listen != "" {
-		pushes := receive.Handler(link, cfg.replicaLabel())
+		pushes := receive.Handler(link, cfg.Settings)
 		api := proxy.New(link.Servers, cfg.Port.Credentials, status.registry)
 		wg.Go(func() { api.Run(linkCtx) })
 		group.Go(func() error {
@@ -102,8 +107,6 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	return group.Wait()
 }
-
-func (c Config) replicaLabel() string { return cmp.Or(c.ReplicaLabel, receive.DefaultReplicaLabel) }
 
 // checkAccess catches at once what the servers would refuse for ever.
 func (c Config) checkAccess() error {

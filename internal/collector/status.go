@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"vouch/internal/collector/proxy"
+	"vouch/internal/collector/receive"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/wire/access"
@@ -75,7 +77,7 @@ func (s *status) spoolBytes() float64 {
 // routes leaves the paths of pushes to a handler, and counts its replies.
 func (s *status) routes(pushes http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	for _, path := range []string{"/api/v1/write", "/v1/metrics"} {
+	for _, path := range []string{receive.RemoteWritePath, receive.OTLPPath} {
 		mux.Handle(path, promhttp.InstrumentHandlerCounter(s.pushes, pushes))
 	}
 	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "healthy") })
@@ -106,13 +108,19 @@ func toOwnCluster(link *uplink.Uplink, api http.Handler) http.Handler {
 	})
 }
 
+// Grafana passes any path on to its data source, for any viewer.
+var errNoDeletion = errors.New("a gateway without credentials passes on no request that deletes data; send it to a server, or give the gateway --allow-deletion")
+
 // withAPI leaves to the servers the requests that are theirs.
 func withAPI(cfg Config, api, own http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if cfg.passesOn(r) {
-			api.ServeHTTP(w, r)
-		} else {
+		switch {
+		case !cfg.passesOn(r):
 			own.ServeHTTP(w, r)
+		case cfg.Port.Credentials == nil && !cfg.AllowDeletion && proxy.DeletesData(r):
+			proxy.Refuse(w, http.StatusForbidden, errNoDeletion)
+		default:
+			api.ServeHTTP(w, r)
 		}
 	})
 }
@@ -159,6 +167,8 @@ func guard(cfg Config, handler http.Handler) http.Handler {
 	return port.Guard(handler, needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
 		if proxy.Serves(r) {
 			proxy.Refuse(w, status, why)
+		} else if receive.IsPush(r) {
+			receive.Refuse(w, r, status, fmt.Errorf("nothing was taken: %w", why))
 		} else {
 			http.Error(w, "nothing was taken: "+why.Error(), status)
 		}

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/decide"
+	"vouch/internal/ruler/rule"
 )
 
 func TestDecisionsThatFollowAVoidOneAreVoid(t *testing.T) {
@@ -148,7 +149,7 @@ func TestAServerWithoutRuleFilesDoesNotKeepTheOthersFromGoingBack(t *testing.T) 
 	restart := func(name, dir string, want int) {
 		r, stop := start(t, log, name, filepath.Join(dir, "*"))
 		defer stop()
-		version := fingerprint(r.cfg.Files)
+		version := fingerprint(r.cfg.Files, rule.Defaults{})
 		eventually(t, "it has looked at its files", func() bool { return r.Ledger().Disks[name] == version })
 		eventually(t, "the cluster has the right files", func() bool { return len(r.Ledger().Files) == want })
 	}

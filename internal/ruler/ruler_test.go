@@ -22,6 +22,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 	"vouch/tools/testkit"
 )
 
@@ -221,7 +222,7 @@ func TestATreeOfFilesLoadsOrHasAllItsMistakesReported(t *testing.T) {
 	write("a/alerts.yml", always)
 	write("b/alerts.yml", always)
 	for _, patterns := range [][]string{{dir + "/*/*.yml"}, {dir + "/a/*.yml", dir + "/b/alerts.yml"}} {
-		if names := slices.Sorted(maps.Keys(must(readFiles(patterns)))); !slices.Equal(names, []string{"a/alerts.yml", "b/alerts.yml"}) {
+		if names := slices.Sorted(maps.Keys(must(readFiles(patterns, rule.Defaults{})))); !slices.Equal(names, []string{"a/alerts.yml", "b/alerts.yml"}) {
 			t.Errorf("%q: %q", patterns, names)
 		}
 	}

@@ -21,7 +21,7 @@ func TestDeletedSeriesStayDeletedOnEveryServer(t *testing.T) {
 	pushOneByOne(t, c, "lost", 5)
 	firstCountIs(t, c, "lost", 5)
 	deletes := func(selector string, status string) error {
-		reply, err := harness.Do(t.Context(), "POST", c.Push[0]+"/api/v1/admin/tsdb/delete_series?match[]="+url.QueryEscape(selector), nil)
+		reply, err := harness.Do(t.Context(), "POST", c.Query[0]+"/api/v1/admin/tsdb/delete_series?match[]="+url.QueryEscape(selector), nil)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -40,6 +41,13 @@ func IsRead(r *http.Request) bool {
 	default:
 		return r.Method == http.MethodGet || strings.HasPrefix(route, "label/")
 	}
+}
+
+// DeletesData reports whether a request may give up samples, or the servers that have them.
+func DeletesData(r *http.Request) bool {
+	route := strings.TrimPrefix(path.Clean(r.URL.Path), "/api/v1/")
+	first, _, _ := strings.Cut(route, "/")
+	return r.Method != http.MethodGet && (first == "admin" || first == "recover" || first == "servers")
 }
 
 // A request is a client's, held whole. Attempts that have lost may still read it after the handler has returned.

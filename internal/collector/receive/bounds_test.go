@@ -39,7 +39,7 @@ func TestOneTextThatManyProducersShareIsNotCopiedWithoutBound(t *testing.T) {
 			}
 		}
 		return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved}}, len(encoded)), nil
-	}), DefaultReplicaLabel)
+	}), defaults)
 	g.post("/api/v1/write", compress(push), http.StatusNoContent, "", "Content-Type", contentType2)
 	if described == 0 || described > 9<<20 {
 		t.Errorf("its batches have %d KiB of descriptions", described>>10)
@@ -59,7 +59,7 @@ func TestIdleUploadsNeitherKeepOutAPushNorPauseAbsence(t *testing.T) {
 		cluster := &countingCluster{Cluster: clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
 			return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved}}, len(encoded)), nil
 		})}
-		g := &gateway{T: t, handler: Handler(cluster, DefaultReplicaLabel)}
+		g := &gateway{T: t, handler: Handler(cluster, defaults)}
 		for _, sent := range []int{0, 1, 1 << 20} {
 			for range 20 {
 				body, sender := io.Pipe()
@@ -84,8 +84,8 @@ func TestAHostsRefusedPushDoesNotPauseAbsence(t *testing.T) {
 		body := compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(1, 1, "__name__", "x", "instance", "a")}})
 		r, w := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(body)), httptest.NewRecorder()
 		noRoomForBatches := int64(2 * (pushOverhead + len(body)))
-		newReceiver(cluster, DefaultReplicaLabel, noRoomForBatches).routes().ServeHTTP(w, access.WithGrant(r, access.Grant{Role: role, Producer: "a"}))
-		if n := cluster.turnedAway.Load(); w.Code != http.StatusTooManyRequests || n != want {
+		newReceiver(cluster, defaults, noRoomForBatches).routes().ServeHTTP(w, access.WithGrant(r, access.Grant{Role: role, Producer: "a"}))
+		if n := cluster.turnedAway.Load(); w.Code != http.StatusServiceUnavailable || n != want {
 			t.Errorf("a %s token got %d, and the cluster was told of %d refusals", role, w.Code, n)
 		}
 	}
@@ -105,7 +105,7 @@ func reportsOverload(t *testing.T, role access.Role, pushes ...[]string) bool {
 		return verdicts, nil
 	})}
 	synctest.Test(t, func(*testing.T) {
-		gateway := Handler(cluster, DefaultReplicaLabel)
+		gateway := Handler(cluster, defaults)
 		for range 100 {
 			cluster.turnedAway.Store(0)
 			for _, producers := range pushes {
@@ -148,7 +148,7 @@ func TestAGatewayThatRefusesSeveralHostsTokensSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &countingCluster{Cluster: clusterFunc(nil)}
 		body := compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(1, 1, "__name__", "x", "instance", "a")}})
-		full := newReceiver(cluster, DefaultReplicaLabel, 4*pushOverhead)
+		full := newReceiver(cluster, defaults, 4*pushOverhead)
 		others := full.memory.Claim()
 		others.Grow(2 * pushOverhead)
 		for i, host := range []string{"a", "a", "b"} {

@@ -30,10 +30,10 @@ type decoders struct {
 }
 
 // newDecoders leaves a core, if there are two, to read pushes and acknowledge them.
-func newDecoders(replicaLabel string) *decoders {
+func newDecoders() *decoders {
 	d := &decoders{}
 	for range min(maxDecoders, max(1, runtime.GOMAXPROCS(0)-1)) {
-		d.free = append(d.free, newPush(replicaLabel))
+		d.free = append(d.free, newPush())
 	}
 	return d
 }
@@ -81,7 +81,7 @@ func (d *decoders) leave(turn chan *push) {
 
 func (d *decoders) release(p *push) {
 	if !p.worthKeeping() {
-		*p = *newPush(p.replicaLabel)
+		*p = *newPush()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -20,12 +20,16 @@ type counts struct{ floats, histograms, exemplars int }
 type refusals struct {
 	reasons   []string
 	more      int
+	samples   int  // or OTLP points
 	forbidden bool // one of them is that the sender may not write a producer
 }
 
 const maxReasons = 20
 
-func (r *refusals) add(format string, args ...any) {
+func (r *refusals) add(format string, args ...any) { r.addMany(1, format, args...) }
+
+func (r *refusals) addMany(samples int, format string, args ...any) {
+	r.samples += max(1, samples)
 	if len(r.reasons) == maxReasons {
 		r.more++
 		return
@@ -47,7 +51,7 @@ func (r *refusals) err() error {
 	if r.forbidden {
 		status = http.StatusForbidden
 	}
-	return errorf(status, "these were not taken, and the rest is saved:\n%s", text)
+	return statusError{status, fmt.Errorf("these were not taken, and the rest is saved:\n%s", text), r.samples}
 }
 
 // forward saves a push. While it waits it holds only the compressed body and the batches: on the
@@ -89,7 +93,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		return nil, err
 	}
 	defer r.decoders.release(p)
-	p.reset(label)
+	p.reset(label, r.currentSettings(), &r.scopes)
 	if err := proto.decode(p, body); err != nil {
 		if _, ok := errors.AsType[statusError](err); !ok {
 			err = errorf(http.StatusBadRequest, "nothing was taken: cannot decode the push: %w", err)
@@ -123,6 +127,16 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	return out, nil
 }
 
+// currentSettings changes no labels under the dashboards of a cluster from before DefaultInstanceFrom.
+func (r *receiver) currentSettings() Settings {
+	const firstWithFallback = 6
+	settings := r.settings
+	if settings.InstanceFrom == nil && r.cluster.Founded() >= firstWithFallback {
+		settings.InstanceFrom = DefaultInstanceFrom
+	}
+	return settings
+}
+
 // A result sums up the verdicts on a push.
 type result struct {
 	refusals
@@ -151,7 +165,7 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 				r.seriesLists.remember(b.producer, b.fingerprint, b.teaches)
 			}
 		case v.Outcome == batch.Invalid:
-			result.add("all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)
+			result.addMany(b.floats+b.histograms, "all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)
 		case v.Outcome == batch.UnknownSeriesList && b.byDigest:
 			if result.forgotten == nil {
 				result.forgotten = map[string]bool{}
@@ -186,6 +200,6 @@ func (r *result) countSaved(b pending, v batch.Verdict) {
 	r.saved.floats += b.floats - floats
 	r.saved.histograms += b.histograms - (v.Refused - floats)
 	if v.Refused > 0 {
-		r.add("%d samples of producer %.200q: %s", v.Refused, b.producer, v.Detail)
+		r.addMany(v.Refused, "%d samples of producer %.200q: %s", v.Refused, b.producer, v.Detail)
 	}
 }

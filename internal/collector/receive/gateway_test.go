@@ -27,7 +27,7 @@ type gateway struct {
 
 func newGateway(t *testing.T) *gateway {
 	cluster := shardtest.New(t, "instance")
-	return &gateway{t, cluster, Handler(cluster, DefaultReplicaLabel), time.Now().UnixMilli()}
+	return &gateway{t, cluster, Handler(cluster, defaults), time.Now().UnixMilli()}
 }
 
 // post takes headers as names and values, and checks the status and that the reply has some text in it.
@@ -90,3 +90,5 @@ func (g *gateway) expectMetadata(want batch.Metadata) {
 		g.Errorf("no batch has the metadata %v", want)
 	}
 }
+
+var defaults = Settings{ReplicaLabels: DefaultReplicaLabels}

@@ -45,14 +45,14 @@ func offer(t *testing.T, path, contentType, encoding string, body []byte) *httpt
 	req, w := httptest.NewRequest(http.MethodPost, path, bytes.NewReader(body)), httptest.NewRecorder()
 	req.Header.Set("Content-Type", contentType)
 	req.Header.Set("Content-Encoding", encoding)
-	Handler(checked(t), DefaultReplicaLabel).ServeHTTP(w, req)
+	Handler(checked(t), defaults).ServeHTTP(w, req)
 	if w.Code >= 500 || w.Code == http.StatusTooManyRequests {
 		t.Fatalf("the sender is told to send it again, and would for ever: %d %.300s", w.Code, w.Body)
 	}
 	return w
 }
 
-const protobuf, jsonType = "application/x-protobuf", "application/json"
+const protobuf = "application/x-protobuf"
 
 func FuzzRemoteWrite(f *testing.F) {
 	one, _ := hostPush(1).Marshal()

@@ -47,7 +47,7 @@ func appendLabel[T string | []byte](dst []byte, name, value T) []byte {
 
 // A labelParser checks labels and puts them in the form that is saved.
 type labelParser struct {
-	drop    string // the replica label
+	drop    ReplicaLabels
 	list    []labels.Label
 	builder labels.ScratchBuilder
 }
@@ -57,7 +57,7 @@ func (p *labelParser) parse(wire []byte) (labels.Labels, error) {
 	if len(wire) > maxLabelBytes {
 		return labels.EmptyLabels(), fmt.Errorf("its labels take more than %d bytes", maxLabelBytes)
 	}
-	p.list = slices.DeleteFunc(listLabels(p.list[:0], wire), func(l labels.Label) bool { return l.Value == "" || l.Name == p.drop })
+	p.list = slices.DeleteFunc(listLabels(p.list[:0], wire), func(l labels.Label) bool { return l.Value == "" || p.drop.has(l.Name) })
 	slices.SortFunc(p.list, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
 	p.builder.Reset()
 	for i, l := range p.list {

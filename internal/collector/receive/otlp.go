@@ -10,10 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/gzip"
+	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -21,9 +22,6 @@ import (
 
 	"vouch/internal/wire/batch"
 )
-
-// maxOTLPBytes is lower than the limit for remote write, because OTLP is unmarshalled whole.
-const maxOTLPBytes = 8 << 20
 
 const (
 	// infoEvery is how often the translator gives a resource a sample of target_info: twice in a lookback.
@@ -48,23 +46,18 @@ func otlp(header http.Header) (protocol, error) {
 	var (
 		measure     func([]byte) error
 		unmarshaler pmetric.Unmarshaler
-		emptyReply  string
 	)
 	media, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
 	switch media {
-	case "application/x-protobuf":
+	case protobufType:
 		measure, unmarshaler = measureProto, &pmetric.ProtoUnmarshaler{}
-	case "application/json":
-		measure, unmarshaler, emptyReply = measureJSON, &pmetric.JSONUnmarshaler{}, "{}"
+	case jsonType:
+		measure, unmarshaler = measureJSON, &pmetric.JSONUnmarshaler{}
 	default:
 		return protocol{}, errorf(http.StatusUnsupportedMediaType, "OTLP is application/x-protobuf or application/json, not %q", media)
 	}
 	return protocol{
 		decode: func(p *push, body []byte) error { return p.decodeOTLP(body, encoding == "gzip", measure, unmarshaler) },
-		acknowledge: func(w http.ResponseWriter) {
-			w.Header().Set("Content-Type", media)
-			_, _ = io.WriteString(w, emptyReply)
-		},
 	}, nil
 }
 
@@ -75,13 +68,13 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 			return err
 		}
 		inflated := bytes.NewBuffer(p.inflated[:0])
-		if _, err := inflated.ReadFrom(io.LimitReader(inflater, maxOTLPBytes+1)); err != nil {
+		if _, err := inflated.ReadFrom(io.LimitReader(inflater, maxInflatedBytes+1)); err != nil {
 			return err
 		}
 		p.inflated = inflated.Bytes()
 		body = p.inflated
 	}
-	if len(body) > maxOTLPBytes {
+	if len(body) > maxInflatedBytes {
 		return errTooLarge
 	}
 	if err := measure(body); err != nil {
@@ -115,6 +108,11 @@ func (p *push) translate(resource pmetric.ResourceMetrics) error {
 	}
 	p.refuseDeltas(resource)
 	times, settings := p.screen(resource), translation
+	separateScopes(resource, p.stream, p.scopes)
+	settings.ExternalLabels = fallbackLabels(resource.Resource(), p.InstanceFrom)
+	if len(p.Promoted) > 0 {
+		settings.PromoteResourceAttributes = translator.NewPromoteResourceAttributes(config.OTLPConfig{PromoteResourceAttributes: p.Promoted})
+	}
 	slices.Sort(times)
 	// The translator repeats target_info from the first point to the last. For one point that lacks a time, that is since 1970.
 	sparse := len(times) > 0 && (times[len(times)-1]-times[0])/infoEvery > pcommon.Timestamp(len(times)+spareInfos)
@@ -149,16 +147,6 @@ func thinned(times []pcommon.Timestamp) (millis []int64) {
 	return millis
 }
 
-// streamOf identifies a resource, in whatever order its attributes come. Each of its exports has all of
-// its series, so the shard can tell those that have ended by their being left out.
-func streamOf(resource pcommon.Resource) batch.Stream {
-	var sum uint64
-	for name, value := range resource.Attributes().All() {
-		sum += xxhash.Sum64String(name + "\xff" + value.AsString())
-	}
-	return batch.Stream(sum) | 1
-}
-
 // refuseEach takes the translator's errors apart. It joins each onto all before it, so printing
 // the whole takes time by the square of their number.
 func (p *push) refuseEach(resource pcommon.Resource, err error) {
@@ -184,7 +172,7 @@ func (p *push) refuseDeltas(resource pmetric.ResourceMetrics) {
 		scope.Metrics().RemoveIf(func(m pmetric.Metric) bool {
 			delta := temporality(m) == pmetric.AggregationTemporalityDelta
 			if delta {
-				p.refusals.add("metric %.200q has delta temporality; send it as cumulative "+
+				p.refusals.addMany(len(slices.Collect(pointsOf(m))), "metric %.200q has delta temporality; send it as cumulative "+
 					"(set OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative, or use the deltatocumulative processor)", m.Name())
 			}
 			return delta
@@ -213,7 +201,7 @@ type otlpAppender struct {
 	infoTimes []int64
 }
 
-func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64,
+func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
 	defer func() {
@@ -225,9 +213,19 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64
 	if len(p.arena) > maxInflatedBytes {
 		return 0, errTooLarge
 	}
+	ended := value.IsStaleNaN(v)
+	if h != nil {
+		set = takeThreshold(set, h)
+		ended = value.IsStaleNaN(h.Sum)
+	}
 	start, from := len(p.arena), len(p.samples.Times)
 	set.Range(func(l labels.Label) { p.arena = appendLabel(p.arena, l.Name, l.Value) })
 	wire := p.arena[start:]
+	if !ended && hasStartZero(options.Metadata.Type, set, since, t) {
+		if err := p.addStartZero(wire, since, h); err != nil {
+			return 0, err
+		}
+	}
 	switch {
 	case h != nil || fh != nil:
 		err = p.addHistogram(wire, t, h, fh)
@@ -241,10 +239,11 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64
 	if err != nil || len(p.samples.Times) == from {
 		return 0, err
 	}
-	if err := p.addSeries([]byte(set.Get(p.label)), []byte(set.Get(p.replicaLabel)), wire, from); err != nil {
+	replica := p.ReplicaLabels.valueIn(set)
+	if err := p.addSeries([]byte(set.Get(p.label)), replica, wire, from); err != nil {
 		return 0, err
 	}
-	p.addExemplars([]byte(set.Get(p.replicaLabel)), wire, options.Exemplars)
+	p.addExemplars(replica, wire, options.Exemplars)
 	meta := options.Metadata
 	p.describe(p.current, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: meta.Help})
 	return 0, nil

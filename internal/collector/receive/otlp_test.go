@@ -39,11 +39,11 @@ func TestABadOTLPPointIsNamedAndCostsNoOther(t *testing.T) {
 	const one, info = `, "asDouble": 1`, `{__name__="target_info", instance="a", zone="z"} 1`
 	for key, value := range map[string]string{"": one, "日本": one, "__": one, "no_value": ""} {
 		g := newGateway(t)
-		g.export(http.StatusBadRequest, `metric "x"`, exportOf(gaugeOf("x", pointOf(g.now, key, value), pointOf(g.now, "good", one))))
+		g.export(http.StatusOK, `metric \"x\"`, exportOf(gaugeOf("x", pointOf(g.now, key, value), pointOf(g.now, "good", one))))
 		g.expect(info, `{__name__="x", good="v", instance="a"} 1`)
 	}
 	g := newGateway(t)
-	g.export(http.StatusBadRequest, `metric "h"`, exportOf(fmt.Sprintf(`{"name": "h", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [%s, %s]}}`,
+	g.export(http.StatusOK, `metric \"h\"`, exportOf(fmt.Sprintf(`{"name": "h", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [%s, %s]}}`,
 		pointOf(g.now, "bad", `, "scale": -5`), pointOf(g.now, "good", `, "exemplars": [{}]`))))
 	g.expect(`{__name__="h", good="v", instance="a"} h0`, info)
 }
@@ -63,7 +63,7 @@ func TestASeriesThatTheGatewayRefusesIsNamedAndDoesNotEnd(t *testing.T) {
 				if round < 5 {
 					g.export(http.StatusOK, "", exportOf(gaugeOf("x", point), gaugeOf("y", point)))
 				} else {
-					g.export(http.StatusBadRequest, `"y"`, exportOf(gaugeOf("x", point), refused(now)))
+					g.export(http.StatusOK, `\"y\"`, exportOf(gaugeOf("x", point), refused(now)))
 				}
 				time.Sleep(2 * time.Second)
 			}
@@ -77,7 +77,7 @@ func TestASeriesThatTheGatewayRefusesIsNamedAndDoesNotEnd(t *testing.T) {
 func TestAnOTLPPointFarFromTheOthersCostsOnlyItself(t *testing.T) {
 	const one = `, "asDouble": 1`
 	g := newGateway(t)
-	g.export(http.StatusBadRequest, "1970", exportOf(gaugeOf("x", pointOf(0, "k", one), pointOf(g.now-3600_000, "k", one), pointOf(g.now, "k", one), pointOf(5*g.now/2, "k", one))))
+	g.export(http.StatusOK, "1970", exportOf(gaugeOf("x", pointOf(0, "k", one), pointOf(g.now-3600_000, "k", one), pointOf(g.now, "k", one), pointOf(5*g.now/2, "k", one))))
 	g.expect(`{__name__="target_info", instance="a", zone="z"} 1 1`, `{__name__="x", instance="a", k="v"} 1 1`)
 }
 
@@ -98,7 +98,7 @@ func TestAPushThatWaitsGoesBeforeSmallerOnesThatComeLater(t *testing.T) {
 		for range 10 {
 			time.Sleep(100 * time.Millisecond)
 			d.join(300)
-			d.release(newPush(DefaultReplicaLabel))
+			d.release(newPush())
 		}
 		if len(large) == 0 {
 			t.Error("it has had no turn in a second")

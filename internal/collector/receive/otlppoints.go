@@ -3,18 +3,13 @@ package receive
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 )
-
-// An otlpPoint is a point of any type of metric.
-type otlpPoint interface {
-	Attributes() pcommon.Map
-	Timestamp() pcommon.Timestamp
-}
 
 // A screening takes out of a resource the points that cannot be saved. The translator would leave a metric at the
 // first of those, without saying which metric, and would save a point that has no value as 0.
@@ -68,6 +63,10 @@ func (s *screening) refusesExponential(point pmetric.ExponentialHistogramDataPoi
 	if point.Positive().BucketCounts().Len()+point.Negative().BucketCounts().Len() > maxHistogramBytes { // Each may be one byte on the wire, and a hundred in translation.
 		return s.refuses(point, fmt.Sprintf("it has more than %d buckets", maxHistogramBytes))
 	}
+	if math.IsInf(point.ZeroThreshold(), 0) {
+		return s.refuses(point, "its zero threshold is infinite")
+	}
+	markThreshold(point)
 	return s.refuses(point, "")
 }
 

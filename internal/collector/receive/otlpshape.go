@@ -65,10 +65,16 @@ var otlpFields = [...]map[uint64]otlpKind{
 }
 
 func measureProto(wire []byte) error {
-	messages := 0
+	const attributesPerMessage = 4 // in the memory that they take
+	weight := 0
 	var walk func(wire []byte, kind otlpKind, depth int) error
 	walk = func(wire []byte, kind otlpKind, depth int) error {
-		if messages++; messages > maxOTLPMessages || depth > maxOTLPDepth {
+		if kind == otlpAttribute || kind == otlpValue {
+			weight++
+		} else {
+			weight += attributesPerMessage
+		}
+		if weight > attributesPerMessage*maxOTLPMessages || depth > maxOTLPDepth {
 			return errTooLarge
 		}
 		m := message{rest: wire}

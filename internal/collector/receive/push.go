@@ -36,11 +36,12 @@ const (
 // Whatever the protocol, labels stay in the wire form of remote write 1.0, unchecked.
 // They are parsed only if the producer's list of them has not been seen before.
 type push struct {
-	label        string
-	replicaLabel string
-	inflated     []byte // the request, which series may alias
-	arena        []byte // the labels of protocols other than remote write 1.0
-	refusals     refusals
+	label string
+	Settings
+	scopes   *scopeMemory
+	inflated []byte // the request, which series may alias
+	arena    []byte // the labels of protocols other than remote write 1.0
+	refusals refusals
 
 	samples                      batch.Samples // the columns only
 	histograms                   int
@@ -91,11 +92,14 @@ type series struct {
 // seed keeps senders from choosing labels whose fingerprints collide.
 var seed = maphash.MakeSeed()
 
-func newPush(replicaLabel string) *push {
-	return &push{replicaLabel: replicaLabel, parser: labelParser{drop: replicaLabel}, byProducer: map[groupKey]int{}, incomplete: map[batch.Stream]bool{}, streams: map[string]int{}}
+func newPush() *push {
+	return &push{byProducer: map[groupKey]int{}, incomplete: map[batch.Stream]bool{}, streams: map[string]int{}}
 }
 
-func (p *push) reset(label string) {
+func (p *push) reset(label string, settings Settings, scopes *scopeMemory) {
+	p.Settings = settings
+	p.parser.drop = settings.ReplicaLabels
+	p.scopes = scopes
 	p.label, p.arena, p.refusals, p.stream = label, p.arena[:0], refusals{}, 0
 	p.samples.Reset()
 	p.histograms, p.buckets, p.series, p.exemplars, p.groups, p.current = 0, 0, 0, 0, p.groups[:0], nil
@@ -213,7 +217,7 @@ func (p *push) confine(sender access.Grant) {
 			g.producer = sender.Producer // Remote write 1.0 sends metadata for no producer in particular.
 		}
 		if err := sender.MayWrite(g.producer); err != nil {
-			p.refusals.add("%d series: %v", len(g.series), err)
+			p.refusals.addMany(len(g.series), "%d series: %v", len(g.series), err)
 			p.refusals.forbidden = true
 			continue
 		}

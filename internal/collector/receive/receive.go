@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
@@ -20,7 +19,7 @@ import (
 )
 
 const (
-	maxBodyBytes     = 16 << 20
+	maxBodyBytes     = 32 << 20
 	maxInflatedBytes = 32 << 20
 	bodyTimeout      = 30 * time.Second
 
@@ -34,6 +33,7 @@ const (
 type Cluster interface {
 	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
 	ProducerLabel() string
+	Founded() (format int)
 	TurnedAway()
 	Clock() *clock.Clock
 }
@@ -43,18 +43,6 @@ type protocol struct {
 	decode func(p *push, body []byte) error
 	// report, if set, adds to the headers of a reply.
 	report func(http.Header, counts)
-	// acknowledge writes the reply to a push that was saved whole.
-	acknowledge func(http.ResponseWriter)
-}
-
-// A statusError is an error with the HTTP status that it calls for.
-type statusError struct {
-	status int
-	error
-}
-
-func errorf(status int, format string, args ...any) error {
-	return statusError{status, fmt.Errorf(format, args...)}
 }
 
 var (
@@ -65,6 +53,8 @@ var (
 
 type receiver struct {
 	cluster     Cluster
+	settings    Settings
+	scopes      scopeMemory
 	memory      *share.Uploads
 	decoders    *decoders
 	seriesLists *seriesLists
@@ -75,21 +65,19 @@ type receiver struct {
 	failures    failedScrapes
 }
 
-// DefaultReplicaLabel is the external label that tells a pair of Prometheus servers apart.
-const DefaultReplicaLabel = "__replica__"
-
 // Handler serves POST /api/v1/write and POST /v1/metrics. Series that differ only in the replica label
 // are saved as one, without it.
-func Handler(cluster Cluster, replicaLabel string) http.Handler {
-	return newReceiver(cluster, replicaLabel, memoryBudget).routes()
+func Handler(cluster Cluster, settings Settings) http.Handler {
+	return newReceiver(cluster, settings, memoryBudget).routes()
 }
 
-func newReceiver(cluster Cluster, replicaLabel string, memory int64) *receiver {
+func newReceiver(cluster Cluster, settings Settings, memory int64) *receiver {
 	return &receiver{
 		cluster:     cluster,
 		started:     time.Now(),
 		memory:      &share.Uploads{Room: share.Room{Bytes: memory}},
-		decoders:    newDecoders(replicaLabel),
+		decoders:    newDecoders(),
+		settings:    settings,
 		seriesLists: newSeriesLists(),
 		backlogs:    backlogs{maxBytes: int(memory / 2)},
 	}
@@ -97,8 +85,8 @@ func newReceiver(cluster Cluster, replicaLabel string, memory int64) *receiver {
 
 func (r *receiver) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST /api/v1/write", r.endpoint(remoteWrite))
-	mux.Handle("POST /v1/metrics", r.endpoint(otlp))
+	mux.Handle("POST "+RemoteWritePath, r.endpoint(remoteWrite))
+	mux.Handle("POST "+OTLPPath, r.endpoint(otlp))
 	return mux
 }
 
@@ -106,7 +94,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 	return func(w http.ResponseWriter, req *http.Request) {
 		proto, err := negotiate(req.Header)
 		if err != nil {
-			fail(w, err)
+			reply(w, req, counts{}, err)
 			return
 		}
 		held := r.reserve(w, req)
@@ -123,25 +111,8 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		if proto.report != nil {
 			proto.report(w.Header(), saved)
 		}
-		if err != nil {
-			fail(w, err)
-			return
-		}
-		proto.acknowledge(w)
+		reply(w, req, saved, err)
 	}
-}
-
-// fail tells the sender to try again, unless err says otherwise.
-func fail(w http.ResponseWriter, err error) {
-	status := http.StatusServiceUnavailable
-	if known, ok := errors.AsType[statusError](err); ok {
-		status = known.status
-	}
-	if status == http.StatusTooManyRequests || errors.Is(err, uplink.ErrOverloaded) {
-		status = http.StatusTooManyRequests
-		w.Header().Set("Retry-After", "1")
-	}
-	http.Error(w, err.Error(), status)
 }
 
 // A reservation is one push's share of the memory budget.

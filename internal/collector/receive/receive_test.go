@@ -135,10 +135,10 @@ func TestDoubtIsNeverAnAckOrAFinalRefusal(t *testing.T) {
 		g.write(http.StatusServiceUnavailable, "again", good)
 		g.write(http.StatusServiceUnavailable, "again", good, bad)
 	}
-	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return []batch.Verdict{{Outcome: batch.Busy}}, nil }), DefaultReplicaLabel)
-	g.write(http.StatusTooManyRequests, "more than usual", good, bad)
-	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return nil, uplink.ErrOverloaded }), DefaultReplicaLabel)
-	if header := g.write(http.StatusTooManyRequests, "overloaded", good); header.Get("Retry-After") == "" {
+	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return []batch.Verdict{{Outcome: batch.Busy}}, nil }), defaults)
+	g.write(http.StatusServiceUnavailable, "more than usual", good, bad)
+	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return nil, uplink.ErrOverloaded }), defaults)
+	if header := g.write(http.StatusServiceUnavailable, "overloaded", good); header.Get("Retry-After") == "" {
 		t.Error("a 429 has no Retry-After")
 	}
 }
@@ -148,10 +148,10 @@ func TestPushesBeyondTheMemoryBudgetAreTurnedAway(t *testing.T) {
 	series, waiting := sample(g.now, 1, "__name__", "x"), true
 	g.handler = newReceiver(clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
 		if waiting {
-			g.write(http.StatusTooManyRequests, "too many", series)
+			g.write(http.StatusServiceUnavailable, "too many", series)
 		}
 		return g.cluster.Send(t.Context(), encoded)
-	}), DefaultReplicaLabel, pushOverhead*3).routes()
+	}), defaults, pushOverhead*3).routes()
 	g.write(http.StatusNoContent, "", series)
 	waiting = false
 	g.write(http.StatusNoContent, "", series)
@@ -168,7 +168,7 @@ func TestUnreadableAndOversizedPushesTakeNothing(t *testing.T) {
 	const tooLarge = http.StatusRequestEntityTooLarge
 	g.post("/api/v1/write", make([]byte, maxBodyBytes+1), tooLarge, "")
 	g.post("/api/v1/write", binary.AppendUvarint(nil, 1<<30), tooLarge, "")
-	g.post("/v1/metrics", gzipped(make([]byte, maxOTLPBytes+1)), tooLarge, "", "Content-Type", "application/json", "Content-Encoding", "gzip")
+	g.post("/v1/metrics", gzipped(make([]byte, maxInflatedBytes+1)), tooLarge, "", "Content-Type", "application/json", "Content-Encoding", "gzip")
 	amplified := &writev2.Request{Symbols: []string{"", strings.Repeat("x", 1<<20)}, Timeseries: []writev2.TimeSeries{
 		{LabelsRefs: slices.Repeat([]uint32{1}, 10_000), Samples: []writev2.Sample{{}}},
 	}}
@@ -255,7 +255,7 @@ func TestOTLP(t *testing.T) {
 	} {
 		g := newGateway(t)
 		delta, _ := marshaler.MarshalMetrics(otlpPush(g.now, pmetric.AggregationTemporalityDelta))
-		g.post("/v1/metrics", delta, http.StatusBadRequest, `"parcels.sent" has delta temporality`, "Content-Type", media)
+		g.post("/v1/metrics", delta, http.StatusOK, `" has delta temporality`, "Content-Type", media)
 		g.expect(histogram)
 
 		cumulative, _ := marshaler.MarshalMetrics(otlpPush(g.now, pmetric.AggregationTemporalityCumulative))
@@ -284,7 +284,7 @@ func hostPush(samples int64) *prompb.WriteRequest {
 
 func BenchmarkRemoteWrite1(b *testing.B) {
 	run := func(name string, push *prompb.WriteRequest, forget bool) {
-		r, body := newReceiver(clusterFunc(saveAll), DefaultReplicaLabel, memoryBudget), compress(push)
+		r, body := newReceiver(clusterFunc(saveAll), defaults, memoryBudget), compress(push)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if forget {
@@ -327,7 +327,7 @@ func TestSmallPushesAreDecodedFirstAndTheLargestTurnedAway(t *testing.T) {
 	if _, err := d.acquire(gone, 1); !errors.Is(err, context.Canceled) {
 		t.Errorf("a sender that has gone got %v", err)
 	}
-	d.release(newPush(""))
+	d.release(newPush())
 	if _, open := <-largest; open || len(small) != 1 || len(large) != 0 {
 		t.Error("the largest still waits, or the smallest did not get the decoder")
 	}
@@ -354,3 +354,5 @@ func TestEachOTLPResourceIsAStreamOfItsOwn(t *testing.T) {
 		t.Errorf("the batches have the streams %v", streams)
 	}
 }
+
+func (clusterFunc) Founded() int { return 0 }

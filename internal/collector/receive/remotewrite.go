@@ -16,23 +16,20 @@ import (
 )
 
 var (
-	remoteWrite1 = protocol{decode: decodeRemoteWrite1, acknowledge: noContent}
-	remoteWrite2 = protocol{decode: decodeRemoteWrite2, acknowledge: noContent, report: reportWritten}
+	remoteWrite1 = protocol{decode: decodeRemoteWrite1}
+	remoteWrite2 = protocol{decode: decodeRemoteWrite2, report: reportWritten}
 )
-
-func noContent(w http.ResponseWriter) { w.WriteHeader(http.StatusNoContent) }
 
 // remoteWrite picks the version. Senders of 1.0 often leave the headers out.
 func remoteWrite(header http.Header) (protocol, error) {
 	if encoding := header.Get("Content-Encoding"); encoding != "" && encoding != "snappy" {
 		return protocol{}, errorf(http.StatusUnsupportedMediaType, "remote write is compressed with snappy, not %q", encoding)
 	}
-	const protobuf = "application/x-protobuf"
 	contentType := header.Get("Content-Type")
-	if contentType == "" || contentType == protobuf {
+	if contentType == "" || contentType == protobufType {
 		return remoteWrite1, nil
 	}
-	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == protobuf {
+	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == protobufType {
 		switch params["proto"] {
 		case "", "prometheus.WriteRequest":
 			return remoteWrite1, nil
@@ -95,7 +92,7 @@ func (p *push) decodeSeries1(wire []byte) error {
 			name, value, err := splitLabel(m.bytes)
 			if string(name) == p.label && len(value) > 0 {
 				producer = value
-			} else if string(name) == p.replicaLabel && len(value) > 0 {
+			} else if p.ReplicaLabels.has(string(name)) && len(value) > 0 {
 				replica = value
 			}
 			m.fail(err)
@@ -128,7 +125,7 @@ func (p *push) skipLabels(wire []byte) (producer, replica []byte, length int) {
 		}
 		if name := rest[4:nameEnd]; string(name) == p.label {
 			producer = rest[nameEnd+2 : end]
-		} else if string(name) == p.replicaLabel {
+		} else if p.ReplicaLabels.has(string(name)) {
 			replica = rest[nameEnd+2 : end]
 		}
 		length += end

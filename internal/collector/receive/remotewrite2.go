@@ -88,7 +88,7 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 		}
 		if name == d.label && value != "" {
 			producer = value
-		} else if name == d.replicaLabel && value != "" {
+		} else if d.ReplicaLabels.has(name) && value != "" {
 			replica = value
 		}
 		if name == model.MetricNameLabel {

@@ -45,7 +45,7 @@ func (g *gateway) play(until time.Duration, watch func(at time.Duration), pushes
 	slices.SortStableFunc(all, func(a, b scheduled) int { return cmp.Compare(a.at, b.at) })
 	for at := time.Duration(0); at < until; at += time.Second {
 		for ; len(all) > 0 && all[0].at <= at; all = all[1:] {
-			g.handler = Handler(g.cluster, DefaultReplicaLabel)
+			g.handler = Handler(g.cluster, defaults)
 			g.write(http.StatusNoContent, "", all[0].series)
 		}
 		if _, err := g.cluster.Send(g.Context(), nil); err != nil {

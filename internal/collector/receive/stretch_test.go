@@ -95,7 +95,7 @@ var stretches = []stretch{
 	{"series", eachOf("pod")},
 	{"metrics", eachOf("__name__")},
 	{"producers", eachOf("instance")},
-	{"replicas", eachOf(DefaultReplicaLabel)},
+	{"replicas", eachOf(DefaultReplicaLabels[0])},
 	{"labels", func(p *stretched, n int, t int64) { p.add(t, 1, numberedLabels(n)...) }},
 	{"labels of each series", func(p *stretched, n int, t int64) {
 		for i := range 20 {

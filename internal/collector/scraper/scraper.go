@@ -49,22 +49,18 @@ type Scraper struct {
 // Settings are what a scraper goes by, apart from its configuration.
 type Settings struct {
 	ProducerLabel string
-	ReplicaLabel  string // is left out of the external labels, as a gateway leaves it out of what is pushed
-	Dir           string // where each target's series are kept from one run to the next
+	ReplicaLabels []string // are left out of the external labels, as a gateway leaves them out of what is pushed
+	Dir           string   // where each target's series are kept from one run to the next
 	Logger        *slog.Logger
 }
 
 func (s Settings) externalLabels(cfg *config.Config) labels.Labels {
-	return labels.NewBuilder(cfg.GlobalConfig.ExternalLabels).Del(s.ReplicaLabel).Labels()
+	return labels.NewBuilder(cfg.GlobalConfig.ExternalLabels).Del(s.ReplicaLabels...).Labels()
 }
 
 // New returns a scraper that lasts until ctx ends. The caller must call Run. The configuration is from Load.
 func New(ctx context.Context, cfg *config.Config, streams *stream.Set, settings Settings) (*Scraper, error) {
 	logger := settings.Logger
-	if cfg.GlobalConfig.ExternalLabels.Has(settings.ReplicaLabel) {
-		logger.Warn("leaving the replica label out of external_labels; two collectors are not a pair, and the samples of both are saved, "+
-			"so give each target to one", "label", settings.ReplicaLabel)
-	}
 	registry := prometheus.NewRegistry()
 	metrics, err := discovery.CreateAndRegisterSDMetrics(registry)
 	if err != nil {

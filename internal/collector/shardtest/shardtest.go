@@ -25,6 +25,7 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A Fault is what happens to a request.
@@ -112,6 +113,9 @@ func (c *Cluster) Declare(exprs ...string) {
 	c.plan = plan.Build(c.plan.Version+1, queries, c.label, c.plan)
 	c.shard.Tables().SetPlan(c.plan)
 }
+
+// Founded is as for uplink.Uplink.
+func (c *Cluster) Founded() int { return format.Current }
 
 // ProducerLabel is as for uplink.Uplink.
 func (c *Cluster) ProducerLabel() string { return c.label }

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // refreshEvery is about how often the list of servers is fetched again, and ownersEvery at first while a starting cluster has yet to say who owns what.
@@ -215,6 +216,13 @@ func (u *Uplink) ProducerLabel() string {
 	default:
 		return ""
 	}
+}
+
+// Founded is format.Founded of the cluster, once Connected.
+func (u *Uplink) Founded() int {
+	history, _ := u.history.Load().(string)
+	name, _, _ := strings.Cut(history, "/")
+	return format.Founded(name)
 }
 
 // Retention is how long the cluster keeps samples, once Connected. It is 0 for ever.

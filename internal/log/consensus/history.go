@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"vouch/internal/log/placement"
+	"vouch/internal/wire/format"
 )
 
 // A History is one unbroken line of the logs' contents. Positions of two histories cannot be compared.
@@ -376,7 +377,7 @@ func (n *Node) found() {
 			c.Cluster, c.Bases = p.clusterMetadata.Cluster, p.clusterMetadata.Bases
 		}
 	}
-	c.Cluster = cmp.Or(c.Cluster, fmt.Sprintf("%016x", n.cfg.Rand()))
+	c.Cluster = cmp.Or(c.Cluster, format.ClusterName(n.cfg.Rand()))
 	n.setClusterMetadata(c)
 	for stream, name := range n.streams {
 		n.newReplica(stream, State{ID: n.newID()}).seed(c.Bases[name])

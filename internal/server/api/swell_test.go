@@ -33,7 +33,7 @@ func TestABodyOfTinyItemsIsRefusedBeforeItIsDecoded(t *testing.T) {
 			t.Errorf("%s took %d MiB: %v", name, took, err)
 		}
 	}
-	queries := func(c *call) error { _, err := readQueries(withMemory(t, 40<<20), c); return err }
+	queries := func(c *call) error { _, err := readQueries(withMemory(t, 40<<20), c, 0); return err }
 	for _, item := range []string{"{}", "null"} {
 		list := "[" + strings.Repeat(item+",", 400_000) + item + "]"
 		f("a set", []byte(`{"queries":`+list+`}`), queries)

@@ -29,7 +29,7 @@ var (
 func (p Port) RefuseWebPages(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch name := (&url.URL{Host: r.Host}).Hostname(); {
-		case !p.Secure() && !p.answersTo(name): // With TLS, the browser has checked the name itself.
+		case !p.Secure() && !p.answersTo(name) && !isAgentsPush(r): // With TLS, the browser has checked the name itself.
 			withoutBody(w, r)
 			http.Error(w, fmt.Sprintf("this node has no credentials, and does not answer to the name %.255q; "+
 				"use its address, or add the name to its --allowed-hosts", name), http.StatusMisdirectedRequest)
@@ -40,6 +40,13 @@ func (p Port) RefuseWebPages(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		}
 	})
+}
+
+// isAgentsPush reports a push that no page has made, since a browser gives every POST an Origin.
+// It is taken under any name: its sender would drop the samples at a refusal.
+func isAgentsPush(r *http.Request) bool {
+	isPush := r.Method == http.MethodPost && (r.URL.Path == "/api/v1/write" || r.URL.Path == "/v1/metrics")
+	return isPush && r.Header.Get("Origin") == "" && r.Header.Get("Sec-Fetch-Site") == ""
 }
 
 // isEmbedded reports a GET by another site's script, image or frame. It could not read the reply, but

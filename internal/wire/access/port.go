@@ -109,6 +109,9 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 	})
 }
 
+// ErrExpired is wrapped by the refusal of a token that has only run out.
+var ErrExpired = errors.New("expired")
+
 var errCrowded = errors.New("all of this node's connections are busy; retry shortly, or ask another")
 
 func (p Port) identifier() func(*http.Request) (Grant, error) {
@@ -170,7 +173,7 @@ func (v *verifier) identify(r *http.Request) (Grant, error) {
 	case v.current().revoked[c.ID]:
 		return Grant{}, fmt.Errorf("token %s has been revoked; get another from `vouch certs`", c.ID)
 	case !time.Now().Before(c.ExpiresAt.Time):
-		return Grant{}, fmt.Errorf("token %s expired at %s; get another from `vouch certs --renew`", c.ID, c.ExpiresAt.UTC().Format(time.RFC3339))
+		return Grant{}, fmt.Errorf("token %s %w at %s; get another from `vouch certs --renew`", c.ID, ErrExpired, c.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	v.callers.saw(c)
 	return c.grant(), nil

@@ -18,7 +18,7 @@ import (
 
 const replicaLabel = "__replica__"
 
-func (s *stage) newGateway() http.Handler { return receive.Handler(s.cluster, replicaLabel) }
+func (s *stage) newGateway() http.Handler { return receive.Handler(s.cluster, receive.Settings{ReplicaLabels: receive.DefaultReplicaLabels}) }
 
 // pusher plays a Prometheus with remote write.
 func (s *stage) pusher(sender int, gateway http.Handler) player {
@@ -88,3 +88,6 @@ func (s *stage) write(sender int, gateway http.Handler, samples []world.Sample, 
 	}
 	return ""
 }
+
+// Founded matters only to OTLP, which no world sends.
+func (*cluster) Founded() int { return 0 }

@@ -1,0 +1,38 @@
+package receive
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Settings say which labels pushed series get. All of a cluster's gateways must have the same.
+type Settings struct {
+	ReplicaLabels ReplicaLabels
+	// Promoted are the attributes of an OTLP resource that become labels of all its series.
+	Promoted []string
+	// InstanceFrom are the attributes that stand in for a service.instance.id that is missing, in order.
+	// If it is nil, it is DefaultInstanceFrom in a cluster that has always done so, and empty in an older one.
+	InstanceFrom []string
+}
+
+// DefaultInstanceFrom goes from the most particular attribute to the least.
+var DefaultInstanceFrom = []string{"k8s.pod.name", "container.id", "host.name"}
+
+// ReplicaLabels are external labels that tell apart the Prometheus servers of a pair. None of them is saved.
+type ReplicaLabels []string
+
+// DefaultReplicaLabels are those of Mimir's guides and of the Prometheus Operator.
+var DefaultReplicaLabels = ReplicaLabels{"__replica__", "prometheus_replica"}
+
+func (r ReplicaLabels) has(name string) bool { return slices.Contains(r, name) }
+
+// valueIn returns that of the last replica label in a set, as the decoders of remote write do.
+func (r ReplicaLabels) valueIn(set labels.Labels) (value []byte) {
+	set.Range(func(l labels.Label) {
+		if r.has(l.Name) {
+			value = []byte(l.Value)
+		}
+	})
+	return value
+}
