@@ -7,14 +7,17 @@ receivers:
 
 processors:
   deltatocumulative: {}
-  batch: {timeout: 1s, send_batch_max_size: 20000} # A push may have 80,000 points and 8 MiB.
+  batch: {timeout: 1s, send_batch_max_size: 20000} # A push may have 80,000 points and 32 MiB.
 
 exporters:
   otlphttp/vouch:
     endpoint: https://push.example.com:9190
     headers: {Authorization: "Bearer ${env:VOUCH_WRITE_TOKEN}"}
     tls: {ca_file: /etc/vouch/write/ca.crt}
-    sending_queue: {num_consumers: 1} # in order, so that samples are not late
+    retry_on_failure: {max_elapsed_time: 0s} # By default it drops what an outage of 5 minutes has held up.
+    sending_queue:
+      num_consumers: 1 # in order, so that samples are not late
+      queue_size: 7200 # two hours of batches, in memory
 
 service:
   pipelines:

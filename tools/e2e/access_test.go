@@ -245,7 +245,8 @@ func (c secure) testRenewal(t *testing.T) {
 	reader.gets(200, "GET", c.Query[0]+"/metrics", nil, "\nvouch_credentials_expiry_timestamp_seconds ")
 
 	certs(t, c.Credentials, "--hosts", "brief", "--valid-for", "1s")
-	refuses(c.as(t, "hosts/brief"), "POST", c.Push[0]+"/api/v1/write", "expired")
+	refuses(c.as(t, "hosts/brief"), "POST", c.Query[0]+"/internal/v1/batches", "expired")
+	c.as(t, "hosts/brief").gets(503, "POST", c.Push[0]+"/api/v1/write", nil, "expired") // Its sender then keeps the samples.
 }
 
 func (c secure) testRecovery(t *testing.T) {

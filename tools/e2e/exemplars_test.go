@@ -20,10 +20,10 @@ import (
 func TestExemplarsComeInByEveryRouteAndOutOfEveryServer(t *testing.T) {
 	t.Parallel()
 	c, now := harness.Up(t, "--nodes", "4", "--shards", "4"), time.Now()
-	posts := func(path string, body []byte, headers ...string) {
+	posts := func(url string, body []byte, headers ...string) {
 		t.Helper()
 		harness.Eventually(t, func() error {
-			reply, err := harness.Do(t.Context(), "POST", c.Push[0]+path, body, headers...)
+			reply, err := harness.Do(t.Context(), "POST", url, body, headers...)
 			if err != nil {
 				return err
 			}
@@ -44,7 +44,7 @@ func TestExemplarsComeInByEveryRouteAndOutOfEveryServer(t *testing.T) {
 	}}).Marshal()
 	harness.Must(t, err)
 	for range 2 {
-		posts("/api/v1/write", snappy.Encode(nil, write), "Content-Encoding", "snappy")
+		posts(c.Push[0]+"/api/v1/write", snappy.Encode(nil, write), "Content-Encoding", "snappy")
 	}
 
 	metrics := pmetric.NewMetrics()
@@ -62,7 +62,7 @@ func TestExemplarsComeInByEveryRouteAndOutOfEveryServer(t *testing.T) {
 	e.SetTraceID(pcommon.TraceID{15: 0xc})
 	export, err := new(pmetric.ProtoMarshaler).MarshalMetrics(metrics)
 	harness.Must(t, err)
-	posts("/v1/metrics", export, "Content-Type", "application/x-protobuf")
+	posts(c.Push[0]+"/v1/metrics", export, "Content-Type", "application/x-protobuf")
 
 	everyServerHas := func(want ...string) {
 		t.Helper()
@@ -88,7 +88,7 @@ func TestExemplarsComeInByEveryRouteAndOutOfEveryServer(t *testing.T) {
 
 	t.Log("They go with their series, and the rest outlast a crash and a clean restart.")
 	collector.Stop(syscall.SIGINT)
-	posts("/api/v1/admin/tsdb/delete_series?match[]=written", nil)
+	posts(c.Query[0]+"/api/v1/admin/tsdb/delete_series?match[]=written", nil)
 	everyServerHas(exported, scraped)
 	c.Crash()
 	c.Resume()

@@ -118,7 +118,8 @@ func TestBombsAreRefusedInBoundedMemory(t *testing.T) {
 			runtime.ReadMemStats(&after)
 			took := after.TotalAlloc - before.TotalAlloc + max(after.StackSys, before.StackSys) - before.StackSys
 			t.Logf("%d KiB took %d MiB: %d %.100s", len(body)>>10, took>>20, w.Code, w.Body)
-			if w.Code < 400 || took > decoderBytes {
+			refused := w.Code >= 400 || bytes.Contains(w.Body.Bytes(), []byte("were not taken"))
+			if !refused || took > decoderBytes {
 				t.Errorf("want an error within %d MiB", decoderBytes>>20)
 			}
 		})

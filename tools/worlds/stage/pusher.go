@@ -18,7 +18,9 @@ import (
 
 const replicaLabel = "__replica__"
 
-func (s *stage) newGateway() http.Handler { return receive.Handler(s.cluster, receive.Settings{ReplicaLabels: receive.DefaultReplicaLabels}) }
+func (s *stage) newGateway() http.Handler {
+	return receive.Handler(s.cluster, receive.Settings{ReplicaLabels: receive.DefaultReplicaLabels})
+}
 
 // pusher plays a Prometheus with remote write.
 func (s *stage) pusher(sender int, gateway http.Handler) player {
