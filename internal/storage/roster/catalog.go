@@ -159,7 +159,8 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 		if first := p.columns[i].first; first != batch.Forever && first > p.earliest+startingTogether {
 			c.entries[i].began = uint32((first + 999) / 1000)
 		}
-		if s := &p.columns[i]; p.Ended(int32(i)) {
+		s := &p.columns[i]
+		if p.Ended(int32(i)) {
 			c.entries[i].ended = uint32(max(1, (s.last+999)/1000))
 		}
 	}

@@ -71,7 +71,8 @@ func (r *Roster) readMergedProducer(p *Producer, names []labels.Labels, d *codec
 	}
 	for range failures {
 		const followsScrape = 4
-		if d.Varint64(); d.Byte()&followsScrape != 0 {
+		d.Varint64()
+		if d.Byte()&followsScrape != 0 {
 			d.Varint64()
 		}
 	}

@@ -88,7 +88,8 @@ func (c *Catalog) founders() []int {
 		return ofKey[key]
 	}
 	for i, l := range shapes {
-		if t := (target{l.Get(model.JobLabel), by.Key(l)}); c.isUp(i) {
+		t := target{l.Get(model.JobLabel), by.Key(l)}
+		if c.isUp(i) {
 			targets[t] = true
 			found(t.key, i)
 			if _, known := ofJob[t.job]; !known || t.key == 0 {

@@ -203,20 +203,6 @@ func (c claim) shownAfter(marker int64, column int32, cover spans) spans {
 	return cover
 }
 
-// shownUntil returns the end of a part of the lane's cover, or the stale marker that hides its last value.
-func (c claim) shownUntil(column int32, covered batch.Span) int64 {
-	if at, _, marker := c.splice.Newest(column); marker && at > c.Standing(column).Last {
-		return min(covered.To, at-1)
-	}
-	return covered.To
-}
-
-// stopsNear reports whether the lane's cover ends within an interval of when another's failure begins. Either's marker may be the one that is published.
-func (c claim) stopsNear(column int32, covered batch.Span, failed int64) bool {
-	end := c.shownUntil(column, covered)
-	return max(end-failed, failed-end) < c.Standing(column).Interval
-}
-
 // isSeam reports whether what is left of an absence is only the step from one sender's times to another's. As within a lane, it takes
 // an interval and a half to miss a sample, or the first wait after a series' first. A failure leaves a marker, which shows however short it is.
 func isSeam(part absence.Extent, t times) bool {

@@ -126,7 +126,8 @@ func playUntidyLog(t *testing.T, seed uint64, r *replica, before func(record int
 				digests = append(digests, fmt.Sprintf("record %d: %s lacks %b for %+v", record, p.ID, a.Series, a.Extent))
 			}
 		}
-		if deltas, _ := r.Roster().Deltas(nil, r.Position()-1); record > 0 {
+		deltas, _ := r.Roster().Deltas(nil, r.Position()-1)
+		if record > 0 {
 			digests = append(digests, fmt.Sprintf("record %d: the delta %x", record, deltas[0]))
 		}
 	}

@@ -16,7 +16,7 @@ func (in *Intake) FindStrays() {
 	for _, ups := range [...]bool{true, false} {
 		for samples := range BySeries(in.Samples) {
 			s := in.at(samples[0].Series)
-			if s.has(isUp) != ups || s.last != batch.Never && !s.has(stray) {
+			if s.has(isUp) != ups || !s.mayBeStray() {
 				continue
 			}
 			if owner := in.ownerOfStrays(s, samples); owner != nil && !in.isSenderAfterAll(s, samples, owner) {
@@ -29,6 +29,12 @@ func (in *Intake) FindStrays() {
 			}
 		}
 	}
+}
+
+// mayBeStray is false of a series that its sender has been keeping up.
+func (s *series) mayBeStray() bool {
+	sporadic := !s.has(regular|isUp|stale) && !s.slow && s.interval() > FirstInterval*3/2
+	return s.last == batch.Never || s.has(stray) || sporadic
 }
 
 // setStraysAside takes them out of the batch's samples, and gives those that are late or copies to the lanes that have their series.
