@@ -65,6 +65,7 @@ type request struct {
 
 func (f *fleet) start(s *source) *source {
 	s.fleet, s.born, s.Scraped, f.sources = f, f.now, s.route == scraped, append(f.sources, s)
+	s.Exported = s.route == otlp
 	f.tell("%s starts: every %s, %s late", s, duration(s.Every), duration(s.Delay))
 	if s.Scraped && s.shares == nil {
 		s.agent = &host{world: f.world, id: s.id}

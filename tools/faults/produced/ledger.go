@@ -73,6 +73,7 @@ func (s span) overlaps(o span) bool { return s.from < o.to && o.from < s.to }
 type Habits struct {
 	Every, Delay int64
 	Scraped      bool // by one of Vouch's collectors
+	Exported     bool // by OTLP
 	// Lag is for a target that dates its own samples. What it lacks is known by the times of its scrapes, and
 	// so may be thought to begin this much sooner, and to end this much later.
 	Lag int64

@@ -37,9 +37,14 @@ func (c *check) owed(s *Series, hopeful, ended bool) (points []promql.FPoint) {
 	return points
 }
 
-// lapsed reports whether a pushed series may have ended between two times, because the rest of its producer carried on.
+// lapsed reports whether a pushed series may have ended between two times, because the rest of its producer carried on,
+// or because its resource had made under three exports, and so counts as a job that has finished.
 func (c *check) lapsed(s *Series, last, t int64) bool {
-	return !s.Scraped && last != 0 && t > last+endAfter && slices.ContainsFunc(s.producer.series, func(other *Series) bool {
+	if s.Scraped || last == 0 || t <= last+endAfter {
+		return false
+	}
+	exports, _ := s.search(last + 1)
+	return s.Exported && exports < 3 || slices.ContainsFunc(s.producer.series, func(other *Series) bool {
 		i, _ := other.search(last + endAfter - overdue)
 		return slices.ContainsFunc(other.samples[i:], func(x sample) bool { return x.sent <= c.Returned })
 	})

@@ -69,7 +69,7 @@ func (v *view) mayLack(group labels.Labels, span batch.Span) bool {
 		}
 	}
 	return overlaps(lost) || v.mayClash(group, span) || slices.ContainsFunc(v.within(group), func(s series) bool {
-		if v.disputed(s) && span.To >= s.last().t {
+		if v.disputed(s) && span.To >= s.last().t || slices.ContainsFunc(v.heldBack(s), overlaps) {
 			return true
 		}
 		return slices.ContainsFunc(append(s.holes(), v.dueAtSignOff(s)...), func(hole batch.Span) bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -62,7 +63,7 @@ func (s series) clashes() (all []batch.Span) {
 	for i := 1; i < len(s.kept); i++ {
 		a, b := s.kept[i-1], s.kept[i]
 		twoSources := (a.pushed || b.pushed) && (!a.sameSender(b) || a.position > b.position)
-		if twoSources && (b.f < a.f || a.t == b.t && !a.sameValue(b) || a.h != nil && b.h != nil && b.h.Count < a.h.Count) {
+		if twoSources && (b.count() < a.count() || a.t == b.t && !a.sameValue(b)) {
 			all = append(all, batch.Span{From: a.t - 1, To: b.t + firstRhythm})
 		}
 	}
@@ -194,3 +195,26 @@ func (v *view) mayClash(group labels.Labels, span batch.Span) bool {
 
 // newest is the time of the producer's newest sample, were it a stray.
 func (v *view) newest() int64 { return max(v.through, v.shownThrough) }
+
+// heldBack returns the turns of the values that are kept and not shown for a reason: their sender has yet to show
+// its interval, or their counter has been reset, so that another sender's may be from either side of that.
+func (v *view) heldBack(s series) (all []batch.Span) {
+	counter := strings.HasSuffix(s.labels.Get(model.MetricNameLabel), "_total") || s.last().h != nil
+	reset := counter && !slices.IsSortedFunc(s.kept, func(a, b sample) int { return cmp.Compare(a.count(), b.count()) })
+	for _, x := range s.kept {
+		if _, shown := search(s.shown, x.t); shown || x.position > v.position() {
+			continue
+		}
+		if first := s.kept[slices.IndexFunc(s.kept, x.sameSender)]; reset || first.t == x.t {
+			all = append(all, batch.Span{From: x.t - v.interval, To: x.t + v.interval})
+		}
+	}
+	return all
+}
+
+func (s sample) count() float64 {
+	if s.h != nil {
+		return s.h.Count
+	}
+	return s.f
+}
