@@ -301,3 +301,54 @@ func TestAnOutageStaysWithheldHoweverMuchIsForgotten(t *testing.T) {
 func without(all, sorted []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { _, found := slices.BinarySearch(sorted, s); return found })
 }
+
+// One host is dark twice: while the group's only other host has its series, and while that series is away.
+func TestAPauseStillCountsOnceTheRosterHasForgottenIt(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		f := playing(t, 200, func(at int, say func(string, ...any)) {
+			if at < 5 || at > 8 && at < 35 || at > 39 {
+				say(`x{instance="dark"} 1`)
+			}
+			say(`y{instance="back"} 1`)
+			switch {
+			case at == 20, ends && at == 70:
+				say(`x{instance="back"} stale`)
+			case at < 20, at > 60 && (at < 70 || !ends):
+				say(`x{instance="back"} 1`)
+			}
+		})
+		for _, when := range []string{"at first", "later", "after a restart"} {
+			for at, want := range map[int64]string{7: "all=1", 37: "refused: incomplete"} {
+				if got := describe(f.Ask(`sum(count_over_time(x[15s])) or vector(0)`, querytest.At(epoch+at*step.Milliseconds()))); got != want {
+					t.Errorf("%s, step %d is %s, want %s; the series ends: %t", when, at, got, want, ends)
+				}
+			}
+			f.Limits.Late = time.Minute
+			f.forget()
+			f.Advance(2 * time.Minute)
+			if when == "later" {
+				f.Restart()
+			}
+		}
+	}
+}
+
+// The other pod of the dark host's team has no owner at that time, and so is in no team.
+func TestAPartnerThatComesBackMakesNoOutageGood(t *testing.T) {
+	f := playing(t, 80, func(at int, say func(string, ...any)) {
+		if at < 35 || at > 39 {
+			say(`x{instance="dark",pod="a"} 1`)
+		}
+		say(`x{instance="well",pod="b"} 1`)
+		say(`owner{instance="kube",pod="a",team="t"} 1`)
+		if at == 10 {
+			say(`owner{instance="kube",pod="b",team="t"} stale`)
+		} else if at < 10 || at > 60 {
+			say(`owner{instance="kube",pod="b",team="t"} 1`)
+		}
+	})
+	const expr = `sum by (team) (count_over_time(x[15s]) * on (pod) group_left (team) owner) or vector(0)`
+	if got := describe(f.Ask(expr, querytest.At(epoch+37*step.Milliseconds()))); got != "all=0 -t" {
+		t.Errorf("it is %s", got)
+	}
+}

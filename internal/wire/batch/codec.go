@@ -27,6 +27,7 @@ const (
 	sourceFlag // it has an origin, a machine or turns
 	senderFlag
 	intervalFlag
+	importFlag // it describes its import
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -44,6 +45,7 @@ func flagIf(set bool, flag byte) byte {
 //	held | nonce | block(notes)
 //	origin | machine | turns, if a flag says so
 //	sender | interval, each likewise
+//	import's beginning | whether that is a cut, likewise
 //	for each step with partials: step | block(view list) | its digest | rows
 //	block(exemplars), if there are any
 //
@@ -52,6 +54,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
 	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
 	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag) | flagIf(b.Interval != 0, intervalFlag)
+	flags |= flagIf(b.Import.From != 0, importFlag)
 	dst = appendBytes(append(dst, version), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
@@ -78,6 +81,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	}
 	if b.Interval != 0 {
 		dst = binary.AppendUvarint(dst, uint64(b.Interval))
+	}
+	if flags&importFlag != 0 {
+		dst = append(binary.AppendVarint(dst, b.Import.From), flagIf(b.Import.Cut, 1))
 	}
 	dst = appendPartials(dst, b.Partials)
 	if len(b.Exemplars) > 0 {
@@ -136,6 +142,10 @@ func (b *Batch) Decode(src []byte) error {
 	b.Interval = 0
 	if h.flags&intervalFlag != 0 {
 		b.Interval = uint32(r.Positive(math.MaxUint32))
+	}
+	b.Import = Import{}
+	if h.flags&importFlag != 0 {
+		b.Import = Import{From: r.Varint64(), Cut: r.Byte() != 0}
 	}
 	if h.version <= secondVersion {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()
