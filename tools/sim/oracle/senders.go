@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -129,7 +130,7 @@ func (p *producer) store(in *series, s sample, hidden bool) error {
 		shown := in.kept[sent]
 		shown.position = s.position
 		in.shown = slices.Insert(in.shown, i, shown)
-	case !p.mayMark(in, s.t):
+	case !p.mayMark(in, s.t) && !p.signsOff(in, s):
 		return fmt.Errorf("%s was marked stale at %d without cause", in.labels, s.t)
 	default:
 		s.unsent = true
@@ -157,6 +158,12 @@ func (p *producer) mayMark(in *series, t int64) bool {
 			return scrape.t == t && !scrape.pushed && !slices.ContainsFunc(in.kept, func(x sample) bool { return x.t == t && x.sameSender(scrape) })
 		})
 	})
+}
+
+// signsOff reports whether a marker comes with the sign-off of its series' collector, whose own marker a restore may have lost.
+func (p *producer) signsOff(in *series, marker sample) bool {
+	a := p.arrivals[len(p.arrivals)-1]
+	return p.resumed != 0 && a.kind == batch.Retire && a.position == marker.position && a.stream == in.last().stream && marker.t > in.last().t
 }
 
 // checkShown looks for a value that an answer reads past, though it names nobody. Only another collector's scrape may stand in for it.
