@@ -8,31 +8,24 @@
 // one host's series come through several queues of a sender, or through two senders, and any of them can
 // stall alone. Nor does a stale marker always mean that a series has ended, since a failed scrape leaves them too.
 //
-// # Each series is judged on its own
+// # The way of a batch
 //
-// The roster learns every series' usual interval and usual delay, and so when its next sample is due.
-// A review goes through a producer's series after each of its batches, and when one is overdue:
+// Each sender of a producer has a lane, which judges from that sender's samples alone what is due and what is missing.
 //
-//	expected ──10 s past due──► overdue ──5 min, if the rest carries on──► ended
-//	   │  ▲                        │                                         ▲
-//	   │  └──── it catches up ─────┘                                         │
-//	   └── stale marker ──► up == 0 at that time? ── no ─────────────────────┤
-//	                              └─ yes ──► failing ── the target recovers ─┘
+//	admit.go    checks a collector's epoch and sequence, and leads through the rest
+//	intake.go   applies the limits, and gives new series their columns
+//	doubt.go    drops what the sender has sent before
+//	save.go     stores the samples: with one sender straight in the published series, with several as package publish decides
+//	lane        learns from them, and package scrapes says what its stale markers mean
+//	verdict.go  adds the lanes up to what answers must name
+//	seal.go     and to how far queries need not wait
 //
-// The producer's seal is just short of the first sample that an expected series has yet to send, and
-// queries wait for it. An overdue series is not waited for. If all are overdue, the producer is absent.
+// A producer is live while any of its lanes is, and its seal is the least of theirs. What a record has done is told as evidence.Effects.
 //
 // # Whatever is missing is an Absence
 //
-// An Absence is a set of series, a span of time and a Cause. Open ones follow from the series' states.
-// One is closed when its series resumes or ends, shrinks when the samples turn up, and is otherwise kept
-// for as long as samples are. Say x comes every 15 s and y with it, and x's queue stalls after 1:00:
-//
-//	1:00  x and y arrive        the seal is 1:14
-//	1:15  only y                the seal stays at 1:14, so queries wait
-//	1:25                        x is overdue: {x, from 1:14, open}. The seal is y's, 1:29
-//	2:00  x is back with 2:00   {x, 1:14 to 2:00, Gap}
-//	2:05  x's 1:15 turns up     {x, 1:29 to 2:00, Gap}
+// An Absence is a set of series, a span of time and a Cause. One is closed when its series resumes or ends, shrinks when the
+// samples turn up from any sender, and is otherwise kept for as long as samples are.
 //
 // A series that a limit refuses is in no catalog and has no interval, so refused.go has a rule that needs none.
 //
