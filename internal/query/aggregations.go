@@ -12,6 +12,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/meter"
 )
 
@@ -29,7 +30,7 @@ func (a *attempt) standsAlone(e parser.Expr) bool {
 }
 
 // evaluateAggregations gives such aggregations' placeholders their values.
-func (a *attempt) evaluateAggregations(ctx context.Context, all []recording.Aggregation) error {
+func (a *attempt) evaluateAggregations(ctx context.Context, all []rulebook.Aggregation) error {
 	var lens recording.Lens
 	if a.overlay != nil {
 		lens.Reading = a.req.Reading

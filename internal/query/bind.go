@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/refusal"
 )
@@ -80,7 +81,7 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 
 // bind returns a query whose producers are those behind the rules that it reads. It also sees the ALERTS that some selectors
 // match. Either may be nil.
-func (e *Engine) bind(written *prepared, rules *recording.Query, alerts [][]*labels.Matcher) *prepared {
+func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labels.Matcher) *prepared {
 	q := &prepared{expr: written.expr, written: written, rules: rules, unplannable: errRecorded, readsSaved: true, seesAlerts: alerts != nil}
 	named := parser.ExtractSelectors(written.expr)
 	q.inputs, q.selectorState, q.need = named, written.selectorState, written.need

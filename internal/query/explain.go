@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -97,7 +98,7 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 // explainRecorded is explain for a query that reads rules. The costs are those of its aggregations of saved samples.
 func (e *Engine) explainRecorded(ctx context.Context, q plan.Query, p *prepared) (apiv1.Explanation, error) {
 	x := apiv1.Explanation{Expr: q.Expr, Source: string(certificate.Summary), Reason: "the steps of recording rules"}
-	if _, _, onlyRules := recording.Apart(p.expr, engine.Grid{}, func(parser.Expr) bool { return true }); !onlyRules {
+	if _, _, onlyRules := rulebook.Apart(p.expr, engine.Grid{}, func(parser.Expr) bool { return true }); !onlyRules {
 		x.Source, x.Reason = string(certificate.Exact), p.unplannable.Error()
 		return x, nil
 	}

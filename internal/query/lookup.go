@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -48,7 +48,7 @@ func (e *Engine) LookupWarnings(selectors [][]*labels.Matcher, label string, sta
 	}
 	book, onlyNames := e.derived.KnownRecordings().Book(), label == model.MetricNameLabel
 	if len(selectors) == 0 && !onlyNames { // What rules merely keep is among the saved labels, and their own are listed.
-		if i := slices.IndexFunc(book.Rules, func(r *recording.Rule) bool { return r.MakesLabel(label) }); i >= 0 {
+		if i := slices.IndexFunc(book.Rules, func(r *rulebook.Rule) bool { return r.MakesLabel(label) }); i >= 0 {
 			return []string{fmt.Sprintf("Vouch: the labels that recording rules such as %s compute are left out, since no selector is given.", book.Rules[i].Name)}
 		}
 	}
@@ -89,7 +89,7 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) { // PromQL has no such selector.
 		matchers = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
 	}
-	req := Request{Expr: fmt.Sprintf("%s[%dms]", recording.Selector(matchers), end-start+1), Grid: engine.Grid{Start: end, End: end}, Options: Defaults(), Quiet: true}
+	req := Request{Expr: fmt.Sprintf("%s[%dms]", rulebook.Selector(matchers), end-start+1), Grid: engine.Grid{Start: end, End: end}, Options: Defaults(), Quiet: true}
 	req.MinCoverage = 0
 	req.takeView = func(_ context.Context, a *attempt) error {
 		if a.view != nil {

@@ -17,7 +17,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -53,7 +53,7 @@ type prepared struct {
 	// A query that reads rules, or ALERTS by a pattern, is bound: its selectors are those of the samples behind it.
 	forClients, forRules atomic.Pointer[binding]
 	written              *prepared           // nil unless it is bound
-	rules                *recording.Query    // nil if it reads none
+	rules                *rulebook.Query     // nil if it reads none
 	inputs               [][]*labels.Matcher // all that it waits for
 	awaited              *selectorState      // theirs, if they are more than its selectors
 	seesAlerts           bool                // by a pattern,

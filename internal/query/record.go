@@ -12,18 +12,20 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/storage/roster"
 )
 
 // stepsOf returns a request for the steps of one rule, as a client with some options reads them.
-func stepsOf(r *recording.Rule, g engine.Grid, options Options, take func(context.Context, *attempt) error) Request {
+func stepsOf(r *rulebook.Rule, g engine.Grid, options Options, take func(context.Context, *attempt) error) Request {
 	req := Request{Expr: r.Expr, Grid: g, Options: options, Quiet: true, rule: r, takeView: take}
 	req.Source = certificate.Auto
 	return req
 }
 
 // Advance evaluates a rule's newest complete step, so that no client has to, and returns that. It fails if the rule does.
-func (e *Engine) Advance(ctx context.Context, r *recording.Rule, options Options) (step int64, _ error) {
+func (e *Engine) Advance(ctx context.Context, r *rulebook.Rule, options Options) (step int64, _ error) {
 	_, err := e.answer(ctx, stepsOf(r, engine.Grid{Start: e.Now(), End: e.Now()}, options, func(_ context.Context, a *attempt) error {
 		step = partial.Floor(a.grid.End, r.Interval)
 		return a.view.Failure()
@@ -32,7 +34,7 @@ func (e *Engine) Advance(ctx context.Context, r *recording.Rule, options Options
 }
 
 // Record evaluates some steps of a rule for pinning, whether or not they are pinned already. Their usual min_coverage is that of the options.
-func (e *Engine) Record(ctx context.Context, r *recording.Rule, g engine.Grid, options Options) (*pinned.Contents, error) {
+func (e *Engine) Record(ctx context.Context, r *rulebook.Rule, g engine.Grid, options Options) (*pinned.Contents, error) {
 	c := &pinned.Contents{Least: options.MinCoverage}
 	req := stepsOf(r, g, options, func(ctx context.Context, a *attempt) error { return a.record(ctx, c) })
 	req.pins = true
@@ -65,7 +67,7 @@ func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
 	}
 	c.Series, c.Usual, c.Strict = engine.ToMatrix(value), withheld(a.view, c.Least), withheld(strict, 1)
 	for _, n := range a.viewed.Notes {
-		if n.Kind == recording.Absent {
+		if n.Kind == tile.Absent {
 			c.Absent = append(c.Absent, pinned.Absence{Absent: n.Absent, From: n.From, To: n.To})
 		}
 	}

@@ -18,6 +18,8 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/refusal"
@@ -32,7 +34,7 @@ type ruleState struct {
 	rules  *recording.State // nil if the engine has none
 	source *ruleSource      // nil until a rule is read, unless the attempt is nested
 	nested bool             // it serves another attempt, at that one's cut
-	reader *recording.Rule  // whose query it is, if any
+	reader *rulebook.Rule   // whose query it is, if any
 
 	view         *recording.View
 	viewed       *recording.Evidence      // the view's
@@ -146,9 +148,9 @@ func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Exp
 		return nil, err
 	}
 	a.fresh = a.freshSteps()
-	rest, aggregations, onlyRules := recording.Apart(expr, a.fresh, a.standsAlone)
+	rest, aggregations, onlyRules := rulebook.Apart(expr, a.fresh, a.standsAlone)
 	a.onlyTiles = onlyRules && !hasSent
-	if slices.ContainsFunc(a.viewed.Notes, func(n recording.Noted) bool { return n.Kind == recording.Pinned }) {
+	if slices.ContainsFunc(a.viewed.Notes, func(n tile.Noted) bool { return n.Kind == tile.Pinned }) {
 		a.answer.Certificate.Verifiable = new(false)
 	}
 	if why := a.whyNotSummaries(onlyRules); why != nil && a.req.Source == certificate.Summary {
@@ -237,7 +239,7 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 		named[p.ID] = p
 	}
 	for _, n := range a.viewed.Notes {
-		if n.Kind == recording.Absent {
+		if n.Kind == tile.Absent {
 			name(n.Absent)
 		}
 	}
@@ -255,11 +257,11 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 
 // lostSteps describes those that the query reads, for each name.
 func (a *attempt) lostSteps() (all []string) {
-	lost := map[string]recording.Note{}
+	lost := map[string]tile.Note{}
 	for _, n := range a.viewed.Notes {
-		if was, twice := lost[n.Text]; n.Kind == recording.Lacking && twice {
-			lost[n.Text] = recording.Note{Since: min(was.Since, n.Since), Until: max(was.Until, n.Until)}
-		} else if n.Kind == recording.Lacking {
+		if was, twice := lost[n.Text]; n.Kind == tile.Lacking && twice {
+			lost[n.Text] = tile.Note{Since: min(was.Since, n.Since), Until: max(was.Until, n.Until)}
+		} else if n.Kind == tile.Lacking {
 			lost[n.Text] = n.Note
 		}
 	}
@@ -278,13 +280,13 @@ func (a *attempt) warnOfRules() {
 	all := a.lostSteps()
 	for _, n := range slices.Concat(a.viewed.Notes, a.view.Notes()) {
 		switch n.Kind {
-		case recording.Failed:
+		case tile.Failed:
 			all = append(all, fmt.Sprintf("the series of the recording rule %s are left out where it fails: %s", n.Labels, n.Text))
-		case recording.LeftOut:
+		case tile.LeftOut:
 			all = append(all, fmt.Sprintf(`samples that were sent as %s are left out, since a recording rule has that name, and they may be copies of its results. Select them with __sent__=""`, n.Text))
-		case recording.Pinned:
+		case tile.Pinned:
 			all = append(all, fmt.Sprintf("the older steps of %s are read from its archive, as they were certified then, and can no longer be verified", n.Text))
-		case recording.Doubted:
+		case tile.Doubted:
 			a.answer.doubted = append(a.answer.doubted, n.Labels)
 		}
 	}

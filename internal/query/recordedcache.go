@@ -9,7 +9,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/tile"
 )
 
 // A panel over recorded names has a results cache like any other, so that a refresh evaluates one step and copies the rest.
@@ -43,7 +43,7 @@ func (a *attempt) fromRulesCached(ctx context.Context) (err error) {
 
 // freshSteps returns those of the attempt's grid that its results cache lacks. It gives the cache up if other things than samples go into the answer.
 func (a *attempt) freshSteps() engine.Grid {
-	isOfPast := func(n recording.Noted) bool { return n.Kind == recording.Pinned || n.Kind == recording.Lacking }
+	isOfPast := func(n tile.Noted) bool { return n.Kind == tile.Pinned || n.Kind == tile.Lacking }
 	m := a.results
 	if m == nil || a.completeness.Unsummarized || slices.ContainsFunc(a.viewed.Notes, isOfPast) {
 		a.results = nil

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/exact"
 )
 
@@ -33,7 +34,7 @@ type Request struct {
 	prefetch      bool      // only the results cache is wanted
 	countsDoubted bool      // the sent series that may be copies are taken not to be
 
-	rule *recording.Rule // whose steps are asked for, in place of Expr
+	rule *rulebook.Rule  // whose steps are asked for, in place of Expr
 	pins bool            // and are to be evaluated even if they are pinned
 	lens *recording.Lens // through which rules are read, if not that of the options
 	late bool            // its client has been told to retry

@@ -16,7 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/query/coverage"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/promjson"
 )
@@ -46,8 +46,8 @@ type resultsCache struct {
 	bytes     int64
 	edits     int // counts the changes of its last step
 
-	basis      recording.Basis // of its steps, if it reads rules,
-	sameBefore int64           // and the first at which that has just changed
+	basis      tile.Basis // of its steps, if it reads rules,
+	sameBefore int64      // and the first at which that has just changed
 
 	askedAt   int64      // by a client
 	recurring *recurring // nil unless it has been prefetched

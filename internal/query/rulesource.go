@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore"
@@ -35,7 +36,7 @@ type preparedRule struct {
 	steps func() *prepared // the query that selects its steps
 }
 
-func (e *Engine) preparedOf(r *recording.Rule) *preparedRule {
+func (e *Engine) preparedOf(r *rulebook.Rule) *preparedRule {
 	if p, known := r.Prepared.Load().(*preparedRule); known {
 		return p
 	}
@@ -46,7 +47,7 @@ func (e *Engine) preparedOf(r *recording.Rule) *preparedRule {
 	return r.Prepared.Load().(*preparedRule)
 }
 
-func (e *Engine) prepareRule(r *recording.Rule) (*prepared, error) {
+func (e *Engine) prepareRule(r *rulebook.Rule) (*prepared, error) {
 	if r.Query.ReadsRules() || alertsByPatterns(r.Query.Expr, false) != nil {
 		return e.bindRules(r.Query), nil
 	}
@@ -58,7 +59,7 @@ func (e *Engine) prepareRule(r *recording.Rule) (*prepared, error) {
 }
 
 // bindRules is bind for a query that has no text.
-func (e *Engine) bindRules(q *recording.Query) *prepared {
+func (e *Engine) bindRules(q *rulebook.Query) *prepared {
 	written := &prepared{expr: q.Expr, selectorState: e.stateOf(parser.ExtractSelectors(q.Expr))}
 	written.uses.Store(2)
 	return e.bind(written, q, alertsByPatterns(q.Expr, false))
@@ -114,7 +115,7 @@ func earliestOf(shards []shard.Reader) int64 {
 func (s *ruleSource) Earliest() int64  { return s.earliest() }
 func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
 
-func (s *ruleSource) Revised(r *recording.Rule, after []uint64) (added int64, deleted batch.Span) {
+func (s *ruleSource) Revised(r *rulebook.Rule, after []uint64) (added int64, deleted batch.Span) {
 	added, deleted = batch.Forever, batch.Span{From: batch.Forever, To: batch.Never}
 	q, err := s.outer.preparedOf(r).query()
 	if err != nil {
@@ -144,7 +145,7 @@ func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recordin
 }
 
 // run has an attempt at a rule's query do some work.
-func (s *ruleSource) run(ctx context.Context, r *recording.Rule, g engine.Grid, lens recording.Lens, work func(context.Context, *attempt) error) error {
+func (s *ruleSource) run(ctx context.Context, r *rulebook.Rule, g engine.Grid, lens recording.Lens, work func(context.Context, *attempt) error) error {
 	q, err := s.outer.preparedOf(r).query()
 	if err != nil {
 		return err
@@ -167,7 +168,7 @@ func (s *ruleSource) finish(ctx context.Context, a *attempt, work func(context.C
 	return err
 }
 
-func (s *ruleSource) Evaluate(ctx context.Context, r *recording.Rule, g engine.Grid, lens recording.Lens) (*recording.Result, error) {
+func (s *ruleSource) Evaluate(ctx context.Context, r *rulebook.Rule, g engine.Grid, lens recording.Lens) (*recording.Result, error) {
 	result := new(recording.Result)
 	err := s.run(ctx, r, g, lens, func(ctx context.Context, a *attempt) error {
 		a.req.MinCoverage = 0
@@ -213,7 +214,7 @@ func (s *ruleSource) note(a *attempt) {
 	}
 }
 
-func (s *ruleSource) Judge(ctx context.Context, r *recording.Rule, g engine.Grid, lens recording.Lens) (*recording.Evidence, error) {
+func (s *ruleSource) Judge(ctx context.Context, r *rulebook.Rule, g engine.Grid, lens recording.Lens) (*recording.Evidence, error) {
 	found := &recording.Evidence{RawFrom: batch.Forever}
 	err := s.run(ctx, r, g, lens, func(ctx context.Context, a *attempt) (err error) {
 		a.grid = a.req.Grid

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -51,7 +51,7 @@ func (s *sentSeries) LeftOut(selector string) {
 // Series visits those that a selector matches, until told to stop. It may visit one twice.
 func (s *sentSeries) Series(matchers []*labels.Matcher, visit func(labels.Labels) bool) {
 	if s.err == nil {
-		s.err = s.list(recording.Selector(matchers), visit)
+		s.err = s.list(rulebook.Selector(matchers), visit)
 	}
 }
 

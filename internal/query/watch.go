@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -31,7 +31,7 @@ func (w *Watch) query() *prepared {
 }
 
 // WatchRule returns one for the producers behind a recording rule.
-func (e *Engine) WatchRule(r *recording.Rule) (*Watch, error) {
+func (e *Engine) WatchRule(r *rulebook.Rule) (*Watch, error) {
 	q, err := e.preparedOf(r).query()
 	return &Watch{MaxStaleness: Defaults().MaxStaleness, written: q}, err
 }

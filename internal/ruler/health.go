@@ -7,7 +7,7 @@ import (
 
 	"vouch/internal/promql/partial"
 	"vouch/internal/query"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
@@ -67,14 +67,14 @@ func (r *Ruler) checkRecordings(ctx context.Context) {
 			}
 		}
 		for key := range r.health.Range {
-			if each := key.(*recording.Rule); r.KnownRecordings().Book().Find(each.Definition) != each {
+			if each := key.(*rulebook.Rule); r.KnownRecordings().Book().Find(each.Definition) != each {
 				r.health.Delete(key)
 			}
 		}
 	}
 }
 
-func (r *Ruler) isRead(each *recording.Rule) bool {
+func (r *Ruler) isRead(each *rulebook.Rule) bool {
 	return r.cfg.Engine.Now()-each.ReadAt.Load() < keptFor
 }
 
@@ -90,7 +90,7 @@ func (r *Ruler) keepRecordings(ctx context.Context) {
 	}
 }
 
-func (r *Ruler) hasNewStep(each *recording.Rule, shards []shard.Reader) bool {
+func (r *Ruler) hasNewStep(each *rulebook.Rule, shards []shard.Reader) bool {
 	next := each.Kept.Load() + each.Interval
 	if next > r.cfg.Engine.Now() {
 		return false
@@ -100,7 +100,7 @@ func (r *Ruler) hasNewStep(each *recording.Rule, shards []shard.Reader) bool {
 }
 
 // checkRecording evaluates a rule's newest step, and returns how long that took.
-func (r *Ruler) checkRecording(ctx context.Context, each *recording.Rule) time.Duration {
+func (r *Ruler) checkRecording(ctx context.Context, each *rulebook.Rule) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
 	began := time.Now()

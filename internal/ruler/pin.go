@@ -13,8 +13,9 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
@@ -37,7 +38,7 @@ const (
 // A pinning is this server's work on one term.
 type pinning struct {
 	*Ruler
-	rule   *recording.Rule
+	rule   *rulebook.Rule
 	submit func(context.Context, alert.Record) error // returns once the ledger has it
 
 	steps     int64     // the most in a block; fewer after a failure, which may be for its size
@@ -68,7 +69,7 @@ func (r *Ruler) pin(ctx context.Context) {
 		busy = false
 		for serial, each := range book.Terms {
 			if each.Query != nil && r.cfg.Clock.Doubt() == nil {
-				all[serial] = cmp.Or(all[serial], &pinning{Ruler: r, submit: submit, steps: recording.TileSteps})
+				all[serial] = cmp.Or(all[serial], &pinning{Ruler: r, submit: submit, steps: tile.Steps})
 				all[serial].rule = each
 				busy = all[serial].advance(ctx) || busy
 			}
@@ -77,8 +78,8 @@ func (r *Ruler) pin(ctx context.Context) {
 }
 
 // beginTerms is for the rules that need a term and were loaded in an earlier format.
-func (r *Ruler) beginTerms(ctx context.Context, book *recording.Book) {
-	if slices.ContainsFunc(book.Rules, func(each *recording.Rule) bool { return each.Term == 0 && each.IsPinned() }) {
+func (r *Ruler) beginTerms(ctx context.Context, book *rulebook.Book) {
+	if slices.ContainsFunc(book.Rules, func(each *rulebook.Rule) bool { return each.Term == 0 && each.IsPinned() }) {
 		ctx, cancel := context.WithTimeout(ctx, editTimeout)
 		defer cancel()
 		_ = r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{} }) // The next round tries again.
@@ -130,7 +131,7 @@ func (p *pinning) yields() bool {
 // note takes the outcome of an attempt at a block.
 func (p *pinning) note(err error) {
 	if err == nil {
-		p.steps = min(2*p.steps, recording.TileSteps)
+		p.steps = min(2*p.steps, tile.Steps)
 		p.unarchived.Delete(p.rule.Term)
 		return
 	}
@@ -171,7 +172,7 @@ func (p *pinning) due() (engine.Grid, error) {
 	} else if err != nil {
 		return none, err
 	}
-	from, until := p.rule.Steps()
+	from, until := p.rule.Steps.From, p.rule.Steps.To
 	start := max(from, p.term().Through()+1)
 	if start+step <= first { // The margin keeps it from growing too old while it is evaluated.
 		start = first + min((last-first)/8, time.Hour.Milliseconds())

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/roster"
@@ -24,9 +25,9 @@ const maxRecordings = 1024
 // recordings are the recording rules as they are, and as they were at the cuts that clients may still have.
 type recordings struct {
 	newest atomic.Pointer[recorded]
-	book   atomic.Pointer[recording.Book] // the last that was made of the newest, from which the next takes what it can
-	kept   []*recorded                    // oldest first; guarded by the ruler's lock
-	next   *recorded                      // the follower's; see prepareBook
+	book   atomic.Pointer[rulebook.Book] // the last that was made of the newest, from which the next takes what it can
+	kept   []*recorded                   // oldest first; guarded by the ruler's lock
+	next   *recorded                     // the follower's; see prepareBook
 }
 
 // recorded is one state of them.
@@ -78,11 +79,11 @@ func (r *Ruler) prepareBook(position uint64, e *entry) {
 }
 
 // lazyBook makes a book only if it is asked for, as most are not while the log is replayed. An old one lasts only while it is in use.
-func (all *recordings) lazyBook(files map[string]rule.File, of *recorded) func() *recording.Book {
+func (all *recordings) lazyBook(files map[string]rule.File, of *recorded) func() *rulebook.Book {
 	var mu sync.Mutex
-	var made weak.Pointer[recording.Book]
+	var made weak.Pointer[rulebook.Book]
 	var id atomic.Uint64
-	return func() *recording.Book {
+	return func() *rulebook.Book {
 		if last := all.book.Load(); last != nil && last.ID == id.Load() {
 			return last
 		}
@@ -101,12 +102,12 @@ func (all *recordings) lazyBook(files map[string]rule.File, of *recorded) func()
 	}
 }
 
-func newBook(rules *rule.Set, terms pinned.Terms, now int64, earlier *recording.Book) *recording.Book {
-	return recording.NewBook(recording.Contents{Rules: rules.Definitions(), Terms: terms, Edited: now, Volatile: query.SeesBuiltin}, earlier)
+func newBook(rules *rule.Set, terms pinned.Terms, now int64, earlier *rulebook.Book) *rulebook.Book {
+	return rulebook.New(rulebook.Contents{Rules: rules.Definitions(), Terms: terms, Edited: now, Volatile: query.SeesBuiltin}, earlier)
 }
 
 // noRecordings are those of a server that has read nothing of the log.
-var noRecordings = &recording.State{Book: sync.OnceValue(func() *recording.Book { return recording.NewBook(recording.Contents{}, nil) })}
+var noRecordings = &recording.State{Book: sync.OnceValue(func() *rulebook.Book { return rulebook.New(rulebook.Contents{}, nil) })}
 
 // KnownRecordings implements query.Derived.
 func (r *Ruler) KnownRecordings() *recording.State {
@@ -167,5 +168,5 @@ func (r *Ruler) changeOf(l *alert.Ledger, after *rule.Set) *pinned.Change {
 		usual = r.cfg.Retention().Milliseconds()
 	}
 	before := newBook(l.Rules(), l.Pinned(), l.Now, r.KnownRecordings().Book())
-	return recording.ChangeOf(l.Terms, before, newBook(after, l.Pinned(), l.Now, before), usual)
+	return rulebook.ChangeOf(l.Terms, before, newBook(after, l.Pinned(), l.Now, before), usual)
 }

@@ -12,8 +12,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
-	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
 )
 
@@ -124,7 +124,7 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block
 		return old, err
 	}
 	points := was.Series.TotalSamples()
-	if was.Series = recording.Complement(was.Series, c.Series); was.Series.TotalSamples() == points {
+	if was.Series = rulebook.Complement(was.Series, c.Series); was.Series.TotalSamples() == points {
 		return old, nil
 	}
 	was.Absent, was.Usual, was.Strict = append(was.Absent, c.Absent...), append(was.Usual, c.Usual...), append(was.Strict, c.Strict...)
@@ -138,7 +138,7 @@ func (p *pinning) originOf(ctx context.Context, g engine.Grid) (pinned.Origin, e
 	inputs := p.rule.Query.Inputs(false)
 	origin := pinned.Origin{Rule: xxhash.Sum64(fmt.Append(nil, inputs))}
 	for _, matchers := range inputs {
-		samples, err := p.countSamples(ctx, recording.SentOnly(matchers), g.Start-back, g.End+ahead)
+		samples, err := p.countSamples(ctx, rulebook.SentOnly(matchers), g.Start-back, g.End+ahead)
 		if err != nil {
 			return pinned.Origin{}, err
 		}
@@ -150,7 +150,7 @@ func (p *pinning) originOf(ctx context.Context, g engine.Grid) (pinned.Origin, e
 // countSamples goes by one metric at a time, since count_over_time drops the name, and fails if that was all that told two series apart.
 func (p *pinning) countSamples(ctx context.Context, matchers []*labels.Matcher, after, through int64) (samples int64, _ error) {
 	ask := func(expr string, matchers []*labels.Matcher) (promql.Vector, error) {
-		req := query.Request{Expr: fmt.Sprintf(expr, recording.Selector(matchers), through-after), Grid: engine.Grid{Start: through, End: through}, Options: query.Defaults(), Quiet: true}
+		req := query.Request{Expr: fmt.Sprintf(expr, rulebook.Selector(matchers), through-after), Grid: engine.Grid{Start: through, End: through}, Options: query.Defaults(), Quiet: true}
 		req.MinCoverage = 0
 		answer, err := p.cfg.Engine.Query(ctx, req)
 		return vectorOf(answer), err

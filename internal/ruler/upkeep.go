@@ -11,7 +11,7 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
@@ -86,7 +86,7 @@ func (r *Ruler) declare(ctx context.Context) (err error) {
 
 // planned returns what the rules need summaries of, and what the queries of other sets that read rules do.
 // The planner knows nothing of recording rules, so that a plan depends on the control stream alone.
-func planned(rules *rule.Set, book *recording.Book, sets map[string][]plan.Query) (queries []plan.Query) {
+func planned(rules *rule.Set, book *rulebook.Book, sets map[string][]plan.Query) (queries []plan.Query) {
 	seen := map[plan.Query]bool{}
 	add := func(q plan.Query) {
 		if !seen[q] {
@@ -119,7 +119,7 @@ func planned(rules *rule.Set, book *recording.Book, sets map[string][]plan.Query
 }
 
 // neededBy returns what a declared query needs beyond its own text and the rules' last hour.
-func neededBy(declared plan.Query, book *recording.Book) (all []plan.Query) {
+func neededBy(declared plan.Query, book *rulebook.Book) (all []plan.Query) {
 	for _, need := range book.Needs(declared.Expr) {
 		q := declared
 		q.Expr = need.Expr

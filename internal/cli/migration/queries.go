@@ -18,7 +18,7 @@ import (
 	"vouch/internal/cli/planfile"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
-	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/rule"
 )
 
@@ -72,7 +72,7 @@ func (c *Check) blocksRules(prefix string, err error) {
 	}
 }
 
-func (c *Check) checkRules(rules *rule.Set, book *recording.Book) {
+func (c *Check) checkRules(rules *rule.Set, book *rulebook.Book) {
 	for _, r := range rules.Rules {
 		if r.Records {
 			c.differs(r.File, "Recording rules have history at once, and editing one changes its past, unless it has the label vouch_retention.")
@@ -81,7 +81,7 @@ func (c *Check) checkRules(rules *rule.Set, book *recording.Book) {
 	}
 }
 
-func (c *Check) checkQuery(q placedQuery, book *recording.Book) {
+func (c *Check) checkQuery(q placedQuery, book *rulebook.Book) {
 	written, err := engine.Parse(q.expr)
 	if err != nil { // Reading its file has found that.
 		return

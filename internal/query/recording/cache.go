@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"vouch/internal/query/recording/tile"
 )
 
 // A Cache is one server's tiles. It is safe for concurrent use.
@@ -41,7 +43,7 @@ type shelf struct {
 	live, history chan struct{}
 
 	mu      sync.Mutex
-	row     row
+	row     tile.Row
 	blocks  []pinnedBlock // of a file
 	checked []uint64      // by shard: no revision up to here touches a step in the row
 	bytes   int64
@@ -56,7 +58,7 @@ func (c *Cache) shelf(key shelfKey, use int64) *shelf {
 		c.mu.Lock()
 		if s = c.shelves[key]; s == nil {
 			s = &shelf{live: make(chan struct{}, 1), history: make(chan struct{}, 1)}
-			s.readFrom.Store(forever)
+			s.readFrom.Store(tile.Forever)
 			c.shelves[key] = s
 		}
 		c.mu.Unlock()
@@ -66,13 +68,13 @@ func (c *Cache) shelf(key shelfKey, use int64) *shelf {
 }
 
 // noteRead is for a shelf that may be nil.
-func (s *shelf) noteRead(w wanted) {
+func (s *shelf) noteRead(w tile.Wanted) {
 	if s == nil {
 		return
-	} else if w.totals {
+	} else if w.Totals {
 		s.mayThin.Store(true)
 	}
-	for first := s.readFrom.Load(); w.from < first && !s.readFrom.CompareAndSwap(first, w.from); {
+	for first := s.readFrom.Load(); w.From < first && !s.readFrom.CompareAndSwap(first, w.From); {
 		first = s.readFrom.Load()
 	}
 }
@@ -86,12 +88,12 @@ func (c *Cache) resize(s *shelf, bytes int64) {
 }
 
 // set is called with the shelf's lock held.
-func (c *Cache) set(s *shelf, r row) {
+func (c *Cache) set(s *shelf, r tile.Row) {
 	same := 0
 	for same < min(len(r), len(s.row)) && r[same] == s.row[same] {
 		same++
 	}
-	c.resize(s, s.bytes-s.row[same:].bytes()+r[same:].bytes())
+	c.resize(s, s.bytes-s.row[same:].Bytes()+r[same:].Bytes())
 	s.row = r
 }
 
@@ -129,7 +131,7 @@ func (c *Cache) thin(key shelfKey) {
 	if s := c.shelves[key]; s.mayThin.Load() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		c.set(s, s.row.thinned())
+		c.set(s, s.row.Thinned())
 	}
 }
 
@@ -144,7 +146,7 @@ func (c *Cache) Sweep(mark int64) (next int64) {
 			continue
 		}
 		s.mu.Lock()
-		c.set(s, s.row.without(span{-forever, s.readFrom.Swap(forever) - 1}))
+		c.set(s, s.row.Without(tile.Span{From: -tile.Forever, To: s.readFrom.Swap(tile.Forever) - 1}))
 		s.mu.Unlock()
 	}
 	return c.uses.Load()

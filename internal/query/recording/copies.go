@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/wire/batch"
 )
 
@@ -30,7 +32,7 @@ func (v *View) FindSent(sent Sent) (some bool) {
 	v.sent = sent
 	for _, rd := range v.reads {
 		if rd != nil {
-			rd.sent = engine.MetricName(rd.use.matchers) == "" || sent(rd.use.matchers, rd.oldest())
+			rd.sent = engine.MetricName(rd.Use.Matchers) == "" || sent(rd.Use.Matchers, rd.oldest())
 			some = some || rd.sent
 		}
 	}
@@ -39,13 +41,13 @@ func (v *View) FindSent(sent Sent) (some bool) {
 
 // oldest returns the time of the first sample that it can see.
 func (rd *read) oldest() int64 {
-	before, _ := rd.width()
-	return rd.ends().Start - orLookback(before)
+	before, _ := rd.Width()
+	return rd.Ends().Start - orLookback(before)
 }
 
 // addSaved adds to the rules' series those that were sent under their names, and returns the others apart.
 func (v *View) addSaved(rd *read, own []*selected, saved storage.SeriesSet) (_ []*selected, others []storage.Series, _ error) {
-	byID, recorded := make(map[seriesID]*selected, len(own)), map[string]bool{}
+	byID, recorded := make(map[tile.SeriesID]*selected, len(own)), map[string]bool{}
 	for _, s := range own {
 		byID[s.id], recorded[s.runs[0].part.rule.Name] = s, true
 	}
@@ -68,7 +70,7 @@ func (s *selected) onlySent() bool {
 
 // withoutCopies leaves out the sent series that may be copies of the others, and notes that.
 func (v *View) withoutCopies(rd *read, all []*selected) []*selected {
-	if !slices.ContainsFunc(all, (*selected).onlySent) || engine.TakesAnyName(rd.use.matchers) {
+	if !slices.ContainsFunc(all, (*selected).onlySent) || engine.TakesAnyName(rd.Use.Matchers) {
 		return all
 	}
 	results := map[string][]labels.Labels{}
@@ -99,25 +101,27 @@ func (v *View) withoutCopies(rd *read, all []*selected) []*selected {
 
 // leavesOut decides on the sent series that have a mark, and may be copies.
 func (v *View) leavesOut(rd *read, mark labels.Labels) bool {
-	note := func(n Note) { v.sentNotes = append(v.sentNotes, Noted{n, v.grid.Start, v.grid.End}) }
+	note := func(n tile.Note) {
+		v.sentNotes = append(v.sentNotes, tile.Noted{Note: n, From: v.grid.Start, To: v.grid.End})
+	}
 	if !v.sendsInputs(rd, mark) {
-		note(Note{Kind: Doubted, Labels: mark})
+		note(tile.Note{Kind: tile.Doubted, Labels: mark})
 		if v.lens.CountsDoubted {
 			return false
 		}
 	}
-	note(Note{Kind: LeftOut, Text: Selector(rd.use.matchers)})
+	note(tile.Note{Kind: tile.LeftOut, Text: rulebook.Selector(rd.Use.Matchers)})
 	return true
 }
 
 // sendsInputs reports whether whoever has a mark sends all that the rules behind a selector read. Its results are then surely copies.
 func (v *View) sendsInputs(rd *read, mark labels.Labels) bool {
-	inputs := rd.rawInputs()
-	from := v.query.Reads(batch.Span{From: rd.oldest(), To: forever}).From
+	inputs := rd.RawInputs()
+	from := v.query.Reads(batch.Span{From: rd.oldest(), To: tile.Forever}).From
 	sendsSome := len(inputs) == 0
 	for _, input := range inputs {
 		marked := slices.Clip(input)
-		mark.Range(func(l labels.Label) { marked = append(marked, equal(l.Name, l.Value)) })
+		mark.Range(func(l labels.Label) { marked = append(marked, rulebook.Equal(l.Name, l.Value)) })
 		if !mark.IsEmpty() && v.sent(marked, from) {
 			sendsSome = true
 		} else if v.sent(input, from) { // One that nobody has, like an error that has yet to happen, shows nothing.

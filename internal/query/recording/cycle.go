@@ -6,37 +6,22 @@ import (
 	"slices"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 )
 
 // Rules that read one another are evaluated as Prometheus evaluates a group: a step at a time, in the order of their files.
 // So each sees the same step of those before it, and the step before of itself and the rest.
 
-// sees returns the last step of another rule that this one may read at a step. The rule is nil for a client's query.
-func (r *Rule) sees(other *Rule, step int64) int64 {
-	switch {
-	case !r.inCycleWith(other):
-		return forever
-	case other.order < r.order:
-		return step
-	}
-	return step - 1
-}
-
-func (r *Rule) seesEarlierStepOf(other *Rule) bool { return r.sees(other, 0) < 0 }
-
-func (r *Rule) inCycleWith(other *Rule) bool {
-	return r != nil && r.ReadsItself() && other.ReadsItself() && r.cycle[0] == other.cycle[0]
-}
-
 // fillCycle is fill for a rule in a cycle. The lock and the turn of its first member stand for those of all.
-func (s *Session) fillCycle(ctx context.Context, pieces []piece, r *Rule, w wanted, mayEvaluate bool) ([]piece, error) {
+func (s *Session) fillCycle(ctx context.Context, pieces []tile.Piece, r *rulebook.Rule, w tile.Wanted, mayEvaluate bool) ([]tile.Piece, error) {
 	var members []*held
-	for _, member := range r.cycle {
+	for _, member := range r.Cycle {
 		members = append(members, s.heldOf(member, false, Lens{}))
 	}
 	members[0].mu.Lock()
 	defer members[0].mu.Unlock()
-	due := s.dueSteps(members, w.to)
+	due := s.dueSteps(members, w.To)
 	if len(due) > 0 && !mayEvaluate {
 		return nil, errLacking
 	} else if len(due) > 0 {
@@ -45,11 +30,11 @@ func (s *Session) fillCycle(ctx context.Context, pieces []piece, r *Rule, w want
 			return nil, err
 		}
 		defer done()
-		if err := s.evaluateInTurn(ctx, members, s.dueSteps(members, w.to)); err != nil {
+		if err := s.evaluateInTurn(ctx, members, s.dueSteps(members, w.To)); err != nil {
 			return nil, err
 		}
 	}
-	pieces, _ = members[r.order].row.collect(pieces, w, nil)
+	pieces, _ = members[r.Order].row.Collect(pieces, w, nil)
 	return pieces, nil
 }
 
@@ -64,10 +49,10 @@ func (s *Session) dueSteps(members []*held, through int64) (due []dueStep) {
 	for _, h := range members {
 		s.look(h)
 		r := h.rule
-		steps := r.steps.within(span{max(s.State.Terms[r.Term].Through()+1, s.Horizon, s.firstWithResults(r)), through})
-		w := wanted{span: steps.steps(r.Interval), interval: r.Interval}
+		steps := r.Steps.Within(tile.Span{From: max(s.State.Terms[r.Term].Through()+1, s.Horizon, s.firstWithResults(r)), To: through})
+		w := tile.Wanted{Span: steps.Steps(r.Interval), Interval: r.Interval}
 		h.shelf.noteRead(w)
-		_, lacking := h.row.collect(nil, w, nil)
+		_, lacking := h.row.Collect(nil, w, nil)
 		for _, time := range lacking {
 			due = append(due, dueStep{h, time})
 		}

@@ -11,7 +11,7 @@
 //
 // The rule errors:ratio5m reads samples, and errors:ratio30d is avg_over_time(errors:ratio5m[30d]). A panel asks for the second.
 //
-//	bind    the [Book] finds the rules that each selector can match. The query's producers are those behind them
+//	bind    the [rulebook.Book] finds the rules that each selector can match. The query's producers are those behind them
 //	open    a [Session] at the request's cut works out the steps that are read, here the newest, and the [Evidence] on them
 //	fill    no tile has that step yet, so its [Source] evaluates the rule as a query, at the same cut. That opens and fills
 //	        a [View] in turn, of 172,800 steps of errors:ratio5m. All but the last are in tiles
@@ -29,5 +29,6 @@
 //  3. Who is named and what is withheld come from the rosters at the request's cut, and never from a tile.
 //  4. A rule's version covers all the rules that it reads, and no others. So an edit costs only the steps that it changes.
 //
-// Package pinned has the steps that outlive their samples. All times are Unix milliseconds.
+// Package rulebook knows the rules' text, tile has their steps in memory, and pinned has those that outlive their samples.
+// All times are Unix milliseconds.
 package recording

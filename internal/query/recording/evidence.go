@@ -1,16 +1,15 @@
 package recording
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/wire/batch"
 )
 
@@ -20,7 +19,7 @@ type Evidence struct {
 	Withheld []coverage.Withheld // they lack too many producers
 	Frozen   []coverage.Withheld // the part of that which is the same in every reading, as it is pinned or of a cycle
 	Lacking  []coverage.Withheld // they are, or are computed from, steps that are lost
-	Notes    []Noted
+	Notes    []tile.Noted
 	RawFrom  int64 // the oldest time of the samples that they need
 	Required int   // the most producers behind a pinned step
 }
@@ -28,25 +27,25 @@ type Evidence struct {
 // A judging is that of a span of a rule's steps, through a lens.
 type judging struct {
 	shelfKey
-	span
+	tile.Span
 }
 
 // NoteAbsence says that a producer of a rule lacks samples in a span, and counts against coverage in another.
-func (e *Evidence) NoteAbsence(r *Rule, producer string, lacks, counts batch.Span) {
-	reach := r.Query.reach
-	steps := lag{near: -reach.ahead, far: reach.back, until: reach.until}.readers(span{lacks.From, lacks.To}.within(always))
-	id := hash(xxhash.Sum64String(producer), uint64(lacks.From), uint64(lacks.To), uint64(counts.From), uint64(counts.To))
-	e.Notes = append(e.Notes, Noted{Note{Kind: cause, hash: id}, steps.from, steps.to})
+func (e *Evidence) NoteAbsence(r *rulebook.Rule, producer string, lacks, counts batch.Span) {
+	reach := r.Query.Reach
+	steps := rulebook.Lag{Near: -reach.Ahead, Far: reach.Back, Until: reach.Until}.Readers(tile.Span{From: lacks.From, To: lacks.To}.Within(tile.Always))
+	id := rulebook.Hash(xxhash.Sum64String(producer), uint64(lacks.From), uint64(lacks.To), uint64(counts.From), uint64(counts.To))
+	e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Cause, Hash: id}, From: steps.From, To: steps.To})
 }
 
 // evidenceOn may return that on more steps than a part has. complete says that none of its producers lacks anything.
 func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete bool) (*Evidence, error) {
 	r := p.rule
 	changesAll := lens.CountsDoubted || lens.Reading.At != 0 // Such a reading may change any step, and the rule itself.
-	if hasTerms := r.Term != 0 || r.Query == nil || r.Query.hasTerms; !hasTerms && !changesAll && (complete || lens == Lens{}) {
+	if hasTerms := r.Term != 0 || r.Query == nil || r.Query.HasTerms; !hasTerms && !changesAll && (complete || lens == Lens{}) {
 		return nil, nil
 	}
-	key := judging{shelfKey{version: r.version, lens: lens}, p.wanted.span}
+	key := judging{shelfKey{version: r.Version, lens: lens}, p.wanted.Span}
 	if known := s.knownEvidence(key); known != nil {
 		return known, nil
 	}
@@ -55,16 +54,16 @@ func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete b
 		return nil, err
 	}
 	if changesAll {
-		e.Notes = append(e.Notes, Noted{Note{Kind: cause, hash: 1}, -forever, forever})
+		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Cause, Hash: 1}, From: -tile.Forever, To: tile.Forever})
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.evidence == nil {
-		s.evidence, s.widest = map[judging]*Evidence{}, map[shelfKey]span{}
+		s.evidence, s.widest = map[judging]*Evidence{}, map[shelfKey]tile.Span{}
 	}
 	s.evidence[key] = e
-	if widest := s.widest[key.shelfKey]; key.to-key.from >= widest.to-widest.from {
-		s.widest[key.shelfKey] = key.span
+	if widest := s.widest[key.shelfKey]; key.To-key.From >= widest.To-widest.From {
+		s.widest[key.shelfKey] = key.Span
 	}
 	return e, nil
 }
@@ -73,70 +72,55 @@ func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete b
 func (s *Session) knownEvidence(key judging) *Evidence {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if widest := s.widest[key.shelfKey]; key.within(widest) == key.span {
-		key.span = widest
+	if widest := s.widest[key.shelfKey]; key.Within(widest) == key.Span {
+		key.Span = widest
 	}
 	return s.evidence[key]
 }
 
 func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, error) {
-	r, e := p.rule, &Evidence{RawFrom: forever}
+	r, e := p.rule, &Evidence{RawFrom: tile.Forever}
 	for _, b := range p.pinned {
 		e.addPinned(r, b, lens.MinCoverage)
 	}
 	for _, steps := range p.lacking {
-		e.Lacking = append(e.Lacking, coverage.Withheld{Pattern: r.pattern(nil), From: steps.from, To: steps.to})
-		e.Notes = append(e.Notes, Noted{Note{Kind: Lacking, Text: r.Name, Since: steps.from, Until: steps.to}, steps.from, steps.to})
+		e.Lacking = append(e.Lacking, coverage.Withheld{Pattern: r.Pattern(nil), From: steps.From, To: steps.To})
+		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Lacking, Text: r.Name, Since: steps.From, Until: steps.To}, From: steps.From, To: steps.To})
 	}
 	for _, steps := range p.evaluated {
-		own, err := s.Source.Judge(ctx, r, engine.Grid{Start: steps.from, End: steps.to, Step: r.Interval}, lens)
+		own, err := s.Source.Judge(ctx, r, engine.Grid{Start: steps.From, End: steps.To, Step: r.Interval}, lens)
 		if err != nil {
 			return nil, err
 		}
 		if r.ReadsItself() {
 			own.Frozen = own.Withheld
 		}
-		e.Withheld, e.Frozen = r.appendPatterns(e.Withheld, own.Withheld), r.appendPatterns(e.Frozen, own.Frozen)
-		e.Lacking, e.Notes = r.appendPatterns(e.Lacking, own.Lacking), append(e.Notes, own.Notes...)
+		e.Withheld, e.Frozen = r.AppendPatterns(e.Withheld, own.Withheld), r.AppendPatterns(e.Frozen, own.Frozen)
+		e.Lacking, e.Notes = r.AppendPatterns(e.Lacking, own.Lacking), append(e.Notes, own.Notes...)
 		e.RawFrom, e.Required = min(e.RawFrom, own.RawFrom), max(e.Required, own.Required)
 	}
-	e.Notes = joinNotes(e.Notes, r.Interval)
+	e.Notes = tile.JoinNotes(e.Notes, r.Interval)
 	return e, nil
 }
 
-func (e *Evidence) addPinned(r *Rule, b pinnedBlock, minCoverage float64) {
+func (e *Evidence) addPinned(r *rulebook.Rule, b pinnedBlock, minCoverage float64) {
 	withheld := b.Withheld(minCoverage)
 	e.Withheld, e.Frozen = append(e.Withheld, withheld...), append(e.Frozen, withheld...)
 	e.Required = max(e.Required, b.Required)
 	for _, a := range b.Absent {
-		e.Notes = append(e.Notes, Noted{Note{Kind: Absent, Absent: a.Absent}, max(a.From, b.from), min(a.To, b.to)})
+		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Absent, Absent: a.Absent}, From: max(a.From, b.From), To: min(a.To, b.To)})
 	}
-	hasSeries := slices.ContainsFunc(b.row, func(t *tile) bool { return len(t.series) > 0 })
+	hasSeries := slices.ContainsFunc(b.row, func(t *tile.Tile) bool { return len(t.Series) > 0 })
 	if r.Retention > 0 && (hasSeries || !r.Sent) {
-		e.Notes = append(e.Notes, Noted{Note{Kind: Pinned, Text: r.Name}, b.from, b.to})
+		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Pinned, Text: r.Name}, From: b.From, To: b.To})
 	}
 	if b.redone > 0 { // That was some time after the revision, so its readers may have been evaluated in between.
-		e.Notes = append(e.Notes, Noted{Note{Kind: cause, hash: hash(uint64(r.Term), uint64(b.from), uint64(b.redone))}, b.from, b.to})
+		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Cause, Hash: rulebook.Hash(uint64(r.Term), uint64(b.From), uint64(b.redone))}, From: b.From, To: b.To})
 	}
 }
 
-// pattern returns what is known of the rule's series, given what is of its query's results.
-func (r *Rule) pattern(of coverage.Pattern) coverage.Pattern {
-	p := slices.DeleteFunc(slices.Clone(of), func(l labels.Label) bool { return l.Name == model.MetricNameLabel || r.Labels.Has(l.Name) })
-	p = append(p, patternOf(r.Labels)...)
-	slices.SortFunc(p, func(a, b labels.Label) int { return cmp.Compare(a.Name, b.Name) })
-	return p
-}
-
-func (r *Rule) appendPatterns(dst, withheld []coverage.Withheld) []coverage.Withheld {
-	for _, w := range withheld {
-		w.Pattern, w.Bare = r.pattern(w.Pattern), false
-		dst = append(dst, w)
-	}
-	return dst
-}
-
-func patternOf(l labels.Labels) (p coverage.Pattern) {
-	l.Range(func(l labels.Label) { p = append(p, l) })
-	return p
+// Basis returns that of the steps.
+func (e *Evidence) Basis() tile.Basis {
+	b, _ := tile.BasisOf(e.Notes)
+	return b
 }

@@ -6,42 +6,42 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 )
 
 // A pinnedBlock is one that has been read from its file.
 type pinnedBlock struct {
-	span
-	*pinned.Contents     // without its series, which are in
-	row, ownSteps    row // as an instant selector and a range see them
+	tile.Span
+	*pinned.Contents          // without its series, which are in
+	row, ownSteps    tile.Row // as an instant selector and a range see them
 	redone           int
 }
 
 // A layout says where a rule's steps in some span come from.
 type layout struct {
 	pinned    []pinnedBlock
-	evaluated []span
-	lacking   []span
+	evaluated []tile.Span
+	lacking   []tile.Span
 }
 
-func (s *Session) layoutOf(ctx context.Context, r *Rule, steps span) (l layout, _ error) {
+func (s *Session) layoutOf(ctx context.Context, r *rulebook.Rule, steps tile.Span) (l layout, _ error) {
 	if r == s.Pinning && !r.ReadsItself() {
-		return layout{evaluated: []span{steps}}, nil
+		return layout{evaluated: []tile.Span{steps}}, nil
 	}
 	term := s.State.Terms[r.Term]
 	if term == nil || term.Retention == 0 {
 		if r.Query != nil && !r.Sent {
-			l.evaluated = []span{steps}
+			l.evaluated = []tile.Span{steps}
 		}
 		return l, nil
 	}
-	var have []span
-	first := sort.Search(len(term.Blocks), func(i int) bool { return term.Blocks[i].To >= steps.from })
+	var have []tile.Span
+	first := sort.Search(len(term.Blocks), func(i int) bool { return term.Blocks[i].To >= steps.From })
 	for _, file := range term.Blocks[first:] {
-		if file.From > steps.to {
+		if file.From > steps.To {
 			break
 		}
 		blocks, err := s.blocksOf(ctx, file)
@@ -49,21 +49,21 @@ func (s *Session) layoutOf(ctx context.Context, r *Rule, steps span) (l layout, 
 			return l, err
 		}
 		for _, b := range blocks {
-			if !b.within(steps).empty() {
-				l.pinned, have = append(l.pinned, b), append(have, b.span)
+			if !b.Within(steps).Empty() {
+				l.pinned, have = append(l.pinned, b), append(have, b.Span)
 			}
 		}
 	}
 	if r.Sent { // Its other steps are read as they were sent.
 		return l, nil
 	}
-	_, rest := steps.split(have)
+	_, rest := steps.Split(have)
 	possible := s.firstPossible(r, term)
 	for _, free := range rest {
-		if lacking := free.within(span{-forever, possible - 1}).steps(r.Interval); !lacking.empty() {
+		if lacking := free.Within(tile.Span{From: -tile.Forever, To: possible - 1}).Steps(r.Interval); !lacking.Empty() {
 			l.lacking = append(l.lacking, lacking)
 		}
-		if evaluated := free.within(span{possible, forever}).steps(r.Interval); !evaluated.empty() {
+		if evaluated := free.Within(tile.Span{From: possible, To: tile.Forever}).Steps(r.Interval); !evaluated.Empty() {
 			l.evaluated = append(l.evaluated, evaluated)
 		}
 	}
@@ -71,16 +71,16 @@ func (s *Session) layoutOf(ctx context.Context, r *Rule, steps span) (l layout, 
 }
 
 // firstPossible returns the first step of a rule with a term that can still be evaluated as it was.
-func (s *Session) firstPossible(r *Rule, term *pinned.Term) int64 {
+func (s *Session) firstPossible(r *rulebook.Rule, term *pinned.Term) int64 {
 	switch {
 	case r.Query == nil:
-		return forever
+		return tile.Forever
 	case r.ReadsItself():
 		return max(term.Through()+1, s.Horizon)
-	case s.Horizon == 0 || r.Query.reach.raw == 0:
-		return -forever
+	case s.Horizon == 0 || r.Query.Reach.Raw == 0:
+		return -tile.Forever
 	}
-	return s.Horizon + r.Query.reach.raw
+	return s.Horizon + r.Query.Reach.Raw
 }
 
 // blocksOf returns those in a file, or none if it is lost.
@@ -104,7 +104,7 @@ func (s *Session) blocksOf(ctx context.Context, file pinned.Block) ([]pinnedBloc
 		}
 		read.redone = file.Redone
 		all = append(all, read)
-		bytes += read.row.bytes() + noteBytes*int64(len(read.Absent)+len(read.Usual)+len(read.Strict))
+		bytes += read.row.Bytes() + tile.NoteBytes*int64(len(read.Absent)+len(read.Usual)+len(read.Strict))
 	}
 	defer s.Cache.makeRoom()
 	shelf.mu.Lock()
@@ -120,32 +120,23 @@ func readBlock(b pinned.Block) (pinnedBlock, error) {
 		return pinnedBlock{}, err
 	}
 	g := engine.Grid{Start: b.From, End: b.To, Step: b.Step}
-	read := pinnedBlock{span: span{b.From, b.To}, Contents: c, row: tilesOf(c.Series, nil, g, b.Step, nil)}
+	read := pinnedBlock{Span: tile.Span{From: b.From, To: b.To}, Contents: c, row: tile.Cut(c.Series, nil, g, b.Step, nil)}
 	read.ownSteps = read.row
 	if c.Between != nil {
-		read.ownSteps = tilesOf(c.OwnSteps(b), nil, g, b.Step, nil)
+		read.ownSteps = tile.Cut(c.OwnSteps(b), nil, g, b.Step, nil)
 	}
 	c.Series, c.Between = nil, nil
 	return read, nil
 }
 
 // firstWithResults returns a step before which a rule has none, so that a month's window over ten minutes of samples costs ten minutes.
-func (s *Session) firstWithResults(r *Rule) int64 {
-	if r.Query.makesSeries || r.volatile() || slices.ContainsFunc(r.cycle, func(member *Rule) bool { return member.Query.makesSeries }) {
-		return -forever
+func (s *Session) firstWithResults(r *rulebook.Rule) int64 {
+	if r.Query.MakesSeries || r.Volatile() || slices.ContainsFunc(r.Cycle, func(member *rulebook.Rule) bool { return member.Query.MakesSeries }) {
+		return -tile.Forever
 	}
 	earliest := s.Source.Earliest()
-	if r.Query.hasTerms { // The samples behind a pinned step may be forgotten.
+	if r.Query.HasTerms { // The samples behind a pinned step may be forgotten.
 		earliest = min(earliest, s.State.Terms.First())
 	}
-	return r.Query.reach.firstReader(earliest)
-}
-
-// makesSeries reports whether an expression can have results where it selects nothing, as vector(1), hour() and absent(x) do.
-func makesSeries(e parser.Expr) (makes bool) {
-	if c, ok := e.(*parser.Call); ok && c.Type() == parser.ValueTypeVector {
-		makes = len(c.Args) == 0 || slices.Contains([]string{"vector", "absent", "absent_over_time"}, c.Func.Name)
-	}
-	engine.EachChild(e, func(child *parser.Expr) { makes = makes || makesSeries(*child) })
-	return makes
+	return r.Query.Reach.FirstReader(earliest)
 }

@@ -11,19 +11,20 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/recording/tile"
 )
 
 // Over returns the saved samples together with the rules' series, for evaluating the expression of a view that is filled.
 func (v *View) Over(saved storage.Queryable) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
-		return &querier{LabelQuerier: storage.NoopQuerier(), view: v, store: saved, times: span{mint, maxt}}, nil
+		return &querier{LabelQuerier: storage.NoopQuerier(), view: v, store: saved, times: tile.Span{From: mint, To: maxt}}, nil
 	})
 }
 
 // Only is Over for a view whose expression is one selector. Whatever is selected from it is taken for that one.
 func (v *View) Only(saved storage.Queryable) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
-		return &querier{LabelQuerier: storage.NoopQuerier(), view: v, only: v.reads[0], store: saved, times: span{mint, maxt}}, nil
+		return &querier{LabelQuerier: storage.NoopQuerier(), view: v, only: v.reads[0], store: saved, times: tile.Span{From: mint, To: maxt}}, nil
 	})
 }
 
@@ -32,7 +33,7 @@ type querier struct {
 	view  *View
 	only  *read
 	store storage.Queryable
-	times span
+	times tile.Span
 	saved storage.Querier // nil until a selector needs it
 }
 
@@ -45,7 +46,7 @@ func (q *querier) Close() error {
 
 func (q *querier) selectSaved(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers []*labels.Matcher) storage.SeriesSet {
 	if q.saved == nil {
-		saved, err := q.store.Querier(q.times.from, q.times.to)
+		saved, err := q.store.Querier(q.times.From, q.times.To)
 		if err != nil {
 			return storage.ErrSeriesSet(err)
 		}
@@ -64,7 +65,7 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	}
 	times := q.times
 	if hints != nil {
-		times = span{hints.Start, hints.End}
+		times = tile.Span{From: hints.Start, To: hints.End}
 	}
 	own := rd.selected(matchers, times)
 	set := &seriesList{}
@@ -92,9 +93,9 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 // readOfInfo returns all that the calls of info may look up, or nil. They make their selectors as they run.
 func (v *View) readOfInfo() (all *read) {
 	for _, rd := range v.reads {
-		if rd != nil && rd.info && all == nil {
+		if rd != nil && rd.Info && all == nil {
 			all = new(*rd)
-		} else if rd != nil && rd.info {
+		} else if rd != nil && rd.Info {
 			all.parts = slices.Concat(all.parts, rd.parts)
 		}
 	}
@@ -105,31 +106,31 @@ func (v *View) readOfInfo() (all *read) {
 }
 
 // selected returns the series of a read that some matchers match, with at least their points at some times.
-func (rd *read) selected(matchers []*labels.Matcher, times span) (found []*selected) {
-	byID := map[seriesID]*selected{} // nil for those that do not match
-	var last *selected               // Most rules have one series, and a month has hundreds of tiles.
+func (rd *read) selected(matchers []*labels.Matcher, times tile.Span) (found []*selected) {
+	byID := map[tile.SeriesID]*selected{} // nil for those that do not match
+	var last *selected                    // Most rules have one series, and a month has hundreds of tiles.
 	for i := range rd.parts {
 		p := &rd.parts[i]
 		for j := range p.pieces {
 			piece := &p.pieces[j]
-			if piece.start > times.to || piece.start < times.from && rd.lastSeen(p, piece) < times.from {
+			if piece.Start > times.To || piece.Start < times.From && rd.lastSeen(p, piece) < times.From {
 				continue
 			}
-			for k := range piece.series {
-				s := &piece.series[k]
-				if len(s.histograms) == 0 && s.steps.and(piece.steps).empty() {
+			for k := range piece.Series {
+				s := &piece.Series[k]
+				if len(s.Histograms) == 0 && s.Steps.And(piece.Steps).Empty() {
 					continue
 				}
-				seen := last != nil && last.id == s.id
+				seen := last != nil && last.id == s.ID
 				if !seen {
-					last, seen = byID[s.id]
+					last, seen = byID[s.ID]
 				}
 				if !seen {
-					if engine.Matches(matchers, s.id.Value()) {
-						last = &selected{id: s.id, read: rd, from: times.from, runs: make([]run, 0, min(len(p.pieces)-j, 1+1024/len(piece.series)))}
+					if engine.Matches(matchers, s.ID.Value()) {
+						last = &selected{id: s.ID, read: rd, from: times.From, runs: make([]run, 0, min(len(p.pieces)-j, 1+1024/len(piece.Series)))}
 						found = append(found, last)
 					}
-					byID[s.id] = last
+					byID[s.ID] = last
 				}
 				if last != nil {
 					last.runs = append(last.runs, run{p, piece, s})
@@ -141,8 +142,8 @@ func (rd *read) selected(matchers []*labels.Matcher, times span) (found []*selec
 }
 
 // lastSeen returns the last time at which a piece has a sample for a selector, or a stale marker that it heeds.
-func (rd *read) lastSeen(p *part, piece *piece) int64 {
-	next := piece.time(piece.steps.last() + 1)
+func (rd *read) lastSeen(p *part, piece *tile.Piece) int64 {
+	next := piece.Time(piece.Steps.Last() + 1)
 	if rd.isRange() {
 		return next - p.rule.Interval
 	}

@@ -15,11 +15,12 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/window"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/recording/tile"
 )
 
 // A selected is a recorded series, as the engine reads it. Its samples are put together only when the engine comes to them.
 type selected struct {
-	id    seriesID
+	id    tile.SeriesID
 	read  *read
 	from  int64          // no earlier time is looked at
 	runs  []run          // in order for each rule
@@ -29,8 +30,8 @@ type selected struct {
 // A run is a series' points in one piece.
 type run struct {
 	part   *part
-	piece  *piece
-	series *series
+	piece  *tile.Piece
+	series *tile.Series
 }
 
 // A point is a sample, which an instant selector sees until a time.
@@ -53,25 +54,25 @@ func (p *part) index(withheld []coverage.Withheld) coverage.Index {
 	return p.lastIndex
 }
 
-func spansOf(withheld coverage.Index, series labels.Labels) (spans []span) {
-	withheld.Covering(series, func(w coverage.Withheld) { spans = append(spans, span{w.From, w.To}) })
+func spansOf(withheld coverage.Index, series labels.Labels) (spans []tile.Span) {
+	withheld.Covering(series, func(w coverage.Withheld) { spans = append(spans, tile.Span{From: w.From, To: w.To}) })
 	return spans
 }
 
 // eachRun visits the runs with the steps of each that the selector sees.
-func (s *selected) eachRun(yield func(run, stepSet) bool) {
-	var gaps []span
+func (s *selected) eachRun(yield func(run, tile.StepSet) bool) {
+	var gaps []tile.Span
 	for i, r := range s.runs {
 		if i == 0 || r.part != s.runs[i-1].part {
 			gaps = spansOf(r.part.index(s.read.gaps(r.part)), s.Labels())
 		}
-		steps := r.piece.steps
-		if s.from > r.piece.start {
-			steps = steps.and(r.piece.between(s.from-r.piece.interval, forever))
+		steps := r.piece.Steps
+		if s.from > r.piece.Start {
+			steps = steps.And(r.piece.Between(s.from-r.piece.Interval, tile.Forever))
 		}
 		for _, gap := range gaps {
-			if gap.to >= r.piece.start && gap.from < r.piece.time(TileSteps) {
-				steps = steps.without(r.piece.between(gap.from, gap.to))
+			if gap.To >= r.piece.Start && gap.From < r.piece.Time(tile.Steps) {
+				steps = steps.Without(r.piece.Between(gap.From, gap.To))
 			}
 		}
 		if !yield(r, steps) {
@@ -80,15 +81,15 @@ func (s *selected) eachRun(yield func(run, stepSet) bool) {
 	}
 }
 
-func (s *selected) floats(r run, steps stepSet, visit func(t int64, f float64)) {
-	if r.piece.thin && r.series.total != nil {
+func (s *selected) floats(r run, steps tile.StepSet, visit func(t int64, f float64)) {
+	if r.piece.Thin && r.series.Total != nil {
 		s.read.lackedPoints = true
 		return
 	}
 	n := 0
-	for step := range r.series.steps.all {
-		if steps.has(step) {
-			visit(r.piece.time(step), r.series.floats[n])
+	for step := range r.series.Steps.All {
+		if steps.Has(step) {
+			visit(r.piece.Time(step), r.series.Floats[n])
 		}
 		n++
 	}
@@ -97,11 +98,11 @@ func (s *selected) floats(r run, steps stepSet, visit func(t int64, f float64)) 
 // until returns the time of the step after one, or forever if that is not seen.
 func (p *part) until(step int64) int64 {
 	next := step + p.rule.Interval
-	if next > p.rule.steps.to {
+	if next > p.rule.Steps.To {
 		next = p.stale
 	}
 	if next > p.through {
-		return forever
+		return tile.Forever
 	}
 	return next
 }
@@ -115,8 +116,8 @@ func (s *selected) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 			into = &sent
 		}
 		s.floats(r, steps, func(t int64, f float64) { *into = append(*into, point{t: t, until: r.part.until(t), f: f}) })
-		for _, p := range r.series.histograms {
-			if steps.has(r.piece.step(p.T)) {
+		for _, p := range r.series.Histograms {
+			if steps.Has(r.piece.Step(p.T)) {
 				*into = append(*into, point{t: p.T, until: r.part.until(p.T), h: p.H})
 			}
 		}
@@ -145,10 +146,10 @@ func inOrder(points []point) []point {
 // pointsOf returns saved samples, each of which stands until the next.
 func pointsOf(s promql.Series) (points []point) {
 	for _, p := range s.Floats {
-		points = append(points, point{t: p.T, until: forever, f: p.F})
+		points = append(points, point{t: p.T, until: tile.Forever, f: p.F})
 	}
 	for _, p := range s.Histograms {
-		points = append(points, point{t: p.T, until: forever, f: p.H.Sum, h: p.H})
+		points = append(points, point{t: p.T, until: tile.Forever, f: p.H.Sum, h: p.H})
 	}
 	points = inOrder(points)
 	for i := 1; i < len(points); i++ {
@@ -185,7 +186,7 @@ func iterate(points []point) chunkenc.Iterator {
 		} else {
 			s.Histograms = append(s.Histograms, promql.HPoint{T: p.t, H: p.h})
 		}
-		if p.until < forever && (i+1 == len(points) || points[i+1].t > p.until) {
+		if p.until < tile.Forever && (i+1 == len(points) || points[i+1].t > p.until) {
 			s.Floats = append(s.Floats, promql.FPoint{T: p.until, F: math.Float64frombits(value.StaleNaN)})
 		}
 	}
@@ -208,12 +209,12 @@ func (s *selected) Aggregate(into *window.Series) (ok bool, _ error) {
 		return false, nil
 	}
 	into.Rewind()
-	var room [TileSteps]promql.FPoint
+	var room [tile.Steps]promql.FPoint
 	for r, steps := range s.eachRun {
-		if all := r.series.total; all != nil && r.series.steps.without(steps).empty() && all.serves(into) {
+		if all := r.series.Total; all != nil && r.series.Steps.Without(steps).Empty() && all.Serves(into) {
 			into.Add(&all.Aggregate)
 			if into.Needs&window.Sum != 0 {
-				into.Total().Include(&all.sum)
+				into.Total().Include(&all.Sum)
 			}
 			continue
 		}
@@ -227,18 +228,10 @@ func (s *selected) Aggregate(into *window.Series) (ok bool, _ error) {
 // isPlain reports whether it is only floats, in runs that follow one another.
 func (s *selected) isPlain() bool {
 	for i, r := range s.runs {
-		follows := i == 0 || r.part == s.runs[i-1].part || r.part.wanted.from > s.runs[i-1].part.wanted.to
-		if !follows || len(r.series.histograms) > 0 {
+		follows := i == 0 || r.part == s.runs[i-1].part || r.part.wanted.From > s.runs[i-1].part.wanted.To
+		if !follows || len(r.series.Histograms) > 0 {
 			return false
 		}
 	}
 	return s.saved == nil
-}
-
-func (t *total) serves(into *window.Series) bool {
-	if into.Needs&window.Squares != 0 || into.Needs&window.Rising != 0 && t.Resets > 0 {
-		return false
-	}
-	pane, ok := into.Pane(t.First.T)
-	return ok && pane.First <= t.First.T && t.Last.T <= pane.Last
 }

@@ -13,6 +13,8 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -20,7 +22,7 @@ import (
 // A State is the recording rules at a position of the alerts' log. It never changes.
 type State struct {
 	Position uint64
-	Book     func() *Book
+	Book     func() *rulebook.Book
 	Terms    pinned.Terms
 	Load     pinned.Loader
 }
@@ -38,13 +40,13 @@ type Lens struct {
 // A Source is the saved samples at one cut. It is safe for concurrent use.
 type Source interface {
 	// Evaluate gives the value of a rule's query, which reads other rules through the same session.
-	Evaluate(ctx context.Context, r *Rule, g engine.Grid, lens Lens) (*Result, error)
+	Evaluate(ctx context.Context, r *rulebook.Rule, g engine.Grid, lens Lens) (*Result, error)
 	// Judge says what that value lacks, without evaluating anything.
-	Judge(ctx context.Context, r *Rule, g engine.Grid, lens Lens) (*Evidence, error)
+	Judge(ctx context.Context, r *rulebook.Rule, g engine.Grid, lens Lens) (*Evidence, error)
 	// Newest returns each shard's position now, which may be after the cut.
 	Newest() []uint64
 	// Revised says what has become of a rule's inputs after a position of each shard: the earliest time for which some have come, and the times at which some have gone.
-	Revised(r *Rule, after []uint64) (added int64, deleted batch.Span)
+	Revised(r *rulebook.Rule, after []uint64) (added int64, deleted batch.Span)
 	// Earliest returns a time before which there is no sample at all.
 	Earliest() int64
 }
@@ -52,7 +54,7 @@ type Source interface {
 // A Result is the value of a rule's query on some steps.
 type Result struct {
 	Series promql.Matrix
-	Notes  []Noted
+	Notes  []tile.Noted
 	// Unsettled says that it can change without a revision, since some producer was not waited for.
 	Unsettled bool
 }
@@ -80,7 +82,7 @@ type Session struct {
 	Recent    int64    // summaries have the rules' steps from here on
 	// Private has it share no step with other sessions, and Urgent has it wait for none.
 	Private, Urgent bool
-	Pinning         *Rule                   // whose steps are all to be evaluated, if any
+	Pinning         *rulebook.Rule          // whose steps are all to be evaluated, if any
 	Deadline        time.Time               // for evaluating history
 	Charge          func(bytes int64) error // for memory that the cache does not account for
 
@@ -91,17 +93,17 @@ type Session struct {
 	mu       sync.Mutex
 	held     map[shelfKey]*held
 	evidence map[judging]*Evidence
-	widest   map[shelfKey]span // that it has, of each rule
+	widest   map[shelfKey]tile.Span // that it has, of each rule
 }
 
 // held is a shelf as one session sees it: the steps that are right at its cut.
 type held struct {
-	rule  *Rule
+	rule  *rulebook.Rule
 	lens  Lens
 	shelf *shelf // nil if nothing is shared
 
 	mu       sync.Mutex // is held while steps are evaluated. Readers come before the rules that they read
-	row      row
+	row      tile.Row
 	looked   bool
 	diverged bool // the row has steps that the shelf may not
 }
@@ -111,11 +113,11 @@ func (s *Session) shelf(key shelfKey) *shelf {
 	return s.Cache.shelf(key, s.use)
 }
 
-func (s *Session) heldOf(r *Rule, varied bool, lens Lens) *held {
+func (s *Session) heldOf(r *rulebook.Rule, varied bool, lens Lens) *held {
 	if !varied {
 		lens = Lens{}
 	}
-	key := shelfKey{version: r.version, varied: varied, lens: lens}
+	key := shelfKey{version: r.Version, varied: varied, lens: lens}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.held[key]
@@ -125,7 +127,7 @@ func (s *Session) heldOf(r *Rule, varied bool, lens Lens) *held {
 		}
 		h = &held{rule: r, lens: lens}
 		isOneOff := lens.Reading.At != 0 || lens.CountsDoubted
-		if !s.Private && !isOneOff && !r.volatile() {
+		if !s.Private && !isOneOff && !r.Volatile() {
 			h.shelf = s.shelf(key)
 		}
 		s.held[key] = h
@@ -133,29 +135,25 @@ func (s *Session) heldOf(r *Rule, varied bool, lens Lens) *held {
 	return h
 }
 
-func (r *Rule) volatile() bool {
-	return r.Query.volatile || slices.ContainsFunc(r.cycle, func(member *Rule) bool { return member.Query.volatile })
-}
-
 // unrevised returns a rule's row without the steps that may have changed after a position of each shard.
 // The retention deletes the oldest samples all the time, which must not cost a month of later steps.
-func (s *Session) unrevised(r *Rule, steps row, after []uint64) row {
+func (s *Session) unrevised(r *rulebook.Rule, steps tile.Row, after []uint64) tile.Row {
 	if len(steps) == 0 {
 		return steps
 	}
-	reach := r.Query.reach
-	for _, member := range r.cycle {
-		reach = reach.or(member.Query.reach)
+	reach := r.Query.Reach
+	for _, member := range r.Cycle {
+		reach = reach.Or(member.Query.Reach)
 	}
 	added, deleted := s.Source.Revised(r, after)
 	if deleted.From < deleted.To {
-		lost := span{reach.firstReader(deleted.From + 1), min(deleted.To, forever) + reach.back}
-		if r.ReadsItself() && lost.to > s.State.Terms[r.Term].Through() { // Each later step rests on those.
-			lost.to = forever
+		lost := tile.Span{From: reach.FirstReader(deleted.From + 1), To: min(deleted.To, tile.Forever) + reach.Back}
+		if r.ReadsItself() && lost.To > s.State.Terms[r.Term].Through() { // Each later step rests on those.
+			lost.To = tile.Forever
 		}
-		steps = steps.without(lost)
+		steps = steps.Without(lost)
 	}
-	return steps.before(reach.firstReader(added))
+	return steps.Before(reach.FirstReader(added))
 }
 
 // look takes from the shelf the steps that are right at the cut. First it drops from the shelf those that have been revised.
@@ -176,23 +174,23 @@ func (s *Session) look(h *held) {
 }
 
 // keep takes new tiles, and shares the steps that only a revision to come can change.
-func (s *Session) keep(h *held, made row, unsettled bool) error {
-	var shared row
+func (s *Session) keep(h *held, made tile.Row, unsettled bool) error {
+	var shared tile.Row
 	if shelf := h.shelf; shelf != nil && !unsettled {
 		defer s.Cache.makeRoom()
 		shelf.mu.Lock()
 		defer shelf.mu.Unlock()
-		shared = s.unrevised(h.rule, made, s.Cut).before(h.rule.Query.reach.firstReader(s.Watermark + 1))
-		s.made.Add(shared.bytes())
-		inStep := shelf.row.same(h.row) && shared.same(made)
-		s.Cache.set(shelf, shelf.row.with(shared))
+		shared = s.unrevised(h.rule, made, s.Cut).Before(h.rule.Query.Reach.FirstReader(s.Watermark + 1))
+		s.made.Add(shared.Bytes())
+		inStep := shelf.row.Same(h.row) && shared.Same(made)
+		s.Cache.set(shelf, shelf.row.With(shared))
 		if inStep {
 			h.row = shelf.row
 			return nil
 		}
 	}
-	h.row, h.diverged = h.row.with(made), true
-	return s.Charge(max(0, made.bytes()-shared.bytes()))
+	h.row, h.diverged = h.row.With(made), true
+	return s.Charge(max(0, made.Bytes()-shared.Bytes()))
 }
 
 // fewSteps are evaluated about as quickly as one.
@@ -200,7 +198,7 @@ const fewSteps = 4
 
 // takeTurn waits until no other session evaluates steps of this kind, and then looks at what that has left.
 func (s *Session) takeTurn(ctx context.Context, h *held, steps int) (done func(), _ error) {
-	if h.shelf == nil || s.Urgent && steps <= TileSteps {
+	if h.shelf == nil || s.Urgent && steps <= tile.Steps {
 		return func() {}, nil
 	}
 	turn, timeout := h.shelf.live, (<-chan time.Time)(nil)
@@ -222,14 +220,14 @@ func (s *Session) takeTurn(ctx context.Context, h *held, steps int) (done func()
 var errLacking = errors.New("some steps have yet to be evaluated")
 
 // fill appends the pieces that have some of a rule's steps, and evaluates those that it lacks if it may.
-func (s *Session) fill(ctx context.Context, pieces []piece, h *held, w wanted, basis Basis, mayEvaluate bool) ([]piece, error) {
+func (s *Session) fill(ctx context.Context, pieces []tile.Piece, h *held, w tile.Wanted, basis tile.Basis, mayEvaluate bool) ([]tile.Piece, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.shelf.noteRead(w)
 	if !h.looked {
 		s.look(h)
 	}
-	found, lacking := h.row.collect(pieces, w, basis)
+	found, lacking := h.row.Collect(pieces, w, basis)
 	if len(lacking) == 0 {
 		return found, nil
 	} else if !mayEvaluate {
@@ -240,11 +238,11 @@ func (s *Session) fill(ctx context.Context, pieces []piece, h *held, w wanted, b
 		return nil, err
 	}
 	defer done()
-	_, lacking = h.row.collect(pieces, w, basis)
+	_, lacking = h.row.Collect(pieces, w, basis)
 	if err := s.evaluateAll(ctx, h, lacking, basis); err != nil {
 		return nil, err
 	}
-	if found, lacking = h.row.collect(pieces, w, basis); len(lacking) > 0 {
+	if found, lacking = h.row.Collect(pieces, w, basis); len(lacking) > 0 {
 		return nil, refusal.New(refusal.Unavailable, "%d steps of %s are lacking after they were evaluated; retry, and report this as a bug", len(lacking), h.rule.Name)
 	}
 	return found, nil

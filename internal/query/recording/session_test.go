@@ -17,6 +17,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/wire/batch"
 )
 
@@ -33,8 +35,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func bookOf(earlier *Book, rules ...pinned.Definition) *Book {
-	return NewBook(Contents{Rules: rules, Edited: now, Volatile: func([]*labels.Matcher) bool { return false }}, earlier)
+func bookOf(earlier *rulebook.Book, rules ...pinned.Definition) *rulebook.Book {
+	return rulebook.New(rulebook.Contents{Rules: rules, Edited: now, Volatile: func([]*labels.Matcher) bool { return false }}, earlier)
 }
 
 func define(name, expr string, pairs ...string) pinned.Definition {
@@ -43,7 +45,7 @@ func define(name, expr string, pairs ...string) pinned.Definition {
 
 // A server has rules that read only the time and each other. It counts the steps that it evaluates.
 type server struct {
-	book     *Book
+	book     *rulebook.Book
 	cache    *Cache
 	deadline time.Time
 	steps    atomic.Int64
@@ -66,24 +68,24 @@ type request struct {
 func (r request) Newest() []uint64 { return []uint64{r.position} }
 func (request) Earliest() int64    { return 0 }
 
-func (r request) Revised(_ *Rule, after []uint64) (int64, batch.Span) {
+func (r request) Revised(_ *rulebook.Rule, after []uint64) (int64, batch.Span) {
 	if after[0] == r.position {
-		return forever, batch.Span{}
+		return tile.Forever, batch.Span{}
 	}
 	return r.added, r.deleted
 }
 
-func (request) Judge(context.Context, *Rule, engine.Grid, Lens) (*Evidence, error) {
+func (request) Judge(context.Context, *rulebook.Rule, engine.Grid, Lens) (*Evidence, error) {
 	return new(Evidence), nil
 }
 
-func (r request) Evaluate(ctx context.Context, rule *Rule, g engine.Grid, _ Lens) (*Result, error) {
+func (r request) Evaluate(ctx context.Context, rule *rulebook.Rule, g engine.Grid, _ Lens) (*Result, error) {
 	r.steps.Add(int64(g.Len()))
 	value, err := r.evaluate(ctx, rule.Query, rule, g, false)
 	return &Result{Series: engine.ToMatrix(value)}, err
 }
 
-func (r request) evaluate(ctx context.Context, q *Query, reader *Rule, g engine.Grid, allPoints bool) (parser.Value, error) {
+func (r request) evaluate(ctx context.Context, q *rulebook.Query, reader *rulebook.Rule, g engine.Grid, allPoints bool) (parser.Value, error) {
 	v := must(r.session.Open(ctx, q, reader, q.Expr, g, Lens{}, true))
 	if err := v.Fill(ctx, allPoints); err != nil {
 		return nil, err
@@ -142,7 +144,7 @@ func TestEachStepIsEvaluatedOnceAndOnlyIfItIsRead(t *testing.T) {
 
 	s.position, s.added = 1, now-60*second
 	f(`long{slo="0"}`, at(now+15*second), 1+6)
-	s.position, s.added, s.deleted = 2, forever, batch.Span{From: 0, To: now - day + 3600*second}
+	s.position, s.added, s.deleted = 2, tile.Forever, batch.Span{From: 0, To: now - day + 3600*second}
 	f(`long{slo="0"}`, at(now+15*second), 1+239)
 
 	before := s.cache.Bytes()
@@ -175,7 +177,7 @@ func TestAFillThatOutlastsItsRequestIsCarriedOnByTheNext(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.cost("long", at(now))
-	if s.steps.Load() > 7*5760+7*5760/TileSteps+1 { // Each has begun the one step of the long rule.
+	if s.steps.Load() > 7*5760+7*5760/tile.Steps+1 { // Each has begun the one step of the long rule.
 		t.Errorf("all the requests have taken %d steps", s.steps.Load())
 	}
 }
@@ -196,7 +198,7 @@ func TestWhenMemoryIsShortTotalsKeepLongWindowsCheapAndChangeNoAnswer(t *testing
 	for i := range int64(300) {
 		steps += same("long", at(now+15*second*(i+1)))
 	}
-	if most := int64(12 * (2*300 + 3*TileSteps)); steps > most {
+	if most := int64(12 * (2*300 + 3*tile.Steps)); steps > most {
 		t.Errorf("300 more steps of each rule take %d, want at most %d", steps, most)
 	}
 	rng := rand.New(rand.NewPCG(1, 1))
@@ -225,7 +227,7 @@ func TestAQueryThatWantsPointsAfterAllIsEvaluatedAgain(t *testing.T) {
 
 func TestARowHasTheLastValueThatEachStepWasGiven(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
-	var r row
+	var r tile.Row
 	want := map[int64]float64{}
 	for round := range 2000 {
 		g := engine.Grid{Start: rng.Int64N(900), Step: 1 + rng.Int64N(2)*rng.Int64N(40)}
@@ -235,21 +237,21 @@ func TestARowHasTheLastValueThatEachStepWasGiven(t *testing.T) {
 			want[g.At(i)] = float64(round)
 			s.Floats = append(s.Floats, promql.FPoint{T: g.At(i), F: float64(round)})
 		}
-		r = r.with(tilesOf(promql.Matrix{s}, nil, g, 1, nil))
+		r = r.With(tile.Cut(promql.Matrix{s}, nil, g, 1, nil))
 		if rng.IntN(20) == 0 {
 			from := rng.Int64N(900)
 			to := from + rng.Int64N(900)
-			r = r.without(span{from, to})
+			r = r.Without(tile.Span{From: from, To: to})
 			maps.DeleteFunc(want, func(t int64, _ float64) bool { return from <= t && t <= to })
 		}
 		got, last := map[int64]float64{}, int64(-1)
 		for _, tile := range r {
-			for i, step := range slices.Collect(tile.known.all) {
-				if tile.time(step) <= last {
-					t.Fatalf("round %d: %d follows %d", round, tile.time(step), last)
+			for i, step := range slices.Collect(tile.Known.All) {
+				if tile.Time(step) <= last {
+					t.Fatalf("round %d: %d follows %d", round, tile.Time(step), last)
 				}
-				last = tile.time(step)
-				got[last] = tile.series[0].floats[i]
+				last = tile.Time(step)
+				got[last] = tile.Series[0].Floats[i]
 			}
 		}
 		if !maps.Equal(got, want) {

@@ -9,22 +9,25 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/window"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/sched/meter"
 )
 
 // A View is what one evaluation of a query reads of the rules. It is for one goroutine.
 type View struct {
 	session *Session
-	query   *Query
-	reader  *Rule // whose query it is; nil for a client's
+	query   *rulebook.Query
+	reader  *rulebook.Rule // whose query it is; nil for a client's
 	expr    parser.Expr
 	grid    engine.Grid
 	lens    Lens
@@ -32,13 +35,13 @@ type View struct {
 	rawFrom int64   // of its other selectors
 
 	sent      Sent
-	sentNotes []Noted
+	sentNotes []tile.Noted
 }
 
 // A read is what one selector reads.
 type read struct {
-	*use
-	site
+	*rulebook.Use
+	rulebook.Site
 	lens  Lens
 	parts []part
 	sent  bool // samples have been sent that it may match
@@ -48,13 +51,13 @@ type read struct {
 
 // A part is what it reads of one rule.
 type part struct {
-	rule   *Rule
-	wanted wanted
+	rule   *rulebook.Rule
+	wanted tile.Wanted
 	layout
-	through  int64     // no later step is seen
-	stale    int64     // when the last step of a rule that has ended no longer stands
-	evidence *Evidence // nil if nothing is lacking
-	pieces   []piece   // once it is filled
+	through  int64        // no later step is seen
+	stale    int64        // when the last step of a rule that has ended no longer stands
+	evidence *Evidence    // nil if nothing is lacking
+	pieces   []tile.Piece // once it is filled
 
 	indexed   *coverage.Withheld // the first of the list in
 	lastIndex coverage.Index
@@ -65,13 +68,13 @@ const maxSteps = 1 << 23
 
 // Open works out which steps a query reads on a grid, and the evidence on them. expr is the query's, resolved.
 // reader is the rule whose query it is, if any. complete says that none of the producers behind it lacks anything.
-func (s *Session) Open(ctx context.Context, q *Query, reader *Rule, expr parser.Expr, g engine.Grid, lens Lens, complete bool) (*View, error) {
-	v := &View{session: s, query: q, reader: reader, expr: expr, grid: g, lens: lens, rawFrom: forever}
-	eachSelector(expr, g, func(at site) {
-		u := q.uses[len(v.reads)]
-		if u == nil || engine.MetricName(u.matchers) == "" {
-			before, _ := at.width()
-			v.rawFrom = min(v.rawFrom, at.ends().Start-orLookback(before)+1)
+func (s *Session) Open(ctx context.Context, q *rulebook.Query, reader *rulebook.Rule, expr parser.Expr, g engine.Grid, lens Lens, complete bool) (*View, error) {
+	v := &View{session: s, query: q, reader: reader, expr: expr, grid: g, lens: lens, rawFrom: tile.Forever}
+	rulebook.EachSelector(expr, g, func(at rulebook.Site) {
+		u := q.Uses[len(v.reads)]
+		if u == nil || engine.MetricName(u.Matchers) == "" {
+			before, _ := at.Width()
+			v.rawFrom = min(v.rawFrom, at.Ends().Start-orLookback(before)+1)
 		}
 		if u == nil {
 			v.reads = append(v.reads, nil)
@@ -81,10 +84,10 @@ func (s *Session) Open(ctx context.Context, q *Query, reader *Rule, expr parser.
 	})
 	for rd, p := range v.parts {
 		var err error
-		if p.layout, err = s.layoutOf(ctx, p.rule, p.wanted.span); err != nil {
+		if p.layout, err = s.layoutOf(ctx, p.rule, p.wanted.Span); err != nil {
 			return nil, err
 		}
-		if reader.seesEarlierStepOf(p.rule) { // It has been judged in its turn.
+		if reader.SeesEarlierStepOf(p.rule) { // It has been judged in its turn.
 			continue
 		}
 		if p.evidence, err = s.evidenceOn(ctx, p, rd.lens, complete); err != nil {
@@ -102,30 +105,30 @@ func orLookback(width int64) int64 {
 	return width
 }
 
-func (v *View) newRead(u *use, at site) *read {
-	rd := &read{use: u, site: at, lens: v.lens, parts: make([]part, 0, len(u.rules))}
-	rd.site.matchers, rd.path = nil, slices.Clone(at.path)
-	rd.lens.Reading, _ = v.lens.Reading.For(at.matchers)
-	if rd.lens.Reading != v.lens.Reading && at.isCompared() { // In absent(job:up > 0), dead targets must count as down.
+func (v *View) newRead(u *rulebook.Use, at rulebook.Site) *read {
+	rd := &read{Use: u, Site: at, lens: v.lens, parts: make([]part, 0, len(u.Rules))}
+	rd.Site.Matchers, rd.Path = nil, slices.Clone(at.Path)
+	rd.lens.Reading, _ = v.lens.Reading.For(at.Matchers)
+	if rd.lens.Reading != v.lens.Reading && at.IsCompared() { // In absent(job:up > 0), dead targets must count as down.
 		rd.lens.Reading.Kind = reading.Saved
 	}
-	if slices.ContainsFunc(at.path, function.AsksPresence.In) {
+	if slices.ContainsFunc(at.Path, function.AsksPresence.In) {
 		rd.lens.MinCoverage, rd.lens.Gaps = 0, false
 	}
-	ends := at.ends()
-	before, after := at.width()
+	ends := at.Ends()
+	before, after := at.Width()
 	rd.lens.Reading = v.readingOf(rd, ends.End-ends.Start+before+after)
 	ends.Start, ends.End = ends.Start+after, ends.End+after
-	for i := 0; i < len(u.rules) && ends.Len() > 0; i++ {
-		r := u.rules[i]
-		p := part{rule: r, through: min(v.session.Watermark, v.reader.sees(r, v.grid.End)), stale: u.staleOf(r, v.reader)}
-		p.wanted = wanted{interval: r.Interval, at: ends, width: before + after}
-		from := ends.Start - p.wanted.width + 1
+	for i := 0; i < len(u.Rules) && ends.Len() > 0; i++ {
+		r := u.Rules[i]
+		p := part{rule: r, through: min(v.session.Watermark, v.reader.Sees(r, v.grid.End)), stale: u.StaleOf(r, v.reader)}
+		p.wanted = tile.Wanted{Interval: r.Interval, At: ends, Width: before + after}
+		from := ends.Start - p.wanted.Width + 1
 		if before == 0 {
-			p.wanted.width, from = r.Interval, floor(min(ends.Start, r.steps.to, p.through), r.Interval)
+			p.wanted.Width, from = r.Interval, partial.Floor(min(ends.Start, r.Steps.To, p.through), r.Interval)
 		}
-		p.wanted.span = span{from, min(ends.End, p.through)}.within(r.steps).steps(r.Interval)
-		if isOver := before == 0 && ends.Start >= p.stale; !isOver && !p.wanted.empty() {
+		p.wanted.Span = tile.Span{From: from, To: min(ends.End, p.through)}.Within(r.Steps).Steps(r.Interval)
+		if isOver := before == 0 && ends.Start >= p.stale; !isOver && !p.wanted.Empty() {
 			rd.parts = append(rd.parts, p)
 		}
 	}
@@ -137,46 +140,15 @@ const longestOneOff = 3600_000
 
 // readingOf returns the reading in which a selector gets the steps of so long a time.
 func (v *View) readingOf(rd *read, width int64) reading.Reading {
-	readsUp := func(r *Rule) bool { return r.Query != nil && r.Query.readsUp }
+	readsUp := func(r *rulebook.Rule) bool { return r.Query != nil && r.Query.ReadsUp }
 	switch r := rd.lens.Reading; {
 	case width-(v.grid.End-v.grid.Start) > longestOneOff:
 		return r.Lasting()
-	case v.reader == nil && slices.ContainsFunc(rd.rules, readsUp):
+	case v.reader == nil && slices.ContainsFunc(rd.Rules, readsUp):
 		return r.OfUp()
 	default:
 		return r
 	}
-}
-
-// isCompared reports whether a selector's values are, before its series are counted or asked for.
-func (s site) isCompared() bool {
-	for _, e := range slices.Backward(s.path) {
-		if b, ok := e.(*parser.BinaryExpr); ok && b.Op.IsComparisonOperator() {
-			return true
-		} else if a, ok := e.(*parser.AggregateExpr); ok && a.Op == parser.COUNT || function.AsksPresence.In(e) {
-			break
-		}
-	}
-	return false
-}
-
-// staleOf returns the time at which a rule's last step no longer stands. After an edit, that is its successor's first.
-func (u *use) staleOf(r, reader *Rule) int64 {
-	if !r.ended() {
-		return forever
-	}
-	next := r
-	for _, other := range u.rules {
-		succeeds := other.Name == r.Name && other.Sent == r.Sent && other.steps.from == r.steps.to+1
-		if succeeds && (next == r || labels.Equal(other.Labels, r.Labels)) {
-			next = other
-		}
-	}
-	first := floor(r.steps.to, next.Interval) + next.Interval
-	if reader.seesEarlierStepOf(next) { // A rule that keeps a value carries on from its last version.
-		return first + 1
-	}
-	return first
 }
 
 func (v *View) parts(yield func(*read, *part) bool) {
@@ -193,7 +165,7 @@ func (v *View) parts(yield func(*read, *part) bool) {
 func (v *View) Fill(ctx context.Context, allPoints bool) error {
 	var lacking []func(context.Context) error
 	for rd, p := range v.parts {
-		p.wanted.totals, p.wanted.gaps = !allPoints && rd.takesTotals(), rd.gaps(p)
+		p.wanted.Totals, p.wanted.Gaps = !allPoints && rd.takesTotals(), rd.gaps(p)
 		err := v.fill(ctx, rd, p, v.reader != nil)
 		if errors.Is(err, errLacking) {
 			lacking = append(lacking, func(ctx context.Context) error { return v.fill(ctx, rd, p, true) })
@@ -236,10 +208,10 @@ func (v *View) Samples() (n int64) {
 	if v != nil {
 		for _, p := range v.parts {
 			for _, piece := range p.pieces {
-				if p.wanted.takesTotalOf(piece.tile) {
-					n += int64(len(piece.series))
+				if p.wanted.TakesTotalOf(piece.Tile) {
+					n += int64(len(piece.Series))
 				} else {
-					n += int64(len(piece.series) * piece.steps.len())
+					n += int64(len(piece.Series) * piece.Steps.Len())
 				}
 			}
 		}
@@ -254,56 +226,56 @@ func (v *View) fill(ctx context.Context, rd *read, p *part, mayEvaluate bool) (e
 		if rd.isRange() {
 			r = b.ownSteps
 		}
-		p.pieces, _ = r.collect(p.pieces, p.wanted.within(b.span), nil)
+		p.pieces, _ = r.Collect(p.pieces, p.wanted.Within(b.Span), nil)
 	}
 	for _, steps := range p.evaluated {
-		if p.pieces, err = v.fillSteps(ctx, rd, p, p.wanted.within(steps), mayEvaluate); err != nil {
+		if p.pieces, err = v.fillSteps(ctx, rd, p, p.wanted.Within(steps), mayEvaluate); err != nil {
 			return err
 		}
 	}
 	if p.evidence != nil || p.pinned != nil {
-		slices.SortFunc(p.pieces, func(a, b piece) int { return int(a.time(a.steps.first()) - b.time(b.steps.first())) })
+		slices.SortFunc(p.pieces, func(a, b tile.Piece) int { return int(a.Time(a.Steps.First()) - b.Time(b.Steps.First())) })
 	}
 	return nil
 }
 
-func (v *View) fillSteps(ctx context.Context, rd *read, p *part, w wanted, mayEvaluate bool) (pieces []piece, err error) {
+func (v *View) fillSteps(ctx context.Context, rd *read, p *part, w tile.Wanted, mayEvaluate bool) (pieces []tile.Piece, err error) {
 	s, r := v.session, p.rule
-	if w.to-w.from > TileSteps*r.Interval {
-		w = w.within(span{s.firstWithResults(r), forever})
+	if w.To-w.From > tile.Steps*r.Interval {
+		w = w.Within(tile.Span{From: s.firstWithResults(r), To: tile.Forever})
 	}
 	switch {
-	case w.len() > maxSteps:
-		return nil, meter.Exceeded("it reads %d steps of the recording rule %s, and the limit is %d; shorten its range", w.len(), r.Name, maxSteps)
-	case v.reader.inCycleWith(r): // Its caller has the lock, and has evaluated all that it may see.
-		pieces, _ = s.heldOf(r, false, Lens{}).row.collect(p.pieces, w, nil)
+	case w.Len() > maxSteps:
+		return nil, meter.Exceeded("it reads %d steps of the recording rule %s, and the limit is %d; shorten its range", w.Len(), r.Name, maxSteps)
+	case v.reader.InCycleWith(r): // Its caller has the lock, and has evaluated all that it may see.
+		pieces, _ = s.heldOf(r, false, Lens{}).row.Collect(p.pieces, w, nil)
 		return pieces, nil
 	case r.ReadsItself():
 		return s.fillCycle(ctx, p.pieces, r, w, mayEvaluate)
 	case p.evidence == nil:
 		return s.fill(ctx, p.pieces, s.heldOf(r, false, Lens{}), w, nil, mayEvaluate)
 	}
-	basis, varied := basisOf(p.evidence.Notes)
-	varied, plain := w.split(varied)
+	basis, varied := tile.BasisOf(p.evidence.Notes)
+	varied, plain := w.Split(varied)
 	pieces = p.pieces
 	for i := 0; i < len(plain) && err == nil; i++ {
-		pieces, err = s.fill(ctx, pieces, s.heldOf(r, false, Lens{}), w.within(plain[i]), nil, mayEvaluate)
+		pieces, err = s.fill(ctx, pieces, s.heldOf(r, false, Lens{}), w.Within(plain[i]), nil, mayEvaluate)
 	}
 	for i := 0; i < len(varied) && err == nil; i++ {
-		pieces, err = s.fill(ctx, pieces, s.heldOf(r, true, rd.lens), w.within(varied[i]), basis, mayEvaluate)
+		pieces, err = s.fill(ctx, pieces, s.heldOf(r, true, rd.lens), w.Within(varied[i]), basis, mayEvaluate)
 	}
 	return pieces, err
 }
 
 func (rd *read) isRange() bool {
-	_, is := rd.whole.(*parser.MatrixSelector)
+	_, is := rd.Whole.(*parser.MatrixSelector)
 	return is
 }
 
 // Failure returns the error of a rule that fails at every step that a selector reads, unless a namesake does not.
 func (v *View) Failure() error {
 	for _, rd := range v.reads {
-		if rd != nil && engine.MetricName(rd.use.matchers) != "" && !rd.sent {
+		if rd != nil && engine.MetricName(rd.Use.Matchers) != "" && !rd.sent {
 			if err := rd.failure(); err != nil {
 				return err
 			}
@@ -315,16 +287,35 @@ func (v *View) Failure() error {
 func (rd *read) failure() (err error) {
 	for _, p := range rd.parts {
 		for i := 0; i < len(p.pieces) && !p.rule.Sent; i++ {
-			sound := p.pieces[i].steps
-			for n, steps := range p.pieces[i].notes {
-				if n.Of(p.rule) && !steps.and(sound).empty() {
-					sound, err = sound.without(steps), fmt.Errorf("the recording rule %s fails: %s", p.rule.Name, n.Text)
+			sound := p.pieces[i].Steps
+			for n, steps := range p.pieces[i].Notes {
+				if p.rule.FailsIn(n) && !steps.And(sound).Empty() {
+					sound, err = sound.Without(steps), fmt.Errorf("the recording rule %s fails: %s", p.rule.Name, n.Text)
 				}
 			}
-			if !sound.empty() {
+			if !sound.Empty() {
 				return nil
 			}
 		}
 	}
 	return err
+}
+
+// takesTotals reports whether the engine is likely to be content with totals for a selector, wherever no window ends.
+func (rd *read) takesTotals() bool {
+	if len(rd.Path) == 0 || rd.sent || rd.Selector.Timestamp != nil {
+		return false
+	}
+	call, isCall := rd.Path[len(rd.Path)-1].(*parser.Call)
+	if width, _ := rd.Width(); !isCall || width < engine.LongWindow {
+		return false
+	}
+	f := window.Functions[call.Func.Name]
+	return f != nil && f.Needs&(window.Rising|window.Squares) == 0
+}
+
+// LackedPoints reports whether the engine has wanted the points of a thinned tile after all. Its result is then
+// of no use, and the query is to be evaluated again on a view that is filled with all its points.
+func (v *View) LackedPoints() bool {
+	return v != nil && slices.ContainsFunc(v.reads, func(rd *read) bool { return rd != nil && rd.lackedPoints })
 }

@@ -12,6 +12,8 @@ import (
 	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/wire/batch"
 )
 
@@ -42,14 +44,14 @@ func (v *View) Withheld(producerLabel string, judge Judge) (withheld []coverage.
 
 // readOf returns that of a selector with a range or without, or nil.
 func (v *View) readOf(e parser.Expr) *read {
-	if s := selectorOf(e); s != nil {
+	if s := rulebook.SelectorOf(e); s != nil {
 		return v.readAt(s.LabelMatchers)
 	}
 	return nil
 }
 
 func (v *View) readAt(matchers []*labels.Matcher) *read {
-	if place, isUse := placeOf(matchers); isUse {
+	if place, isUse := rulebook.PlaceOf(matchers); isUse {
 		return v.reads[place]
 	}
 	return nil
@@ -70,22 +72,22 @@ func (v *View) followParts(top parser.Expr, g engine.Grid, inWindow bool, of fun
 	return coverage.Follow(top, g, false, func(e parser.Expr, g engine.Grid) (found []coverage.Withheld, _ bool) {
 		rd := v.readOf(e)
 		if rd == nil {
-			return nil, selectorOf(e) != nil
+			return nil, rulebook.SelectorOf(e) != nil
 		}
 		isResult := v.reader == nil && e == engine.Unwrap(v.expr)
-		if engine.TakesAnyName(rd.use.matchers) && !isResult { // One rule must not blank a count of all series.
+		if engine.TakesAnyName(rd.Use.Matchers) && !isResult { // One rule must not blank a count of all series.
 			return nil, true
 		}
 		for i := range rd.parts {
 			p := &rd.parts[i]
 			for _, w := range rd.standing(p, of(p), inWindow) {
-				if isResult && engine.MetricName(rd.use.matchers) == "" {
-					w.Pattern = patternOf(labels.New(append(slices.Clip(w.Pattern), labels.Label{Name: model.MetricNameLabel, Value: p.rule.Name})...))
+				if isResult && engine.MetricName(rd.Use.Matchers) == "" {
+					w.Pattern = rulebook.PatternOf(labels.New(append(slices.Clip(w.Pattern), labels.Label{Name: model.MetricNameLabel, Value: p.rule.Name})...))
 				}
 				found = append(found, w)
 			}
 		}
-		return coverage.AtSteps(found, rd.selector, g), true
+		return coverage.AtSteps(found, rd.Selector, g), true
 	})
 }
 
@@ -93,12 +95,12 @@ func (v *View) followParts(top parser.Expr, g engine.Grid, inWindow bool, of fun
 func (rd *read) standing(p *part, steps []coverage.Withheld, inWindow bool) (found []coverage.Withheld) {
 	lasts := p.rule.Interval
 	if inWindow {
-		lasts = p.wanted.width
+		lasts = p.wanted.Width
 	}
 	for _, w := range steps {
-		if read := p.wanted.within(span{w.From, w.To}); !read.empty() && rd.mayMatch(w.Pattern) {
-			w.From, w.To = read.from, read.to+lasts-1
-			if read.to+p.rule.Interval > p.rule.steps.to && !rd.isRange() {
+		if read := p.wanted.Within(tile.Span{From: w.From, To: w.To}); !read.Empty() && rd.MayMatch(w.Pattern) {
+			w.From, w.To = read.From, read.To+lasts-1
+			if read.To+p.rule.Interval > p.rule.Steps.To && !rd.isRange() {
 				w.To = p.stale - 1
 			}
 			found = append(found, w)
@@ -107,25 +109,19 @@ func (rd *read) standing(p *part, steps []coverage.Withheld, inWindow bool) (fou
 	return found
 }
 
-func (u *use) mayMatch(p coverage.Pattern) bool {
-	return !slices.ContainsFunc(p, func(l labels.Label) bool {
-		return slices.ContainsFunc(u.matchers, func(m *labels.Matcher) bool { return m.Name == l.Name && !m.Matches(l.Value) })
-	})
-}
-
 // hasShownSeries reports whether an operand is a selector, of whose series some is not withheld at all its steps.
 func (v *View) hasShownSeries(operand parser.Expr) bool {
 	rd := v.readOf(operand)
 	if rd == nil {
 		return false
 	}
-	for _, s := range rd.selected(rd.use.matchers, always) {
+	for _, s := range rd.selected(rd.Use.Matchers, tile.Always) {
 		p := s.runs[0].part
 		if p.evidence == nil {
 			return true
 		}
-		_, shown := p.wanted.split(spansOf(p.index(p.evidence.Withheld), s.Labels()))
-		if slices.ContainsFunc(shown, func(s span) bool { return !s.steps(p.rule.Interval).empty() }) {
+		_, shown := p.wanted.Split(spansOf(p.index(p.evidence.Withheld), s.Labels()))
+		if slices.ContainsFunc(shown, func(s tile.Span) bool { return !s.Steps(p.rule.Interval).Empty() }) {
 			return true
 		}
 	}
@@ -172,7 +168,7 @@ func (v *View) Holes(s *parser.VectorSelector, saved []coverage.Withheld) (holes
 		return saved
 	}
 	rd := v.readAt(s.LabelMatchers)
-	if rd == nil || engine.TakesAnyName(rd.use.matchers) {
+	if rd == nil || engine.TakesAnyName(rd.Use.Matchers) {
 		return saved
 	} else if rd.sent {
 		holes = slices.Clone(saved)
@@ -187,10 +183,10 @@ func (v *View) Holes(s *parser.VectorSelector, saved []coverage.Withheld) (holes
 // restingOn returns the evaluated steps of which some holes in the saved samples make up over a tenth of the window.
 func (p *part) restingOn(saved []coverage.Withheld) (steps []coverage.Withheld) {
 	for _, evaluated := range p.evaluated {
-		window := &parser.MatrixSelector{VectorSelector: new(parser.VectorSelector), Range: time.Duration(min(p.rule.Query.reach.window, 1<<40)) * time.Millisecond}
-		g := engine.Grid{Start: evaluated.from, End: evaluated.to, Step: p.rule.Interval}
-		if len(saved) > 0 && p.rule.Query.reach.raw > 0 {
-			steps = p.rule.appendPatterns(steps, coverage.NewRule(window, "").FromHoles(func(*parser.VectorSelector) []coverage.Withheld { return saved }, g))
+		window := &parser.MatrixSelector{VectorSelector: new(parser.VectorSelector), Range: time.Duration(min(p.rule.Query.Reach.Window, 1<<40)) * time.Millisecond}
+		g := engine.Grid{Start: evaluated.From, End: evaluated.To, Step: p.rule.Interval}
+		if len(saved) > 0 && p.rule.Query.Reach.Raw > 0 {
+			steps = p.rule.AppendPatterns(steps, coverage.NewRule(window, "").FromHoles(func(*parser.VectorSelector) []coverage.Withheld { return saved }, g))
 		}
 	}
 	return steps
@@ -203,7 +199,7 @@ func (v *View) RestsOn(samples batch.Span) bool {
 	}
 	for _, p := range v.parts {
 		for _, b := range p.pinned {
-			if read := b.within(p.wanted.span); samples.From < read.to+b.Ahead && samples.To > read.from-b.Back {
+			if read := b.Within(p.wanted.Span); samples.From < read.To+b.Ahead && samples.To > read.From-b.Back {
 				return true
 			}
 		}
@@ -215,7 +211,7 @@ func (v *View) RestsOn(samples batch.Span) bool {
 func (v *View) DoubtsPresence() bool {
 	if v != nil {
 		for rd, p := range v.parts {
-			if slices.ContainsFunc(rd.path, function.AsksPresence.In) && !engine.TakesAnyName(rd.use.matchers) && len(rd.standing(p, p.unknown(), false)) > 0 {
+			if slices.ContainsFunc(rd.Path, function.AsksPresence.In) && !engine.TakesAnyName(rd.Use.Matchers) && len(rd.standing(p, p.unknown(), false)) > 0 {
 				return true
 			}
 		}
@@ -229,8 +225,8 @@ func (v *View) Evidence() *Evidence {
 	some := false
 	for rd, p := range v.parts {
 		if p.evidence == nil {
-			if q := p.rule.Query; q != nil && q.reach.raw > 0 {
-				e.RawFrom = min(e.RawFrom, p.wanted.from-q.reach.raw+1)
+			if q := p.rule.Query; q != nil && q.Reach.Raw > 0 {
+				e.RawFrom = min(e.RawFrom, p.wanted.From-q.Reach.Raw+1)
 			}
 			continue
 		}
@@ -238,8 +234,8 @@ func (v *View) Evidence() *Evidence {
 		e.RawFrom, e.Required = min(e.RawFrom, p.evidence.RawFrom), max(e.Required, p.evidence.Required)
 		e.Notes = rd.appendNotes(e.Notes, p, p.evidence.Notes)
 		for _, w := range rd.gaps(p) {
-			if rd.mayMatch(w.Pattern) {
-				e.Notes = rd.appendNotes(e.Notes, p, []Noted{{Note{Kind: cause, hash: p.hashOfGap(w)}, w.From, w.To}})
+			if rd.MayMatch(w.Pattern) {
+				e.Notes = rd.appendNotes(e.Notes, p, []tile.Noted{{Note: tile.Note{Kind: tile.Cause, Hash: p.hashOfGap(w)}, From: w.From, To: w.To}})
 			}
 		}
 	}
@@ -252,13 +248,13 @@ func (v *View) Evidence() *Evidence {
 
 // hashOfGap leaves out the ends that are beyond what is read, so that a gap stays the same while a graph slides over it.
 func (p *part) hashOfGap(gap coverage.Withheld) uint64 {
-	if gap.From <= p.wanted.from {
-		gap.From = -forever
+	if gap.From <= p.wanted.From {
+		gap.From = -tile.Forever
 	}
-	if gap.To >= p.wanted.to {
-		gap.To = forever
+	if gap.To >= p.wanted.To {
+		gap.To = tile.Forever
 	}
-	return hash(labels.New(gap.Pattern...).Hash(), uint64(gap.From), uint64(gap.To))
+	return rulebook.Hash(labels.New(gap.Pattern...).Hash(), uint64(gap.From), uint64(gap.To))
 }
 
 // gaps returns the steps that a selector leaves out of a part.
@@ -275,27 +271,27 @@ func (rd *read) gaps(p *part) []coverage.Withheld {
 }
 
 // appendNotes adds those on a part's steps, as notes on the steps that read them.
-func (rd *read) appendNotes(dst []Noted, p *part, notes []Noted) []Noted {
+func (rd *read) appendNotes(dst []tile.Noted, p *part, notes []tile.Noted) []tile.Noted {
 	for _, n := range notes {
-		steps := span{n.From, n.To}
-		if !steps.within(p.wanted.span).empty() {
-			steps = rd.use.lag.readers(steps)
-			dst = append(dst, Noted{n.Note, steps.from, steps.to})
+		steps := tile.Span{From: n.From, To: n.To}
+		if !steps.Within(p.wanted.Span).Empty() {
+			steps = rd.Use.Lag.Readers(steps)
+			dst = append(dst, tile.Noted{Note: n.Note, From: steps.From, To: steps.To})
 		}
 	}
 	return dst
 }
 
 // notes returns those in the part's tiles.
-func (p *part) notes() (all []Noted) {
+func (p *part) notes() (all []tile.Noted) {
 	for _, piece := range p.pieces {
-		for n, steps := range piece.notes {
-			for step := range steps.and(piece.steps).all {
-				time := piece.time(step)
-				if last := len(all) - 1; last >= 0 && all[last].To == time-piece.interval && all[last].Note == n {
+		for n, steps := range piece.Notes {
+			for step := range steps.And(piece.Steps).All {
+				time := piece.Time(step)
+				if last := len(all) - 1; last >= 0 && all[last].To == time-piece.Interval && all[last].Note == n {
 					all[last].To = time
 				} else {
-					all = append(all, Noted{n, time, time})
+					all = append(all, tile.Noted{Note: n, From: time, To: time})
 				}
 			}
 		}
@@ -306,31 +302,31 @@ func (p *part) notes() (all []Noted) {
 // unknown returns the part's series that a failure may have cost.
 func (p *part) unknown() (found []coverage.Withheld) {
 	for _, n := range p.notes() {
-		if n.Kind == unknown {
-			found = append(found, coverage.Withheld{Pattern: patternOf(n.Labels), From: n.From, To: n.To})
+		if n.Kind == tile.Unknown {
+			found = append(found, coverage.Withheld{Pattern: rulebook.PatternOf(n.Labels), From: n.From, To: n.To})
 		}
 	}
 	return found
 }
 
 // Notes returns those that have come with the values. It is for a view on which the query has been evaluated.
-func (v *View) Notes() (all []Noted) {
+func (v *View) Notes() (all []tile.Noted) {
 	fails := false
 	for rd, p := range v.parts {
 		notes := p.notes()
-		if engine.TakesAnyName(rd.use.matchers) && v.reader != nil { // As in Prometheus, a rule that fails merely has no series.
-			notes = slices.DeleteFunc(notes, func(n Noted) bool { return n.Kind == Failed })
+		if engine.TakesAnyName(rd.Use.Matchers) && v.reader != nil { // As in Prometheus, a rule that fails merely has no series.
+			notes = slices.DeleteFunc(notes, func(n tile.Noted) bool { return n.Kind == tile.Failed })
 		}
-		others := slices.DeleteFunc(notes, func(n Noted) bool { return n.Kind == unknown })
+		others := slices.DeleteFunc(notes, func(n tile.Noted) bool { return n.Kind == tile.Unknown })
 		fails = fails || len(others) < len(notes)
 		all = rd.appendNotes(all, p, others)
 	}
 	if fails {
 		for _, w := range v.Unknown() {
-			all = append(all, Noted{Note{Kind: unknown, Labels: labels.New(w.Pattern...)}, w.From, w.To})
+			all = append(all, tile.Noted{Note: tile.Note{Kind: tile.Unknown, Labels: labels.New(w.Pattern...)}, From: w.From, To: w.To})
 		}
 	}
-	return joinNotes(append(all, v.sentNotes...), v.grid.Step)
+	return tile.JoinNotes(append(all, v.sentNotes...), v.grid.Step)
 }
 
 // Unknown returns the query's results that are computed from a rule that fails.

@@ -1,4 +1,4 @@
-package recording
+package rulebook
 
 import (
 	"maps"
@@ -26,7 +26,7 @@ func (q *Query) Inputs(narrowed bool) [][]*labels.Matcher {
 			for _, key := range keys {
 				delete(f.found, key)
 			}
-			f.found[name] = []*labels.Matcher{equal(model.MetricNameLabel, name)}
+			f.found[name] = []*labels.Matcher{Equal(model.MetricNameLabel, name)}
 		}
 	}
 	var all [][]*labels.Matcher
@@ -36,11 +36,11 @@ func (q *Query) Inputs(narrowed bool) [][]*labels.Matcher {
 	return all
 }
 
-// rawInputs is Inputs for one selector, without those on recorded names.
-func (u *use) rawInputs() [][]*labels.Matcher {
+// RawInputs is Inputs for one selector, without those on recorded names.
+func (u *Use) RawInputs() [][]*labels.Matcher {
 	f := newInputFinder(true)
-	for _, r := range u.rules {
-		f.follow(r, u.matchers)
+	for _, r := range u.Rules {
+		f.follow(r, u.Matchers)
 	}
 	for _, key := range slices.Concat(slices.Collect(maps.Values(f.sent))...) {
 		delete(f.found, key)
@@ -75,15 +75,15 @@ func (f *inputFinder) visit(q *Query, wanted []*labels.Matcher) {
 		}
 	}
 	place := 0
-	eachSelector(q.Expr, engine.Grid{}, func(s site) {
-		u := q.uses[place]
+	EachSelector(q.Expr, engine.Grid{}, func(s Site) {
+		u := q.Uses[place]
 		place++
 		if u == nil {
-			f.add(slices.Concat(s.matchers, passed[s.selector]), false)
+			f.add(slices.Concat(s.Matchers, passed[s.Selector]), false)
 			return
 		}
-		matchers := f.add(slices.Concat(u.matchers, passed[s.selector]), true)
-		for _, r := range u.rules {
+		matchers := f.add(slices.Concat(u.Matchers, passed[s.Selector]), true)
+		for _, r := range u.Rules {
 			f.follow(r, matchers)
 		}
 	})

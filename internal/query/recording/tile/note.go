@@ -1,4 +1,4 @@
-package recording
+package tile
 
 import (
 	"cmp"
@@ -21,8 +21,8 @@ const (
 	Pinned              // the name in Text is read from its pinned steps
 	Lacking             // the name in Text has lost the steps from Since to Until
 	Absent              // a producer was when the steps were pinned
-	unknown             // the results with the Labels are computed from a rule that fails
-	cause               // see Basis
+	Unknown             // the results with the Labels are computed from a rule that fails
+	Cause               // see Basis
 )
 
 // A Note is something that holds of some steps, and of all that is computed from them.
@@ -32,11 +32,8 @@ type Note struct {
 	Labels       labels.Labels
 	Absent       certificate.Absent
 	Since, Until int64
-	hash         uint64
+	Hash         uint64
 }
-
-// Of reports whether it is the failure of a rule itself.
-func (n Note) Of(r *Rule) bool { return n.Kind == Failed && n.hash == r.version }
 
 // A Noted is a note on the steps from one time to another.
 type Noted struct {
@@ -44,8 +41,8 @@ type Noted struct {
 	From, To int64
 }
 
-// joinNotes makes one of the spans of a note that overlap or adjoin.
-func joinNotes(all []Noted, step int64) (joined []Noted) {
+// JoinNotes makes one of the spans of a note that overlap or adjoin.
+func JoinNotes(all []Noted, step int64) (joined []Noted) {
 	slices.SortStableFunc(all, func(a, b Noted) int { return cmp.Compare(a.From, b.From) })
 	last := map[Note]int{}
 	for _, n := range all {
@@ -59,16 +56,6 @@ func joinNotes(all []Noted, step int64) (joined []Noted) {
 	return joined
 }
 
-// relabelNotes gives the rule's labels to what is unknown of its query's results.
-func (r *Rule) relabelNotes(notes []Noted) []Noted {
-	for i := range notes {
-		if n := &notes[i]; n.Kind == unknown {
-			n.Labels = labels.New(r.pattern(patternOf(n.Labels))...)
-		}
-	}
-	return notes
-}
-
 // A Basis has, for each step, a hash of all that its value depends on besides the saved samples: the absences that a
 // reading makes up for, and the withheld steps that a range leaves out. Those change without a revision. So they are worked
 // out for each request, from the rosters, and a step that was evaluated on another basis is not used.
@@ -80,12 +67,12 @@ type basisEdge struct {
 	hash uint64
 }
 
-// basisOf also returns the steps that have one.
-func basisOf(notes []Noted) (b Basis, steps []span) {
+// BasisOf also returns the steps that have one.
+func BasisOf(notes []Noted) (b Basis, steps []Span) {
 	for _, n := range notes {
-		if n.Kind == cause {
-			b = append(b, basisEdge{n.From, n.hash}, basisEdge{n.To + 1, -n.hash})
-			steps = append(steps, span{n.From, n.To})
+		if n.Kind == Cause {
+			b = append(b, basisEdge{n.From, n.Hash}, basisEdge{n.To + 1, -n.Hash})
+			steps = append(steps, Span{n.From, n.To})
 		}
 	}
 	slices.SortFunc(b, func(x, y basisEdge) int { return cmp.Compare(x.from, y.from) })
@@ -102,15 +89,9 @@ func (b Basis) at(step int64) uint64 {
 	return 0
 }
 
-// Basis returns that of the steps.
-func (e *Evidence) Basis() Basis {
-	b, _ := basisOf(e.Notes)
-	return b
-}
-
 // FirstDifference returns the first time from one on at which two bases differ.
 func (b Basis) FirstDifference(o Basis, from int64) int64 {
-	first := int64(forever)
+	first := int64(Forever)
 	for _, edge := range slices.Concat(b, o) {
 		if t := max(edge.from, from); t < first && b.at(t) != o.at(t) {
 			first = t

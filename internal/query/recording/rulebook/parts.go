@@ -1,4 +1,4 @@
-package recording
+package rulebook
 
 import (
 	"slices"
@@ -27,7 +27,7 @@ func Apart(expr parser.Expr, g engine.Grid, take func(parser.Expr) bool) (rest p
 	visit = func(place *parser.Expr, g engine.Grid, may bool) {
 		switch n := (*place).(type) {
 		case *parser.VectorSelector:
-			_, isUse := placeOf(n.LabelMatchers)
+			_, isUse := PlaceOf(n.LabelMatchers)
 			onlyRules = onlyRules && isUse && engine.MetricName(n.LabelMatchers) != ""
 		case *parser.SubqueryExpr:
 			g = engine.SubqueryGrid(g, n)
@@ -53,7 +53,7 @@ func Apart(expr parser.Expr, g engine.Grid, take func(parser.Expr) bool) (rest p
 func readsOnlySaved(e parser.Expr) bool {
 	selectors := parser.ExtractSelectors(e)
 	return len(selectors) > 0 && !engine.CallsInfo(e) && !slices.ContainsFunc(selectors, func(matchers []*labels.Matcher) bool {
-		_, isUse := placeOf(matchers)
+		_, isUse := PlaceOf(matchers)
 		return isUse
 	})
 }
@@ -86,7 +86,7 @@ func (q *Query) needs() (all []Need) {
 		all = append(all, Need{Expr: text})
 	}
 	for _, r := range q.behind() {
-		if !r.Sent && !r.ended() {
+		if !r.Sent && !r.Ended() {
 			all = append(all, r.Needs()...)
 		}
 	}

@@ -1,4 +1,4 @@
-package recording
+package rulebook
 
 import (
 	"maps"
@@ -130,11 +130,12 @@ func (r *Rule) MakesLabel(label string) (makes bool) {
 
 func onName(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel }
 
-func equal(name, value string) *labels.Matcher {
+// Equal returns the matcher for one value of a label.
+func Equal(name, value string) *labels.Matcher {
 	return labels.MustNewMatcher(labels.MatchEqual, name, value)
 }
 
 // SentOnly narrows a selector to what was sent.
 func SentOnly(matchers []*labels.Matcher) []*labels.Matcher {
-	return append(slices.Clip(matchers), equal(engine.SentOnly, ""))
+	return append(slices.Clip(matchers), Equal(engine.SentOnly, ""))
 }

@@ -1,4 +1,4 @@
-package recording
+package rulebook
 
 import (
 	"cmp"
@@ -15,44 +15,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/tile"
 )
-
-// A Rule is one version of a recording rule: its text, and the versions of the rules that it reads. Books share it.
-type Rule struct {
-	pinned.Definition
-	Term pinned.Serial // 0 if it has none
-	// Query is nil if its text is gone, so that it has only its pinned steps.
-	Query *Query
-
-	// Prepared is for a Source to keep what it knows of the rule.
-	Prepared atomic.Value
-	// ReadAt is when a client last read its newest steps, and Kept the last step that was evaluated before anybody asked.
-	ReadAt, Kept atomic.Int64
-
-	version uint64
-	steps   span    // that are its own
-	order   int     // of its place in its cycle
-	cycle   []*Rule // all that read one another, in the order of their files; nil if it does not read itself
-}
-
-// ReadsItself reports whether the rule is in a cycle.
-func (r *Rule) ReadsItself() bool { return r.cycle != nil }
-
-// IsPinned reports whether its steps are to be.
-func (r *Rule) IsPinned() bool { return r.Retention > 0 || r.ReadsItself() }
-
-// ReadsRevised reports whether some rule behind it has pinned steps that are yet to be evaluated again.
-func (r *Rule) ReadsRevised(terms pinned.Terms) bool {
-	return r.Query.hasTerms && slices.ContainsFunc(r.Query.behind(), func(input *Rule) bool {
-		t := terms[input.Term]
-		return t != nil && t.Revised != 0 && input.IsPinned() && !input.ReadsItself()
-	})
-}
-
-// Steps bounds those that the rule has.
-func (r *Rule) Steps() (first, last int64) { return r.steps.from, r.steps.to }
-
-func (r *Rule) ended() bool { return r.steps.to < forever }
 
 // A Book is all recording rules, with what each reads. It never changes.
 type Book struct {
@@ -102,8 +66,8 @@ type Contents struct {
 	Volatile func([]*labels.Matcher) bool
 }
 
-// NewBook takes over from an earlier book, which may be nil, the rules that are the same.
-func NewBook(c Contents, earlier *Book) *Book {
+// New takes over from an earlier book, which may be nil, the rules that are the same.
+func New(c Contents, earlier *Book) *Book {
 	b := &Book{
 		Terms: map[pinned.Serial]*Rule{}, loaded: map[uint64]*node{}, versions: map[uint64]*Rule{}, parsed: map[string]*parsed{},
 		ID: books.Add(1), volatile: c.Volatile, unstarted: c.Edited,
@@ -119,7 +83,7 @@ func NewBook(c Contents, earlier *Book) *Book {
 		if n.term != nil {
 			b.Terms[n.serial] = n.rule
 		}
-		if !n.rule.ended() && !n.Sent {
+		if !n.rule.Ended() && !n.Sent {
 			b.Rules = append(b.Rules, n.rule)
 		}
 	}
@@ -142,7 +106,7 @@ func (b *Book) newNode(d pinned.Definition, order int, earlier *Book) *node {
 	if p == nil {
 		if expr, err := engine.Parse(d.Expr); err == nil { // Edits are checked.
 			p = &parsed{expr: expr}
-			eachSelector(expr, engine.Grid{}, func(s site) { p.selectors = append(p.selectors, s.matchers) })
+			EachSelector(expr, engine.Grid{}, func(s Site) { p.selectors = append(p.selectors, s.Matchers) })
 		}
 	}
 	b.parsed[d.Expr] = p
@@ -182,7 +146,7 @@ func withSent(rules []pinned.Definition) []pinned.Definition {
 	for _, name := range slices.Sorted(maps.Keys(sent)) {
 		d := sent[name]
 		d.Name, d.Sent = name, true
-		d.Expr = Selector(SentOnly([]*labels.Matcher{equal(model.MetricNameLabel, name)}))
+		d.Expr = Selector(SentOnly([]*labels.Matcher{Equal(model.MetricNameLabel, name)}))
 		all = append(all, d)
 	}
 	return all
@@ -224,7 +188,7 @@ func (b *Book) endedNodes(terms pinned.Terms, earlier *Book) (all []*node) {
 // servingAt returns the one of some terms that has a time, or 0.
 func servingAt(time int64, serials []pinned.Serial, terms pinned.Terms) pinned.Serial {
 	for _, serial := range serials {
-		if t := terms[serial]; t.After < time && time <= cmp.Or(t.Until, forever) {
+		if t := terms[serial]; t.After < time && time <= cmp.Or(t.Until, tile.Forever) {
 			return serial
 		}
 	}
@@ -331,35 +295,35 @@ func (b *Book) finish(members []*node, earlier *Book) {
 	var made []*Rule
 	for i, n := range members {
 		steps := b.stepsOf(n, cyclic)
-		n.meaning = hash(meaning, uint64(i))
-		n.rule = &Rule{Definition: n.Definition, Term: n.serial, version: hash(version, uint64(i), uint64(steps.from)), steps: steps, order: i}
+		n.meaning = Hash(meaning, uint64(i))
+		n.rule = &Rule{Definition: n.Definition, Term: n.serial, Version: Hash(version, uint64(i), uint64(steps.From)), Steps: steps, Order: i}
 		made = append(made, n.rule)
 	}
-	known := func(r *Rule) *Rule { return cmp.Or(b.versions[r.version], earlier.versions[r.version]) }
+	known := func(r *Rule) *Rule { return cmp.Or(b.versions[r.Version], earlier.versions[r.Version]) }
 	isNew := slices.ContainsFunc(made, func(r *Rule) bool { return known(r) == nil })
 	for _, n := range members {
 		if !isNew {
 			n.rule = known(n.rule)
 		} else if cyclic {
-			n.rule.cycle = made
+			n.rule.Cycle = made
 		}
 	}
 	for _, n := range members {
 		if isNew && n.parsed != nil {
 			n.rule.Query = b.ruleQuery(n)
 		}
-		b.versions[n.rule.version] = n.rule
+		b.versions[n.rule.Version] = n.rule
 	}
 }
 
 // cycleHistory is how long before it was loaded a rule that reads itself has its first step.
 const cycleHistory = 24 * 3600_000
 
-func (b *Book) stepsOf(n *node, cyclic bool) span {
+func (b *Book) stepsOf(n *node, cyclic bool) tile.Span {
 	t := cmp.Or(n.term, &pinned.Term{Began: b.unstarted})
-	steps := span{max(n.after, t.After) + 1, cmp.Or(t.Until, forever)}
+	steps := tile.Span{From: max(n.after, t.After) + 1, To: cmp.Or(t.Until, tile.Forever)}
 	if cyclic {
-		steps.from = max(steps.from, t.Began-cycleHistory)
+		steps.From = max(steps.From, t.Began-cycleHistory)
 	}
 	return steps
 }
@@ -367,16 +331,16 @@ func (b *Book) stepsOf(n *node, cyclic bool) span {
 // hashesOf returns one of the text behind some nodes, and one of all that their steps depend on.
 func hashesOf(members []*node) (meaning, version uint64) {
 	for _, n := range members {
-		meaning = hash(meaning, n.ID())
-		version = hash(version, n.ID(), uint64(n.Retention), uint64(n.serial), uint64(n.after))
+		meaning = Hash(meaning, n.ID())
+		version = Hash(version, n.ID(), uint64(n.Retention), uint64(n.serial), uint64(n.after))
 		if n.term != nil {
-			version = hash(version, uint64(n.term.Until))
+			version = Hash(version, uint64(n.term.Until))
 		}
 		for input := range n.inputs { // In any order, so that a file may be renamed.
 			if input.rule == nil {
 				continue
 			}
-			version += input.rule.version
+			version += input.rule.Version
 			if input.written() {
 				meaning += input.meaning
 			}
@@ -385,7 +349,8 @@ func hashesOf(members []*node) (meaning, version uint64) {
 	return meaning, version
 }
 
-func hash(words ...uint64) uint64 {
+// Hash returns one of some words.
+func Hash(words ...uint64) uint64 {
 	b := make([]byte, 0, 64)
 	for _, word := range words {
 		b = binary.LittleEndian.AppendUint64(b, word)
