@@ -72,6 +72,7 @@ func (l *Lane) Decode(d *codec.Decoder, columns int) {
 		t.turns = decodeTimeline[Outcome](d)
 		if d.Require(len(t.turns) > 0 && elsewhere <= t.up && int(t.up) < columns) {
 			l.targets = append(l.targets, t)
+			l.newest = max(l.newest, t.turns.lastWith(Removed, batch.Forever))
 		}
 	}
 	for range d.Count() {

@@ -86,7 +86,7 @@ type Lane struct {
 
 	// The rest follows from the above.
 	kept       int   // pauses
-	newest     int64 // no pause begins later
+	newest     int64 // no pause begins later, and no target is removed
 	members    members
 	named      map[Column][]Absence // as of the last Review
 	changed    []Column             // since then
@@ -111,6 +111,9 @@ func (l *Lane) Scraped(up Column, at int64, outcome Outcome) (changes bool) {
 func (l *Lane) addTurn(t *target, at int64, outcome Outcome) (changes bool) {
 	last := len(t.turns) - 1
 	changes = last < 0 || at < t.turns[last].last || outcome != t.turns[last].value || t.givenUp != 0
+	if outcome == Removed {
+		l.newest = max(l.newest, at)
+	}
 	routine := t.isRoutine(at, outcome, l.newest)
 	if at > t.turns.last() {
 		t.givenUp = 0
