@@ -11,6 +11,9 @@ import (
 // upWait is how long after its time a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
 const upWait = 10_000
 
+// longestTurn is the longest interval at which pushes into a scraped series are a second source of it.
+const longestTurn = 5 * 60_000
+
 // decidePushed publishes a value of a sender that does not scrape. No other sender's value stands for it.
 func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	interval := cmp.Or(r.intervalAt(q.lane, q.column, q.t), r.interval())
@@ -19,7 +22,7 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	stray := r.source.Standing(q.lane, q.column).Stray
 	if there, taken := sampleAt(published, q.t); taken {
 		if !there.SameValue(sample) && !stray {
-			r.decideOn(q, Conflict, batch.Span{From: q.t - 1, To: q.t + widestGap(interval)})
+			r.decideOn(q, Conflict, batch.Span{From: q.t - 1, To: q.t + widestGap(min(interval, r.interval()))})
 		}
 		return decided
 	}
@@ -58,14 +61,14 @@ func (r *round) nameConflict(q queued, interval int64) {
 			continue
 		}
 		// A few samples that are pushed into a scraped series are no conflict, unless more are to be expected.
-		least := 2
+		own, others := r.source.Standing(q.lane, q.column), r.source.Standing(other.lane, q.column)
+		least, longer := 2, max(interval, cmp.Or(others.Interval, guessedInterval))
 		if r.meetsScraper(q.column) {
+			if !own.Open || !others.Open || longer > longestTurn {
+				continue
+			}
 			least = 3
 		}
-		if least > 2 && (!r.source.Standing(q.lane, q.column).Open || !r.source.Standing(other.lane, q.column).Open) {
-			continue
-		}
-		longer := max(interval, cmp.Or(r.source.Standing(other.lane, q.column).Interval, guessedInterval))
 		if changes := r.changesOfHands(q, other.lane, 2*longer); len(changes) >= least {
 			r.decideOn(q, Conflict, batch.Span{From: changes[0] - 1, To: changes[len(changes)-1] + widestGap(longer)})
 		}

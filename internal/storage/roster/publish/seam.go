@@ -58,7 +58,7 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	if old.sender == next.sender || kind == model.MetricTypeGauge {
 		return true
 	}
-	if kind == model.MetricTypeUnknown && !r.actsLikeCounter(i, old, next, max(gaugeSamples*interval, doubt)) {
+	if kind == model.MetricTypeUnknown && (r.isSuccession(i, old, next) || !r.actsLikeCounter(i, old, next, max(gaugeSamples*interval, doubt))) {
 		return true
 	}
 	fell := func(of reading, after int64) bool {
@@ -70,6 +70,16 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 		return false
 	}
 	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
+}
+
+// isSuccession reports whether one reading is its sender's last and the other its sender's first, as when a collector comes back with a new folder.
+func (r *round) isSuccession(i int32, old, next reading) bool {
+	for _, t := range r.columns[i].tracks {
+		if name := r.name(t.lane); name == old.sender && t.last > old.T || name == next.sender && t.first < next.T {
+			return false
+		}
+	}
+	return true
 }
 
 // actsLikeCounter reports whether a series has risen within reach of a seam, and neither lane has seen it fall more than a reset explains.

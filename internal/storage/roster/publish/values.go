@@ -82,6 +82,9 @@ func (s *Splice) isOwnerGone(i int32) bool {
 // quickest lane ends up leading, and no other finds room between its samples. It is 0 if none is known.
 func (r *round) sharedInterval(q queued) int64 {
 	interval := r.intervalAt(q.lane, q.column, q.t)
+	if w := r.group.writer(q.lane); interval == 0 && w != nil { // It is back after a pause.
+		interval = w.interval
+	}
 	for _, other := range r.columns[q.column].tracks {
 		if !r.areRivals(q.lane, other.lane) || other.first > q.t+apart || other.last < q.t-apart {
 			continue
