@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/certificate"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
@@ -147,6 +150,40 @@ func TestAPodsMarkersAreWaitedForUnlessThatIsStale(t *testing.T) {
 			if removed {
 				s.want(`sum(x)`, 150, "1")
 			}
+		})
+	}
+}
+
+// The exporter dates its samples ten minutes back, on the minute, and is scraped every 15 s.
+func TestASeriesThatIsDatedBackLacksOnlyTheScrapesThatItMissed(t *testing.T) {
+	for start := 900; start < 960; start += 7 {
+		t.Run(fmt.Sprint(start), func(t *testing.T) {
+			s := newScene(t)
+			open := s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: 1, Seq: 1})
+			var seq uint64
+			newest, lag := 0, 15 // Until it moves, a collector takes so old a timestamp to stand still.
+			for at := start; at <= 1800; at += 15 {
+				s.until(at)
+				if 1400 < at && at < 1600 {
+					continue
+				}
+				var points []promql.FPoint
+				if dated := (at - 600) / 60 * 60; dated > newest {
+					if newest != 0 {
+						lag = at - dated
+					}
+					points, newest = []promql.FPoint{{T: fromStart(dated), F: 1}}, dated
+				}
+				seq++
+				b := &batch.Batch{Producer: "a", Kind: batch.Sequenced, Stream: 1, Epoch: open.Epoch, Seq: seq, Seal: fromStart(at)}
+				b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), points, nil)
+				b.Samples.Notes = []batch.Note{{Kind: batch.Stamped, T: fromStart(at), Interval: 15_000, Lag: uint32(lag+2) * 1000}}
+				s.Send(b)
+				if start+90 <= at && at <= 1400 {
+					s.want(`sum(x offset 11m30s)`, at, `1; a absent`)
+				}
+			}
+			s.want(`sum(x)`, 900, `incomplete; a absent`)
 		})
 	}
 }

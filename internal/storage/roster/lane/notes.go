@@ -94,6 +94,9 @@ func (in *Intake) followScrapes() {
 				if n.T-s.heardAt() <= int64(n.Before)*3/2+rounding {
 					in.datedBack.Add(i)
 				}
+				if s.has(stamped) { // Its interval was that of the scrapes, and its timestamps may move less often.
+					s.gaps = [2]int32{}
+				}
 				s.flags = s.flags&^stamped | unsealed
 				s.hear(in.Clock)
 			}

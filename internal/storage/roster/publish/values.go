@@ -82,9 +82,6 @@ func (s *Splice) isOwnerGone(i int32) bool {
 // quickest lane ends up leading, and no other finds room between its samples. It is 0 if none is known.
 func (r *round) sharedInterval(q queued) int64 {
 	interval := r.intervalAt(q.lane, q.column, q.t)
-	if w := r.group.writer(q.lane); interval == 0 && w != nil { // It is back after a pause.
-		interval = w.interval
-	}
 	for _, other := range r.columns[q.column].tracks {
 		if !r.areRivals(q.lane, other.lane) || other.first > q.t+apart || other.last < q.t-apart {
 			continue
@@ -100,7 +97,7 @@ func (r *round) sharedInterval(q queued) int64 {
 // all, and no scrape is missing. Each lane by itself would take longer to believe that. Otherwise it returns 0. Unless it is sure, the next samples will tell.
 func (r *round) raisedInterval(q queued, interval int64) (_ int64, sure bool) {
 	slowing := func(t track) bool { return r.source.Standing(t.lane, q.column).Slowing }
-	if interval == 0 || !slices.ContainsFunc(r.columns[q.column].tracks, slowing) {
+	if interval == 0 || !r.isNearRival(q) || !slices.ContainsFunc(r.columns[q.column].tracks, slowing) {
 		return 0, false
 	}
 	own := gapsAround(r.sent(q.lane, q.column, around(q.t, apart)), q.t)
