@@ -171,6 +171,7 @@ func TestAStalledQueueIsNamedUntilItsSamplesArrive(t *testing.T) {
 
 func TestASeriesThatStopsWithoutAMarkerIsNamedForFiveMinutesAndEnds(t *testing.T) {
 	s := newScene(t)
+	s.pushEvery(-150, 15, "x{instance='a',pod='old'} 1x10\nx{instance='a',pod='kept'} 1x10") // So neither passes for event-driven.
 	s.senders["a"] = &sender{series: "x{instance='a',pod='old'} 1\nx{instance='a',pod='kept'} 1", every: 15}
 	s.until(60)
 	s.senders["a"].series = "x{instance='a',pod='kept'} 1"

@@ -24,9 +24,9 @@ func TestNoSeriesOfAFirstPushHasStoppedForBeingStampedEarlier(t *testing.T) {
 
 func TestHistoryIsNeverCompleteWithoutASeriesThatStopsShort(t *testing.T) {
 	r := querytest.New(t, 1, epoch)
-	r.Push(querytest.Series(t, epoch-2*minute, 15*time.Second, `
-		x{instance="a",s="short"} 1x3
-		x{instance="a",s="long"} 2x4`)...)
+	r.Push(querytest.Series(t, epoch-5*minute, 15*time.Second, `
+		x{instance="a",s="short"} 1x15
+		x{instance="a",s="long"} 2x16`)...)
 	r.Declare(plan.Query{Expr: `sum(x)`, Range: time.Hour})
 	last := question{r, `sum(x)`, epoch - minute, nil}
 	r.Advance(time.Minute)

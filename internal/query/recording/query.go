@@ -27,6 +27,8 @@ type Query struct {
 	makesSeries bool            // it or a rule behind it has results without samples
 	reach       reach           // of its steps, if it is a rule's
 	operands    sync.Map        // see View.operand
+	repeats     bool
+	aggregates  bool
 
 	apart   sync.Once
 	planned []string
@@ -36,7 +38,7 @@ type Query struct {
 type use struct {
 	matchers []*labels.Matcher
 	rules    []*Rule
-	lag      lag // in a rule's query
+	lag      lag
 }
 
 // A site is a selector in its expression.
@@ -119,7 +121,20 @@ func (b *Book) Bind(expr parser.Expr) *Query {
 	if !found {
 		return nil
 	}
-	return newQuery(expr, rulesOf(reads))
+	q := newQuery(expr, rulesOf(reads))
+	q.measure(1)
+	q.repeats = !engine.DependsOnGrid(expr) && q.reach.ahead == 0 && q.reach.until == 0
+	return q
+}
+
+// Repeats reports whether the query's value at a step follows from the samples up to then alone.
+func (q *Query) Repeats() bool { return q.repeats }
+
+// ReadsSame reports whether two queries of one expression read the same rules. Either may be nil.
+func (q *Query) ReadsSame(o *Query) bool {
+	return q != nil && o != nil && slices.EqualFunc(q.uses, o.uses, func(a, b *use) bool {
+		return a == nil && b == nil || a != nil && b != nil && slices.Equal(a.rules, b.rules)
+	})
 }
 
 func rulesOf(reads [][]*node) [][]*Rule {
@@ -161,6 +176,11 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 		q.uses = append(q.uses, &use{matchers: s.matchers, rules: reads[place]})
 		s.selector.LabelMatchers = append(slices.Clip(s.matchers), labels.MustNewMatcher(labels.MatchNotEqual, coverage.Recorded, strconv.Itoa(place)))
 	})
+	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
+		a, ok := n.(*parser.AggregateExpr)
+		q.aggregates = q.aggregates || ok && coverage.IsOperand(a)
+		return nil
+	})
 	q.readsUp = len(reading.UpSelectors(expr)) > 0
 	for r := range q.Rules {
 		q.hasTerms = q.hasTerms || r.Term != 0
@@ -201,6 +221,9 @@ func (q *Query) Rules(yield func(*Rule) bool) {
 		}
 	}
 }
+
+// Aggregates reports whether it merges series anywhere.
+func (q *Query) Aggregates() bool { return q.aggregates }
 
 // ReadsRules reports whether any selector does.
 func (q *Query) ReadsRules() bool { return len(q.below) > 0 }

@@ -29,7 +29,7 @@ func (r row) with(more row) row {
 			}
 			first = kept
 		}
-		if first < end {
+		if first < end && !r[first].thin {
 			var pieces []piece
 			for _, old := range r[first:end] {
 				pieces = append(pieces, piece{old, old.known.without(t.known)})
@@ -42,16 +42,22 @@ func (r row) with(more row) row {
 }
 
 // before returns the row without its steps from a time on.
-func (r row) before(time int64) row {
-	n := sort.Search(len(r), func(i int) bool { return r[i].time(r[i].known.last()) >= time })
-	if n == len(r) {
+func (r row) before(time int64) row { return r.without(span{time, 4 * forever}) }
+
+// without returns it without those in a span.
+func (r row) without(s span) row {
+	first := sort.Search(len(r), func(i int) bool { return r[i].time(r[i].known.last()) >= s.from })
+	end := first + sort.Search(len(r)-first, func(i int) bool { return r[first+i].time(r[first+i].known.first()) > s.to })
+	if first == end {
 		return r
 	}
-	kept := slices.Clone(r[:n])
-	if steps := r[n].known.and(r[n].between(r[n].start, time-1)); !steps.empty() {
-		kept = append(kept, join(piece{r[n], steps}))
+	kept := slices.Clone(r[:first])
+	for _, t := range slices.Compact(row{r[first], r[end-1]}) {
+		if steps := t.known.without(t.between(s.from, s.to)); !steps.empty() && !t.thin {
+			kept = append(kept, join(piece{t, steps}))
+		}
 	}
-	return kept
+	return append(kept, r[end:]...)
 }
 
 func (r row) bytes() (n int64) {
@@ -65,15 +71,22 @@ func (r row) bytes() (n int64) {
 func (r row) same(o row) bool { return len(r) == len(o) && (len(r) == 0 || &r[0] == &o[0]) }
 
 // collect appends the pieces that have some wanted steps on a basis, and returns the times of the steps that none has.
-func (r row) collect(pieces []piece, w wanted, basis basis) (_ []piece, lacking []int64) {
+func (r row) collect(pieces []piece, w wanted, basis Basis) (_ []piece, lacking []int64) {
 	width := TileSteps * w.interval
 	for start := floor(w.from, width); start <= w.to; start = floor(w.next(start+width), width) {
-		steps := w.stepsOf(start)
 		if len(r) > 0 && r[0].start < start {
 			r = r[r.from(start):]
 		}
+		if w.totals && w.dense() && basis == nil && len(r) > 0 && r[0].start == start {
+			if all := r.stack(); all != nil && w.takesTotalOf(all) {
+				pieces, r = append(pieces, piece{all, all.known}), r[stackTiles:]
+				start += (stackTiles - 1) * width
+				continue
+			}
+		}
+		steps := w.stepsOf(start)
 		for ; len(r) > 0 && r[0].start == start; r = r[1:] {
-			if found := r[0].holding(steps, basis); !found.empty() {
+			if found := r[0].holding(steps, basis); !found.empty() && (!r[0].thin || w.takesTotalOf(r[0]) && found == r[0].known) {
 				pieces = append(pieces, piece{r[0], found})
 				steps = steps.without(found)
 			}
@@ -86,7 +99,7 @@ func (r row) collect(pieces []piece, w wanted, basis basis) (_ []piece, lacking 
 }
 
 // holding returns those of some steps that the tile has on a basis.
-func (t *tile) holding(steps stepSet, basis basis) stepSet {
+func (t *tile) holding(steps stepSet, basis Basis) stepSet {
 	steps = steps.and(t.known)
 	if basis != nil {
 		for step := range steps.all {

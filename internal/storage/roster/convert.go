@@ -71,7 +71,8 @@ func (r *Roster) readMergedProducer(p *Producer, names []labels.Labels, d *codec
 	}
 	for range failures {
 		const followsScrape = 4
-		if d.Varint64(); d.Byte()&followsScrape != 0 {
+		d.Varint64()
+		if d.Byte()&followsScrape != 0 {
 			d.Varint64()
 		}
 	}
@@ -187,6 +188,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 	if p.Shared {
 		p.splice = publish.New(spliceSource{r, p}, numbers[0], len(p.columns), &r.rivals, numbers[1:]...)
 	}
+	p.verdict = p.judgeLanes()
 }
 
 // admitHeld comes before the clock moves, since the samples were acknowledged and must not have grown too old.

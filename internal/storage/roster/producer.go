@@ -33,23 +33,27 @@ type Producer struct {
 	excusedUntil  int64        // its silence may be a server's doing; see TurnedAway
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 
-	columns  []column
-	senders  []*sender       // by the numbers of their lanes; nil where one has been released
-	splice   *publish.Splice // nil until it has had a second sender
-	lists    seriesLists
-	absences []*Absence      // the closed ones that are no lane's; replaced, never changed
-	refused  []refusedSeries // in order
+	columns []column
+	senders []*sender       // by the numbers of their lanes; nil where one has been released
+	splice  *publish.Splice // nil until it has had a second sender
+	lists   seriesLists
+
+	reborn                  map[int32]uint32 // by column, the end of the newest pause that is forgotten; see forgetEarlierLives
+	importedFrom, importCut int64            // see noteImport
+	absences                []*Absence       // the closed ones that are no lane's; replaced, never changed
+	refused                 []refusedSeries  // in order
+
+	verdict     []*Absence // what its lanes add up to
+	unshownGaps []*Absence // the end of that list, which is from unshown.go
 
 	// The rest follows from the above, or is not in checkpoints.
-	verdict      []*Absence // what its lanes add up to
-	unshownGaps  []*Absence // the part of that which is from unshown.go
-	override     int        // where in the roster's overrides its times come from
-	bytes        int        // see labelBytes
-	charged      usage      // to its host; see account
-	missingUntil int64      // the end of the last of its absences
-	revisedAt    uint64     // the position of its last revision
-	generation   uint64     // counts changes to its labels
-	renumbered   uint64     // counts the times that they lost some
+	override     int    // where in the roster's overrides its times come from
+	bytes        int    // see labelBytes
+	charged      usage  // to its host; see account
+	missingUntil int64  // the end of the last of its absences
+	revisedAt    uint64 // the position of its last revision
+	generation   uint64 // counts changes to its labels
+	renumbered   uint64 // counts the times that they lost some
 	touched      bool
 	recatalog    bool
 	repaired     bool
@@ -131,15 +135,18 @@ func (r *Roster) tidy(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
+	p.settleExcuses(r.clock - CutLife.Milliseconds())
 	p.settleAbsences(r.clock - CutLife.Milliseconds())
 	if p.splice != nil {
 		r.nameUnpublished(p, p.splice.CloseEnded(nil))
 	}
 	r.settleUnshown(p, r.clock-CutLife.Milliseconds())
 	r.forget(p)
+	pauses := p.seriesPauses()
 	for s := range p.lanes {
 		s.Tidy()
 	}
+	p.forgetEarlierLives(pauses, r.clock)
 	r.expireRefused(p)
 	r.expireAbsences(p)
 	r.releaseIdle(p)

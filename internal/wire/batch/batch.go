@@ -53,6 +53,7 @@ type Batch struct {
 	Stream    Stream    // the collector or, for a Push that is a whole OTLP export, the resource
 	HAReplica HAReplica // Push: which of several senders of the same series it came from
 	Sender    string    // a name for people: the value of the replica label or, in an Open, the collector's host
+	Interval  uint32    // Push: that at which the gateway has seen other targets of its job scraped, or 0
 	Imported  bool      // Push: it is history from no replica, and may be as old as the retention
 	Confined  bool      // its sender may write only one host, and so says nothing about other producers
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
@@ -60,6 +61,8 @@ type Batch struct {
 	Origin  uint32 // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it
 	Machine uint32 // Sequenced: if the producer's name is one like localhost, a hash of what its collector means by that. Otherwise 0
 	Turns   []Turn // Push, from a server: scrapes of other producers' targets that may have series of this one
+
+	Import Import // of an Imported batch, if its importer says
 
 	Samples   Samples
 	Metadata  []Metadata
@@ -79,6 +82,12 @@ type Batch struct {
 // UnknownTarget is last in a collector's Failing while it has a target that it has not reached since it
 // started, and whose series may be any producer's. Nothing that it sends then shows that a series has gone.
 const UnknownTarget = Forever
+
+// An Import describes the whole job that a batch is part of.
+type Import struct {
+	From int64 // the time at which it begins, or 0 if that is not stated
+	Cut  bool  // its source has older samples, which were left out for the retention
+}
 
 // A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
 type Stream uint32

@@ -15,7 +15,7 @@ const slowerLeader = 15_000
 func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	interval := r.sharedInterval(q)
 	// Whether it is the scrape of a published sample may show only with its lane's next.
-	unsure := r.columns[q.column].last != batch.Never && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
+	unsure := r.isNearRival(q) && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
 	if due := q.arrived + cmp.Or(2*interval, longestFirstGap); unsure && !r.isOwnerGone(q.column) && r.mayWait(q, due) {
 		return due
 	}
@@ -66,6 +66,13 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	return decided
 }
 
+// isNearRival reports whether a value's series is published, and a rival has had it lately.
+func (r *round) isNearRival(q queued) bool {
+	c := &r.columns[q.column]
+	isNear := func(t track) bool { return r.areRivals(q.lane, t.lane) && t.last > q.t-apart }
+	return c.last != batch.Never && slices.ContainsFunc(c.tracks, isNear)
+}
+
 func (s *Splice) isOwnerGone(i int32) bool {
 	owner := s.columns[i].owner
 	return owner != nobody && s.source.Sender(owner).Gone
@@ -90,7 +97,7 @@ func (r *round) sharedInterval(q queued) int64 {
 // all, and no scrape is missing. Each lane by itself would take longer to believe that. Otherwise it returns 0. Unless it is sure, the next samples will tell.
 func (r *round) raisedInterval(q queued, interval int64) (_ int64, sure bool) {
 	slowing := func(t track) bool { return r.source.Standing(t.lane, q.column).Slowing }
-	if interval == 0 || !slices.ContainsFunc(r.columns[q.column].tracks, slowing) {
+	if interval == 0 || !r.isNearRival(q) || !slices.ContainsFunc(r.columns[q.column].tracks, slowing) {
 		return 0, false
 	}
 	own := gapsAround(r.sent(q.lane, q.column, around(q.t, apart)), q.t)
