@@ -100,6 +100,7 @@ func (s *server) start() {
 			s.reached["restored"]++
 		}
 		r.core.OnEffect = r.noteEffect
+		r.core.Tables().AuditEvenly()
 		for other := range s.setup.servers { // A tick that the checkpoint covers may have given a lease.
 			if name := fmt.Sprint("server-", other); name != s.name {
 				r.holders.Ticked(name, s.monotonic())

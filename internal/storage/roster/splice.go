@@ -45,7 +45,8 @@ func (s spliceSource) Type(column int32) model.MetricType {
 func (s spliceSource) Sender(number publish.Lane) publish.Sender {
 	l := s.producer.senders[number]
 	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.Scrapes()
-	return publish.Sender{Name: l.Name, Scrapes: !pushes, Gone: l.Sender.Kind == evidence.Collector && l.State() != lane.Live, Claimed: l.IsClaimed()}
+	collects := l.Sender.Kind == evidence.Collector
+	return publish.Sender{Name: l.Name, Scrapes: !pushes, Collects: collects, Gone: collects && l.State() != lane.Live, Claimed: l.IsClaimed()}
 }
 
 func (s spliceSource) Standing(number publish.Lane, column int32) publish.Standing {

@@ -1,8 +1,6 @@
 package tables
 
 import (
-	"math/rand/v2"
-
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/partial"
@@ -57,11 +55,14 @@ func (j *Job) audit(units []unit, mine func(labels.Labels) bool) (all []unit) {
 	return all
 }
 
+// AuditEvenly spaces the audits evenly, so that a simulation can be replayed. A forger could foresee those. It must come before any job.
+func (t *Tables) AuditEvenly() { t.auditDraw = func() float64 { return 1 } }
+
 // verify compares a unit's claim with what its samples have given.
 func (j *Job) verify(u unit, r *partial.Result) {
 	p := u.feeder.producer
 	if r.Confirms(u.claim, u.grid.End) {
-		p.untilAudit.Store(int32(rand.ExpFloat64() * auditEvery))
+		p.untilAudit.Store(int32(j.auditDraw() * auditEvery))
 	} else {
 		j.disputes.Store(p.id, Dispute{p.id, u.piece.table.view.Text, u.grid.End})
 	}

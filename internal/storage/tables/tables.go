@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,7 @@ type Samples interface {
 // and Publish, none of which waits for any work. Any goroutine may call the rest.
 type Tables struct {
 	stopwatch func() time.Duration // for jobs
+	auditDraw func() float64       // the wait for an audit, as a multiple of the mean
 	disputes  sync.Map             // a Dispute by producer
 	cfg       Config
 	opened    int64
@@ -143,7 +145,7 @@ type extent struct {
 
 // New returns empty tables for a shard that stands at a position.
 func New(cfg Config, position uint64, clock int64) *Tables {
-	t := &Tables{stopwatch: elapsed, cfg: cfg, opened: clock, budget: DefaultBudget(),
+	t := &Tables{stopwatch: elapsed, auditDraw: rand.ExpFloat64, cfg: cfg, opened: clock, budget: DefaultBudget(),
 		tables: map[plan.ID]*table{}, inputs: map[plan.ID]*input{}, loaded: map[plan.ID][]extent{}}
 	t.changeLog.start, t.roster.horizon = position, batch.Forever
 	t.Publish(position, clock)

@@ -90,7 +90,7 @@ func (in *Intake) followScrapes() {
 		}
 		i, s := int32(n.Series), in.at(int32(n.Series))
 		if n.Lag > MaxDelay { // No answer would wait that long, so it is judged by its samples, and found overdue.
-			if s.status != ended && n.T-int64(n.Lag) < s.last { // They are behind its newest, and would not show that it is still there.
+			if s.status != ended && s.last != batch.Never { // Most scrapes have no new sample to show that it is still there.
 				if n.T-s.heardAt() <= int64(n.Before)*3/2+rounding {
 					in.datedBack.Add(i)
 				}

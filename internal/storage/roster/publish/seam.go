@@ -72,10 +72,11 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
 }
 
-// isSuccession reports whether one reading is its sender's last and the other its sender's first, as when a collector comes back with a new folder.
+// isSuccession reports whether one reading is a collector's last and the other a collector's first, as when one comes back with a new folder.
 func (r *round) isSuccession(i int32, old, next reading) bool {
 	for _, t := range r.columns[i].tracks {
-		if name := r.name(t.lane); name == old.sender && t.last > old.T || name == next.sender && t.first < next.T {
+		from := r.source.Sender(t.lane)
+		if from.Name == old.sender && (t.last > old.T || !from.Collects) || from.Name == next.sender && (t.first < next.T || !from.Collects) {
 			return false
 		}
 	}
