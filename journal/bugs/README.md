@@ -51,7 +51,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [An old outage became a clean dip, since its gap was forgotten before its samples](a-gap-was-forgotten-before-its-samples.md)
 - [A sum of gauges against a multiple of the live hosts paged for a dead one](a-gauge-per-live-host-paged-for-a-dead-one.md)
 - [A change can take effect late if its server does not see the client hang up](a-hang-up-that-is-not-seen.md)
-- [A short hole among the first samples of a pushed series to arrive is clean, though older ones then show its interval](a-hole-among-the-first-samples-to-arrive.md)
+- [A short hole among the first samples of a pushed series to arrive was clean, though older ones then showed its interval](a-hole-among-the-first-samples-to-arrive.md)
 - [A hole behind late samples was clean, if their pushed series had ended before them](a-hole-behind-late-samples-after-an-ending.md)
 - [A host's partials can give other values than its samples](a-host-can-lie-about-its-own-values.md)
 - [A host that has only refused series left counts as retired, so windows over its earlier losses are clean](a-host-with-only-refused-series-retires.md)
