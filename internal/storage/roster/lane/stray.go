@@ -160,3 +160,8 @@ func (in *Intake) noteStrays(s *series, samples []Sample) {
 
 // IsStray reports whether all that the sender has sent of a series are strays.
 func (l *Lane) IsStray(column int32) bool { return l.Has(column) && l.at(column).has(stray) }
+
+// promisesNothing is also true of the first two samples of a pusher without up, which may be strays that happened to come before their series' sender.
+func (l *Lane) promisesNothing(s *series) bool {
+	return s.has(stray) || s.sender == evidence.Anonymous && s.gaps[1] == 0 && !l.Scrapes()
+}
