@@ -55,7 +55,8 @@ func (in *Intake) noteReturn(sample *Sample) {
 func (in *Intake) markFinal() {
 	for i := range in.Samples {
 		s := &in.Samples[i]
-		if !s.Doubtful || !s.IsMarker() {
+		late := s.Doubtful || in.batch.Imported // History fills the gap that leads up to its series' live samples.
+		if !late || !s.IsMarker() {
 			continue
 		}
 		s.final = true

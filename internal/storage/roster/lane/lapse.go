@@ -246,7 +246,11 @@ func (v *review) isQuietOn(i int32) bool {
 
 // hasReached reports whether a scrape of a series' target has succeeded since a time.
 func (l *Lane) hasReached(i int32, since int64) bool {
-	return slices.ContainsFunc(l.upsOf(i), func(up int32) bool { return l.scrapes.PartingOf(up, batch.Forever-1).Reached >= since })
+	ups := l.upsOf(i)
+	if len(ups) == 0 {
+		return l.newest > since
+	}
+	return slices.ContainsFunc(ups, func(up int32) bool { return l.scrapes.PartingOf(up, batch.Forever-1).Reached >= since })
 }
 
 // isFollowedBy reports whether another collector took a series' target over only once this one had gone. Two that run side by side need not keep the same series.
