@@ -26,7 +26,7 @@ func KeepsOneSchedule(samples []Sample) bool {
 		}
 		shown = shown || i > 0 && max(gap, gaps[i-1]) <= interval+slack
 	}
-	return shown
+	return shown || len(gaps) == 2 // One lost scrape, with nothing around it, is no second schedule.
 }
 
 // Falls returns, for each fall among a counter's samples, the times from the value before it to the value after.
