@@ -86,6 +86,11 @@ func (r *Roster) retire(p *Producer) {
 // conclude follows whatever has changed a producer's lanes. It publishes what is due, and adds the lanes up to the producer's
 // state, its absences and its seal.
 func (r *Roster) conclude(p *Producer) {
+	for s := range p.lanes {
+		if p.Shared && p.Changed && s.YieldStrays() {
+			r.review(p, s, false)
+		}
+	}
 	// A silent lane's series are overdue one by one beside a live lane, and otherwise absent with their producer.
 	live := p.hasLiveLane(nil)
 	changed := live != (p.state == Live) || live && p.Changed

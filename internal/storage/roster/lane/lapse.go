@@ -214,9 +214,6 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()) && !v.judged.Fails(i, s.last):
 		v.lapsed = v.now
 		v.end(i, v.now)
-	case s.sender == evidence.Anonymous && s.gaps[1] == 0 && !v.Scrapes(): // They were strays that happened to come first.
-		v.end(i, theirs.lastScrape())
-		s.flags |= stray
 	case theirs.status != ended && theirs.status != overdue && other.state == Live && v.hasWaited(s.heardAt()+s.usual(v.interval)):
 		v.end(i, v.now)
 	default:

@@ -161,7 +161,30 @@ func (in *Intake) noteStrays(s *series, samples []Sample) {
 // IsStray reports whether all that the sender has sent of a series are strays.
 func (l *Lane) IsStray(column int32) bool { return l.Has(column) && l.at(column).has(stray) }
 
-// promisesNothing is also true of the first two samples of a pusher without up, which may be strays that happened to come before their series' sender.
+// promisesNothing is also true of the first two samples of a pusher without up, and of sporadic ones. They may be strays that
+// happened to come before their series' sender.
 func (l *Lane) promisesNothing(s *series) bool {
-	return s.has(stray) || s.sender == evidence.Anonymous && s.gaps[1] == 0 && !l.Scrapes()
+	return s.has(stray) || s.sender == evidence.Anonymous && (s.gaps[1] == 0 || s.mayBeStray()) && !l.Scrapes()
+}
+
+// YieldStrays takes those for strays once another sender has their series. If it reports true, the lane must be reviewed.
+func (l *Lane) YieldStrays() (yielded bool) {
+	if l.Sender.Kind != evidence.Anonymous || l.open == 0 || l.Scrapes() {
+		return false
+	}
+	for i, s := range l.all {
+		if s.status == ended || l.senders[i] < 2 || !l.promisesNothing(s) {
+			continue
+		}
+		for _, other := range l.Lanes {
+			if other.Sender.Kind != evidence.Import && other.Has(i) && other.at(i).last > s.last {
+				l.noteMissedBefore(i, other.at(i).first)
+				l.setStatus(s, ended)
+				s.flags |= stray
+				yielded = true
+				break
+			}
+		}
+	}
+	return yielded
 }
