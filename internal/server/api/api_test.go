@@ -18,6 +18,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
+	"vouch/internal/ruler"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
@@ -201,7 +202,7 @@ func (*serving) Ready() bool         { return true }
 func TestAQueryIsDatedAgainIfTheServerLearnsThatItHasSlept(t *testing.T) {
 	c := clock.NewCollector(func() (wall, monotonic time.Duration) { return 1000 * time.Second, 0 })
 	waking := func() *plan.Plan { c.Follow(4600_000, 0); return new(plan.Plan) }
-	node := &serving{backend: Backend{Engine: query.New(query.Config{Plan: waking, Now: c.Now})}}
+	node := &serving{backend: Backend{Ruler: new(ruler.Ruler), Engine: query.New(query.Config{Plan: waking, Now: c.Now})}}
 	a := New(Config{Node: node, Clock: c, Defaults: query.Defaults(), Timeout: time.Hour, Registry: prometheus.NewRegistry()})
 	w := httptest.NewRecorder()
 	a.ServeHTTP(w, httptest.NewRequest("GET", "/api/v1/query?query=time()", nil))

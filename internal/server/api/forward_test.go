@@ -11,6 +11,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -32,7 +33,7 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 		r := querytest.New(t, 1, at+60_000)
 		r.Push(querytest.Series(t, at, time.Minute, `x{instance="a"} 1 1`)...)
 		change(r)
-		return &Backend{Engine: r.Engine}
+		return &Backend{Ruler: new(ruler.Ruler), Engine: r.Engine}
 	}
 	backends := map[string]*Backend{
 		"done":      backend(func(r *querytest.Rig) { r.Declare(declared) }),
