@@ -135,8 +135,9 @@ func (p *producer) store(in *series, s sample, hidden bool) error {
 	default:
 		s.unsent = true
 		s.stream = in.last().stream
+		s.pushed = !p.scrapedAt(s.t) && !p.signsOff(in, s)
 		in.shown = slices.Insert(in.shown, i, s)
-		if i, had := in.search(s.t); !had {
+		if i, had := in.search(s.t); !had && !s.pushed {
 			in.samples = slices.Insert(in.samples, i, s)
 		}
 	}
@@ -151,12 +152,19 @@ func (p *producer) hasRival(a arrived) bool {
 	})
 }
 
-// mayMark reports whether a shard may write a stale marker of its own: at the time of a collector's scrape that lacked the series.
+// mayMark reports whether a shard may write a stale marker of its own: at the time of a scrape that lacked the series.
 func (p *producer) mayMark(in *series, t int64) bool {
 	return slices.ContainsFunc(p.series, func(s *series) bool {
+		isUp := s.labels.Get(model.MetricNameLabel) == "up" // A push is a scrape only if it has one.
 		return slices.ContainsFunc(s.kept, func(scrape sample) bool {
-			return scrape.t == t && !scrape.pushed && !slices.ContainsFunc(in.kept, func(x sample) bool { return x.t == t && x.sameSender(scrape) })
+			return scrape.t == t && (!scrape.pushed || isUp) && !slices.ContainsFunc(in.kept, func(x sample) bool { return x.t == t && x.sameSender(scrape) })
 		})
+	})
+}
+
+func (p *producer) scrapedAt(t int64) bool {
+	return slices.ContainsFunc(p.series, func(s *series) bool {
+		return slices.ContainsFunc(s.kept, func(x sample) bool { return x.t == t && !x.pushed })
 	})
 }
 
@@ -173,7 +181,8 @@ func (c *check) checkShown(v *view) error {
 			if x.position > v.position() || x.marker() || x.t < max(c.Start, v.horizon()) || x.t > c.lastStep() {
 				continue
 			}
-			if i, shown := search(s.shown, x.t); !shown && (x.pushed || !s.standsIn(i, x, v.interval)) {
+			i, shown := search(s.shown, x.t)
+			if shown && s.shown[i].unsent || !shown && (x.pushed || !s.standsIn(i, x, v.interval)) {
 				return fmt.Errorf("%s at %d is kept, and neither shown nor named", s.labels, x.t)
 			}
 		}
