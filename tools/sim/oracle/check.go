@@ -182,7 +182,7 @@ func (c *check) checkWatermark() error {
 		if named && isAway(a) || !v.known() {
 			continue
 		}
-		if c.watermark > max(v.sealed, v.through+v.rhythm) {
+		if c.watermark > max(v.sealed, v.through+v.rhythm, v.strayedTo()) {
 			return fmt.Errorf("%s is required, but has sealed only %d, with samples up to %d", v.id, v.sealed, v.through)
 		}
 		if named || !c.readsPresent() {

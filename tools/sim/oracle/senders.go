@@ -234,3 +234,25 @@ func (s sample) count() float64 {
 	}
 	return s.f
 }
+
+// strayedTo is how far strays may make a producer complete. One that comes once its collector's series has ended is a pusher's sample.
+func (v *view) strayedTo() int64 {
+	to := v.shownThrough
+	for _, s := range v.saved {
+		var scraped sample
+		for _, x := range s.kept {
+			if !x.pushed {
+				scraped = x
+			} else if scraped.position != 0 && x.position <= v.position() && v.endedBetween(scraped.position, x.position) {
+				to = max(to, x.t+longestRhythm)
+			}
+		}
+	}
+	return to
+}
+
+// endedBetween reports whether a series with no scrape from one position to another may have ended.
+func (v *view) endedBetween(from, to uint64) bool {
+	signedOff := slices.ContainsFunc(v.heard, func(a arrival) bool { return a.kind == batch.Retire && from <= a.position && a.position < to })
+	return signedOff || from < to && v.log[to].clock > v.log[from].clock+min(v.limits.Retire, endAfter)
+}
