@@ -49,12 +49,21 @@ func (s spliceSource) Sender(number publish.Lane) publish.Sender {
 	return publish.Sender{Name: l.Name, Scrapes: !pushes, Collects: collects, Gone: collects && l.State() != lane.Live, Claimed: l.IsClaimed()}
 }
 
-func (s spliceSource) Standing(number publish.Lane, column int32) publish.Standing {
-	var l *lane.Lane
-	if int(number) < len(s.producer.senders) {
-		l = s.producer.senders[number].orNil()
+// lane is nil if it has been forgotten.
+func (s spliceSource) lane(number publish.Lane) *lane.Lane {
+	if int(number) >= len(s.producer.senders) {
+		return nil
 	}
-	return l.Standing(column)
+	return s.producer.senders[number].orNil()
+}
+
+func (s spliceSource) Standing(number publish.Lane, column int32) publish.Standing {
+	return s.lane(number).Standing(column)
+}
+
+func (s spliceSource) EndedBy(number publish.Lane, column int32, marker int64) bool {
+	l := s.lane(number)
+	return l != nil && l.EndedBy(column, marker)
 }
 
 func (s spliceSource) Read(column int32, sender string, span batch.Span) (samples []publish.Sample) {

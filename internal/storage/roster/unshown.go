@@ -57,7 +57,7 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 			break
 		}
 	}
-	holes = holes.withoutAll(shown)
+	holes = holes.withoutAll(shown).withoutAll(provenGone(column, claims))
 	interval = cmp.Or(interval, p.interval, lane.FirstInterval)
 	for _, hole := range holes {
 		grace := interval + absence.Jitter(interval) // Two healthy senders see a series begin or end up to that far apart.
@@ -79,6 +79,23 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 		}
 	}
 	return gaps
+}
+
+// provenGone returns the times for which one lane's successful scrapes lacked a series, and no other lane covers it.
+func provenGone(column int32, claims []claim) (gone []batch.Span) {
+	for _, c := range claims {
+		for _, away := range c.away[column] {
+			if !c.EndedBy(column, away.From+1) {
+				continue
+			}
+			rest := spans{away}
+			for _, other := range claims {
+				rest = rest.withoutAll(other.cover(column))
+			}
+			gone = append(gone, rest...)
+		}
+	}
+	return gone
 }
 
 // shownBy returns the steps for which the published series is whole, in a time for which it is one sender's, or a stale marker.

@@ -86,6 +86,9 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 			}
 			proven = true
 		case !state.holds():
+		case state == silent && rival && !q.inferred && r.source.EndedBy(q.lane, q.column, q.t):
+		case state == silent && r.source.Sender(other.lane).Collects && q.inferred:
+			return false, decided // Its spool may have the rest of the scrape.
 		case state == silent && rival && r.publishesTurn(q.lane, q.t, r.group.columns):
 		case state == has && rival && other.last <= q.t: // It may have sent its last.
 			interval := cmp.Or(r.source.Standing(other.lane, q.column).Interval, r.interval())

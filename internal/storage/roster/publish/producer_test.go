@@ -92,6 +92,8 @@ func (p *producer) Standing(lane publish.Lane, i int32) publish.Standing {
 	return s
 }
 
+func (p *producer) EndedBy(publish.Lane, int32, int64) bool { return false }
+
 func (p *producer) Read(i int32, sender string, span batch.Span) []publish.Sample {
 	p.reads++
 	all := p.stored[storedKey{i, sender}]

@@ -59,6 +59,8 @@ type Source interface {
 	Type(column int32) model.MetricType
 	Sender(Lane) Sender
 	Standing(lane Lane, column int32) Standing
+	// EndedBy reports whether a lane's scrape of a series' target succeeded at just the time of a stale marker.
+	EndedBy(lane Lane, column int32, marker int64) bool
 	// Read returns the stored samples of a sender's hidden series in a span, in order, or those of the published
 	// series if sender is empty. The caller keeps them.
 	Read(column int32, sender string, span batch.Span) []Sample
