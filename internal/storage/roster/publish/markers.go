@@ -86,9 +86,9 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 			}
 			proven = true
 		case !state.holds():
-		case state == silent && rival && !q.inferred && r.source.EndedBy(q.lane, q.column, q.t):
-		case state == silent && r.source.Sender(other.lane).Collects && q.inferred:
-			return false, decided // Its spool may have the rest of the scrape.
+		case state == silent && !r.hasHad(q) && r.source.Sender(other.lane).Collects:
+			return false, decided // This may be a part of a scrape, whose rest is in a spool.
+		case state == silent && rival && r.hasHad(q) && r.source.EndedBy(q.lane, q.column, q.t):
 		case state == silent && rival && r.publishesTurn(q.lane, q.t, r.group.columns):
 		case state == has && rival && other.last <= q.t: // It may have sent its last.
 			interval := cmp.Or(r.source.Standing(other.lane, q.column).Interval, r.interval())
@@ -99,6 +99,12 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 		}
 	}
 	return proven, decided
+}
+
+// hasHad reports whether an ending's lane had the series before it.
+func (r *round) hasHad(q queued) bool {
+	own := r.columns[q.column].track(q.lane)
+	return own != nil && own.first <= q.t && !r.source.Standing(q.lane, q.column).Stray
 }
 
 // showsMore reports whether a lane has published, for its scrape at t, a series of the group that another lane lacks.
