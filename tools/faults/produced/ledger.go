@@ -173,7 +173,7 @@ func (s *Series) Marked(t int64) {
 	i, _ := s.search(t + 1)
 	switch n := len(s.samples); {
 	case i > 0 && s.samples[i-1].marker():
-	case n > 0 && s.ended != nil && s.ended.t <= t && s.samples[n-1].t < t:
+	case n > 0 && s.ended != nil && s.ended.t <= t+s.Lag && s.samples[n-1].t < t: // It may have the date of the series that takes its place.
 		s.samples = append(s.samples, sample{t: t, v: Stale, sent: Never, acked: Never})
 	default:
 		s.failures = append(s.failures, t)
