@@ -34,7 +34,7 @@ func (in *Intake) FindStrays() {
 // mayBeStray is false of a series that its sender has been keeping up.
 func (s *series) mayBeStray() bool {
 	sporadic := !s.has(regular|isUp|stale) && !s.slow && s.interval() > FirstInterval*3/2
-	return s.last == batch.Never || s.has(stray) || sporadic
+	return s.last == batch.Never || s.status == ended || sporadic
 }
 
 // setStraysAside takes them out of the batch's samples, and gives those that are late or copies to the lanes that have their series.
@@ -106,7 +106,8 @@ func (in *Intake) mayHaveScraped(column int32, t int64) bool {
 			continue
 		}
 		tried++
-		if tried > mostTried || in.at(up).last == t || in.job(up) == in.job(column) || len(in.between(up, t-1, t+1)) > 0 {
+		ofJob := (in.at(up).status != ended || in.at(up).turnAt(t)) && in.job(up) == in.job(column)
+		if tried > mostTried || in.at(up).last == t || ofJob || len(in.between(up, t-1, t+1)) > 0 {
 			return true
 		}
 	}
@@ -122,7 +123,9 @@ func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) boo
 		return false
 	}
 	theirs := owner.at(s.column)
-	if s.interval() > max(theirs.interval(), FirstInterval)*3/2 && !s.has(regular) { // Two long pauses are often about alike.
+	// Two gaps are often about alike by chance.
+	punctual := newest >= in.Clock-in.Times.Overdue.Milliseconds() && s.keepsTime(samples[0].T-s.last)
+	if !s.has(regular) && (!punctual || s.interval() > max(theirs.interval(), FirstInterval)*3/2) {
 		return false
 	}
 	return owner.state != Live || theirs.status > delayed || s.has(regular) && !theirs.isOnSchedule(newest)
