@@ -28,10 +28,7 @@ func TestChangesThatWereGivenUpAreNotMadeWhenANodeWakes(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--nodes", "4", "--shards", "2")
 	declareCounts(t, c)
-	c.Kill("gateway-0")
-	gateway := c.Process("gateway-0")
-	gateway.Argv = append(gateway.Argv, "--allow-deletion")
-	c.Restart("gateway-0")
+	allowDeletion(t, c)
 	pushOneByOne(t, c, "lost", 5)
 	const deletion = "admin/tsdb/delete_series?match[]=lost"
 	changes := [][3]string{

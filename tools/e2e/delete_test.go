@@ -14,6 +14,7 @@ import (
 func TestDeletedSeriesStayDeletedOnEveryServer(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--nodes", "4", "--shards", "4")
+	allowDeletion(t, c)
 	declareCounts(t, c)
 	tr := newTraffic(t, c)
 	stop := tr.run(t)
@@ -21,7 +22,7 @@ func TestDeletedSeriesStayDeletedOnEveryServer(t *testing.T) {
 	pushOneByOne(t, c, "lost", 5)
 	firstCountIs(t, c, "lost", 5)
 	deletes := func(selector string, status string) error {
-		reply, err := harness.Do(t.Context(), "POST", c.Query[0]+"/api/v1/admin/tsdb/delete_series?match[]="+url.QueryEscape(selector), nil)
+		reply, err := harness.Do(t.Context(), "POST", c.Push[0]+"/api/v1/admin/tsdb/delete_series?match[]="+url.QueryEscape(selector), nil)
 		if err != nil {
 			return err
 		}
@@ -62,4 +63,12 @@ func TestDeletedSeriesStayDeletedOnEveryServer(t *testing.T) {
 	c.Restart("server-1")
 	awaitSettled(t, c)
 	check()
+}
+
+func allowDeletion(t *testing.T, c *harness.Cluster) {
+	c.Kill("gateway-0")
+	gateway := c.Process("gateway-0")
+	gateway.Argv = append(gateway.Argv, "--allow-deletion")
+	c.Restart("gateway-0")
+	harness.Eventually(t, func() error { return lacks(askRaw(t, c.Push[0], "labels"), "200 OK") })
 }
