@@ -44,7 +44,7 @@ func (l *Lane) Standing(column int32) publish.Standing {
 	}
 	s := l.at(column)
 	return publish.Standing{First: s.first, Last: s.last, Interval: s.scrapeInterval(), Slowing: int64(s.gaps[0]) > s.scrapeInterval()*5/4,
-		Delay: l.delayOf(s).millis(), Marker: s.has(stale), Stray: l.promisesNothing(s), Open: s.status < failing}
+		Delay: l.delayOf(s).millis(), Marker: s.has(stale), Dated: s.has(stamped), Stray: l.promisesNothing(s), Open: s.status < failing}
 }
 
 // scrapeInterval is the former one while the pace is in doubt. A sender that loses every other scrape looks

@@ -79,6 +79,8 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 		}
 		rival := r.areRivals(q.lane, other.lane)
 		switch state, due := r.stateAt(other.lane, q.column, q.t); {
+		case !r.hasHad(q) && r.source.Standing(other.lane, q.column).Dated:
+			return false, decided // Its own scraper would have left it in answers too.
 		case rival && r.showsMore(q.lane, other.lane, q.t):
 			if replaced := r.turnOf(q.lane, q.t, r.lackedBy(other.lane, q.t)); state == has && replaced > q.t {
 				r.queueEnding(q.lane, q.column, replaced) // Until then, answers would have neither.
