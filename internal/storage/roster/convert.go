@@ -59,9 +59,7 @@ func (r *Roster) readMergedProducer(p *Producer, names []labels.Labels, d *codec
 		merged.SetFailure(readLabels(d), d.Varint64(), d.Varint64())
 	}
 	merged.ReadAbsences(d)
-	for range d.Count() {
-		p.lists.remember(p.decodeList(d), len(p.columns))
-	}
+	p.readOldLists(d)
 	if format != checkpointOfFormat5 {
 		return merged
 	}
@@ -95,7 +93,14 @@ func (r *Roster) readOldestProducer(p *Producer, d *codec.Decoder) *lane.Merged 
 	p.complete = p.seal
 	merged := p.newMerged(names, due)
 	p.setAdded(merged.ReadOldestSeries(d))
+	p.readOldLists(d)
 	return merged
+}
+
+func (p *Producer) readOldLists(d *codec.Decoder) {
+	for range d.Count() {
+		p.lists.remember(p.decodeList(d), len(p.columns))
+	}
 }
 
 func (p *Producer) newMerged(names []labels.Labels, due int64) *lane.Merged {

@@ -118,7 +118,8 @@ func (in *Intake) mayHaveScraped(column int32, t int64) bool {
 // one more of them, and times of their own.
 func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) bool {
 	newest := samples[len(samples)-1].T
-	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
+	drift := (in.Clock - newest) - (s.heardAt() - s.last)
+	live := newest >= in.Clock-in.Wait && max(drift, -drift) <= min(in.Times.Overdue.Milliseconds(), newest-s.last)/2
 	if s.gaps[0] == 0 || !live || !Similar(samples[0].T-s.last, s.interval()) {
 		return false
 	}
