@@ -58,7 +58,7 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	if old.sender == next.sender || kind == model.MetricTypeGauge {
 		return true
 	}
-	if kind == model.MetricTypeUnknown && !r.actsLikeCounter(i, old, next, max(gaugeSamples*interval, doubt)) {
+	if kind == model.MetricTypeUnknown && (r.isSuccession(i, old, next) || !r.actsLikeCounter(i, old, next, max(gaugeSamples*interval, doubt))) {
 		return true
 	}
 	fell := func(of reading, after int64) bool {
@@ -70,6 +70,17 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 		return false
 	}
 	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
+}
+
+// isSuccession reports whether one reading is a collector's last and the other a collector's first, as when one comes back with a new folder.
+func (r *round) isSuccession(i int32, old, next reading) bool {
+	for _, t := range r.columns[i].tracks {
+		from := r.source.Sender(t.lane)
+		if from.Name == old.sender && (t.last > old.T || !from.Collects) || from.Name == next.sender && (t.first < next.T || !from.Collects) {
+			return false
+		}
+	}
+	return true
 }
 
 // actsLikeCounter reports whether a series has risen within reach of a seam, and neither lane has seen it fall more than a reset explains.

@@ -97,7 +97,7 @@ func (r *round) sharedInterval(q queued) int64 {
 // all, and no scrape is missing. Each lane by itself would take longer to believe that. Otherwise it returns 0. Unless it is sure, the next samples will tell.
 func (r *round) raisedInterval(q queued, interval int64) (_ int64, sure bool) {
 	slowing := func(t track) bool { return r.source.Standing(t.lane, q.column).Slowing }
-	if interval == 0 || !slices.ContainsFunc(r.columns[q.column].tracks, slowing) {
+	if interval == 0 || !r.isNearRival(q) || !slices.ContainsFunc(r.columns[q.column].tracks, slowing) {
 		return 0, false
 	}
 	own := gapsAround(r.sent(q.lane, q.column, around(q.t, apart)), q.t)
