@@ -52,10 +52,12 @@ Both scenarios begin on a real build of `58391f9b`, with its collectors and gate
 | `upgrade`: five servers restarted in turn, a second apart | 3,413 | 0 | 10.4 s | 11.9 s |
 | `upgrade-killed`: three killed, one again while converting, one late | 2,929 | 0 | 2.4 s | 3.6 s |
 
+A later run of both failed: the encoding of a cut had changed, and one from before the upgrade was called invalid. It is now `cut_expired`.
+
 `tools/upgrades` opens folders, backups and spools that `e4d012a` and `58391f9b` wrote. A test there with one late server could not work: unpacked folders are copies, so their servers rightly wait for all three.
 
 ## What it costs, and what is not covered
 
 - Every shard crosses the network twice. That has not been timed with large shards. By arithmetic, a terabyte at 100 MB/s takes three hours, in which one replica does all of a shard's work, and the log is not trimmed until the first copy is whole.
-- If the converter has a damaged segment, the others cannot copy it, and cannot lend to it while they are closed. The log says to stop that server.
+- If the converter has a damaged segment, the others cannot copy it, and cannot lend to it while they are closed. So another converts in its place. If all three are damaged, one serves and the others keep waiting.
 - The ledger of alerts needs no conversion: its snapshots are in its log, so every server starts from the same one. A decision of format 4 that is void by the new rules is made again.

@@ -35,9 +35,11 @@ func (c cut) String() string {
 
 var errCut = errors.New("the cut is not one of this cluster's; copy it whole from a certificate")
 
+var errOlderCut = errors.New("that cut is from before the cluster was upgraded; ask again without cut")
+
 func parseCut(text string, shards int) (cut, error) {
 	c, err := parseAnyCut(text)
-	if len(c.positions) != shards {
+	if err == nil && len(c.positions) != shards {
 		err = errCut
 	}
 	return c, err
@@ -57,8 +59,11 @@ func (a *attempt) rulesOfCut() uint64 {
 
 func parseAnyCut(text string) (c cut, err error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(b) < 5 || b[0] != cutFormat || crc32.ChecksumIEEE(b[:len(b)-4]) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
+	if err != nil || len(b) < 5 || b[0] > cutFormat || crc32.ChecksumIEEE(b[:len(b)-4]) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
 		return c, errCut
+	}
+	if b[0] < cutFormat {
+		return c, errOlderCut
 	}
 	d := codec.NewDecoder(b[1 : len(b)-4])
 	c.history = d.Be64()

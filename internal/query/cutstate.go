@@ -154,7 +154,9 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 		a.sharedCut = nil
 		return nil
 	}
-	if a.cut, err = parseCut(a.req.Cut, len(a.shards)); err != nil {
+	if a.cut, err = parseCut(a.req.Cut, len(a.shards)); errors.Is(err, errOlderCut) {
+		return refusal.New(refusal.CutExpired, "%v", err).ForGood()
+	} else if err != nil {
 		return Invalid{err}
 	}
 	if a.cut.history != a.history {

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,9 +15,11 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 func TestAQueryBeyondRetentionSaysSo(t *testing.T) {
@@ -186,4 +189,12 @@ func TestASpoolIsTakenAsFarBackAsTheRetention(t *testing.T) {
 	f(batch.Resend, 16*day, false)
 	f(batch.Resend, 3*day, true)
 	f(batch.Push, 2*day, false)
+}
+
+func TestACutFromBeforeAnUpgradeHasExpired(t *testing.T) {
+	const ofVersion03 = "AkZx_Ebgr1iHxuuGy95oxgwvNT42NCEjIyMjCJ-zxA"
+	_, err := querytest.New(t, 10, epoch).Ask("x", querytest.At(epoch), func(r *query.Request) { r.Cut = ofVersion03 })
+	if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.CutExpired {
+		t.Errorf("it gives %v", err)
+	}
 }

@@ -88,10 +88,11 @@ func (db *DB) surely(now time.Time) int64 {
 	return now.Add(-db.cfg.Clock.Leapt(db.cfg.Retention)).UnixMilli()
 }
 
-// Usage is how a DB stands with its retention.
+// Usage is how a DB stands with its retention and its disk.
 type Usage struct {
 	Dropped int64 `json:"dropped,omitempty"` // it has dropped a segment that ended just before this time
 	Full    bool  `json:"full,omitempty"`    // it is within one large segment of its limit on size
+	Damaged bool  `json:"damaged,omitempty"` // a segment waits for repair
 }
 
 // Usage never waits for the disk.
@@ -99,7 +100,11 @@ func (db *DB) Usage() Usage {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	limit := db.cfg.RetentionBytes
-	return Usage{Dropped: max(0, db.dropped), Full: limit > 0 && db.keptBytes() >= limit-limit/segmentsInLimit}
+	return Usage{
+		Dropped: max(0, db.dropped),
+		Full:    limit > 0 && db.keptBytes() >= limit-limit/segmentsInLimit,
+		Damaged: slices.ContainsFunc(db.segments, func(s *stored) bool { return s.damaged.Load() }),
+	}
 }
 
 // keptBytes is the size of the segments that are to stay as they are. The caller holds the lock.

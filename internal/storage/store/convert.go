@@ -52,6 +52,7 @@ type closedReplica struct {
 // A conversionSurvey is what a shard's owners have lately said that they have of it.
 type conversionSurvey struct {
 	open    []string
+	damaged bool   // one of those has a segment that waits for repair
 	opening bool   // one is loading the shard, or converting it
 	best    string // of those that wait. It has the newest checkpoint, and so leaves the fewest records to the new rules
 	waiting int
@@ -66,7 +67,8 @@ func (d *directory) survey(owners []string, index int) (s conversionSurvey) {
 		if l == nil || l.alive.Err() != nil {
 			continue
 		}
-		if _, open := l.Replicas[index]; open {
+		if c, open := l.Replicas[index]; open {
+			s.damaged = s.damaged || c.Usage.Damaged
 			s.open = append(s.open, name)
 		}
 		switch closed := l.Closed[index]; closed.State {
@@ -92,10 +94,15 @@ func (r *replica) awaitConversion(ctx context.Context) (mustConvert bool) {
 		owners := s.cfg.Log.Owners(r.stream)
 		found := s.directory.survey(owners, r.handle.index)
 		sources := slices.DeleteFunc(found.open, func(name string) bool { return name == s.cfg.Name })
+		// A damaged replica can neither be copied, nor be repaired from closed ones. Each of those tries once to take its place.
+		if len(sources) == 1 && found.damaged && !r.hasConverted {
+			sources = nil
+		}
 		if len(sources) > 0 && r.copyConverted(ctx, sources) {
 			return false
 		}
-		if len(sources) > 0 || found.opening || found.best != s.cfg.Name {
+		isAttended := len(sources) > 0 || found.opening
+		if isAttended || found.best != s.cfg.Name || r.handle.lacksMajority() {
 			unattendedSince = now()
 			continue
 		}
@@ -104,6 +111,7 @@ func (r *replica) awaitConversion(ctx context.Context) (mustConvert bool) {
 			wait = shortConversionWait
 		}
 		if now()-unattendedSince >= wait {
+			r.hasConverted = true
 			return true
 		}
 	}
@@ -120,8 +128,7 @@ func (r *replica) copyConverted(ctx context.Context, sources []string) (copied b
 	r.store.copyingConverted.Unlock()
 	if err != nil && ctx.Err() == nil {
 		r.setState(apiv1.ShardUnconverted, err)
-		r.logger.Warn("cannot copy the converted shard; still trying; check that this disk has room for the shard twice, "+
-			"and if the peer's copy is damaged, stop that server, so that another converts the shard", "err", err)
+		r.logger.Warn("cannot copy the converted shard; still trying; check that this disk has room for the shard twice", "err", err)
 		pause.For(ctx, conversionWait)
 	}
 	return err == nil

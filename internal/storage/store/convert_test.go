@@ -137,3 +137,20 @@ func TestAConversionKeepsABatchWhoseListTheNewRulesHaveDropped(t *testing.T) {
 	nodes[0].start()
 	wantOneState(t, nodes[:1], saved)
 }
+
+func TestAShardIsConvertedAgainIfItsOnlyConvertedReplicaIsDamaged(t *testing.T) {
+	nodes, saved := stopAsOlderFormat(t)
+	first := nodes[2]
+	flip(t, filepath.Join(first.cfg.Dir, Streams(1)[0]), 0)
+	first.start()
+	first.awaitReady()
+	nodes[0].start()
+	nodes[1].start()
+	wantOneState(t, nodes[:2], saved)
+	saved = append(saved, nodes[0].save("after", 1)...)
+	eventually(t, "the damaged replica has been replaced", func() bool {
+		status := first.replicaOf("").status()
+		return status.State == apiv1.ShardServing && status.Damaged == 0
+	})
+	wantOneState(t, nodes, saved)
+}

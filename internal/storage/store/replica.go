@@ -61,8 +61,9 @@ type replica struct {
 	samples, refused   atomic.Uint64 // for operators
 	wanted             atomic.Uint64 // a backup waits for a checkpoint of this position
 
-	trimmed atomic.Uint64 // the log is known to be trimmed behind this position
-	source  string        // the peer that gave the last snapshot; belongs to run
+	trimmed      atomic.Uint64 // the log is known to be trimmed behind this position
+	source       string        // the peer that gave the last snapshot; belongs to run
+	hasConverted bool          // the shard, or has tried to; likewise
 
 	telling sync.Mutex          // guards the next
 	closed  shardlog.Checkpoint // what the log is told while there is no core
