@@ -45,14 +45,14 @@ but a script that restarts all servers in turn would then leave the first ones d
 
 ## Measured
 
-Both scenarios begin on a real build of `58391f9b`, with its collectors and gateways, under the recorder's load. One run each, on a loaded machine, with shards of a few megabytes:
+Both scenarios begin on a real build of `58391f9b`, with its collectors and gateways, under the recorder's load. Three runs each, the first before the new roster, on a loaded machine and with tiny shards:
 
 | scenario | answers checked | wrong, or samples lost | longest wait for an answer | for an acknowledgement |
 | --- | --- | --- | --- | --- |
-| `upgrade`: five servers restarted in turn, a second apart | 3,413 | 0 | 10.4 s | 11.9 s |
-| `upgrade-killed`: three killed, one again while converting, one late | 2,929 | 0 | 2.4 s | 3.6 s |
+| `upgrade`: five servers restarted in turn, a second apart | about 3,400 a run | 0 | 10.4 to 10.6 s | 10.9 to 11.9 s |
+| `upgrade-killed`: three killed, one again while converting, one late | about 2,800 a run | 0 | 2.4 to 4.7 s | 3.6 to 7.6 s |
 
-A later run of both failed: the encoding of a cut had changed, and one from before the upgrade was called invalid. It is now `cut_expired`.
+The second run of both failed: the encoding of a cut had changed, and one from before the upgrade was called invalid. It is now `cut_expired`.
 
 `tools/upgrades` opens folders, backups and spools that `e4d012a` and `58391f9b` wrote. A test there with one late server could not work: unpacked folders are copies, so their servers rightly wait for all three.
 
