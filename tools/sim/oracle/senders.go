@@ -174,7 +174,7 @@ func (p *producer) signsOff(in *series, marker sample) bool {
 	return p.resumed != 0 && a.kind == batch.Retire && a.position == marker.position && a.stream == in.last().stream && marker.t > in.last().t
 }
 
-// checkShown looks for a value that an answer reads past, though it names nobody. Only another collector's scrape may stand in for it.
+// checkShown looks for a value that an answer reads past, though it names nobody. Only one scrape may stand in for another.
 func (c *check) checkShown(v *view) error {
 	for _, s := range v.matching {
 		for _, x := range s.kept {
@@ -182,12 +182,19 @@ func (c *check) checkShown(v *view) error {
 				continue
 			}
 			i, shown := search(s.shown, x.t)
-			if shown && s.shown[i].unsent || !shown && (x.pushed || !s.standsIn(i, x, v.interval)) {
+			if shown && s.shown[i].unsent || !shown && (x.pushed && !v.pushesUp() || !s.standsIn(i, x, v.interval)) {
 				return fmt.Errorf("%s at %d is kept, and neither shown nor named", s.labels, x.t)
 			}
 		}
 	}
 	return nil
+}
+
+// pushesUp reports whether the producer's pusher is a scraper too.
+func (p *producer) pushesUp() bool {
+	return slices.ContainsFunc(p.series, func(s *series) bool {
+		return s.labels.Get(model.MetricNameLabel) == "up" && slices.ContainsFunc(s.kept, func(x sample) bool { return x.pushed })
+	})
 }
 
 // standsIn reports whether a shown sample beside a place is within an interval of one that is not shown.
