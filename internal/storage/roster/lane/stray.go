@@ -33,8 +33,11 @@ func (in *Intake) FindStrays() {
 
 // mayBeStray is false of a series that its sender has been keeping up.
 func (s *series) mayBeStray() bool {
-	sporadic := !s.has(regular|isUp|stale) && !s.slow && s.interval() > FirstInterval*3/2
-	return s.last == batch.Never || s.status == ended || sporadic
+	return s.last == batch.Never || s.status == ended || s.isSporadic()
+}
+
+func (s *series) isSporadic() bool {
+	return !s.has(regular|isUp|stale) && !s.slow && s.interval() > FirstInterval*3/2
 }
 
 // setStraysAside takes them out of the batch's samples, and gives those that are late or copies to the lanes that have their series.
@@ -168,7 +171,7 @@ func (l *Lane) IsStray(column int32) bool { return l.Has(column) && l.at(column)
 // promisesNothing is also true of the first two samples of a pusher without up, and of sporadic ones. They may be strays that
 // happened to come before their series' sender.
 func (l *Lane) promisesNothing(s *series) bool {
-	return s.has(stray) || s.sender == evidence.Anonymous && (s.gaps[1] == 0 || s.mayBeStray()) && !l.Scrapes()
+	return s.has(stray) || s.sender == evidence.Anonymous && (s.gaps[1] == 0 || s.isSporadic()) && !l.Scrapes()
 }
 
 // YieldStrays takes those for strays once another sender has their series. If it reports true, the lane must be reviewed.
