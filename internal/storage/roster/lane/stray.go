@@ -23,6 +23,10 @@ func (in *Intake) FindStrays() {
 				in.ownerOf[s.column] = owner
 				s.flags |= stray
 			} else if s.has(stray) {
+				if owner == nil { // Its strays have shown no schedule.
+					s.gaps = [2]int32{}
+					s.flags &^= regular
+				}
 				in.noteAway(s.column, s.first, s.last-s.interval(), 0)
 				in.setStatus(s, overdue)
 				s.flags &^= stray
