@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -140,4 +141,22 @@ func TestABareRangeOfARecordedNameHasWhatWasSent(t *testing.T) {
 	}
 	// Samples with a result's own labels, as those of an import have, count until the rule has one.
 	d.wantValues(`sum_over_time(r{site="hq"}[1m])`, epoch, "", 4*7+2*1)
+}
+
+// The external label of the sender of r is region="eu", which x has too.
+func TestAnEdgeThatSharesTheLabelsOfARulesInputsIsTakenForACopy(t *testing.T) {
+	t.Parallel()
+	sends := func(external string, series ...string) string {
+		return strings.ReplaceAll(strings.Join(series, "\n"), "{", "{"+external+",") + "\n"
+	}
+	edge := sends("region='eu'", "r{} 40") + sends("site='hq'", "x{instance='h',region='eu'} 1")
+	movedFrom := sends("region='eu'", "r{} 40", "x{instance='h',site='hq'} 1")
+	if a, b := querytest.Series(t, 0, 0, edge), querytest.Series(t, 0, 0, movedFrom); !reflect.DeepEqual(a, b) {
+		t.Fatalf("with an edge the cluster gets %v, and from a Prometheus that is being replaced %v", a, b)
+	}
+	_, told := watchScript(t, 0, func(_ int64, say func(string, ...any)) { say("%s", edge) },
+		`record: r, expr: sum(x)`, `alert: High, expr: r > 10`, `alert: EdgeHigh, expr: 'r{region="eu"} > 10'`)
+	if len(told) != 1 || !strings.HasPrefix(told[0], "firing EdgeHigh") {
+		t.Errorf("told %q, want only the rule that selects the edge by its label", told)
+	}
 }

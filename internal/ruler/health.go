@@ -11,6 +11,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -62,7 +63,7 @@ func (r *Ruler) checkRecordings(ctx context.Context) {
 		for _, each := range book.Rules {
 			if r.KnownRecordings().Book() != book || ctx.Err() != nil {
 				break
-			} else if !r.isRead(each) && each.Kept.Load() < partial.Floor(r.cfg.Engine.Now(), each.Interval)-each.Interval {
+			} else if isNeglected(each, r.cfg.Engine.Now()) {
 				pause.For(ctx, healthRest*min(r.checkRecording(ctx, each), healthEvery))
 			}
 		}
@@ -74,25 +75,29 @@ func (r *Ruler) checkRecordings(ctx context.Context) {
 	}
 }
 
-func (r *Ruler) isRead(each *rulebook.Rule) bool {
-	return r.cfg.Engine.Now()-each.ReadAt.Load() < keptFor
+func isRead(each *rulebook.Rule, now int64) bool { return now-each.ReadAt.Load() < keptFor }
+
+func isNeglected(each *rulebook.Rule, now int64) bool {
+	return !isRead(each, now) && each.Kept.Load() < partial.Floor(now, each.Interval)-each.Interval
 }
 
 // keepRecordings evaluates each step of the rules that clients read here as soon as it is complete.
 func (r *Ruler) keepRecordings(ctx context.Context) {
 	for r.awaitRecording(ctx) && pause.For(ctx, keepEvery) {
+		ctx := lease.AskedAt(ctx, time.Now()) // One echo of the other servers does for the whole round.
+		now := r.cfg.Engine.Now()
 		shards, err := r.cfg.Engine.ShardsAtHand(ctx)
 		for _, each := range r.KnownRecordings().Book().Rules {
-			if err == nil && ctx.Err() == nil && r.isRead(each) && r.hasNewStep(each, shards) {
+			if err == nil && ctx.Err() == nil && isRead(each, now) && r.hasNewStep(each, shards, now) {
 				r.checkRecording(ctx, each)
 			}
 		}
 	}
 }
 
-func (r *Ruler) hasNewStep(each *rulebook.Rule, shards []shard.Reader) bool {
+func (r *Ruler) hasNewStep(each *rulebook.Rule, shards []shard.Reader, now int64) bool {
 	next := each.Kept.Load() + each.Interval
-	if next > r.cfg.Engine.Now() {
+	if next > now {
 		return false
 	}
 	watch, err := r.cfg.Engine.WatchRule(each)

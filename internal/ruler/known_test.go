@@ -29,12 +29,3 @@ func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T)
 	s.until(240+60+45, 0, "")
 	testkit.KnownIssue(t, "dead-pushed-targets-page-late", differs([]int{len(s.heard)}, 1))
 }
-
-// The edge's only external label is one that the hosts here have too.
-func TestARuleSeesTheResultsOfAnEdgeThatSharesItsLabels(t *testing.T) {
-	t.Parallel()
-	_, told := watchScript(t, 0, func(_ int64, say func(string, ...any)) {
-		say("x{instance='h',region='eu',site='hq'} 1\nr{region='eu'} 40")
-	}, `record: r, expr: sum(x)`, `alert: High, expr: r > 10`)
-	testkit.KnownIssue(t, "an-edge-that-looks-like-a-copy", differs(told, "firing High at -105"))
-}

@@ -1,4 +1,4 @@
-# Rules ignore an edge's results if its external labels are on the rule's inputs too (open)
+# Rules ignore an edge's results if its external labels are on the rule's inputs too (a limit)
 
 **How it showed.** The hosts had `region="eu"`, and the rule `r = sum(x)`. An edge with just that external label sent its own `r`, of other hosts. `r > 10` did not page for it. Answers warned that it was left out.
 
@@ -8,4 +8,4 @@
 
 **Fix.** None is possible from the series. A Prometheus that is being moved from, with the external label `region="eu"`, sends just such an `x` and `r`, and remote write does not say which sender a request is from. Doubting both would give each of its alerts a twin, and leave every rule on a total of `r` unknown for as long as the move lasts.
 
-**Test.** `TestARuleSeesTheResultsOfAnEdgeThatSharesItsLabels` in `internal/ruler`, which is expected to fail.
+**Test.** `TestAnEdgeThatSharesTheLabelsOfARulesInputsIsTakenForACopy` in `internal/ruler` shows that both send the same series, and that selecting the edge by its label pages.
