@@ -1,11 +1,79 @@
 # Recording rules as tiles
 
+A recording rule's steps are a cache of its expression, in tiles of 256 steps, and a recorded name is resolved in `Select`. That one mechanism replaces expansion and archives.
+Seven of Sloth's SLOs used to be too many. Now three servers keep 1,000 with 30 days behind them, and read all the budgets in about 30 ms.
+`internal/query/recording/doc.go` follows one query through it.
+
 ## The problem
 
-A recorded name was [replaced by its rule's text](recording-rules.md) before a query was planned, and a second mechanism, [archives](rule-archives.md), kept old steps. The standard SLO rules that Sloth generates
-failed at seven SLOs, because all the rules of a name were joined into one expression. One 30-day error budget took 12 s or was refused for memory, because `r[30d]` became a subquery of 172,800 steps at each read.
+A recorded name was [replaced by its rule's text](recording-rules.md) before a query was planned, and a second mechanism, [archives](rule-archives.md), kept old steps. Sloth's rules
+failed because all the rules of a name were joined into one expression. One 30-day error budget took 12 s or was refused for memory, because `r[30d]` became a subquery of 172,800 steps at each read.
 Nine small layered rules were refused as too large. Text could not express a bare range over recorded and sent series, a selector with no name, or a rule that reads itself. Eight known issues had that one cause.
 
-## What was chosen
+## The options
 
-A rule's steps are a cache of its expression, in tiles of 256 steps, and a name is resolved in `Select`. `internal/query/recording/doc.go` follows one query through it.
+| | for | against |
+| --- | --- | --- |
+| write results back as samples, as Prometheus does | simple | a new rule has no history, late samples correct nothing, and nobody is named |
+| evaluate rules in `Select`, and keep expansion for exact names | closes the known issues | two mechanisms, and a month's window still costs a month |
+| **keep the steps as a cache** | closes both | it must know when a step is out of date |
+
+A model of the cache, with no cuts, evidence or network, read 1,000 budgets with an hour of samples in 4 ms, against 1.5 ms for as many stored series. With 30 days, a new step of one SLO took it 26 ms, which would be 1.7 cores for 1,000.
+So the tiles needed totals.
+
+## Where it departs from the first design
+
+- **No owners.** Each group was to have an owner and a standby, which readers would ask. But every server has all the samples and summaries, so each keeps the tiles that its own clients read.
+  That needs no protocol, no handover and no cut that two servers agree on. The price is that three servers which are all read do the work three times. The figures below include it.
+- **Evidence is not stored with the values.** An absence can be closed, withdrawn or retired without a revision, so stored evidence would have needed a second kind of invalidation.
+  Each request works out from the rosters who is named and what is withheld, as it does for raw samples. Where absences change a *value*, as in an alert's readings or a range that leaves out withheld steps, the step carries a hash of them, its *basis*.
+- **Aggregations are judged by the rules' syntax.** With no counts stored, `sum(instance:cpu)` needs to know which hosts feed which group. Package `coverage` already works that out from an expression, so it is shown the rules behind their names.
+  That expression is never evaluated. Beyond 256 rules, or over pinned steps, a group is withheld wherever one of its series is.
+- **Plain floats, not the raw store's chunks.** A tile may have any subset of its steps, so a graph of a month evaluates one step in hundreds, and a late sample cuts a tile without decoding it. A point takes about 10 bytes.
+- **Old archives are not rewritten.** Their files are read as the pinned steps of a rule whose text is gone. So the migration cannot lose anything, but an import no longer changes those steps.
+- **The package is under `query`,** since `Select` is, and imports point down.
+
+## What each change gained
+
+These were timed on a busy machine, so trust the ratios.
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| one total for each run of 32 tiles | a step of a month's window | 472 µs, 434 KB | 109 to 117 µs, 68 KB |
+| the results cache takes recorded names | refreshing a recorded sum of 2,000 hosts | 388 µs | 14.7 µs |
+| | `topk(5, host:cpu)` | 48 ms | 15.4 µs |
+| both, and the book of rules is built before an edit is applied | the slowest read of one budget while an SLO is loaded | 54 to 69 ms | 2.7 to 11.4 ms |
+
+A panel from summaries refreshes in 6.4 to 6.9 µs. When memory is short, old tiles that only long windows read keep just their totals, which take a fifth of the room. A month of 1,000 ratios at 15 s would otherwise take 1.7 GB.
+
+**A wrong turn.** To make panels cheap, a recurring query on recorded names first became a rule with no name, with tiles of its own. A refresh of `sum by (depot) (host:cpu)` still took 291 µs.
+The results cache, which was there already, takes 15.7 µs, so that code went again.
+
+## 1,000 SLOs
+
+`tools/bench/slos` loads 15 rules for each, at 15 s, over 30 days of samples. It reads all budgets once a second and one ten times, from each of three servers in turn, and checks every value against its own arithmetic.
+Each server had 4 threads and `--memory 8GiB`. The machine's 32 cores had a load of 20 to 48 from other work. Cores are those of all three servers, with the reads and the 0.13 to 0.16 that they take without rules. A cell has every round.
+
+| | all, p50, ms | the slowest | one, p50, ms | the slowest | cores |
+| --- | --- | --- | --- | --- | --- |
+| tiles with totals | 21, 23, 31 | 37, 30, 49 | 1.3 to 1.7 | 31 | 1.20, 1.22, 1.32 |
+| with the changes above | 31, 31, 30, 34 | 50, 47, 42, 50 | 2.3, 1.7, 1.5, 1.5 | 8.4, 9.1, 9.3, 13 | 0.98, 0.98, 0.94, 1.02 |
+| the same with each SLO's two alerts | 31, 26, 32 | 61, 70, 61 | 2.2, 1.3, 1.5 | 21, 48, 35 | 1.29, 1.16, 1.28 |
+RUN4
+
+Loading the files took 3 to 6 s. Each server then needed about a minute for the history, and answered 429 meanwhile. It does again after a restart, since tiles are only in memory.
+While one more SLO was loaded no read failed. But the slowest read of *all* budgets then took 210 to 371 ms: it includes the new SLO, whose month has to be evaluated.
+
+## How it is checked
+
+- `FuzzLayeredRulesEqualARecordingMadeInOrder` draws layered rules, with cycles, and runs them under late samples, deletions, edits and restarts. They must equal what Prometheus's engine records in order, also at old cuts. 60 seeds passed.
+  Its two fixed seeds fail if revisions are ignored, or deletions, or the cut, or if a session at an old cut shares its steps. They pass if the basis is ignored, which only a test in `tile` catches.
+- That test found that an alert's *carried on* reading depends on the grid that it is asked for, in 14 of 60 seeds, so it is not compared. The *gone* reading differed in 1 of 40, after a deletion, and is compared only before one.
+- `tools/upgrades` opens folders and backups with archives that the real binaries of 0.2 and 0.3 wrote.
+- kube-prometheus's 96 recording and 143 alerting rules loaded unchanged. On made-up samples all 67 names could be queried, in 4 ms at most, and had the series of a Prometheus beside them, but for three of 30 days, of which only Vouch had history.
+
+## What is still weak
+
+- Nothing was measured on more than three servers, or with a rule that has a series for each of 40,000 hosts.
+- A rule that reads itself is evaluated a step at a time. An import does not change its pinned steps.
+- An edit starts a new version, whose history is evaluated afresh, even if its values are the same.
