@@ -1,5 +1,7 @@
 # Recording rules are views
 
+[Tiles](tiles.md) replaced this design in 0.4.
+
 A recording rule that writes its results back as samples has no history at first, is never corrected for late samples, and hides which hosts were missing.
 We store nothing, and replace a recorded name by its expression whenever a query uses it.
 No number decided it, and 24 queries over 41 steps agree with what Prometheus really records.

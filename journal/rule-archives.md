@@ -1,5 +1,7 @@
 # A recording rule can outlive its samples
 
+[Tiles](tiles.md) replaced this design in 0.4.
+
 A recording rule is a view, so its history ended with the raw samples, and an error budget over a year needed a year of every host's samples.
 Now a rule with `vouch_retention` has its steps saved once they are too old for late samples, with who was absent and what was withheld, in files that every server has and the log lists.
 They were first kept in memory, up to 128 MiB in all; as files they have no limit, and with 400 days of 100 series a snapshot of the rules' state takes 0.3 ms, not 500.

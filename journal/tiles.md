@@ -52,17 +52,17 @@ The results cache, which was there already, takes 15.7 µs, so that code went ag
 ## 1,000 SLOs
 
 `tools/bench/slos` loads 15 rules for each, at 15 s, over 30 days of samples. It reads all budgets once a second and one ten times, from each of three servers in turn, and checks every value against its own arithmetic.
-Each server had 4 threads and `--memory 8GiB`. The machine's 32 cores had a load of 20 to 48 from other work. Cores are those of all three servers, with the reads and the 0.13 to 0.16 that they take without rules. A cell has every round.
+Each server had 4 threads and `--memory 8GiB`. The machine's 32 cores had a load of 20 to 48 from other work. Cores are those of all three servers, with the reads and the 0.13 to 0.20 that they take without rules. A cell has every round.
 
 | | all, p50, ms | the slowest | one, p50, ms | the slowest | cores |
 | --- | --- | --- | --- | --- | --- |
 | tiles with totals | 21, 23, 31 | 37, 30, 49 | 1.3 to 1.7 | 31 | 1.20, 1.22, 1.32 |
 | with the changes above | 31, 31, 30, 34 | 50, 47, 42, 50 | 2.3, 1.7, 1.5, 1.5 | 8.4, 9.1, 9.3, 13 | 0.98, 0.98, 0.94, 1.02 |
 | the same with each SLO's two alerts | 31, 26, 32 | 61, 70, 61 | 2.2, 1.3, 1.5 | 21, 48, 35 | 1.29, 1.16, 1.28 |
-RUN4
+| no alerts, and one round trip to the other servers for a round of steps, not for each | 27, 23, 31, 37 | 41, 33, 42, 53 | 2.1, 1.4, 1.5, 1.8 | 4.6, 14, 6.9, 7.1 | 0.88, 0.79, 0.84, 0.79 |
 
 Loading the files took 3 to 6 s. Each server then needed about a minute for the history, and answered 429 meanwhile. It does again after a restart, since tiles are only in memory.
-While one more SLO was loaded no read failed. But the slowest read of *all* budgets then took 210 to 371 ms: it includes the new SLO, whose month has to be evaluated.
+While one more SLO was loaded no read failed. But the slowest read of *all* budgets then took 210 to 411 ms. It includes the new SLO, whose month has to be evaluated. How much of the delay that explains was not measured.
 
 ## How it is checked
 
