@@ -1,0 +1,100 @@
+package shard_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/wire/batch"
+)
+
+// secondsOf returns the times of the samples of x, as queries see them or as one sender has sent them.
+func (r *replica) secondsOf(t *testing.T, sender string) (seconds []int64) {
+	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")}
+	if sender != "" {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, "__sender__", sender))
+	}
+	q := must(r.At(r.Position(), batch.Forever).Querier(0, batch.Forever))
+	defer q.Close()
+	for set := q.Select(t.Context(), true, nil, matchers...); set.Next(); {
+		for _, point := range engine.AppendSamples(promql.Series{}, set.At().Iterator(nil)).Floats {
+			seconds = append(seconds, (point.T-start)/1000)
+		}
+	}
+	return seconds
+}
+
+// A standby's samples have been acknowledged, so a restart must not lose them, nor change which are published.
+func TestAFailoverIsTheSameAfterAnyCheckpoint(t *testing.T) {
+	sent := map[string][]int64{"a": {0, 10, 20}, "b": {7, 17, 27, 37}}
+	run := func(restarts bool) []byte {
+		r := openReplica(t)
+		for second := range int64(60) {
+			r.OnEffect = func(e evidence.Effect) {
+				if e.Kind == evidence.Published && e.Late && second > 10 {
+					t.Errorf("at %d s, the failover has revised %+v", second, e.Span)
+				}
+			}
+			r.Begin(r.Position()+1, start+1000*second)
+			for _, name := range []string{"a", "b"} {
+				if slices.Contains(sent[name], second) {
+					b := batch.Batch{Producer: "h", HAReplica: batch.HAReplicaOf([]byte(name)), Sender: name}
+					b.Samples.Add(labels.FromStrings("__name__", "x", label, "h"), []promql.FPoint{{T: start + 1000*second}}, nil)
+					r.admitOrFail(t, &b)
+				}
+			}
+			must(0, r.Publish())
+			if restarts {
+				r.restart(t)
+			}
+		}
+		for sender, want := range map[string][]int64{"": {0, 10, 20, 27, 37}, "a": sent["a"], "b": sent["b"]} {
+			if got := r.secondsOf(t, sender); !slices.Equal(got, want) {
+				t.Errorf("sender %q has %v, want %v; restarts is %v", sender, got, want, restarts)
+			}
+		}
+		return r.Checkpoint()
+	}
+	if !bytes.Equal(run(false), run(true)) {
+		t.Error("a replica that restarts differs from one that does not")
+	}
+}
+
+func (r *replica) admitOrFail(t *testing.T, b *batch.Batch) {
+	t.Helper()
+	if v, _, err := r.Admit(b); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
+		t.Fatal(v, err)
+	}
+}
+
+func TestAScrapeInPiecesIsReviewedOnceAndSealedByItsLastPiece(t *testing.T) {
+	const interval = 10_000
+	r, pieces := openReplica(t), piecesOf("h", 0, 225, 50)
+	for scrape := range int64(8) {
+		at, reviews := start+scrape*interval, 0
+		for i := range pieces {
+			b, now := &pieces[i], at+int64(i)*interval/int64(len(pieces))
+			for n := range b.Samples.Times {
+				b.Samples.Times[n] = at
+			}
+			r.Begin(r.Position()+1, now)
+			r.admitOrFail(t, b)
+			b.Samples.SeriesList = nil // The shard must remember the lists of all the pieces.
+			p := r.Roster().Producers()[0]
+			if p.Lanes[0].Progress().Reviewed == now {
+				reviews++
+			}
+			if sealed := p.Awaited() >= at; scrape > 3 && sealed != (i == len(pieces)-1) {
+				t.Fatalf("after piece %d of scrape %d, the seal is %d ms past the scrape", i, scrape, p.Awaited()-at)
+			}
+		}
+		if scrape > 3 && reviews != 1 {
+			t.Errorf("scrape %d took %d passes over the producer's series", scrape, reviews)
+		}
+	}
+}
