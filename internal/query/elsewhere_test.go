@@ -9,7 +9,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // pushgateway gives a scene a target whose series are those of a and of ended, up to its scrape at 60.
@@ -230,19 +229,6 @@ func TestAStandbysLaterZerosExplainNoMarkers(t *testing.T) {
 			s.want(`sum(x)`, 100, want)
 		})
 	}
-}
-
-func TestAnEndingThatCoincidesWithAnothersFailureIsNotNamed(t *testing.T) {
-	s := newScene(t, `sum(x)`)
-	ending(s, 60)
-	s.pushUp(batch.Batch{}, 60, "0")
-	s.MatchFailures()
-	s.until(65)
-	s.pushUp(batch.Batch{}, 65, "0")
-	s.until(70)
-	s.MatchFailures()
-	_, symptom := s.Ask(`sum(x)`, querytest.At(fromStart(65)), querytest.MinCoverage(1))
-	testkit.KnownIssue(t, "an-ending-in-the-millisecond-of-a-failure", symptom)
 }
 
 // The markers have the time at which the third replica first failed, which was just after the second had.

@@ -6,14 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/prometheus/prometheus/promql"
-
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/refusal"
-	"vouch/tools/testkit"
 )
 
 // The series began after the backup, so the roster knows nothing of it. The second shard is read through a mirror.
@@ -77,24 +73,6 @@ func TestLostTimeBeginsWhereALateSenderHadGotTo(t *testing.T) {
 			t.Errorf("at %d, the warnings are %q (%v)", at, a.Warnings, err)
 		}
 	}
-}
-
-// The series may have ended, or be in a queue that has stalled, so it is named for five minutes.
-func TestAPushedSeriesWhoseMarkerARestoreHasLostEndsSoon(t *testing.T) {
-	s := newScene(t, `sum(x)`)
-	s.senders["stays"], s.senders["goes"] = &sender{series: `x{instance="a",k="1"} 1`, every: 5}, &sender{series: `x{instance="a",k="2"} 2`, every: 5}
-	s.until(100)
-	delete(s.senders, "goes")
-	s.ShardOf("a").Restored(fromStart(130))
-	s.Jump(fromStart(130))
-	s.until(250)
-	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(250)))
-	if err == nil && a.Value.(promql.Vector)[0].F != 1 {
-		t.Errorf("a sum has its last value: %v", a.Value)
-	}
-	testkit.KnownIssue(t, "a-restore-loses-a-pushed-marker", onlyRefusedAs(t, refusal.Incomplete, err))
-	s.until(500)
-	s.want(`sum(x)`, 500, "1")
 }
 
 func TestTimeThatOnlyTheStoreKnowsToBeLostIsNamed(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A Prometheus scrapes a cAdvisor, which measures each of its containers at times of its own, and pushes all that it gets.
@@ -84,23 +83,4 @@ func TestAPushedTargetWhoseTurnMovesIsNotNamed(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A reload raises the interval from 5 s to 30 s. The old loop writes its markers 11 s after its last scrape, before the new one has made any.
-func TestAReloadThatRaisesAPushedIntervalLeavesNoCleanHole(t *testing.T) {
-	s, target := newScene(t, `sum(x)`), "up{instance='a',job='j'} %s\nx{instance='a',job='j'} %[1]s"
-	s.senders["a"], s.senders["b"] = &sender{series: fmt.Sprintf(target, "1"), every: 5}, &sender{series: "x{instance='b'} 1", every: 5}
-	s.until(100)
-	delete(s.senders, "a")
-	s.until(111)
-	s.send(&sender{}, 105, fmt.Sprintf(target, "stale"))
-	s.senders["a"] = &sender{series: fmt.Sprintf(target, "1"), every: 30}
-	s.until(115)
-	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(110)), querytest.MinCoverage(0))
-	if err != nil {
-		t.Fatal(err)
-	} else if a.Certificate.Producers.AbsentCount == 0 && a.Value.(promql.Vector)[0].F != 2 {
-		err = fmt.Errorf("%v is clean without a healthy host", a.Value)
-	}
-	testkit.KnownIssue(t, "a-raised-interval-leaves-a-hole", err)
 }

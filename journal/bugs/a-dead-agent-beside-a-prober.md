@@ -1,4 +1,4 @@
-# The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host (open)
+# The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host (a limit)
 
 **How it showed.** A host's agent pushed, and died. A prober went on sending under the same `instance`. Rules saw the agent's `up` as 0 for under five minutes, and then not at all. So `up == 0` resolves, and with `for: 5m` never fires.
 
@@ -6,7 +6,9 @@
 
 **Cause.** A pushed series ends once its producer has carried on without it for five minutes, and `up` is no exception. A dead collector's series wait, since the collector's own silence is known.
 
-**Fix.** None. A Prometheus that restarts without one of a host's jobs writes no stale markers, and its requests are then just those of this case. Keeping the `up` in both
+**At first.** None. A Prometheus that restarts without one of a host's jobs writes no stale markers, and its requests are then just those of this case. Keeping the `up` in both
 [paged for a removed target, and named its host, without end](removed-failing-target.md), and would break the promise that such a series ends after five minutes.
 
-**Test.** `TestADeadAgentsUpStaysZeroBesideAProber` in `internal/query/coverage`, which is expected to fail.
+**Why it stays.** A silent target now [lapses only if its own sender carries on](../ending-on-proof.md), which a gateway tells by the requests' origin. Behind one proxy, two senders can have the same.
+
+**Test.** `TestASilentTargetLapsesOnlyIfItsOwnSenderCarriesOn`. `TestAnAgentThatDiesBehindAProbersProxyEndsLikeADroppedJob` has the twins, and `TestADeadAgentsUpIsZeroForFiveMinutesBesideAProber` what rules see.

@@ -34,14 +34,14 @@ Of those lost samples, 2,874 are clean where 16,689 were. They include 58 that u
 
 - A sample can come a few seconds behind the watermark if it is sooner than the series' last gaps suggest, and either the series is not counted or its target's clock is behind. With three containers and a clock 3 s behind, that was 25 samples where it had been 835. For a pair it is about half as many as before.
 - A lost sample is clean if its neighbours are no further apart than healthy ones. That is mostly in a queue that has only a few of the target's series, since a batch of nothing but repeats looks like one that is sent again.
-- A container that ends without a stale marker is overdue for 5 minutes. One request's series cannot be told from another's, so it looks like a queue that has stalled. `track_timestamps_staleness: true` gives it a marker.
+- A container that ends without a stale marker is overdue for 5 minutes, unless [the scrape's count](../ending-on-proof.md) shows that it has gone. `track_timestamps_staleness: true` gives it a marker.
 - Prometheus in agent mode drops repeats, which at intervals under 20 s looks like lost requests. There a missed turn is judged by timestamps until the sender has sent a repeat, so an agent is named about as often as before.
 - A pair is named about as often as before, or somewhat more. To excuse its gaps, the choice between its replicas would have to go by the count too.
 - A series is not counted if its labels do not tell which `up` is its own, as may be under `honor_labels`. Its timestamps are not that `up`'s, so they cannot tell either. Nor is it in its target's first few scrapes.
 
 **Test.** `TestAPushedTargetThatDatesItsSamplesIsNotNamed`, `TestAHealthyKubeletThatIsPushedIsNeverNamedOrCertifiedTooSoon`, `TestAKubeletThatIsPushedIsNotNamedOnceItsBacklogHasCome`, `TestTheLostSamplesOfAKubeletThatIsPushedAreNamed`,
 `TestAKubeletThatIsPushedIsJudgedAlikeAfterACheckpoint`, `TestWhatOnlyLooksLikeAHearingForEachScrapeHidesNothing` and `TestACountCertifiesNoMoreThanTheTimestampsOfATargetWhoseClockIsBehind`.
-`TestAPushedContainerThatEndsWithoutAMarkerIsNotNamed` and `TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon` are expected to fail.
+`TestAPushedContainerThatEndsWithoutAMarkerIsNotNamed` has the count. `TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon` is expected to fail.
 
 **Cost.** Such a target keeps the watermark behind by about its interval or 30 s, whichever is less, as under a collector, and at most by 50 s. A request with a shorter `max_staleness` may be refused.
 Its producer takes 32 bytes more for each series, and the roster's checkpoint has the counts, in format 5. A lost request is named from 5 s before its earliest sample can have been dated, and also if it had only repeats.

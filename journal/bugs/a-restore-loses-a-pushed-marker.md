@@ -1,4 +1,4 @@
-# A pushed series whose stale marker a restore has lost is named for five minutes (open)
+# A pushed series whose stale marker a restore has lost is named for five minutes (a limit)
 
 **How it showed.** A backup was restored under load. The pushed series that had ended since the backup were named as absent for five minutes, and a count of series that churn had every group withheld for as long.
 
@@ -6,7 +6,9 @@
 
 **Cause.** Their markers had been acknowledged, so no sender has them any more.
 
-**Fix.** None is possible. A series that has ended and one whose queue has stalled since the outage leave the same log, and the interface names an overdue pushed series for five minutes. [A marker from the shard](series-that-goes-with-a-lost-folder.md), as for a collector, would make the second a clean zero: remote write has no seal to say that nothing more is on its way. Showing the groups would count the first's last value.
+**At first.** None is possible. A series that has ended and one whose queue has stalled since the outage leave the same log, and the interface names an overdue pushed series for five minutes. [A marker from the shard](series-that-goes-with-a-lost-folder.md), as for a collector, would make the second a clean zero: remote write has no seal to say that nothing more is on its way. Showing the groups would count the first's last value.
 Calling the state `gap` in place of `absent` was tried. It changed only the word, and the groups were withheld as before. A gateway could keep the markers that it has passed on, but only for minutes and until it restarts, while a backup is mostly hours old.
 
-**Test.** `TestAPushedSeriesWhoseMarkerARestoreHasLostEndsSoon`, which is expected to fail.
+**Why it stays.** A Prometheus states how many samples each scrape had, so its next whole scrape now [ends the series](../ending-on-proof.md). Other pushers state nothing.
+
+**Test.** `TestAWholeScrapeEndsAPushedSeriesWhoseMarkerARestoreHasLost`. `TestWithoutACountAMarkerThatARestoreHasLostIsNamedLikeAStalledQueue` has the twins.

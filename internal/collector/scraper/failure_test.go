@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // expectNamedThroughout checks each second of a time, and not only that some part of it is named.
@@ -716,15 +715,28 @@ func TestAnOutageStaysNamedOnceTwoCollectorsHaveLetItsTargetGo(t *testing.T) {
 	}
 }
 
-func TestSigningOffSoonAfterAMoveFromAPrometheusNamesNobody(t *testing.T) {
+// The Prometheus may have dropped the job, or be cut off and still scrape.
+func TestASignOffDoesNotEndWhatAPrometheusHasStoppedSendingWithoutAWord(t *testing.T) {
+	signOffAfterAMove(t, false)
+}
+
+func TestASignOffEndsWhatAPrometheusHasMarkedStale(t *testing.T) {
+	signOffAfterAMove(t, true)
+}
+
+func signOffAfterAMove(t *testing.T, marks bool) {
 	withSite(t, func(s *site) {
 		var wg sync.WaitGroup
 		wg.Go(func() {
 			time.Sleep(2 * time.Second)
-			for range 8 {
+			for n := range 8 {
+				v := 1.0
+				if marks && n == 7 {
+					v = math.Float64frombits(value.StaleNaN)
+				}
 				b := batch.Batch{Producer: "h", Kind: batch.Push}
 				for _, name := range []string{"up", "x"} {
-					b.Samples.Add(named(name), []promql.FPoint{{T: ago(0), F: 1}}, nil)
+					b.Samples.Add(named(name), []promql.FPoint{{T: ago(0), F: v}}, nil)
 				}
 				if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
 					s.Error(err)
@@ -739,11 +751,9 @@ func TestSigningOffSoonAfterAMoveFromAPrometheusNamesNobody(t *testing.T) {
 		s.sink.signOff()
 		s.stop()
 		time.Sleep(10 * time.Minute)
-		var symptom error
-		if s.cluster.NamedAt("h", ago(5*time.Second)) {
-			symptom = errors.New("it is still named")
+		if isNamed := s.cluster.NamedAt("h", ago(5*time.Second)); isNamed == marks {
+			s.Errorf("it is named: %t", isNamed)
 		}
-		testkit.KnownIssue(s, "a-sign-off-soon-after-a-move", symptom)
 	})
 }
 

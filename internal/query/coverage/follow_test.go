@@ -15,7 +15,6 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // playing returns a fleet that has pushed, at each of some steps, the series that a script gives for it.
@@ -359,8 +358,8 @@ func TestAHostMakesNoOutageGoodWhileItHasOnlyOneOperand(t *testing.T) {
 	}
 }
 
-// A host's agent pushes, and dies at step 10. A prober goes on sending under the same instance.
-func TestADeadAgentsUpStaysZeroBesideAProber(t *testing.T) {
+// A host's agent pushes, and dies at step 10. A prober goes on sending under the same instance, and from the same origin.
+func TestADeadAgentsUpIsZeroForFiveMinutesBesideAProber(t *testing.T) {
 	upAt := func(steps int) string {
 		f := playing(t, steps, func(at int, say func(string, ...any)) {
 			if at <= 10 {
@@ -374,11 +373,9 @@ func TestADeadAgentsUpStaysZeroBesideAProber(t *testing.T) {
 	if got := upAt(28); got != want {
 		t.Errorf("after four and a half minutes it is %s", got)
 	}
-	var symptom error
-	if got := upAt(40); got != want {
-		symptom = fmt.Errorf("after seven and a half minutes it is %s", got)
+	if got := upAt(40); got != "probe=1" {
+		t.Errorf("after seven and a half minutes it is %s", got)
 	}
-	testkit.KnownIssue(t, "a-dead-agent-beside-a-prober", symptom)
 }
 
 // One host dies at step 5, and is presumed down from step 65. The group's only other is dark from step 75 to 79.

@@ -1,0 +1,64 @@
+package query_test
+
+import (
+	"testing"
+
+	"vouch/internal/wire/batch"
+)
+
+// These twins differ in whether something has ended. See twins_test.go.
+
+// To name both would withhold every scale-down, for as long as an interval can be.
+func TestARaisedIntervalIsCleanLikeARemovalUntilItsNextScrape(t *testing.T) {
+	const scrape = "up{instance='a',job='j'} 1\nx{instance='a',job='j'} 1"
+	before := stint{series: scrape, from: 5000, to: 100_000, every: 5000}
+	markers := stint{series: "up{instance='a',job='j'} stale\nx{instance='a',job='j'} stale", from: 105_000, to: 105_000, every: 1}
+	yetToCome := stint{series: scrape, from: 130_000, to: 400_000, every: 30_000, lost: turnsAfter(125_000)}
+	s := twins(t, []stint{before, markers, yetToCome}, []stint{before, markers})
+	s.until(125)
+	s.want(`sum(x) or vector(0)`, 110, "0")
+}
+
+// To end both would make a clean zero of a queue that has stalled. A Prometheus states its count, which tells them apart.
+func TestWithoutACountAMarkerThatARestoreHasLostIsNamedLikeAStalledQueue(t *testing.T) {
+	const kept, gone = `x{instance="a",k="1"} 1`, `x{instance="a",k="2"} `
+	stays := stint{series: kept, from: 5000, to: 100_000, every: 5000}
+	marker := stint{series: gone + "stale", from: 105_000, to: 105_000, every: 1, lost: turn(105_000)}
+	s := twins(t,
+		[]stint{stays, {series: gone + "2", from: 5000, to: 100_000, every: 5000}, marker},
+		[]stint{stays, {series: gone + "2", from: 5000, to: 500_000, every: 5000, lost: turnsAfter(100_000)}})
+	s.ShardOf("a").Restored(fromStart(130))
+	s.Jump(fromStart(130))
+	s.senders["stays"] = &sender{series: kept, every: 5}
+	s.until(250)
+	s.wantNamed(`sum(x)`, 250, true)
+	s.until(500)
+	s.want(`sum(x)`, 500, "1")
+}
+
+// To keep both would page without end for every job that is dropped.
+func TestAnAgentThatDiesBehindAProbersProxyEndsLikeADroppedJob(t *testing.T) {
+	const agent = `up{instance="a",job="node"} 1`
+	proxy := batch.Batch{Origin: 7}
+	prober := stint{series: `up{instance="a",job="probe"} 1`, as: proxy, from: 5000, to: 500_000, every: 5000}
+	s := twins(t,
+		[]stint{prober, {series: agent, as: proxy, from: 6000, to: 500_000, every: 5000, lost: turnsAfter(100_000)}},
+		[]stint{prober, {series: agent, as: proxy, from: 6000, to: 100_000, every: 5000}})
+	s.wantNamed(`sum(up)`, 300, true)
+	s.want(`sum(up)`, 500, "1")
+}
+
+// To end both would leave the sums over a failing Pushgateway clean.
+func TestAnEndingInTheMillisecondOfAFailureIsNamedLikeAPushgatewaysSeries(t *testing.T) {
+	const series = `x{instance="a"} `
+	values := stint{series: series + "1", from: 5000, to: 55_000, every: 5000}
+	marker := stint{series: series + "stale", from: 60_000, to: 60_000, every: 1}
+	unreached := stint{series: series + "1", from: 60_000, to: 70_000, every: 5000, lost: turnsAfter(0)}
+	s := twins(t, []stint{values, marker, unreached}, []stint{values, marker})
+	for at := 60; at <= 65; at += 5 {
+		s.pushUp(batch.Batch{}, at, "0")
+		s.until(at + 5)
+		s.MatchFailures()
+	}
+	s.wantNamed(`sum(x)`, 65, true)
+}
