@@ -192,8 +192,11 @@ func liveFrom(column int32, others []claim) int64 {
 // shownAfter returns a lane's cover, or, if a stale marker was published at a time, the parts of it in which the lane is published.
 func (c claim) shownAfter(marker int64, column int32, cover spans) spans {
 	owners := c.splice.Schedule().Of(c.Labels.At(int(column)))
-	if owners.At(marker) != "" && cover[0].From < marker { // A lane that is alone publishes its markers itself.
+	if owners.At(marker) != "" && cover[0].From < marker-c.Wait { // A lane that is alone publishes its markers itself.
 		return cover
+	}
+	if owners.At(marker) == "" && c.Standing(column).Last < marker { // Nothing of the lane's follows the marker.
+		return cover.without(batch.Span{From: marker - 1, To: batch.Forever})
 	}
 	for name, owned := range owners.During(batch.Span{From: marker - 1, To: batch.Forever}) {
 		if name != c.Name {
