@@ -200,7 +200,7 @@ func (v *review) yields(i int32) bool {
 // yieldsTo is for another lane that has had the series since.
 func (v *review) yieldsTo(other *Lane, i int32) bool {
 	s, theirs := v.at(i), other.at(i)
-	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped))
+	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped)) && !other.isUnconfirmed(i)
 	switch {
 	case s.imported(): // History is owed only up to where the series is live.
 		if s.inBreak() {
@@ -220,6 +220,11 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 		return false
 	}
 	return true
+}
+
+// isUnconfirmed reports whether a series is still named because it did not come back with its target.
+func (l *Lane) isUnconfirmed(i int32) bool {
+	return slices.ContainsFunc(l.scrapes.MissingOf(i), func(a scrapes.Absence) bool { return a.Cause == scrapes.Unconfirmed && a.To > l.Clock })
 }
 
 func (l *Lane) isPartner(other *Lane) bool {
