@@ -15,7 +15,7 @@ import (
 	"vouch/tools/harness"
 )
 
-// A liar is a collector whose samples are 1, and whose partials say 666.
+// A liar is a collector whose samples are 1, and whose partials claim another value.
 type liar struct {
 	t          *testing.T
 	server     string
