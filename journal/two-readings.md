@@ -79,3 +79,31 @@ The same test found that an evaluation which was cancelled had been kept as a fa
 
 No alert begins unless it is true with the hosts gone. So a rule with no result in that reading and no alert is false whatever the other says, and the other is not computed. That depends on no clock, and changes no outcome.
 The price is that an alert which is true only if the hosts carried on is not reported as held back. It rests on invented samples alone, so we would not have paged for it anyway.
+
+## Cost
+
+A reading is laid on top of summaries: the missing producers' share is computed from their raw samples twice, as saved and as patched, and exchanged. `BenchmarkReadings` has 1,000 hosts, of which a third are silent. These are single runs on a shared machine, in µs for a step:
+
+| rule | calm | dark | and shares kept for each view and step, and the query's split kept |
+| --- | --- | --- | --- |
+| a total of rates over the fleet, false | 57 | 125 | 79 |
+| a mean of a gauge, false | 48 | 4,900 | 500 |
+| a total that fires | 65 | 10,900 | 550 |
+| a total that is held, in four readings | 47 | 24,500 | 1,900 |
+| a mean over five hosts, too few to share | 56 | 149 | 83 |
+| a total that fires, from raw samples, evaluated whole | 4,600 | 17,500 | 14,700 |
+
+The last column is for each rule after a view's first. What is left is about 1.5 µs for each missing series, to find the patches and their digest. Getting rid of that takes shards that compute the shares with the step.
+
+An exact query that is scattered over the shards evaluates their complete producers once for all readings. One that is small and local, or cannot be split, reads its samples again. Keeping those in memory would charge every rule for the few that need a second reading, so that was not built.
+
+`BenchmarkRules/dark` has 20,000 rules on three servers of four cores, and silences every third of 1,000 hosts. Old and new ran alternately, with four steps in each phase, on a machine whose load was 35 to 60 on 32 cores. These are the servers' cores:
+
+| | calm | the first minute | the third minute | worst over calm |
+| --- | --- | --- | --- | --- |
+| analysis of syntax | 1.27, 1.27, 1.23 | 2.18, 2.15, 2.47 | 1.20, 1.37, 1.51 | 1.71, 1.69, 2.01 |
+| two readings | 1.31, 1.32, 1.62 | 1.93, 2.13, 2.48 | 1.18, 1.43, 1.50 | 1.48, 1.62, 1.53 |
+
+So the second reading is about free here, and no gain either. In the first minute, the p99 of deciding was over 5 s in two of the new runs, and in none of the old. That may be the load, and needs a quiet machine.
+This benchmark's rules share few views, so keeping shares does nothing for it: the ratio was 1.65 before, and 1.59 and 1.95 after.
+We had expected readings to be the first minute's cost. A profile gave them about 2 s of 11 s more, and polling the rules that waited for the dark hosts 2.7 s. A step that has been due for 2 s is now looked at every 100 ms instead of every 25. The table includes that, and its gain was not measured by itself.

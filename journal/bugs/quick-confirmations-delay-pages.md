@@ -9,6 +9,6 @@ Before [such rules were confirmed in a long queue](alerts-that-cannot-be-confirm
 
 **Earlier attempts.** Rules on `up` alone now have [a queue of their own](a-dead-hosts-page-waited-for-all-rules.md), and the dead host paged after 39 and 47 s. The others still wait. Leaving the check out after 30 s was built first, and gave the false alerts, which are worse than late pages. A queue of its own for the checks was weighed and not built: it would share the same cores, and the true pages of those rules would wait as long.
 
-**Fix.** [The second reading](../two-readings.md) reads only the missing hosts' samples again, and rules on `up` are answered from summaries. What is left is the capacity to evaluate each rule once.
+**Fix.** [The second reading](../two-readings.md) reads only the missing hosts' samples again if the query is scattered, and rules on `up` are answered from summaries. A small query, or one that cannot be split, is still read twice while it has an alert. That is a matter of capacity, and the 3,000 rules were not measured again.
 
 **Test.** `TestOneMissingHostRaisesNoAlertThoughRawSamplesAreSlow` in `internal/ruler`. The test that stood here demanded a page that the missing host alone had caused.
