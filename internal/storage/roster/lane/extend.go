@@ -34,11 +34,11 @@ func (s *series) carriesOn() bool {
 // extend makes a sample the newest of its series. first says that it is the batch's first to do so.
 func (in *Intake) extend(sample *Sample, first bool) {
 	b, s := in.batch, in.at(sample.Series)
-	if s.last != batch.Never {
-		in.judgeGap(sample, first)
-	} else { // A late sender's new series are as late as its others.
+	if s.last == batch.Never { // A late sender's new series are as late as its others.
 		s.delay = min(centisOf(in.Clock-sample.T), max(in.delay, in.lateDelay))
 		in.borrowPace(sample)
+	} else if in.rhythms != nil || !s.repeatsGap(sample.T-s.last) {
+		in.judgeGap(sample, first)
 	}
 	flags := s.flags & (isUp | early | regular)
 	// A sample under its collector's seal has the target's own timestamp, and the next may well too.
@@ -67,6 +67,12 @@ func (in *Intake) extend(sample *Sample, first bool) {
 	s.flags = flags
 	s.hear(in.Clock)
 	in.reach(s, sample.T)
+}
+
+// repeatsGap reports whether a gap is just that of a regular series, as most are. Nothing is then missing, and nothing to be learned.
+func (s *series) repeatsGap(gap int64) bool {
+	same := gap == int64(s.gaps[0]) && s.gaps[0] == s.gaps[1] && gap <= MaxInterval
+	return same && s.has(regular) && s.former == 0 && s.carriesOn()
 }
 
 func (in *Intake) reach(s *series, t int64) {

@@ -46,6 +46,9 @@ func compareNotes(a, b batch.Note) int {
 }
 
 func (in *Intake) noteOn(s *Sample, kind batch.NoteKind) (batch.Note, bool) {
+	if len(in.notes) == 0 {
+		return batch.Note{}, false
+	}
 	i, ok := slices.BinarySearchFunc(in.notes, batch.Note{Series: uint32(s.Series), T: s.T}, compareNotes)
 	if !ok || in.notes[i].Kind != kind {
 		return batch.Note{}, false
