@@ -152,7 +152,10 @@ func (r *Roster) passToLane(in *intake) {
 		}
 		p.heard = r.clock
 	}
-	if outcome.Review {
+	r.change.mayWait = outcome.MayWait
+	if outcome.Review && outcome.MayWait {
+		p.Changed = true
+	} else if outcome.Review {
 		r.review(p, in.sender, outcome.News)
 	}
 }

@@ -29,6 +29,7 @@ type Producer struct {
 	heard    int64 // the log time of its last news
 	interval int64 // the shortest usual interval among its series
 
+	waitingSince  int64        // when its verdict was first put off, or 0; see putOff
 	shownUntil    int64        // what was unshown up to here is among its absences
 	excusedUntil  int64        // its silence may be a server's doing; see TurnedAway
 	lastCollector batch.Stream // the collector that sent its last sealed batch

@@ -54,6 +54,8 @@ type change struct {
 	from      int64 // the oldest sample that has been published, or unrevised
 	published int   // samples
 	revises   bool  // an answer that has been given may change
+	marked    bool  // the roster has published a stale marker
+	mayWait   bool  // see lane.Outcome
 	reviewed  bool
 }
 
@@ -161,6 +163,7 @@ func (r *Roster) lookUpPublished(p *Producer, samples []Sample) {
 
 // publishOwn is for the samples that the roster itself has decided on. One that the store will not take is named.
 func (r *Roster) publishOwn(p *Producer, samples []Sample) {
+	r.change.marked = r.change.marked || slices.ContainsFunc(samples, Sample.IsMarker)
 	r.lookUpPublished(p, samples)
 	r.publishSamples(p, nil, samples, func(s *Sample, _ error) { r.noteEpisode(s.T, s.T+lookback).Series.Add(s.Series) })
 }

@@ -26,6 +26,15 @@ type arrivalStats struct {
 
 // judge runs a producer's timers.
 func (r *Roster) judge(p *Producer) {
+	if r.isWaiting(p) {
+		if p.splice != nil && p.splice.Due() <= r.clock {
+			r.change.mayWait = true
+			r.conclude(p)
+		}
+		return
+	} else if p.waitingSince != 0 {
+		r.conclude(p)
+	}
 	retireAfter := p.Times.Retire.Milliseconds()
 	if p.state == Absent && r.clock > p.heard+retireAfter {
 		r.retire(p)
@@ -86,6 +95,52 @@ func (r *Roster) retire(p *Producer) {
 // conclude follows whatever has changed a producer's lanes. It publishes what is due, and adds the lanes up to the producer's
 // state, its absences and its seal.
 func (r *Roster) conclude(p *Producer) {
+	if r.change.mayWait && r.putOff(p) {
+		r.touch(p)
+	} else {
+		r.addUpLanes(p)
+	}
+	r.listChange(p)
+}
+
+// longestWait is for how long the pieces of a backlog are gathered, unless they make a whole scrape sooner.
+const longestWait = 2000
+
+func (r *Roster) isWaiting(p *Producer) bool {
+	return p.waitingSince != 0 && r.clock < p.waitingSince+longestWait
+}
+
+// putOff only publishes what is due, and reports whether that will do for now. The seal does not rise meanwhile, so what
+// the old verdict names is more than enough.
+func (r *Roster) putOff(p *Producer) bool {
+	r.decideAndNote(p)
+	if !p.Changed || r.change.marked || p.waitingSince != 0 && !r.isWaiting(p) {
+		return false
+	}
+	p.waitingSince = cmp.Or(p.waitingSince, r.clock)
+	if p.splice != nil {
+		p.complete = min(p.complete, p.splice.Hold())
+	}
+	return true
+}
+
+func (r *Roster) decideAndNote(p *Producer) {
+	sofar := r.change.published
+	r.decide(p)
+	if r.change.published > sofar && p.Shared { // The verdict goes by who has published, too.
+		p.Changed = true
+	}
+	r.showElsewhere(p)
+	r.record(p)
+}
+
+func (r *Roster) addUpLanes(p *Producer) {
+	for s := range p.lanes {
+		if p.waitingSince != 0 && s.HasUnreviewedNews() {
+			r.review(p, s, true)
+		}
+	}
+	p.waitingSince = 0
 	for s := range p.lanes {
 		if p.Shared && p.Changed && s.YieldStrays() {
 			r.review(p, s, false)
@@ -99,14 +154,9 @@ func (r *Roster) conclude(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
-	sofar := r.change.published
-	r.decide(p)
-	if r.change.published > sofar && p.Shared { // The verdict goes by who has published, too.
-		p.Changed = true
-	}
-	r.showElsewhere(p)
-	r.record(p)
+	r.decideAndNote(p)
 	if live && p.state != Live {
+		r.change.revises = true
 		p.Arrived = min(p.Arrived, r.clock-1)
 		p.Returned = r.clock
 	}
@@ -114,7 +164,10 @@ func (r *Roster) conclude(p *Producer) {
 	r.addUp(p)
 	p.moveSeal()
 	r.touch(p)
+}
 
+// listChange tells readers of new series and of a revision.
+func (r *Roster) listChange(p *Producer) {
 	c := &r.change
 	if len(c.born) > 0 {
 		r.tell(p, evidence.Effect{Kind: evidence.Born, Columns: c.born, Late: true})

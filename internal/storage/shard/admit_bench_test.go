@@ -33,13 +33,20 @@ func BenchmarkAdmit(b *testing.B) {
 	for _, shape := range []struct{ series, pieces int }{{225, 1}, {225, 50}, {4500, 50}} {
 		for senders := 1; senders <= 2; senders++ {
 			b.Run(fmt.Sprintf("series=%d/pieces=%d/senders=%d", shape.series, shape.pieces, senders), func(b *testing.B) {
-				benchmarkAdmit(b, shape.series, shape.pieces, senders)
+				benchmarkAdmit(b, shape.series, shape.pieces, senders, 0)
 			})
 		}
 	}
 }
 
-func benchmarkAdmit(b *testing.B, series, pieces, senders int) {
+// BenchmarkAdmitOverdue is the same for senders that have fallen far behind, which must not make them fall further.
+func BenchmarkAdmitOverdue(b *testing.B) {
+	for senders := 1; senders <= 2; senders++ {
+		b.Run(fmt.Sprintf("senders=%d", senders), func(b *testing.B) { benchmarkAdmit(b, 225, 50, senders, 400_000) })
+	}
+}
+
+func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64) {
 	const allSeries, interval, records = 90_000, 10_000, 40
 	db, _, err := rawstore.Open(rawstore.Config{Dir: b.TempDir(), ProducerLabel: label})
 	if err != nil {
@@ -53,15 +60,15 @@ func benchmarkAdmit(b *testing.B, series, pieces, senders int) {
 			*record = append(*record, piecesOf(fmt.Sprint("host-", p), batch.HAReplica((senders-1)*(n+1)), series, pieces)...)
 		}
 	}
-	s, now := shard.New(label, db), int64(start)
+	s, now, lag := shard.New(label, db), int64(start), int64(0)
 	round := func() {
 		for _, record := range byRecord {
 			now += interval / records
-			s.Begin(s.Position()+1, now)
+			s.Begin(s.Roster().Position()+1, now)
 			for i := range record {
 				samples := &record[i].Samples
 				for n := range samples.Times {
-					samples.Times[n] = now
+					samples.Times[n] = now - lag
 				}
 				if v, _, err := s.Admit(&record[i]); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
 					b.Fatal(v, err)
@@ -72,6 +79,10 @@ func benchmarkAdmit(b *testing.B, series, pieces, senders int) {
 	}
 	for range 6 {
 		round()
+	}
+	for ; lag < behind; lag += 1000 {
+		now += 1000
+		s.Begin(s.Roster().Position()+1, now)
 	}
 	b.ReportAllocs()
 	for b.Loop() {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
@@ -40,7 +41,7 @@ func TestAFailoverIsTheSameAfterAnyCheckpoint(t *testing.T) {
 					t.Errorf("at %d s, the failover has revised %+v", second, e.Span)
 				}
 			}
-			r.Begin(r.Position()+1, start+1000*second)
+			r.Begin(r.Roster().Position()+1, start+1000*second)
 			for _, name := range []string{"a", "b"} {
 				if slices.Contains(sent[name], second) {
 					b := batch.Batch{Producer: "h", HAReplica: batch.HAReplicaOf([]byte(name)), Sender: name}
@@ -82,7 +83,7 @@ func TestAScrapeInPiecesIsReviewedOnceAndSealedByItsLastPiece(t *testing.T) {
 			for n := range b.Samples.Times {
 				b.Samples.Times[n] = at
 			}
-			r.Begin(r.Position()+1, now)
+			r.Begin(r.Roster().Position()+1, now)
 			r.admitOrFail(t, b)
 			b.Samples.SeriesList = nil // The shard must remember the lists of all the pieces.
 			p := r.Roster().Producers()[0]
@@ -96,5 +97,50 @@ func TestAScrapeInPiecesIsReviewedOnceAndSealedByItsLastPiece(t *testing.T) {
 		if scrape > 3 && reviews != 1 {
 			t.Errorf("scrape %d took %d passes over the producer's series", scrape, reviews)
 		}
+	}
+}
+
+// Both of a pair are cut off after their fifth scrape. Their backlogs come in pieces, and both lack one piece of the eighth.
+func TestABacklogInPiecesIsAddedUpSeldomAndItsLossIsNeverClean(t *testing.T) {
+	const interval, lost, scrapes = 10_000, start + 70_000, 16
+	run := func(restarts bool) []byte {
+		r, now, verdicts := openReplica(t), int64(start), 0
+		pieces := slices.Concat(piecesOf("h", 1, 100, 25), piecesOf("h", 2, 100, 25))
+		for at := int64(start); at < start+scrapes*interval; at += interval {
+			for now < at || at > start+40_000 && now < start+120_000 {
+				now += 1000
+				r.Begin(r.Roster().Position()+1, now)
+			}
+			for i := range pieces {
+				for n := range pieces[i].Samples.Times {
+					pieces[i].Samples.Times[n] = at
+				}
+				r.OnEffect = func(e evidence.Effect) {
+					if e.Kind == evidence.Named && at > start+40_000 {
+						verdicts++
+					}
+				}
+				now += 10
+				r.Begin(r.Roster().Position()+1, now)
+				if at != lost || i%25 != 3 {
+					r.admitOrFail(t, &pieces[i])
+				}
+				must(0, r.Publish())
+				named := slices.ContainsFunc(r.Roster().Catalog("h").Absences(), func(a *roster.Absence) bool { return a.From < lost && lost <= a.To })
+				if seal := r.Roster().Producers()[0].Awaited(); seal >= lost && seal != batch.Forever && !named {
+					t.Fatalf("%d ms after the start, the loss is under the seal and clean", now-start)
+				}
+				if restarts && i == 30 {
+					r.restart(t)
+				}
+			}
+		}
+		if r.Roster().Producers()[0].State() != roster.Live || verdicts > 4*scrapes {
+			t.Errorf("the producer is %v after %d verdicts", r.Roster().Producers()[0].State(), verdicts)
+		}
+		return r.Checkpoint()
+	}
+	if !bytes.Equal(run(false), run(true)) {
+		t.Error("a replica that restarts differs from one that does not")
 	}
 }

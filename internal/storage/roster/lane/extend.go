@@ -14,8 +14,12 @@ func (in *Intake) extendAll(ups bool) {
 	last := int32(-1)
 	for i := range in.Samples {
 		sample := &in.Samples[i]
-		switch s := in.at(sample.Series); {
-		case s.has(isUp) != ups:
+		s := in.at(sample.Series)
+		if s.has(isUp) != ups {
+			continue
+		}
+		in.urgent = in.urgent || sample.T <= s.first || s.status > overdue || s.has(stale) || sample.IsMarker()
+		switch {
 		case sample.T > s.last:
 			in.eventful = in.eventful || !s.carriesOn() || sample.T < in.complete || sample.IsMarker()
 			in.extendNoted(sample, sample.Series != last)

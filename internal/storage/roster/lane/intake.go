@@ -100,6 +100,7 @@ type Intake struct {
 	filled    bool         // a sample has shrunk an absence
 	news      bool         // a sample is the newest of its series
 	strayNews bool         // so is a stray
+	urgent    bool         // one has begun or ended its series, or has shown it where it seemed to be away
 	eventful  bool         // one has done more than carry its series on
 	newcomer  bool         // see noteNewcomer
 	turned    bool         // a target has not simply gone on as it was
@@ -165,6 +166,7 @@ func (in *Intake) Take() {
 // takeLate moves the absences and the times away in which the batch has samples.
 func (in *Intake) takeLate() {
 	opened := in.resumeGaps()
+	in.urgent = in.urgent || opened
 	in.filled = in.fill(in.Samples) || opened || in.filled
 	in.noteBeneath(in.Samples)
 }
@@ -172,8 +174,10 @@ func (in *Intake) takeLate() {
 // An Outcome is what a batch has meant for its lane.
 type Outcome struct {
 	News   bool // it shows that the sender is there now, as a replay or a sample that fills a hole does not
-	Named  bool // it has changed what is missing
-	Review bool // the lane must be reviewed now
+	Review bool // the lane needs a review
+	// MayWait says that it is a small piece of a backlog. Nothing that was clean has become wrong by it, so as long as
+	// the seal stays where it is, the review and the verdict can wait for more.
+	MayWait bool
 }
 
 // Finish applies the rest of the batch.
@@ -193,13 +197,14 @@ func (in *Intake) Finish() Outcome {
 	if in.turned {
 		in.inheritAll()
 	}
-	named := in.reopened || in.filled || len(in.noted) > 0
 	in.record()
 	if in.news {
 		in.heard = in.Clock
+	}
+	if in.news || in.filled {
 		in.unreviewed += int64(len(in.Samples))
 	}
-	return Outcome{News: in.news || in.strayNews, Named: named, Review: in.reopened || in.news && !in.mayPutOffReview()}
+	return Outcome{News: in.news || in.strayNews, MayWait: in.mayWait(), Review: in.reopened || in.news && !in.mayPutOffReview()}
 }
 
 // mayPutOffReview reports whether the batch is a piece of an uneventful scrape, and a review would not be worth its cost yet.
@@ -208,4 +213,10 @@ func (in *Intake) mayPutOffReview() bool {
 		return false
 	}
 	return in.unreviewed < in.holders || in.unreviewed*visitsPerSample+fewSeries < int64(len(in.series))
+}
+
+func (in *Intake) mayWait() bool {
+	piece := in.isRemoteWrite() && len(in.series) > manySeries && in.unreviewed < int64(len(in.series))
+	onlyValues := !in.urgent && !in.turned && !in.reopened && in.opening.at == 0
+	return piece && onlyValues && (in.news || in.filled)
 }

@@ -127,6 +127,8 @@ type review struct {
 const (
 	// Each sample pays for a review's visit to so many series. A review of fewSeries costs no more than a batch does anyway.
 	visitsPerSample, fewSeries = 4, 16
+	// A lane with no more than manySeries is reviewed after every batch of a backlog.
+	manySeries = 64
 	// unmarkedAfter is how far a collector may seal past a series that has had no stale marker, before that has ended.
 	unmarkedAfter = 15 * 60_000
 )
@@ -136,7 +138,7 @@ func (l *Lane) Review(news, accompanied bool) {
 	v := review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
 	v.judged = l.judge()
 	v.lapsed = batch.Never
-	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery || l.Shared && l.Changed && l.state != Live
+	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery || l.Shared && l.Changed && (l.isSilent() || l.Sender.Kind == evidence.Import)
 	l.reviewed = l.Clock
 	l.unreviewed = 0
 	v.weighAll()
@@ -176,6 +178,9 @@ func (l *Lane) ReviewIsDue() bool {
 	}
 	return l.state == Live && (overdue || l.unreviewed >= max(l.holders, 1))
 }
+
+// HasUnreviewedNews reports whether a review has been put off.
+func (l *Lane) HasUnreviewedNews() bool { return l.unreviewed > 0 && l.heard >= l.reviewed }
 
 // weighAll finds out whether any series is in time, and the lane's interval.
 func (v *review) weighAll() {
