@@ -26,7 +26,7 @@ func (r *replica) configure(team string) {
 	harness.Must(r.t, os.WriteFile(r.config, fmt.Appendf(nil, `
 global:
   scrape_interval: 1s
-  external_labels: {prometheus: monitoring/k8s, __replica__: %s}
+  external_labels: {prometheus: monitoring/k8s, prometheus_replica: %s}
 scrape_configs:
   - job_name: node
     static_configs: [{targets: [%q], labels: {team: %s}}]
