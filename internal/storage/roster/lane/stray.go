@@ -23,6 +23,10 @@ func (in *Intake) FindStrays() {
 				in.ownerOf[s.column] = owner
 				s.flags |= stray
 			} else if s.has(stray) {
+				if owner == nil { // Its strays have shown no schedule.
+					s.gaps = [2]int32{}
+					s.flags &^= regular
+				}
 				in.noteAway(s.column, s.first, s.last-s.interval(), 0)
 				in.setStatus(s, overdue)
 				s.flags &^= stray
@@ -33,8 +37,11 @@ func (in *Intake) FindStrays() {
 
 // mayBeStray is false of a series that its sender has been keeping up.
 func (s *series) mayBeStray() bool {
-	sporadic := !s.has(regular|isUp|stale) && !s.slow && s.interval() > FirstInterval*3/2
-	return s.last == batch.Never || s.status == ended || sporadic
+	return s.last == batch.Never || s.status == ended || s.isSporadic()
+}
+
+func (s *series) isSporadic() bool {
+	return !s.has(regular|isUp|stale) && !s.slow && s.interval() > FirstInterval*3/2
 }
 
 // setStraysAside takes them out of the batch's samples, and gives those that are late or copies to the lanes that have their series.
@@ -118,7 +125,8 @@ func (in *Intake) mayHaveScraped(column int32, t int64) bool {
 // one more of them, and times of their own.
 func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) bool {
 	newest := samples[len(samples)-1].T
-	live := newest >= in.Clock-in.Wait && Similar(in.Clock-s.heardAt(), newest-s.last)
+	drift := (in.Clock - newest) - (s.heardAt() - s.last)
+	live := newest >= in.Clock-in.Wait && max(drift, -drift) <= min(in.Times.Overdue.Milliseconds(), newest-s.last)/2
 	if s.gaps[0] == 0 || !live || !Similar(samples[0].T-s.last, s.interval()) {
 		return false
 	}
@@ -167,7 +175,7 @@ func (l *Lane) IsStray(column int32) bool { return l.Has(column) && l.at(column)
 // promisesNothing is also true of the first two samples of a pusher without up, and of sporadic ones. They may be strays that
 // happened to come before their series' sender.
 func (l *Lane) promisesNothing(s *series) bool {
-	return s.has(stray) || s.sender == evidence.Anonymous && (s.gaps[1] == 0 || s.mayBeStray()) && !l.Scrapes()
+	return s.has(stray) || s.sender == evidence.Anonymous && (s.gaps[1] == 0 || s.isSporadic()) && !l.Scrapes()
 }
 
 // YieldStrays takes those for strays once another sender has their series. If it reports true, the lane must be reviewed.
