@@ -29,6 +29,9 @@ var Families = []Family{
 		"pusher:[ofupq][ofreupq][ofr]{|,uplag=4|,uplag=-4} {|count=1}",
 		"replica:[ofupq][odupq][od] replica:[ofdupq][oupq]o,phase=[37] {|count=1}",
 	}},
+	{"stalls", []string{
+		"replica:ooooo,stall={0|9|15|25|45},later={0|10|20} replica:ooooo,phase=[037],stall={0|9|15|25|45},later={0|10|20}{|,joins=1} counter=1 {|wide=3 spread=5|wide=3 spread=14}",
+	}},
 	{"neighbours", []string{
 		"{pusher|collector}:[ofdrlge][ofdrlge][ofdr] beside=[123] {|count=1}",
 		"replica:[ofdrl][ofdrl] replica:[ofdrl][ofdrl],phase=[37] beside=[123]",

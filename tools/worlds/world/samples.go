@@ -159,6 +159,9 @@ func (w World) Messages(sender int) []Message {
 		} else {
 			m.Due += max(-s.UpLag, 0)
 		}
+		if stalled := w.Begin() + s.Later; m.Due >= stalled {
+			m.Due = max(m.Due, stalled+s.Stall)
+		}
 	}
 	return messages
 }
