@@ -30,7 +30,8 @@ var Families = []Family{
 		"replica:[ofupq][odupq][od] replica:[ofdupq][oupq]o,phase=[37] {|count=1}",
 	}},
 	{"stalls", []string{
-		"replica:ooooo,stall={0|9|15|25|45},later={0|10|20} replica:ooooo,phase=[037],stall={0|9|15|25|45},later={0|10|20}{|,joins=1} counter=1 {|wide=3 spread=5|wide=3 spread=14}",
+		"replica:oooooooo,every=6,stall={0|9|15|25},later={0|10|20}{|,lag=8|,lag=30} " +
+			"replica:oooooooo,every=6,phase=[02],stall={0|9|15|25},later={0|10|20}{|,joins=1}{|,lag=8|,lag=30} counter=1 wide=4 spread=5",
 	}},
 	{"neighbours", []string{
 		"{pusher|collector}:[ofdrlge][ofdrlge][ofdr] beside=[123] {|count=1}",

@@ -129,9 +129,9 @@ func (o *oracle) punctualFailover() bool {
 		s := o.Senders[sender]
 		stopped := slices.IndexFunc(o.turns[sender], func(t world.Turn) bool { return t.Act != world.OK })
 		returns := stopped >= 0 && slices.ContainsFunc(o.turns[sender][stopped:], func(t world.Turn) bool { return t.Act.Succeeds() })
-		return s.Kind != world.Import && s.Lag == 0 && s.Then == 0 && !returns
+		return s.Kind != world.Import && s.Lag == 0 && s.Stall == 0 && s.Skew >= 0 && s.Then == 0 && !returns
 	})
-	return o.Restore == 0 && punctual && o.someSender(func(sender int) bool { return o.everyAct(sender, world.OK) })
+	return o.Restore == 0 && o.Spread <= o.shortest/2 && punctual && o.someSender(func(sender int) bool { return o.everyAct(sender, world.OK) })
 }
 
 // indistinct reports whether several senders push without a replica label. Each of their scrapes is then shown.

@@ -168,7 +168,7 @@ func (w World) Messages(sender int) []Message {
 
 // Shuffle gives each sample an arbitrary rank, which is the same in every run.
 func Shuffle(s Sample) int {
-	h := uint64(s.T<<16+s.Series.Index<<8+len(s.Series.Metric)) * 0x9e3779b97f4a7c15
+	h := uint64(s.V<<32+s.T<<16+s.Series.Index<<8+len(s.Series.Metric)) * 0x9e3779b97f4a7c15
 	h = (h ^ h>>32) * 0x9e3779b97f4a7c15
 	return int(h >> 40)
 }
