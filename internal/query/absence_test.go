@@ -171,6 +171,7 @@ func TestAStalledQueueIsNamedUntilItsSamplesArrive(t *testing.T) {
 
 func TestASeriesThatStopsWithoutAMarkerIsNamedForFiveMinutesAndEnds(t *testing.T) {
 	s := newScene(t)
+	s.pushEvery(-150, 15, "x{instance='a',pod='old'} 1x10\nx{instance='a',pod='kept'} 1x10") // So neither passes for event-driven.
 	s.senders["a"] = &sender{series: "x{instance='a',pod='old'} 1\nx{instance='a',pod='kept'} 1", every: 15}
 	s.until(60)
 	s.senders["a"].series = "x{instance='a',pod='kept'} 1"
@@ -245,7 +246,7 @@ func TestWhatAKilledCollectorMissedStaysNamed(t *testing.T) {
 			s.until(100)
 			s.want(`sum(x)`, 65, `incomplete; a gap`)
 			s.want(`sum(x)`, 70, "1")
-			s.want(`old`, 65, `incomplete; a gap`)
+			s.want(`old`, 65, map[batch.Stream]string{1: `incomplete; a gap`, 2: `incomplete; a gap {__name__="old"}`}[stream])
 			s.want(`old`, 70, "0 series") // The first scrape that lacked it.
 			s.want(`old`, 100, "0 series")
 			s.until(400)

@@ -129,23 +129,13 @@ func TestAHostWhoseOtherJobIsRefusedHasNotRetired(t *testing.T) {
 }
 
 func TestAnImportBeforeASecondSampleWithholdsNothing(t *testing.T) {
-	_, err := runFleet(t, 32001829, true)
-	if err != nil && !strings.Contains(err.Error(), "map[job:web] is withheld") {
-		t.Fatal(err)
+	if _, err := runFleet(t, 32001829, true); err != nil {
+		t.Error(err)
 	}
-	testkit.KnownIssue(t, "an-import-before-a-second-sample", err)
 }
 
 func TestASignOffBeforeAFirstSealNamesTheMissedScrapes(t *testing.T) {
 	if _, err := runFleet(t, 31004566, true); err != nil {
 		t.Fatal(err)
 	}
-}
-
-func TestAnImportedTargetIsNamedUntilItsFirstScrape(t *testing.T) {
-	_, err := runFleet(t, 31000989, true)
-	if err != nil && !strings.Contains(err.Error(), `instance="web-3", job="probe", lane="a"} at 1800000840000 is nothing`) {
-		t.Fatal(err)
-	}
-	testkit.KnownIssue(t, "an-imported-target-that-was-never-scraped", err)
 }

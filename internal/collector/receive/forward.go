@@ -101,14 +101,14 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		return nil, err
 	}
 	p.confine(access.GrantOf(ctx))
-	out := &outgoing{refusals: p.refusals}
+	p.scratch.Origin = originOf(ctx)
+	out := &outgoing{intervals: &r.intervals, refusals: p.refusals}
 	if len(p.samples.Times) > 0 {
 		out.newest = slices.Max(p.samples.Times)
 	}
-	var earlier map[string][]int64
 	confined := !access.GrantOf(ctx).Has(access.Write) // to one host, and then it says nothing about others
 	if !confined {
-		earlier = r.failures.match(p, r.cluster.Clock().Now().UnixMilli())
+		r.intervals.watch(p, r.cluster.Clock().Now().UnixMilli())
 	}
 	for i := range p.groups {
 		switch g := &p.groups[i]; {
@@ -120,7 +120,6 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 			out.addWithSeriesList(p, g)
 		}
 	}
-	out.addFailing(p, earlier)
 	for i := 0; confined && i < len(out.encoded); i++ { // The servers see only the gateway's token.
 		batch.Confine(out.encoded[i])
 	}

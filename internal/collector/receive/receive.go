@@ -57,12 +57,12 @@ type receiver struct {
 	scopes      scopeMemory
 	memory      *share.Uploads
 	decoders    *decoders
+	intervals   jobIntervals
 	seriesLists *seriesLists
 	backlogs    backlogs
 	crowd       share.Crowd // of the hosts that push with tokens of their own
 	heldUp      share.Crowd // of the hosts in the write token's pushes that the cluster was too busy for
 	started     time.Time
-	failures    failedScrapes
 }
 
 // Handler serves POST /api/v1/write and POST /v1/metrics. Series that differ only in the replica label
@@ -102,7 +102,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		var saved counts
 		body, err := readBody(w, req, &held)
 		if err == nil {
-			saved, err = r.forward(req.Context(), proto, body, &held)
+			saved, err = r.forward(withOrigin(req), proto, body, &held)
 		}
 		if errors.Is(err, errBusy) && r.crowdedOut(req, body != nil) {
 			r.cluster.TurnedAway()

@@ -24,6 +24,7 @@ type producerCount struct {
 	mu      sync.Mutex
 	horizon int64 // what bears only on earlier steps has not been entered
 	shards  []entered
+	divided []string // the producers that count as several members, in order
 	pairing *pairing // by which the absentees were excused
 	fleet   *follower
 	groups  []*group
@@ -66,8 +67,14 @@ func (c *class) steady() int { return max(0, c.members-c.aside) }
 // follow brings the producer count to a completeness report, for the steps from start on.
 func (t *producerCount) follow(r *roster.Completeness, start int64) {
 	size := 256
+	var divided []string
 	for _, list := range r.Lists {
+		divided = append(divided, list.Divided...)
 		size += 2*len(list.Catalogs) + 8*len(list.Absentees)
+	}
+	slices.Sort(divided)
+	if !slices.Equal(divided, t.divided) {
+		t.shards, t.divided = nil, divided
 	}
 	if len(t.shards) != len(r.Lists) || len(t.known)+len(t.classes)+len(t.signed) > size { // Old catalogs pile up.
 		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{ProducerList: &roster.ProducerList{}}}, len(r.Lists)), batch.Forever, nil
@@ -91,6 +98,16 @@ func (t *producerCount) follow(r *roster.Completeness, start int64) {
 		}
 		s.ProducerList, s.counted = list, t.recount(*s, list)
 	}
+}
+
+// owns reports whether a group is fed by one producer alone, which counts as one.
+func (t *producerCount) owns(p Pattern) bool {
+	if !t.operand.owns(p) {
+		return false
+	}
+	i, _ := p.find(t.producerLabel)
+	_, divided := slices.BinarySearch(t.divided, p[i].Value)
+	return !divided
 }
 
 // leave lets go of a completeness report. Counts that depend on a join between producers are no use for the next,
@@ -455,7 +472,9 @@ type lack struct {
 func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	lacks := make([]lack, 0, 8)
 	for _, m := range a.Missing {
-		if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
+		if unexcused, excused := a.Unexcused(m); excused {
+			lacks = t.appendExcused(lacks, a, unexcused)
+		} else if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
 			lacks = append(lacks, lack{m, t.remember(t.partOf(a.Base(), m))})
 		}
 	}
@@ -514,6 +533,19 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 			}
 		}
 	}
+}
+
+// appendExcused has series that their sender leaves out count only in the groups that it has not fed with others. Or else those would seem to be zero.
+func (t *producerCount) appendExcused(lacks []lack, a *roster.Absentee, m roster.Missing) []lack {
+	if !t.reaches(m.To) {
+		return lacks
+	}
+	fed := t.find(t.partOf(a.Base(), roster.Missing{Span: m.Span, Of: a.Beside(m.Of)}))
+	starved := slices.DeleteFunc(slices.Clone(t.remember(t.partOf(a.Base(), m)).groups), fed.has)
+	if len(starved) == 0 {
+		return lacks
+	}
+	return append(lacks, lack{m, t.classOf(starved...)})
 }
 
 // carried returns the groups that an absentee goes on feeding though some of its series have stopped, with the steps after which it has.

@@ -59,7 +59,7 @@ func byID(a, b *Absentee) int {
 	case a.Catalog == b.Catalog:
 		return 0
 	}
-	return strings.Compare(a.ID, b.ID)
+	return cmp.Or(strings.Compare(a.ID, b.ID), strings.Compare(a.key, b.key))
 }
 
 // A latestAbsence is the one of an absentee's absences that ends last, which mostly settles whether a query is concerned.
@@ -86,7 +86,10 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 		a.State, a.Gone = Absent, p.Through+down
 		from := max(p.Seal, c.Born-1) // A collector may die before it has sealed anything.
 		if p.untimed {
-			from = p.Through + c.times.firstWait()
+			from = p.Through + c.times.FirstWait()
+		}
+		if c.times.finished {
+			from = a.Gone
 		}
 		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
 	}
@@ -124,6 +127,8 @@ func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
 // lastConcerned is the latest time at which a query can begin to evaluate, and still be concerned by an absence.
 func (a *Absentee) lastConcerned(m Missing) int64 {
 	switch {
+	case m.Of.Reason == absence.Conflict: // A window across it is wrong, and not just short.
+		return batch.Forever
 	case m.Of.Cause == Overdue:
 		return min(a.retired, m.Of.To)
 	case m.Of.Cause == Limited, m.Of.IsBlindGap():
@@ -139,17 +144,38 @@ type Missing struct {
 	Of         *Absence // nil if it is about all of the producer's active series, from now on
 }
 
+// Unexcused reports whether something is missing only because its sender leaves it out, and returns it as it would count otherwise.
+func (a *Absentee) Unexcused(m Missing) (_ Missing, excused bool) {
+	if m.Of == nil || m.Of.Reason != absence.Excused {
+		return m, false
+	}
+	plain := m.Of.Extent
+	plain.Reason = absence.Plain
+	return Missing{plain.Counted(a.times.Down.Milliseconds()), m.Of}, true
+}
+
 // absent reports whether the samples are not waited for at this cut. Every answer that they could match says so.
 func (m Missing) absent() bool { return m.Of == nil || m.Of.Open() && m.Of.Cause <= Delayed }
 
 // Describe returns the state that a certificate gives the absentee and, unless all of its series are
 // meant, the labels that those have in common.
 func (a *Absentee) Describe() (state string, only labels.Labels) {
+	state, only = a.describeWithin()
+	if a.Member.IsEmpty() {
+		return state, only
+	}
+	b := labels.NewBuilder(only)
+	a.Member.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
+	return state, b.Labels()
+}
+
+// describeWithin is Describe without the labels that name a member.
+func (a *Absentee) describeWithin() (state string, only labels.Labels) {
 	if a.State == Absent || a.State == Down {
 		return a.State.String(), only
 	}
 	states := [...]string{"absent", "down", "failing", "limited", "gap"}
-	first := len(states) - 1
+	first, conflict := len(states)-1, false
 	for i, m := range a.Missing {
 		switch {
 		case m.Of == nil:
@@ -161,11 +187,15 @@ func (a *Absentee) Describe() (state string, only labels.Labels) {
 		case m.Of.Cause != Overdue:
 			first = min(first, int(m.Of.Cause))
 		}
+		conflict = conflict || m.Of.Reason == absence.Conflict
 		if i == 0 {
 			only = a.labelsOf(m.Of)
 		} else if other := a.labelsOf(m.Of); !labels.Equal(only, other) {
 			only = absence.Intersect(only, other)
 		}
+	}
+	if conflict {
+		states[len(states)-1] = "conflict"
 	}
 	if labels.Equal(only, a.Common) {
 		return states[first], labels.EmptyLabels()

@@ -33,7 +33,7 @@ func (r *Roster) LateMask(id string, position uint64) (*Mask, error) {
 func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 	r.lateWanted = from
 	e := labelEncoder{Encbuf: encoding.Encbuf{B: checkpoint}}
-	e.PutUvarint(len(r.producers)) // No producer has this index, so it ends the checkpoint's last list.
+	e.PutUvarint(len(r.producers)) // No producer has this index, so it ended the last list of an older checkpoint.
 	e.PutUvarint64(max(from, r.lendsFrom.Load()))
 	for _, p := range r.producers {
 		batches, dropped, size := p.late.batches, p.late.dropped, p.late.bytes
@@ -48,6 +48,7 @@ func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 			e.PutVarint64(b.clock)
 			e.PutVarint64(b.from)
 			e.PutUvarintBytes(b.holes)
+			e.PutUvarintStr(b.sender)
 			renamed := i == 0 || !names.Extends(b.names)
 			e.PutByte(bit(renamed))
 			if renamed {
@@ -60,11 +61,12 @@ func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 }
 
 // decodeLate reads what AppendLate added, if it was called.
-func (r *Roster) decodeLate(d *labelDecoder) {
+func (r *Roster) decodeLate(d *labelDecoder, hasSenders bool) {
 	if d.Len() == 0 {
 		r.lendsFrom.Store(r.position)
 		return
 	}
+	d.Require(d.Uvarint() == len(r.producers))
 	d.spelled, r.lateWanted = nil, d.Uvarint64()
 	r.lendsFrom.Store(r.lateWanted)
 	for _, p := range r.producers {
@@ -73,6 +75,9 @@ func (r *Roster) decodeLate(d *labelDecoder) {
 		var names shape.List
 		for range d.Count() {
 			b := lateBatch{position: d.Uvarint64(), clock: d.Varint64(), from: d.Varint64(), holes: bytes.Clone(d.Bytes())}
+			if hasSenders {
+				b.sender = d.Text()
+			}
 			if d.Byte() == 1 {
 				names = d.list()
 			}

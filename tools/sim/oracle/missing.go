@@ -68,7 +68,10 @@ func (v *view) mayLack(group labels.Labels, span batch.Span) bool {
 			}
 		}
 	}
-	return overlaps(lost) || slices.ContainsFunc(v.within(group), func(s series) bool {
+	return overlaps(lost) || v.mayClash(group, span) || slices.ContainsFunc(v.within(group), func(s series) bool {
+		if v.disputed(s) && span.To >= s.last().t {
+			return true
+		}
 		return slices.ContainsFunc(append(s.holes(), v.dueAtSignOff(s)...), func(hole batch.Span) bool {
 			return overlaps(hole) && v.mayBeReal(hole)
 		})
@@ -134,7 +137,7 @@ func (v *view) missedUntil(d debt) int64 {
 
 // partly reports whether some of the producer's series may be overdue while others are not.
 func (v *view) partly() bool {
-	return slices.ContainsFunc(v.saved, func(s series) bool { return !s.last().marker() && s.last().t < v.through })
+	return slices.ContainsFunc(v.saved, func(s series) bool { return !s.last().marker() && s.last().t < v.through || v.disputed(s) })
 }
 
 // delay is the most that can be taken for a sender's usual delay: that of two samples in a row, or of the oldest

@@ -1,8 +1,14 @@
 package publish
 
-import "cmp"
+import (
+	"cmp"
 
-// upWait is how long a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/wire/batch"
+)
+
+// upWait is how long after its time a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
 const upWait = 10_000
 
 // decidePushed publishes a value of a sender that does not scrape. No other sender's value stands for it.
@@ -10,18 +16,27 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	interval := cmp.Or(r.intervalAt(q.lane, q.column, q.t), r.interval())
 	reach := around(q.t, 2*interval)
 	published := r.published(q.column, reach)
+	stray := r.source.Standing(q.lane, q.column).Stray
 	if there, taken := sampleAt(published, q.t); taken {
-		if !there.SameValue(sample) {
-			r.withhold(q, q.t, q.t+widestGap(interval), true)
+		if !there.SameValue(sample) && !stray {
+			r.decideOn(q, Conflict, batch.Span{From: q.t - 1, To: q.t + widestGap(interval)})
 		}
 		return decided
 	}
-	if due := q.arrived + upWait; r.mayWait(q, due) && r.meetsScraper(q.column) && !r.fits(q, sample, interval) {
+	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
+	mayBeScraped := q.holds && r.meetsScraper(q.column) && KindOf(r.source, q.column, sample) == model.MetricTypeCounter
+	if due := min(q.arrived, q.t) + upWait; mayBeScraped && r.mayWait(q, due) && !r.fits(q, sample, interval) {
 		return due
 	}
-	_, after := neighbours(published, q.t)
+	before, after := neighbours(published, q.t)
 	r.publish(q, sample, min(after.T, reach.To+1))
-	r.nameConflict(q, interval)
+	if q.marker {
+		return decided
+	}
+	r.closeHoles(q, before, after, interval)
+	if !stray {
+		r.nameConflict(q, interval)
+	}
 	r.queueEndings(q.column, q.t)
 	return decided
 }
@@ -39,17 +54,20 @@ func (r *round) meetsScraper(i int32) bool {
 // by turns. Their values are of different things, so that neither a rate nor a sum over them means anything.
 func (r *round) nameConflict(q queued, interval int64) {
 	for _, other := range r.columns[q.column].tracks {
-		if other.lane == q.lane || r.areRivals(q.lane, other.lane) {
+		if other.lane == q.lane || r.areRivals(q.lane, other.lane) || r.source.Standing(other.lane, q.column).Stray {
 			continue
 		}
-		// One sample that is pushed into a scraped series makes two changes, and is no conflict.
+		// A few samples that are pushed into a scraped series are no conflict, unless more are to be expected.
 		least := 2
 		if r.meetsScraper(q.column) {
 			least = 3
 		}
+		if least > 2 && (!r.source.Standing(q.lane, q.column).Open || !r.source.Standing(other.lane, q.column).Open) {
+			continue
+		}
 		longer := max(interval, cmp.Or(r.source.Standing(other.lane, q.column).Interval, guessedInterval))
 		if changes := r.changesOfHands(q, other.lane, 2*longer); len(changes) >= least {
-			r.withhold(q, changes[0], changes[len(changes)-1]+widestGap(interval), true)
+			r.decideOn(q, Conflict, batch.Span{From: changes[0] - 1, To: changes[len(changes)-1] + widestGap(longer)})
 		}
 	}
 }

@@ -121,20 +121,24 @@ func (r *round) run() {
 				continue
 			}
 			q.due = max(q.due, r.now+timerGrain)
+			q.holds = q.holds && q.due <= q.t+holdingInterval
 			r.insert(q.column, q.wait)
 		}
 	}
 }
 
 func (r *round) decide(q queued) (due int64) {
-	if q.marker {
+	scrapes := r.source.Sender(q.lane).Scrapes && !r.source.Standing(q.lane, q.column).Stray
+	if q.marker && !r.source.Standing(q.lane, q.column).Stray {
 		return r.decideMarker(q)
 	}
-	sample, ok := sampleAt(r.stored(q.column, r.name(q.lane), around(q.t, 1)), q.t)
+	sample, sent := sampleAt(r.stored(q.column, r.name(q.lane), around(q.t, 1)), q.t)
 	switch {
-	case !ok: // It has been deleted.
+	case q.marker && !(sent && sample.IsMarker()):
+		return r.decideMarker(q)
+	case !sent: // It has been deleted.
 		return decided
-	case r.source.Sender(q.lane).Scrapes:
+	case scrapes:
 		return r.decideScraped(q, sample)
 	}
 	return r.decidePushed(q, sample)
@@ -161,11 +165,4 @@ func (r *round) publish(q queued, sample Sample, next int64) {
 	c.extend(q.lane, q.t, q.marker, interval)
 	r.overlay(q.column, sample)
 	r.out = append(r.out, Decision{Column: q.column, Lane: q.lane, Sample: sample})
-}
-
-// withhold names a series from one time until before another.
-func (r *round) withhold(q queued, from, until int64, conflict bool) {
-	if from < until {
-		r.out = append(r.out, Decision{Column: q.column, Lane: q.lane, Withheld: batch.Span{From: from - 1, To: until - 1}, Conflict: conflict})
-	}
 }

@@ -91,8 +91,9 @@ func (l *Lane) Turns(up Column, since int64, yield func(at int64, outcome Outcom
 // An Outage is a target's latest failed scrapes.
 type Outage struct {
 	Up          Column
-	Reached     int64 // the last scrape before them that succeeded, or batch.Never
-	From, Until int64 // the first of them, and the turn after the last or batch.Forever
+	Reached     int64   // the last scrape before them that succeeded, or batch.Never
+	From, Until int64   // the first of them, and the turn after the last or batch.Forever
+	Then        Outcome // of that turn
 }
 
 // Outages yields those that have lasted until a time.
@@ -104,7 +105,8 @@ func (l *Lane) Outages(since int64) (all []Outage) {
 		}
 		if i >= 0 && t.turns[i].value == Failed && t.givenUp == 0 {
 			from := t.turns.since(i)
-			all = append(all, Outage{t.up, t.turns.lastWith(OK, from), from, t.turns.until(i)})
+			then, _ := t.turns.at(t.turns.until(i))
+			all = append(all, Outage{t.up, t.turns.lastWith(OK, from), from, t.turns.until(i), then})
 		}
 	}
 	return all
@@ -114,7 +116,7 @@ func (l *Lane) Outages(since int64) (all []Outage) {
 type Parting struct {
 	Reached int64 // its last scrape that succeeded, or batch.Never
 	Removed int64 // when it was removed since, or 0
-	Healthy bool  // its last scrape succeeded
+	Failed  bool  // its last scrape did
 }
 
 // PartingOf is for any up.
@@ -126,7 +128,7 @@ func (l *Lane) PartingOf(up Column, at int64) Parting {
 	turns := l.targets[i].turns
 	p := Parting{Reached: turns.lastWith(OK, at+1)}
 	failed := turns.lastWith(Failed, at+1)
-	p.Healthy = p.Reached > failed
+	p.Failed = failed > p.Reached
 	if removed := turns.lastWith(Removed, at+1); removed > max(p.Reached, failed) {
 		p.Removed = removed
 	}
