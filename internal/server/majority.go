@@ -56,6 +56,18 @@ func (s *server) lacksMajority(name string) bool {
 	return false
 }
 
+// isolated reports whether the server reaches no majority of all servers. Two in a zone that has lost its uplink are a majority
+// of the shards that they share, and those would otherwise take the silence for the death of all their hosts.
+func (s *server) isolated() bool {
+	peers, unreachable := s.members.others(), 0
+	for _, p := range peers {
+		if p.seen.Load().state == apiv1.Unreachable {
+			unreachable++
+		}
+	}
+	return 2*unreachable > len(peers)
+}
+
 // outageOf needs nobody if the log has its majority. A peer that is still starting when this server has started is being held back.
 func (s *server) outageOf(log placement.Stream) apiv1.Outage {
 	b, stream := s.Backend(), consensus.Status{Majority: true} // Until the log is open, only the probes can tell.

@@ -2,7 +2,6 @@ package receive
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,7 +18,7 @@ import (
 
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
+	"vouch/internal/wire/holdup"
 )
 
 func TestOneTextThatManyProducersShareIsNotCopiedWithoutBound(t *testing.T) {
@@ -52,7 +51,11 @@ type countingCluster struct {
 	turnedAway atomic.Int32
 }
 
-func (c *countingCluster) TurnedAway() { c.turnedAway.Add(1) }
+func (c *countingCluster) HeldUp(s holdup.Sender) {
+	if s.Awaited {
+		c.turnedAway.Add(1)
+	}
+}
 
 func TestIdleUploadsNeitherKeepOutAPushNorPauseAbsence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -136,12 +139,34 @@ func TestAGatewaySaysThatHostsWaitBehindTheFewThatTheClusterRefuses(t *testing.T
 	f(false, access.Host, []string{"heavy-1"}, []string{"heavy-2"})
 }
 
+type watchedCluster struct {
+	Cluster
+	held *holdup.Set
+}
+
+func (c watchedCluster) HeldUp(s holdup.Sender) { c.held.Note(s) }
+
 func TestAGatewaySaysThatHostsWaitBehindOneThatFillsEveryRefusedPush(t *testing.T) {
-	var symptom error
-	if !reportsOverload(t, access.Write, []string{"heavy"}) {
-		symptom = errors.New("the shards are left to declare the sender's other hosts absent")
+	f := func(takes time.Duration, outcome batch.Outcome, status, want int) {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateway(t)
+			var held holdup.Set
+			g.handler = Handler(watchedCluster{clusterFunc(func([][]byte) ([]batch.Verdict, error) {
+				time.Sleep(takes)
+				return []batch.Verdict{{Outcome: outcome}}, nil
+			}), &held}, defaults)
+			g.write(status, "", sample(g.now, 1, "__name__", "x", "instance", "heavy"))
+			got := slices.Collect(held.Some(holdup.Most).All)
+			if len(got) != want || want > 0 && (got[0].Origin == 0 || int64(got[0].StuckAt) != g.now/1000) {
+				t.Errorf("after %s and outcome %d, the cluster is told of %v", takes, outcome, got)
+			}
+		})
 	}
-	testkit.KnownIssue(t, "hosts-behind-one-flooding-host", symptom)
+	f(0, batch.Busy, http.StatusServiceUnavailable, 1)
+	f(0, batch.Unknown, http.StatusServiceUnavailable, 1)
+	f(time.Minute, batch.Saved, http.StatusNoContent, 1)
+	f(time.Second, batch.Saved, http.StatusNoContent, 0)
+	f(0, batch.Invalid, http.StatusBadRequest, 0)
 }
 
 func TestAGatewayThatRefusesSeveralHostsTokensSaysSo(t *testing.T) {

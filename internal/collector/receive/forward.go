@@ -148,13 +148,17 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 		return err
 	}
 	began := time.Now()
+	done := r.whileStuck(ctx, out.newest)
 	verdicts, err := r.cluster.Send(ctx, out.encoded)
-	defer func() { r.backlogs.sent(time.Since(began), err != nil && ctx.Err() == nil) }()
+	done()
+	defer func() {
+		r.backlogs.sent(time.Since(began), err != nil && ctx.Err() == nil)
+		if err != nil {
+			r.heldUp(ctx, out.newest, r.othersWait(ctx, out, verdicts))
+		}
+	}()
 	if err != nil {
 		return fmt.Errorf("cannot tell whether the push was saved; send it again: %w", err)
-	}
-	if r.othersWait(ctx, out, verdicts) {
-		r.cluster.TurnedAway()
 	}
 	for i, v := range verdicts {
 		switch b := out.batches[i]; {
@@ -187,9 +191,9 @@ func (r *receiver) othersWait(ctx context.Context, out *outgoing, verdicts []bat
 	}
 	now := time.Since(r.started)
 	for _, b := range out.batches {
-		r.heldUp.Refuse(batch.HostOf(b.producer), now)
+		r.tooBusyFor.Refuse(batch.HostOf(b.producer), now)
 	}
-	return r.heldUp.Several(now)
+	return r.tooBusyFor.Several(now)
 }
 
 func (r *result) countSaved(b pending, v batch.Verdict) {

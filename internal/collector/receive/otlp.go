@@ -3,6 +3,7 @@ package receive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math"
 	"mime"
@@ -77,6 +78,14 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 	if len(body) > maxInflatedBytes {
 		return errTooLarge
 	}
+	err := p.decodeExport(body, measure, unmarshaler)
+	if errors.Is(err, errTooLarge) {
+		return p.tooLargeExport(body)
+	}
+	return err
+}
+
+func (p *push) decodeExport(body []byte, measure func([]byte) error, unmarshaler pmetric.Unmarshaler) error {
 	if err := measure(body); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
+	"vouch/internal/wire/holdup"
 )
 
 const (
@@ -34,7 +35,7 @@ type Cluster interface {
 	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
 	ProducerLabel() string
 	Founded() (format int)
-	TurnedAway()
+	HeldUp(holdup.Sender)
 	Clock() *clock.Clock
 }
 
@@ -61,7 +62,7 @@ type receiver struct {
 	seriesLists *seriesLists
 	backlogs    backlogs
 	crowd       share.Crowd // of the hosts that push with tokens of their own
-	heldUp      share.Crowd // of the hosts in the write token's pushes that the cluster was too busy for
+	tooBusyFor  share.Crowd // of the hosts in the write token's pushes that the cluster was too busy for
 	started     time.Time
 }
 
@@ -100,13 +101,21 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		held := r.reserve(w, req)
 		defer held.Release()
 		var saved counts
+		ctx := withOrigin(req)
 		body, err := readBody(w, req, &held)
 		if err == nil {
-			saved, err = r.forward(withOrigin(req), proto, body, &held)
+			saved, err = r.forward(ctx, proto, body, &held)
 		}
-		if errors.Is(err, errBusy) && r.crowdedOut(req, body != nil) {
-			r.cluster.TurnedAway()
-			r.backlogs.sent(0, true)
+		switch {
+		case errors.Is(err, errTooLarge):
+			known, _ := errors.AsType[oversizedError](err)
+			err = r.nameOversized(ctx, known.producers)
+		case errors.Is(err, errBusy):
+			overload := r.crowdedOut(req, body != nil)
+			r.heldUp(ctx, 0, overload)
+			if overload {
+				r.backlogs.sent(0, true)
+			}
 		}
 		if proto.report != nil {
 			proto.report(w.Header(), saved)
@@ -155,8 +164,8 @@ func readBody(w http.ResponseWriter, req *http.Request, held *reservation) ([]by
 	return body, nil
 }
 
-// crowdedOut reports whether a push for which there was no room shows that others are being refused too. The cluster then declares
-// nobody absent. So a few hosts do not count for long, nor at all a push that has only made way among uploads that stall.
+// crowdedOut reports whether a push for which there was no room shows that others are being refused too. Answers then wait for
+// its sender's hosts. So a few hosts do not count for long, nor at all a push that has only made way among uploads that stall.
 func (r *receiver) crowdedOut(req *http.Request, arrived bool) bool {
 	grant, full := access.GrantOf(req.Context()), arrived || r.memory.Used()-r.memory.Arriving() > r.memory.Bytes/4
 	return full && (grant.Has(access.Write) || r.crowd.Refuse(grant.Producer, time.Since(r.started)))

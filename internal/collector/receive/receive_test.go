@@ -27,6 +27,7 @@ import (
 	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
 )
 
 const contentType2 = "application/x-protobuf;proto=io.prometheus.write.v2.Request"
@@ -117,7 +118,7 @@ func TestAPushTooLargeForOneBatchIsSplit(t *testing.T) {
 // clusterFunc is for the replies that a shard never gives.
 type clusterFunc func(encoded [][]byte) ([]batch.Verdict, error)
 
-func (clusterFunc) TurnedAway() {}
+func (clusterFunc) HeldUp(holdup.Sender) {}
 
 func (clusterFunc) Clock() *clock.Clock { return nil }
 

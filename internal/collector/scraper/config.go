@@ -49,19 +49,53 @@ func load(file string, vars map[string]string, logger *slog.Logger) (*config.Con
 	if cfg.ScrapeConfigs, err = cfg.GetScrapeConfigs(); err != nil {
 		return nil, explainDiscovery(err)
 	}
+	unlimited := unlimitedJobs(text, cfg.ScrapeConfigFiles)
 	cfg.ScrapeConfigFiles = nil
 	if len(cfg.ScrapeConfigs) == 0 {
 		logger.Warn("the configuration has no scrape_configs, so nothing is scraped", "file", file)
 	}
 	for _, job := range cfg.ScrapeConfigs {
 		// Prometheus's default is no limit, which lets one target take all of its host's memory.
-		job.SampleLimit = cmp.Or(job.SampleLimit, sampleLimit)
+		if !unlimited[job.JobName] && !unlimited[""] {
+			job.SampleLimit = cmp.Or(job.SampleLimit, sampleLimit)
+		}
 		// The scrape manager would find an unreadable certificate only after it had stopped the old job.
 		if _, err := common.NewClientFromConfig(job.HTTPClientConfig, job.JobName); err != nil {
 			return nil, fmt.Errorf("job %q: %w", job.JobName, err)
 		}
 	}
 	return cfg, nil
+}
+
+// unlimitedJobs finds those that say `sample_limit: 0`, which Prometheus's loader cannot tell from saying nothing.
+// The global section has the name "". Load has checked the files.
+func unlimitedJobs(text string, included []string) map[string]bool {
+	texts := [][]byte{[]byte(text)}
+	for _, pattern := range included {
+		paths, _ := filepath.Glob(pattern)
+		for _, path := range paths {
+			content, _ := os.ReadFile(path)
+			texts = append(texts, content)
+		}
+	}
+	type section struct {
+		Job   string `yaml:"job_name"`
+		Limit *uint  `yaml:"sample_limit"`
+	}
+	unlimited := map[string]bool{}
+	for _, text := range texts {
+		var file struct {
+			Global section
+			Jobs   []section `yaml:"scrape_configs"`
+		}
+		_ = yaml.Unmarshal(text, &file)
+		for _, s := range append(file.Jobs, file.Global) {
+			if s.Limit != nil && *s.Limit == 0 {
+				unlimited[s.Job] = true
+			}
+		}
+	}
+	return unlimited
 }
 
 // LaterDocuments stands, in the result of Ignored, for all that follows a file's first YAML document.

@@ -26,6 +26,7 @@ import (
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
+	"vouch/internal/wire/holdup"
 )
 
 // A Fault is what happens to a request.
@@ -137,8 +138,8 @@ func (c *Cluster) Founded() int { return format.Current }
 // ProducerLabel is as for uplink.Uplink.
 func (c *Cluster) ProducerLabel() string { return c.label }
 
-// TurnedAway is as for uplink.Uplink. This cluster never refuses.
-func (c *Cluster) TurnedAway() {}
+// HeldUp is as for uplink.Uplink. This cluster never refuses.
+func (c *Cluster) HeldUp(holdup.Sender) {}
 
 // ProducersPerServer is as for uplink.Uplink.
 func (c *Cluster) ProducersPerServer() int { return 0 }

@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
+	"vouch/internal/wire/holdup"
 )
 
 const (
@@ -165,7 +166,9 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	if err := r.hearCluster(s.url, clusterOf(resp.Header, path, reply)); err != nil {
 		return nil, err
 	}
-	r.hearStatus(resp.StatusCode, reply)
+	if path != holdup.Path { // A host's token may not report those, and is none the worse for it.
+		r.hearStatus(resp.StatusCode, reply)
+	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -25,6 +25,7 @@ import (
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
 )
 
 // crowdedFor is how long after a refusal the cluster is taken to be short of room.
@@ -39,6 +40,9 @@ var errStopped = errors.New("the collector is shutting down; send to another")
 
 // An Uplink sends batches for as long as Run runs. It is safe for concurrent use.
 type Uplink struct {
+	holdUps holdup.Set
+	heldUp  chan struct{}
+
 	client     *http.Client
 	logger     *slog.Logger
 	servers    *servers
@@ -84,6 +88,7 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 		client = &http.Client{Transport: transport}
 	}
 	u := &Uplink{
+		heldUp: make(chan struct{}, 1),
 		client: client, logger: logger, clock: clock.NewCollector(clock.Machine()), misdated: make(chan struct{}, 1),
 		servers: newServers(seeds), allegiance: newAllegiance(seeds), label: &label{known: make(chan struct{})},
 		opened: make(chan *route, 1), stopped: make(chan struct{}), started: time.Now(),
@@ -184,6 +189,7 @@ func (u *Uplink) Run(ctx context.Context) {
 	defer wg.Wait()
 	defer close(u.stopped)
 	wg.Go(func() { u.first.run(ctx) })
+	wg.Go(func() { u.reportHoldUps(ctx) })
 	for {
 		select {
 		case r := <-u.opened:

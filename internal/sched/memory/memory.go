@@ -14,6 +14,7 @@ package memory
 
 import (
 	"fmt"
+	"os"
 	"strconv"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -35,6 +36,7 @@ func Available() Size {
 	if group, err := memlimit.FromCgroup(); err == nil {
 		size = min(size, group)
 	}
+	size = min(size, highMark(os.DirFS("/")))
 	return max(Least, Size(size/10*9))
 }
 

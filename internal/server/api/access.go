@@ -14,6 +14,7 @@ import (
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
 	"vouch/internal/wire/refusal"
 )
 
@@ -25,6 +26,8 @@ func roleFor(pattern string) access.Role {
 		return access.Anyone
 	case "POST /internal/v1/batches", "GET /internal/v1/plan", "GET /internal/v1/cluster", "POST " + apiv1.ScrapeErrorsPath:
 		return access.Host
+	case "POST " + holdup.Path:
+		return access.Write
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone
 	case "GET " + JoinPath, "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:

@@ -23,6 +23,7 @@ import (
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/holdup"
 	"vouch/internal/wire/refusal"
 )
 
@@ -49,6 +50,7 @@ type Backend struct {
 	Keepers shardlog.StateMachines
 	Ruler   *ruler.Ruler
 	Clock   *clock.Clock
+	HoldUps holdup.Set
 }
 
 // Config is what an API needs.
@@ -148,6 +150,7 @@ func New(cfg Config) *API {
 	mux.Handle("POST "+JoinPath, a.once(a.join))
 
 	mux.Handle("POST /internal/v1/batches", handle(a.batches))
+	mux.Handle("POST "+holdup.Path, handle(a.holdUps))
 	mux.Handle("GET /internal/v1/plan", handle(a.producerPlan))
 	mux.Handle("GET /internal/v1/cluster", handle(a.directory))
 

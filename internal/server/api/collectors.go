@@ -12,6 +12,7 @@ import (
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
+	"vouch/internal/wire/holdup"
 	"vouch/internal/wire/refusal"
 )
 
@@ -53,6 +54,22 @@ func (a *API) batches(c *call) error {
 	}
 	c.send(http.StatusOK, binaryType, appendVerdicts(nil, verdicts))
 	a.metrics.batches.Observe(time.Since(began).Seconds())
+	return nil
+}
+
+// holdUps takes a gateway's word on the senders that the cluster is keeping waiting.
+func (a *API) holdUps(c *call) error {
+	b := a.Node.Backend()
+	if b == nil {
+		return errStarting
+	}
+	const mostBytes = 32 * holdup.Most
+	for sender := range holdup.List(c.body[:min(len(c.body), mostBytes)]).All {
+		if fits := b.HoldUps.Note(sender); !fits && sender.Awaited {
+			b.Store.TurnedAway()
+		}
+	}
+	c.send(http.StatusOK, binaryType, nil)
 	return nil
 }
 

@@ -102,6 +102,9 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 	in := &r.intake
 	*in = intake{producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, columns: columns, names: names, samples: in.samples[:0]}
 	r.sift(in)
+	if b.Oversized {
+		r.noteOversized(in)
+	}
 	if names != nil {
 		p.lists.remember(seriesList{b.Samples.Digest, columns, r.position}, len(p.columns))
 	}
@@ -151,6 +154,9 @@ func (r *Roster) passToLane(in *intake) {
 	}
 	if outcome.Review {
 		r.review(p, in.sender, outcome.News)
+	}
+	if outcome.News {
+		r.noteBacklog(in)
 	}
 }
 

@@ -75,6 +75,7 @@ func (r *Roster) sift(in *intake) {
 				why, limited = fmt.Sprintf("more than %s old", late), !harmless
 			case s.T > newest:
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
+				limited = !in.awaits(i) // Otherwise its silence will be named, if this was no stray sample.
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
 				why = batch.CheckHistogram(s.H).Error()
 			case s.H != nil && batch.CheckBuckets(s.H) != nil:
@@ -100,6 +101,9 @@ func (r *Roster) sift(in *intake) {
 				r.refusal.Store(&Refusal{r.clock, in.batch.Producer, why})
 			}
 			in.refuse(l, s.T, why)
+			if s.T > newest {
+				s.T = r.clock // It was really taken about now.
+			}
 			if limited {
 				r.noteRefused(in, s, brief, nextTaken(s.T, all.Times[next+1:end], oldest))
 			}
@@ -119,6 +123,12 @@ func (in *intake) isOldStart(series, sample int, oldest int64) bool {
 	next = min(next, in.sender.orNil().Standing(in.columns[series]).First)
 	pushed := in.batch.Kind == batch.Push && !in.batch.Imported
 	return pushed && sample == first && next != batch.Forever && next > oldest+lane.MaxInterval && in.labelsOf(series).Get(model.MetricNameLabel) != "up"
+}
+
+// awaits reports whether the sender is expected to go on with a series. It takes a place in the batch's list.
+func (in *intake) awaits(place int) bool {
+	column := in.columns[place]
+	return in.sender.orNil().Has(column) && in.sender.Standing(column).Open
 }
 
 // labelsOf takes a place in the batch's list.

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/member"
+	"vouch/internal/wire/holdup"
 )
 
 const (
@@ -46,9 +47,10 @@ type Limits struct {
 	MaxSeries     int // of one producer, that have not ended
 	MaxLabelBytes int // of one host's producers, in all the series that the roster has
 
-	Pressure   Pressure   `json:",omitempty"` // on the server that ticks
-	FullHosts  FullHosts  `json:",omitzero"`  // likewise
-	TurnedAway TurnedAway `json:",omitzero"`  // likewise
+	Pressure   Pressure    `json:",omitempty"` // on the server that ticks
+	FullHosts  FullHosts   `json:",omitzero"`  // likewise
+	TurnedAway TurnedAway  `json:",omitzero"`  // likewise
+	HeldUp     holdup.List `json:",omitempty"` // by the word of its gateways
 }
 
 // Pressure is how short of memory a server is. The worst of a shard's owners counts.

@@ -189,6 +189,8 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 	}
 	r.noteFullHosts(limits.FullHosts)
 	r.noteTurnedAway(limits.TurnedAway)
+	r.noteHoldUps(limits.HeldUp)
+	limits.HeldUp = ""
 	limits.Pressure, limits.FullHosts, limits.TurnedAway = PressureNone, FullHosts{}, TurnedAway{}
 	r.setLimits(limits)
 	if refusing {

@@ -86,8 +86,7 @@ func (r *Roster) noteTurnedAway(list TurnedAway) {
 	}
 	for _, p := range r.producers {
 		if (p.state == Live || r.clock < p.excusedUntil) && slices.Contains(list[:], xxhash.Sum64String(p.ID)) {
-			p.excusedUntil = r.clock + silentAfter
-			r.touch(p)
+			r.excuse(p)
 		}
 	}
 }
@@ -126,8 +125,10 @@ func (r *Roster) Silence(p Absentee, m Missing) Silence {
 
 // clearOfOutages moves the start of a silence to when senders have had time to try again. So an outage of
 // the shard makes no host down, and brings none back that was down before. The caller holds the lock.
-func (r *Roster) clearOfOutages(from int64) int64 {
-	for _, outage := range r.shownOutages {
+func (r *Roster) clearOfOutages(from int64) int64 { return clearOf(r.shownOutages, from) }
+
+func clearOf(outages []batch.Span, from int64) int64 {
+	for _, outage := range outages {
 		if outage.From < from {
 			from = max(from, outage.To+silentAfter)
 		}

@@ -34,6 +34,7 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
 )
 
 // Config describes a node's store. Shards and ProducerLabel must be the same on every node.
@@ -55,6 +56,9 @@ type Config struct {
 	Peers func() map[string]string // each store's base URL by name, this node's included
 	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.
 	Answering func(name string) context.Context
+	// Isolated, if not nil, reports whether the server is cut off from so much of the cluster that senders may not reach it.
+	Isolated func() bool
+	HoldUps  *holdup.Set // what gateways have reported; it may be nil
 	// OtherStreams are not the store's. Each gets an empty entry when a receipt shows a loss, as it may have lost as much.
 	OtherStreams []string
 	// LacksMajority, if not nil, says whether most of a stream's owners seem to be gone.

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
 )
 
 const (
@@ -221,6 +222,9 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 			p.header.limits.Keep = w.keep()
 		}
 		p.header.limits.TurnedAway = w.writeQueue.someListed(t)
+		if w.cfg.HoldUps != nil {
+			p.header.limits.HeldUp = w.cfg.HoldUps.Some(holdup.PerTick)
+		}
 		if w.fullHosts != nil {
 			p.header.limits.FullHosts = w.fullHosts()
 		}
@@ -268,7 +272,8 @@ func (w *writer) tickInFlight() bool {
 
 func (w *writer) tickFlags(t time.Duration) recordFlags {
 	flags := isTick
-	if w.writeQueue.refusing(t) {
+	isolated := w.cfg.Isolated != nil && w.cfg.Isolated()
+	if isolated || w.writeQueue.refusing(t) {
 		flags |= isRefusing
 	}
 	// A replica that has just opened or woken may have much to replay, and its lease would hold up revisions meanwhile.

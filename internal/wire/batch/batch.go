@@ -56,6 +56,7 @@ type Batch struct {
 	Interval  uint32    // Push: that at which the gateway has seen other targets of its job scraped, or 0
 	Imported  bool      // Push: it is history from no replica, and may be as old as the retention
 	Confined  bool      // its sender may write only one host, and so says nothing about other producers
+	Oversized bool      // Push: it has no samples, and stands for some that a gateway has refused for their size
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
 
 	Origin  uint32 // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it
@@ -80,6 +81,9 @@ type Batch struct {
 // UnknownTarget is last in a collector's Failing while it has a target that it has not reached since it
 // started, and whose series may be any producer's. Nothing that it sends then shows that a series has gone.
 const UnknownTarget = Forever
+
+// UnreadPush is the producer of an Oversized batch whose samples may have been anybody's. Answers show this name.
+const UnreadPush = "the sender of a push that was too large"
 
 // A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
 type Stream uint32

@@ -27,6 +27,7 @@ const (
 	sourceFlag // it has an origin, a machine or turns
 	senderFlag
 	intervalFlag
+	oversizedFlag
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -52,6 +53,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
 	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
 	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag) | flagIf(b.Interval != 0, intervalFlag)
+	flags |= flagIf(b.Oversized, oversizedFlag)
 	dst = appendBytes(append(dst, version), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
@@ -96,6 +98,7 @@ func (b *Batch) Decode(src []byte) error {
 	b.Imported, b.Stream, b.Failing, b.Exemplars = h.Imported, 0, b.Failing[:0], b.Exemplars[:0]
 	b.Confined = h.flags&confinedFlag != 0
 	b.Partial = h.flags&partialFlag != 0
+	b.Oversized = h.flags&oversizedFlag != 0
 	if h.version <= fifthVersion {
 		b.moveOldFlags()
 	}

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
+	"vouch/internal/wire/holdup"
 )
 
 // A cluster is the servers, as senders see them.
@@ -102,5 +103,5 @@ func (c *cluster) Plan(_ context.Context, producer string) ([]byte, error) {
 func (c *cluster) Format() int             { return format.Current }
 func (c *cluster) ProducersPerServer() int { return 0 }
 func (c *cluster) ProducerLabel() string   { return querytest.Label }
-func (c *cluster) TurnedAway()             {}
+func (c *cluster) HeldUp(holdup.Sender)    {}
 func (c *cluster) Clock() *clock.Clock     { return nil }

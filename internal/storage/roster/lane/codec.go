@@ -12,7 +12,8 @@ import (
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (l *Lane) numbers() []*int64 {
-	return []*int64{&l.complete, &l.due, &l.lateSeal, &l.oldest, &l.newest, &l.heard, &l.revived, &l.interval, &l.reviewed, &l.holders, &l.unreviewed, &l.opening.at, &l.opening.heard}
+	return []*int64{&l.complete, &l.due, &l.lateSeal, &l.oldest, &l.newest, &l.heard, &l.revived, &l.interval, &l.reviewed, &l.holders, &l.unreviewed, &l.opening.at, &l.opening.heard,
+		&l.arrears.origin, &l.arrears.heldUp, &l.arrears.gained, &l.arrears.allowedLag}
 }
 
 // Encode writes all that later records depend on. Equal lanes give equal bytes.

@@ -50,7 +50,7 @@ func (in *Intake) extend(sample *Sample, first bool) {
 		s.delay = 0
 		s.lastDelay = 0
 	case !first || b.Kind == batch.Resend:
-	case in.Clock > in.Listening+in.Times.Overdue.Milliseconds():
+	case in.Clock > in.listening()+in.Times.Overdue.Milliseconds():
 		s.learnDelay(in.Clock - sample.T)
 	default: // Just after an outage, the delay is ours. Those before and after it are not two in a row.
 		s.lastDelay = s.delay

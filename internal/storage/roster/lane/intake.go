@@ -178,6 +178,10 @@ type Outcome struct {
 
 // Finish applies the rest of the batch.
 func (in *Intake) Finish() Outcome {
+	if in.news {
+		in.arrears.origin = int64(in.batch.Origin)
+		in.noteProgress()
+	}
 	switch {
 	case in.batch.Kind == batch.Sequenced:
 		in.advance()

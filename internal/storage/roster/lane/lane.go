@@ -107,6 +107,8 @@ type Lane struct {
 	revived        int64 // when it last became live
 	interval       int64 // the shortest usual interval among its series; at first its producer's
 
+	arrears arrears
+
 	// See review.go.
 	reviewed   int64 // the log time of its last review
 	holders    int64 // the series that must each have a sample before another review can find anything new

@@ -28,7 +28,7 @@ func (l *Lane) isSilent() bool {
 	if l.stream != nil {
 		heard = max(l.stream.heard, l.stream.opened)
 	}
-	return l.Clock > max(heard, l.Listening)+l.Times.Overdue.Milliseconds()
+	return l.Clock > max(heard, l.listening())+l.Times.Overdue.Milliseconds()
 }
 
 // hasWaited reports whether the log has been listening for endAfter since a time.
@@ -37,7 +37,7 @@ func (v *review) hasWaited(since int64) bool {
 	for _, outage := range v.Outages { // No sender could have come through then.
 		away += max(0, outage.To-max(outage.From, since))
 	}
-	return v.now > max(since+away+endAfter, v.Listening+v.overdue)
+	return v.now > max(since+away+endAfter, v.listening()+v.overdue)
 }
 
 // abandoned reports whether an overdue series' producer has carried on without it for long enough.

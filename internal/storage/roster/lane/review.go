@@ -55,7 +55,7 @@ func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool)
 		return timely, !timely
 	}
 	if v.Through < due+v.overdue+v.Wait { // Else the rest of its producer has long got through.
-		due = max(due, v.Listening)
+		due = max(due, v.listening())
 	}
 	return v.now < due+v.overdue*3/4, v.now > due+v.overdue
 }
@@ -170,7 +170,7 @@ func (l *Lane) setState(to State) {
 
 // ReviewIsDue reports whether one of a live lane's timers has run out, or a review that was put off may find something.
 func (l *Lane) ReviewIsDue() bool {
-	overdue := l.Clock > max(l.due, l.Listening)+l.Times.Overdue.Milliseconds()
+	overdue := l.Clock > max(l.due, l.listening())+l.Times.Overdue.Milliseconds()
 	if l.state == Absent { // It may have waited for a series whose target is back.
 		return overdue && l.reviewed <= l.due+l.Times.Overdue.Milliseconds()
 	}

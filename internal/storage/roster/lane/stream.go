@@ -63,7 +63,7 @@ func (in *Intake) join() {
 	}
 	in.hearFailing()
 	overdue := in.Times.Overdue.Milliseconds()
-	if b.Kind == batch.Resend || b.Seq == 1 || in.Clock > max(c.heard, in.Listening)+overdue {
+	if b.Kind == batch.Resend || b.Seq == 1 || in.Clock > max(c.heard, in.listening())+overdue {
 		// Another sender may have kept the producer live. This one's series must not be given up before their first scrape.
 		in.Returned = max(in.Returned, in.Clock-1)
 	}

@@ -1,0 +1,67 @@
+package lane
+
+import "vouch/internal/wire/holdup"
+
+// A sender that the cluster has kept waiting is behind through no fault of its own. Its timers therefore count from when
+// the cluster last stood in its way and, after that, from each batch with which it makes up ground.
+
+const (
+	// maxCatchUp is how long after the cluster's trouble answers wait for a sender that is catching up. One slow host must
+	// not keep the whole fleet's answers stale, so it is then named. It still pages only if it stops.
+	maxCatchUp = 3 * 60_000
+	// A sender is catching up if its lag shrinks by at least a second in so many.
+	slowestGain = 4
+)
+
+type arrears struct {
+	origin     int64 // of its last push; see batch.Batch.Origin
+	heldUp     int64 // when a tick last said that it is to be waited for
+	gained     int64 // when it last made up ground
+	allowedLag int64 // at that time
+}
+
+// listening returns the time from which the lane's timers count at the earliest.
+func (l *Lane) listening() int64 { return max(l.Listening, l.arrears.heldUp, l.arrears.gained) }
+
+// Origin is that of the lane's last push, or 0.
+func (l *Lane) Origin() uint32 { return uint32(l.arrears.origin) }
+
+// HoldUp takes the word that the lane's origin is stuck, and reports whether the lane's next samples may be waiting there.
+func (l *Lane) HoldUp(sender holdup.Sender) bool {
+	next := l.newest + l.interval
+	if l.interval == 0 {
+		next += FirstInterval
+	}
+	stoppedBefore := next+l.Times.Overdue.Milliseconds() < int64(sender.StuckAt)*1000
+	if stoppedBefore || l.state == Retired {
+		return false
+	}
+	if sender.Awaited && l.state == Live {
+		l.arrears.heldUp = l.Clock
+	}
+	return true
+}
+
+// noteProgress follows a batch that had news.
+func (l *Lane) noteProgress() {
+	a, overdue := &l.arrears, l.Times.Overdue.Milliseconds()
+	troubled := max(l.Listening, a.heldUp)
+	if l.state != Live || l.Clock > troubled+maxCatchUp || l.Clock > l.listening()+overdue {
+		return
+	}
+	lag := l.Clock - l.newest - max(l.delay, l.lateDelay).millis()
+	if lag < overdue/2 {
+		return // It has caught up.
+	}
+	allowed := lag + l.interval + overdue
+	if a.gained > troubled {
+		allowed = a.allowedLag - (l.Clock-a.gained)/slowestGain
+	}
+	if lag <= allowed {
+		a.gained = l.Clock
+		a.allowedLag = allowed
+	}
+}
+
+// IsBehind reports whether the news that the lane has just had leaves it short of the present.
+func (l *Lane) IsBehind() bool { return l.state == Absent || l.arrears.gained == l.Clock }

@@ -1,0 +1,74 @@
+package roster
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
+)
+
+// The cluster's own trouble is never held against a host. A producer that was live when the trouble reached it is excused from
+// paging while that lasts, and then for as long as its backlog keeps coming. No excuse begins later, so none takes back a page.
+
+// noteHoldUps excuses the producers whose senders the cluster is keeping waiting.
+func (r *Roster) noteHoldUps(list holdup.List) {
+	if list == "" {
+		return
+	}
+	byOrigin := map[uint32][]holdup.Sender{}
+	for sender := range list.All {
+		byOrigin[sender.Origin] = append(byOrigin[sender.Origin], sender)
+	}
+	delete(byOrigin, 0) // That of every collector.
+	for _, p := range r.producers {
+		if p.state != Live && !r.isExcused(p) {
+			continue
+		}
+		for s := range p.lanes {
+			for _, sender := range byOrigin[s.Origin()] {
+				if s.HoldUp(sender) {
+					r.excuse(p)
+				}
+			}
+		}
+	}
+}
+
+// noteBacklog follows news from a sender.
+func (r *Roster) noteBacklog(in *intake) {
+	p := in.producer
+	justAfterOutage := r.clock < r.listening+silentAfter && p.state == Live
+	if in.sender.IsBehind() && !in.batch.Imported && (justAfterOutage || r.isExcused(p)) {
+		r.excuse(p)
+	}
+}
+
+// isExcused also holds for a producer that has become absent only because it is slow to try again after an outage.
+func (r *Roster) isExcused(p *Producer) bool {
+	if r.clock < p.excusedUntil {
+		return true
+	}
+	silentFrom := p.seal + silentAfter
+	cleared := clearOf(r.outages, silentFrom)
+	return cleared > silentFrom && r.clock < cleared
+}
+
+func (r *Roster) excuse(p *Producer) {
+	p.excusedUntil = r.clock + silentAfter
+	r.touch(p)
+}
+
+// noteOversized names whatever series a producer had in a push that a gateway has refused unread.
+func (r *Roster) noteOversized(in *intake) {
+	var known []*labels.Matcher
+	if producer := in.batch.Producer; producer != batch.UnreadPush {
+		known = append(known, labels.MustNewMatcher(labels.MatchEqual, r.label, producer))
+	}
+	sent := r.clock - in.producer.Times.Overdue.Milliseconds() // or a little later
+	episode := r.noteEpisode(sent, r.clock+lookback)
+	episode.Unlisted = absence.Matching(known).Union(episode.Unlisted)
+	in.producer.recatalog = true
+	r.touch(in.producer)
+	r.refusal.Store(&Refusal{r.clock, in.batch.Producer, "a push was too large; send fewer samples at a time"})
+}
