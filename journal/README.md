@@ -22,6 +22,8 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [batch-format](batch-format.md): what a producer sends, with its labels only once
 - [collector-streams](collector-streams.md): seals, epochs and the spool
 - [gateway](gateway.md): taking pushes while keeping nothing
+- [real-senders](real-senders.md): right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana
+- [own-trouble](own-trouble.md): why no host pages for the cluster's outage, refusal or lost shard
 - [summarizing-pushes](summarizing-pushes.md): at the store, or in the gateway
 - [placement](placement.md): producers in shards by hash, or by depot
 - [evaluating](evaluating.md): computing a producer's partials: kernels, or Prometheus's engine

@@ -6,6 +6,6 @@
 
 **Cause.** In a large overload a gateway refuses pushes unread, and senders hold back the rest of their queues. A host that has died and a healthy one that is waiting there have both sent the shard nothing.
 
-**Fix.** None is possible. To name all that are silent would page for healthy hosts in every overload, whereas now no answer is wrong: those that the dead host could match are refused. A write token needs none of this, since it may send the dead host's samples itself.
+**Fix.** In part: a gateway now [pauses only the origins that it holds up](../own-trouble.md), up to 64. A shard that refuses many hosts still pauses for all. To name all that are silent would page for healthy hosts in every overload, whereas now no answer is wrong: those that the dead host could match are refused. A write token needs none of this, since it may send the dead host's samples itself.
 
 **Test.** `TestManyHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood` in `internal/storage/store`, which is expected to fail.

@@ -68,6 +68,8 @@ func (c *Check) Add(path string) error {
 	switch {
 	case err != nil:
 		return err
+	case len(content) == 0:
+		c.differs(path, "These files are empty.")
 	case isRuleFile(content):
 		c.ruleTexts = append(c.ruleTexts, ruleText{path, content})
 	case strings.EqualFold(filepath.Ext(path), ".json"):

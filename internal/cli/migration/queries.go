@@ -25,7 +25,7 @@ import (
 func (c *Check) addDashboard(path string, content []byte) {
 	var found planfile.Found
 	if err := found.Add(content, planfile.Options{StandIns: true}); err != nil {
-		found.Skipped = []string{err.Error()}
+		c.blocks(path+": "+oneLine(err.Error()), "`vouch plan apply` would refuse these dashboards.")
 	}
 	for _, why := range found.Skipped {
 		c.differs(path+": "+oneLine(why), "These could not be read, and so were not checked.")

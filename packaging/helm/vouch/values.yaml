@@ -14,7 +14,7 @@ servers:
   storage: 50Gi
   storageClass: ""
   resources: {requests: {cpu: "1", memory: 4Gi}, limits: {memory: 4Gi}} # Its budgets follow the limit.
-  flags: [] # such as --retention=30d or --alertmanager=http://alertmanager:9093
+  flags: [] # such as --retention=30d or --alertmanager=http://alertmanager-0.alertmanager:9093, once for each pod
 
 # Prometheus rule files, by name. Servers reload them when they change. An upgrade that leaves
 # this out while there are rules is refused: give {} to remove them all.
