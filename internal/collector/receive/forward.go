@@ -148,9 +148,9 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 		return err
 	}
 	began := time.Now()
-	done := r.whileStuck(ctx, out.newest)
+	r.beginWaiting(ctx, out)
 	verdicts, err := r.cluster.Send(ctx, out.encoded)
-	done()
+	r.endWaiting(out)
 	defer func() {
 		r.backlogs.sent(time.Since(began), err != nil && ctx.Err() == nil)
 		if err != nil {

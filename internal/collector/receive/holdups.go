@@ -2,7 +2,7 @@ package receive
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"vouch/internal/wire/holdup"
@@ -17,21 +17,48 @@ func (r *receiver) heldUp(ctx context.Context, newest int64, awaited bool) {
 	r.cluster.HeldUp(holdup.Sender{Origin: originOf(ctx), StuckAt: uint32(stuckAt), Awaited: awaited})
 }
 
-// whileStuck calls heldUp every stuckAfter, until done is called.
-func (r *receiver) whileStuck(ctx context.Context, newest int64) (done func()) {
-	var (
-		over   atomic.Bool
-		report func()
-	)
-	report = func() {
-		if !over.Load() {
-			r.heldUp(ctx, newest, false)
-			time.AfterFunc(stuckAfter, report)
+// waitingPushes are those that have been sent on, and have no verdicts yet. One timer serves them all.
+type waitingPushes struct {
+	mu      sync.Mutex // guards the rest
+	pushes  map[*outgoing]waitingPush
+	watched bool // the timer is running
+}
+
+type waitingPush struct {
+	ctx   context.Context
+	since time.Time
+}
+
+func (r *receiver) beginWaiting(ctx context.Context, out *outgoing) {
+	w := &r.waiting
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.watched {
+		w.watched = true
+		w.pushes = map[*outgoing]waitingPush{}
+		time.AfterFunc(time.Second, r.reportStuck)
+	}
+	w.pushes[out] = waitingPush{ctx, time.Now()}
+}
+
+func (r *receiver) endWaiting(out *outgoing) {
+	r.waiting.mu.Lock()
+	defer r.waiting.mu.Unlock()
+	delete(r.waiting.pushes, out)
+}
+
+// reportStuck runs every second until no push is waiting.
+func (r *receiver) reportStuck() {
+	w := &r.waiting
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for out, push := range w.pushes {
+		if time.Since(push.since) >= stuckAfter {
+			r.heldUp(push.ctx, out.newest, false)
 		}
 	}
-	first := time.AfterFunc(stuckAfter, report)
-	return func() {
-		over.Store(true)
-		first.Stop()
+	w.watched = len(w.pushes) > 0
+	if w.watched {
+		time.AfterFunc(time.Second, r.reportStuck)
 	}
 }

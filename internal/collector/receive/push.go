@@ -38,10 +38,11 @@ const (
 type push struct {
 	label string
 	Settings
-	scopes   *scopeMemory
-	inflated []byte // the request, which series may alias
-	arena    []byte // the labels of protocols other than remote write 1.0
-	refusals refusals
+	replicaLengths uint64
+	scopes         *scopeMemory
+	inflated       []byte // the request, which series may alias
+	arena          []byte // the labels of protocols other than remote write 1.0
+	refusals       refusals
 
 	samples                      batch.Samples // the columns only
 	histograms                   int
@@ -99,6 +100,7 @@ func newPush() *push {
 
 func (p *push) reset(label string, settings Settings, scopes *scopeMemory) {
 	p.Settings = settings
+	p.replicaLengths = settings.ReplicaLabels.lengths()
 	p.parser.drop = settings.ReplicaLabels
 	p.scopes = scopes
 	p.label, p.arena, p.refusals, p.stream = label, p.arena[:0], refusals{}, 0

@@ -125,7 +125,7 @@ func (p *push) skipLabels(wire []byte) (producer, replica []byte, length int) {
 		}
 		if name := rest[4:nameEnd]; string(name) == p.label {
 			producer = rest[nameEnd+2 : end]
-		} else if p.ReplicaLabels.has(string(name)) {
+		} else if p.replicaLengths>>(len(name)&63)&1 != 0 && p.ReplicaLabels.has(string(name)) {
 			replica = rest[nameEnd+2 : end]
 		}
 		length += end
