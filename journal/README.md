@@ -28,6 +28,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [placement](placement.md): producers in shards by hash, or by depot
 - [evaluating](evaluating.md): computing a producer's partials: kernels, or Prometheus's engine
 - [replicas](replicas.md): counting a pair of Prometheus servers once
+- [lanes](lanes.md): why each sender has a state of its own, how those add up, and what a piece of a scrape costs
 - [publishing](publishing.md): one series out of several senders, with no faked reset, and each sender readable alone
 - [stampedes](stampedes.md): keeping 40,000 collectors out of step
 - [fairness](fairness.md): making a write storm cost only those who make it
@@ -47,6 +48,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [upgrades](upgrades.md): one format for the cluster, so that two builds can run side by side
 - [format-6](format-6.md): one set of rules, entered by one restart
 - [retention-in-the-log](retention-in-the-log.md): making replicas and summaries agree on what has gone
+- [lifetimes](lifetimes.md): when a series was there, once the roster has forgotten its pauses
 - [lost-spans](lost-spans.md): damage that is no loss, and a loss that must not keep a restore from being ready
 - [raw-store](raw-store.md): the store that replaced Prometheus's TSDB
 - [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different

@@ -49,6 +49,9 @@ func (r *Roster) isExcused(p *Producer) bool {
 	if r.clock < p.excusedUntil {
 		return true
 	}
+	if neverLive := p.Arrived == p.heard; neverLive {
+		return false
+	}
 	silentFrom := p.seal + silentAfter
 	cleared := clearOf(r.outages, silentFrom)
 	return cleared > silentFrom && r.clock < cleared

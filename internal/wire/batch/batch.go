@@ -63,6 +63,8 @@ type Batch struct {
 	Machine uint32 // Sequenced: if the producer's name is one like localhost, a hash of what its collector means by that. Otherwise 0
 	Turns   []Turn // Push, from a server: scrapes of other producers' targets that may have series of this one
 
+	Import Import // of an Imported batch, if its importer says
+
 	Samples   Samples
 	Metadata  []Metadata
 	Exemplars []Exemplar
@@ -84,6 +86,12 @@ const UnknownTarget = Forever
 
 // UnreadPush is the producer of an Oversized batch whose samples may have been anybody's. Answers show this name.
 const UnreadPush = "the sender of a push that was too large"
+
+// An Import describes the whole job that a batch is part of.
+type Import struct {
+	From int64 // the time at which it begins, or 0 if that is not stated
+	Cut  bool  // its source has older samples, which were left out for the retention
+}
 
 // A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
 type Stream uint32

@@ -27,6 +27,7 @@ const (
 	sourceFlag // it has an origin, a machine or turns
 	senderFlag
 	intervalFlag
+	importFlag // it describes its import
 	oversizedFlag
 )
 
@@ -45,6 +46,7 @@ func flagIf(set bool, flag byte) byte {
 //	held | nonce | block(notes)
 //	origin | machine | turns, if a flag says so
 //	sender | interval, each likewise
+//	import's beginning | whether that is a cut, likewise
 //	for each step with partials: step | block(view list) | its digest | rows
 //	block(exemplars), if there are any
 //
@@ -54,6 +56,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
 	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag) | flagIf(b.Interval != 0, intervalFlag)
 	flags |= flagIf(b.Oversized, oversizedFlag)
+	flags |= flagIf(b.Import.From != 0, importFlag)
 	dst = appendBytes(append(dst, version), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
@@ -80,6 +83,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	}
 	if b.Interval != 0 {
 		dst = binary.AppendUvarint(dst, uint64(b.Interval))
+	}
+	if flags&importFlag != 0 {
+		dst = append(binary.AppendVarint(dst, b.Import.From), flagIf(b.Import.Cut, 1))
 	}
 	dst = appendPartials(dst, b.Partials)
 	if len(b.Exemplars) > 0 {
@@ -139,6 +145,10 @@ func (b *Batch) Decode(src []byte) error {
 	b.Interval = 0
 	if h.flags&intervalFlag != 0 {
 		b.Interval = uint32(r.Positive(math.MaxUint32))
+	}
+	b.Import = Import{}
+	if h.flags&importFlag != 0 {
+		b.Import = Import{From: r.Varint64(), Cut: r.Byte() != 0}
 	}
 	if h.version <= secondVersion {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()
