@@ -32,7 +32,7 @@ Pages always wait. Answers wait only after an outage or in an overload, and for 
 - **Waiting for every backlog.** One host that gains slowly on an hour's outage would keep the fleet's answers stale for hours.
 - **Having answers wait behind one flooding host.** It could then make them stale at will.
 
-These were reasoned, and not built.
+These were reasoned, and not built. Two that were built failed: a timer for each push added five allocations to its seven, and excusing whoever was absent just after an outage also excused newcomers that had never been live.
 
 ## What remains
 

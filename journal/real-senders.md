@@ -24,6 +24,8 @@ Each row is one change, and has its own reproduction.
 
 ## The choices
 
+**Several replica labels.** Comparing every label with a list took decoding a push from 48 to 54 µs up to 61 to 68. Testing the name's length against a bit mask first brought it back: 47 to 51 against 50 to 52, in three alternate runs on a busy machine.
+
 **Which clusters get the fallback for `instance`.** It changes labels, so old clusters must opt in, and all gateways must agree though they keep nothing.
 A mark in a server's folder is lost with its disk. A record in the plan's log cannot tell a new cluster from an old one that never had a plan.
 The cluster's name is in every reply and backup, and outlasts restores and recoveries, so a new name ends with the format in which it was founded.
@@ -38,7 +40,7 @@ Real exports are large for their attributes, which are cheap, so an attribute no
 A refused export becomes an empty batch for each of its producers, which the roster names as limited. If they cannot be read, one made-up producer stands for any series, which names too much for five minutes.
 
 **Fast clocks.** Raising `--max-ahead` to Prometheus's ten minutes would only move the edge, and lengthen the wait at every failover of a counter.
-A refused sample is named at the time of its arrival, unless its sender is known to have that series. Then its silence is named anyway, and one stray sample costs no clean answer.
+A refused sample is named at the time of its arrival, unless some sender has that series. Then its silence is named anyway, and one stray sample costs no clean answer.
 
 **The step of a subquery.** A setting in the engine would have to be the same in every server and every collector, old ones too. The step is instead written into the text as a query or a rule comes in.
 Without `--alerting-config` there is no interval to honour, and groups stay at the documented 15 s.

@@ -121,10 +121,10 @@ func (in *intake) isOldStart(series, sample int, oldest int64) bool {
 	return pushed && sample == first && next != batch.Forever && next > oldest+lane.MaxInterval && in.labelsOf(series).Get(model.MetricNameLabel) != "up"
 }
 
-// awaits reports whether the sender is expected to go on with a series. It takes a place in the batch's list.
+// awaits reports whether some sender is expected to go on with a series. It takes a place in the batch's list.
 func (in *intake) awaits(place int) bool {
 	column := in.columns[place]
-	return in.sender.orNil().Has(column) && in.sender.Standing(column).Open
+	return column >= 0 && !in.producer.Ended(column)
 }
 
 // labelsOf takes a place in the batch's list.
