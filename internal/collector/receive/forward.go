@@ -61,6 +61,8 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	if err != nil {
 		return counts{}, err
 	}
+	r.beginWaiting(ctx, out)
+	defer r.endWaiting(out)
 	if out.newest > 0 && len(out.batches) > 0 {
 		r.cluster.Clock().NotePush(out.newest)
 		var done func()
@@ -148,9 +150,7 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 		return err
 	}
 	began := time.Now()
-	r.beginWaiting(ctx, out)
 	verdicts, err := r.cluster.Send(ctx, out.encoded)
-	r.endWaiting(out)
 	defer func() {
 		r.backlogs.sent(time.Since(began), err != nil && ctx.Err() == nil)
 		if err != nil {

@@ -17,7 +17,7 @@ func (r *receiver) heldUp(ctx context.Context, newest int64, awaited bool) {
 	r.cluster.HeldUp(holdup.Sender{Origin: originOf(ctx), StuckAt: uint32(stuckAt), Awaited: awaited})
 }
 
-// waitingPushes are those that have been sent on, and have no verdicts yet. One timer serves them all.
+// waitingPushes are those that have been decoded, and have no verdicts yet. One timer serves them all.
 type waitingPushes struct {
 	mu      sync.Mutex // guards the rest
 	pushes  map[*outgoing]waitingPush
