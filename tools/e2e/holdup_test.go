@@ -18,7 +18,7 @@ import (
 // One queue has hosts of both shards, and sends in order as Prometheus does. So all of it waits for the shard that is lost.
 func TestOfAQueueThatWaitsForALostShardOnlyTheHostThatDiedIsAbsent(t *testing.T) {
 	t.Parallel()
-	const hosts, outage = 12, 25 * time.Second
+	const hosts, outage = 12, 45 * time.Second
 	c := harness.Up(t, "--nodes", "6", "--shards", "2")
 	var (
 		died  atomic.Int64
