@@ -79,6 +79,8 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 		}
 		rival := r.areRivals(q.lane, other.lane)
 		switch state, due := r.stateAt(other.lane, q.column, q.t); {
+		case !r.hasHad(q) && r.source.Standing(other.lane, q.column).Dated:
+			return false, decided // Its own scraper would have left it in answers too.
 		case rival && r.showsMore(q.lane, other.lane, q.t):
 			if replaced := r.turnOf(q.lane, q.t, r.lackedBy(other.lane, q.t)); state == has && replaced > q.t {
 				r.queueEnding(q.lane, q.column, replaced) // Until then, answers would have neither.
@@ -86,6 +88,9 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 			}
 			proven = true
 		case !state.holds():
+		case state == silent && !r.hasHad(q) && r.source.Sender(other.lane).Collects:
+			return false, decided // This may be a part of a scrape, whose rest is in a spool.
+		case state == silent && rival && r.hasHad(q) && r.source.EndedBy(q.lane, q.column, q.t):
 		case state == silent && rival && r.publishesTurn(q.lane, q.t, r.group.columns):
 		case state == has && rival && other.last <= q.t: // It may have sent its last.
 			interval := cmp.Or(r.source.Standing(other.lane, q.column).Interval, r.interval())
@@ -96,6 +101,12 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 		}
 	}
 	return proven, decided
+}
+
+// hasHad reports whether an ending's lane had the series before it.
+func (r *round) hasHad(q queued) bool {
+	own := r.columns[q.column].track(q.lane)
+	return own != nil && own.first <= q.t && !r.source.Standing(q.lane, q.column).Stray
 }
 
 // showsMore reports whether a lane has published, for its scrape at t, a series of the group that another lane lacks.

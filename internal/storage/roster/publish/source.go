@@ -47,6 +47,7 @@ type Standing struct {
 	Slowing     bool  // its newest gap is longer than Interval, which may have been raised
 	Delay       int64 // from a sample's time to its arrival, as a rule
 	Marker      bool  // the newest sample is a stale marker
+	Dated       bool  // its collector has said that its target dates its samples
 	Stray       bool  // its samples were only pushed into another sender's series, and promise nothing
 	Open        bool  // more values are owed: it has not ended or lapsed, and its target is not failing
 }
@@ -59,6 +60,8 @@ type Source interface {
 	Type(column int32) model.MetricType
 	Sender(Lane) Sender
 	Standing(lane Lane, column int32) Standing
+	// EndedBy reports whether a lane's scrape of a series' target succeeded at just the time of a stale marker.
+	EndedBy(lane Lane, column int32, marker int64) bool
 	// Read returns the stored samples of a sender's hidden series in a span, in order, or those of the published
 	// series if sender is empty. The caller keeps them.
 	Read(column int32, sender string, span batch.Span) []Sample
