@@ -107,6 +107,9 @@ func (c *check) checkFresh(o *Oracle) error {
 	var delay int64
 	for _, v := range c.views {
 		delay = max(delay, v.delay(), v.held())
+		if v.catchesUp() {
+			least = min(least, v.progress())
+		}
 	}
 	least -= delay
 	if c.Step == 0 {
