@@ -34,6 +34,11 @@ Pages always wait. Answers wait only after an outage or in an overload, and for 
 
 These were reasoned, and not built. Two that were built failed: a timer for each push added five allocations to its seven, and excusing whoever was absent just after an outage also excused newcomers that had never been live.
 
+## The price
+
+After an outage, answers stay `stale` while a slow sender catches up, where they used to name it after 10 s. The simulation's oracle had the old bound, and failed 11 of its seeds.
+It now lets the watermark lie as far back as a producer that has sent news without a pause since the outage, and no further.
+
 ## What remains
 
 - An origin is an address, with any `X-Forwarded-For`. Senders behind a proxy that hides both are one origin, and a host that dies while any of them is stuck pages only afterwards.

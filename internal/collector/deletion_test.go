@@ -9,14 +9,14 @@ import (
 
 func TestAnOpenGatewayPassesOnNoDeletionUnlessAllowed(t *testing.T) {
 	for request, deletes := range map[string]bool{
-		"POST admin/tsdb/delete_series":            true,
-		"PUT admin/tsdb/delete_series":             true,
-		"POST label/../admin/tsdb/delete_series":   true,
-		"POST %61dmin/tsdb/delete_series":          true,
-		"POST recover":                             true,
-		"DELETE servers/a":                         true,
-		"POST series":                              false,
-		"PUT plan/sets/a":                          false,
+		"POST admin/tsdb/delete_series":          true,
+		"PUT admin/tsdb/delete_series":           true,
+		"POST label/../admin/tsdb/delete_series": true,
+		"POST %61dmin/tsdb/delete_series":        true,
+		"POST recover":                           true,
+		"DELETE servers/a":                       true,
+		"POST series":                            false,
+		"PUT plan/sets/a":                        false,
 	} {
 		method, path, _ := strings.Cut(request, " ")
 		for _, allowed := range []bool{false, true} {

@@ -129,6 +129,8 @@ func (c *check) checkProducers() error {
 		switch {
 		case named && !away && v.mayLack(labels.EmptyLabels(), c.windows) && (len(v.matching) == 0 || v.mustBeRetired()):
 			continue // What it missed before it was retired stays named, and so does a series that was never taken.
+		case named && c.Refused == refusal.Stale && len(v.saved) == 0 && v.mayLack(labels.EmptyLabels(), batch.Span{From: c.End, To: batch.Forever}):
+			continue // Such a refusal has no window, and names whoever is missing now.
 		case len(v.matching) == 0 || v.mustBeRetired():
 			if named {
 				return fmt.Errorf("%s is named, but is retired or cannot match", v.id)
