@@ -107,6 +107,9 @@ func (c *check) checkFresh(o *Oracle) error {
 	var delay int64
 	for _, v := range c.views {
 		delay = max(delay, v.delay(), v.held())
+		if v.catchesUp() {
+			least = min(least, v.progress())
+		}
 	}
 	least -= delay
 	if c.Step == 0 {
@@ -126,6 +129,8 @@ func (c *check) checkProducers() error {
 		switch {
 		case named && !away && v.mayLack(labels.EmptyLabels(), c.windows) && (len(v.matching) == 0 || v.mustBeRetired()):
 			continue // What it missed before it was retired stays named, and so does a series that was never taken.
+		case named && c.Refused == refusal.Stale && len(v.saved) == 0 && v.mayLack(labels.EmptyLabels(), batch.Span{From: c.End, To: batch.Forever}):
+			continue // Such a refusal has no window, and names whoever is missing now.
 		case len(v.matching) == 0 || v.mustBeRetired():
 			if named {
 				return fmt.Errorf("%s is named, but is retired or cannot match", v.id)
@@ -243,8 +248,8 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 	for _, v := range c.views {
 		feeds, sure := v.feeds(group)
 		if !feeds {
-			// A producer whose samples were all refused counts against the groups that they would be in.
-			count(&missing, len(v.saved) == 0 && v.mayLack(group, batch.Span{From: t - 1, To: t}), false)
+			// A producer whose samples for the query were all refused counts against the groups that they would be in.
+			count(&missing, len(v.matching) == 0 && v.mayLack(group, batch.Span{From: t - 1, To: t}), false)
 			continue
 		}
 		a, named := c.named[v.id]
