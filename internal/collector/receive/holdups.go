@@ -1,0 +1,64 @@
+package receive
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"vouch/internal/wire/holdup"
+)
+
+// stuckAfter is how long a push waits for its verdicts before its sender counts as held up. It is well short of --overdue.
+const stuckAfter = 3 * time.Second
+
+// heldUp tells the cluster that it is keeping a push's sender waiting. newest is the time of its newest sample, or 0.
+func (r *receiver) heldUp(ctx context.Context, newest int64, awaited bool) {
+	stuckAt := min(max(0, newest), r.cluster.Clock().Now().UnixMilli()) / 1000
+	r.cluster.HeldUp(holdup.Sender{Origin: originOf(ctx), StuckAt: uint32(stuckAt), Awaited: awaited})
+}
+
+// waitingPushes are those that have been decoded, and have no verdicts yet. One timer serves them all.
+type waitingPushes struct {
+	mu      sync.Mutex // guards the rest
+	pushes  map[*outgoing]waitingPush
+	watched bool // the timer is running
+}
+
+type waitingPush struct {
+	ctx   context.Context
+	since time.Time
+}
+
+func (r *receiver) beginWaiting(ctx context.Context, out *outgoing) {
+	w := &r.waiting
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.watched {
+		w.watched = true
+		w.pushes = map[*outgoing]waitingPush{}
+		time.AfterFunc(time.Second, r.reportStuck)
+	}
+	w.pushes[out] = waitingPush{ctx, time.Now()}
+}
+
+func (r *receiver) endWaiting(out *outgoing) {
+	r.waiting.mu.Lock()
+	defer r.waiting.mu.Unlock()
+	delete(r.waiting.pushes, out)
+}
+
+// reportStuck runs every second until no push is waiting.
+func (r *receiver) reportStuck() {
+	w := &r.waiting
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for out, push := range w.pushes {
+		if time.Since(push.since) >= stuckAfter {
+			r.heldUp(push.ctx, out.newest, false)
+		}
+	}
+	w.watched = len(w.pushes) > 0
+	if w.watched {
+		time.AfterFunc(time.Second, r.reportStuck)
+	}
+}
