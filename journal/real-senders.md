@@ -37,7 +37,8 @@ Scopes that come in separate requests can be seen only by remembering, so a gate
 
 **Large exports.** The first try raised every bound about fourfold. The test of bombs refused that: 3 KiB of gzip took 489 MiB, where 160 are allowed.
 Real exports are large for their attributes, which are cheap, so an attribute now counts as a quarter of a message, and the 80,000 points stay.
-A refused export becomes an empty batch for each of its producers, which the roster names as limited. If they cannot be read, one made-up producer stands for any series, which names too much for five minutes.
+A refused export becomes an empty batch for each of its producers, which the roster names as limited. If they cannot be read, one made-up producer stands for them for five minutes.
+At first its series could have any `instance`, and one such push then withheld every query without an aggregation, and was named for a day. They now have its own name, so a query for one host that was never seen does not name it.
 
 **Fast clocks.** Raising `--max-ahead` to Prometheus's ten minutes would only move the edge, and lengthen the wait at every failover of a counter.
 A refused sample is named at the time of its arrival, unless some sender has that series. Then its silence is named anyway, and one stray sample costs no clean answer.

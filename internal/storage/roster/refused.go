@@ -195,6 +195,9 @@ func (p *Producer) hasRecentRefusals() bool {
 // refusedMeanwhile returns the further time for which refused series are missing, because their producer fell silent
 // or lost other series while they were being refused. They are not in its catalog, and no refusal shows them then.
 func (p *Producer) refusedMeanwhile(all []*Absence) (more []*Absence) {
+	if p.ID == batch.UnreadPush { // Its silence means that pushes fit again.
+		return nil
+	}
 	for _, a := range all {
 		if a.Cause != Limited || a.Unlisted == nil {
 			continue
@@ -231,7 +234,7 @@ func (r *Roster) hearUnsaved(p *Producer) {
 		all = slices.Concat(all, p.openRefusals())
 	}
 	for _, a := range all {
-		if a.Unlisted != nil && p.heard < a.To && a.To <= r.clock {
+		if a.Unlisted != nil && p.heard < a.To && a.To <= r.clock && p.ID != batch.UnreadPush {
 			longer := r.noted.Find(absence.Extent{Cause: Limited, Span: batch.Span{From: a.From, To: r.clock}})
 			longer.Unlisted = a.Unlisted.Clone().Union(longer.Unlisted)
 		}

@@ -4,7 +4,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/roster/absence"
-	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
 
@@ -64,10 +63,7 @@ func (r *Roster) excuse(p *Producer) {
 
 // noteOversized names whatever series a producer had in a push that a gateway has refused unread.
 func (r *Roster) noteOversized(in *intake) {
-	var known []*labels.Matcher
-	if producer := in.batch.Producer; producer != batch.UnreadPush {
-		known = append(known, labels.MustNewMatcher(labels.MatchEqual, r.label, producer))
-	}
+	known := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, r.label, in.batch.Producer)}
 	sent := r.clock - in.producer.Times.Overdue.Milliseconds() // or a little later
 	episode := r.noteEpisode(sent, r.clock+lookback)
 	episode.Unlisted = absence.Matching(known).Union(episode.Unlisted)
