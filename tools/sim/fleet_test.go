@@ -121,11 +121,9 @@ func TestRefusedHistoryWithholdsOnlyItsOwnJob(t *testing.T) {
 }
 
 func TestAHostWhoseOtherJobIsRefusedHasNotRetired(t *testing.T) {
-	_, err := runFleet(t, 73000036, true)
-	if err != nil && !strings.Contains(err.Error(), `not named: {cluster="east", instance="db-5", job="db"`) {
-		t.Fatal(err)
+	if _, err := runFleet(t, 73000036, true); err != nil {
+		t.Error(err)
 	}
-	testkit.KnownIssue(t, "a-host-with-only-refused-series-retires", err)
 }
 
 func TestAnImportBeforeASecondSampleWithholdsNothing(t *testing.T) {

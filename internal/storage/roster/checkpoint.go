@@ -29,7 +29,7 @@ const (
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
 	return []*int64{&p.seal, &p.complete, &p.lateSeal, &p.Through, &p.earliest, &p.heard, &p.Arrived, &p.Returned,
-		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.waitingSince, &p.importedFrom, &p.importCut}
+		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.refusedUntil, &p.waitingSince, &p.importedFrom, &p.importCut}
 }
 
 func (l *Limits) durations() []*time.Duration {

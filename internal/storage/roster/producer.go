@@ -30,6 +30,7 @@ type Producer struct {
 	interval int64 // the shortest usual interval among its series
 
 	waitingSince  int64        // when its verdict was first put off, or 0; see putOff
+	refusedUntil  int64        // see sealRetired
 	shownUntil    int64        // what was unshown up to here is among its absences
 	excusedUntil  int64        // its silence may be a server's doing; see TurnedAway
 	lastCollector batch.Stream // the collector that sent its last sealed batch

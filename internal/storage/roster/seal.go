@@ -239,7 +239,11 @@ func (p *Producer) sealRetired() {
 		}
 	}
 	if last != batch.Never {
-		p.complete = last
+		// A producer whose other series are still being refused has not gone. Their interval is not known, so it may be a minute.
+		for _, s := range p.refused {
+			p.refusedUntil = max(p.refusedUntil, s.last+max(p.interval, lane.FirstInterval))
+		}
+		p.complete = max(last, p.refusedUntil)
 	}
 	p.seal = max(p.seal, p.Through)
 }
