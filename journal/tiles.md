@@ -42,7 +42,7 @@ These were timed on a busy machine, so trust the ratios.
 | one total for each run of 32 tiles | a step of a month's window | 472 µs, 434 KB | 109 to 117 µs, 68 KB |
 | the results cache takes recorded names | refreshing a recorded sum of 2,000 hosts | 388 µs | 14.7 µs |
 | | `topk(5, host:cpu)` | 48 ms | 15.4 µs |
-| both, and the book of rules is built before an edit is applied | the slowest read of one budget while an SLO is loaded | 54 to 69 ms | 2.7 to 11.4 ms |
+| both, and the book of rules is built before an edit is applied | the slowest read of one budget while an SLO is loaded | 54 to 69 ms | 2.7 to 31 ms |
 
 A panel from summaries refreshes in 6.4 to 6.9 µs. When memory is short, old tiles that only long windows read keep just their totals, which take a fifth of the room. A month of 1,000 ratios at 15 s would otherwise take 1.7 GB.
 
@@ -52,7 +52,7 @@ The results cache, which was there already, takes 15.7 µs, so that code went ag
 ## 1,000 SLOs
 
 `tools/bench/slos` loads 15 rules for each, at 15 s, over 30 days of samples. It reads all budgets once a second and one ten times, from each of three servers in turn, and checks every value against its own arithmetic.
-Each server had 4 threads and `--memory 8GiB`. The machine's 32 cores had a load of 20 to 48 from other work. Cores are those of all three servers, with the reads and the 0.13 to 0.20 that they take without rules. A cell has every round.
+Each server had 4 threads and `--memory 8GiB`. The machine's 32 cores had a load of 20 to 56 from other work. Cores are those of all three servers, with the reads and the 0.13 to 0.20 that they take without rules. A cell has every round.
 
 | | all, p50, ms | the slowest | one, p50, ms | the slowest | cores |
 | --- | --- | --- | --- | --- | --- |
@@ -60,14 +60,18 @@ Each server had 4 threads and `--memory 8GiB`. The machine's 32 cores had a load
 | with the changes above | 31, 31, 30, 34 | 50, 47, 42, 50 | 2.3, 1.7, 1.5, 1.5 | 8.4, 9.1, 9.3, 13 | 0.98, 0.98, 0.94, 1.02 |
 | the same with each SLO's two alerts | 31, 26, 32 | 61, 70, 61 | 2.2, 1.3, 1.5 | 21, 48, 35 | 1.29, 1.16, 1.28 |
 | no alerts, and one round trip to the other servers for a round of steps, not for each | 27, 23, 31, 37 | 41, 33, 42, 53 | 2.1, 1.4, 1.5, 1.8 | 4.6, 14, 6.9, 7.1 | 0.88, 0.79, 0.84, 0.79 |
+| the same on the new roster | 29, 30, 27, 34, 31 | 42, 45, 35, 49, 37 | 2.0, 1.7, 1.4, 1.5, 1.6 | 8.3, 19, 5.7, 6.4, 8.7 | 0.71, 0.83, 0.68, 0.65, 0.92 |
 
 Loading the files took 3 to 6 s. Each server then needed about a minute for the history, and answered 429 meanwhile. It does again after a restart, since tiles are only in memory.
-While one more SLO was loaded no read failed. But the slowest read of *all* budgets then took 210 to 411 ms. It includes the new SLO, whose month has to be evaluated. How much of the delay that explains was not measured.
+While one more SLO was loaded no read failed. But the slowest read of *all* budgets then took 210 to 411 ms. That is each server's first read after the edit, which misses the aim of 100 ms.
+We took it for the new SLO's history, but a profile gives that under a fifth. Half is the roster matching the query's selectors, two for each SLO, against every producer again, and a quarter is listing them.
+Merging selectors that differ in one value should save that half.
 
 ## How it is checked
 
-- `FuzzLayeredRulesEqualARecordingMadeInOrder` draws layered rules, with cycles, and runs them under late samples, deletions, edits and restarts. They must equal what Prometheus's engine records in order, also at old cuts. 60 seeds passed.
-  Its two fixed seeds fail if revisions are ignored, or deletions, or the cut, or if a session at an old cut shares its steps. They pass if the basis is ignored, which only a test in `tile` catches.
+- `FuzzLayeredRulesEqualARecordingMadeInOrder` draws layered rules, with cycles, and runs them under late samples, deletions, edits and restarts. They must equal what Prometheus's engine records in order, also at old cuts. 70 seeds passed.
+  Its fixed seeds fail if revisions are ignored, or deletions, or the cut, or if a session at an old cut shares its steps. They pass if the basis is ignored, which only a test in `tile` catches.
+- Once a deletion dropped only the steps that read it, seed 2 of 40 failed: a rule that *reads* a running total kept its later steps. Such rules now lose those too, and queries over them do without the results cache.
 - That test found that an alert's *carried on* reading depends on the grid that it is asked for, in 14 of 60 seeds, so it is not compared. The *gone* reading differed in 1 of 40, after a deletion, and is compared only before one.
 - `tools/upgrades` opens folders and backups with archives that the real binaries of 0.2 and 0.3 wrote.
 - kube-prometheus's 96 recording and 143 alerting rules loaded unchanged. On made-up samples all 67 names could be queried, in 4 ms at most, and had the series of a Prometheus beside them, but for three of 30 days, of which only Vouch had history.

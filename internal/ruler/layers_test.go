@@ -272,7 +272,7 @@ func (w *layeredWorld) checkLens(q askedAtCut, kind reading.Kind) {
 }
 
 func FuzzLayeredRulesEqualARecordingMadeInOrder(f *testing.F) {
-	for seed := range uint64(2) {
+	for seed := range uint64(3) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

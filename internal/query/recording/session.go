@@ -148,7 +148,7 @@ func (s *Session) unrevised(r *rulebook.Rule, steps tile.Row, after []uint64) ti
 	added, deleted := s.Source.Revised(r, after)
 	if deleted.From < deleted.To {
 		lost := tile.Span{From: reach.FirstReader(deleted.From + 1), To: min(deleted.To, tile.Forever) + reach.Back}
-		if r.ReadsItself() && lost.To > s.State.Terms[r.Term].Through() { // Each later step rests on those.
+		if r.Carries(lost.To, s.State.Terms) {
 			lost.To = tile.Forever
 		}
 		steps = steps.Without(lost)

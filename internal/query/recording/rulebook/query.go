@@ -29,6 +29,7 @@ type Query struct {
 	MakesSeries bool            // it or a rule behind it has results without samples
 	Reach       Reach           // of its steps, if it is a rule's
 	Operands    sync.Map        // for a view to keep how its coverage is judged
+	hasCycle    bool            // some rule behind it reads itself
 	repeats     bool
 	aggregates  bool
 
@@ -58,11 +59,11 @@ func (b *Book) Bind(expr parser.Expr) *Query {
 	}
 	q := newQuery(expr, rulesOf(reads))
 	q.measure(1)
-	q.repeats = !engine.DependsOnGrid(expr) && q.Reach.Ahead == 0 && q.Reach.Until == 0
+	q.repeats = !q.hasCycle && !engine.DependsOnGrid(expr) && q.Reach.Ahead == 0 && q.Reach.Until == 0
 	return q
 }
 
-// Repeats reports whether the query's value at a step follows from the samples up to then alone.
+// Repeats reports whether the query's value at a step follows from the samples of a bounded time before it alone.
 func (q *Query) Repeats() bool { return q.repeats }
 
 // ReadsSame reports whether two queries of one expression read the same rules. Either may be nil.
@@ -127,7 +128,8 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 			q.ReadsUp = q.ReadsUp || r.Query.ReadsUp
 			q.MakesSeries = q.MakesSeries || r.Query.MakesSeries
 		}
-		if r.ReadsItself() {
+		if r.ReadsItself() || r.Query != nil && r.Query.hasCycle {
+			q.hasCycle = true
 			behind = behind.from(Lag{Far: cycleHistory})
 		}
 		q.below[r.Interval] = q.below[r.Interval].Or(behind)

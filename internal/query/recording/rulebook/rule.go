@@ -66,3 +66,10 @@ func (r *Rule) SeesEarlierStepOf(other *Rule) bool { return r.Sees(other, 0) < 0
 func (r *Rule) InCycleWith(other *Rule) bool {
 	return r != nil && r.ReadsItself() && other.ReadsItself() && r.Cycle[0] == other.Cycle[0]
 }
+
+// Carries reports whether a change at some time can change all of the rule's later steps. It can if it reaches a step of a cycle that is not pinned yet.
+func (r *Rule) Carries(time int64, terms pinned.Terms) bool {
+	return r.Query.hasCycle && slices.ContainsFunc(r.Query.behind(), func(input *Rule) bool {
+		return input.ReadsItself() && time > terms[input.Term].Through()
+	})
+}
