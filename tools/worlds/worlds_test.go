@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -22,13 +23,17 @@ var (
 	oneWorld = flag.String("world", "", "tell the story of the world with this name")
 	chosen   = flag.String("family", "", `enumerate these families, "all", or a pattern`)
 	sample   = flag.Int("sample", 0, "play only so many worlds of each family")
+	steady   = flag.Bool("steady", false, "play only the worlds in which no sender relabels the target or drops a series")
 	examples = flag.Int("examples", 4, "show so many worlds for each kind of failure")
 )
 
-// asserted are the families that have no failure, and of which quickSample worlds are played by default.
-var asserted []string
+// By default, quickSample worlds are played of each family, or of its steady worlds, if all of those are known to pass.
+var (
+	asserted         = []string{"unlabelled", "counters"}
+	assertedIfSteady = []string{}
+)
 
-const quickSample = 60
+const quickSample = 25
 
 func TestWorlds(t *testing.T) {
 	if *oneWorld != "" {
@@ -43,7 +48,7 @@ func TestWorlds(t *testing.T) {
 	families, names, size := Families, strings.Split(*chosen, ","), *sample
 	switch {
 	case *chosen == "":
-		names = asserted
+		names = slices.Concat(asserted, assertedIfSteady)
 		size = cmp.Or(size, quickSample)
 	case strings.Contains(*chosen, ":"):
 		families = []Family{{"own", []string{*chosen}}}
@@ -51,10 +56,16 @@ func TestWorlds(t *testing.T) {
 	}
 	for _, f := range families {
 		if *chosen == "all" || slices.Contains(names, f.Name) {
-			t.Run(f.Name, func(t *testing.T) { enumerate(t, sampleOf(f.Names(), size)) })
+			worlds := f.Names()
+			if *steady || *chosen == "" && !slices.Contains(asserted, f.Name) {
+				worlds = slices.DeleteFunc(worlds, changesSeries.MatchString)
+			}
+			t.Run(f.Name, func(t *testing.T) { enumerate(t, sampleOf(worlds, size)) })
 		}
 	}
 }
+
+var changesSeries = regexp.MustCompile(`:[a-z]*[lge]`)
 
 // sampleOf always picks the same names, or all if size is 0.
 func sampleOf(names []string, size int) []string {
