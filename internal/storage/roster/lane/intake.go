@@ -115,7 +115,7 @@ type Intake struct {
 	awayOf     map[int32][]awayTime       // likewise
 	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 
-	scraped  bool      // it is the replay of a series that has an up; see rejudge.go
+	replayed bool      // it is the replay of a series, whose up may be late too; see rejudge.go
 	hearings []hearing // in order; see scrapecount.go
 	original bool      // it has a new sample, and so is no request that is sent again
 }

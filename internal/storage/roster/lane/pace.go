@@ -150,7 +150,7 @@ func (in *Intake) judgeFirstGap(sample *Sample) {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
 	if in.isRemoteWrite() && first <= in.Times.FirstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
-		!s.has(stale) && (s.has(isUp) || in.scraped || in.upsOf(i) != nil || in.hasTurns(s.last-first, gap)) {
+		!s.has(stale) && (s.has(isUp) || in.replayed || in.upsOf(i) != nil || in.hasTurns(s.last-first, gap)) {
 		in.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, Interval: gap}, i)
 	}
 }

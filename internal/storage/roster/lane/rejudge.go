@@ -63,7 +63,7 @@ func keepsPace(samples []Sample, pace int64) bool {
 // replay returns a lane that has had only some samples of one series, in order.
 func (in *Intake) replay(column int32, sent []publish.Sample) *Lane {
 	common := &Common{Log: in.Log, Labels: shape.NewSet(new(shape.Pool)), Times: in.Times}
-	again := Intake{Lane: New(common, in.Sender, in.Name, 0), batch: in.batch, scraped: in.upsOf(column) != nil}
+	again := Intake{Lane: New(common, in.Sender, in.Name, 0), batch: in.batch, replayed: true}
 	again.Enroll(common.Labels.Add(in.name(column)))
 	for _, sample := range sent {
 		again.extend(&Sample{Sample: sample}, true)
