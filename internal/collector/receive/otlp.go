@@ -64,15 +64,9 @@ func otlp(header http.Header) (protocol, error) {
 
 func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error, unmarshaler pmetric.Unmarshaler) error {
 	if gzipped {
-		inflater, err := gzip.NewReader(bytes.NewReader(body))
-		if err != nil {
+		if err := p.inflateGzip(body); err != nil {
 			return err
 		}
-		inflated := bytes.NewBuffer(p.inflated[:0])
-		if _, err := inflated.ReadFrom(io.LimitReader(inflater, maxInflatedBytes+1)); err != nil {
-			return err
-		}
-		p.inflated = inflated.Bytes()
 		body = p.inflated
 	}
 	if len(body) > maxInflatedBytes {
@@ -81,6 +75,26 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 	err := p.decodeExport(body, measure, unmarshaler)
 	if errors.Is(err, errTooLarge) {
 		return p.tooLargeExport(body)
+	}
+	return err
+}
+
+// inflateGzip stops one byte past the limit. A bytes.Buffer would by then have taken four times as much.
+func (p *push) inflateGzip(body []byte) error {
+	inflater, err := gzip.NewReader(bytes.NewReader(body))
+	p.inflated = p.inflated[:0]
+	for err == nil && len(p.inflated) <= maxInflatedBytes {
+		used := len(p.inflated)
+		if used == cap(p.inflated) {
+			room := min(max(4*used, 64<<10), maxInflatedBytes+1)
+			p.inflated = append(make([]byte, 0, room), p.inflated...)
+		}
+		var n int
+		n, err = inflater.Read(p.inflated[used:cap(p.inflated)])
+		p.inflated = p.inflated[:used+n]
+	}
+	if errors.Is(err, io.EOF) && len(body) > 0 {
+		return nil
 	}
 	return err
 }
