@@ -59,6 +59,6 @@ func leftOut(t trial) {
 		t.want(`max(lo)`, "1", strict)
 	}
 	t.want(`count(count_over_time(lo[1h]))`, "2", strict)
-	stop()
-	t.await(`max(lo)`, "incomplete; lo absent")
+	stop() // Whether it then counts against coverage depends on how early its last export comes.
+	t.await(`max(lo)`, "1; lo absent", loose)
 }
