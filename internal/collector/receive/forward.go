@@ -61,6 +61,8 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	if err != nil {
 		return counts{}, err
 	}
+	r.beginWaiting(ctx, out)
+	defer r.endWaiting(out)
 	if out.newest > 0 && len(out.batches) > 0 {
 		r.cluster.Clock().NotePush(out.newest)
 		var done func()
@@ -149,12 +151,14 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 	}
 	began := time.Now()
 	verdicts, err := r.cluster.Send(ctx, out.encoded)
-	defer func() { r.backlogs.sent(time.Since(began), err != nil && ctx.Err() == nil) }()
+	defer func() {
+		r.backlogs.sent(time.Since(began), err != nil && ctx.Err() == nil)
+		if err != nil {
+			r.heldUp(ctx, out.newest, r.othersWait(ctx, out, verdicts))
+		}
+	}()
 	if err != nil {
 		return fmt.Errorf("cannot tell whether the push was saved; send it again: %w", err)
-	}
-	if r.othersWait(ctx, out, verdicts) {
-		r.cluster.TurnedAway()
 	}
 	for i, v := range verdicts {
 		switch b := out.batches[i]; {
@@ -187,9 +191,9 @@ func (r *receiver) othersWait(ctx context.Context, out *outgoing, verdicts []bat
 	}
 	now := time.Since(r.started)
 	for _, b := range out.batches {
-		r.heldUp.Refuse(batch.HostOf(b.producer), now)
+		r.tooBusyFor.Refuse(batch.HostOf(b.producer), now)
 	}
-	return r.heldUp.Several(now)
+	return r.tooBusyFor.Several(now)
 }
 
 func (r *result) countSaved(b pending, v batch.Verdict) {

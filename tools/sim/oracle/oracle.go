@@ -93,7 +93,7 @@ type arrival struct {
 	held     int64 // how far a scrape in flight held that back
 	lost     []batch.Span
 	expired  []debt // scrapes that its seal was the first to claim, but that had grown too old
-	tooOld   []debt // samples that were refused for their age, each with the longest interval that it may seem to have
+	tooOld   []debt // samples that were refused for their age, or as ahead in a new series, each with the longest interval that it may seem to have
 	givenUp  []debt // samples that came after it, and that a restore has lost
 }
 
@@ -203,6 +203,8 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 			refused++
 			if s.t < clock {
 				a.tooOld = append(a.tooOld, debt{labels: l, t: s.t, every: max(firstRhythm, p.longestGap())})
+			} else if s.t > clock && p.find(l) == nil { // Nothing else would show that it is missing.
+				a.tooOld = append(a.tooOld, debt{labels: l, t: clock, every: firstRhythm})
 			}
 			if b.Kind == batch.Sequenced && s.t < clock && s.t > o.sealed(p) {
 				a.expired = append(a.expired, debt{labels: l, t: s.t})

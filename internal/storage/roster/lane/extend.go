@@ -14,8 +14,12 @@ func (in *Intake) extendAll(ups bool) {
 	last := int32(-1)
 	for i := range in.Samples {
 		sample := &in.Samples[i]
-		switch s := in.at(sample.Series); {
-		case s.has(isUp) != ups:
+		s := in.at(sample.Series)
+		if s.has(isUp) != ups {
+			continue
+		}
+		in.urgent = in.urgent || sample.T <= s.first || s.status > overdue || s.has(stale) || sample.IsMarker()
+		switch {
 		case sample.T > s.last:
 			in.eventful = in.eventful || !s.carriesOn() || sample.T < in.complete || sample.IsMarker()
 			in.extendNoted(sample, sample.Series != last)
@@ -34,11 +38,11 @@ func (s *series) carriesOn() bool {
 // extend makes a sample the newest of its series. first says that it is the batch's first to do so.
 func (in *Intake) extend(sample *Sample, first bool) {
 	b, s := in.batch, in.at(sample.Series)
-	if s.last != batch.Never {
-		in.judgeGap(sample, first)
-	} else { // A late sender's new series are as late as its others.
+	if s.last == batch.Never { // A late sender's new series are as late as its others.
 		s.delay = min(centisOf(in.Clock-sample.T), max(in.delay, in.lateDelay))
 		in.borrowPace(sample)
+	} else if in.rhythms != nil || !s.repeatsGap(sample.T-s.last) {
+		in.judgeGap(sample, first)
 	}
 	flags := s.flags & (isUp | early | regular)
 	// A sample under its collector's seal has the target's own timestamp, and the next may well too.
@@ -50,7 +54,7 @@ func (in *Intake) extend(sample *Sample, first bool) {
 		s.delay = 0
 		s.lastDelay = 0
 	case !first || b.Kind == batch.Resend:
-	case in.Clock > in.Listening+in.Times.Overdue.Milliseconds():
+	case in.Clock > in.listening()+in.Times.Overdue.Milliseconds():
 		s.learnDelay(in.Clock - sample.T)
 	default: // Just after an outage, the delay is ours. Those before and after it are not two in a row.
 		s.lastDelay = s.delay
@@ -67,6 +71,12 @@ func (in *Intake) extend(sample *Sample, first bool) {
 	s.flags = flags
 	s.hear(in.Clock)
 	in.reach(s, sample.T)
+}
+
+// repeatsGap reports whether a gap is just that of a regular series, as most are. Nothing is then missing, and nothing to be learned.
+func (s *series) repeatsGap(gap int64) bool {
+	same := gap == int64(s.gaps[0]) && s.gaps[0] == s.gaps[1] && gap <= MaxInterval
+	return same && s.has(regular) && s.former == 0 && s.carriesOn()
 }
 
 func (in *Intake) reach(s *series, t int64) {

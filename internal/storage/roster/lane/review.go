@@ -55,7 +55,7 @@ func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool)
 		return timely, !timely
 	}
 	if v.Through < due+v.overdue+v.Wait { // Else the rest of its producer has long got through.
-		due = max(due, v.Listening)
+		due = max(due, v.listening())
 	}
 	return v.now < due+v.overdue*3/4, v.now > due+v.overdue
 }
@@ -127,6 +127,8 @@ type review struct {
 const (
 	// Each sample pays for a review's visit to so many series. A review of fewSeries costs no more than a batch does anyway.
 	visitsPerSample, fewSeries = 4, 16
+	// A lane with no more than manySeries is reviewed after every batch of a backlog.
+	manySeries = 64
 	// unmarkedAfter is how far a collector may seal past a series that has had no stale marker, before that has ended.
 	unmarkedAfter = 15 * 60_000
 )
@@ -136,7 +138,7 @@ func (l *Lane) Review(news, accompanied bool) {
 	v := review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
 	v.judged = l.judge()
 	v.lapsed = batch.Never
-	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery || l.Shared && l.Changed && l.state != Live
+	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery || l.Shared && l.Changed && (l.isSilent() || l.Sender.Kind == evidence.Import)
 	l.reviewed = l.Clock
 	l.unreviewed = 0
 	v.weighAll()
@@ -170,12 +172,15 @@ func (l *Lane) setState(to State) {
 
 // ReviewIsDue reports whether one of a live lane's timers has run out, or a review that was put off may find something.
 func (l *Lane) ReviewIsDue() bool {
-	overdue := l.Clock > max(l.due, l.Listening)+l.Times.Overdue.Milliseconds()
+	overdue := l.Clock > max(l.due, l.listening())+l.Times.Overdue.Milliseconds()
 	if l.state == Absent { // It may have waited for a series whose target is back.
 		return overdue && l.reviewed <= l.due+l.Times.Overdue.Milliseconds()
 	}
 	return l.state == Live && (overdue || l.unreviewed >= max(l.holders, 1))
 }
+
+// HasUnreviewedNews reports whether a review has been put off.
+func (l *Lane) HasUnreviewedNews() bool { return l.unreviewed > 0 && l.heard >= l.reviewed }
 
 // weighAll finds out whether any series is in time, and the lane's interval.
 func (v *review) weighAll() {
