@@ -4,6 +4,8 @@ Two Prometheus servers that scrape the same targets do so at different moments, 
 Each series follows one of the two, and the other's newest samples are held so that it can take over without a hole.
 The alternatives were not built, and in tests every gap across a failover was between 0.5 and 1.5 scrape intervals.
 
+[Publishing](publishing.md) has replaced this design.
+
 The two scrape at different moments, so the rule that drops replays, by series and timestamp, keeps both: every `count_over_time` and
 `sum_over_time` doubles. They may push to different gateways, which share nothing, so the choice has to be the shard's, from its log.
 The gateway only takes the label off and puts a hash of it in the batch.

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 var pairedHosts = []string{"a", "b", "c", "d"} // Some are in a shard that is read over HTTP.
@@ -133,4 +134,23 @@ func TestNoSenderCanPassForAnother(t *testing.T) {
 	}
 	r.pushAs("import", 151)
 	r.wantCounts(t, `x{__sender__=~"import|prom-0"}`, "", "prom-0=10")
+}
+
+// Each region has a pair with the replicas 0 and 1, and each loses another of them.
+func TestTwoPairsWithTheSameNamesAreNotWithheld(t *testing.T) {
+	s := newScene(t)
+	for at := 10; at <= 300; at += 10 {
+		s.until(at)
+		for n, region := range []string{"eu", "us"} {
+			for replica := range 2 {
+				b := &batch.Batch{Producer: "a", HAReplica: batch.HAReplica(replica + 1)}
+				b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a", "region", region), []promql.FPoint{{T: fromStart(at), F: 1}}, nil)
+				if at <= 100 || replica != n {
+					s.Send(b)
+				}
+			}
+		}
+	}
+	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(280)))
+	testkit.KnownIssue(t, "pairs-that-share-their-names", err)
 }

@@ -102,6 +102,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A target that moves can be clean and absent for a moment if its next sender fails just then](a-next-sender-that-fails-leaves-a-short-hole.md)
 - [The page for an alert of an outage was lost if the servers came back one after another](a-page-of-an-outage-was-cut-short.md)
+- [A pair that differs in its labels, and also falters, can be miscounted for an interval](a-pair-that-differs-and-falters.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](a-pattern-with-no-file-kept-removed-targets.md)
@@ -426,6 +427,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A pair's first scrape was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart.md)
 - [Importing one of a pair doubled the time in which both had pushed](pair-import-doubles.md)
 - [The advice for a pair of Prometheus servers doubled every page](pair-pages-twice.md)
+- [Two pairs with the same replica names are taken for one pair that disagrees](pairs-that-share-their-names.md)
 - [A producer's name could have any length, and a port any number of leading zeros](producers-names.md)
 - [A full server kept adding producers, and one host had the limits of 65,536](producers-pass-memory.md)
 - [A Prometheus that let go of a target hid the samples of its new collector](pushed-markers-hid-a-collectors-samples.md)

@@ -37,6 +37,17 @@ type lookup struct {
 	warnings   []string
 }
 
+// bySender makes selectors see each sender's series, so that the senders can be listed.
+func bySender(selectors [][]*labels.Matcher) [][]*labels.Matcher {
+	if len(selectors) == 0 {
+		selectors = append(selectors, nil)
+	}
+	for i, matchers := range selectors {
+		selectors[i] = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, engine.SenderLabel, ""))
+	}
+	return selectors
+}
+
 // openLookup returns a lookup for the caller to close.
 func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	p := c.params()
@@ -55,6 +66,8 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	look, label := b.Engine.Lookup, c.labelName()
 	if label == model.MetricNameLabel {
 		look = b.Engine.LookupNames
+	} else if label == engine.SenderLabel {
+		l.selectors = bySender(l.selectors)
 	}
 	raw, err := look(ctx, l.selectors, l.start, l.end)
 	if err == nil {

@@ -184,8 +184,10 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		if i == q.column || !found || succeeds {
 			continue
 		}
+		rivals := r.rivalsState(q, t)
 		switch state, due := r.stateAt(q.lane, i, q.t); {
-		case state == has:
+		case state == has, rivals == has: // One of them has both series.
+		case state.holds() && rivals.holds(): // Each has yet to send a piece of the scrape.
 		case state == none && q.arrived < q.t+holdingDelay:
 			return true, q.arrived + turnWait
 		default:
@@ -193,6 +195,18 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		}
 	}
 	return false, decided
+}
+
+// rivalsState is the least state of a value's series at a time, among the rivals that have published until then.
+func (r *round) rivalsState(q queued, t int64) state {
+	least := has
+	for _, w := range r.group.writers {
+		if w.last >= t && r.areRivals(q.lane, w.lane) {
+			rivals, _ := r.stateAt(w.lane, q.column, t)
+			least = min(least, rivals)
+		}
+	}
+	return least
 }
 
 // rivalsValue returns the time of the first value that a lane's rivals have published of a column in a span.
