@@ -139,7 +139,7 @@ func TestNoSenderCanPassForAnother(t *testing.T) {
 // Each region has a pair with the replicas 0 and 1, and each loses another of them.
 func TestTwoPairsWithTheSameNamesAreNotWithheld(t *testing.T) {
 	s := newScene(t)
-	for at := 10; at <= 300; at += 10 {
+	for at := 10; at <= 900; at += 10 {
 		s.until(at)
 		for n, region := range []string{"eu", "us"} {
 			for replica := range 2 {
@@ -151,6 +151,6 @@ func TestTwoPairsWithTheSameNamesAreNotWithheld(t *testing.T) {
 			}
 		}
 	}
-	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(280)))
+	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(880)))
 	testkit.KnownIssue(t, "pairs-that-share-their-names", err)
 }

@@ -60,6 +60,7 @@ func TestHTTPAPI(t *testing.T) {
 	expect("GET /api/v1/labels", 200, `"data":["__name__","depot.name","instance"]`)
 	expect("POST /api/v1/labels match[]=nothing", 200, `"data":[]`)
 	expect("GET /api/v1/label/U__depot_2e_name/values?limit=2", 200, `"data":["ashgrove","saltmarsh"]`, "truncated")
+	expect("GET /api/v1/label/__sender__/values", 200, `"data":["anonymous"]`)
 	expect(`POST /api/v1/series match[]=parcels{instance="host-2"}&match[]={instance="host-2"}`, 200, `"data":[{"__name__":"parcels","depot.name":"wick fen","instance":"host-2"}]`)
 	expect("GET /api/v1/series?match[]=parcels&end=1000", 200, `"data":[]`)
 	expect("GET /api/v1/series", 400, "match[]")
