@@ -30,7 +30,7 @@ var (
 // By default, quickSample worlds are played of each family, or of its steady worlds, if all of those are known to pass.
 var (
 	asserted         = []string{"unlabelled", "counters"}
-	assertedIfSteady = []string{}
+	assertedIfSteady = []string{"single", "moved", "lapses", "restores"}
 )
 
 const quickSample = 25
