@@ -57,6 +57,11 @@ The older tests found these:
 - A lapse retired a lane at its last sample, which made the five minutes for which it had been named clean afterwards.
 - A failure was excused wherever another lane covered it, even when the published series showed the failure's marker.
 
+The enumerated worlds found these:
+
+- A series that had not come back with its target was still named, but counted as ended for the other replica, which then gave it up too.
+- A marker that was inferred from the first piece of a scrape took the time of the value in the next piece. It now waits for that, and a value that finds its time taken by a marker is named.
+
 ## What is left
 
 - A break's facts are kept for two hours, and a target's for 128 changes of outcome. A marker among outcomes that were dropped is named. A first `up` that comes over two hours after a series has returned no longer makes its break a failure.

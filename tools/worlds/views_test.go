@@ -25,7 +25,6 @@ func TestAPairThatDiffersAndFaltersShowsOneView(t *testing.T) {
 	for _, name := range []string{
 		"replica:do replica:gg,phase=3",
 		"replica:oo replica:lr,phase=7,joins=1",
-		"replica:do replica:fl,phase=7 wide=4 spread=1",
 	} {
 		testkit.KnownIssue(t, "a-pair-that-differs-and-falters", firstFailure(t, name))
 	}

@@ -29,6 +29,10 @@ func (r *round) nameHoles(q queued, interval int64, f fate) {
 		since = q.t
 	}
 	published := r.published(q.column, around(q.t, 3*interval))
+	if s, taken := sampleAt(published, q.t); taken && s.IsMarker() { // The value has come too late.
+		_, next := neighbours(published, q.t)
+		r.withhold(q, q.t, min(next.T, q.t+interval))
+	}
 	last, _ := neighbours(published, since+1)
 	if f == wasPublished && !continued {
 		last, _ = neighbours(published, since)

@@ -29,7 +29,7 @@ func (r *round) decideMarker(q queued) (due int64) {
 	carriedOn := after.isValue() && after.T <= before.T+widestGap(r.interval()) && r.isRivals(q.lane, q.column, after.T)
 	carriedOn = carriedOn || r.isTakenOver(q, before.T+widestGap(r.interval()))
 	own, due := r.stateAt(q.lane, q.column, q.t)
-	if own == none { // It may be in another piece of the lane's scrape.
+	if own == none || own == silent { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
 	}
 	if r.source.Sender(q.lane).Claimed {
