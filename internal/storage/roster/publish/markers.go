@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -154,14 +155,18 @@ func (r *round) sweep(lane Lane, t int64) {
 		return
 	}
 	r.swept[turn] = true
+	differs := slices.ContainsFunc(r.group.writers, func(w writer) bool { return r.areRivals(lane, w.lane) && r.lackedBy(w.lane, t) != nil })
 	for _, i := range r.doubtful(lane, t) {
 		c := &r.columns[i]
 		if c.last == batch.Never || c.ended && c.last <= t {
 			continue
 		}
+		if !differs && r.carriesOn(lane, i, t) { // A piece is late, and nothing has taken its place.
+			continue
+		}
 		standing := r.source.Standing(lane, i)
-		carriesOn := c.owner == lane && c.last <= t && standing.Open && !standing.Marker // If not, it will say so itself.
-		if !carriesOn && (c.owner == lane || r.areRivals(lane, c.owner)) {
+		speaks := c.owner == lane && c.last <= t && standing.Open && !standing.Marker // If not, it will say so itself.
+		if !speaks && (c.owner == lane || r.areRivals(lane, c.owner)) {
 			r.queueEnding(lane, i, t)
 		}
 	}
@@ -190,7 +195,7 @@ func (r *round) queueEndings(i int32, t int64) {
 // queueRivalsTurn brings up a value's series at the same or the next turn of a rival with another view.
 func (r *round) queueRivalsTurn(q queued, interval int64) {
 	next := batch.Span{From: q.t - interval/2 - 1, To: q.t + 2*interval}
-	if r.rivalTurns(r.group, q.lane).To <= next.From {
+	if r.rivalTurns(r.group, q.lane).To <= next.From || r.isCommon(q, next.From) {
 		return
 	}
 	for _, i := range r.doubtful(q.lane, q.t) {

@@ -178,7 +178,11 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 	if r.rivalTurns(r.group, q.lane).To <= scrape.From {
 		return false, decided
 	}
+	common := r.isCommon(q, scrape.From)
 	for _, i := range r.doubtful(q.lane, q.t) {
+		if common && r.carriesOn(q.lane, i, q.t) { // A quick way to the usual case, which reads no samples.
+			continue
+		}
 		t, found := r.rivalsValue(q.lane, i, scrape)
 		succeeds := t < q.t && r.isOwnerGone(i) // Publishing this value ends the series that its lane lacks.
 		if i == q.column || !found || succeeds {
@@ -195,6 +199,20 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		}
 	}
 	return false, decided
+}
+
+// isCommon reports whether all rivals that publish have had a value's series since a time, and still do.
+func (r *round) isCommon(q queued, since int64) bool {
+	lacks := func(w writer) bool {
+		return w.last > since && r.areRivals(q.lane, w.lane) && !r.carriesOn(w.lane, q.column, since)
+	}
+	return !slices.ContainsFunc(r.group.writers, lacks)
+}
+
+// carriesOn reports whether a lane began a series by a time, and has not ended it.
+func (r *round) carriesOn(lane Lane, i int32, since int64) bool {
+	own, standing := r.columns[i].track(lane), r.source.Standing(lane, i)
+	return own != nil && own.first <= since && own.closed < own.first && standing.Open && !standing.Marker
 }
 
 // rivalsState is the least state of a value's series at a time, among the rivals that have published until then.
