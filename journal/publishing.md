@@ -48,6 +48,7 @@ Two things were found only outside that enumeration:
 - Holes were first named value by value, which left clean slivers in 193 of 3,072 worlds of `tools/worlds`. A hole is now named whole, and one at the end stays open.
 - Where both replicas stalled within a scrape, each seemed to lack the other's view, and the judge found 1,816 of 15,992 series short of a sample.
   A series that all rivals have is now always published, and a late piece is no other view. The price is a moment's double count if two replicas swap their labels at once.
+  Such a piece also read every other series of its metric, which was a third of a saturated server's time. Skipping those that its lane carries on took deciding from 1.07 s to 0.05 s, in one run of a stall with 200 series.
 
 ## Senders that are no rivals
 
@@ -56,4 +57,4 @@ share one lane, and only the times of `up` show them. While those keep no single
 
 ## Not done
 
-A splice is kept after its producer is back to one sender. A late piece reads the stored samples around it: with both replicas behind, that was a third of a saturated server's time.
+A splice is kept after its producer is back to one sender. A piece that comes after its rival's reads the stored samples around it, and two lanes whose series differ are compared series by series.
