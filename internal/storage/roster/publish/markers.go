@@ -193,15 +193,9 @@ func (r *round) queueRivalsTurn(q queued, interval int64) {
 	if r.rivalTurns(r.group, q.lane).To <= next.From {
 		return
 	}
-	for _, i := range r.doubtful(q.lane, q.t) {
-		t, found := r.rivalsValue(q.lane, i, next)
-		for _, w := range r.group.writers {
-			if !found || r.name(w.lane) != r.publisher(i, t) {
-				continue
-			}
-			if state, _ := r.stateAt(w.lane, q.column, t); !state.holds() {
-				r.queueEnding(w.lane, q.column, t)
-			}
+	for _, turn := range r.otherViews(q.lane, q.t, next) {
+		if state, _ := r.stateAt(turn.lane, q.column, turn.t); !state.holds() {
+			r.queueEnding(turn.lane, q.column, turn.t)
 		}
 	}
 }

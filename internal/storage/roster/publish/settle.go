@@ -28,6 +28,9 @@ type round struct {
 	windows map[windowKey]*window
 	added   map[int32][]Sample // by column: published, and not stored yet
 	lacking map[birth][]int32  // see doubtful
+
+	searched  map[viewSearch][]laneTurn // see otherViews
+	searchers uint64                    // the lanes of those, a bit each
 }
 
 type queued struct {
@@ -164,5 +167,6 @@ func (r *round) publish(q queued, sample Sample, next int64) {
 	}
 	c.extend(q.lane, q.t, q.marker, interval)
 	r.overlay(q.column, sample)
+	r.forgetViewsOf(q.lane)
 	r.out = append(r.out, Decision{Column: q.column, Lane: q.lane, Sample: sample})
 }

@@ -1,0 +1,52 @@
+package publish
+
+import (
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
+
+// A laneTurn is one of a lane's scrapes.
+type laneTurn struct {
+	lane Lane
+	t    int64
+}
+
+// A viewSearch is a question of otherViews.
+type viewSearch struct {
+	laneTurn
+	within batch.Span
+}
+
+// otherViews lists the turns in a span at which rivals have published a series that a lane may lack at t.
+// Every series of a scrape asks the same, and walking the group for each would take time by the square of its size.
+func (r *round) otherViews(lane Lane, t int64, within batch.Span) []laneTurn {
+	search := viewSearch{laneTurn{lane, t}, within}
+	turns, known := r.searched[search]
+	if known {
+		return turns
+	}
+	for _, i := range r.doubtful(lane, t) {
+		at, found := r.rivalsValue(lane, i, within)
+		for _, w := range r.group.writers {
+			turn := laneTurn{w.lane, at}
+			if found && r.name(w.lane) == r.publisher(i, at) && !slices.Contains(turns, turn) {
+				turns = append(turns, turn)
+			}
+		}
+	}
+	if r.searched == nil {
+		r.searched = map[viewSearch][]laneTurn{}
+	}
+	r.searched[search] = turns
+	r.searchers |= 1 << lane
+	return turns
+}
+
+// forgetViewsOf follows a lane's publication, which the other lanes' searches have not seen.
+func (r *round) forgetViewsOf(lane Lane) {
+	if r.searchers&^(1<<lane) != 0 {
+		clear(r.searched)
+		r.searchers = 0
+	}
+}
