@@ -30,7 +30,7 @@ func (r *round) decideMarker(q queued) (due int64) {
 	carriedOn := after.isValue() && after.T <= before.T+widestGap(r.interval()) && r.isRivals(q.lane, q.column, after.T)
 	carriedOn = carriedOn || r.isTakenOver(q, before.T+widestGap(r.interval()))
 	own, due := r.stateAt(q.lane, q.column, q.t)
-	if own == none { // It may be in another piece of the lane's scrape.
+	if own == none || own == silent { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
 	}
 	if r.source.Sender(q.lane).Claimed {
@@ -198,15 +198,9 @@ func (r *round) queueRivalsTurn(q queued, interval int64) {
 	if r.rivalTurns(r.group, q.lane).To <= next.From || r.isCommon(q, next.From) {
 		return
 	}
-	for _, i := range r.doubtful(q.lane, q.t) {
-		t, found := r.rivalsValue(q.lane, i, next)
-		for _, w := range r.group.writers {
-			if !found || r.name(w.lane) != r.publisher(i, t) {
-				continue
-			}
-			if state, _ := r.stateAt(w.lane, q.column, t); !state.holds() {
-				r.queueEnding(w.lane, q.column, t)
-			}
+	for _, turn := range r.otherViews(q.lane, q.t, next) {
+		if state, _ := r.stateAt(turn.lane, q.column, turn.t); !state.holds() {
+			r.queueEnding(turn.lane, q.column, turn.t)
 		}
 	}
 }
