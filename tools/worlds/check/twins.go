@@ -50,9 +50,9 @@ func (o *oracle) sendsTheSame(twin world.World, sender, now int) bool {
 	return true
 }
 
-// neverExposed reports whether a target without any series of its own would have had all its senders send the same.
-func (o *oracle) neverExposed(series world.Series, now int) bool {
+// neverExposed reports whether a target that had no series of its own up to an answer's time would have had all its senders send the same.
+func (o *oracle) neverExposed(series world.Series, a world.Answer) bool {
 	twin := o.World
-	twin.Wide = 0
-	return series.Exposed() && o.everySender(func(sender int) bool { return o.sendsTheSame(twin, sender, now) })
+	twin.From = a.At + 1
+	return series.Exposed() && o.everySender(func(sender int) bool { return o.sendsTheSame(twin, sender, a.Now) })
 }
