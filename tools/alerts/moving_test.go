@@ -420,7 +420,8 @@ func (s *oldSite) askPrometheus() (questions []question) {
 	for _, expr := range panels {
 		add(expr, expr)
 	}
-	add("instance:memory:bytes + 0", "max by (instance) (node_memory_MemTotal_bytes)") // Prometheus has not recorded the past day.
+	// Prometheus has not recorded the past day. A subquery gives the rule's last step.
+	add("instance:memory:bytes + 0", fmt.Sprintf("last_over_time(max by (instance) (node_memory_MemTotal_bytes)[1m:%s])", s.interval))
 	return questions
 }
 

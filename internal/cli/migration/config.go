@@ -88,12 +88,12 @@ func (c *Check) checkJob(place string, job *config.ScrapeConfig) {
 	for _, source := range job.ServiceDiscoveryConfigs {
 		static, ok := source.(discovery.StaticConfig)
 		if !ok {
-			c.differs(place, "Each collector scrapes all that it discovers, and two that scrape one target save twice the samples. "+
+			c.differs(place, "Each collector scrapes all that it discovers, so several would each scrape and store every target. "+
 				"Run these jobs in one collector, or keep each to its own host with --config-var.")
 		}
 		for _, group := range static {
 			if len(job.RelabelConfigs) == 0 && group.Labels[model.LabelName(c.ProducerLabel)] == "" && slices.ContainsFunc(group.Targets, isLoopback) {
-				c.differs(place, "A target on loopback has the same instance on every host, so that hosts with this job would be mixed up. Give it the host's name.")
+				c.differs(place, "A target on loopback has the same instance on every host, so the collectors that share it would rename it. Give it the host's name.")
 			}
 		}
 	}
