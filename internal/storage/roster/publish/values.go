@@ -180,7 +180,7 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 	}
 	common := r.isCommon(q, scrape.From)
 	for _, i := range r.doubtful(q.lane, q.t) {
-		if common && r.carriesOn(q.lane, i, q.t) { // A quick way to the usual case, which reads no samples.
+		if common && r.carriesOn(q.lane, i, q.t) && r.coexist(q.column, i) { // A quick way to the usual case, which reads no samples.
 			continue
 		}
 		t, found := r.rivalsValue(q.lane, i, scrape)
@@ -191,7 +191,7 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		rivals := r.rivalsState(q, t)
 		switch state, due := r.stateAt(q.lane, i, q.t); {
 		case state == has, rivals == has: // One of them has both series.
-		case state.holds() && rivals.holds(): // Each has yet to send a piece of the scrape.
+		case state.holds() && rivals.holds() && r.coexist(q.column, i): // Each has yet to send a piece of the scrape.
 		case state == none && q.arrived < q.t+holdingDelay:
 			return true, q.arrived + turnWait
 		default:
@@ -207,6 +207,14 @@ func (r *round) isCommon(q queued, since int64) bool {
 		return w.last > since && r.areRivals(q.lane, w.lane) && !r.carriesOn(w.lane, q.column, since)
 	}
 	return !slices.ContainsFunc(r.group.writers, lacks)
+}
+
+// coexist reports whether no lane has begun one of two series only after its last of the other, as at a change of labels.
+func (r *round) coexist(i, j int32) bool {
+	return !slices.ContainsFunc(r.columns[i].tracks, func(one track) bool {
+		other := r.columns[j].track(one.lane)
+		return other != nil && (one.first > other.last || other.first > one.last)
+	})
 }
 
 // carriesOn reports whether a lane began a series by a time, and has not ended it.
