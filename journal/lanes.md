@@ -55,6 +55,7 @@ The design said that nothing of one sender changes another's lane. Three cases n
 A gap is judged by the gaps before it, so a hole among the first samples to arrive stayed clean. Six earlier fixes had tried to remember enough. But the samples are in the raw store.
 After a late sample, a series that is up to 128 intervals and 90 minutes old is replayed from there, in order, in a scratch lane.
 The first version believed whatever pace that gave, and the recorder of the fault suite showed two extra samples, 1 and 9 ms after a first, making a gap for good. Now only the pace that most gaps have is believed.
+In about 1,500 shuffled histories with no steady start, that took the clean holes from 68 to 4, and the healthy ones that are named from 9 to 10.
 
 ## Pieces
 
@@ -65,3 +66,24 @@ A Prometheus with 50 queues sends one scrape in 50 pieces. Each cost a review of
   A piece that brings a new series or a marker is still reviewed at once.
 
 Counted buckets of equal seals would have avoided even that review. They were not built, since they need every change of a series' state to keep them right, and this needs two counters.
+
+That benchmark had only punctual senders. Two real Prometheus servers then never caught up after a stall: while a series is overdue every piece changes its lane's absences, and each change cost a whole verdict, over 40 µs a sample.
+Now a backlog's pieces are published at once, but added up once a scrape or every 2 s. The seal does not rise meanwhile, so the old verdict names more than enough.
+
+## What it costs
+
+`go test ./internal/storage/shard -run '^$' -bench Admit`, in nanoseconds a sample. These are the ranges of three short alternating runs on a heavily loaded machine, so only the large differences mean much.
+
+| scrape | one sender at 58391f9b | now | a pair at 58391f9b | now |
+| --- | --- | --- | --- | --- |
+| 225 series, whole | 410-510 | 250-340 | 810-1,660 | 440-580 |
+| 225 series in 50 pieces | 5,600-13,400 | 610-830 | 7,100-8,300 | 830-1,350 |
+| 4,500 series in 50 pieces | 6,000-6,500 | 320-400 | 4,100-6,100 | 370-630 |
+| a backlog in 50 pieces | 4,400-5,800 | 1,040-1,160 | 3,300-4,100 | 2,850-3,050 |
+
+Memory went the other way. The heap for a series grew from 408 to 455 bytes with one sender, and from 626 to 1,018 with a pair. Its share of a checkpoint grew from 18 to 21 bytes, and from 20 to 122 with a pair.
+The second sender's samples take disk too.
+
+## What is left
+
+The write side is in packages now, but two types are still too large. `Roster` has about 200 methods, since the read side stayed in it, and `Lane` about 140. Cadence and the read-only view are the next two packages to take out.

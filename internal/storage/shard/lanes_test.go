@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"bytes"
+	"os"
 	"slices"
 	"testing"
 
@@ -44,9 +45,7 @@ func TestAFailoverIsTheSameAfterAnyCheckpoint(t *testing.T) {
 			r.Begin(r.Roster().Position()+1, start+1000*second)
 			for _, name := range []string{"a", "b"} {
 				if slices.Contains(sent[name], second) {
-					b := batch.Batch{Producer: "h", HAReplica: batch.HAReplicaOf([]byte(name)), Sender: name}
-					b.Samples.Add(labels.FromStrings("__name__", "x", label, "h"), []promql.FPoint{{T: start + 1000*second}}, nil)
-					r.admitOrFail(t, &b)
+					r.sendAs(t, name, second)
 				}
 			}
 			must(0, r.Publish())
@@ -64,6 +63,38 @@ func TestAFailoverIsTheSameAfterAnyCheckpoint(t *testing.T) {
 	if !bytes.Equal(run(false), run(true)) {
 		t.Error("a replica that restarts differs from one that does not")
 	}
+}
+
+// The folders were saved by e4d012a and 58391f9b, after replica a had sent x at 0, 10 and 20 s, and b at 7, 17 and 27 s.
+// Those versions had dropped b's first two, and held its last in the checkpoint alone.
+func TestASampleThatAnOlderVersionHeldIsStoredAndPublished(t *testing.T) {
+	for _, folder := range []string{"held-in-format-4", "held-in-format-5"} {
+		r := &replica{dir: t.TempDir()}
+		must(0, os.CopyFS(r.dir, os.DirFS("testdata/"+folder)))
+		r.open(t)
+		for second := int64(28); second < 60; second++ {
+			r.restart(t)
+			r.Begin(r.Position()+1, start+1000*second)
+			if second%10 == 7 {
+				r.sendAs(t, "b", second)
+			}
+			must(0, r.Publish())
+		}
+		if got, want := r.secondsOf(t, ""), []int64{0, 10, 20, 27, 37, 47, 57}; !slices.Equal(got, want) {
+			t.Errorf("%s: published %v, want %v", folder, got, want)
+		}
+		if got, want := r.secondsOf(t, "b"), []int64{27, 37, 47, 57}; !slices.Equal(got, want) {
+			t.Errorf("%s: b has %v, want %v", folder, got, want)
+		}
+		r.db.Close()
+	}
+}
+
+func (r *replica) sendAs(t *testing.T, sender string, second int64) {
+	t.Helper()
+	b := batch.Batch{Producer: "h", HAReplica: batch.HAReplicaOf([]byte(sender)), Sender: sender}
+	b.Samples.Add(labels.FromStrings("__name__", "x", label, "h"), []promql.FPoint{{T: start + 1000*second}}, nil)
+	r.admitOrFail(t, &b)
 }
 
 func (r *replica) admitOrFail(t *testing.T, b *batch.Batch) {

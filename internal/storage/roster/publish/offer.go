@@ -68,7 +68,7 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 // continues reports whether a sample just carries on a series that its lane leads.
 func (s *Splice) continues(lane Lane, c *column, t int64, marker bool) bool {
 	owned := c.owner == lane || c.last == batch.Never
-	if t <= c.last || !owned || marker && len(c.tracks) > 1 {
+	if t <= c.last || !owned || (marker || c.ended) && len(c.tracks) > 1 { // Another lane's marker may have made a hole.
 		return false
 	}
 	for _, w := range c.group.writers {
