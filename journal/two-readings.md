@@ -107,3 +107,9 @@ An exact query that is scattered over the shards evaluates their complete produc
 So the second reading is about free here, and no gain either. In the first minute, the p99 of deciding was over 5 s in two of the new runs, and in none of the old. That may be the load, and needs a quiet machine.
 This benchmark's rules share few views, so keeping shares does nothing for it: the ratio was 1.65 before, and 1.59 and 1.95 after.
 We had expected readings to be the first minute's cost. A profile gave them about 2 s of 11 s more, and polling the rules that waited for the dark hosts 2.7 s. A step that has been due for 2 s is now looked at every 100 ms instead of every 25. The table includes that, and its gain was not measured by itself.
+
+## Beside Prometheus
+
+The 19 incidents passed in two runs, before and after the roster got its lanes, with no false page. "Half go dark, and traffic drops" now pages after 57 s, where it was held.
+In the deploy of a bad version, the page for latency came after 51 and 49 s, where the one earlier run had 38. We did not find out why.
+A run in between started all 19 at once, and ran out of ports. Twelve failed: eight never started, and four began minutes after their scripts. One of those four had a false page for dropped traffic, which we put down to windows that had not filled.
