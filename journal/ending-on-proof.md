@@ -57,9 +57,17 @@ The older tests found these:
 - A lapse retired a lane at its last sample, which made the five minutes for which it had been named clean afterwards.
 - A failure was excused wherever another lane covered it, even when the published series showed the failure's marker.
 
+The enumerated worlds found these:
+
+- A series that had not come back with its target was still named, but counted as ended for the other replica, which then gave it up too.
+- A marker that was inferred from the first piece of a scrape took the time of the value in the next piece. It now waits for that, and a value that finds its time taken by a marker is named.
+
 ## What is left
 
 - A break's facts are kept for two hours, and a target's for 128 changes of outcome. A marker among outcomes that were dropped is named. A first `up` that comes over two hours after a series has returned no longer makes its break a failure.
 - A lane hears of at most 32 other producers' targets that fail in one millisecond.
 - Between a removal and the next sender's first scrape, nobody has the target, and answers given then are clean.
 - Until the old labels' markers have come, answers wait for a pushed target that was relabelled. At intervals over 30 s they cannot, and it counts twice until then, as in its own Prometheus.
+- A Pushgateway's lane is unbound for its first two scrapes, and for good if its sender drops the count. Its markers are then clean until the `up` has been relayed.
+- Only collectors say which machine a loopback name is on. Pushers' `localhost` targets are not told apart.
+- Of 4,000 enumerated worlds with one sender, 10 certify a value that is one scrape old. In the one that was traced, `pusher:lrl,lag=25`, a new series' first gap is a removal whose markers are late, and passes for its interval. Four more name a gap in only one order of arrival.

@@ -178,7 +178,11 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 	if r.rivalTurns(r.group, q.lane).To <= scrape.From {
 		return false, decided
 	}
+	common := r.isCommon(q, scrape.From)
 	for _, i := range r.doubtful(q.lane, q.t) {
+		if common && r.carriesOn(q.lane, i, q.t) && r.coexist(q.column, i) { // A quick way to the usual case, which reads no samples.
+			continue
+		}
 		t, found := r.rivalsValue(q.lane, i, scrape)
 		succeeds := t < q.t && r.isOwnerGone(i) // Publishing this value ends the series that its lane lacks.
 		if i == q.column || !found || succeeds {
@@ -187,7 +191,7 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		rivals := r.rivalsState(q, t)
 		switch state, due := r.stateAt(q.lane, i, q.t); {
 		case state == has, rivals == has: // One of them has both series.
-		case state.holds() && rivals.holds(): // Each has yet to send a piece of the scrape.
+		case state.holds() && rivals.holds() && r.coexist(q.column, i): // Each has yet to send a piece of the scrape.
 		case state == none && q.arrived < q.t+holdingDelay:
 			return true, q.arrived + turnWait
 		default:
@@ -195,6 +199,28 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		}
 	}
 	return false, decided
+}
+
+// isCommon reports whether all rivals that publish have had a value's series since a time, and still do.
+func (r *round) isCommon(q queued, since int64) bool {
+	lacks := func(w writer) bool {
+		return w.last > since && r.areRivals(q.lane, w.lane) && !r.carriesOn(w.lane, q.column, since)
+	}
+	return !slices.ContainsFunc(r.group.writers, lacks)
+}
+
+// coexist reports whether no lane has begun one of two series only after its last of the other, as at a change of labels.
+func (r *round) coexist(i, j int32) bool {
+	return !slices.ContainsFunc(r.columns[i].tracks, func(one track) bool {
+		other := r.columns[j].track(one.lane)
+		return other != nil && (one.first > other.last || other.first > one.last)
+	})
+}
+
+// carriesOn reports whether a lane began a series by a time, and has not ended it.
+func (r *round) carriesOn(lane Lane, i int32, since int64) bool {
+	own, standing := r.columns[i].track(lane), r.source.Standing(lane, i)
+	return own != nil && own.first <= since && own.closed < own.first && standing.Open && !standing.Marker
 }
 
 // rivalsState is the least state of a value's series at a time, among the rivals that have published until then.
