@@ -42,13 +42,15 @@ One collector's successor is exempt for such series, since a young gauge lost sa
 
 `pair_test.go` enumerates pairs that fail, relabel and lose requests. Of 36,121 worlds, 8,809 were wrong without the rule that a metric shows one sender's
 view, 1,121 without the markers that end the other view, and none with both.
+That was the first version. In a larger sample of the present one (`-one-in 7`), 16 of 159,964 [still fail](bugs/a-pair-that-differs-and-falters.md).
 
-Two things were found only outside that enumeration:
+These were found only outside that enumeration:
 
 - Holes were first named value by value, which left clean slivers in 193 of 3,072 worlds of `tools/worlds`. A hole is now named whole, and one at the end stays open.
 - Where both replicas stalled within a scrape, each seemed to lack the other's view, and the judge found 1,816 of 15,992 series short of a sample.
   A series that all rivals have is now always published, and a late piece is no other view. The price is a moment's double count if two replicas swap their labels at once.
   Such a piece also read every other series of its metric, which was a third of a saturated server's time. Skipping those that its lane carries on took deciding from 1.07 s to 0.05 s, in one run of a stall with 200 series.
+- An import lost a scrape that came close to one that the same Prometheus had pushed. A rival's sample whose very time the lane has too now stands for no other.
 
 ## Senders that are no rivals
 

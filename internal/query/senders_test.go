@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -153,4 +154,33 @@ func TestTwoPairsWithTheSameNamesAreNotWithheld(t *testing.T) {
 	}
 	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(880)))
 	testkit.KnownIssue(t, "pairs-that-share-their-names", err)
+}
+
+// A busy Prometheus scrapes unevenly, begins to push at some scrape, and then has its snapshot imported.
+func TestAnImportAndAPushOfTheSameScrapesShowEachOnce(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, rng := newScene(t), rand.New(rand.NewPCG(seed, 0))
+			var points []promql.FPoint
+			for at := 5; at < 100; at += 5 {
+				points = append(points, promql.FPoint{T: fromStart(at) + rng.Int64N(2)*rng.Int64N(4000), F: 1})
+			}
+			send := func(imported bool, points []promql.FPoint) {
+				b := &batch.Batch{Producer: "a", Imported: imported}
+				for _, name := range []string{"up", "x"} {
+					b.Samples.Add(labels.FromStrings("__name__", name, "instance", "a"), points, nil)
+				}
+				s.Send(b)
+			}
+			for n := 10; n < len(points); n++ {
+				s.until(5*n + 9)
+				send(false, points[n:n+1])
+			}
+			send(true, points[:15])
+			s.until(130)
+			if n, _ := s.valueAt(`count_over_time(x[10m])`, 100); int(n) != len(points) {
+				t.Errorf("%v of %d samples are shown", n, len(points))
+			}
+		})
+	}
 }

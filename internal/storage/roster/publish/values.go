@@ -140,7 +140,14 @@ func (r *round) isSupplied(q queued, published []Sample, interval int64) bool {
 	if _, taken := sampleAt(published, q.t); taken {
 		return true
 	}
-	rivals := func(s Sample) bool { return s.isValue() && r.isRivals(q.lane, q.column, s.T) }
+	rivals := func(s Sample) bool {
+		if !s.isValue() || !r.isRivals(q.lane, q.column, s.T) {
+			return false
+		}
+		// If the lane has that very time too, it is another scrape, as when a Prometheus both pushes and is imported.
+		_, other := sampleAt(r.stored(q.column, r.name(q.lane), around(s.T, 1)), s.T)
+		return !other
+	}
 	before, after := neighbours(valuesOf(published), q.t)
 	_, next := neighbours(published, q.t)
 	noRoom := before.isValue() && next.T < before.T+interval*3/2
