@@ -84,6 +84,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [audits](audits.md): catching a collector whose partials are not those of its samples
 - [witnesses](witnesses.md): pauses, rollbacks and hang-ups that one machine cannot see
 - [fixes-of-0.3](fixes-of-0.3.md): a line for each fix of that version
+- [past-runs](past-runs.md): the versions, measured against one another
 - [outbox](outbox.md): every episode of an alert reaches Alertmanager
 - [two-readings](two-readings.md): deciding alerts by values, with the missing hosts gone and carried on
 - [partial-pages](partial-pages.md): paging on part of a group, and knowing a deploy from an outage

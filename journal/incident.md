@@ -68,7 +68,7 @@ For `fleet.yaml`'s cores, a busy gateway now sends a request every 42 ms in plac
 At that point the gateway doubled its turns, and at 20 s it let everybody go. Whole runs then gave 191, 259, 546, 760, 1,448 and **25,091 ms**, and 2,778 on three machines, and 26 and 39 dashboards failed in the last two.
 Backlogs are now spared that spacing, and those two limits come at 30 and 25 s.
 
-[docs/performance.md](../docs/performance.md#version-02-against-01) has the last runs.
+[docs/performance.md](past-runs.md#version-02-against-01) has the last runs.
 Turns had a cost that we did not see: the fault suite's `rollout` showed small reads waiting behind a backfill. The smallest now take no turn, which those runs do not include.
 Serving the least-served first favours every new task, so a read of 0.2 ms stood behind the first slices of 200 heavy panels a second. Our first guess, the doubled threads, was wrong: builds from before those failed too.
 With the fix, `rollout` had a p99 of 19, 19 and 19 ms, against 276 and 27 without. We feared for the incident, whose many small repairs now run unchecked, and ran it once with each build, side by side on 8 cores each:
