@@ -1,4 +1,4 @@
-# A silent host that had two collectors with copies of one folder can be withheld a step early (open)
+# A silent host that had two collectors with copies of one folder can be withheld a step early
 
 **How it showed.** In seed 29004816 of `TestSeeds`, such a host was cut off. A step for which one of its collectors had sealed was withheld, with `min_coverage=1`. No answer was wrong.
 
@@ -8,4 +8,4 @@
 
 **Fix.** None. The shard cannot tell whose seal it was, and believing it could hide a scrape that the other collector has lost.
 
-**Test.** `TestAHostWithTwoCollectorsIsCompleteUpToItsSeal` in `tools/sim`, which is expected to fail.
+**Test.** `TestAHostWithTwoCollectorsIsCompleteUpToItsSeal` in `tools/sim`. That seed has passed since the roster's write side was replaced. Which change mended it was not traced.
