@@ -88,26 +88,77 @@ func (s spliceSource) Read(column int32, sender string, span batch.Span) (sample
 	return samples
 }
 
-// sentBy looks up what one sender has sent.
+// sentBy looks up what one sender has sent. It reads many series at once, since a retry that costs much more than the push
+// would keep an overloaded server overloaded.
 func (r *Roster) sentBy(p *Producer, from *sender) lookUp {
 	if p.splice == nil {
 		return r.publishedOf(p)
 	}
 	return func(first int32, after []int64, through int64) []promql.Series {
-		all := make([]promql.Series, len(after))
-		for i := range all {
-			if after[i] >= through {
+		var published, hidden lookUps
+		var owners []publish.Owners
+		for i, t := range after {
+			if r.wholeFrom != 0 && t < r.wholeFrom {
+				t = r.wholeFrom - 1
+			}
+			if t >= through {
 				continue
 			}
-			for _, s := range p.splice.Sent(from.number, first+int32(i), batch.Span{From: after[i], To: through}) {
-				if s.H != nil {
-					all[i].Histograms = append(all[i].Histograms, promql.HPoint{T: s.T, H: s.H})
-				} else {
-					all[i].Floats = append(all[i].Floats, promql.FPoint{T: s.T, F: s.F})
+			column := first + int32(i)
+			hidden.add(i, p.storedName(column, from.Name), 0, t)
+			its := p.splice.Schedule().Of(p.name(column))
+			for name := range its.During(batch.Span{From: t, To: through}) {
+				if name == from.Name {
+					published.add(i, p.name(column), p.columns[column].ref, t)
+					owners = append(owners, its)
+					break
 				}
 			}
 		}
+		all := make([]promql.Series, len(after))
+		for n, saved := range hidden.read(r, through) {
+			addPoints(&all[hidden.places[n]], saved, func(int64) bool { return true })
+		}
+		for n, saved := range published.read(r, through) {
+			addPoints(&all[published.places[n]], saved, func(t int64) bool { return owners[n].At(t) == from.Name })
+		}
 		return all
+	}
+}
+
+// lookUps are stored series that are to be read together, each with its place in a result.
+type lookUps struct {
+	places []int
+	names  []labels.Labels
+	refs   []storage.SeriesRef
+	after  []int64
+}
+
+func (l *lookUps) add(place int, name labels.Labels, ref storage.SeriesRef, after int64) {
+	l.places = append(l.places, place)
+	l.names = append(l.names, name)
+	l.refs = append(l.refs, ref)
+	l.after = append(l.after, after)
+}
+
+func (l *lookUps) read(r *Roster, through int64) []promql.Series {
+	if l.places == nil {
+		return nil
+	}
+	return r.readSaved(shape.Of(l.names...), l.refs, l.after, through)
+}
+
+// addPoints copies the wanted points of one series to those times of another that have none.
+func addPoints(to *promql.Series, from promql.Series, wanted func(t int64) bool) {
+	for _, point := range from.Floats {
+		if f, _, _, filled := placeOf(to, point.T); !filled && wanted(point.T) {
+			to.Floats = slices.Insert(to.Floats, f, point)
+		}
+	}
+	for _, point := range from.Histograms {
+		if _, h, _, filled := placeOf(to, point.T); !filled && wanted(point.T) {
+			to.Histograms = slices.Insert(to.Histograms, h, promql.HPoint{T: point.T, H: point.H.Copy()})
+		}
 	}
 }
 

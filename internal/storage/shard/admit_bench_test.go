@@ -33,7 +33,7 @@ func BenchmarkAdmit(b *testing.B) {
 	for _, shape := range []struct{ series, pieces int }{{225, 1}, {225, 50}, {4500, 50}} {
 		for senders := 1; senders <= 2; senders++ {
 			b.Run(fmt.Sprintf("series=%d/pieces=%d/senders=%d", shape.series, shape.pieces, senders), func(b *testing.B) {
-				benchmarkAdmit(b, shape.series, shape.pieces, senders, 0)
+				benchmarkAdmit(b, shape.series, shape.pieces, senders, 0, 1)
 			})
 		}
 	}
@@ -42,11 +42,20 @@ func BenchmarkAdmit(b *testing.B) {
 // BenchmarkAdmitOverdue is the same for senders that have fallen far behind, which must not make them fall further.
 func BenchmarkAdmitOverdue(b *testing.B) {
 	for senders := 1; senders <= 2; senders++ {
-		b.Run(fmt.Sprintf("senders=%d", senders), func(b *testing.B) { benchmarkAdmit(b, 225, 50, senders, 400_000) })
+		b.Run(fmt.Sprintf("senders=%d", senders), func(b *testing.B) { benchmarkAdmit(b, 225, 50, senders, 400_000, 1) })
 	}
 }
 
-func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64) {
+// BenchmarkAdmitRetried is for senders whose every push times out once, though it was saved.
+func BenchmarkAdmitRetried(b *testing.B) {
+	for senders := 1; senders <= 2; senders++ {
+		for _, pieces := range []int{1, 50} {
+			b.Run(fmt.Sprintf("pieces=%d/senders=%d", pieces, senders), func(b *testing.B) { benchmarkAdmit(b, 225, pieces, senders, 0, 2) })
+		}
+	}
+}
+
+func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64, tries int) {
 	const allSeries, interval, records = 90_000, 10_000, 40
 	db, _, err := rawstore.Open(rawstore.Config{Dir: b.TempDir(), ProducerLabel: label})
 	if err != nil {
@@ -70,8 +79,10 @@ func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64) {
 				for n := range samples.Times {
 					samples.Times[n] = now - lag
 				}
-				if v, _, err := s.Admit(&record[i]); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
-					b.Fatal(v, err)
+				for range tries {
+					if v, _, err := s.Admit(&record[i]); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
+						b.Fatal(v, err)
+					}
 				}
 			}
 			must(0, s.Publish())
