@@ -70,6 +70,10 @@ Counted buckets of equal seals would have avoided even that review. They were no
 That benchmark had only punctual senders. Two real Prometheus servers then never caught up after a stall: while a series is overdue every piece changes its lane's absences, and each change cost a whole verdict, over 40 µs a sample.
 Now a backlog's pieces are published at once, but added up once a scrape or every 2 s. The seal does not rise meanwhile, so the old verdict names more than enough.
 
+The next such run showed that retries sustain an overload: a pair's repeated push was looked up one series at a time. Reading them together halved the cost of a whole scrape's retry, which is still several times that of the push.
+The benchmark for that then spent most of its time warming up, since each piece with a new series costs a verdict. A quick test for the series that one lane has published all along took that from 2.5 s of CPU to 0.3 s for 9,000 series.
+It never differed from the full test in 4,200 worlds. A host's first scrapes still cost its series times its pieces.
+
 ## What it costs
 
 `go test ./internal/storage/shard -run '^$' -bench Admit`, in nanoseconds a sample. These are the ranges of three short alternating runs on a heavily loaded machine, so only the large differences mean much.

@@ -26,11 +26,33 @@ const unbounded = batch.Forever - 1
 func (p *Producer) unshown(claims []claim, named []*Absence) []*Absence {
 	var found absence.Builder
 	for i := range int32(len(p.columns)) {
+		if p.isPlainlyShown(i, claims) {
+			continue
+		}
 		for _, gap := range p.unshownOf(i, claims, named) {
 			found.Add(absence.Extent{Cause: Gap, Span: gap}, i)
 		}
 	}
 	return found.Done()
+}
+
+// isPlainlyShown is a quick test for the usual series, which one lane has had whole and published all along.
+// It matters while a pair's first scrapes come in pieces, since each piece with a new series costs a verdict.
+func (p *Producer) isPlainlyShown(column int32, claims []claim) bool {
+	begins, shownFrom := batch.Forever, batch.Forever
+	for n := range claims {
+		c := &claims[n]
+		life := c.Life(column)
+		if life.From < life.To {
+			begins = min(begins, life.From)
+		}
+		since := p.splice.OwnedSince(c.number, column)
+		lacks := func(a *Absence) bool { return a.Cause != Delayed && a.To >= since && a.Series.Has(column) }
+		if since != batch.Forever && life.To == batch.Forever && c.away[column] == nil && !slices.ContainsFunc(c.absences, lacks) {
+			shownFrom = max(since-1, life.From)
+		}
+	}
+	return shownFrom <= max(begins, p.shownUntil)
 }
 
 func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (gaps spans) {

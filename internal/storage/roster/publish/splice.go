@@ -248,3 +248,11 @@ func (s *Splice) Newest(i int32) (t int64, lane Lane, marker bool) {
 	c := &s.columns[i]
 	return c.last, c.owner, c.ended
 }
+
+// OwnedSince returns the time from which a published series has only the values of one lane, or batch.Forever.
+func (s *Splice) OwnedSince(lane Lane, i int32) int64 {
+	if t, owner, marker := s.Newest(i); t == batch.Never || owner != lane || marker {
+		return batch.Forever
+	}
+	return s.columns[i].since
+}
