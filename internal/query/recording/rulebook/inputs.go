@@ -33,7 +33,7 @@ func (q *Query) Inputs(narrowed bool) [][]*labels.Matcher {
 	for _, key := range slices.Sorted(maps.Keys(f.found)) {
 		all = append(all, f.found[key])
 	}
-	return all
+	return merge(all)
 }
 
 // RawInputs is Inputs for one selector, without those on recorded names.
