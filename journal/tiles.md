@@ -61,11 +61,13 @@ Each server had 4 threads and `--memory 8GiB`. The machine's 32 cores had a load
 | the same with each SLO's two alerts | 31, 26, 32 | 61, 70, 61 | 2.2, 1.3, 1.5 | 21, 48, 35 | 1.29, 1.16, 1.28 |
 | no alerts, and one round trip to the other servers for a round of steps, not for each | 27, 23, 31, 37 | 41, 33, 42, 53 | 2.1, 1.4, 1.5, 1.8 | 4.6, 14, 6.9, 7.1 | 0.88, 0.79, 0.84, 0.79 |
 | the same on the new roster | 29, 30, 27, 34, 31 | 42, 45, 35, 49, 37 | 2.0, 1.7, 1.4, 1.5, 1.6 | 8.3, 19, 5.7, 6.4, 8.7 | 0.71, 0.83, 0.68, 0.65, 0.92 |
+| with merged selectors, beside fault tests at a load of about 60 | 89, 44, 41, 36 | 619, 388, 66, 49 | 4.7, 3.0, 2.5, 1.8 | 345, 25, 12, 11 | 1.31, 0.86, 0.75, 1.11 |
 
 Loading the files took 3 to 6 s. Each server then needed about a minute for the history, and answered 429 meanwhile. It does again after a restart, since tiles are only in memory.
 While one more SLO was loaded no read failed. But the slowest read of *all* budgets then took 210 to 411 ms. That is each server's first read after the edit, which misses the aim of 100 ms.
-We took it for the new SLO's history, but a profile gives that under a fifth. Half is the roster matching the query's selectors, two for each SLO, against every producer again, and a quarter is listing them.
-Merging selectors that differ in one value should save that half.
+We took it for the new SLO's history, but a profile gives that under a fifth. Half was the roster matching the query's selectors, two for each SLO, against every producer again, and a quarter was listing them.
+Selectors that differ in one value are now merged. The median of the five reads after an edit went from 195, 153, 156, 220 and 175 ms to 215, 130, 109 and 104, and the slowest was 605.
+That last run was slower in all else. The machine's load probably explains that, but it was not repeated on a quiet one.
 
 ## How it is checked
 
