@@ -22,8 +22,8 @@ func BenchmarkRoster(b *testing.B) {
 		d := newDesk(b, epoch)
 		d.load("f", `groups: [{name: g, rules: [
 			{alert: Service, expr: 'sum(x{service="s7"}) < 1'}, {alert: Fleet, expr: 'sum(x) < 1'}, {alert: Ratio, expr: 'sum(x) / count(x) > 2'},
-			{alert: Down == 0},
-			{alert: HostDead}, {alert: DepotDark, expr: 'max by (depot) (vouch_producer_up) == 0'}]}]`)
+			{alert: Down, expr: up == 0},
+			{alert: HostDead, expr: vouch_producer_absent}, {alert: DepotDark, expr: 'max by (depot) (vouch_producer_up) == 0'}]}]`)
 		for round := range 24 { // Long enough for the roster to forget that all were newcomers.
 			d.Advance(time.Minute)
 			for i := round / 22 * dead; i < hosts; i++ {

@@ -1,4 +1,4 @@
-# A sign-off soon after a move from a Prometheus leaves its hosts named (a limit)
+# A sign-off soon after a move from a Prometheus leaves its hosts named (open)
 
 **How it showed.** Ten targets moved from a Prometheus to a collector, which signed off 30 s after the Prometheus had let go. All ten stayed absent, and `sum(x)` was refused.
 
@@ -11,3 +11,5 @@
 **Why it stays.** Each sender now [ends only its own lane](../ending-on-proof.md), so the hosts end if the Prometheus has sent stale markers. One that drops a whole job sends none, just like one that is cut off and still scrapes.
 
 **Test.** `TestASignOffEndsWhatAPrometheusHasMarkedStale`. `TestASignOffDoesNotEndWhatAPrometheusHasStoppedSendingWithoutAWord` pins the answer.
+
+**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it.

@@ -1,4 +1,4 @@
-# A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named (a limit)
+# A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named (open)
 
 **How it showed.** A producer without an `up` marked a series stale just as an unrelated target began to fail. It was named as failing until it was retired, and held against coverage for 15 minutes.
 If scrapes are spread evenly, that befalls one such ending in 1,000 for each target that begins to fail in a second: 1% while 400 targets flap at 15 s, and half of those in the 15 s in which 10,000 go dark. Senders that round their timestamps meet it far more often.
@@ -16,3 +16,5 @@ No fix is possible while the failure lasts: a Pushgateway that fails sends the s
 **Test.** `TestAnEndingInTheMillisecondOfAFailureIsNamedLikeAPushgatewaysSeries` has the twins.
 
 **Cost.** It takes format 5, in which a server's push may say how long such a failure has lasted.
+
+**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it.

@@ -1,4 +1,4 @@
-# In a fleet of one or two collectors, one that was paused with the servers can keep them refusing (a limit)
+# In a fleet of one or two collectors, one that was paused with the servers can keep them refusing (open)
 
 **How it showed.** In simulated time, three servers and one of two hosts were paused for an hour. The servers' clocks were then corrected, and that host's was not. The servers refused queries and samples with 503 until its collector was restarted.
 
@@ -9,3 +9,5 @@
 **Fix.** None. Take instead servers that share a machine or a time source with one collector, and are stepped an hour ahead by mistake, while the other host is right. Every clock and message is the same in both, and in both just one time source is wrong. To follow in both would date the second's scrapes an hour late, page for its pushers, and stop it for an hour once it is corrected. To refuse in both loses nothing, pages `VouchTimeUnknown` with the reason, and ends as soon as either clock is right or the collector is restarted.
 
 **Test.** `TestOneOfTwoHostsThatKeptItsTimeIsBelievedLikeOneThatIsRight` in `internal/clock` shows that the readings are the same, and that both are refused.
+
+**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it.

@@ -1,4 +1,4 @@
-# A pair gains or loses a few scrapes as its interval changes (a limit)
+# A pair gains or loses a few scrapes as its interval changes (open)
 
 **How it showed.** In random runs in which both replicas raised their interval, over a third had one sample more than either had sent. One in twelve had more where the replicas changed minutes apart or one was cut off, and mostly two. Where they lowered it and the followed one died just then, one in twenty lost a scrape or two. Until the followed replica has lowered its interval, the other's extra scrapes are dropped.
 
@@ -9,3 +9,5 @@
 **Fix.** None is possible for the first scrape. When the followed replica is 7.5 s late, one that has died and one that has slowed have sent the same. To wait would make a host absent in every failover, and a sample that answers have used cannot be taken back. To name the time would name every healthy pair at each failover or reload, for what a single Prometheus does too: a reload gives a target a new turn, and so one scrape more or less. What went on after it is fixed, for [live samples](pair-doubled-by-a-longer-interval.md) and for [most backlogs](pair-backlog-doubled-after-a-longer-interval.md). Guessing the longer interval from fewer gaps lost scrapes of pairs whose interval had not changed.
 
 **Test.** `TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied` in `tools/worlds` shows that both histories send the same requests, and that both fail over.
+
+**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it.

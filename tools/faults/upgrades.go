@@ -15,7 +15,7 @@ const lastRelease = "58391f9b"
 
 // ofUpgrades are the scenarios that begin on the last release.
 var ofUpgrades = []scenario{
-	{name: "upgrade", about: "one of five servers is upgraded and goes back, then all are, and collectors come before and after", script: upgrade, older: true, servers: 5, shards: 10},
+	{name: "upgrade", about: "one of five servers is upgraded and goes back, then all are, and collectors come before and after", script: upgrade, older: true, servers: 5, shards: 10, demands: healthyFleet},
 	{name: "upgrade-killed", about: "the servers are killed before an upgrade and in it, and one misses it", script: upgradeKilled, older: true},
 }
 

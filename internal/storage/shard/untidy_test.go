@@ -134,7 +134,7 @@ func playUntidyLog(t *testing.T, seed uint64, r *replica, before func(record int
 	return append(digests, fmt.Sprintf("samples %x", sha256.Sum256([]byte(r.dump(r.Position())))))
 }
 
-var untidyLogs = flag.Uint64("untidy-logs", 1, "how many random logs of untidy senders to play")
+var untidyLogs = flag.Uint64("untidy-logs", 4, "how many random logs of untidy senders to play")
 
 func TestReplicasOfUntidySendersAgreeWheneverTheyRestart(t *testing.T) {
 	for seed := range *untidyLogs {
