@@ -115,6 +115,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 
 - [query-testing](query-testing.md): summary answers against raw samples, from a seed
 - [simulation](simulation.md): the core in one goroutine, and what that found
+- [worlds](worlds.md): every small world of a few senders, held to an oracle, and which still get wrong answers
 - [produced](produced.md): holding answers to what a fleet produced, and not only to what was saved
 - [canary](canary.md): checking what a running server really sent
 - [request-budget](request-budget.md): one budget of memory and time for each request, and what may be learned
@@ -137,6 +138,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [promise-check-6](promise-check-6.md): the check of all 120 promises before the last fixes, on 30 seeds, with four new bugs
 - [promise-check-7](promise-check-7.md): all 120 promises again after the fixes for what testers found, on 12 seeds, with one new bug
 - [promise-check-8](promise-check-8.md): the check after the last fixes, on 12 seeds, with two known issues and one breach that is still open
+- [promise-check-9](promise-check-9.md): the check as the roster's write side was replaced, on 14 seeds and with pairs under load, with what still fails
 - [small-print](small-print.md): the limits of 0.2 that took back a promise, and what became of each
 - [changed-checks](changed-checks.md): a second reading of the checks that changed in 0.3.0, and which of them are weaker than they should be
 - [changed-checks-2](changed-checks-2.md): the same for the checks that were changed after that reading
