@@ -150,7 +150,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)
-	if errors.Is(err, format.ErrNewer) {
+	if errors.Is(err, format.ErrNewer) || errors.Is(err, errUnreleased) {
 		return err
 	}
 	if err == nil && (r.older || r.has(isConversion)) && !f.converting {

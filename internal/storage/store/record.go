@@ -95,11 +95,17 @@ func (r *record) appendHeader(dst []byte) []byte {
 	return dst
 }
 
+// errUnreleased stops a replica, since to skip such a record would lose its samples.
+var errUnreleased = errors.New("an unreleased build between 0.2 and 0.3 wrote it; keep to that build")
+
 // decode reuses r's memory. The batches alias src.
 func (r *record) decode(src []byte) error {
 	*r = record{batches: r.batches[:0]}
 	if len(src) > 0 && src[0] == recordVersion+1 {
 		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
+	}
+	if len(src) > 0 && recordOfFormat4 < src[0] && src[0] < recordOfFormat5 {
+		return errUnreleased
 	}
 	if len(src) < fixedHeader || !slices.Contains([]byte{recordVersion, recordOfFormat5, recordOfFormat4}, src[0]) {
 		return errBadRecord

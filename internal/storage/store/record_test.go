@@ -46,3 +46,13 @@ func FuzzRecordDecodesOrFails(f *testing.F) {
 		}
 	})
 }
+
+func TestARecordOfAnUnreleasedBuildIsNotTakenForDamage(t *testing.T) {
+	var r record
+	data := r.appendHeader(nil)
+	for _, data[0] = range []byte{3, 4} {
+		if err := r.decode(data); err != errUnreleased {
+			t.Errorf("version %d gives %v", data[0], err)
+		}
+	}
+}
