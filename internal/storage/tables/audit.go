@@ -37,11 +37,14 @@ func (t *Tables) Distrust(from *roster.Producer, position uint64) {
 	t.disputes.Delete(p.id)
 }
 
-// audit gives each of a producer's units whose last step has a partial that claim, as a unit of its own.
+// audit makes each step whose partial would have been taken a unit of its own, with that partial as its claim.
 func (j *Job) audit(units []unit, mine func(labels.Labels) bool) (all []unit) {
 	for _, u := range units {
-		claim := &partial.StepStates{Kind: u.piece.table.view.Def.Merge.Kind}
-		if _, ok := j.acceptOffer(u, mine, claim); ok {
+		for u.grid.Start <= u.grid.End {
+			claim := &partial.StepStates{Kind: u.piece.table.view.Def.Merge.Kind}
+			if _, ok := j.acceptOffer(u, mine, claim); !ok {
+				break
+			}
 			last := u
 			last.grid.Start = u.grid.End
 			last.claim = claim
