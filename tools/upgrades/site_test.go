@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vouch/internal/cli/client"
+	"vouch/internal/clock"
 	"vouch/tools/harness"
 	"vouch/tools/testkit"
 )
@@ -39,7 +40,19 @@ func unpack(t *testing.T, fixture string) *site {
 	defer files.Close()
 	s := newSite(t, harness.Vouch())
 	harness.Must(t, os.CopyFS(s.dir, files))
+	s.forgetBoot()
 	return s
+}
+
+// forgetBoot keeps a fixture's clocks from running on to the true time, as they would on the machine that made it.
+func (s *site) forgetBoot() {
+	clocks, err := filepath.Glob(filepath.Join(s.dir, "*", "clock.json"))
+	harness.Must(s.t, err)
+	for _, file := range clocks {
+		text, err := os.ReadFile(file)
+		harness.Must(s.t, err)
+		harness.Must(s.t, os.WriteFile(file, []byte(strings.ReplaceAll(string(text), clock.ReadUptime().Boot, "another")), 0o644))
+	}
 }
 
 func (s *site) setTime(unix int64) { s.ahead = time.Until(time.Unix(unix, 0)).Truncate(time.Second) }
