@@ -80,14 +80,15 @@ type Producers struct {
 	faults  [][]*Fault // by host id
 	senders []*sender
 
-	liveSince Millis
-	zero      atomic.Int64          // the time that the faults' `at` counts from; 0 before there is one
-	draining  atomic.Bool           // nobody holds requests back any more
-	stats     atomic.Pointer[Stats] // nil outside a measured phase
+	historyEnd Millis
+	liveSince  Millis
+	zero       atomic.Int64          // the time that the faults' `at` counts from; 0 before there is one
+	draining   atomic.Bool           // nobody holds requests back any more
+	stats      atomic.Pointer[Stats] // nil outside a measured phase
 }
 
 func newProducers(w *Workload, f *Fleet) (*Producers, error) {
-	p := &Producers{fleet: f, client: newClient(), faults: make([][]*Fault, len(f.hosts))}
+	p := &Producers{fleet: f, client: newClient(), faults: make([][]*Fault, len(f.hosts)), historyEnd: f.epoch + w.History}
 	for i, fault := range w.Faults {
 		hosts, err := f.match(fault.Match)
 		if err != nil {
@@ -105,7 +106,7 @@ func newProducers(w *Workload, f *Fleet) (*Producers, error) {
 		}
 		for _, h := range withSuccessors(hosts) {
 			if fault.Kind == "dead" && fault.Ago > 0 {
-				h.end.Store(int64(f.scrapedBy(h, f.epoch+w.History-fault.Ago)))
+				h.end.Store(int64(f.scrapedBy(h, p.historyEnd-fault.Ago)))
 			} else {
 				p.faults[h.id] = append(p.faults[h.id], fault)
 			}
@@ -128,6 +129,7 @@ func (p *Producers) preload(parent context.Context) error {
 		ctx, cancel := context.WithTimeout(parent, 5*time.Minute)
 		parallel(len(f.hosts), 128, func(i int) {
 			h := f.hosts[i]
+			until := min(until, p.cutOffSince(h))
 			for f.scrapedBy(h, until) > h.preloaded && ctx.Err() == nil {
 				to := min(f.scrapedBy(h, until), h.preloaded+1+mostSamples/(1+f.seriesCount(h)))
 				p.deliver(ctx, f.encode(h, h.preloaded, to), h.id)
@@ -140,6 +142,17 @@ func (p *Producers) preload(parent context.Context) error {
 			return fmt.Errorf("preloading: %w", err)
 		}
 	}
+}
+
+// cutOffSince says when in the history a fault began to keep a host's scrapes back. For most hosts that is forever.
+func (p *Producers) cutOffSince(h *Host) Millis {
+	since := Millis(forever)
+	for _, f := range p.faults[h.id] {
+		if f.Kind == "cutoff" && f.Ago > 0 {
+			since = min(since, p.historyEnd-f.Ago)
+		}
+	}
+	return since
 }
 
 // start runs the live scrapes until ctx ends.
@@ -234,11 +247,7 @@ func (p *Producers) replay(ctx context.Context, wg *sync.WaitGroup, h *Host, bod
 // strikes says whether a fault of this kind hits scrape k at time t, and with what delay.
 func (p *Producers) strikes(h *Host, kind string, k int, t Millis) (delay Millis, hit bool) {
 	for i, f := range p.faults[h.id] {
-		from := p.liveSince
-		if f.At != nil {
-			from = Millis(p.zero.Load()) + *f.At
-		}
-		if f.Kind != kind || f.At != nil && p.zero.Load() == 0 || t < from || f.For > 0 && t >= from+f.For {
+		if f.Kind != kind || !p.inForce(f, t) {
 			continue
 		}
 		dice := mix(mix(^h.key, uint64(k)+1<<32), uint64(i))
@@ -247,6 +256,18 @@ func (p *Producers) strikes(h *Host, kind string, k int, t Millis) (delay Millis
 		}
 	}
 	return delay, hit
+}
+
+func (p *Producers) inForce(f *Fault, t Millis) bool {
+	zero := Millis(p.zero.Load())
+	lastsFrom := func(from Millis) bool { return f.For == 0 || t < from+f.For }
+	switch {
+	case f.Ago > 0:
+		return zero == 0 || lastsFrom(zero)
+	case f.At != nil:
+		return zero != 0 && t >= zero+*f.At && lastsFrom(zero+*f.At)
+	}
+	return t >= p.liveSince && lastsFrom(p.liveSince)
 }
 
 // deliver retries until 2xx or the end of ctx, and returns the URL number to stick to.

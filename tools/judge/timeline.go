@@ -289,7 +289,11 @@ func (w *Workload) lastFaultEnd() (end Millis, found bool) {
 		}
 	}
 	for _, f := range w.Faults {
-		if f.Kind == "cutoff" && f.At != nil {
+		switch {
+		case f.Kind != "cutoff":
+		case f.Ago > 0:
+			add(0, f.For)
+		case f.At != nil:
 			add(*f.At, f.For)
 		}
 	}
