@@ -15,5 +15,6 @@ One more shows in simulated time. A host behind `honor_labels` is clean if its t
 Shards could match the time of the removal, as they do for pushed failures, but they cannot tell a collector with a host's token from others, so one host could have any other named.
 
 **Fix.** [Ending on proof](../ending-on-proof.md): a sender that finds a target failing inherits its last known series. Under `honor_labels`, servers relay the new sender's failure to the old one's lanes, and a collector's batches now say whether they came with a host's token. Only the time in which nobody has the target is clean. Series that their target dates still depend on the old collector's watch.
+At first that held only if the relay of the target's removal came before the sign-off of its series, which otherwise gave them up for good. A real relay takes a moment, but the test's did not, and it failed in only 39 of 100 runs. The removal now takes the giving up back.
 
 **Test.** `TestAFailingTargetThatMovesIsStillFailingThoughItsOldCollectorCannotBeTold`, `TestAHostIsNotFailingOnceTwoCollectorsHaveLetItsTargetGo` and `TestAHostBehindHonorLabelsIsFailingIfItsTargetLeavesAPrometheusForACollectorThatCannotReachIt`.

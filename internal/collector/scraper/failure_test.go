@@ -92,22 +92,28 @@ func TestAFailingTargetThatMovesIsStillFailingForOtherProducers(t *testing.T) {
 	withSite(t, func(s *site) { moveFailing(s, "plain", "x@pod", 0, 5*time.Second, false) })
 }
 
+// The sign-off of the pod's series may be admitted before or after the word that their target has been removed.
 func TestAFailingTargetThatMovesIsStillFailingThoughItsOldCollectorCannotBeTold(t *testing.T) {
-	withSite(t, func(s *site) {
-		l := s.discover("10s", "/")
-		l.run(5, "x@pod")
-		l.fail(3)
-		s.signOff()
-		time.Sleep(30 * time.Second)
-		newSite(s.T, s.cluster).discover("10s", "/").fail(10)
-		var symptom error
-		if s.cluster.NamedIn("pod", batch.Span{From: ago(6 * time.Second), To: ago(0)}) == "" {
-			symptom = errors.New("nobody is named")
+	for _, relayTakes := range []time.Duration{0, time.Second, time.Minute} {
+		for _, moves := range []bool{true, false} {
+			withSite(t, func(s *site) {
+				l := s.discover("10s", "/")
+				l.run(5, "x@pod")
+				l.fail(3)
+				time.AfterFunc(relayTakes, s.cluster.HoldTurns())
+				s.signOff()
+				time.Sleep(30 * time.Second)
+				if moves {
+					newSite(s.T, s.cluster).discover("10s", "/").fail(10)
+				} else {
+					time.Sleep(100 * time.Second)
+				}
+				if state := s.cluster.NamedIn("pod", batch.Span{From: ago(6 * time.Second), To: ago(0)}); (state != "") != moves {
+					s.Errorf("with a relay that takes %s, the pod is named as %q; its target has moved: %t", relayTakes, state, moves)
+				}
+			})
 		}
-		if symptom != nil {
-			s.Error(symptom)
-		}
-	})
+	}
 }
 
 func TestATargetThatFailsJustAfterItHasMovedIsFailing(t *testing.T) {

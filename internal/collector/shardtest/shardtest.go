@@ -57,6 +57,7 @@ type Cluster struct {
 	fault    Fault
 	delay    time.Duration
 	admitted []Admission
+	noRelay  bool
 }
 
 // An Admission is a batch, as it arrived, and the verdict on it.
@@ -179,8 +180,23 @@ func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
 	}
 }
 
+// HoldTurns keeps back what servers relay between producers, until release is called. A real server takes a moment for that.
+func (c *Cluster) HoldTurns() (release func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noRelay = true
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.noRelay = false
+	}
+}
+
 // relay does what a server does for the series whose up is another producer's.
 func (c *Cluster) relay() {
+	if c.noRelay {
+		return
+	}
 	for _, b := range c.shard.Roster().RelayTurns([]*roster.Roster{c.shard.Roster()}, batch.Never) {
 		c.apply([][]byte{b.AppendTo(nil)})
 	}

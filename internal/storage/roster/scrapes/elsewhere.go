@@ -36,9 +36,25 @@ func (l *Lane) Hear(turn batch.Turn) {
 		l.members = members{}
 	}
 	l.targets[i].bound = l.targets[i].bound || turn.Binds
+	if turn.Outcome == Removed && !l.targets[i].turns.has(turn.At) {
+		l.takeBackGivingUp(&l.targets[i], turn.At)
+	}
 	l.targets[i].turns.add(turn.At, turn.Outcome)
 	l.overlong = l.overlong || len(l.targets[i].turns) > maxRuns+keptRuns
 	l.allChanged = true
+}
+
+// takeBackGivingUp is for a target's removal that the collector's sign-off has overtaken, as it mostly does, since a relay takes a moment.
+// In the other order its series would have ended on proof. They would not have been given up, and its next sender's failures would name them.
+func (l *Lane) takeBackGivingUp(t *target, removed int64) {
+	if !l.Attested || removed > l.sealed {
+		return
+	}
+	for c := range l.pauses {
+		if p := l.open(c); p != nil && t.turns.has(p.At) && p.until > t.turns.before(removed) {
+			p.until = batch.Forever
+		}
+	}
 }
 
 // Heard returns the turns that Hear has taken, as far as they are kept.
