@@ -10,4 +10,4 @@
 
 **Test.** `TestATargetIsMissedUntilTheSourceThatHasReplacedItsOwnAnswers`, `TestATargetThatAReloadHasReallyRemovedEndsAndIsNeverNamed`, `TestOnlyTheTargetsOfAReplacedSourceMayReturn`.
 
-**Cost.** The targets are not scraped until the new source answers. Answers wait for them within their `max_staleness`, and then they are named for that time, and page as down after five and a half minutes. Other targets of the same producer are named with them, and the collector keeps their samples in memory for as long. A Kubernetes source that [finds nothing](last-target-removed-during-a-restart.md) never answers.
+**Cost.** The targets are not scraped until the new source answers. Answers wait for them within their `max_staleness`, and then they are named for that time, and page as down after five and a half minutes. Other targets of the same producer are named with them, and the collector keeps their samples in memory for as long.

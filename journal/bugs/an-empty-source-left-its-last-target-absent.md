@@ -6,6 +6,6 @@
 
 **Cause.** The library passes on the same empty list for a source that has no targets as for one that has not answered.
 
-**Fix.** The collector stands between each source and the library, and sees its first answer. An answer by HTTP is whole, and counts even after an error. [Some cases are left](last-target-removed-during-a-restart.md).
+**Fix.** The collector stands between each source and the library, and sees its first answer. An answer by HTTP is whole, and counts even after an error. [Kubernetes needed more](last-target-removed-during-a-restart.md).
 
 **Test.** `TestASourceOnTheNetworkThatAnswersWithNoTargetsHasAnswered`.

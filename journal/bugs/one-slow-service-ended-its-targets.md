@@ -10,4 +10,4 @@
 
 **Test.** `TestASourceHasAnsweredOnlyOnceAllOfItsPartsHave`, `TestANameThatCannotBeResolvedIsNoAnswer`, `TestAFileThatDiscoveryCannotReadIsAFailure`, `TestATargetOfAnEarlierRunHasTheNamespaceThatItsJobCopies`.
 
-**Cost.** A source that reads Consul's catalog asks for it once more at its start, and at each refresh until all services have answered. If a job does not copy the namespace, and one of those that it lists is empty, a pod that was deleted during a restart [stays named](last-target-removed-during-a-restart.md).
+**Cost.** A source that reads Consul's catalog asks for it once more at its start, and at each refresh until all services have answered.

@@ -50,7 +50,7 @@ func partOf(get func(label string) string) part {
 }
 
 // partByLabels is for a target of an earlier run, whose discovered labels are not kept. Most jobs copy its
-// namespace to a label. Without that, its end waits for all namespaces, and one that is empty never answers.
+// namespace to a label. Without that, its end waits for all namespaces.
 func partByLabels(job *config.ScrapeConfig, target labels.Labels) part {
 	label, plain := "", relabel.DefaultRelabelConfig
 	for _, c := range job.RelabelConfigs {
@@ -167,19 +167,6 @@ func listsNothing(path string) bool {
 	var groups []any
 	content, err := os.ReadFile(path)
 	return err == nil && yaml.Unmarshal(content, &groups) == nil && len(groups) == 0 && (groups != nil || filepath.Ext(path) != ".json")
-}
-
-// namespacesOf returns the namespaces that a source lists one by one. It returns none if one list has all of its objects.
-func namespacesOf(source *kubernetes.SDConfig) []string {
-	names := source.NamespaceDiscovery.Names
-	if source.Role == kubernetes.RoleNode || slices.Contains(names, "") {
-		return nil
-	} else if source.NamespaceDiscovery.IncludeOwnNamespace {
-		if own, err := os.ReadFile("/var/run/secrets/kubernetes.io/serviceaccount/namespace"); err == nil {
-			return append(slices.Clone(names), string(own))
-		}
-	}
-	return names
 }
 
 // awaitServices learns which services a Consul source has to answer for. The library may take them from the catalog, and does not

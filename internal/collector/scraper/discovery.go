@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
 	"github.com/prometheus/prometheus/discovery/consul"
+	"github.com/prometheus/prometheus/discovery/kubernetes"
 	"github.com/prometheus/prometheus/discovery/targetgroup"
 )
 
@@ -37,8 +38,11 @@ func (d watchedDiscoverer) Run(ctx context.Context, up chan<- []*targetgroup.Gro
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { d.Discoverer.Run(ctx, found) })
-	if source, ok := d.source.Config.(*consul.SDConfig); ok {
+	switch source := d.source.Config.(type) {
+	case *consul.SDConfig:
 		wg.Go(func() { d.source.awaitServices(ctx, source) })
+	case *kubernetes.SDConfig:
+		wg.Go(func() { d.source.awaitEmptyLists(ctx, source) })
 	}
 	for {
 		select {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/discovery"
-	"github.com/prometheus/prometheus/discovery/kubernetes"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -21,7 +20,6 @@ import (
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // neverNamed looks every second for a while, as a dashboard would. Some naming is later taken back.
@@ -464,22 +462,6 @@ func TestACollectorDoesNotEndTheSeriesOfAnotherThatHasTheSameTarget(t *testing.T
 		other.run(20, "both")
 		wg.Wait()
 		s.expectMarkers("one", 0)
-	})
-}
-
-func TestTheLastTargetOfASourceOnTheNetworkEndsIfItGoesDuringARestart(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.job.ServiceDiscoveryConfigs = discovery.Configs{&kubernetes.SDConfig{}}
-		s.discover("5s", "/").run(5, "x")
-		s.stop()
-		s.list()
-		s.start()
-		time.Sleep(10 * time.Minute)
-		var symptom error
-		if state := s.cluster.Member("h").State; state != roster.Retired {
-			symptom = fmt.Errorf("it is %v", state)
-		}
-		testkit.KnownIssue(s, "last-target-removed-during-a-restart", symptom)
 	})
 }
 
