@@ -75,6 +75,24 @@ Once recorded names were no longer expanded, the seeded test spelled each rule w
 Now the outermost query says which hosts have loads, and the steps of a rule on `up` are evaluated for that query alone. So are those of every reading that breaks a tie, which for a window of 30 days would stall the rule. Beyond an hour, such a selector gets one of the two main readings instead, which are kept.
 The same test found that an evaluation which was cancelled had been kept as a failure of its recording rule.
 
+## The same at a step, whatever else is asked
+
+We had believed that *carried on* depended on a query's grid only where a gap ended after it. A seeded test with noisy hosts that are by turns silent and failing compared a range of steps with each step alone, and 20 of 20 seeds differed, in hundreds of places.
+So a rule that caught up, or read a recording rule, could page unlike one that did not. There were five causes:
+
+| a made-up sample depended on | now |
+| --- | --- |
+| whether the query read as far as the sample after the gap | it always reads that far, if the sample comes within 15 minutes of the gap |
+| how far back any other series made it read | the trend is of the 10 minutes before the last value |
+| an earlier gap's made-up samples and markers, if the query knew that gap | only saved values count |
+| whether its host lacked a load at any time that was read, for an `up` | the two gaps must overlap |
+| whether an `up`'s last failed scrape was known, and so made to succeed | it goes on as 1 if its target's series go on |
+
+The first three left 1 of 20 seeds, for a zero of `up` at the edge of a window. With that mended, 2 of 150 were left, and with the fifth none. The fourth was found by reading.
+Never looking beyond the step would have been the other way. Then a gap is filled anew for each step, and a range is no longer one query.
+
+What is left, by reading: a step that was decided while its gap was open is not decided again when the gap is joined up. And a window of under 2 minutes over an `up` that comes back later than another job's load can differ for that time.
+
 ## A second reading that cannot matter
 
 No alert begins unless it is true with the hosts gone. So a rule with no result in that reading and no alert is false whatever the other says, and the other is not computed. That depends on no clock, and changes no outcome.

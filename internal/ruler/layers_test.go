@@ -281,7 +281,7 @@ func FuzzLayeredRulesEqualARecordingMadeInOrder(f *testing.F) {
 		// A rule that reads itself begins a day before it is loaded.
 		w := &layeredWorld{desk: newDesk(t, epoch), t: t, rng: rand.New(rand.NewPCG(seed, 0)), stock: enginetest.Stock(t), spools: make([][]promql.Series, hosts), until: make([]int64, hosts)}
 		w.ledger.Now = epoch + 24*3600_000
-		w.layers, w.kinds = randomLayers(w.rng), []reading.Kind{reading.None, reading.Gone}
+		w.layers, w.kinds = randomLayers(w.rng), []reading.Kind{reading.None, reading.Gone, reading.CarriedOn}
 		w.loadLayers()
 		for round := 0; round < 12 && !t.Failed(); round++ {
 			for range oneOf(w.rng, 1, 2, 5, 15) {

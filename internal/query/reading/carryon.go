@@ -15,73 +15,125 @@ import (
 const (
 	// trendSamples is how many of a series' samples before a gap say how it would have gone on.
 	trendSamples = 5
-	// trendWithin is how old they may be.
+	// trendWithin is how much older than the last of them they may be, and how much older than the gap that one may be.
 	trendWithin = 10 * 60_000
+	// joinWithin is how soon after a gap the sample must come that it is joined up with. Another gap may lie between.
+	joinWithin = 15 * 60_000
 )
 
+// A made-up sample depends only on the gaps that it lies in, and on the saved values within those bounds of them. A query
+// that reads the sample's time knows those gaps, and reads those values. What else it knows or reads makes no difference.
+
 // carryOn returns a series' samples with its gaps filled, as far as a query reads them.
-// A gauge that is not rising keeps a slope only if its change is asked for, since its last value says more about its level.
-// One whose variation is asked for repeats its recent past.
 func (p *patch) carryOn(saved []promql.Sample, reads batch.Span) []promql.Sample {
-	missed := func(from, to int64) bool {
-		return slices.ContainsFunc(p.gaps, func(g batch.Span) bool { return g.From <= to && from <= g.To })
+	all := make([]promql.Sample, 0, len(saved)+8)
+	for _, s := range saved {
+		ofFailedScrape := isMarker(s) && p.lacks(s.T)
+		if covers(reads, s.T) && !ofFailedScrape {
+			all = append(all, s)
+		}
 	}
-	sloped := p.sloped && !p.counter
-	saved = slices.DeleteFunc(saved, func(s promql.Sample) bool { return isMarker(s) && missed(s.T, s.T) }) // They are of failed scrapes.
-	all := make([]promql.Sample, 0, 2*len(saved))
-	for i, s := range saved {
-		all = append(all, s)
-		if isMarker(s) || !missed(s.T, s.T+trendWithin) {
-			continue
+	values := slices.DeleteFunc(saved, isMarker)
+	for i, last := range values {
+		next := promql.Sample{T: batch.Forever}
+		if i+1 < len(values) {
+			next = values[i+1]
 		}
-		every, from, to := trendOf(all[max(0, len(all)-trendSamples):], p.counter)
-		if sloped && from.T == to.T && s.H == nil {
-			from, to = slopeOf(all)
-		} else if p.counter && from.F == to.F && s.H == nil { // It may count something that happens every minute or two.
-			if early, late := slopeOf(all); rises(early, late) {
-				from, to = early, late
-			}
+		isBetween := func(gap batch.Span) bool { return gap.From < next.T && last.T < gap.To }
+		if next.T > reads.From && slices.ContainsFunc(p.gaps, isBetween) {
+			all = p.appendTurns(all, p.courseOf(values[:i+1], next), reads)
 		}
-		period := 0
-		if p.varies && !p.counter && from.T == to.T {
-			period = countRecent(all)
+	}
+	return inOrder(all)
+}
+
+// appendTurns appends a sample for each of a course's turns that is in a gap, and a marker where it no longer counts as missing.
+func (p *patch) appendTurns(all []promql.Sample, c course, reads batch.Span) []promql.Sample {
+	end := min(reads.To, c.next.T-c.every/2)
+	fill := func(t int64) bool {
+		until := p.missingUntil(t, c.last.T)
+		if until >= t {
+			all = append(all, c.at(t, until))
 		}
-		end := reads.To
-		if i+1 < len(saved) {
-			next := saved[i+1]
-			end = next.T - every/2
-			if rises(s, next) || (sloped && rises(next, s)) {
-				from, to = s, next
-			}
+		return until >= t
+	}
+	first := c.last.T + c.every
+	for _, gap := range p.gaps { // By jitter, a gap may begin a little after the first turn.
+		justAfter := first <= gap.From && gap.From < min(end, first+c.every/2)
+		hasBoth := func(other batch.Span) bool { return covers(other, first) && covers(other, gap.From+1) }
+		if justAfter && !slices.ContainsFunc(p.gaps, hasBoth) {
+			fill(gap.From + 1)
 		}
-		t := s.T + every
-		for ; t <= end && missed(t, t+every); t += every {
-			switch {
-			case t <= reads.From-trendWithin:
-			case period > 0:
-				again := all[len(all)-period]
-				again.T = t
-				all = append(all, again)
-			default:
-				all = append(all, along(s, from, to, t))
-			}
-		}
-		if t > s.T+every && t <= end { // From here on it no longer counts as missing.
+	}
+	wasMissing := false
+	for t := first + max(0, reads.From-first)/c.every*c.every; t <= end; t += c.every {
+		missing := fill(t)
+		if wasMissing && !missing {
 			all = append(all, marker(t))
 		}
+		wasMissing = missing
 	}
 	return all
 }
 
-// countRecent returns how many of the last samples say how a series would have gone on.
-func countRecent(all []promql.Sample) (n int) {
-	for _, s := range slices.Backward(all) {
-		if isMarker(s) || s.T < all[len(all)-1].T-trendWithin {
-			break
+// missingUntil returns the end of the gaps that a time is in, of those that a value is recent enough to be carried into.
+func (p *patch) missingUntil(t, value int64) int64 {
+	until := batch.Never
+	for _, gap := range p.gaps {
+		if covers(gap, t) && value > gap.From-trendWithin {
+			until = max(until, gap.To)
 		}
-		n++
 	}
-	return n
+	return until
+}
+
+// A course is how a series would have gone on from one saved value towards the next.
+type course struct {
+	last, next promql.Sample
+	every      int64
+	from, to   promql.Sample   // whose slope it keeps
+	repeats    []promql.Sample // instead, if it has none
+	joins      bool            // it can have gone straight to the next
+}
+
+// courseOf returns the course after the last of some values. A gauge that is not rising keeps a slope only if its change is
+// asked for, since its last value says more about its level. One whose variation is asked for repeats its recent past.
+func (p *patch) courseOf(values []promql.Sample, next promql.Sample) course {
+	c := course{last: values[len(values)-1], next: next}
+	oldest, _ := slices.BinarySearchFunc(values, promql.Sample{T: c.last.T - trendWithin}, byTime)
+	recent := values[oldest:]
+	sloped := p.sloped && !p.counter
+	c.every, c.from, c.to = trendOf(recent[max(0, len(recent)-trendSamples):], p.counter)
+	switch {
+	case c.last.H != nil:
+	case sloped && c.from.T == c.to.T:
+		c.from, c.to = slopeOf(recent)
+	case p.counter && c.from.F == c.to.F: // It may count something that happens every minute or two.
+		if early, late := slopeOf(recent); rises(early, late) {
+			c.from, c.to = early, late
+		}
+	}
+	if p.serves {
+		c.repeats = []promql.Sample{{F: 1}}
+	} else if p.varies && !p.counter && c.from.T == c.to.T {
+		c.repeats = recent
+	}
+	c.joins = next.T != batch.Forever && (rises(c.last, next) || sloped && rises(next, c.last))
+	return c
+}
+
+// at returns the sample for a time in a gap.
+func (c course) at(t, gapEnds int64) promql.Sample {
+	switch {
+	case c.repeats != nil:
+		turn := (t - c.last.T) / c.every
+		again := c.repeats[int(turn-1)%len(c.repeats)]
+		again.T = t
+		return again
+	case c.joins && c.next.T-joinWithin <= gapEnds:
+		return along(c.last, c.last, c.next, t)
+	}
+	return along(c.last, c.from, c.to, t)
 }
 
 // trendOf returns the interval of some samples, and two whose slope the series is taken to keep. They are the same if it stays as it is.

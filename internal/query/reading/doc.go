@@ -19,7 +19,6 @@
 //
 //   - A reading changes only series that the roster names, and each by its own samples alone. So a producer's share of a
 //     summary can be exchanged for its share in a reading.
-//   - Gone and CarriedOn are the same at a step whichever other steps are asked for, except that a gap is joined up only if the
-//     query reads as far as its end.
+//   - At one cut, Gone and CarriedOn are the same at a step whichever other steps are asked for.
 //   - How an expression is written matters only for its questions of presence. All of that is in presence.go.
 package reading

@@ -17,7 +17,7 @@ import (
 type Load struct {
 	host    *roster.Catalog
 	missing roster.Missing
-	failing []string // the jobs of those series, if their scrapes fail
+	jobs    []string // of those series
 }
 
 // Loads returns those of a query's selectors, or none if the reading counts missing hosts as down.
@@ -31,21 +31,47 @@ func (r Reading) Loads(selectors [][]*labels.Matcher, reads batch.Span, f *Fleet
 			others = append(others, roster.NewSelector(matchers))
 		}
 	}
-	carried := map[string]bool{}
+	var unloaded []Load // these gaps have no such series, but may have an `up`
+	ofHost := map[string][]Load{}
 	f.eachGap(reads, func(p roster.Absentee, m roster.Missing) {
 		load := Load{host: p.Catalog, missing: m}
-		fails := m.Of != nil && m.Of.Cause == roster.Failing
 		for _, selector := range others {
 			selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
-				carried[p.ID] = true
-				if job := l.Get(model.JobLabel); fails && !slices.Contains(load.failing, job) {
-					load.failing = append(load.failing, job)
+				if job := l.Get(model.JobLabel); !slices.Contains(load.jobs, job) {
+					load.jobs = append(load.jobs, job)
 				}
 			})
 		}
+		if load.jobs == nil {
+			unloaded = append(unloaded, load)
+			return
+		}
 		loads = append(loads, load)
+		ofHost[p.ID] = append(ofHost[p.ID], load)
 	})
-	return slices.DeleteFunc(loads, func(load Load) bool { return !carried[load.host.ID] })
+	for _, gap := range unloaded {
+		for _, load := range ofHost[gap.host.ID] {
+			if part := gap.during(load); part.missing.From < part.missing.To {
+				loads = append(loads, part)
+			}
+		}
+	}
+	return loads
+}
+
+// upFollowsWithin is how much later than its load a host's `up` may come back, if they are of different jobs.
+const upFollowsWithin = 2 * 60_000
+
+// during returns the part of a gap in which its host lacks a load too.
+func (l Load) during(load Load) Load {
+	l.jobs = load.jobs
+	other := load.missing
+	if isBack(other) {
+		other.To += upFollowsWithin
+	}
+	l.missing.From = max(l.missing.From, other.From)
+	l.missing.To = min(l.missing.To, other.To)
+	return l
 }
 
 // addCounted patches the selected `up` series of the hosts that have loads.
@@ -55,13 +81,19 @@ func (o *Overlay) addCounted(ups []use, loads []Load) {
 			if up.marked {
 				break
 			}
-			up.selector.Missing(load.host, load.missing.Of, func(l labels.Labels) { o.carry(load.host.ID, load.missing, l) })
-			if len(load.failing) == 0 {
+			isOfLoad := func(l labels.Labels) bool { return slices.Contains(load.jobs, l.Get(model.JobLabel)) }
+			up.selector.Missing(load.host, load.missing.Of, func(l labels.Labels) {
+				target := o.carry(load.host.ID, load.missing, l)
+				target.serves = target.serves || isOfLoad(l)
+			})
+			if of := load.missing.Of; of == nil || of.Cause != roster.Failing {
 				continue
 			}
 			up.selector.Active(load.host, func(l labels.Labels) {
-				if slices.Contains(load.failing, l.Get(model.JobLabel)) {
-					o.carry(load.host.ID, load.missing, l).failing = true
+				if isOfLoad(l) {
+					target := o.carry(load.host.ID, load.missing, l)
+					target.serves = true
+					target.failing = true
 				}
 			})
 		}

@@ -165,8 +165,8 @@ func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matc
 func (o *Overlay) carry(producer string, m roster.Missing, l labels.Labels) *patch {
 	series := o.patchOf(producer, l)
 	series.addGap(m.Span)
-	o.readsBackTo = min(o.readsBackTo, max(m.From, 0)-trendWithin)
-	o.readsOnTo = o.reads.To // A selector with an offset must see the gap joined up as the others do.
+	o.readsBackTo = min(o.readsBackTo, max(m.From, 0)-2*trendWithin)
+	o.readsOnTo = max(o.readsOnTo, min(m.To, batch.Forever-joinWithin)+joinWithin)
 	if at := o.reading.At; at != 0 && covers(m.Span, at) {
 		series.awaySince = min(series.awaySince, m.From)
 		series.longAway = at-series.awaySince >= SurvivorsAfter

@@ -18,6 +18,7 @@ type patch struct {
 	sloped    bool      // its change is, up or down
 	varies    bool      // how much it varies is
 	failing   bool      // it is an `up`, which has the zeros of failed scrapes in its gaps
+	serves    bool      // it is an `up` that goes on as 1, since its own target's series go on
 	silences  []silence // it is an `up`, which lacks its zeros
 	endsAt    int64     // when it gets the marker that its replaced producer left out, or 0
 	awaySince int64     // batch.Forever unless it is missing at the reading's At
@@ -31,6 +32,10 @@ func (p *patch) addGap(gap batch.Span) {
 }
 
 func covers(s batch.Span, t int64) bool { return s.From < t && t <= s.To }
+
+func (p *patch) lacks(t int64) bool {
+	return slices.ContainsFunc(p.gaps, func(gap batch.Span) bool { return covers(gap, t) })
+}
 
 // fate returns which of None, Gone, CarriedOn, LeftOut and Survivors treats this series as a kind does.
 func (p *patch) fate(kind Kind) Kind {
@@ -59,6 +64,9 @@ func (p *patch) apply(saved []promql.Sample, kind Kind, reads batch.Span) []prom
 	if p.failing {
 		p.revive(saved)
 	}
+	if len(p.silences) > 0 {
+		reads.From -= trendWithin // Whether there is a zero depends on the sample before it.
+	}
 	return p.carryOn(saved, reads)
 }
 
@@ -83,7 +91,7 @@ func (p *patch) markGaps(saved []promql.Sample) []promql.Sample {
 // revive makes the failed scrapes of an `up` succeed.
 func (p *patch) revive(up []promql.Sample) {
 	for i, s := range up {
-		if !isMarker(s) && slices.ContainsFunc(p.gaps, func(gap batch.Span) bool { return covers(gap, s.T) }) {
+		if !isMarker(s) && p.lacks(s.T) {
 			up[i].F = 1
 		}
 	}

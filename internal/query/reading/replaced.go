@@ -40,7 +40,8 @@ const settledAfter = 2 * 60_000
 
 // endAt returns a series' samples with a marker after them, unless they are a report.
 func endAt(name string, saved []promql.Sample, at int64) []promql.Sample {
-	if len(saved) == 0 || isMarker(saved[len(saved)-1]) || isReport(name, saved) {
+	recent, _ := slices.BinarySearchFunc(saved, promql.Sample{T: at - trendWithin}, byTime) // Not every query reads more.
+	if recent == len(saved) || isMarker(saved[len(saved)-1]) || isReport(name, saved[recent:]) {
 		return saved
 	}
 	return append(saved, marker(max(at, saved[len(saved)-1].T+1)))

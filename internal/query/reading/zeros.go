@@ -130,7 +130,6 @@ func (f *Fleet) silence(p roster.Absentee, m roster.Missing) silence {
 // withZeros returns the samples of a target's `up`, with its zeros among them.
 func (p *patch) withZeros(saved []promql.Sample, reads batch.Span) []promql.Sample {
 	all := slices.Clip(saved)
-	byTime := func(a, b promql.Sample) int { return cmp.Compare(a.T, b.T) }
 	for _, s := range p.silences {
 		first := s.From + max(0, reads.From-s.From)/s.Interval*s.Interval
 		for at := first; at <= min(s.To, reads.To); at += s.Interval {
@@ -144,6 +143,13 @@ func (p *patch) withZeros(saved []promql.Sample, reads batch.Span) []promql.Samp
 			all = append(all, marker(s.To+1))
 		}
 	}
+	return inOrder(all)
+}
+
+func byTime(a, b promql.Sample) int { return cmp.Compare(a.T, b.T) }
+
+// inOrder sorts samples, and keeps the first of those that share a time.
+func inOrder(all []promql.Sample) []promql.Sample {
 	slices.SortStableFunc(all, byTime)
 	return slices.CompactFunc(all, func(a, b promql.Sample) bool { return a.T == b.T })
 }
