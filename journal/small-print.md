@@ -13,7 +13,7 @@ This is what became of them. All that is *open* is among [the known issues](../d
 | A failing target whose `up` is another producer's is not named. | [Fixed](bugs/pushgateway-failure-through-two-gateways.md), but [not until that `up` has come](bugs/pushgateway-failure-before-its-up.md). |
 | The lost half of a first OTLP export is not named. | It is, [after up to two more exports](bugs/the-lost-half-of-a-first-split-export.md). |
 | A slow series is absent between its pushes. | [Fixed](bugs/slow-series-were-absent-between-pushes.md), for intervals of up to a day. |
-| A host that dies in a storm is not named until it ends. | [Fixed](bugs/one-sender-pauses-absence.md) for a few senders, and [open](bugs/many-senders-pause-absence.md) for many. |
+| A host that dies in a storm is not named until it ends. | [Fixed](bugs/one-sender-pauses-absence.md) for a few senders, and [later](bugs/many-senders-pause-absence.md) for many. |
 | Forgotten series count against no group. | [Fixed](bugs/old-outages-shown-as-zero.md), but for [a join's partners](bugs/a-forgotten-partner-withholds-nothing.md). Refused series count beyond 1,024 too. |
 | A series with one sample withholds nothing. | [No fix is possible](bugs/one-sample-withholds-nothing.md). It is named. |
 | Rules ignore the warning of `--retention-bytes`. | [Fixed](bugs/rules-ignore-what-no-producer-lacks.md), and [for `absent`](bugs/dropped-samples-paged-as-absent.md). |

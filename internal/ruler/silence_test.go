@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
 )
 
 // A story runs rules, second by second, on what some hosts push.
@@ -152,13 +150,13 @@ func TestAJobThatSlowsDownIsSoonNoLongerTakenForDown(t *testing.T) {
 func TestAHostThatAloneIsTurnedAwayPagesOnlyOnceItStopsTrying(t *testing.T) {
 	s := newStory(t, hostDown, hostDead)
 	s.until(60, 5, hostUp+"\n"+`up{instance="refused"} 1`+"\n"+`up{instance="dead"} 1`)
-	s.Limits.TurnedAway = roster.TurnedAway{xxhash.Sum64String("refused")}
+	s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Producer: holdup.HashOf("refused")})
 	s.until(150, 5, hostUp)
-	s.Limits.TurnedAway[1] = xxhash.Sum64String("dead") // That takes back no page.
+	s.Limits.HeldUp += holdup.ListOf(holdup.Sender{Producer: holdup.HashOf("dead")}) // That takes back no page.
 	s.Checkpoint()
 	s.Restart()
 	s.until(300, 5, hostUp)
-	s.Limits.TurnedAway = roster.TurnedAway{}
+	s.Limits.HeldUp = ""
 	s.until(400, 5, hostUp)
 	wantTold(t, s.heard, "firing Dead dead at 85", "firing Down dead at 95", "firing Down refused at 330", "firing Dead refused at 330")
 }

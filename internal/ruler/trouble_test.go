@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,9 +33,7 @@ func TestOnlyTheHostsThatWaitBehindARefusedPushAreSparedAPage(t *testing.T) {
 		}
 		switch second {
 		case 75:
-			var held holdup.Set
-			held.Note(holdup.Sender{Origin: stuck, StuckAt: uint32(s.Now() / 1000)})
-			s.Limits.HeldUp = held.Some(1)
+			s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Origin: stuck, StuckAt: uint32(s.Now() / 1000)})
 		case 200:
 			s.Limits.HeldUp = ""
 		}
@@ -70,4 +69,34 @@ func TestASenderThatCatchesUpAfterOurOutageIsNotDead(t *testing.T) {
 	f(100, 2, false)
 	f(100, 1, true) // Answers cannot wait for one that gains nothing,
 	f(400, 2, true) // nor for long.
+}
+
+// The refusals never end. A rule that can match the refused hosts waits three minutes for them, and no other rule waits at all.
+func TestAHostThatDiesWhileManyAreRefusedPages(t *testing.T) {
+	for name, isCollected := range map[string]bool{"collected": true, "pushed": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, hostDown, hostDead, `alert: Own, expr: 'up{depot="d"} == 0'`)
+			send := s.Push
+			named := "firing Dead dead at 125"
+			if isCollected {
+				send = s.Collect
+				named = "firing Dead dead at 115"
+			}
+			for second := int64(5); second <= 400; second += 5 {
+				s.until(second, 5, hostUp)
+				if second <= 100 {
+					send(querytest.Series(t, s.Now(), 0, `up{instance="ead",depot="d"} 1`)...)
+				}
+				for i := range 20 {
+					host := fmt.Sprint("refused", i)
+					if second <= 60 {
+						send(querytest.Series(t, s.Now(), 0, fmt.Sprintf(`up{instance=%q} 1`, host))...)
+					} else if second == 65 {
+						s.Limits.HeldUp += holdup.ListOf(holdup.Sender{Producer: holdup.HashOf(host), Awaited: true})
+					}
+				}
+			}
+			wantTold(t, s.heard, named, "firing Own dead at 135", "firing Down dead at 256")
+		})
+	}
 }

@@ -156,7 +156,7 @@ func TestAGatewaySaysThatHostsWaitBehindOneThatFillsEveryRefusedPush(t *testing.
 				return []batch.Verdict{{Outcome: outcome}}, nil
 			}), &held}, defaults)
 			g.write(status, "", sample(g.now, 1, "__name__", "x", "instance", "heavy"))
-			got := slices.Collect(held.Some(holdup.Most).All)
+			got := slices.Collect(held.List().All)
 			if len(got) != want || want > 0 && (got[0].Origin == 0 || int64(got[0].StuckAt) != g.now/1000) {
 				t.Errorf("after %s and outcome %d, the cluster is told of %v", takes, outcome, got)
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
 
@@ -13,10 +14,23 @@ const holdUpsEvery = time.Second
 
 // HeldUp tells the cluster that it is keeping a sender waiting.
 func (u *Uplink) HeldUp(sender holdup.Sender) {
-	if fits := u.holdUps.Note(sender); !fits && sender.Awaited {
-		u.TurnedAway()
-	}
+	u.holdUps.Note(sender)
 	pause.Nudge(u.heldUp)
+}
+
+// turnedAway tells the cluster whose batches found no room here. It would otherwise hold the silence against their producers.
+func (u *Uplink) turnedAway(encoded [][]byte, awaited bool) {
+	var b batch.Batch
+	for _, e := range encoded {
+		if b.Decode(e) != nil {
+			continue
+		}
+		if b.Origin != 0 { // The rest are of the same push.
+			u.HeldUp(holdup.Sender{Origin: b.Origin, Awaited: awaited})
+			return
+		}
+		u.HeldUp(holdup.Sender{Producer: holdup.HashOf(b.Producer), Awaited: awaited})
+	}
 }
 
 // reportHoldUps tells every server, since a gateway whose senders are all stuck has no batches for most of them.
@@ -24,7 +38,7 @@ func (u *Uplink) reportHoldUps(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for {
-		list := u.holdUps.Some(holdup.Most)
+		list := u.holdUps.List()
 		if list == "" {
 			select {
 			case <-u.heldUp:

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,11 +63,10 @@ type Uplink struct {
 	started time.Time
 	crowd   share.Crowd // of the hosts that push with tokens of their own
 
-	mu            sync.Mutex // guards the rest
-	routes        []*route
-	meter         share.Meter
-	crowdedUntil  time.Duration // batches have lately had to be sent again
-	refusingUntil time.Duration // this collector has itself lately turned senders away
+	mu           sync.Mutex // guards the rest
+	routes       []*route
+	meter        share.Meter
+	crowdedUntil time.Duration // batches have lately had to be sent again
 }
 
 // New returns an uplink to the cluster that the given servers belong to. The client may be nil;
@@ -119,9 +117,9 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 		if slices.ContainsFunc(got, func(v batch.Verdict) bool { return v.Outcome == batch.Held }) {
 			got, err = r.held.send(ctx, newOrder(o.encoded), rank, r.stopped)
 		}
-		// A few hosts may not keep the others from being declared absent.
-		if g := access.GrantOf(ctx); errors.Is(err, errNoRoom) && (g.Has(access.Write) || r.crowd.Refuse(g.Producer, time.Since(r.started))) {
-			r.TurnedAway()
+		if errors.Is(err, errNoRoom) {
+			g := access.GrantOf(ctx) // A few hosts may not keep answers waiting.
+			r.turnedAway(encoded, g.Has(access.Write) || r.crowd.Refuse(g.Producer, time.Since(r.started)))
 		}
 		r.counters.count(len(o.encoded), got, err)
 		r.refund(o.encoded, got, err)
@@ -161,25 +159,11 @@ func (u *Uplink) refund(encoded [][]byte, verdicts []batch.Verdict, err error) {
 	}
 }
 
-// TurnedAway has the next requests tell the cluster that a sender was refused here. It cannot know
-// otherwise, and would hold the silence against that sender's producers.
-func (u *Uplink) TurnedAway() {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.refusingUntil = time.Since(u.started) + crowdedFor
-}
-
-func (u *Uplink) batchesPath(promptly bool) string {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	var options []string
-	if time.Since(u.started) < u.refusingUntil {
-		options = append(options, "refusing")
-	}
+func batchesPath(promptly bool) string {
 	if promptly {
-		options = append(options, "promptly")
+		return "/internal/v1/batches?promptly"
 	}
-	return strings.TrimSuffix("/internal/v1/batches?"+strings.Join(options, "&"), "?")
+	return "/internal/v1/batches"
 }
 
 // Run sends what is queued, and keeps up with the cluster's servers, until ctx ends.
@@ -212,7 +196,7 @@ func (r *route) deliver(ctx context.Context, p *pendingBatch, hedgeDelay time.Du
 	if r.failing.Load() {
 		order = r.servers.fromPreferred()
 	}
-	err = r.exchange(ctx, order, request{r.batchesPath(promptly), p.body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
+	err = r.exchange(ctx, order, request{batchesPath(promptly), p.body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err

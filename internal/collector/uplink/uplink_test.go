@@ -25,6 +25,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
 )
 
 // A network serves the hosts a, b and c in process, so that the tests can run on a fake clock.
@@ -32,12 +33,12 @@ import (
 type network struct {
 	mu         sync.Mutex
 	conditions map[string]condition
-	requests   []string // the host that each request with batches went to
-	joined     []string // URLs, besides those of a, b and c
-	owners     [][]int  // by shard, if the cluster names them
-	relayed    int      // batches that came to a host which does not own their shard
-	shown      []string // the receipts of the last such request. Each is the name of the host that gave it
-	refusing   bool     // one of them said that senders had been turned away
+	requests   []string    // the host that each request with batches went to
+	joined     []string    // URLs, besides those of a, b and c
+	owners     [][]int     // by shard, if the cluster names them
+	relayed    int         // batches that came to a host which does not own their shard
+	shown      []string    // the receipts of the last such request. Each is the name of the host that gave it
+	heldUp     holdup.List // by all reports
 }
 
 const largeRequest = 20 << 10
@@ -76,11 +77,31 @@ func (n *network) take() (hosts []string) {
 	return hosts
 }
 
+// awaited returns for how many senders the cluster has been told to wait, after the next report.
+func (n *network) awaited() int64 {
+	time.Sleep(2 * holdUpsEvery)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	senders := map[holdup.Sender]bool{}
+	for s := range n.heldUp.All {
+		if s.Awaited {
+			senders[s] = true
+		}
+	}
+	return int64(len(senders))
+}
+
 func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	n.mu.Lock()
 	c, owners, servers := n.conditions[req.URL.Host], n.owners, append([]string{"http://a", "http://b", "http://c"}, n.joined...)
+	if req.URL.Path == holdup.Path {
+		defer n.mu.Unlock()
+		list, err := io.ReadAll(req.Body)
+		n.heldUp += holdup.List(list)
+		return httptest.NewRecorder().Result(), err
+	}
 	if req.Method == http.MethodPost {
-		n.requests, n.refusing = append(n.requests, req.URL.Host), n.refusing || req.URL.Query().Has("refusing")
+		n.requests = append(n.requests, req.URL.Host)
 		n.shown = req.Header.Values(batch.ReceiptHeader)
 	}
 	n.mu.Unlock()
@@ -573,8 +594,8 @@ func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
 		if hosts := slices.Compact(n.take()); refused.Load() < 500 || len(hosts) != 1 {
 			t.Errorf("%d were turned away, and requests went to %v", refused.Load(), hosts)
 		}
-		if !n.refusing {
-			t.Error("the cluster was not told, and would declare them absent")
+		if awaited := n.awaited(); awaited != refused.Load() {
+			t.Errorf("the cluster was told of %d, and would declare the rest absent", awaited)
 		}
 	})
 }
@@ -599,8 +620,8 @@ func stormByHostsTokens(t *testing.T, hosts int) {
 		}
 		wg.Wait()
 		mustSave(t, u, 1)
-		if refused.Load() == 0 || n.refusing != (hosts > 1) {
-			t.Errorf("%d were turned away, and that the cluster was told is %v", refused.Load(), n.refusing)
+		if told := n.awaited() > 0; refused.Load() == 0 || told != (hosts > 1) {
+			t.Errorf("%d were turned away, and that the cluster was told is %v", refused.Load(), told)
 		}
 	})
 }

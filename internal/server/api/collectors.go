@@ -31,7 +31,7 @@ func (a *API) batches(c *call) error {
 	if err != nil {
 		return refusal.New(refusal.Unavailable, "%v", err)
 	}
-	// A gateway that has turned senders away says so. One host may not keep the others from being declared absent.
+	// A gateway of 0.3 says that it has turned senders away, but not which. One host may not keep the others from being declared absent.
 	if strings.Contains(c.r.URL.RawQuery, "refusing") && access.GrantOf(c.r.Context()).Has(access.Write) {
 		b.Store.TurnedAway()
 	}
@@ -65,9 +65,7 @@ func (a *API) holdUps(c *call) error {
 	}
 	const mostBytes = 32 * holdup.Most
 	for sender := range holdup.List(c.body[:min(len(c.body), mostBytes)]).All {
-		if fits := b.HoldUps.Note(sender); !fits && sender.Awaited {
-			b.Store.TurnedAway()
-		}
+		b.HoldUps.Note(sender)
 	}
 	c.send(http.StatusOK, binaryType, nil)
 	return nil

@@ -50,10 +50,9 @@ type Limits struct {
 	MaxSeries     int // of one producer, that have not ended
 	MaxLabelBytes int // of one host's producers, in all the series that the roster has
 
-	Pressure   Pressure    `json:",omitempty"` // on the server that ticks
-	FullHosts  FullHosts   `json:",omitzero"`  // likewise
-	TurnedAway TurnedAway  `json:",omitzero"`  // likewise
-	HeldUp     holdup.List `json:",omitempty"` // by the word of its gateways
+	Pressure  Pressure    `json:",omitempty"` // on the server that ticks
+	FullHosts FullHosts   `json:",omitzero"`  // likewise
+	HeldUp    holdup.List `json:",omitempty"` // by that server, or by the word of its gateways
 }
 
 // Pressure is how short of memory a server is. The worst of a shard's owners counts.

@@ -32,7 +32,7 @@ type Producer struct {
 	waitingSince  int64        // when its verdict was first put off, or 0; see putOff
 	refusedUntil  int64        // see sealRetired
 	shownUntil    int64        // what was unshown up to here is among its absences
-	excusedUntil  int64        // its silence may be a server's doing; see TurnedAway
+	excusedUntil  int64        // its silence may be a server's doing; see trouble.go
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 
 	columns []column

@@ -185,16 +185,16 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	}
 }
 
-// Tick adopts a server's limits. A refusing server has turned producers away, which is not their silence.
+// Tick adopts a server's limits. A refusing server has turned batches away whoever sent them, which is nobody's silence.
 func (r *Roster) Tick(limits Limits, refusing bool) {
 	for level := PressureHigh; level <= min(limits.Pressure, PressureCritical); level++ {
 		r.pressedUntil[level] = r.clock + pressureLife
 	}
 	r.noteFullHosts(limits.FullHosts)
-	r.noteTurnedAway(limits.TurnedAway)
 	r.noteHoldUps(limits.HeldUp)
 	limits.HeldUp = ""
-	limits.Pressure, limits.FullHosts, limits.TurnedAway = PressureNone, FullHosts{}, TurnedAway{}
+	limits.Pressure = PressureNone
+	limits.FullHosts = FullHosts{}
 	r.setLimits(limits)
 	if refusing {
 		r.listening = r.clock

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/promql/engine"
@@ -74,22 +73,6 @@ func (p *Producer) hadLast(s *sender, column int32) bool {
 }
 
 func (e excuse) millis() int64 { return int64(e.until) * 1000 }
-
-// TurnedAway holds hashes of the producers that a server is refusing, though it takes everybody else's batches. They are
-// declared absent like any other, but they are not down. The rest of the array is zero.
-type TurnedAway [16]uint64
-
-// noteTurnedAway excuses no producer that fell silent by itself, so that it takes back no page.
-func (r *Roster) noteTurnedAway(list TurnedAway) {
-	if list == (TurnedAway{}) {
-		return
-	}
-	for _, p := range r.producers {
-		if (p.state == Live || r.clock < p.excusedUntil) && slices.Contains(list[:], xxhash.Sum64String(p.ID)) {
-			r.excuse(p)
-		}
-	}
-}
 
 // A Silence is the times at which a target is taken to be down: one each interval, from one time up to another.
 type Silence struct{ From, To, Interval int64 }

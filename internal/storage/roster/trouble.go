@@ -16,20 +16,34 @@ func (r *Roster) noteHoldUps(list holdup.List) {
 		return
 	}
 	byOrigin := map[uint32][]holdup.Sender{}
+	byProducer := map[uint32][]holdup.Sender{}
 	for sender := range list.All {
-		byOrigin[sender.Origin] = append(byOrigin[sender.Origin], sender)
+		if sender.Producer != 0 {
+			byProducer[sender.Producer] = append(byProducer[sender.Producer], sender)
+		} else {
+			byOrigin[sender.Origin] = append(byOrigin[sender.Origin], sender)
+		}
 	}
-	delete(byOrigin, 0) // That of every collector.
 	for _, p := range r.producers {
 		if p.state != Live && !r.isExcused(p) {
 			continue
 		}
 		for s := range p.lanes {
-			for _, sender := range byOrigin[s.Origin()] {
-				if s.HoldUp(sender) {
-					r.excuse(p)
-				}
+			r.holdUp(p, s, byProducer[holdup.HashOf(p.ID)])
+			r.holdUp(p, s, byProducer[holdup.Any])
+			if pushes := s.Origin() != 0; pushes {
+				r.holdUp(p, s, byOrigin[s.Origin()])
+				r.holdUp(p, s, byOrigin[holdup.Any])
 			}
+		}
+	}
+}
+
+func (r *Roster) holdUp(p *Producer, s *sender, behind []holdup.Sender) {
+	for _, stuck := range behind {
+		stuck.Awaited = stuck.Awaited && !s.IsTooFarBehind()
+		if s.HoldUp(stuck) {
+			r.excuse(p)
 		}
 	}
 }

@@ -5,10 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"vouch/internal/sched/share"
-	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
@@ -28,11 +25,6 @@ const (
 	modestInAll = 1 << 20
 	// However small a batch is, applying it takes a pass over its producer's series. So many of those count as a byte.
 	seriesPerByte = 8
-
-	// A host that alone is being refused keeps its shard from declaring anybody absent for excuseFor, once in excuseEvery.
-	excuseFor, excuseEvery = 2500 * time.Millisecond, 10 * time.Minute
-	// While few hosts are refused, ticks list their producers, each for listFor after its last refusal, by when it has tried again.
-	maxListedHosts, maxListedOfHost, listFor = 4 * share.Few, 128, 15 * time.Second
 )
 
 // A pendingBatch is one submitted batch. Once it has left the write queue, it says where its verdict will be.
@@ -68,87 +60,31 @@ type writeQueue struct {
 	backlogAdmission backlogAdmission
 	absent           func(producer string) bool // it has been declared so already
 
-	expired    time.Duration // when the queue was last searched for batches that waited too long
-	crowded    time.Duration // when anybody was last refused
-	turnedAway time.Duration // likewise, of those who could be declared absent for it
-	settled    time.Duration // when a record of ours last came back from the log
-	moved      time.Duration // when the last of those that had batches was sent
+	expired time.Duration // when the queue was last searched for batches that waited too long
+	crowded time.Duration // when anybody was last refused
+	closed  time.Duration // when batches were last refused whoever sent them
+	settled time.Duration // when a record of ours last came back from the log
+	moved   time.Duration // when the last of those that had batches was sent
 
-	crowd   share.Crowd                         // of the hosts that could be declared absent
-	excused map[string]time.Duration            // since when each host's refusals have counted by themselves
-	listed  map[string]map[string]time.Duration // by host, when each producer was last refused, if that began while few hosts were
+	turnedAway turnedAway
 }
 
-// refusing reports whether some producer's silence may be our own doing.
-func (l *writeQueue) refusing(t time.Duration) bool { return t < l.turnedAway+refusingFor }
+// refusing reports whether any producer's silence may be our own doing.
+func (l *writeQueue) refusing(t time.Duration) bool { return t < l.closed+refusingFor }
 
 // refuse notes that a pending batch got nowhere. If the log has stood still, we are not busy but perhaps cut off,
 // and another server should be tried.
 func (l *writeQueue) refuse(k *pendingBatch, t time.Duration) {
 	k.busy, l.crowded = t-l.settled < maxLag, t
-	if _, already := l.listed[k.host()][k.producer]; already {
-		l.listed[k.host()][k.producer] = t
-	}
-	if k.kind == batch.Push || !l.absent(k.producer) {
-		l.excuse(k, t)
-	}
+	l.excuse(k, t)
 }
 
-// excuse notes that a host's silence may be our own doing, which keeps the whole shard from declaring anybody absent. That
-// lasts as long as an overload does. Otherwise a host gets only a moment, since it can be refused at will: to name
-// it as absent is true, and better than having every query that a dead host could match refused as stale. To page for it
-// would be false, so the ticks list it.
+// excuse notes that a producer's silence may be our own doing.
 func (l *writeQueue) excuse(k *pendingBatch, t time.Duration) {
-	host := k.host()
-	overload := l.crowd.Refuse(host, t)
-	if !l.crowd.Many(t) {
-		l.list(host, k.producer, t)
+	l.turnedAway.note(k.producer, t)
+	if k.kind == batch.Push || !l.absent(k.producer) {
+		l.turnedAway.await(k.host(), t)
 	}
-	if overload {
-		l.turnedAway = t
-		return
-	}
-	since, known := l.excused[host]
-	if !known || t > since+excuseEvery {
-		if l.excused == nil || len(l.excused) == maxRefused {
-			l.excused = map[string]time.Duration{}
-		}
-		since, l.excused[host] = t, t
-	}
-	if t < since+excuseFor {
-		l.turnedAway = t
-	}
-}
-
-func (l *writeQueue) list(host, producer string, t time.Duration) {
-	if l.listed == nil {
-		l.listed = map[string]map[string]time.Duration{}
-	}
-	if l.listed[host] == nil && len(l.listed) < maxListedHosts {
-		l.listed[host] = map[string]time.Duration{}
-	}
-	if ports := l.listed[host]; ports != nil && len(ports) < maxListedOfHost {
-		ports[producer] = t
-	}
-}
-
-// someListed returns the producers for a tick. If they are too many, each tick has others, and no host's ports crowd out another host.
-func (l *writeQueue) someListed(t time.Duration) (list roster.TurnedAway) {
-	n, each := 0, max(1, len(list)/max(1, len(l.listed)))
-	for host, ports := range l.listed {
-		end := min(n+each, len(list))
-		for producer, refused := range ports {
-			if t > refused+listFor {
-				delete(ports, producer)
-			} else if n < end {
-				list[n], n = xxhash.Sum64String(producer), n+1
-			}
-		}
-		if len(ports) == 0 {
-			delete(l.listed, host)
-		}
-	}
-	return list
 }
 
 // addAll lines up the pending batches of one call, and answers its probes.
@@ -171,7 +107,8 @@ func (l *writeQueue) addAll(batches []*pendingBatch, t time.Duration) {
 }
 
 func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
-	rank := l.meter.Charge(k.host(), k.weight(), t, t < max(l.crowded, l.turnedAway)+refusingFor)
+	crowded := t < max(l.crowded, l.closed)+refusingFor || l.turnedAway.areAwaited(t)
+	rank := l.meter.Charge(k.host(), k.weight(), t, crowded)
 	rank.OverQuota = rank.OverQuota && !(modest && rank.Bytes <= modestInAll)
 	if since, ok := l.refused[k.producer]; ok {
 		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
@@ -189,7 +126,7 @@ func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 // stalled reports whether even the first in line has waited too long, so that the log must be away or too slow.
 // A few hosts' batches show neither while the log moves: they may have made a flood their usual share, and others pass them.
 func (l *writeQueue) stalled(t time.Duration) bool {
-	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > maxLag && (t-l.moved > maxLag || l.crowd.Many(t))
+	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > maxLag && (t-l.moved > maxLag || l.turnedAway.crowd.Many(t))
 }
 
 // expire turns away the over-quota data that has waited too long. The rest may wait out an election.
@@ -198,7 +135,7 @@ func (l *writeQueue) expire(t time.Duration) {
 		return
 	}
 	l.expired = t
-	if t > max(l.crowded, l.turnedAway)+time.Minute {
+	if t > max(l.crowded, l.closed, l.turnedAway.awaitedUntil)+time.Minute {
 		l.refused = nil
 	}
 	l.drop(func(k *pendingBatch) bool {
@@ -212,6 +149,9 @@ func (l *writeQueue) expire(t time.Duration) {
 		}
 		return k.overQuota
 	})
+	if l.stalled(t) {
+		l.closed = t
+	}
 }
 
 // drop lets the chosen pending batches go unsent.

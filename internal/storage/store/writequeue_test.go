@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,12 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"vouch/internal/sched/share"
-	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
+	"vouch/internal/wire/holdup"
 )
 
 func TestAHostTakesOnePlaceForTheBacklogsOfAllItsPorts(t *testing.T) {
@@ -22,7 +18,7 @@ func TestAHostTakesOnePlaceForTheBacklogsOfAllItsPorts(t *testing.T) {
 		for port := range 2 * maxGrants {
 			probe(w, fmt.Sprint("a:", port))
 		}
-		if !probe(w, "b").granted || w.writeQueue.refusing(now()) {
+		if !probe(w, "b").granted || w.writeQueue.turnedAway.areAwaited(now()) {
 			t.Error("one host has filled the admission")
 		}
 	})
@@ -31,12 +27,12 @@ func TestAHostTakesOnePlaceForTheBacklogsOfAllItsPorts(t *testing.T) {
 func TestOneHostThatIsRefusedAllTheTimeDoesNotPauseAbsenceForLong(t *testing.T) {
 	f := func(every time.Duration, hosts, least, most int) {
 		t.Helper()
-		l, paused := writeQueue{turnedAway: never}, 0
+		l, paused := writeQueue{}, 0
 		for at := time.Duration(0); at < 5*time.Minute; at += time.Second {
 			for host := 0; at%every == 0 && host < hosts; host++ {
 				l.refuse(&pendingBatch{producer: fmt.Sprintf("h%d:%d", host, at/every)}, at)
 			}
-			if l.refusing(at) {
+			if l.turnedAway.areAwaited(at) {
 				paused++
 			}
 		}
@@ -98,22 +94,21 @@ func TestMadeUpHostsDoNotFillAShardsMeter(t *testing.T) {
 
 func TestTicksListAHostThatAloneIsRefusedAlsoOnceItIsAbsent(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		absent, listed := false, roster.TurnedAway{}
+		absent, listed := false, holdup.List("")
 		w.writeQueue.absent = func(producer string) bool { return absent || producer != "a" }
 		for second := range 90 {
 			absent = second > 15
 			if second%4 == 0 && second < 60 {
 				w.writeQueue.refuse(&pendingBatch{producer: "a", kind: batch.Sequenced}, now())
-				w.writeQueue.refuse(&pendingBatch{producer: "long gone", kind: batch.Sequenced}, now())
 			}
 			time.Sleep(tickEvery)
 			p, _ := w.next()
-			listed = settle(w, p).header.limits.TurnedAway
-			if second < 60 && listed != (roster.TurnedAway{xxhash.Sum64String("a")}) {
+			listed = settle(w, p).header.limits.HeldUp
+			if second < 60 && !lists(listed, "a") {
 				t.Fatalf("after %d s a tick lists %v", second, listed)
 			}
 		}
-		if listed != (roster.TurnedAway{}) {
+		if listed != "" {
 			t.Error("it is listed for good")
 		}
 	})
@@ -135,28 +130,28 @@ func TestOneHostsUsualFloodKeepsOutNobodyWhileTheLogMoves(t *testing.T) {
 }
 
 func TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood(t *testing.T) {
-	l := writeQueue{turnedAway: never}
+	l := writeQueue{}
 	for second := range 3600 {
 		l.refuse(&pendingBatch{producer: fmt.Sprint(second % 2)}, time.Duration(second)*time.Second)
 	}
-	if l.refusing(time.Hour) {
-		t.Error("after an hour, the shard still declares nobody absent")
+	if l.turnedAway.areAwaited(time.Hour) {
+		t.Error("after an hour, answers still wait for them")
 	}
 }
 
 func TestEveryTickListsAHostThatIsRefusedBesideAFewWithManyPorts(t *testing.T) {
-	l := writeQueue{turnedAway: never}
+	l := writeQueue{}
 	for at := time.Duration(0); at < time.Minute; at += time.Second {
 		for port := range 2 * maxListedOfHost * (share.Few - 1) {
 			l.refuse(&pendingBatch{producer: fmt.Sprintf("h%d:%d", port%(share.Few-1), port)}, at)
 		}
 		l.refuse(&pendingBatch{producer: "honest"}, at)
-		if list := l.someListed(at); !slices.Contains(list[:], xxhash.Sum64String("honest")) {
+		if !lists(l.turnedAway.list(at), "honest") {
 			t.Fatalf("after %v it could be paged for", at)
 		}
 	}
-	l.someListed(2 * time.Minute)
-	if len(l.listed) > 0 {
+	l.turnedAway.list(2 * time.Minute)
+	if len(l.turnedAway.byHost) > 0 {
 		t.Error("they are kept for good")
 	}
 }
@@ -178,14 +173,48 @@ func TestAFewHostsUsualFloodsKeepOutNobodyWhileTheLogMoves(t *testing.T) {
 	})
 }
 
-func TestManyHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood(t *testing.T) {
-	l := writeQueue{turnedAway: never}
-	for tenth := range 36000 {
-		l.refuse(&pendingBatch{producer: fmt.Sprint(tenth % (share.Few + 1))}, time.Duration(tenth)*time.Second/10)
+func lists(list holdup.List, producer string) bool {
+	return slices.ContainsFunc(slices.Collect(list.All), func(s holdup.Sender) bool { return s.Producer == holdup.HashOf(producer) })
+}
+
+// wantAwaited checks for whom a tick has answers wait.
+func wantAwaited(t *testing.T, tick *recordInFlight, producers ...string) {
+	t.Helper()
+	got := slices.Collect(tick.header.limits.HeldUp.All)
+	isLeftOut := func(id string) bool {
+		return !slices.Contains(got, holdup.Sender{Producer: holdup.HashOf(id), Awaited: true})
 	}
-	var symptom error
-	if l.refusing(time.Hour) {
-		symptom = errors.New("after an hour, the shard still declares nobody absent")
+	if len(got) != len(producers) || slices.ContainsFunc(producers, isLeftOut) {
+		t.Fatalf("the tick lists %v, want %q", got, producers)
 	}
-	testkit.KnownIssue(t, "many-senders-pause-absence", symptom)
+}
+
+func TestManyHostsThatAreRefusedAllTheTimePauseAbsenceOnlyForThemselves(t *testing.T) {
+	for _, n := range []int{share.Few + 1, 500} {
+		withWriter(t, func(t *testing.T, w *writer) {
+			hosts := make([]string, n)
+			for range 100 {
+				for i := range hosts {
+					hosts[i] = fmt.Sprint(i)
+					w.writeQueue.refuse(&pendingBatch{producer: hosts[i]}, now())
+				}
+				time.Sleep(tickEvery)
+				wantAwaited(t, settle(w, wantSent(t, w, isTick|claimsLease, 0)), hosts...)
+			}
+		})
+	}
+}
+
+func TestALongListAndTheLargestBatchDoNotShareARecord(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		for i := range 1000 {
+			w.writeQueue.refuse(&pendingBatch{producer: fmt.Sprint(i)}, now())
+		}
+		time.Sleep(tickEvery)
+		offer(w, make([]byte, maxBatchBytes))
+		wantSent(t, w, isTick|claimsLease, 0)
+		if p, _ := w.next(); p == nil || p.batches != 1 {
+			t.Error("the batch does not follow")
+		}
+	})
 }

@@ -76,6 +76,7 @@ type writer struct {
 	window          overQuotaWindow
 
 	lastSent, lastData, lastTick time.Duration // when such a record was last sent
+	nextList                     time.Duration // of the senders that are held up
 	waitingSince                 time.Duration // when the write queue was last found empty
 	barrierAfter                 time.Duration // a query waits for a record sent after this
 	tickAfter                    time.Duration // or for a tick
@@ -85,7 +86,7 @@ func newWriter(cfg *Config, stream string, peers *peers, groupCommit *groupCommi
 	return &writer{
 		cfg: cfg, stream: stream, peers: peers, groupCommit: groupCommit, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never, tickAfter: never,
-		writeQueue: writeQueue{meter: share.Meter{Most: maxMetered}, absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: overQuotaWindow{cleared: never},
+		writeQueue: writeQueue{meter: share.Meter{Most: maxMetered}, absent: absent, expired: never, crowded: never, closed: never, settled: never}, window: overQuotaWindow{cleared: never},
 	}
 }
 
@@ -96,7 +97,7 @@ func (w *writer) enqueue(batches []*pendingBatch) bool {
 	t := now()
 	w.writeQueue.expire(t)
 	if !w.active || w.failed || w.lagging() || w.writeQueue.stalled(t) {
-		w.writeQueue.turnedAway = t
+		w.writeQueue.closed = t
 		return false
 	}
 	idle := w.writeQueue.queue.Len() == 0
@@ -170,7 +171,7 @@ func (w *writer) measure(bytes int, took time.Duration) {
 func (w *writer) pauseAbsence() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.writeQueue.turnedAway = now()
+	w.writeQueue.closed = now()
 }
 
 func (w *writer) producers() int {
@@ -208,7 +209,11 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 		return nil, due - t
 	}
 	p = &recordInFlight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.cfg.Clock.Now().UnixMilli(), writer: w.cfg.Name, limits: w.cfg.Limits}}
-	if w.sendable(t) {
+	ticks := t >= w.nextTick() && !w.tickInFlight()
+	if ticks {
+		p.header.limits.HeldUp = w.heldUp(t)
+	}
+	if w.sendable(t) && len(w.writeQueue.queue.First().encoded)+len(p.header.limits.HeldUp) <= maxBatchBytes {
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t
 		w.groupCommit.begin(t)
@@ -216,14 +221,10 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	if p.overQuota > 0 {
 		p.header.flags, w.window.out = hasOverQuota, append(w.window.out, p)
 	}
-	if t >= w.nextTick() && !w.tickInFlight() {
+	if ticks {
 		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
 		if w.keep != nil {
 			p.header.limits.Keep = w.keep()
-		}
-		p.header.limits.TurnedAway = w.writeQueue.someListed(t)
-		if w.cfg.HoldUps != nil {
-			p.header.limits.HeldUp = w.cfg.HoldUps.Some(holdup.PerTick)
 		}
 		if w.fullHosts != nil {
 			p.header.limits.FullHosts = w.fullHosts()
@@ -235,6 +236,19 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	p.sent, w.lastSent = t, t
 	w.recordsInFlight = append(w.recordsInFlight, p)
 	return p, 0
+}
+
+// heldUp lists, for a tick, the senders that the cluster is keeping waiting. The list can be long, so the ticks that reads ask for mostly go without.
+func (w *writer) heldUp(t time.Duration) holdup.List {
+	if t < w.nextList {
+		return ""
+	}
+	w.nextList = t + tickEvery
+	list := w.writeQueue.turnedAway.list(t)
+	if w.cfg.HoldUps != nil {
+		list += w.cfg.HoldUps.List()
+	}
+	return list
 }
 
 func (w *writer) due(t time.Duration) time.Duration {
@@ -323,7 +337,7 @@ func (w *writer) giveUp(p *recordInFlight) bool {
 // abandon leaves records in flight and the write queue without verdicts, and has a tick sent at once in their place.
 func (w *writer) abandon(parcels ...*recordInFlight) {
 	if w.writeQueue.queue.Len() > 0 || slices.ContainsFunc(parcels, func(p *recordInFlight) bool { return p.batches > 0 }) {
-		w.writeQueue.turnedAway = now()
+		w.writeQueue.closed = now()
 	}
 	for _, p := range parcels {
 		close(p.done)

@@ -128,7 +128,7 @@ func TestUsualBatchesPassOverQuotaWhichIsThenTurnedAway(t *testing.T) {
 
 		time.Sleep(maxLag)
 		settle(w, first)
-		wantSent(t, w, isTick|claimsLease|isRefusing, 0)
+		wantAwaited(t, wantSent(t, w, isTick|claimsLease, 0), "storm")
 		if !storm[1].busy || !storm[2].busy {
 			t.Error("over-quota data still waits")
 		}
@@ -265,7 +265,7 @@ func TestAHeavyProducerIsNotRefusedForEver(t *testing.T) {
 			return
 		}
 		l.drop(func(*pendingBatch) bool { return true })
-		l.turnedAway = at
+		l.closed = at
 	}
 	t.Error("it has had no turn in half a minute")
 }
@@ -338,9 +338,12 @@ func TestRefusingThoseWhoAreAbsentAlreadyLeavesAShardListening(t *testing.T) {
 		probe(w, "absent")
 		time.Sleep(tickEvery)
 		settle(w, wantSent(t, w, isTick|claimsLease, 0))
+		if w.writeQueue.turnedAway.areAwaited(now()) {
+			t.Error("answers wait")
+		}
 		probe(w, "live")
 		time.Sleep(tickEvery)
-		wantSent(t, w, isTick|claimsLease|isRefusing, 0)
+		wantAwaited(t, wantSent(t, w, isTick|claimsLease, 0), "live", "absent")
 	})
 }
 

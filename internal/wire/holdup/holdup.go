@@ -1,49 +1,91 @@
 // Package holdup tells the shards which senders the cluster itself is keeping waiting.
 //
 // A Prometheus sends its samples in order. While one of its pushes is refused, for whatever reason, all its hosts fall silent,
-// even those of healthy shards. Only the gateway sees why. It notes the sender in a Set and tells every server, each server
-// puts a List in its ticks, and the rosters then hold that silence against none of the sender's hosts.
+// even those of healthy shards. Only the gateway sees why. It notes the sender in a Set and tells every server. Each server
+// puts a List in its ticks, with the producers that it has refused itself, and the rosters then hold that silence against
+// none of those hosts. Every other host that falls silent is named, and pages, on time.
 package holdup
 
 import (
-	"fmt"
-	"strings"
+	"encoding/base64"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Path is where a server takes a List, as the body of a POST.
 const Path = "/internal/v1/holdups"
 
 const (
-	// PerTick is as many senders as one tick lists. If there are more, each tick has others.
-	PerTick = 64
-	// Most is as many as a Set keeps.
-	Most = 1024
+	// Most is as many senders as a Set tells apart.
+	Most = 2048
+	// Any is an Origin that stands for all origins, or a Producer that stands for all producers.
+	Any = math.MaxUint32
 	// keptFor outlasts a refused sender's wait before it tries again.
 	keptFor = 7 * time.Second
 )
 
-// A Sender is one whose push the cluster has not taken.
+// A Sender is one whose samples the cluster has not taken. It has either an Origin or a Producer.
 type Sender struct {
-	Origin uint32 // see batch.Batch.Origin
-	// StuckAt is the time of that push's newest sample, in seconds, or 0 if it was not read. A host that had fallen silent
-	// before then is not waiting behind it.
+	Origin   uint32 // see batch.Batch.Origin
+	Producer uint32 // see HashOf
+	// StuckAt is the time of the newest of those samples, in seconds, or 0 if they were not read. A host that had fallen silent
+	// before then is not waiting behind them.
 	StuckAt uint32
 	// Awaited says that answers are to wait for its hosts, as in an overload. Otherwise they name them, and only pages wait.
 	Awaited bool
 }
 
-// A List is some senders, as text.
+// HashOf returns the Producer of whoever sends for a producer. It is never 0.
+func HashOf(producer string) uint32 { return max(1, uint32(xxhash.Sum64String(producer))) }
+
+// A List is some senders, as text. Two lists can be joined with +.
 type List string
 
-const entryFormat = "%x-%x-%t"
+// An entry has an ID, a time and flags. Its length is a multiple of three, so that base64 needs no padding.
+const entryBytes = 4 + 4 + 1
 
-// All passes over what it cannot read.
+const (
+	ofProducer = 1 << iota
+	isAwaited
+)
+
+// ListOf encodes senders.
+func ListOf(senders ...Sender) List {
+	encoded := make([]byte, 0, entryBytes*len(senders))
+	for _, s := range senders {
+		var flags byte
+		if s.Producer != 0 {
+			flags |= ofProducer
+		}
+		if s.Awaited {
+			flags |= isAwaited
+		}
+		encoded = binary.BigEndian.AppendUint32(encoded, s.Origin|s.Producer)
+		encoded = binary.BigEndian.AppendUint32(encoded, s.StuckAt)
+		encoded = append(encoded, flags)
+	}
+	return List(base64.StdEncoding.EncodeToString(encoded))
+}
+
+// All stops at what it cannot read.
 func (l List) All(yield func(Sender) bool) {
-	for entry := range strings.FieldsSeq(string(l)) {
-		var s Sender
-		if _, err := fmt.Sscanf(entry, entryFormat, &s.Origin, &s.StuckAt, &s.Awaited); err == nil && !yield(s) {
+	encoded, _ := base64.StdEncoding.DecodeString(string(l))
+	for ; len(encoded) >= entryBytes; encoded = encoded[entryBytes:] {
+		flags := encoded[entryBytes-1]
+		s := Sender{StuckAt: binary.BigEndian.Uint32(encoded[4:]), Awaited: flags&isAwaited != 0}
+		id := binary.BigEndian.Uint32(encoded)
+		if flags&ofProducer != 0 {
+			s.Producer = id
+		} else {
+			s.Origin = id
+		}
+		if !yield(s) {
 			return
 		}
 	}
@@ -62,33 +104,40 @@ type note struct {
 
 func (n note) expired() bool { return time.Since(n.made) > keptFor }
 
-// Note reports whether every tick can still list every sender. Of a sender's pushes, the oldest counts while it is being retried.
-func (s *Set) Note(sender Sender) (fits bool) {
+// Note adds a sender, or all of its kind if there is no room. Of a sender's pushes, the oldest counts while it is being retried.
+func (s *Set) Note(sender Sender) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.senders == nil {
 		s.senders = map[Sender]note{}
 	}
-	key := Sender{Origin: sender.Origin, Awaited: sender.Awaited}
-	old, known := s.senders[key]
-	replaces := known && (old.expired() || sender.StuckAt <= old.stuckAt)
-	if replaces || !known && len(s.senders) < Most {
+	key := sender
+	key.StuckAt = 0
+	if _, known := s.senders[key]; !known && len(s.senders) >= Most {
+		key = key.widened()
+	}
+	if old, known := s.senders[key]; !known || old.expired() || sender.StuckAt <= old.stuckAt {
 		s.senders[key] = note{sender.StuckAt, time.Now()}
 	}
-	return len(s.senders) <= PerTick
 }
 
-// Some lists up to so many, chosen at random.
-func (s *Set) Some(most int) List {
+func (s Sender) widened() Sender {
+	if s.Producer != 0 {
+		s.Producer = Any
+	} else {
+		s.Origin = Any
+	}
+	return s
+}
+
+// List returns those that are still held up.
+func (s *Set) List() List {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var entries []string
-	for sender, n := range s.senders {
-		if n.expired() {
-			delete(s.senders, sender)
-		} else if len(entries) < most {
-			entries = append(entries, fmt.Sprintf(entryFormat, sender.Origin, n.stuckAt, sender.Awaited))
-		}
+	maps.DeleteFunc(s.senders, func(_ Sender, n note) bool { return n.expired() })
+	all := slices.Collect(maps.Keys(s.senders))
+	for i, key := range all {
+		all[i].StuckAt = s.senders[key].stuckAt
 	}
-	return List(strings.Join(entries, " "))
+	return ListOf(all...)
 }

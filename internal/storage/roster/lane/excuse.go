@@ -42,3 +42,7 @@ func (l *Lane) Silences(yield func(Silent) bool) {
 		}
 	}
 }
+
+// IsTooFarBehind reports whether answers have waited long enough for a sender that the cluster goes on refusing.
+// While they wait, no rule that it could match is decided, not even for another host.
+func (l *Lane) IsTooFarBehind() bool { return l.Clock > l.newest+l.interval+maxCatchUp }
