@@ -20,20 +20,27 @@ type fleetReplacements struct {
 	at     int64
 	found  map[string]coverage.Replacement
 
-	silent   map[string]bool // the producers that were known to be silent,
-	newest   int64           // and the last time at which one was known to have begun
-	outdated bool            // a query has seen more than the last pass did
+	silent    map[string]bool // the producers that were known to be silent
+	positions []uint64        // of the last pass, by shard
+	outdated  bool            // a query has seen more than the last pass did
 }
 
-// note reports whether a producer has fallen silent, or has begun, that was not known to have.
+// lacksNewcomer reports whether a producer may have begun between the last pass and a cut.
+func (f *fleetReplacements) lacksNewcomer(shards []shard.Reader, cut []uint64) bool {
+	for i, passed := range f.positions[:min(len(f.positions), len(shards))] {
+		if passed < min(cut[i], shards[i].Roster().LastBirth()) {
+			return true
+		}
+	}
+	return false
+}
+
+// note reports whether a producer has fallen silent that was not known to have.
 func (f *fleetReplacements) note(c *roster.Completeness) (news bool) {
 	if f.silent == nil {
 		f.silent = map[string]bool{}
 	}
 	for _, list := range c.Lists {
-		if list.Newest > f.newest {
-			f.newest, news = list.Newest, true
-		}
 		for _, p := range list.Absentees {
 			if p.Gone != batch.Forever && !f.silent[p.ID] {
 				f.silent[p.ID], news = true, true
@@ -53,10 +60,12 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 	if recent && !f.outdated || len(shards) == 0 || slices.Contains(shards, shard.Omitted) {
 		return f.found
 	}
-	if fleet, err := e.fleetAt(shards, positionsOf(shards), now); err == nil {
+	positions := positionsOf(shards)
+	if fleet, err := e.fleetAt(shards, positions, now); err == nil {
 		if !recent {
-			f.silent, f.newest = nil, batch.Never
+			f.silent = nil
 		}
+		f.positions = positions
 		f.note(fleet)
 		f.at, f.found, f.outdated = now, coverage.Replacements(fleet, e.cfg.ProducerLabel), false
 	}
@@ -68,7 +77,7 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 func (a *attempt) freshReplacements() map[string]coverage.Replacement {
 	f := &a.replacements
 	f.mu.Lock()
-	f.outdated = f.note(a.completeness) || f.outdated
+	f.outdated = f.note(a.completeness) || f.lacksNewcomer(a.shards, a.cut.positions) || f.outdated
 	f.mu.Unlock()
 	return a.Replacements(a.shards)
 }

@@ -7,7 +7,8 @@
 **Cause.** Old and new pods are paired in a pass over the whole fleet, which all rules share for a second. But a step is complete just as the last pod that it waits for is found silent, or sends its first sample. If another rule had made the pass a moment earlier, that pod had no pair, and the old one's last value counted.
 
 **Fix.** Before an alert changes, the pass is made again if the query has seen a producer fall silent, or begin, that the pass had not.
+Newcomers were at first noticed by the latest first sample, which missed one that arrived after a later one. They are now noticed by their position in the log.
 
-**Test.** `TestAPodThatWasReplacedAMomentAgoChangesNoAlert` in `internal/ruler`.
+**Test.** `TestAPodThatWasReplacedAMomentAgoChangesNoAlert` and `TestAPodWhoseFirstSampleArrivesAfterALaterPodsIsPairedAtOnce` in `internal/ruler`.
 
-**Cost.** Up to one more pass for each producer that falls silent or begins, if an alert is about to change just then. That was not measured on a large fleet. Newcomers are noticed by the latest first sample, so one whose first sample arrives after a later one's can still be unpaired for a second.
+**Cost.** Up to one more pass for each producer that falls silent or begins, if an alert is about to change just then. That was not measured on a large fleet.

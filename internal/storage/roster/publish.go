@@ -173,6 +173,9 @@ func (r *Roster) show(b *update) {
 		} else {
 			r.published[p.Index] = published{}
 		}
+		if r.published[p.Index].earliest != item.earliest {
+			r.bornAt.Store(b.position)
+		}
 		r.derive(&r.published[p.Index], &item, b.position)
 		r.published[p.Index], r.forgotten = item, max(r.forgotten, item.forgotten)
 		p.expire(r.oldest)
@@ -190,6 +193,9 @@ func (r *Roster) show(b *update) {
 	r.changes.trim(len(r.published))
 	r.transitions.trim(len(r.published))
 }
+
+// LastBirth returns the last position at which some producer got its first sample. Any goroutine may call it.
+func (r *Roster) LastBirth() uint64 { return r.bornAt.Load() }
 
 // expirePublications keeps the newest, and those from a time on.
 func (r *Roster) expirePublications(from int64) {

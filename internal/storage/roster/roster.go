@@ -92,6 +92,7 @@ type Roster struct {
 	refusal        atomic.Pointer[Refusal]
 	publishedLost  atomic.Pointer[losses]
 	shownImportCut atomic.Int64
+	bornAt         atomic.Uint64
 	deletedAt      atomic.Uint64 // the position of the last deletion, published or not
 	deletionsNoted atomic.Uint64 // rises with each deletion, and again when that is published
 	lendsFrom      atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
