@@ -115,6 +115,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A pod that stopped before its agent paged as down after a deploy](a-pod-that-stopped-before-its-agent-paged.md)
 - [A healthy target that dates its own samples irregularly is named if a Prometheus pushes it](a-pushed-target-with-its-own-timestamps-is-named.md)
 - [A Prometheus that moves a target's turn by over half an interval leaves a gap](a-pushed-turn-that-moves-far-is-named.md)
+- [A pusher with no schedule hid a collector's death](a-pusher-with-no-schedule-hid-a-death.md)
 - [A pusher that took a series over from a collector could keep the collector's interval](a-pusher-kept-its-collectors-interval.md)
 - [A query with a pattern for names lacks `ALERTS`](a-query-by-a-pattern-lacks-alerts.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)

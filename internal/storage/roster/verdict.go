@@ -145,6 +145,9 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	rest := spans{whole}
 	goesOn := batch.Never // the end of the series' last life
 	for _, other := range others {
+		if other.IsTooSeldomFor(own.Lane, column) {
+			continue
+		}
 		cover := other.cover(column)
 		if e.Cause == Failing && cover != nil {
 			cover = other.shownAfter(e.From+1, column, cover)
