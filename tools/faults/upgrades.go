@@ -15,7 +15,8 @@ const lastRelease = "58391f9b"
 
 // ofUpgrades are the scenarios that begin on the last release.
 var ofUpgrades = []scenario{
-	{name: "upgrade", about: "one of five servers is upgraded and goes back, then all are, and collectors come before and after", script: upgrade, older: true, servers: 5, shards: 10, demands: healthyFleet},
+	{name: "upgrade", about: "one of five servers is upgraded and goes back, then all are, and then the collectors", script: upgrade, older: true, servers: 5, shards: 10, demands: healthyFleet},
+	{name: "upgrade-early", about: "two collectors and a gateway are upgraded before the servers, and are refused until those are", script: upgradeEarly, older: true},
 	{name: "upgrade-killed", about: "the servers are killed before an upgrade and in it, and one misses it", script: upgradeKilled, older: true},
 }
 
@@ -67,11 +68,11 @@ func (s *stage) awaitFormat(want int) {
 	})
 }
 
+// upgrade keeps to the order of docs/operating.md. One host stays on the last release.
 func upgrade(s *stage) {
 	before := s.status(s.Servers[0]).Format
-	s.install(s.newBuild, s.Hosts[0], s.Servers[0])
+	s.install(s.newBuild, s.Servers[0])
 	s.awaitLog(s.Servers[0], "an older version is running")
-	s.awaitLog(s.Hosts[0], "upgrade the servers first")
 	s.install(s.oldBuild, s.Servers[0])
 	s.awaitFormat(before)
 	s.settle()
@@ -86,9 +87,23 @@ func upgrade(s *stage) {
 	s.Wipe(s.Servers[2])
 	s.revive(2)
 	s.awaitFormat(before + 1)
-	s.install(s.newBuild, append(slices.Clone(s.Hosts[2:]), s.Gateways[1])...)
+	s.install(s.newBuild, slices.Concat(s.Hosts[1:], s.Gateways)...)
 	s.settle()
 	s.lean(3)
+}
+
+// upgradeEarly has the wrong order. The collectors must say why they cannot send, and keep their scrapes through a restart.
+func upgradeEarly(s *stage) {
+	before := s.status(s.Servers[0]).Format
+	s.install(s.newBuild, s.Hosts[0], s.Hosts[1], s.Gateways[0])
+	for _, collector := range s.Hosts[:2] {
+		s.awaitLog(collector, "upgrade the servers first")
+	}
+	s.wait(15)
+	s.install(s.newBuild, s.Hosts[1])
+	s.install(s.newBuild, s.Servers...)
+	s.awaitFormat(before + 1)
+	s.settle()
 }
 
 // upgradeKilled leaves each replica with a checkpoint of its own, and a tail of the log to apply by the new rules.
