@@ -146,6 +146,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [changed-checks-4](changed-checks-4.md): and for those of the fixes for what testers found, of which two had been weakened
 - [changed-checks-5](changed-checks-5.md): and for those of the last fixes, of which two tests of discovery and those of slow moves had been weakened
 - [changed-checks-7](changed-checks-7.md): the oracles, upgrade tests and limits of 0.4.0: which checks are weaker, and which limits lack a twin
+- [untraced-failures](untraced-failures.md): what lay behind the failing seeds of the recorder and the simulation, and the checks that are strict again
 - [testers](testers.md): what four rounds of testers found on real processes, and the leads that nobody followed
 - [testers-2](testers-2.md): the same for the last batch of fixes, two of which were undone
 - [suspicions](suspicions.md): what became of the things about answers that were only suspected

@@ -41,7 +41,7 @@ Unless the table says otherwise, there were three founders and three minutes of 
 2. **Still a breach of P86 as it is written:** of two episodes in one outage, the earlier [did not page](bugs/two-episodes-in-one-catch-up.md). All five such episodes were listed in `VouchAlertsMissed`, which the recorder does not count.
 3. **A limit:** [pushed series whose markers a restore had lost](bugs/a-restore-loses-a-pushed-marker.md) stayed absent (P57). The recorder's pushers send no count, so most runs with a restore will go on failing.
 4. **The recorder's own fault:** it held the first cluster's audit of senders to the restored cluster's history. That was mended, and the same record then passed this check.
-5. **Open, and not traced:** a pod that ended 5 s after the restore was not named, in one answer whose window reached back into the lost time (P35). The answer did warn of that time.
+5. **[Traced later](untraced-failures.md), and as promised:** a pod that ended 5 s after the restore was not named, in one answer whose window reached back into the lost time (P35). The answer did warn of that time.
 
 ## The judge
 

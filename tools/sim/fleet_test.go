@@ -137,3 +137,9 @@ func TestASignOffBeforeAFirstSealNamesTheMissedScrapes(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// This is a limit: nothing tells the history of a job whose collector has yet to call from that of a job which was dropped.
+func TestAnImportedTargetThatWasNeverScrapedEnds(t *testing.T) {
+	_, err := runFleet(t, 31000989, true)
+	endsWith(t, 31000989, err, `instance="web-3", job="probe", lane="a"} at 1800000840000 is nothing`)
+}

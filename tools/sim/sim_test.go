@@ -167,6 +167,33 @@ func TestASampleThatIsSentBesideACollectorsIsSaved(t *testing.T) {
 
 func TestAHostWithTwoCollectorsIsCompleteUpToItsSeal(t *testing.T) { passes(t, 29004816) }
 
+func TestCopiesOfACollectorsScrapesCarryItsSeriesOn(t *testing.T) {
+	passes(t, 40000022, 40000170, 40000203, 40000209, 40000327)
+}
+
+func TestAPusherWithNoScheduleHidesNoSilence(t *testing.T) { passes(t, 40000027) }
+
+func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
+
+// The oracle knows what happened, and the cluster only what was sent. So these seeds end at a limit of docs/known-issues.md, and at nothing else.
+func TestSeedsThatEndAtALimit(t *testing.T) {
+	for seed, symptom := range map[uint64]string{
+		16001244: "at 4:49.760: host-3 is said to have a gap",             // a stray sample halves a first gap
+		29000091: `instance="host-1"} 1800000315000}: shown is false`,     // likewise
+		16005350: "at 68:10.499: host-2 is required, but has sealed only", // pauses that are alike pass for an interval
+	} {
+		_, err := runSeed(t, seed)
+		endsWith(t, seed, err, symptom)
+	}
+}
+
+func endsWith(t *testing.T, seed uint64, err error, symptom string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), symptom) {
+		t.Errorf("seed %d should end with %q, and ended with: %v", seed, symptom, err)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(3) {
 		var runs [2]string

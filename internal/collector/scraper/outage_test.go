@@ -8,7 +8,7 @@ import (
 	"vouch/internal/collector/shardtest"
 )
 
-// A collector that starts while the cluster is away spools in the older format, which has no notes. In each story,
+// A collector of 0.3 that starts while the cluster is away spools in an older format, which has no notes. In each story,
 // 1 and 0 are scrapes by their ups, the cluster is away between the brackets, and R is a restart of the collector.
 func TestAFailureOfAStampedSeriesIsNamedThoughSomeScrapesHaveNoNotes(t *testing.T) {
 	play := func(s *site, story, name, interval string) {
@@ -27,6 +27,7 @@ func TestAFailureOfAStampedSeriesIsNamedThoughSomeScrapesHaveNoNotes(t *testing.
 				time.Sleep(l.interval / 4)
 			case 'R':
 				s.stop()
+				s.cluster.DropNotes()
 				s.start()
 				l = s.discover(interval, "/")
 			case '0':

@@ -56,6 +56,7 @@ type Cluster struct {
 	served   map[uint64][]*plan.View
 	fault    Fault
 	delay    time.Duration
+	noteless []batch.Span // see DropNotes
 	admitted []Admission
 	noRelay  bool
 }
@@ -94,6 +95,28 @@ func (c *Cluster) SetFault(f Fault) {
 		c.shard.Restored(time.Now().UnixMilli())
 	}
 	c.fault = f
+	for i := range c.noteless {
+		c.noteless[i].To = min(c.noteless[i].To, time.Now().UnixMilli()-1)
+	}
+}
+
+// DropNotes takes away the notes on the scrapes from now until a fault is next set or ended. A collector of 0.3 that starts while
+// the cluster is away spools them in a format that has none.
+func (c *Cluster) DropNotes() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteless = append(c.noteless, batch.Span{From: time.Now().UnixMilli() - 1, To: batch.Forever})
+}
+
+// dropNotes takes all of a batch's notes or none, and marks it as partial, as that collector does.
+func (c *Cluster) dropNotes(b *batch.Batch) {
+	isDropped := func(n batch.Note) bool {
+		return slices.ContainsFunc(c.noteless, func(s batch.Span) bool { return s.From < n.T && n.T <= s.To })
+	}
+	if b.Kind == batch.Resend && slices.ContainsFunc(b.Samples.Notes, isDropped) {
+		b.Samples.Notes = nil
+		b.Partial = true
+	}
 }
 
 // copyOfShard has its roster, and none of its samples.
@@ -219,6 +242,7 @@ func (c *Cluster) apply(encoded [][]byte) (verdicts []batch.Verdict) {
 		a := Admission{At: now}
 		err := a.Decode(slices.Clone(e))
 		if err == nil {
+			c.dropNotes(&a.Batch)
 			a.Verdict, _, err = c.shard.Admit(&a.Batch)
 		}
 		c.check(err)

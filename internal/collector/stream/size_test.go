@@ -133,6 +133,7 @@ func TestASpoolWithoutItsNotesDoesNotShowWhenASeriesWent(t *testing.T) {
 		}
 		run(h.cluster, 3, x)
 		h.cluster.SetFault(shardtest.Away)
+		h.cluster.DropNotes()
 		run(h.cluster, 5, x)
 		had := time.Now().Add(-interval).UnixMilli()
 		run(h.cluster, 0)

@@ -141,8 +141,7 @@ func (c *checker) scrapes(p *history, dump []record.Series) {
 		case saved && (ago < -interval/2 || ago > 2*interval && !c.happened(record.Paused, s.Collector, time.UnixMilli(t), s.At)):
 			c.broke(Saved, s.At, "scrape %d of %s is stamped %v before it was served", s.N, p.ID, ago)
 		case saved:
-			readings := append(whole(p.Scrape(s.N)), workload.Reading{Labels: p.Series("up"), V: 1})
-			p.writes = append(p.writes, &write{producer: p, t: t, readings: readings, sent: s.At, collector: s.Collector})
+			p.writes = append(p.writes, &write{producer: p, t: t, readings: p.scraped(s.N), sent: s.At, collector: s.Collector})
 		case s.At.Before(c.end) && !c.hasRival(s) && !c.neverPromised(s, failed) && !c.sharesStamp(s, stamps):
 			c.broke(Saved, s.At, "scrape %d of %s by %s is lost", s.N, p.ID, s.Collector)
 		}
@@ -152,6 +151,11 @@ func (c *checker) scrapes(p *history, dump []record.Series) {
 		c.keepShown(p, dump)
 	}
 	p.gaps = append(p.gaps, p.holes()...)
+}
+
+// scraped returns what a collector has of a host's scrape that succeeded.
+func (p *history) scraped(n int) []workload.Reading {
+	return append(whole(p.Scrape(n)), workload.Reading{Labels: p.Series("up"), V: 1})
 }
 
 func whole(halves [2][]workload.Reading) []workload.Reading {

@@ -13,14 +13,15 @@ import (
 )
 
 // senders checks hosts that have had two collectors. Plain selectors show each turn once, so a scrape may be missing
-// there. It must be on every server under its own collector's __sender__.
+// there. It must be whole on every server under its own collector's __sender__.
 func (c *checker) senders() {
 	for _, q := range c.Queries {
 		if q.Class != record.BySender {
 			continue
 		}
 		if reply := q.Reply(); q.OK() && reply.Data != nil {
-			c.keptBySender(q, reply.Data.Result)
+			c.keptBySender(q, ordinals(reply.Data.Result))
+			c.wholeBySender(q, reply.Data.Result)
 		} else {
 			c.broke(Recovers, q.Sent, "%s gives no samples by sender: %d %s", q.URL, q.Status, q.Body)
 		}
@@ -37,7 +38,7 @@ func (c *checker) keptStamps(host string) map[int]int64 {
 	if i < 0 || !c.happened(record.Contested, host, c.begin, c.end) {
 		return stamps
 	}
-	for _, s := range c.Queries[i].Reply().Data.Result {
+	for _, s := range ordinals(c.Queries[i].Reply().Data.Result) {
 		for _, point := range s.Values {
 			if s.Metric["instance"] == host {
 				stamps[int(point.V)] = point.T
@@ -47,19 +48,33 @@ func (c *checker) keptStamps(host string) map[int]int64 {
 	return stamps
 }
 
-// keepShown leaves a host's writes only the samples that a dump has, since the collector that is shown is chosen metric by metric.
-// Each series must have each turn once. A scrape that was read out of order is the only one that may leave a hole.
-func (c *checker) keepShown(p *history, dump []record.Series) {
-	shown := map[string][]record.Point{}
+func ordinals(all []record.Series) []record.Series {
+	return slices.DeleteFunc(slices.Clone(all), func(s record.Series) bool { return s.Metric["__name__"] != workload.Ordinal })
+}
+
+// pointsOf returns each series' points by its labels, as text.
+func pointsOf(dump []record.Series) map[string][]record.Point {
+	points := map[string][]record.Point{}
 	for _, s := range dump {
-		shown[labels.FromMap(s.Metric).String()] = s.Values
+		points[labels.FromMap(s.Metric).String()] = s.Values
 	}
+	return points
+}
+
+func placeOf(points []record.Point, t int64) (i int, found bool) {
+	return slices.BinarySearchFunc(points, t, func(point record.Point, t int64) int { return cmp.Compare(point.T, t) })
+}
+
+// keepShown leaves a host's writes only the samples that a dump has, since the collector that is shown is chosen metric by metric.
+// Each series must have each turn once, from the first to the last. A scrape that was read out of order is the only one that may leave a hole.
+func (c *checker) keepShown(p *history, dump []record.Series) {
+	shown := pointsOf(dump)
 	last := map[string]*write{}
 	for _, w := range p.writes {
 		w.readings = slices.DeleteFunc(w.readings, func(r workload.Reading) bool {
 			series := r.Labels.String()
 			points := shown[series]
-			i, found := slices.BinarySearchFunc(points, w.t, func(point record.Point, t int64) int { return cmp.Compare(point.T, t) })
+			i, found := placeOf(points, w.t)
 			if found {
 				if before := last[series]; before != nil && before.collector != w.collector && w.t-before.t < workload.Interval/2-jitter {
 					c.broke(Saved, time.UnixMilli(w.t), "%s has one turn at both %d and %d", series, before.t, w.t)
@@ -67,7 +82,11 @@ func (c *checker) keepShown(p *history, dump []record.Series) {
 				last[series] = w
 				return false
 			}
-			if i == 0 || i == len(points) || points[i].T-points[i-1].T <= workload.Interval*3/2+jitter {
+			atEdge := i == 0 || i == len(points)
+			if atEdge && w.t <= c.end.UnixMilli() && !value.IsStaleNaN(r.V) && !hasTurn(points, w.t) {
+				c.broke(Saved, time.UnixMilli(w.t), "%s does not reach to %d, where %s has a sample", series, w.t, w.collector)
+			}
+			if atEdge || points[i].T-points[i-1].T <= workload.Interval*3/2+jitter {
 				return true
 			}
 			p.gaps = append(p.gaps, hole{after: points[i-1].T, before: points[i].T})
@@ -79,6 +98,31 @@ func (c *checker) keepShown(p *history, dump []record.Series) {
 		})
 	}
 	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool { return len(w.readings) == 0 })
+}
+
+// hasTurn reports whether some point is less than an interval from a time.
+func hasTurn(points []record.Point, t int64) bool {
+	i, _ := placeOf(points, t-workload.Interval+1)
+	return i < len(points) && points[i].T < t+workload.Interval
+}
+
+// wholeBySender requires each scrape to have all its values under the sender that has its ordinal.
+func (c *checker) wholeBySender(q record.Query, all []record.Series) {
+	kept := pointsOf(all)
+	for _, ordinal := range ordinals(all) {
+		p := c.producers[ordinal.Metric["instance"]]
+		if p == nil {
+			continue
+		}
+		for _, scrape := range ordinal.Values {
+			for _, r := range p.scraped(int(scrape.V)) {
+				series := labels.NewBuilder(r.Labels).Set("__sender__", ordinal.Metric["__sender__"]).Labels().String()
+				if i, found := placeOf(kept[series], scrape.T); !found || kept[series][i].V != r.V {
+					c.broke(Saved, q.Sent, "%s lacks %v for %s at %d", q.URL, r.V, series, scrape.T)
+				}
+			}
+		}
+	}
 }
 
 func (c *checker) keptBySender(q record.Query, ordinals []record.Series) {

@@ -80,7 +80,7 @@ func (l *Load) audit(ctx context.Context, end time.Time) {
 	whole := l.whole(end)
 	for server := range l.Servers() {
 		l.dump(ctx, record.Dump, server, end)
-		bySender := workload.Query{Expr: fmt.Sprintf(`%s{job="host",__sender__!=""}[%ds]`, workload.Ordinal, int(whole.Seconds()))}
+		bySender := workload.Query{Expr: fmt.Sprintf(`{job="host",__sender__!=""}[%ds]`, int(whole.Seconds()))}
 		l.askOne(ctx, l.question(record.BySender, bySender, end, "min_coverage", "0"), server, patience)
 		for _, q := range workload.Declared {
 			l.askOne(ctx, l.question(record.Audit, q, end), server, patience)

@@ -43,11 +43,26 @@ func (c *check) lapsed(s *Series, last, t int64) bool {
 	if s.Scraped || last == 0 || t <= last+endAfter {
 		return false
 	}
-	exports, _ := s.search(last + 1)
-	return s.Exported && exports < 3 || slices.ContainsFunc(s.producer.series, func(other *Series) bool {
+	return c.isOfFinishedJob(s, t) || slices.ContainsFunc(s.producer.series, func(other *Series) bool {
 		i, _ := other.search(last + endAfter - overdue)
 		return slices.ContainsFunc(other.samples[i:], func(x sample) bool { return x.sent <= c.Returned })
 	})
+}
+
+// isOfFinishedJob reports whether under three exports of a series' resource were saved by the time it would have had to fall silent, to end by t.
+func (c *check) isOfFinishedJob(s *Series, t int64) bool {
+	exports := map[int64]bool{}
+	for _, other := range s.producer.series {
+		if !other.Exported || other.Labels.Get("job") != s.Labels.Get("job") || other.Labels.Get("cluster") != s.Labels.Get("cluster") {
+			continue
+		}
+		for _, x := range other.samples {
+			if x.t < t-endAfter && x.acked < c.Asked {
+				exports[x.t] = true
+			}
+		}
+	}
+	return s.Exported && len(exports) < 3
 }
 
 // endedBy reports whether a series may have lapsed, been left out or been signed off by a step, or its producer have been retired by marking

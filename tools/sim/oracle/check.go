@@ -187,7 +187,7 @@ func (c *check) checkWatermark() error {
 		if named && isAway(a) || !v.known() {
 			continue
 		}
-		if c.watermark > max(v.sealed, v.through+v.rhythm, v.strayedTo()) {
+		if c.watermark > max(v.sealed, v.through+v.rhythm, v.shownThrough, v.allPushedTo(labels.EmptyLabels())) {
 			return fmt.Errorf("%s is required, but has sealed only %d, with samples up to %d", v.id, v.sealed, v.through)
 		}
 		if named || !c.readsPresent() {
@@ -332,7 +332,7 @@ func (v *view) standing(t int64, group labels.Labels, away bool) (complete, miss
 	if slices.ContainsFunc(v.within(group), series.untimed) {
 		rhythm = max(rhythm, firstRhythm+v.limits.Overdue)
 	}
-	return t <= max(v.sealed, v.newest()+rhythm), missing || t > v.surelyComplete()
+	return t <= max(v.sealed, v.newest()+rhythm, v.allPushedTo(group)), missing || t > v.surelyComplete()
 }
 
 // surelyComplete is a time up to which the producer has sealed or pushed every series.

@@ -49,6 +49,7 @@ type producer struct {
 	arrivals []arrival
 	unstored []arrived
 	interval int64                   // of its scrapes
+	turns    map[int64]bool          // the timestamps of those
 	admitted map[[3]uint64]admission // the samples of each stream, epoch and sequence number
 	owed     []debt
 	scrapes  []batch.Span // from just before each began, by its collector's clock, until it returned
@@ -115,7 +116,7 @@ func New(shards int, limits Limits) *Oracle {
 
 func (o *Oracle) producer(id string) *producer {
 	if o.producers[id] == nil {
-		o.producers[id] = &producer{id: id, shard: batch.ShardOf(id, len(o.logs)), admitted: map[[3]uint64]admission{}, promised: batch.Never}
+		o.producers[id] = &producer{id: id, shard: batch.ShardOf(id, len(o.logs)), admitted: map[[3]uint64]admission{}, turns: map[int64]bool{}, promised: batch.Never}
 	}
 	return o.producers[id]
 }
@@ -288,6 +289,7 @@ func (o *Oracle) Took(id string, l labels.Labels, t, every int64) {
 func (o *Oracle) Scrapes(id string, t, takes, interval int64) {
 	p := o.producer(id)
 	p.interval = max(p.interval, interval)
+	p.turns[t] = true
 	p.scrapes = append(p.scrapes, batch.Span{From: t - 1, To: t + takes})
 }
 

@@ -48,7 +48,8 @@ func (p *producer) keep(l labels.Labels, s sample, a *arrival) bool {
 	if stray && s.t > in.last().t {
 		return true
 	}
-	a.news = a.news || later < 0 && !stray
+	copied := slices.ContainsFunc(in.kept[i+1:], func(x sample) bool { return x.pushed && p.turns[x.t] })
+	a.news = a.news || later < 0 && !stray && !copied
 	if i, had := in.search(s.t); !had {
 		in.samples = slices.Insert(in.samples, i, s)
 	}
@@ -130,6 +131,8 @@ func (p *producer) store(in *series, s sample, hidden bool) error {
 		shown := in.kept[sent]
 		shown.position = s.position
 		in.shown = slices.Insert(in.shown, i, shown)
+	case i == 0 || in.shown[i-1].marker():
+		return fmt.Errorf("%s was marked stale at %d, after no value", in.labels, s.t)
 	case !p.mayMark(in, s.t) && !p.signsOff(in, s):
 		return fmt.Errorf("%s was marked stale at %d without cause", in.labels, s.t)
 	default:
@@ -157,8 +160,15 @@ func (p *producer) mayMark(in *series, t int64) bool {
 	return slices.ContainsFunc(p.series, func(s *series) bool {
 		isUp := s.labels.Get(model.MetricNameLabel) == "up" // A push is a scrape only if it has one.
 		return slices.ContainsFunc(s.kept, func(scrape sample) bool {
-			return scrape.t == t && (!scrape.pushed || isUp) && !slices.ContainsFunc(in.kept, func(x sample) bool { return x.t == t && x.sameSender(scrape) })
+			return scrape.t == t && (scrape.pushed && isUp || !scrape.pushed && p.hasWhole(scrape)) && !slices.ContainsFunc(in.kept, func(x sample) bool { return x.t == t && x.sameSender(scrape) })
 		})
+	})
+}
+
+// hasWhole reports whether a collector has sealed a sample's scrape, or sent it from a spool.
+func (p *producer) hasWhole(x sample) bool {
+	return slices.ContainsFunc(p.arrivals, func(a arrival) bool {
+		return a.stream == x.stream && (a.kind == batch.Sequenced && a.seal >= x.t || a.kind == batch.Resend && a.position == x.position)
 	})
 }
 
@@ -178,11 +188,13 @@ func (p *producer) signsOff(in *series, marker sample) bool {
 func (c *check) checkShown(v *view) error {
 	for _, s := range v.matching {
 		for _, x := range s.kept {
-			if x.position > v.position() || x.marker() || x.t < max(c.Start, v.horizon()) || x.t > c.lastStep() {
+			read := x.t > c.Start-c.reach && x.t >= v.horizon() && x.t <= c.lastStep()
+			if x.position > v.position() || x.marker() || !read {
 				continue
 			}
 			i, shown := search(s.shown, x.t)
-			if shown && s.shown[i].unsent || !shown && (x.pushed && !v.pushesUp() || !s.standsIn(i, x, v.interval)) {
+			isScrape := !x.pushed || v.pushesUp()
+			if shown && s.shown[i].unsent || !shown && !(isScrape && s.standsIn(i, x, v.shownInterval(s), c.lastStep())) {
 				return fmt.Errorf("%s at %d is kept, and neither shown nor named", s.labels, x.t)
 			}
 		}
@@ -197,10 +209,43 @@ func (p *producer) pushesUp() bool {
 	})
 }
 
-// standsIn reports whether a shown sample beside a place is within an interval of one that is not shown.
-func (s series) standsIn(i int, x sample, interval int64) bool {
-	around := batch.Span{From: x.t - interval, To: x.t + interval}
-	return i > 0 && s.shown[i-1].t > around.From || i < len(s.shown) && s.shown[i].t < around.To
+// standsIn reports whether the shown samples beside a place leave no turn empty, up to a time, for a value that is not shown.
+func (s series) standsIn(i int, x sample, interval, until int64) bool {
+	next := batch.Forever
+	if i < len(s.shown) {
+		next = s.shown[i].t
+	}
+	if i == 0 || s.shown[i-1].marker() { // Two senders see a series begin up to an interval apart.
+		return next < x.t+interval && !s.shown[i].marker()
+	}
+	before := s.shown[i-1].t
+	sameTurn := x.t-before <= interval/2 || next-x.t <= interval/2 && !s.shown[i].marker()
+	return sameTurn || min(next, until)-before <= max(interval*155/100, s.stepBefore(x, interval))
+}
+
+// shownInterval is that of a producer's scrapes, once some sender has had two of a series.
+func (v *view) shownInterval(s series) int64 {
+	var heard []sample
+	for _, x := range s.kept {
+		if x.position > v.position() {
+			continue
+		} else if slices.ContainsFunc(heard, x.sameSender) {
+			return v.interval
+		}
+		heard = append(heard, x)
+	}
+	return firstRhythm
+}
+
+// stepBefore returns the gap before a sample if its sender's clock or turn has moved in that, and no scrape is missing. Otherwise it is 0.
+func (s series) stepBefore(x sample, interval int64) int64 {
+	i, _ := search(s.kept, x.t)
+	for _, before := range slices.Backward(s.kept[:i]) {
+		if before.sameSender(x) && x.t-before.t < 2*interval {
+			return x.t - before.t
+		}
+	}
+	return 0
 }
 
 // showsAtOnce reports whether a sample was shown by the record that brought it, and so was no copy and no standby's.
@@ -220,19 +265,29 @@ func (v *view) mayClash(group labels.Labels, span batch.Span) bool {
 func (v *view) newest() int64 { return max(v.through, v.shownThrough) }
 
 // heldBack returns the turns of the values that are kept and not shown for a reason: their sender has yet to show
-// its interval, or their counter has been reset, so that another sender's may be from either side of that.
+// its interval, or their counter has just been reset, so that another sender's may be from either side of that.
 func (v *view) heldBack(s series) (all []batch.Span) {
-	counter := strings.HasSuffix(s.labels.Get(model.MetricNameLabel), "_total") || s.last().h != nil
-	reset := counter && !slices.IsSortedFunc(s.kept, func(a, b sample) int { return cmp.Compare(a.count(), b.count()) })
 	for _, x := range s.kept {
 		if _, shown := search(s.shown, x.t); shown || x.position > v.position() {
 			continue
 		}
-		if first := s.kept[slices.IndexFunc(s.kept, x.sameSender)]; reset || first.t == x.t {
+		if first := s.kept[slices.IndexFunc(s.kept, x.sameSender)]; first.t == x.t || v.fallsNear(s, x.t) {
 			all = append(all, batch.Span{From: x.t - v.interval, To: x.t + v.interval})
 		}
 	}
 	return all
+}
+
+// fallsNear reports whether a counter falls, in all its senders' samples, so near a time that their clocks may differ on its side.
+func (v *view) fallsNear(s series, t int64) bool {
+	if !strings.HasSuffix(s.labels.Get(model.MetricNameLabel), "_total") && s.kept[0].h == nil {
+		return false
+	}
+	doubt := v.limits.Ahead + v.interval + v.delay()
+	near := slices.DeleteFunc(slices.Clone(s.kept), func(x sample) bool {
+		return x.marker() || x.position > v.position() || x.t < t-5*doubt || x.t > t+doubt
+	})
+	return !slices.IsSortedFunc(near, func(a, b sample) int { return cmp.Compare(a.count(), b.count()) })
 }
 
 func (s sample) count() float64 {
@@ -240,26 +295,4 @@ func (s sample) count() float64 {
 		return s.h.Count
 	}
 	return s.f
-}
-
-// strayedTo is how far strays may make a producer complete. One that comes once its collector's series has ended is a pusher's sample.
-func (v *view) strayedTo() int64 {
-	to := v.shownThrough
-	for _, s := range v.saved {
-		var scraped sample
-		for _, x := range s.kept {
-			if !x.pushed {
-				scraped = x
-			} else if scraped.position != 0 && x.position <= v.position() && v.endedBetween(scraped.position, x.position) {
-				to = max(to, x.t+longestRhythm)
-			}
-		}
-	}
-	return to
-}
-
-// endedBetween reports whether a series with no scrape from one position to another may have ended.
-func (v *view) endedBetween(from, to uint64) bool {
-	signedOff := slices.ContainsFunc(v.heard, func(a arrival) bool { return a.kind == batch.Retire && from <= a.position && a.position < to })
-	return signedOff || from < to && v.log[to].clock > v.log[from].clock+min(v.limits.Retire, endAfter)
 }

@@ -136,7 +136,9 @@ func (v *view) silence() int64 {
 	return v.now().clock - max(last.clock, v.now().since)
 }
 
-func (v *view) overdue() bool { return v.silence() > v.limits.Overdue+v.rhythm+v.delay()+1000 }
+func (v *view) overdue() bool {
+	return v.silence() > v.limits.Overdue+v.rhythm+v.delay()+1000 && !v.awaitsPush()
+}
 
 func (v *view) mustBeRetired() bool {
 	last := v.heard[len(v.heard)-1]
