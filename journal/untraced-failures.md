@@ -30,14 +30,17 @@ These are the first 400 seeds and 240 fleets from 40000000, by their last digits
 | 056 with restores | One query is refused as stale, 18 s after a restore. The next is answered. Why the watermark waits was not found. |
 | untidy fleets 071, 076, 164, 183 | Too much is named or withheld. They were not traced. |
 
-Of the next 1,600 seeds, and 400 each with restores and on the real log, 37 failed. The 14 whose symptom could be a wrong answer were looked at.
+Of the next 1,600 seeds, and 400 each with restores and on the real log, 37 failed. The 13 whose symptom could be a wrong answer were looked at.
 
 - One was the wrong answer again.
 - Three were faults of the stricter oracle, which are mended.
 - In three (653; 437 with restores; 572 on the real log), a push of half a scrape got the other half a stale marker, after the collector had been retired. The oracle does not allow that marker.
-- In seven, a host with stray pushes is named, and the oracle wants another state or count.
+- In six, a host with stray pushes is named, and the oracle wants another state or count.
 
-The other 23 name, withhold or refuse too much. So about one new seed in seventy still fails.
+The other 24 name, withhold or refuse too much. So about one new seed in seventy still fails.
+
+A seed stops at its first failure, which can hide a worse one. So the failing seeds were played again without the checks on states, counts, freshness and naming too much, and with that marker allowed.
+Five still stopped: 407, 1398, 1551, 1600 and 1801. In each, a silent collector's host gets stray pushes and is named, but counts as required or complete for longer than the oracle allows.
 
 The five seeds that had been dropped are back. One passes. The other four end at a limit, and each must end with just that symptom.
 
