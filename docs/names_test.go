@@ -12,7 +12,7 @@ import (
 	"testing"
 )
 
-// Some of the glossary's old names, such as run and line, are also ordinary words. These are the others.
+// Some of the journal's old names, such as run and line, are also ordinary words. These are the others.
 var retiredWords = strings.Fields(`attendance audience bulletin census charter cohort deaf excerpt guest heir journal knock
 	lineup memo outline outlook overhear patience roomy rush seat shun speaker stance tally tallies yardstick`)
 
@@ -34,7 +34,7 @@ func TestRetiredWordsStayOutOfNames(t *testing.T) {
 			for _, word := range words.FindAllString(name.Name, -1) {
 				word = strings.ToLower(word)
 				if slices.Contains(retiredWords, word) || slices.Contains(retiredWords, strings.TrimSuffix(word, "s")) {
-					t.Errorf("%s: %s has the word %q; glossary.md has the usual one under Old names", files.Position(name.Pos()), name.Name, word)
+					t.Errorf("%s: %s has the word %q; journal/old-names.md has the usual one", files.Position(name.Pos()), name.Name, word)
 				}
 			}
 		}

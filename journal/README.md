@@ -2,7 +2,7 @@
 
 One entry for each decision: the problem, what was tried, what was measured, and why we chose as we did. Entries are history, and one that has been
 overtaken points to what replaced it. [docs/architecture.md](../docs/architecture.md) says how things are now.
-Older entries use names that have since changed, and [the glossary](../docs/glossary.md#old-names) translates them.
+Older entries use names that have since changed, and [old-names](old-names.md) translates them.
 
 ## The idea
 

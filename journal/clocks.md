@@ -4,7 +4,7 @@ One wrong wall clock, even for seconds, could mute every page for an hour, refus
 We chose one clock for the whole cluster, which runs on monotonic time and on which wall clocks only vote. With one server down and another ten minutes
 slow, clean answers had been up to 111 s stale; now the worst lag in that test was 15 s, and no push was refused.
 
-[`internal/clock`](../internal/clock/doc.go) teaches how it works, and [operating.md](../docs/operating.md#clocks) says what each kind of wrong clock costs.
+[`internal/clock`](../internal/clock/doc.go) teaches how it works, and [clocks.md](../docs/clocks.md) says what each kind of wrong clock costs.
 
 ## What there was
 

@@ -2,7 +2,7 @@
 
 This was its changelog, which had grown to a line for each fix. Later designs have replaced much of what it describes.
 
-This version only fixes bugs, each of which has [an entry in the journal](bugs). **The format is now 5**, and [the upgrade](../docs/operating.md#versions) is rolling.
+This version only fixes bugs, each of which has [an entry in the journal](bugs). **The format is now 5**, and [the upgrade](../docs/upgrading.md) is rolling.
 Fixes to what a shard makes of its log take effect once the cluster is in that format.
 Format 5 changed while this version was being made. This version does not start beside a server of a build from that time, or on its folder. It restores the backups of `79cd8899`, and refuses those of earlier such builds. `server.json` and the status say `released_format` to tell the two apart.
 
@@ -215,8 +215,8 @@ Format 5 changed while this version was being made. This version does not start 
 - A file that has lost samples is cleaned of deleted ones too, and deleting the lost time ends its refusals. A recovery that blanks a collector's batch keeps the samples of its later ones.
 - A server that loses its disk while a shard moves off it is not ready until that shard has three replicas again.
 - A server whose machine was suspended gives up its leases, and asks for the time before it judges a query or a sample. A step ahead of its wall clock delays its queries for up to 1.5 s.
-- [The retention](../docs/operating.md#retention) is shortened only once every founder has been given the flag. A restart without it, a restore and a server that joined all keep the cluster's.
-- A jump of most [clocks](../docs/operating.md#clocks) must last the longer the further it is before it is followed, also after a reboot, and makes no sample or archived step old enough to be deleted.
+- [The retention](../docs/storage.md#retention) is shortened only once every founder has been given the flag. A restart without it, a restore and a server that joined all keep the cluster's.
+- A jump of most [clocks](../docs/clocks.md) must last the longer the further it is before it is followed, also after a reboot, and makes no sample or archived step old enough to be deleted.
 - A jump of the servers' clocks is not followed while half of the collectors are over a minute behind it, so the cluster goes on as soon as it is taken back. Collectors send the header `Vouch-Witness`.
 - Files of archives that a recovery has left unlisted are kept in `archives/unlisted`.
 - On a full disk, the retention deletes files without waiting for a checkpoint. `backup.json` has a checksum.

@@ -169,4 +169,4 @@ A view that is used daily or weekly is kept from its second visit on, for as lon
 
 ## Bytes on disk
 
-[The sizing table](../docs/operating.md#how-much-disk) was checked again. The runs above left 1.74 GB on each replica for 1.2 billion samples, and VictoriaMetrics 1.47 GB. An hour of a real node exporter's 900 series, whose scrapes were up to 2 ms off, took 1.16 bytes a sample in chunks alone, and 0.80 at even times.
+[The sizing table](../docs/storage.md#how-much-disk) was checked again. The runs above left 1.74 GB on each replica for 1.2 billion samples, and VictoriaMetrics 1.47 GB. An hour of a real node exporter's 900 series, whose scrapes were up to 2 ms off, took 1.16 bytes a sample in chunks alone, and 0.80 at even times.

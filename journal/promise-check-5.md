@@ -127,7 +127,7 @@ New scripts, on both commits:
 | --- | --- |
 | Two real Alertmanagers. Each is killed and frozen in turn, while servers die, are cut off for 160 s, or reach only one. | Every beat was paged and resolved in time, and no other alert came. **Some were heard twice,** which is breach 1. None was on `4bb5b2ea`. |
 | Deletions while shards move, in three joins and three drains, with a server of the move killed or frozen. | Held, also after a crash of all and a restore. On `9db10ea0`, 36 of 39 deletions were acknowledged during a move. |
-| All volumes are rolled back: once, twice, with the collectors restarted, and without a reboot. Then all are emptied. | Held: every answer about a lost time had a warning, also after a lost disk and a crash. A first form of the script expected the cluster to go on without a reboot. It then waits for `vouch recover`, which [operating.md](../docs/operating.md#lost-and-damaged-disks) now says. |
+| All volumes are rolled back: once, twice, with the collectors restarted, and without a reboot. Then all are emptied. | Held: every answer about a lost time had a warning, also after a lost disk and a crash. A first form of the script expected the cluster to go on without a reboot. It then waits for `vouch recover`, which [recovering.md](../docs/recovering.md#lost-and-damaged-disks) now says. |
 | A bit flips in every file of a collector, and a series goes meanwhile. | Held. A sound spool was kept. |
 
 ## Promises that were added

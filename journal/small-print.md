@@ -31,7 +31,7 @@ This is what became of them. All that is *open* is among [the known issues](../d
 | A flood resets connections, and slows other queries. | [Both](bugs/a-new-connection-is-closed-in-a-flood.md) causes that we found [are fixed](bugs/copying-a-large-result-stalled-the-others.md). [guarantees.md](../docs/guarantees.md) has the runs. |
 | A new expression is refused in a flood. | [Open](bugs/a-new-text-is-refused-in-a-flood.md). |
 | A write token that makes up thousands of hosts is not held back. | It may write for any host, so it sends just what a fleet that grows does. |
-| A full server passes `--memory` under churn. | [Fixed](bugs/full-server-keeps-growing.md). [Two things](../docs/operating.md#memory) are still outside the bound. |
+| A full server passes `--memory` under churn. | [Fixed](bugs/full-server-keeps-growing.md). [Two things](../docs/storage.md#memory) are still outside the bound. |
 | A collector that starts with a wrong clock drops its spool. | [Fixed](bugs/a-wrong-clock-at-the-start-cost-the-spool.md). Two rarer cases are open. |
 | A pair's old samples get a 2xx and are dropped. | [Fixed](bugs/pair-drops-scrapes.md), but [not at a change of interval](bugs/pair-at-a-change-of-interval.md). |
 | A recording rule hides what is sent under its name. | [Fixed](bugs/copies-of-recorded-series-count-twice.md). What may be a copy is left out with a warning, and can be selected. |

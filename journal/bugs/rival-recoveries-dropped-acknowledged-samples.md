@@ -10,4 +10,4 @@
 
 **Test.** `TestTwoRecoveriesThatEachKeptAStreamKnowOfEachOther` in `internal/log/consensus`.
 
-**Cost.** Such sides now refuse queries and samples until an operator empties one, as [the guide](../../docs/operating.md) says. Nothing that is stored or sent has changed.
+**Cost.** Such sides now refuse queries and samples until an operator empties one, as [the guide](../../docs/recovering.md) says. Nothing that is stored or sent has changed.

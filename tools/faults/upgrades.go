@@ -68,7 +68,7 @@ func (s *stage) awaitFormat(want int) {
 	})
 }
 
-// upgrade keeps to the order of docs/operating.md. One host stays on the last release.
+// upgrade keeps to the order of docs/upgrading.md. One host stays on the last release.
 func upgrade(s *stage) {
 	before := s.status(s.Servers[0]).Format
 	s.install(s.newBuild, s.Servers[0])
