@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// maxRemembered bounds the producers.
+	maxRemembered = 500_000
 	// backlogTurns is how many such pushes are with the cluster at once. It doubles each time that the line has not
 	// been empty for widenEvery, so senders catch up however many they are and however far away the cluster is.
 	// Not sooner: a line that lasts may mean a cluster that is short of cores, and more turns then only add repairs.

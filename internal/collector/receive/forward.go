@@ -112,10 +112,11 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if !confined {
 		r.intervals.watch(p, r.cluster.Clock().Now().UnixMilli())
 	}
+	r.seriesLists.age(r.cluster.Clock().Now().UnixMilli())
 	for i := range p.groups {
 		switch g := &p.groups[i]; {
 		case only == nil:
-			if digest, ok := r.seriesLists.find(g.producer, g.fingerprint); !ok || !out.addByDigest(p, g, digest) {
+			if digest, ok := r.seriesLists.find(g.fingerprint); !ok || !out.addByDigest(p, g, digest) {
 				out.addWithSeriesList(p, g)
 			}
 		case only[g.producer]:
@@ -165,7 +166,7 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 		case v.Outcome == batch.Saved:
 			result.countSaved(b, v)
 			if b.teaches != (batch.Digest{}) {
-				r.seriesLists.remember(b.producer, b.fingerprint, b.teaches)
+				r.seriesLists.remember(b.fingerprint, b.teaches)
 			}
 		case v.Outcome == batch.Invalid:
 			result.addMany(b.floats+b.histograms, "all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)

@@ -70,6 +70,11 @@ func (l List) After(series []labels.Labels) List {
 	return List{l.common, append(shapes, l.shapes...)}
 }
 
+// Extended returns the list with more shapes at its end. Like append, it may be called only once for a list.
+func (l List) Extended(shapes []labels.Labels) List {
+	return List{l.common, append(l.shapes, shapes...)}
+}
+
 // At returns all the labels of a series. It allocates them.
 func (l List) At(i int) labels.Labels {
 	if len(l.common) == 0 {

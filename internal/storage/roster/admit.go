@@ -106,8 +106,9 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 		r.noteOversized(in)
 	}
 	if names != nil {
-		p.lists.remember(seriesList{b.Samples.Digest, columns, r.position}, len(p.columns))
+		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, len(p.columns))
 	}
+	in.list = p.lists.find(b.Samples.Digest, r.position)
 	r.describe(b.Metadata)
 	if b.Imported {
 		r.noteImport(p, b.Import)
@@ -140,6 +141,7 @@ func (r *Roster) passToLane(in *intake) {
 		learner.FindStrays()
 	}
 	r.save(in)
+	in.noteSaved()
 	r.nameMixedCounters(in)
 	r.endRefusals(in)
 	learner.Samples = in.samples
@@ -156,6 +158,10 @@ func (r *Roster) passToLane(in *intake) {
 		p.heard = r.clock
 	}
 	r.change.mayWait = outcome.MayWait
+	if outcome.MayWait {
+		r.noteUnjudged(p, in.sender, learner.Events)
+		r.change.settlesLater = p.maySettleLater(in.samples)
+	}
 	if outcome.Review && outcome.MayWait {
 		p.Changed = true
 	} else if outcome.Review {

@@ -38,6 +38,7 @@ type Catalog struct {
 
 	jobs     atomic.Pointer[[]labels.Labels] // worked out when first asked for
 	division atomic.Pointer[division]        // likewise
+	alike    atomic.Int32                    // so many of its first series are known to be of one member
 }
 
 // traits are what a catalog has of its producer's settings and senders.
@@ -67,13 +68,20 @@ func (c *Catalog) Base() *Catalog { return cmp.Or(c.base, c) }
 
 // follow is for a catalog that no reader has seen yet. It reports whether the same selectors can match as in the old.
 func (c *Catalog) follow(old *Catalog) bool {
-	if old == nil || c.renumbered != old.renumbered || c.Born != old.Born || c.times != old.times || !slices.Equal(c.entries, old.entries) ||
+	if old == nil || c.renumbered != old.renumbered || c.Born != old.Born || c.times != old.times || !equalEntries(c.entries, old.entries) ||
 		!slices.EqualFunc(c.pauses, old.pauses, (*earlierPause).equal) {
 		return false
 	}
 	c.base, c.names, c.entries, c.pauses = old.Base(), old.names, old.entries, old.pauses
 	allUnlisted := func(a *Absence) bool { return a.Unlisted != nil }
 	return !slices.ContainsFunc(c.absences, allUnlisted) && !slices.ContainsFunc(old.absences, allUnlisted)
+}
+
+// inheritAlike spares a new catalog the pass that the old one has made.
+func (c *Catalog) inheritAlike(old *Catalog) {
+	if c.renumbered == old.renumbered && c.times.members == old.times.members && labels.Equal(c.Common, old.Common) {
+		c.alike.Store(max(old.alike.Load(), old.Base().alike.Load()))
+	}
 }
 
 // Names returns the labels of all the series.
@@ -136,36 +144,75 @@ func (c *Catalog) Jobs() []labels.Labels {
 	return jobs
 }
 
-// catalog reuses what it can of the last one, which may be nil.
+// catalog reuses what it can of the last one, which may be nil. While the producer waits to be added up, it only adds the new series.
 func (p *Producer) catalog(old *Catalog) *Catalog {
-	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.Labels.List, entries: make([]catalogEntry, len(p.columns)),
-		absences: slices.Concat(p.absences, p.verdict, p.openUnpublished(), p.openRefusals()), times: traits{p.Times, p.Members, p.grade(), p.hasFinished()}, renumbered: p.renumbered, forgotten: p.Forgotten}
+	if p.postponed != nil && p.postponed.restored != nil {
+		old = p.postponed.restored
+		p.postponed.restored = nil
+	}
+	c := &Catalog{ID: p.ID, Born: p.earliest, renumbered: p.renumbered, forgotten: p.Forgotten}
+	c.absences = slices.Concat(p.absences, p.verdict, p.openUnpublished(), p.unjudgedAbsences(), p.openRefusals())
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
-	kept, pauses := 0, []*earlierPause(nil)
-	if old != nil && old.renumbered == c.renumbered {
-		kept, c.Common, pauses = copy(c.entries, old.entries), old.Common, old.pauses
-		c.shareAbsences(old)
+	if old == nil || old.renumbered != c.renumbered {
+		old = new(Catalog)
 	}
-	for i := range p.columns {
-		if i >= kept {
-			l := p.Labels.At(i)
-			c.entries[i] = catalogEntry{added: p.columns[i].added, metric: absence.MetricHash(l.Get(model.MetricNameLabel))}
-			if i == 0 {
-				c.Common = l
-			}
-			c.Common = absence.Intersect(c.Common, l)
-		}
-		c.entries[i].ended, c.entries[i].began, c.entries[i].pause = 0, 0, interlude{}
-		if first := p.columns[i].first; first != batch.Forever && first > p.earliest+startingTogether {
-			c.entries[i].began = uint32((first + 999) / 1000)
-		}
-		s := &p.columns[i]
-		if p.Ended(int32(i)) {
-			c.entries[i].ended = uint32(max(1, (s.last+999)/1000))
-		}
+	c.Common = old.Common
+	c.shareAbsences(old)
+	if p.postponed != nil && !p.addedUp && old.entries != nil && old.Born == c.Born {
+		c.entries = old.entries
+		c.pauses = old.pauses
+		c.times = traits{p.Times, p.Members, old.times.grade, old.times.finished}
+		p.withNewSeries(c).inheritAlike(old)
+		return c
 	}
-	c.addPauses(p, pauses)
+	p.addedUp = false
+	c.times = traits{p.Times, p.Members, p.grade(), p.hasFinished()}
+	c.entries = make([]catalogEntry, len(old.entries), len(p.columns))
+	for i, e := range old.entries {
+		c.entries[i] = p.entry(i, e.metric)
+	}
+	p.withNewSeries(c).addPauses(p, old.pauses)
 	return c
+}
+
+// withNewSeries completes a catalog's entries. It only appends, so an older catalog may have the same array.
+func (p *Producer) withNewSeries(c *Catalog) *Catalog {
+	c.names = p.Labels.List
+	for i := len(c.entries); i < len(p.columns); i++ {
+		l := p.Labels.At(i)
+		c.entries = append(c.entries, p.entry(i, absence.MetricHash(l.Get(model.MetricNameLabel))))
+		if i == 0 {
+			c.Common = l
+		}
+		c.Common = absence.Intersect(c.Common, l)
+	}
+	return c
+}
+
+// entry leaves out the series' pauses.
+func (p *Producer) entry(column int, metric uint32) catalogEntry {
+	s := &p.columns[column]
+	e := catalogEntry{added: s.added, metric: metric}
+	if s.first != batch.Forever && s.first > p.earliest+startingTogether {
+		e.began = uint32((s.first + 999) / 1000)
+	}
+	if p.Ended(int32(column)) {
+		e.ended = uint32(max(1, (s.last+999)/1000))
+	}
+	return e
+}
+
+// sharedEntries counts those that two lists are known to begin with, because they have one array.
+func sharedEntries(a, b []catalogEntry) int {
+	if n := min(len(a), len(b)); n > 0 && &a[0] == &b[0] {
+		return n
+	}
+	return 0
+}
+
+func equalEntries(a, b []catalogEntry) bool {
+	n := sharedEntries(a, b)
+	return slices.Equal(a[n:], b[n:])
 }
 
 // shareAbsences uses the old catalog's descriptions of unlisted series where they have not changed. Those take

@@ -29,7 +29,7 @@ const (
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
 	return []*int64{&p.seal, &p.complete, &p.lateSeal, &p.Through, &p.earliest, &p.heard, &p.Arrived, &p.Returned,
-		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.refusedUntil, &p.waitingSince, &p.importedFrom, &p.importCut}
+		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.refusedUntil, &p.importedFrom, &p.importCut}
 }
 
 func (l *Limits) durations() []*time.Duration {
@@ -68,6 +68,7 @@ func (r *Roster) Checkpoint() []byte {
 		e.putNames(p.Labels.List)
 		p.encode(&e.Encbuf)
 	}
+	r.encodePostponed(&e)
 	r.encodeHosts(&e.Encbuf)
 	r.rivals.Encode(&e.Encbuf)
 	r.encodeSenderNames(&e.Encbuf)
@@ -134,7 +135,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	for _, p := range r.producers {
 		r.classify(p, p.Labels.List)
 		r.account(p)
-		p.Changed = p.waitingSince != 0
+		p.Changed = p.postponed != nil
 	}
 	r.findImportCut()
 	r.decodeLate(&d, format == checkpointFormat)
@@ -162,6 +163,7 @@ func (r *Roster) decodeProducers(d *labelDecoder) {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		r.decodeProducer(r.add(d.Text(), len(r.producers)), d.names(), &d.Decoder)
 	}
+	r.decodePostponed(d)
 	r.decodeHosts(&d.Decoder)
 	r.rivals.Decode(&d.Decoder)
 	r.decodeSenderNames(&d.Decoder)
@@ -202,6 +204,8 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 			e.PutUvarint(int(i))
 		}
 		e.PutUvarint64(l.used)
+		e.PutUvarint64(l.saved[0])
+		e.PutUvarint64(l.saved[1])
 	}
 	e.PutUvarint(len(p.senders))
 	for _, s := range p.senders {
@@ -240,6 +244,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	for range d.Count() {
 		list := p.decodeList(d)
 		list.used = d.Uvarint64()
+		list.saved = savedBatches{d.Uvarint64(), d.Uvarint64()}
 		p.lists.remember(list, len(p.columns))
 	}
 	p.senders = make([]*sender, d.UpTo(publish.MaxLanes))

@@ -27,6 +27,7 @@ const maxDeletions = 32
 func (r *Roster) Distrust(through int64) {
 	for _, p := range r.producers {
 		p.Foreign = max(p.Foreign, min(through, p.Through))
+		p.lists.forgetSaved()
 	}
 }
 

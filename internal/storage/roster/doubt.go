@@ -40,7 +40,7 @@ func (r *Roster) dropReplays(in *intake) (unsure bool) {
 			}
 		}
 	}
-	if in.doubtful {
+	if in.doubtful && !r.findRepeated(in) {
 		search(in.samples, r.sentBy(p, in.sender))
 	}
 	kept, surelyKept := 0, r.surelyKept()

@@ -31,6 +31,7 @@ type intake struct {
 	producer *Producer
 	sender   *sender // nil until it has had a sample taken
 	batch    *batch.Batch
+	list     *seriesList     // nil unless the producer keeps it
 	columns  []int32         // of the batch's series, or -1 where the producer has none
 	names    []labels.Labels // of those, unless its list was known
 	samples  []Sample

@@ -21,7 +21,11 @@ func (p *Producer) KnownLists() KnownLists {
 // Find returns the list that a digest stood for, or nil.
 func (k KnownLists) Find(digest batch.Digest) batch.SeriesList {
 	var list batch.Samples
-	for _, column := range k.lists.find(digest, 0) {
+	known := k.lists.find(digest, 0)
+	if known == nil {
+		return nil
+	}
+	for _, column := range known.columns {
 		list.Add(k.names.At(int(column)), nil, nil)
 	}
 	return list.SeriesList

@@ -24,6 +24,7 @@ type seriesList struct {
 	digest  batch.Digest
 	columns []int32
 	used    uint64 // the position of its last use
+	saved   savedBatches
 }
 
 // seriesLists are in order of their digests.
@@ -38,13 +39,13 @@ func (l *seriesLists) search(digest batch.Digest) (int, bool) {
 }
 
 // find returns nil for a digest that is not known.
-func (l *seriesLists) find(digest batch.Digest, position uint64) []int32 {
+func (l *seriesLists) find(digest batch.Digest, position uint64) *seriesList {
 	i, known := l.search(digest)
 	if !known {
 		return nil
 	}
 	l.all[i].used = position
-	return l.all[i].columns
+	return &l.all[i]
 }
 
 // remember lets later batches leave out their list, if all of its series exist. The producer has so many. The lists that have been unused longest make room.
@@ -76,9 +77,11 @@ func (r *Roster) resolve(p *Producer, b *batch.Batch) (series []int32, names []l
 	if len(s.SeriesList) > 0 {
 		s.Digest = s.SeriesList.Digest()
 	}
-	if series = p.lists.find(s.Digest, r.position); series == nil && len(s.SeriesList) == 0 {
+	if known := p.lists.find(s.Digest, r.position); known != nil {
+		series = known.columns
+	} else if len(s.SeriesList) == 0 {
 		return nil, nil, batch.Verdict{Outcome: batch.UnknownSeriesList}
-	} else if series == nil {
+	} else {
 		var err error
 		if names, err = s.SeriesList.Decode(); err != nil {
 			return nil, nil, invalid("bad series: %v", err)

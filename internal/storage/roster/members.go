@@ -73,7 +73,8 @@ func (c *Catalog) founders() []int {
 		return nil
 	}
 	first := by.Key(shapes[0])
-	if !slices.ContainsFunc(shapes, func(l labels.Labels) bool { return by.Key(l) != first }) {
+	if !slices.ContainsFunc(shapes[c.alike.Load():], func(l labels.Labels) bool { return by.Key(l) != first }) {
+		c.alike.Store(int32(len(shapes)))
 		return nil
 	}
 	type target struct {

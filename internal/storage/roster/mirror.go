@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 	"unique"
 
@@ -137,16 +138,29 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	} else if kept == 0 {
 		c.Common = d.labels()
 	}
-	more := d.Count()
-	shapes := append(make([]labels.Labels, 0, int(kept)+more), old.names.Shapes()[:kept]...)
-	c.entries = append(make([]catalogEntry, 0, int(kept)+more), old.entries[:kept]...)
-	for range more {
-		l := d.labels()
-		metric := cmp.Or(l.Get(model.MetricNameLabel), c.Common.Get(model.MetricNameLabel))
-		shapes, c.entries = append(shapes, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: absence.MetricHash(metric)})
+	shapes := make([]labels.Labels, d.Count())
+	if kept == uint64(len(old.entries)) {
+		c.entries = old.entries
+	} else {
+		c.entries = slices.Clone(old.entries[:kept])
 	}
-	c.names = shape.NewList(c.Common, shapes)
-	if !d.endings(c.entries) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
+	c.entries = slices.Grow(c.entries, len(shapes))
+	for i := range shapes {
+		shapes[i] = d.labels()
+		metric := cmp.Or(shapes[i].Get(model.MetricNameLabel), c.Common.Get(model.MetricNameLabel))
+		c.entries = append(c.entries, catalogEntry{added: d.Uvarint64(), metric: absence.MetricHash(metric)})
+	}
+	if kept > 0 && kept == uint64(len(old.entries)) {
+		c.names = old.names.Extended(shapes)
+	} else {
+		c.names = shape.NewList(c.Common, slices.Concat(old.names.Shapes()[:kept], shapes))
+	}
+	changed := d.endings(len(c.entries))
+	if shared := sharedEntries(c.entries, old.entries); slices.ContainsFunc(changed, func(e ending) bool { return int(e.series) < shared }) {
+		c.entries = slices.Clone(c.entries)
+	}
+	setEndings(c.entries, changed)
+	if d.Err() != nil || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
 	for _, field := range fieldsOf(&c.times.times) {
@@ -157,20 +171,22 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	c.times.finished = d.Byte() != 0
 	c.absences = absence.ReadAll(&d.Decoder, old.absences, len(c.entries))
 	c.pauses = readPauses(&d.Decoder, old.pauses)
+	c.inheritAlike(old)
 	return c
 }
 
-func (d *labelDecoder) endings(into []catalogEntry) (ok bool) {
+// endings are those of a catalog with so many series.
+func (d *labelDecoder) endings(series int) (all []ending) {
 	var e ending
 	for range d.Count() {
 		e = ending{e.series + d.Uvarint32(), e.ended + uint32(d.Varint64()), e.began, e.pause}
 		e.began += uint32(d.Varint64())
 		e.pause.left += uint32(d.Varint64())
 		e.pause.back += uint32(d.Varint64())
-		if int(e.series) >= len(into) {
-			return false
+		if !d.Require(int(e.series) < series) {
+			return nil
 		}
-		into[e.series].ended, into[e.series].began, into[e.series].pause = e.ended, e.began, e.pause
+		all = append(all, e)
 	}
-	return true
+	return all
 }

@@ -29,7 +29,6 @@ type Producer struct {
 	heard    int64 // the log time of its last news
 	interval int64 // the shortest usual interval among its series
 
-	waitingSince  int64        // when its verdict was first put off, or 0; see putOff
 	refusedUntil  int64        // see sealRetired
 	shownUntil    int64        // what was unshown up to here is among its absences
 	excusedUntil  int64        // its silence may be a server's doing; see trouble.go
@@ -39,6 +38,8 @@ type Producer struct {
 	senders []*sender       // by the numbers of their lanes; nil where one has been released
 	splice  *publish.Splice // nil until it has had a second sender
 	lists   seriesLists
+
+	postponed *postponement // nil unless it waits to be added up
 
 	reborn                  map[int32]uint32 // by column, the end of the newest pause that is forgotten; see forgetEarlierLives
 	importedFrom, importCut int64            // see noteImport
@@ -58,6 +59,7 @@ type Producer struct {
 	renumbered   uint64 // counts the times that they lost some
 	touched      bool
 	recatalog    bool
+	addedUp      bool // since its last catalog
 	repaired     bool
 
 	history        history // published, guarded by the roster's lock, like the next three

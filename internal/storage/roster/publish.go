@@ -35,7 +35,7 @@ func (p *Producer) progress(position uint64) Progress {
 		g.State = Absent
 	}
 	if g.State == Absent {
-		g.excuse = p.excuse()
+		g.excuse = p.currentExcuse()
 		g.excuse.until = max(g.excuse.until, uint32(p.excusedUntil/1000))
 	}
 	return g

@@ -50,13 +50,14 @@ func (r *Roster) readSaved(names shape.List, refs []storage.SeriesRef, after []i
 
 // A change is what has happened to the producer in hand since it was last concluded.
 type change struct {
-	born      []int32
-	from      int64 // the oldest sample that has been published, or unrevised
-	published int   // samples
-	revises   bool  // an answer that has been given may change
-	marked    bool  // the roster has published a stale marker
-	mayWait   bool  // see lane.Outcome
-	reviewed  bool
+	born         []int32
+	unjudged     []lane.Event // see putoff.go
+	from         int64        // the oldest sample that has been published, or unrevised
+	published    int          // samples
+	revises      bool         // an answer that has been given may change
+	mayWait      bool         // see lane.Outcome
+	settlesLater bool         // see maySettleLater
+	reviewed     bool
 }
 
 // save stores a batch's new samples: in the published series if they go straight there, and otherwise in their sender's own.
@@ -163,7 +164,11 @@ func (r *Roster) lookUpPublished(p *Producer, samples []Sample) {
 
 // publishOwn is for the samples that the roster itself has decided on. One that the store will not take is named.
 func (r *Roster) publishOwn(p *Producer, samples []Sample) {
-	r.change.marked = r.change.marked || slices.ContainsFunc(samples, Sample.IsMarker)
+	for i := range samples {
+		if s := &samples[i]; s.IsMarker() {
+			r.change.unjudged = append(r.change.unjudged, lane.Event{Column: s.Series, T: s.T})
+		}
+	}
 	r.lookUpPublished(p, samples)
 	r.publishSamples(p, nil, samples, func(s *Sample, _ error) { r.noteEpisode(s.T, s.T+lookback).Series.Add(s.Series) })
 }

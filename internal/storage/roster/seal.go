@@ -26,13 +26,13 @@ type arrivalStats struct {
 
 // judge runs a producer's timers.
 func (r *Roster) judge(p *Producer) {
-	if r.isWaiting(p) {
+	if r.keepsWaiting(p) {
 		if p.splice != nil && p.splice.Due() <= r.clock {
 			r.change.mayWait = true
 			r.conclude(p)
 		}
 		return
-	} else if p.waitingSince != 0 {
+	} else if p.postponed != nil {
 		r.conclude(p)
 	}
 	retireAfter := p.Times.Retire.Milliseconds()
@@ -103,27 +103,6 @@ func (r *Roster) conclude(p *Producer) {
 	r.listChange(p)
 }
 
-// longestWait is for how long the pieces of a backlog are gathered, unless they make a whole scrape sooner.
-const longestWait = 2000
-
-func (r *Roster) isWaiting(p *Producer) bool {
-	return p.waitingSince != 0 && r.clock < p.waitingSince+longestWait
-}
-
-// putOff only publishes what is due, and reports whether that will do for now. The seal does not rise meanwhile, so what
-// the old verdict names is more than enough.
-func (r *Roster) putOff(p *Producer) bool {
-	r.decideAndNote(p)
-	if !p.Changed || r.change.marked || p.waitingSince != 0 && !r.isWaiting(p) {
-		return false
-	}
-	p.waitingSince = cmp.Or(p.waitingSince, r.clock)
-	if p.splice != nil {
-		p.complete = min(p.complete, p.splice.Hold())
-	}
-	return true
-}
-
 func (r *Roster) decideAndNote(p *Producer) {
 	sofar := r.change.published
 	r.decide(p)
@@ -136,11 +115,11 @@ func (r *Roster) decideAndNote(p *Producer) {
 
 func (r *Roster) addUpLanes(p *Producer) {
 	for s := range p.lanes {
-		if p.waitingSince != 0 && s.HasUnreviewedNews() {
+		if p.postponed != nil && s.HasUnreviewedNews() {
 			r.review(p, s, true)
 		}
 	}
-	p.waitingSince = 0
+	p.postponed = nil
 	for s := range p.lanes {
 		if p.Shared && p.Changed && s.YieldStrays() {
 			r.review(p, s, false)
@@ -177,7 +156,7 @@ func (r *Roster) listChange(p *Producer) {
 	} else if c.revises {
 		r.revise(p, c.from)
 	}
-	*c = change{from: unrevised, born: c.born[:0]}
+	*c = change{from: unrevised, born: c.born[:0], unjudged: c.unjudged[:0]}
 }
 
 // stateOfLanes is Live if any lane is, and Retired once some have retired and the rest are owed nothing.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
@@ -184,6 +185,25 @@ func (r *Roster) offer(in *intake, refuse func(*Sample, error)) {
 	r.straight = straight
 	r.keep(in, kept, refuse)
 	r.kept = kept
+	p.Changed = p.Changed || p.namesUnsealed()
+	for i := 0; i < len(kept) && !p.Changed; i++ {
+		p.Changed = p.splice.Unsealed(kept[i].Series) != batch.Forever
+	}
+}
+
+// unsealed names the series that have a value waiting which the seal does not wait for.
+func (p *Producer) unsealed() []*Absence {
+	var named absence.Builder
+	for i := range int32(len(p.columns)) {
+		named.Add(unpublished(batch.Span{From: p.splice.Unsealed(i) - 1, To: unbounded}), i)
+	}
+	return named.Done()
+}
+
+// namesUnsealed reports whether the verdict has any such series, and so changes with whatever ends a wait.
+func (p *Producer) namesUnsealed() bool {
+	n := len(p.unshownGaps)
+	return n > 0 && p.unshownGaps[n-1].Reason == absence.Unpublished
 }
 
 // keep stores some of a batch's samples in their sender's own series.
@@ -230,9 +250,10 @@ func (r *Roster) decide(p *Producer) {
 			}
 		}
 	}
-	if p.splice != nil && p.splice.Due() <= r.clock {
+	if p.splice != nil && p.splice.Due() <= r.clock && !r.change.settlesLater {
 		decisions := p.splice.Settle(r.clock, r.limits.Ahead.Milliseconds(), nil)
 		r.nameUnpublished(p, decisions)
+		p.Changed = p.Changed || p.namesUnsealed()
 		for _, d := range decisions {
 			if d.Action != publish.Publish {
 				continue

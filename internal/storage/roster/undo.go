@@ -30,7 +30,8 @@ type ending struct {
 
 // endings lists those of some entries that differ in others. An entry that the others lack has neither time there.
 func endings(of, others []catalogEntry) (differ []ending) {
-	for i, e := range of {
+	for i := sharedEntries(of, others); i < len(of); i++ {
+		e := of[i]
 		var other catalogEntry
 		if i < len(others) {
 			other = others[i]
@@ -40,6 +41,15 @@ func endings(of, others []catalogEntry) (differ []ending) {
 		}
 	}
 	return differ
+}
+
+func setEndings(entries []catalogEntry, all []ending) {
+	for _, e := range all {
+		entry := &entries[e.series]
+		entry.ended = e.ended
+		entry.began = e.began
+		entry.pause = e.pause
+	}
 }
 
 func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
@@ -106,9 +116,7 @@ func (p *published) catalogAt(position uint64) *Catalog {
 		if !copied && len(e.endings) > 0 {
 			c.entries, copied = slices.Clone(c.entries), true
 		}
-		for _, was := range e.endings {
-			c.entries[was.series].ended, c.entries[was.series].began, c.entries[was.series].pause = was.ended, was.began, was.pause
-		}
+		setEndings(c.entries, e.endings)
 	}
 	p.producer.rebuilt.Store(&rebuiltCatalog{undos[0].replaced, c})
 	return c

@@ -41,6 +41,7 @@ func (r *Roster) addUp(p *Producer) {
 	}
 	p.Changed = false
 	p.recatalog = true
+	p.addedUp = true
 	r.touch(p)
 	r.tell(p, evidence.Effect{Kind: evidence.Named, Late: len(p.verdict) > 0})
 }
@@ -97,7 +98,7 @@ func (p *Producer) judgeLanes() (verdict []*Absence) {
 		}
 	}
 	if p.Shared {
-		p.unshownGaps = p.unshown(claims, verdict)
+		p.unshownGaps = append(p.unshown(claims, verdict), p.unsealed()...)
 	}
 	return append(verdict, p.unshownGaps...)
 }

@@ -182,5 +182,5 @@ func (l *Lane) OpenAbsences() []*absence.Absence {
 		}
 	}
 	l.addContest(&open, batch.Forever)
-	return append(open.Done(), l.derived...)
+	return append(open.Done(), l.derivedAbsences()...)
 }

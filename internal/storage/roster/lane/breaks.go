@@ -310,7 +310,7 @@ func (l *Lane) derive() (changed bool) {
 		}
 	})
 	if named {
-		l.listDerived()
+		l.forgetDerived()
 	}
 	if replaced != nil {
 		l.endReplaced(replaced)
@@ -326,7 +326,7 @@ func (l *Lane) restoreDerived() {
 			l.noteBare(b)
 		}
 	})
-	l.listDerived()
+	l.forgetDerived()
 	l.listens = l.listens || l.scrapes.Heard() != nil
 	l.showAllTurns()
 }
@@ -368,7 +368,16 @@ func (l *Lane) keep(i int32, a scrapes.Absence) {
 	l.noted.Add(l.extentOf(a), i)
 }
 
-func (l *Lane) listDerived() {
+func (l *Lane) forgetDerived() {
+	l.derived = nil
+	l.Changed = true
+}
+
+// derivedAbsences takes a pass over the series that are named, so it waits to be asked.
+func (l *Lane) derivedAbsences() []*absence.Absence {
+	if l.derived != nil || !l.scrapes.Names() {
+		return l.derived
+	}
 	var all []*absence.Absence
 	found := map[scrapes.Absence]*absence.Absence{}
 	for i, a := range l.scrapes.Missing {
@@ -385,5 +394,5 @@ func (l *Lane) listDerived() {
 		all[1].Series = all[1].Series.Union(all[0].Series)
 	}
 	l.derived = all
-	l.Changed = true
+	return all
 }

@@ -18,7 +18,9 @@ func (in *Intake) extendAll(ups bool) {
 		if s.has(isUp) != ups {
 			continue
 		}
-		in.urgent = in.urgent || sample.T <= s.first || s.status > overdue || s.has(stale) || sample.IsMarker()
+		if sample.T <= s.first || s.status > overdue || s.has(stale) || sample.IsMarker() {
+			in.Events = append(in.Events, Event{sample.Series, sample.T})
+		}
 		switch {
 		case sample.T > s.last:
 			in.eventful = in.eventful || !s.carriesOn() || sample.T < in.complete || sample.IsMarker()

@@ -89,6 +89,7 @@ type Intake struct {
 	Samples []Sample // by series, then time
 	Refused int      // samples of the batch that are not among those
 	Unsure  bool     // replicas may differ on that number
+	Events  []Event  // after Take
 
 	batch     *batch.Batch
 	columns   []int32      // of the batch's series; -1 for one that was refused
@@ -100,7 +101,7 @@ type Intake struct {
 	filled    bool         // a sample has shrunk an absence
 	news      bool         // a sample is the newest of its series
 	strayNews bool         // so is a stray
-	urgent    bool         // one has begun or ended its series, or has shown it where it seemed to be away
+	urgent    bool         // one has shown its series where it seemed to be away
 	eventful  bool         // one has done more than carry its series on
 	newcomer  bool         // see noteNewcomer
 	turned    bool         // a target has not simply gone on as it was
@@ -120,9 +121,15 @@ type Intake struct {
 	original bool      // it has a new sample, and so is no request that is sent again
 }
 
+// An Event is a sample that begins a series, ends it or brings it back.
+type Event struct {
+	Column int32
+	T      int64
+}
+
 // Begin takes a batch's samples, whose series the lane must have.
 func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Sample) {
-	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0]}
+	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0], Events: in.Events[:0]}
 	in.join()
 	Sort(samples)
 	in.takeHint()
@@ -175,8 +182,8 @@ func (in *Intake) takeLate() {
 type Outcome struct {
 	News   bool // it shows that the sender is there now, as a replay or a sample that fills a hole does not
 	Review bool // the lane needs a review
-	// MayWait says that it is a small piece of a backlog. Nothing that was clean has become wrong by it, so as long as
-	// the seal stays where it is, the review and the verdict can wait for more.
+	// MayWait says that it is a small piece of a scrape. But for its Events, nothing that was clean has become wrong by it. So
+	// as long as the seal stays where it is, the review and the verdict can wait for more.
 	MayWait bool
 }
 
@@ -194,8 +201,10 @@ func (in *Intake) Finish() Outcome {
 		in.stream.heard = in.Clock
 		in.leaveOut()
 	}
+	ofOthers := in.scrapes.NeedsWholeReview()
 	if in.derive() {
-		in.reopened = true
+		in.reopened = in.reopened || ofOthers || !in.news || in.hasLate()
+		in.eventful = true
 	}
 	in.leaving = false
 	if in.turned {
@@ -216,11 +225,29 @@ func (in *Intake) mayPutOffReview() bool {
 	if !in.isRemoteWrite() || in.state != Live || in.eventful || in.turned || in.opening.at != 0 || in.early || in.Changed {
 		return false
 	}
-	return in.unreviewed < in.holders || in.unreviewed*visitsPerSample+fewSeries < int64(len(in.series))
+	return in.unreviewed < in.holders || !in.hasPaidForReview()
+}
+
+func (l *Lane) hasPaidForReview() bool {
+	return l.unreviewed*visitsPerSample+fewSeries >= int64(len(l.series))
+}
+
+// MayBeWhole reports whether enough samples have come since the last review for the next to move the seal.
+func (l *Lane) MayBeWhole() bool {
+	if l.state != Live || l.holders == 0 {
+		return l.unreviewed >= max(int64(l.open), 1)
+	}
+	return l.unreviewed >= l.holders
+}
+
+func (in *Intake) hasLate() bool {
+	return slices.ContainsFunc(in.Samples, func(s Sample) bool { return s.Doubtful })
 }
 
 func (in *Intake) mayWait() bool {
-	piece := in.isRemoteWrite() && len(in.series) > manySeries && in.unreviewed < int64(len(in.series))
-	onlyValues := !in.urgent && !in.turned && !in.reopened && in.opening.at == 0
-	return piece && onlyValues && (in.news || in.filled)
+	if !in.isRemoteWrite() || len(in.series) <= manySeries || in.state == Retired || in.MayBeWhole() && in.hasPaidForReview() {
+		return false
+	}
+	concernsOthers := in.urgent || in.turned || in.reopened
+	return !concernsOthers && (in.news || in.filled || len(in.Samples) == 0)
 }

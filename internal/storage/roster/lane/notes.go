@@ -185,7 +185,7 @@ func (in *Intake) noteUnscraped(i int32, missed absence.Extent) {
 // One that is stamped, or is failing, can end without a further marker, so that can be long after its newest sample.
 func (l *Lane) unscrapedUntil(noted []*absence.Absence) int64 {
 	until := batch.Never
-	for _, a := range slices.Concat(l.absences, l.derived, noted) {
+	for _, a := range slices.Concat(l.absences, l.derivedAbsences(), noted) {
 		if a.Cause != absence.Failing && a.Cause != absence.Gap || a.To <= until {
 			continue
 		}

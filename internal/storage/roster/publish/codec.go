@@ -60,6 +60,12 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 		e.PutUvarint32(uint32(i))
 		putTimes(e, 0, s.open[i].From, s.open[i].To)
 	}
+	e.PutUvarint(len(s.births))
+	for _, b := range s.births {
+		e.PutBE64(b.group.key)
+		e.PutByte(byte(b.lane))
+		e.PutVarint64(b.t)
+	}
 }
 
 // Decode reads a Splice, and leaves any error in d. It asks nothing of source.
@@ -85,6 +91,11 @@ func Decode(d *codec.Decoder, source Source, shared *Rivals) *Splice {
 	for range d.Count() {
 		if i := d.Uvarint(); d.Require(uint(i) < uint(len(s.columns))) {
 			s.open[int32(i)] = batch.Span{From: d.Varint64(), To: d.Varint64()}
+		}
+	}
+	for range d.Count() {
+		if b := (birth{s.groups[d.Be64()], readLane(d), d.Varint64()}); d.Require(b.group != nil) {
+			s.births = append(s.births, b)
 		}
 	}
 	s.due = due

@@ -115,12 +115,17 @@ func (r *round) showsMore(lane, other Lane, t int64) bool {
 	return r.publishesTurn(lane, t, r.lackedBy(other, t))
 }
 
-func (r *round) lackedBy(other Lane, t int64) (lacking []int32) {
+func (r *round) lackedBy(other Lane, t int64) []int32 {
+	lacking, known := r.lacked[laneTurn{other, t}]
+	if known {
+		return lacking
+	}
 	for _, i := range r.doubtful(other, t) {
 		if state, _ := r.stateAt(other, i, t); !state.holds() {
 			lacking = append(lacking, i)
 		}
 	}
+	r.lacked[laneTurn{other, t}] = lacking
 	return lacking
 }
 

@@ -137,8 +137,7 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 		interval = cmp.Or(interval, c.group.interval())
 		brief := interval != 0 && interval <= holdingInterval || !s.source.Sender(w.lane).Scrapes
 		// From the published series' next turn on, a leader that was on time would hold the seal anyway.
-		isTurn := interval != 0 && w.t >= c.last+interval-interval/10
-		w.holds = (brief || isTurn) && w.arrived <= w.t+holdingDelay
+		w.holds = (brief || c.isTurn(w.t, interval)) && w.arrived <= w.t+holdingDelay
 		missed := c.last
 		if !c.ended {
 			missed += interval

@@ -26,8 +26,9 @@ type round struct {
 	seen    map[ending]bool
 	swept   map[birth]bool
 	windows map[windowKey]*window
-	added   map[int32][]Sample // by column: published, and not stored yet
-	lacking map[birth][]int32  // see doubtful
+	added   map[int32][]Sample   // by column: published, and not stored yet
+	lacking map[birth][]int32    // see doubtful
+	lacked  map[laneTurn][]int32 // see lackedBy
 
 	searched  map[viewSearch][]laneTurn // see otherViews
 	searchers uint64                    // the lanes of those, a bit each
@@ -58,7 +59,8 @@ func (s *Splice) Settle(now, ahead int64, out []Decision) []Decision {
 	slices.SortStableFunc(s.births, func(a, b birth) int { return cmp.Compare(a.group.key, b.group.key) })
 	for len(s.urgent)+len(s.births) > 0 {
 		r := round{Splice: s, group: s.nextGroup(), now: now, ahead: ahead, out: out,
-			seen: map[ending]bool{}, swept: map[birth]bool{}, windows: map[windowKey]*window{}, added: map[int32][]Sample{}, lacking: map[birth][]int32{}}
+			seen: map[ending]bool{}, swept: map[birth]bool{}, windows: map[windowKey]*window{}, added: map[int32][]Sample{}, lacking: map[birth][]int32{},
+			lacked: map[laneTurn][]int32{}}
 		for ; len(s.urgent) > 0 && s.columns[s.urgent[0]].group == r.group; s.urgent = s.urgent[1:] {
 			r.takeWaits(s.urgent[0])
 		}

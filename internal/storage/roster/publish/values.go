@@ -162,14 +162,14 @@ func (s *Splice) leaderDue(w wait, i int32, interval int64) int64 {
 	leader := s.leaderOver(c.group, w.lane)
 	if leader == nil || s.source.Sender(leader.lane).Gone {
 		return decided
-	} else if interval == 0 {
-		return w.arrived + turnWait
 	}
 	standing := s.source.Standing(leader.lane, i)
 	ownDelay := max(0, w.arrived-w.t)
 	switch {
 	case standing.Last > w.t-leastGap(interval): // It has spoken for that scrape.
 		return decided
+	case interval == 0:
+		return w.arrived + turnWait
 	case standing.Open && !standing.Marker:
 		return turnFor(w.t, standing.Last, interval) + min(standing.Delay, ownDelay+slowerLeader) + turnWait
 	case leader.last > w.t-2*interval: // The series may be new, and in its next scrape or another piece of its last.

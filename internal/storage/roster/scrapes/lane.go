@@ -298,7 +298,10 @@ func (l *Lane) Sealed(at int64) {
 }
 
 // NeedsReview reports whether a verdict may have changed.
-func (l *Lane) NeedsReview() bool { return len(l.changed) > 0 || l.allChanged && len(l.pauses) > 0 }
+func (l *Lane) NeedsReview() bool { return len(l.changed) > 0 || l.NeedsWholeReview() }
+
+// NeedsWholeReview reports whether that may be so for series of which there has been no news.
+func (l *Lane) NeedsWholeReview() bool { return l.allChanged && len(l.pauses) > 0 }
 
 // Review derives the verdicts that the facts since the last Review may have changed. It visits them in order, and
 // reports whether Missing has changed.

@@ -1,0 +1,30 @@
+package publish
+
+import (
+	"cmp"
+
+	"vouch/internal/wire/batch"
+)
+
+// isTurn reports whether a published series lacks a value at t, unless some lane supplies that scrape. interval may be unknown.
+func (c *column) isTurn(t, interval int64) bool {
+	if c.last == batch.Never || c.ended {
+		return t > c.last
+	}
+	return interval != 0 && t >= c.last+interval-interval/10
+}
+
+// Unsealed returns the time of a column's first value that answers lack while it waits, though it does not hold the seal.
+// That is so if it came late. The time is batch.Forever if there is none.
+func (s *Splice) Unsealed(i int32) int64 {
+	if int(i) >= len(s.columns) {
+		return batch.Forever
+	}
+	c := &s.columns[i]
+	for _, w := range c.waiting {
+		if !w.marker && !w.holds && c.isTurn(w.t, cmp.Or(s.source.Standing(w.lane, i).Interval, c.group.interval())) {
+			return w.t
+		}
+	}
+	return batch.Forever
+}

@@ -1,0 +1,188 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/wire/batch"
+)
+
+// Adding a producer's lanes up takes a pass over all its series, and a Prometheus sends one scrape in hundreds of pieces. So that is
+// put off until enough samples have come to pay for it, or for two seconds. The old verdict stays true meanwhile:
+//
+//	a value that carries its series on           the seal does not rise, and what was named stays named
+//	a first sample, a return or a stale marker   the seal stays below it
+//	such a one in a backlog                      its series is named from there on
+//
+// Only new series reach the catalog at once, since a query must find a producer in order to wait for it.
+
+const (
+	// longestWait is for how long pieces are gathered, unless they make a whole scrape sooner.
+	longestWait = 2000
+	// A producer with no more than modestSeries is added up at once, if putting that off would lower its seal or name a series.
+	modestSeries = 1024
+	// furthestFall is how far behind the clock a seal may be lowered, besides the producer's usual delay.
+	furthestFall = 20_000
+)
+
+// A postponement is a producer's wait to be added up.
+type postponement struct {
+	since    int64
+	unjudged []*Absence // one at most; replaced, never changed
+	excuse   *excuse    // nil until it has been worked out
+	restored *Catalog   // what readers had at the checkpoint, until the first publication after that
+}
+
+func (r *Roster) isWaiting(p *Producer) bool {
+	return p.postponed != nil && r.clock < p.postponed.since+longestWait
+}
+
+// keepsWaiting is isWaiting for the timers, which also end a wait once the seal could move.
+func (r *Roster) keepsWaiting(p *Producer) bool {
+	return r.isWaiting(p) && !slices.ContainsFunc(p.Lanes, (*lane.Lane).MayBeWhole)
+}
+
+// putOff only publishes what is due, and reports whether that will do for now.
+func (r *Roster) putOff(p *Producer) bool {
+	r.decideAndNote(p)
+	p.Changed = p.Changed || r.change.settlesLater
+	r.change.settlesLater = false
+	if !p.Changed || p.postponed != nil && !r.isWaiting(p) {
+		return false
+	}
+	exposed := slices.DeleteFunc(r.change.unjudged, p.isBeyondSeal)
+	if len(exposed) > 0 && len(p.columns) <= modestSeries {
+		return false
+	}
+	if p.postponed == nil {
+		p.postponed = &postponement{since: r.clock}
+	}
+	if len(exposed) > 0 {
+		r.coverUnjudged(p, exposed)
+	}
+	if p.splice != nil {
+		p.complete = min(p.complete, p.splice.Hold())
+	}
+	return true
+}
+
+// maySettleLater reports whether what a piece has given the splice to decide can wait for the next sweep of the timers, since
+// no answer covers it yet. Deciding on a new series or a marker takes a pass over the others of its metric.
+func (p *Producer) maySettleLater(samples []Sample) bool {
+	undecided := p.splice != nil && p.splice.Due() <= p.Clock
+	awaited := p.state == Live && !p.slow() && p.lateDelay == 0
+	return undecided && awaited && len(p.columns) > modestSeries && lane.SpanOf(samples).From >= p.complete
+}
+
+// isBeyondSeal reports whether every answer that covers an event names its producer.
+func (p *Producer) isBeyondSeal(e lane.Event) bool { return e.T > p.complete }
+
+// noteUnjudged takes the events of a sender's piece. One means nothing for answers if another sender has published its series since.
+func (r *Roster) noteUnjudged(p *Producer, from *sender, events []lane.Event) {
+	for _, e := range events {
+		if p.splice != nil {
+			if newest, owner, _ := p.splice.Newest(e.Column); newest >= e.T && owner != from.number {
+				continue
+			}
+		}
+		r.change.unjudged = append(r.change.unjudged, e)
+	}
+}
+
+// coverUnjudged keeps answers from being clean where some events under the seal may have made them wrong.
+func (r *Roster) coverUnjudged(p *Producer, events []lane.Event) {
+	before := batch.Forever
+	for _, e := range events {
+		before = min(before, e.T-1)
+	}
+	p.revisedAt = r.position
+	if p.state == Live && before > r.clock-furthestFall-p.delay.millis() {
+		p.complete = before
+		return
+	}
+	named := &Absence{Extent: absence.Extent{Cause: Gap, Span: batch.Span{From: before, To: unbounded}}}
+	for _, old := range p.postponed.unjudged {
+		named.From = min(named.From, old.From)
+		named.Series = slices.Clone(old.Series)
+	}
+	for _, e := range events {
+		named.Series.Add(e.Column)
+	}
+	p.postponed.unjudged = []*Absence{named}
+	p.recatalog = true
+	r.tell(p, evidence.Effect{Kind: evidence.Named, Late: true})
+}
+
+// unjudgedAbsences are those that last until the producer is added up.
+func (p *Producer) unjudgedAbsences() []*Absence {
+	if p.postponed == nil {
+		return nil
+	}
+	return p.postponed.unjudged
+}
+
+// currentExcuse is excuse, which takes a pass too, and so is worked out once for each wait.
+func (p *Producer) currentExcuse() excuse {
+	if p.postponed == nil {
+		return p.excuse()
+	}
+	if p.postponed.excuse == nil {
+		p.postponed.excuse = new(p.excuse())
+	}
+	return *p.postponed.excuse
+}
+
+// encodePostponed writes the waits, and those parts of their producers' catalogs that lag. Every replica must publish the same.
+func (r *Roster) encodePostponed(e *labelEncoder) {
+	for _, p := range r.producers {
+		if p.postponed == nil {
+			continue
+		}
+		e.PutUvarint(p.Index + 1)
+		p.postponed.encode(&e.Encbuf)
+		shown := p.postponed.restored
+		if isPublished(r.published, p) {
+			shown = r.published[p.Index].catalog
+		}
+		e.PutByte(bit(shown != nil))
+		if shown != nil {
+			e.putEndings(endings(shown.entries, p.withNewSeries(new(Catalog)).entries))
+			putPauses(&e.Encbuf, shown.pauses, nil)
+			e.PutByte(byte(shown.times.grade))
+			e.PutByte(bit(shown.times.finished))
+		}
+	}
+	e.PutUvarint(0)
+}
+
+func (w *postponement) encode(e *encoding.Encbuf) {
+	e.PutVarint64(w.since)
+	absence.AppendAll(e, w.unjudged, nil)
+	e.PutByte(bit(w.excuse != nil))
+	if w.excuse != nil {
+		e.PutUvarint32(w.excuse.until)
+		e.PutByte(bit(w.excuse.fresh))
+	}
+}
+
+func (r *Roster) decodePostponed(d *labelDecoder) {
+	for place := d.UpTo(uint64(len(r.producers))); place > 0; place = d.UpTo(uint64(len(r.producers))) {
+		p := r.producers[place-1]
+		w := &postponement{since: d.Varint64(), unjudged: absence.ReadAll(&d.Decoder, nil, len(p.columns))}
+		if d.Byte() != 0 {
+			w.excuse = &excuse{until: d.Uvarint32(), fresh: d.Byte() != 0}
+		}
+		if d.Byte() != 0 && d.Err() == nil {
+			w.restored = p.withNewSeries(&Catalog{ID: p.ID, Born: p.earliest, renumbered: p.renumbered})
+			setEndings(w.restored.entries, d.endings(len(p.columns)))
+			w.restored.pauses = readPauses(&d.Decoder, nil)
+			w.restored.times.grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
+			w.restored.times.finished = d.Byte() != 0
+		}
+		p.postponed = w
+	}
+}
