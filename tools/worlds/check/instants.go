@@ -120,7 +120,7 @@ func (o *oracle) owes(sender int, series world.Series, a world.Answer) bool {
 	if !o.has(o.turns[sender], series, a.At) || o.neverExposed(series, a) {
 		return false
 	}
-	for _, twin := range o.twins(sender, series, a.Now) {
+	for _, twin := range o.twins(sender, series, a) {
 		if !o.has(twin.Turns(sender), series, a.At) {
 			return false
 		}
@@ -139,7 +139,7 @@ func (o *oracle) has(turns []world.Turn, series world.Series, at int) bool {
 	if at >= newest.T+newest.Interval && newest.Act != world.Down {
 		return false // One scrape loop has ended before the next begins, or an import is over.
 	}
-	lacks := func(turn world.Turn) bool { return turn.Act == world.Ends && series.Exposed() && series.Index == 0 }
+	lacks := func(turn world.Turn) bool { return turn.Act.Lacks(series) }
 	tells := func(a world.Act) bool { return a.Succeeds() && !a.Drops(series) }
 	own, _ := lastTurn(turns, at, tells)
 	if lacks(own) {

@@ -8,11 +8,12 @@ import (
 )
 
 // twins yields worlds in which a sender that was without a series stayed so, and had sent exactly the same by now.
-// They are the only excuse for a clean answer that lacks it: nobody can name what has left no trace.
+// They excuse a clean answer that lacks a series which the sender has: nobody can name what has left no trace.
 //
 // A sender that falls silent has also, for a while, sent the same as one that removed the target. That is
-// no excuse, since the cluster knows that it is waiting.
-func (o *oracle) twins(sender int, series world.Series, now int) []world.World {
+// no excuse, since the cluster knows that it is waiting. But once another's good scrape has lacked the series,
+// a sender that is late is owed it no more than one that has died.
+func (o *oracle) twins(sender int, series world.Series, a world.Answer) []world.World {
 	s := o.Senders[sender]
 	endingIn := func(from int, act world.Act, joins int) world.World {
 		twin := o.World
@@ -25,10 +26,25 @@ func (o *oracle) twins(sender int, series world.Series, now int) []world.World {
 	turns := o.turns[sender]
 	for i := 1; i < len(turns); i++ {
 		if letter := turns[i].Letter; 0 < letter && letter < len(s.Script) && !o.has(turns, series, turns[i-1].T) {
-			candidates = append(candidates, endingIn(letter, world.Removed, s.Joins), endingIn(letter, world.Ends, s.Joins))
+			for _, act := range []world.Act{world.Removed, world.Ends, world.RelabelledEnds} {
+				candidates = append(candidates, endingIn(letter, act, s.Joins))
+			}
 		}
 	}
-	return slices.DeleteFunc(candidates, func(twin world.World) bool { return !o.sendsTheSame(twin, sender, now) })
+	if o.isSeenGone(series, sender, a.At) {
+		for letter := range s.Script {
+			candidates = append(candidates, endingIn(letter, world.Down, s.Joins))
+		}
+	}
+	return slices.DeleteFunc(candidates, func(twin world.World) bool { return !o.sendsTheSame(twin, sender, a.Now) })
+}
+
+// isSeenGone reports whether the last good scrape of any sender but one has lacked a series.
+func (o *oracle) isSeenGone(series world.Series, except, at int) bool {
+	return o.someSender(func(sender int) bool {
+		last, _ := lastTurn(o.turns[sender], at, world.Act.Succeeds)
+		return sender != except && last.Act.Lacks(series)
+	})
 }
 
 // sendsTheSame reports whether the cluster would by now have the same samples from a sender in another world.

@@ -75,8 +75,8 @@ func (w World) page(sender int, turn Turn) (page []Sample) {
 		v = 10*(read-w.Reset+1) + sender
 	}
 	for i := range w.Wide {
-		if i > 0 || turn.Act != Ends {
-			page = append(page, Sample{Series{w.Metric(), i, turn.Act.Relabels()}, turn.T, v})
+		if series := (Series{w.Metric(), i, turn.Act.Relabels()}); !turn.Act.Lacks(series) {
+			page = append(page, Sample{series, turn.T, v})
 		}
 	}
 	return page

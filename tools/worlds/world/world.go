@@ -40,12 +40,13 @@ const (
 	Relabelled        Act = 'l' // OK, under a further label
 	RelabelledFailing Act = 'g'
 	Ends              Act = 'e' // OK, but without the first series
+	RelabelledEnds    Act = 'm'
 	Unsent            Act = 'u' // OK, but the sender drops the request
 	PageUnsent        Act = 'p' // it drops only the target's own samples
 	UpUnsent          Act = 'q' // it drops only up
 )
 
-const acts = "ofdrlgeupq"
+const acts = "ofdrlgemupq"
 
 // Scrapes reports whether the sender contacts the target.
 func (a Act) Scrapes() bool { return a != Down && a != Removed }
@@ -54,7 +55,12 @@ func (a Act) Scrapes() bool { return a != Down && a != Removed }
 func (a Act) Succeeds() bool { return a.Scrapes() && a != Fails && a != RelabelledFailing }
 
 // Relabels reports whether the target has the further label.
-func (a Act) Relabels() bool { return a == Relabelled || a == RelabelledFailing }
+func (a Act) Relabels() bool { return a == Relabelled || a == RelabelledFailing || a == RelabelledEnds }
+
+// Lacks reports whether the scrape succeeds without a series, under any labels.
+func (a Act) Lacks(s Series) bool {
+	return (a == Ends || a == RelabelledEnds) && s.Exposed() && s.Index == 0
+}
 
 // Drops reports whether a sample of the scrape is never sent.
 func (a Act) Drops(s Series) bool {
