@@ -134,6 +134,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)
 - [A reload that changed a source of discovery ended its healthy targets](a-reload-of-discovery-ended-healthy-targets.md)
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
+- [A removed pod was taken out of a summary twice](a-removed-pod-was-taken-out-twice.md)
 - [A target that was removed from a collector ended late, and was named as absent until then](a-removed-target-ended-late.md)
 - [A replica whose reads hung passed for a busy one, and held up the queries and rules of healthy servers](a-replica-whose-reads-hung-passed-for-a-busy-one.md)
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](a-request-that-hangs-names-its-host.md)

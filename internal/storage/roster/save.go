@@ -68,6 +68,7 @@ func (r *Roster) save(in *intake) {
 		in.unsaved = append(in.unsaved, *s)
 	}
 	if p.splice == nil {
+		r.findOwnMarkers(p, in.samples, refuse)
 		r.publishSamples(p, in.sender, in.samples, refuse)
 	} else {
 		r.offer(in, refuse)
