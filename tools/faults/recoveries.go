@@ -11,13 +11,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/tools/faults/load"
 	"vouch/tools/faults/record"
 	"vouch/tools/faults/rig"
+	"vouch/tools/faults/workload"
 )
 
 // ofRecoveries are the scenarios in which the cluster must get back on its feet while the load stays on.
 var ofRecoveries = []scenario{
 	{name: "blackout", about: "all of four servers are down for three minutes, with rules and 400 heavy panels", script: withAlerts(blackout), servers: 4, demands: healthyFleet},
+	{name: "outage", about: "all of four servers are down for 20 s, and most producers are absent before their backlogs come", script: outage, servers: 4, shards: 4, short: true},
 	{name: "rollout", about: "those panels are asked before they are backfilled, beside the others", script: rollout, demands: overloaded},
 	{name: "power-cut", about: "all lose power and two return, three times", script: func(s *stage) { powerCut(s, false) }, flags: []string{"--trust-volume"}, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
 	{name: "power-cut-all", about: "likewise without --trust-volume, so the two wait for the third", script: func(s *stage) { powerCut(s, true) }, ownDisks: allServers, demands: healthyFleet, needsRoot: true, short: true},
@@ -46,6 +49,19 @@ func blackout(s *stage) {
 		s.await(server.Name+" listens", func() bool { return s.load.Get(s.ctx, server.URL+"/-/healthy").OK() })
 	}
 	wall.Watch(s.ctx)
+}
+
+// outage must recover while its panels are watched and late samples keep coming. Each push of the backlogs is a revision.
+func outage(s *stage) {
+	s.load.WithBulk(s.ctx, func(bulk *load.Bulk) {
+		bulk.Hold(workload.BulkProducers * 3 / 4)
+		s.Kill(s.Servers...)
+		s.wait(20)
+		s.reviveAll(s.Servers...)
+		s.wait(20)
+		bulk.Hold(0)
+		bulk.AwaitSummaries(s.ctx)
+	})
 }
 
 func rollout(s *stage) {
