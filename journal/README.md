@@ -22,6 +22,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [batch-format](batch-format.md): what a producer sends, with its labels only once
 - [collector-streams](collector-streams.md): seals, epochs and the spool
 - [gateway](gateway.md): taking pushes while keeping nothing
+- [sources](sources.md): hosts that all scrape `localhost`, senders without a replica label, and OTLP scopes
 - [real-senders](real-senders.md): right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana
 - [own-trouble](own-trouble.md): why no host pages for the cluster's outage, refusal or lost shard
 - [summarizing-pushes](summarizing-pushes.md): at the store, or in the gateway

@@ -69,5 +69,4 @@ The enumerated worlds found these:
 - Between a removal and the next sender's first scrape, nobody has the target, and answers given then are clean.
 - Until the old labels' markers have come, answers wait for a pushed target that was relabelled. At intervals over 30 s they cannot, and it counts twice until then, as in its own Prometheus.
 - A Pushgateway's lane is unbound for its first two scrapes, and for good if its sender drops the count. Its markers are then clean until the `up` has been relayed.
-- Only collectors say which machine a loopback name is on. Pushers' `localhost` targets are not told apart.
 - Of 4,000 enumerated worlds with one sender, 10 certify a value that is one scrape old. In the one that was traced, `pusher:lrl,lag=25`, a new series' first gap is a removal whose markers are late, and passes for its interval. Four more name a gap in only one order of arrival.

@@ -55,7 +55,7 @@ These were found only outside that enumeration:
 ## Senders that are no rivals
 
 Pushers that do not scrape have all their samples published. If two write one series by turns, it is named as a `conflict`. Two Prometheus servers without a replica label
-share one lane, and only the times of `up` show them. While those keep no single schedule, each fall of a counter is a `conflict` too.
+share one lane, and only the times of `up` show them. While those keep no single schedule, each fall of a counter is a `conflict` too. [Once there is proof of two](sources.md), so is the whole target.
 
 ## Not done
 

@@ -33,7 +33,7 @@ The cluster's name is in every reply and backup, and outlasts restores and recov
 **Scopes.** Labelling every series with its scope needs no thought, and is what the specification prefers. But it changes every series of every existing sender, and `a / b` stops matching across libraries.
 A stream for each scope would have the roster name collisions, but a Java agent has dozens of scopes, and one that ends would look lost.
 So only points that collide are labelled. Such a series changes its labels when its twin first appears, and therefore gets no start zero, which would count its past twice.
-Scopes that come in separate requests can be seen only by remembering, so a gateway keeps the last scope of 400,000 metrics. Until it has seen the scope change twice, they still share a series. That remains a weak spot.
+Scopes that come in separate requests can be seen only by remembering, so a gateway keeps the last scope of 400,000 metrics. Until it has seen the scope change twice, they still share a series. That was a weak spot, and [the shard now decides](sources.md#scopes).
 
 **Large exports.** The first try raised every bound about fourfold. The test of bombs refused that: 3 KiB of gzip took 489 MiB, where 160 are allowed.
 Real exports are large for their attributes, which are cheap, so an attribute now counts as a quarter of a message, and the 80,000 points stay.

@@ -72,6 +72,8 @@ type Absent struct {
 	State string `json:"state"`
 	// Labels, unless empty, say that only its series with these labels are meant.
 	Labels labels.Labels `json:"labels,omitzero"`
+	// Advice says how to end a conflict.
+	Advice string `json:"advice,omitempty"`
 	// Member has those of the labels that name one of the producer's members, if it has several.
 	Member labels.Labels `json:"-"`
 }

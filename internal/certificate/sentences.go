@@ -20,7 +20,7 @@ func (c *Certificate) Warning() string {
 		if p.AbsentCount > len(names) {
 			names = append(names, "...")
 		}
-		parts = append(parts, fmt.Sprintf("%s absent (%s)", count(p.AbsentCount, "producer"), strings.Join(names, ", ")))
+		parts = append(parts, fmt.Sprintf("%s absent (%s%s)", count(p.AbsentCount, "producer"), strings.Join(names, ", "), c.Advice()))
 	}
 	if c.WithheldCount > 0 {
 		parts = append(parts, count(c.WithheldCount, "group")+" withheld for lack of coverage")
@@ -33,6 +33,17 @@ func (c *Certificate) Warning() string {
 		advice = "; the certificate says which, and min_coverage=0 shows what there is."
 	}
 	return "Vouch: " + strings.Join(parts, ", and ") + advice
+}
+
+// Advice is a clause to add to a sentence, on how to end the first conflict. It is "" if there is none.
+func (c *Certificate) Advice() string {
+	absent := c.Producers.Absent
+	for _, a := range absent[:min(len(absent), namedInWarning)] {
+		if a.Advice != "" {
+			return fmt.Sprintf("; for %q, %s", a.ID, a.Advice)
+		}
+	}
+	return ""
 }
 
 func count(n int, noun string) string {

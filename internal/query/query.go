@@ -119,6 +119,11 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	c := &a.answer.Certificate
 	if refused, ok := errors.AsType[*refusal.Error](err); ok {
 		c.Refused = refused.Reason
+		if advice := c.Advice(); advice != "" && refused.Reason == refusal.Incomplete {
+			advised := *refused
+			advised.Message += advice
+			err = &advised
+		}
 	}
 	if a.doubt.reason() != "" {
 		a.disclaim()

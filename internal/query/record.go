@@ -92,5 +92,5 @@ func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
 
 func entryOf(p roster.Absentee) certificate.Absent {
 	state, only := p.Describe()
-	return certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only, Member: p.Member}
+	return certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only, Member: p.Member, Advice: p.Advice()}
 }

@@ -17,7 +17,6 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 var pairedHosts = []string{"a", "b", "c", "d"} // Some are in a shard that is read over HTTP.
@@ -139,21 +138,37 @@ func TestNoSenderCanPassForAnother(t *testing.T) {
 
 // Each region has a pair with the replicas 0 and 1, and each loses another of them.
 func TestTwoPairsWithTheSameNamesAreNotWithheld(t *testing.T) {
-	s := newScene(t)
-	for at := 10; at <= 900; at += 10 {
-		s.until(at)
-		for n, region := range []string{"eu", "us"} {
-			for replica := range 2 {
-				b := &batch.Batch{Producer: "a", HAReplica: batch.HAReplica(replica + 1)}
-				b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a", "region", region), []promql.FPoint{{T: fromStart(at), F: 1}}, nil)
-				if at <= 100 || replica != n {
-					s.Send(b)
+	for _, scraped := range []bool{false, true} {
+		t.Run(fmt.Sprint("with an up and a new series: ", scraped), func(t *testing.T) {
+			s := newScene(t)
+			for at := 10; at <= 900; at++ {
+				s.until(at)
+				for n, region := range []string{"eu", "us"} {
+					for replica := range 2 {
+						b := &batch.Batch{Producer: "a", HAReplica: batch.HAReplica(replica + 1)}
+						add := func(v float64, own ...string) {
+							b.Samples.Add(labels.FromStrings(append(own, "instance", "a", "region", region)...), []promql.FPoint{{T: fromStart(at), F: v}}, nil)
+						}
+						add(1, "__name__", "x")
+						turn := 0
+						if scraped {
+							turn = 3*replica + n
+							add(1, "__name__", "up")
+						}
+						if scraped && at > 600 {
+							add(0, "__name__", "x", "pod", "new")
+						}
+						if at%10 == turn && (at <= 100 || replica != n) {
+							s.Send(b)
+						}
+					}
 				}
 			}
-		}
+			for at := 30; at <= 880; at += 7 {
+				s.want(`sum(x)`, at, "2")
+			}
+		})
 	}
-	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(880)))
-	testkit.KnownIssue(t, "pairs-that-share-their-names", err)
 }
 
 // A busy Prometheus scrapes unevenly, begins to push at some scrape, and then has its snapshot imported.

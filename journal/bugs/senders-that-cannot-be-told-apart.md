@@ -1,4 +1,4 @@
-# Two senders of one counter can still fake a reset, if the shard cannot tell that there are two (open)
+# Two senders of one counter can still fake a reset, if the shard cannot tell that there are two
 
 **How it showed.** Two Prometheus servers without a replica label push one target, and their scrapes overlap. The later sample has the older value, and a clean `rate` adds the counter's whole value.
 
@@ -7,8 +7,17 @@
 **Cause.** Remote write does not say who sends it.
 
 **Fix.** At first none. Holding every push against a collector's samples was tried, and the simulation showed it to drop true samples beside a stray one. Between two unlabelled pushers it would drop what a single sender has sent, and every gauge that falls for the first time would lose samples.
-Now a counter's fall is [named as a conflict](../publishing.md#senders-that-are-no-rivals) while its `up` keeps no single schedule. What is left looks just like one sender: two that are half an interval apart, or a counter of no known type.
+Then a declared counter's fall was named while its `up` kept no single schedule, and the rest was called a limit. [A second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that addresses and times tell more.
+Now [those prove a second sender](../sources.md#senders), and its whole target is a conflict.
 
-**Test.** `TestTwoUnlabelledPushersFakeNoCounterReset`.
+**Tests.** `TestTwoSourcesOfOneSeriesAreAConflictForAsLongAsBothSend` and `TestReadingsInTheWrongOrderFakeNoResetInACounterOfUnknownType`.
 
-**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it.
+**What is left is a limit.** Each row has a test in `internal/query/conflicts_test.go` that plays both worlds, and compares their batches and arrival times.
+
+| two senders | one sender | both are |
+| --- | --- | --- |
+| share an address, and are half an interval apart | has half that interval | clean |
+| the second has had one scrape | has moved its turn | clean |
+| are replicas on two hosts behind one address, with no counter | is a pair on one host | clean |
+| have two addresses, and are half an interval apart | alternates between two addresses | named |
+| the second has a delay | has its clock set back | named |

@@ -95,7 +95,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		return nil, err
 	}
 	defer r.decoders.release(p)
-	p.reset(label, r.currentSettings(), &r.scopes)
+	p.reset(label, r.currentSettings())
 	if err := proto.decode(p, body); err != nil {
 		if _, ok := errors.AsType[statusError](err); !ok {
 			err = errorf(http.StatusBadRequest, "nothing was taken: cannot decode the push: %w", err)
@@ -103,7 +103,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		return nil, err
 	}
 	p.confine(access.GrantOf(ctx))
-	p.scratch.Origin = originOf(ctx)
+	p.origin = originOf(ctx)
 	out := &outgoing{intervals: &r.intervals, refusals: p.refusals}
 	if len(p.samples.Times) > 0 {
 		out.newest = slices.Max(p.samples.Times)

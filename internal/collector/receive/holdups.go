@@ -14,7 +14,7 @@ const stuckAfter = 3 * time.Second
 // heldUp tells the cluster that it is keeping a push's sender waiting. newest is the time of its newest sample, or 0.
 func (r *receiver) heldUp(ctx context.Context, newest int64, awaited bool) {
 	stuckAt := min(max(0, newest), r.cluster.Clock().Now().UnixMilli()) / 1000
-	r.cluster.HeldUp(holdup.Sender{Origin: originOf(ctx), StuckAt: uint32(stuckAt), Awaited: awaited})
+	r.cluster.HeldUp(holdup.Sender{Origin: originOf(ctx).hash, StuckAt: uint32(stuckAt), Awaited: awaited})
 }
 
 // waitingPushes are those that have been decoded, and have no verdicts yet. One timer serves them all.

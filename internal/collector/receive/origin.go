@@ -2,26 +2,49 @@ package receive
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/http"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
 )
 
 type originKey struct{}
 
-// withOrigin returns a request's context, with the batch.Batch.Origin of its samples. One sender has many
-// connections, and keeps its address when it is upgraded, so neither the port nor the user agent is a part of that.
-func withOrigin(req *http.Request) context.Context {
-	host, _, _ := net.SplitHostPort(req.RemoteAddr) // Without it, the rest will do.
-	sender := fmt.Sprintln(host, req.Header.Get("X-Forwarded-For"), access.GrantOf(req.Context()).Producer)
-	return context.WithValue(req.Context(), originKey{}, uint32(xxhash.Sum64String(sender))|1)
+// An origin is where a request is from.
+type origin struct {
+	hash    uint32        // see batch.Batch.Origin
+	machine batch.Machine // that it means by localhost
 }
 
-func originOf(ctx context.Context) uint32 {
-	origin, _ := ctx.Value(originKey{}).(uint32)
-	return origin
+// withOrigin returns a request's context, with its origin. One sender has many connections, and
+// keeps its address when it is upgraded, so neither the port nor the user agent is a part of that.
+func withOrigin(req *http.Request) context.Context {
+	host := clientOf(req)
+	hash := xxhash.Sum64String(host + " " + access.GrantOf(req.Context()).Producer)
+	return context.WithValue(req.Context(), originKey{}, origin{uint32(hash) | 1, batch.MachineOf(host, 0)})
+}
+
+// clientOf is the same through whichever proxies a request has come. A sender that lies about it can only have its own series named.
+func clientOf(req *http.Request) string {
+	client, _, _ := strings.Cut(req.Header.Get("X-Forwarded-For"), ",")
+	if client = strings.TrimSpace(client); client == "" {
+		client = req.RemoteAddr
+	}
+	if host, _, err := net.SplitHostPort(client); err == nil {
+		client = host
+	}
+	if client == "127.0.0.1" || client == "::1" {
+		return clock.MachineID()
+	}
+	return client
+}
+
+func originOf(ctx context.Context) origin {
+	from, _ := ctx.Value(originKey{}).(origin)
+	return from
 }

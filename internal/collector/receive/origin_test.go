@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/prometheus/prometheus/prompb"
+
 	"vouch/internal/wire/access"
 )
 
@@ -33,5 +35,16 @@ func TestAPushHasTheOriginOfItsAddressWhateverItsPort(t *testing.T) {
 	}
 	if b := g.cluster.Admitted(); b[0].Origin == 0 || b[0].Origin != b[1].Origin || b[0].Origin == b[2].Origin {
 		t.Errorf("the origins are %d, %d and %d", b[0].Origin, b[1].Origin, b[2].Origin)
+	}
+}
+
+func TestAPushForLocalhostSaysWhichMachineItIsFromWhateverItsProxy(t *testing.T) {
+	g := newGateway(t)
+	for _, c := range [][2]string{{"localhost:9100", "10.0.0.1, 10.1.0.1"}, {"[::1]:9100", "10.0.0.1, 10.1.0.2"}, {"127.0.0.1", "10.0.0.2"}, {"db-1:9100", "10.0.0.2"}} {
+		body := compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(g.now, 1, "__name__", "up", "instance", c[0])}})
+		g.post(RemoteWritePath, body, http.StatusNoContent, "", "X-Forwarded-For", c[1])
+	}
+	if b := g.cluster.Admitted(); b[0].Machine != b[1].Machine || b[1].Machine == b[2].Machine || b[2].Machine == 0 || b[3].Machine != 0 {
+		t.Errorf("the machines are %d, %d, %d and %d", b[0].Machine, b[1].Machine, b[2].Machine, b[3].Machine)
 	}
 }

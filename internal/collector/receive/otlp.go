@@ -131,10 +131,10 @@ func (p *push) translate(resource pmetric.ResourceMetrics) error {
 	}
 	p.refuseDeltas(resource)
 	times, settings := p.screen(resource), translation
-	separateScopes(resource, p.stream, p.scopes)
+	markScopes(resource)
 	settings.ExternalLabels = fallbackLabels(resource.Resource(), p.InstanceFrom)
 	if len(p.Promoted) > 0 {
-		settings.PromoteResourceAttributes = translator.NewPromoteResourceAttributes(config.OTLPConfig{PromoteResourceAttributes: p.Promoted})
+		settings.PromoteResourceAttributes = translator.NewPromoteResourceAttributes(config.OTLPConfig{PromoteResourceAttributes: promoted(resource.Resource(), p.Promoted)})
 	}
 	slices.Sort(times)
 	// The translator repeats target_info from the first point to the last. For one point that lacks a time, that is since 1970.
@@ -236,6 +236,7 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 	if len(p.arena) > maxInflatedBytes {
 		return 0, errTooLarge
 	}
+	scope, help := takeScope(options.Metadata.Help)
 	ended := value.IsStaleNaN(v)
 	if h != nil {
 		set = takeThreshold(set, h)
@@ -252,7 +253,7 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 	switch {
 	case h != nil || fh != nil:
 		err = p.addHistogram(wire, t, h, fh)
-	case a.infoTimes != nil && options.MetricFamilyName == "target_info" && options.Metadata.Help == "Target metadata":
+	case a.infoTimes != nil && options.MetricFamilyName == "target_info" && scope == "":
 		for ; len(a.infoTimes) > 0 && err == nil; a.infoTimes = a.infoTimes[1:] {
 			err = p.addFloat(a.infoTimes[0], v)
 		}
@@ -266,9 +267,12 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 	if err := p.addSeries([]byte(set.Get(p.label)), replica, wire, from); err != nil {
 		return 0, err
 	}
-	p.addExemplars(replica, wire, options.Exemplars)
+	p.current.addScope(scope)
+	if len(options.Exemplars) > 0 {
+		p.addExemplars(replica, appendLabel(slices.Clip(wire), batch.ScopeLabel, scope), options.Exemplars)
+	}
 	meta := options.Metadata
-	p.describe(p.current, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: meta.Help})
+	p.describe(p.current, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: help})
 	return 0, nil
 }
 

@@ -3,10 +3,12 @@ package receive
 import (
 	"hash/maphash"
 	"iter"
-	"sync"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/otlptranslator"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
@@ -74,126 +76,43 @@ func fallbackLabels(resource pcommon.Resource, from []string) map[string]string 
 	return nil
 }
 
-// A scopeID identifies the library that a metric is from. It is never zero.
-type scopeID uint64
-
-const severalScopes scopeID = 2
-
-func scopeIDOf(scope pcommon.InstrumentationScope) scopeID {
-	return scopeID(xxhash.Sum64String(scope.Name()+"\xff"+scope.Version())+hashOf(scope.Attributes())) | 1
-}
-
-// scopeOwners has the scope of each of some hashes, or severalScopes.
-type scopeOwners map[uint64]scopeID
-
-func (o scopeOwners) add(key uint64, scope scopeID) {
-	if owner := o[key]; owner != 0 && owner != scope {
-		scope = severalScopes
+// promoted returns those of a resource's attributes that are wanted, by their own names or by those that they have on target_info.
+func promoted(resource pcommon.Resource, wanted []string) (names []string) {
+	//lint:ignore SA1019 The translator still names labels by it.
+	namer := otlptranslator.LabelNamer{UnderscoreLabelSanitization: translation.LabelNameUnderscoreSanitization,
+		PreserveMultipleUnderscores: translation.LabelNamePreserveMultipleUnderscores}
+	for name := range resource.Attributes().All() {
+		if label, _ := namer.Build(name); slices.Contains(wanted, name) || slices.Contains(wanted, label) {
+			names = append(names, name)
+		}
 	}
-	o[key] = scope
+	return names
 }
 
-// A scopedMetric is a metric in its place.
-type scopedMetric struct {
-	pmetric.Metric
-	scope   pcommon.InstrumentationScope
-	scopeID scopeID
-	key     uint64 // of its resource and name
-}
+// scopeEnd is in no scope, since it is not UTF-8.
+const scopeEnd = "\xff"
 
-func metricsOf(resource pmetric.ResourceMetrics, stream batch.Stream) iter.Seq[scopedMetric] {
-	return func(yield func(scopedMetric) bool) {
-		for _, in := range resource.ScopeMetrics().All() {
-			id := scopeIDOf(in.Scope())
-			for _, m := range in.Metrics().All() {
-				if !yield(scopedMetric{m, in.Scope(), id, maphash.String(seed, m.Name()) + uint64(stream)}) {
-					return
-				}
-			}
+// markScopes puts each metric's scope before its description, which is all that the translator passes on unchanged.
+// Only the shard knows whether another scope has a series, since that may have come by another request and another gateway.
+func markScopes(resource pmetric.ResourceMetrics) {
+	for _, in := range resource.ScopeMetrics().All() {
+		mark := batch.NewScope(in.Scope().Name(), in.Scope().Version(), hashOf(in.Scope().Attributes())).String() + scopeEnd
+		for _, m := range in.Metrics().All() {
+			m.SetDescription(mark + m.Description())
 		}
 	}
 }
 
-// separateScopes labels with their scope the points that would otherwise share a series with another scope's.
-// All others keep the labels that Prometheus would give them.
-func separateScopes(resource pmetric.ResourceMetrics, stream batch.Stream, earlier *scopeMemory) {
-	names, series := scopeOwners{}, scopeOwners{}
-	for m := range metricsOf(resource, stream) {
-		names.add(m.key, m.scopeID)
+// takeScope undoes markScopes. target_info has no scope.
+func takeScope(marked string) (scope, description string) {
+	if scope, description, found := strings.Cut(marked, scopeEnd); found {
+		return scope, description
 	}
-	byTurns := earlier.note(names)
-	for m := range metricsOf(resource, stream) {
-		if names[m.key] == severalScopes {
-			for point := range pointsOf(m.Metric) {
-				series.add(m.key+hashOf(point.Attributes()), m.scopeID)
-			}
-		}
-	}
-	for m := range metricsOf(resource, stream) {
-		if names[m.key] != severalScopes && !byTurns[m.key] {
-			continue
-		}
-		for point := range pointsOf(m.Metric) {
-			if byTurns[m.key] || series[m.key+hashOf(point.Attributes())] == severalScopes {
-				m.label(point)
-			}
-		}
-	}
+	return "", marked
 }
 
-func (m scopedMetric) label(point otlpPoint) {
-	attributes := point.Attributes()
-	attributes.PutStr("otel_scope_name", m.scope.Name())
-	attributes.PutStr("otel_scope_version", m.scope.Version())
-	if m.scope.Attributes().Len() > 0 { // They may be many, and each point would get a copy.
-		attributes.PutInt("otel_scope_id", int64(m.scopeID>>32))
-	}
-	// Its counter may have been saved without these labels until now, and must not count from zero a second time.
-	point.SetStartTimestamp(0)
-}
-
-// maxRememberedMetrics bounds each of a scopeMemory's two generations, at about 10 MB.
-const maxRememberedMetrics = 200_000
-
-// A scopeMemory finds the metrics that several scopes of one resource send by turns, in separate exports.
-type scopeMemory struct {
-	mu            sync.Mutex // guards the rest
-	recent, older map[uint64]scopeTurns
-}
-
-type scopeTurns struct {
-	last    scopeID
-	changes uint8
-}
-
-// note takes the owners of an export's metrics, and returns the metrics that are sent by turns.
-// One change of scope is only a library's upgrade.
-func (m *scopeMemory) note(names scopeOwners) (byTurns map[uint64]bool) {
-	const enoughChanges = 2
-	byTurns = map[uint64]bool{}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for key, scope := range names {
-		if m.recent == nil || len(m.recent) >= maxRememberedMetrics {
-			m.older = m.recent
-			m.recent = map[uint64]scopeTurns{}
-		}
-		turns, known := m.recent[key]
-		if !known {
-			turns, known = m.older[key]
-		}
-		if scope != severalScopes {
-			if known && turns.last != scope {
-				turns.changes = min(turns.changes+1, enoughChanges)
-			} else if turns.changes < enoughChanges {
-				turns.changes = 0
-			}
-			turns.last = scope
-			m.recent[key] = turns
-		}
-		if turns.changes == enoughChanges {
-			byTurns[key] = true
-		}
-	}
-	return byTurns
+// addScope gives a scope to the series that was added last.
+func (g *group) addScope(scope string) {
+	g.scopes = append(g.scopes, scope)
+	g.fingerprint = maphash.Comparable(seed, [2]uint64{g.fingerprint, maphash.String(seed, scope)})
 }

@@ -59,6 +59,10 @@ func (o *outgoing) addWithSeriesList(p *push, g *group) {
 		if len(seriesList) == 0 && g.stream == 0 { // Only a batch that has labels can be a new target's.
 			b.Interval = uint32(min(o.intervals.of(set.Get(model.JobLabel)), math.MaxUint32))
 		}
+		if g.scopes != nil {
+			p.relabel.Reset(set)
+			set = p.relabel.Set(batch.ScopeLabel, g.scopes[i]).Labels()
+		}
 		start := len(seriesList)
 		seriesList = seriesList.Append(set)
 		if j, ok := index[string(seriesList[start:])]; ok {
@@ -120,6 +124,11 @@ func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
 	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata, b.Exemplars = g.producer, batch.Push, g.replica, g.stream, g.metadata, g.exemplars
 	b.Sender = g.sender
+	b.Origin = p.origin.hash
+	b.Machine = 0
+	if batch.IsLoopback(g.producer) {
+		b.Machine = p.origin.machine
+	}
 	b.Interval = 0
 	b.Partial = p.incomplete[g.stream]
 	b.Samples.Reset()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
@@ -39,7 +40,7 @@ type push struct {
 	label string
 	Settings
 	replicaLengths uint64
-	scopes         *scopeMemory
+	origin         origin
 	inflated       []byte // the request, which series may alias
 	arena          []byte // the labels of protocols other than remote write 1.0
 	refusals       refusals
@@ -61,6 +62,7 @@ type push struct {
 	streams    map[string]int // that each producer has asked for
 
 	parser  labelParser
+	relabel labels.Builder
 	scratch batch.Batch // for encoding
 	encoded []byte
 }
@@ -76,7 +78,8 @@ type group struct {
 	groupKey
 	sender      string // the value of its replica label
 	series      []series
-	fingerprint uint64 // of the series' labels, in order
+	scopes      []string // of each of those, if they are from OTLP; see batch.ScopeLabel
+	fingerprint uint64   // of the series' labels, in order
 
 	metadata      []batch.Metadata
 	described     map[string]bool
@@ -98,11 +101,10 @@ func newPush() *push {
 	return &push{byProducer: map[groupKey]int{}, incomplete: map[batch.Stream]bool{}, streams: map[string]int{}}
 }
 
-func (p *push) reset(label string, settings Settings, scopes *scopeMemory) {
+func (p *push) reset(label string, settings Settings) {
 	p.Settings = settings
 	p.replicaLengths = settings.ReplicaLabels.lengths()
 	p.parser.drop = settings.ReplicaLabels
-	p.scopes = scopes
 	p.label, p.arena, p.refusals, p.stream = label, p.arena[:0], refusals{}, 0
 	p.samples.Reset()
 	p.histograms, p.buckets, p.series, p.exemplars, p.groups, p.current = 0, 0, 0, 0, p.groups[:0], nil

@@ -55,7 +55,6 @@ var (
 type receiver struct {
 	cluster     Cluster
 	settings    Settings
-	scopes      scopeMemory
 	memory      *share.Uploads
 	decoders    *decoders
 	intervals   jobIntervals

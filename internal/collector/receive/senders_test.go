@@ -64,6 +64,7 @@ func TestAResourceWithoutAnInstanceGetsOneOnlyInNewClustersOrIfAsked(t *testing.
 	f(true, defaults, host, ``)
 	f(true, Settings{InstanceFrom: DefaultInstanceFrom}, host, `instance="h", `)
 	f(true, Settings{Promoted: []string{"host.name"}}, host, `host_name="h", `)
+	f(true, Settings{Promoted: []string{"host_name"}}, host, `host_name="h", `)
 }
 
 func TestScopesAreToldApartOnlyWhereTheyWouldShareASeries(t *testing.T) {
@@ -72,13 +73,38 @@ func TestScopesAreToldApartOnlyWhereTheyWouldShareASeries(t *testing.T) {
 		return gaugeOf("x", pointOf(at, key, fmt.Sprintf(`, "asInt": %d`, v)))
 	}
 	g.export(http.StatusOK, "", resourceOf("", scopeOf("a", gauge(g.now, "k", 1)), scopeOf("b", gauge(g.now, "k", 2), gauge(g.now, "own", 3))))
-	g.expect(`{__name__="x", k="v", otel_scope_name="a"} 1`, `{__name__="x", k="v", otel_scope_name="b"} 2`, `{__name__="x", own="v"} 3`)
+	g.expect(`{__name__="x", k="v", otel_scope_name="b"} 2`, `{__name__="x", k="v"} 1`, `{__name__="x", own="v"} 3`)
+}
 
-	g = newGateway(t)
-	for i, scope := range []string{"a", "b", "a", "b"} {
-		g.export(http.StatusOK, "", resourceOf("", scopeOf(scope, gauge(g.now+int64(i), "k", i))))
+func TestScopesInSeparateRequestsNeverShareASeries(t *testing.T) {
+	const plain, a1, a2 = `{__name__="x", k="v"} `, `"name": "a", "version": "1"`, `"name": "a", "version": "2"`
+	type export struct {
+		scope string
+		at    int64
 	}
-	g.expectValues(`{__name__="x", k="v", otel_scope_name="b"}`, "[3]")
+	for name, c := range map[string]struct {
+		exports []export
+		want    []string
+	}{
+		"two names":                     {[]export{{a1, 1}, {`"name": "b"`, 2}, {a1, 3}, {`"name": "b"`, 4}}, []string{`{__name__="x", k="v", otel_scope_name="b"} 2 4`, plain + "1 3"}},
+		"one has no name":               {[]export{{a1, 1}, {``, 2}}, []string{`{__name__="x", k="v", otel_scope_id="0"} 2`, plain + "1"}},
+		"two versions at one time":      {[]export{{a1, 1}, {a2, 1}, {a2, 2}, {a1, 2}}, []string{`{__name__="x", k="v", otel_scope_name="a", otel_scope_version="2"} 1 2`, plain + "1 2"}},
+		"an upgrade, and a late replay": {[]export{{a1, 1}, {a2, 2}, {a1, 1}, {a2, 3}}, []string{plain + "1 2 3"}},
+	} {
+		for _, gateways := range []string{"one gateway", "a gateway for each"} {
+			t.Run(name+", "+gateways, func(t *testing.T) {
+				g := newGateway(t)
+				for _, e := range c.exports {
+					if gateways != "one gateway" {
+						g.handler = Handler(g.cluster, defaults)
+					}
+					gauge := gaugeOf("x", pointOf(g.now+e.at, "k", fmt.Sprintf(`, "asInt": %d`, e.at)))
+					g.export(http.StatusOK, "{}", resourceOf("", fmt.Sprintf(`{"scope": {%s}, "metrics": [%s]}`, e.scope, gauge)))
+				}
+				g.expect(c.want...)
+			})
+		}
+	}
 }
 
 func TestOnlyARecentStartOfACounterIsAZero(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/relabel"
+
+	"vouch/internal/wire/batch"
 )
 
 // A target called localhost:9100 is another one on every host. A lone collector keeps that name, which is the one that
@@ -28,16 +30,9 @@ type rename struct {
 // renames are in the order in which they apply.
 type renames []rename
 
-// IsLoopback reports whether an address, with or without a port, means whichever machine uses it.
-func IsLoopback(address string) bool {
-	host := (&url.URL{Host: address}).Hostname()
-	ip := net.ParseIP(host)
-	return host == "localhost" || ip.IsLoopback() || ip.IsUnspecified()
-}
-
 // isLocal reports whether another machine's collector may have given a different target the same name.
 func (r renames) isLocal(producer string) bool {
-	return IsLoopback(producer) || r.gave(producer)
+	return batch.IsLoopback(producer) || r.gave(producer)
 }
 
 func (r renames) gave(producer string) bool {
@@ -50,7 +45,7 @@ func (r renames) replace(producer string) bool {
 
 // with adds a name for a producer that has the host's in it. Clones of one image have the same, so the second try adds the collector's number.
 func (r renames) with(producer, host string, collector uint32) renames {
-	if r.gave(producer) || host == "" || IsLoopback(host) {
+	if r.gave(producer) || host == "" || batch.IsLoopback(host) {
 		host = fmt.Sprintf("%s-%08x", host, collector)
 	}
 	if port := (&url.URL{Host: producer}).Port(); port != "" {

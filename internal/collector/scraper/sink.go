@@ -3,13 +3,11 @@ package scraper
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -43,8 +41,7 @@ type sink struct {
 
 func newSink(streams *stream.Set, settings Settings, external labels.Labels) *sink {
 	s := &sink{Settings: settings, streams: streams, external: external, home: homeOf(settings.Dir), targets: map[*scrape.Target]*target{}}
-	host, _ := os.Hostname() // Containers share their boot, and clones their name.
-	s.machine = host + clock.ReadUptime().Boot
+	s.machine = clock.MachineID()
 	s.renames.Store(new(readRenames(settings.Dir)))
 	s.orphans = s.restore()
 	return s
@@ -167,7 +164,7 @@ func (a *appender) Commit() error {
 	t.reached = t.reached || !t.failed
 	t.see(a.scrapes)
 	if producer := t.labels.Get(a.ProducerLabel); a.renames.Load().isLocal(producer) {
-		a.scrapes.of(producer).Machine = uint32(xxhash.Sum64String(a.machine)^t.url) | 1
+		a.scrapes.of(producer).Machine = batch.MachineOf(a.machine, t.url)
 	}
 	a.account(t, a.hold, a.scrapes)
 	return nil

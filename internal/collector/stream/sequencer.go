@@ -44,7 +44,7 @@ type Sequencer struct {
 
 	failing map[int64]int // by when they began, the failures that go on. Those that are over stay for one more batch
 
-	machine  uint32 // see batch.Batch.Machine
+	machine  batch.Machine
 	era      uint64 // the outbox's, when the window last cut a batch
 	seal     int64
 	boundary time.Time // the latest that a batch was cut for

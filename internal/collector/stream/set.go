@@ -45,7 +45,7 @@ type Scrape struct {
 	At, Interval int64
 	First        bool // of its loop. A reload that replaces a loop gives the target another turn
 	Lacking      []Lack
-	Machine      uint32 // see batch.Batch.Machine
+	Machine      batch.Machine
 	// Failed and Recovered are the failures that have begun and that are over, by the times of their stale
 	// markers. The shard could not otherwise tell those from the markers of series that have ended.
 	Failed, Recovered []int64

@@ -107,6 +107,7 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 	}
 	if names != nil {
 		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, len(p.columns))
+		r.adoptScopes(p, columns)
 	}
 	in.list = p.lists.find(b.Samples.Digest, r.position)
 	r.describe(b.Metadata)
@@ -135,6 +136,7 @@ func (r *Roster) passToLane(in *intake) {
 		p.Foreign = max(p.Foreign, p.Through)
 	}
 	learner.Begin(in.sender.Lane, b, in.columns, in.samples)
+	r.hearAddresses(in)
 	learner.Unsure = r.dropReplays(in)
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
 		learner.Samples = in.samples
@@ -142,7 +144,7 @@ func (r *Roster) passToLane(in *intake) {
 	}
 	r.save(in)
 	in.noteSaved()
-	r.nameMixedCounters(in)
+	r.judgeSchedules(in)
 	r.endRefusals(in)
 	learner.Samples = in.samples
 	learner.Refused = in.refused

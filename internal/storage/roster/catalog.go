@@ -35,6 +35,7 @@ type Catalog struct {
 	renumbered uint64
 	forgotten  int64    // see [Producer.Forgotten]
 	base       *Catalog // nil if it is its own
+	whole      *Catalog // its producer's, if it is a member's base
 
 	jobs     atomic.Pointer[[]labels.Labels] // worked out when first asked for
 	division atomic.Pointer[division]        // likewise

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/member"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -217,8 +218,11 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 			e.PutVarint64(s.mixedUntil)
 			e.PutUvarint64(s.within)
 			e.PutByte(bit(s.spare))
+			e.PutUvarint64(uint64(s.machine))
+			s.witnesses.Encode(e)
 		}
 	}
+	p.scopes.Encode(e)
 	if p.Shared {
 		p.splice.Encode(e)
 		e.PutVarint64(p.late.keptAt(p.Position))
@@ -251,9 +255,10 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	for n := range p.senders {
 		if d.Byte() != 0 {
 			p.senders[n] = &sender{Lane: lane.Decode(d, &p.Common), number: publish.Lane(n), published: d.Varint64(), reliedOn: d.Varint64(), mixedUntil: d.Varint64(),
-				within: d.Uvarint64(), spare: d.Byte() != 0}
+				within: d.Uvarint64(), spare: d.Byte() != 0, machine: batch.Machine(d.Uvarint64()), witnesses: sources.DecodeWitnesses(d, len(names))}
 		}
 	}
+	p.scopes = sources.DecodeScopes(d, len(names))
 	if p.Shared = len(p.senders) > 1; p.Shared {
 		p.splice = publish.Decode(d, spliceSource{r, p}, &r.rivals)
 		p.late.kept = []keptMark{{through: d.Varint64()}}

@@ -51,6 +51,9 @@ func (r *Roster) dropReplays(in *intake) (unsure bool) {
 		repeated := kept > 0 && in.samples[kept-1].Series == s.Series && in.samples[kept-1].T == s.T
 		if s.Found == lane.Conflicts && !(s.Start && in.batch.Stream != 0) || s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample) {
 			in.refuse(in.nameForReason(s.Series), s.T, secondValue)
+			if !old {
+				r.nameSecondValue(in, s)
+			}
 		}
 		// An import repeats an up for the stale markers in its batch.
 		if repeated || s.Found != lane.Vacant && !old && !(in.batch.Imported && in.sender.IsUp(s.Series)) {

@@ -93,10 +93,12 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 	p.renumberReborn(places)
 	p.Labels = p.Labels.Without(func(i int) bool { return places[i] < 0 })
 	p.lists = seriesLists{}
+	p.scopes = p.scopes.Renumbered(places)
 	p.Common.Renumber(places)
 	for s := range p.lanes {
 		s.Renumber(places, names)
 		s.hidden = nil
+		s.witnesses = s.witnesses.Renumbered(places)
 	}
 	if p.splice != nil {
 		p.splice.Renumber(places, names.At)

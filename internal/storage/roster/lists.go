@@ -86,6 +86,9 @@ func (r *Roster) resolve(p *Producer, b *batch.Batch) (series []int32, names []l
 		if names, err = s.SeriesList.Decode(); err != nil {
 			return nil, nil, invalid("bad series: %v", err)
 		}
+		if len(names) == len(s.Ends) {
+			r.separation = p.scopes.Separate(p, b, names)
+		}
 		for _, l := range names {
 			if l.Get(r.label) != b.Producer || l.IsEmpty() {
 				return nil, nil, invalid("series %.500s does not belong to producer %.200q", l.String(), b.Producer)

@@ -144,7 +144,7 @@ func (c *Catalog) divideSeries() *division {
 
 // newMember returns the catalog of some series, without absences and earlier pauses.
 func (c *Catalog) newMember(name labels.Labels, series []int32) *Catalog {
-	m := &Catalog{ID: c.ID, Member: name, key: c.ID + "\x00" + name.String(), Born: batch.Forever, times: c.times, forgotten: c.forgotten}
+	m := &Catalog{ID: c.ID, Member: name, key: c.ID + "\x00" + name.String(), Born: batch.Forever, times: c.times, forgotten: c.forgotten, whole: c}
 	shapes := make([]labels.Labels, len(series))
 	common := c.names.Shapes()[series[0]]
 	for place, i := range series {

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 )
 
@@ -38,6 +39,7 @@ type Producer struct {
 	senders []*sender       // by the numbers of their lanes; nil where one has been released
 	splice  *publish.Splice // nil until it has had a second sender
 	lists   seriesLists
+	scopes  sources.Scopes
 
 	postponed *postponement // nil unless it waits to be added up
 

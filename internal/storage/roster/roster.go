@@ -15,6 +15,7 @@ import (
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/sources"
 	"vouch/internal/storage/roster/via"
 	"vouch/internal/wire/batch"
 )
@@ -73,6 +74,7 @@ type Roster struct {
 
 	// For the batch in hand. They keep their memory for the next.
 	intake         intake
+	separation     sources.Separation // of the batch in hand
 	learner        lane.Intake
 	change         change
 	straight, kept []Sample

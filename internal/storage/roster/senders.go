@@ -11,6 +11,7 @@ import (
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 )
 
@@ -24,6 +25,9 @@ type sender struct {
 	mixedUntil int64  // up to when its ups have shown two schedules, or 0
 	within     uint64 // the live lanes that are on time with all the series for which it is waited
 	spare      bool   // it is a slow standby, and answers do not wait for it; see isSpare
+
+	witnesses sources.Witnesses // see unlabelled.go
+	machine   batch.Machine     // that it means by the producer's name, or 0
 
 	hidden []storage.SeriesRef // by column, of its own series in the raw store
 }

@@ -2,52 +2,186 @@ package roster
 
 import (
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 )
 
-// nameMixedCounters names each fall of a counter as a conflict, while its lane seems to be two scrapers'; see publish.KeepsOneSchedule.
-// It comes after a batch's samples are stored, and before its lane learns from them. A lane whose ups are regular costs no read.
-func (r *Roster) nameMixedCounters(in *intake) {
-	from, source := in.sender, spliceSource{r, in.producer}
-	if kind := from.Sender.Kind; kind != evidence.Anonymous && kind != evidence.Replica || !from.HasUp() {
-		return
-	}
-	sent := func(samples []Sample) []publish.Sample {
-		span, reach := lane.SpanOf(samples), 2*from.LastTwoGaps(samples[0].Series)
-		span = batch.Span{From: max(span.From-reach, r.surelyKept()), To: span.To + reach}
-		if in.producer.splice != nil {
-			return in.producer.splice.Sent(from.number, samples[0].Series, span)
-		}
-		return source.Read(samples[0].Series, "", span)
-	}
+// Sources that no label tells apart are named as a conflict. Package sources weighs the evidence, and this file gathers it.
+
+func conflictIn(span batch.Span) absence.Extent {
+	return absence.Extent{Cause: Gap, Span: span, Reason: absence.Conflict}
+}
+
+// witnessed yields the samples of each of a batch's series that speaks for others: every up or, if its sender has none, the first.
+func (in *intake) witnessed(yield func([]Sample) bool) {
+	scrapes := in.sender.HasUp()
 	for i := range in.samples {
-		s := &in.samples[i]
-		if !from.IsUp(s.Series) || i > 0 && in.samples[i-1].Series == s.Series {
+		column := in.samples[i].Series
+		if scrapes && !in.sender.IsUp(column) || i > 0 && in.samples[i-1].Series == column {
 			continue
 		}
-		for samples := range lane.BySeries(in.samples[i:]) {
-			if !from.CarriesOnEvenly(samples) && !publish.KeepsOneSchedule(sent(samples)) {
-				newest := max(samples[len(samples)-1].T, from.Standing(s.Series).Last)
-				from.mixedUntil = max(from.mixedUntil, newest+from.LastTwoGaps(s.Series))
-			}
-			break
+		if !scrapes && in.producer.Labels.Shapes()[column].Get(model.MetricNameLabel) == infoName { // It comes with each request of a resource.
+			continue
+		}
+		end := i + 1
+		for end < len(in.samples) && in.samples[end].Series == column {
+			end++
+		}
+		if !yield(in.samples[i:end]) || !scrapes {
+			return
 		}
 	}
-	if from.mixedUntil == 0 {
+}
+
+func (in *intake) isLivePush() bool { return in.batch.Kind == batch.Push && !in.batch.Imported }
+
+func (in *intake) traits() sources.Traits {
+	return sources.Traits{Scraped: in.sender.HasUp(), Exported: in.sender.Sender.Kind == evidence.Export, Loopback: in.batch.Machine != 0}
+}
+
+// hearAddresses learns from where a batch has come. It goes before the replays are dropped, since two senders may have the same times.
+func (r *Roster) hearAddresses(in *intake) {
+	if in.batch.Machine != 0 {
+		r.compareMachines(in)
+	}
+	if !in.isLivePush() {
 		return
 	}
+	is := in.traits()
+	for samples := range in.witnessed {
+		w := in.sender.witnesses.Of(samples[0].Series, samples[0].T, is)
+		if w == nil {
+			continue
+		}
+		grown := false
+		for i := range samples {
+			if s := &samples[i]; !s.Start && !s.IsMarker() {
+				grown = w.Hear(s.T, in.batch.Origin, is) || grown
+			}
+		}
+		r.heed(in, w, grown)
+	}
+}
+
+// judgeSchedules comes after a batch's samples are stored, and before its lane learns from them. A sender that is regular costs no read.
+func (r *Roster) judgeSchedules(in *intake) {
+	if !in.isLivePush() {
+		return
+	}
+	from, is := in.sender, in.traits()
+	for samples := range in.witnessed {
+		if from.CarriesOnEvenly(samples) {
+			continue
+		}
+		column, span := samples[0].Series, lane.SpanOf(samples)
+		if w := from.witnesses.Of(column, span.To, is); w != nil && w.Minds(span.To, is) {
+			timesIn := func(span batch.Span) []int64 { return publish.TimesOf(r.sentIn(in, column, span)) }
+			r.heed(in, w, w.Judge(span, from.LastTwoGaps(column), timesIn, is))
+		}
+	}
+	if is.Loopback {
+		r.compareCounters(in)
+	}
+	if from.mixedUntil != 0 {
+		r.nameDoubtfulFalls(in)
+	}
+}
+
+// sentIn returns what a batch's sender has sent of a series in a span.
+func (r *Roster) sentIn(in *intake, column int32, span batch.Span) []publish.Sample {
+	span.From = max(span.From, r.surelyKept())
+	if in.producer.splice != nil {
+		return in.producer.splice.Sent(in.sender.number, column, span)
+	}
+	return spliceSource{r, in.producer}.Read(column, "", span)
+}
+
+func (r *Roster) heed(in *intake, w *sources.Witness, conflictHasGrown bool) {
+	in.sender.mixedUntil = max(in.sender.mixedUntil, w.DoubtedUntil(in.traits()))
+	if conflictHasGrown {
+		r.nameWitnessed(in, w.Column, w.Conflict())
+	}
+}
+
+// nameWitnessed names a conflict in all the series for which one speaks: its target's, its OTLP resource's, or else its batch's.
+func (r *Roster) nameWitnessed(in *intake, witness int32, span batch.Span) {
+	p, from := in.producer, in.sender
+	p.revisedAt = r.position
+	named := &r.noted.Find(conflictIn(span)).Series
+	named.Add(witness)
+	if is := in.traits(); !is.Scraped && !is.Exported {
+		for i := range in.samples {
+			named.Add(in.samples[i].Series)
+		}
+		return
+	}
+	for i := range int32(len(p.columns)) {
+		last := from.Standing(i).Last
+		current := from.Has(i) && (last == batch.Never || last > span.From || from.Standing(i).Open)
+		if current && (!from.IsUp(witness) || spliceSource{r, p}.mayBeOf(i, witness)) {
+			named.Add(i)
+		}
+	}
+}
+
+// mayBeOf reports whether a series may be from the target of an up. One whose own labels override its target's may be from any of its job's.
+func (s spliceSource) mayBeOf(column, up int32) bool {
+	shapes := s.producer.Labels.Shapes()
+	if shapes[column].Get(model.JobLabel) != shapes[up].Get(model.JobLabel) || shapes[column].Get(model.MetricNameLabel) == "up" {
+		return false
+	}
+	return hasLabelsOf(shapes[column], shapes[up]) || s.Target(column) == column
+}
+
+// Target takes the up with the most labels, of those that have no label which the series lacks.
+func (s spliceSource) Target(column int32) int32 {
+	const mostCompared = 64
+	shapes, target, most := s.producer.Labels.Shapes(), column, -1
+	for from := range s.producer.lanes {
+		if from.Ups().Len() > mostCompared {
+			return column
+		}
+		for up := range from.Ups().All {
+			if n := shapes[up].Len(); n > most && hasLabelsOf(shapes[column], shapes[up]) {
+				target, most = up, n
+			}
+		}
+	}
+	return target
+}
+
+func hasLabelsOf(series, up labels.Labels) bool {
+	has := true
+	up.Range(func(l labels.Label) { has = has && (l.Name == model.MetricNameLabel || series.Get(l.Name) == l.Value) })
+	return has
+}
+
+// nameDoubtfulFalls names each fall of a counter while its lane may be two scrapers'. It may be no more than two readings in the wrong order.
+func (r *Roster) nameDoubtfulFalls(in *intake) {
 	for samples := range lane.BySeries(in.samples) {
 		s := &samples[0]
-		if s.T > from.mixedUntil || publish.KindOf(source, s.Series, s.Sample) != model.MetricTypeCounter {
+		if s.T > in.sender.mixedUntil {
 			continue
 		}
-		for _, fall := range publish.Falls(sent(samples)) {
-			r.noted.Add(absence.Extent{Cause: Gap, Span: fall, Reason: absence.Conflict}, s.Series)
+		kind := publish.KindOf(spliceSource{r, in.producer}, s.Series, s.Sample)
+		if kind == model.MetricTypeGauge {
+			continue
+		}
+		near, reach := lane.SpanOf(samples), 2*in.sender.LastTwoGaps(s.Series)
+		near = batch.Span{From: near.From - reach, To: near.To + reach}
+		falls := publish.Falls(r.sentIn(in, s.Series, near))
+		lately := batch.Span{From: near.From - 3*reach, To: near.To}
+		if falls != nil && kind == model.MetricTypeUnknown && !publish.MayBeCounter(r.sentIn(in, s.Series, lately)) {
+			continue
+		}
+		for _, fall := range falls {
+			r.noted.Add(conflictIn(fall), s.Series)
 			in.producer.revisedAt = r.position
 		}
 	}

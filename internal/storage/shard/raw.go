@@ -93,6 +93,9 @@ func (s *Shard) seriesOf(producer string, span batch.Span, matchers ...*labels.M
 func (s *Shard) Prefetch(ctx context.Context, b *batch.Batch, span batch.Span) error {
 	const fewSeries, together = 4096, roster.LookUpSeries
 	names, err := b.Samples.SeriesList.Decode()
+	for i, name := range names {
+		_, names[i], _ = batch.CutScope(name)
+	}
 	listed := len(names) == len(b.Samples.Ends)
 	if c := s.roster.Catalog(b.Producer); len(names) == 0 && c != nil && c.Names().Len() <= fewSeries { // The batch has only a digest.
 		names, err = c.Names().All(), nil

@@ -149,6 +149,7 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 	}
 	for _, e := range b.Exemplars {
 		if e.Series.Get(s.label) == p.ID { // Its sender may write no other producer's.
+			e.Series = p.Separated(e.Series)
 			s.Exemplars.Add(e)
 		}
 	}

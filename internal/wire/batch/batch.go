@@ -59,9 +59,9 @@ type Batch struct {
 	Oversized bool      // Push: it has no samples, and stands for some that a gateway has refused for their size
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
 
-	Origin  uint32 // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it
-	Machine uint32 // Sequenced: if the producer's name is one like localhost, a hash of what its collector means by that. Otherwise 0
-	Turns   []Turn // Push, from a server: scrapes of other producers' targets that may have series of this one
+	Origin  uint32  // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it
+	Machine Machine // Sequenced or Push: if the producer's name is one like localhost, what its sender means by that. Otherwise 0
+	Turns   []Turn  // Push, from a server: scrapes of other producers' targets that may have series of this one
 
 	Import Import // of an Imported batch, if its importer says
 

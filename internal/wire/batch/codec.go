@@ -132,7 +132,7 @@ func (b *Batch) Decode(src []byte) error {
 	b.Origin, b.Machine, b.Turns = 0, 0, nil
 	if h.flags&sourceFlag != 0 {
 		b.Origin = uint32(r.UpTo(math.MaxUint32))
-		b.Machine = uint32(r.UpTo(math.MaxUint32))
+		b.Machine = Machine(r.Uvarint64())
 		b.Turns = ReadTurns(&r)
 	}
 	var sender []byte

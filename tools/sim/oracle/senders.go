@@ -257,8 +257,22 @@ func (s *series) showsAtOnce(x sample) bool {
 // mayClash reports whether a conflict may be named in a span. Unlike a gap, it counts against every window that it touches.
 func (v *view) mayClash(group labels.Labels, span batch.Span) bool {
 	return slices.ContainsFunc(v.within(group), func(s series) bool {
-		return slices.ContainsFunc(s.clashes(), func(clash batch.Span) bool { return clash.From < span.To && clash.To > span.From })
+		return slices.ContainsFunc(append(s.clashes(), s.interleavings()...), func(clash batch.Span) bool { return clash.From < span.To && clash.To > span.From })
 	})
+}
+
+// interleavings returns the times around three pushed samples in a row that each lie just before one that had arrived earlier, as
+// after a clock is set back. A second host under the same labels sends just that.
+func (s series) interleavings() (all []batch.Span) {
+	for i := 6; i < len(s.kept); i++ {
+		run := s.kept[i-6 : i+1]
+		between := func(n int) bool { return run[n].pushed && run[n].position > run[n+1].position && run[n].t < run[n+1].t }
+		if between(0) && between(2) && between(4) {
+			interval := run[2].t - run[0].t
+			all = append(all, batch.Span{From: run[0].t - 3*interval, To: run[6].t + 5*interval})
+		}
+	}
+	return all
 }
 
 // newest is the time of the producer's newest sample, were it a stray.

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
@@ -134,6 +135,6 @@ func (c *stream) decode(d *codec.Decoder) {
 	c.sealed = d.Varint64()
 	c.opened = d.Varint64()
 	c.since = d.Varint64()
-	c.machine = uint32(d.Varint64())
+	c.machine = batch.Machine(d.Varint64())
 	c.contest = contest{d.Varint64(), d.Varint64()}
 }

@@ -57,6 +57,9 @@ func (l *Lane) HeardAt(column int32) int64 { return l.at(column).heardAt() }
 // IsUp reports whether the lane has a series, and it is a target's up.
 func (l *Lane) IsUp(column int32) bool { return l.ups.Has(column) }
 
+// Ups returns those series, which the caller must not change.
+func (l *Lane) Ups() absence.Set { return l.ups }
+
 // LacksUp reports whether one of some series is an up that the lane is waiting for in vain.
 func (l *Lane) LacksUp(among absence.Set) bool {
 	for up := range l.ups.All {

@@ -18,7 +18,7 @@ type stream struct {
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
 
-	machine uint32 // see batch.Batch.Machine
+	machine batch.Machine
 	contest contest
 
 	splits bool // an OTLP resource's requests have proved not to be whole exports

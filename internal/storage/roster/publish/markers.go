@@ -82,7 +82,7 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 		switch state, due := r.stateAt(other.lane, q.column, q.t); {
 		case !r.hasHad(q) && r.source.Standing(other.lane, q.column).Dated:
 			return false, decided // Its own scraper would have left it in answers too.
-		case rival && r.showsMore(q.lane, other.lane, q.t):
+		case rival && r.showsMore(q, other.lane):
 			if replaced := r.turnOf(q.lane, q.t, r.lackedBy(other.lane, q.t)); state == has && replaced > q.t {
 				r.queueEnding(q.lane, q.column, replaced) // Until then, answers would have neither.
 				return false, decided
@@ -110,9 +110,14 @@ func (r *round) hasHad(q queued) bool {
 	return own != nil && own.first <= q.t && !r.source.Standing(q.lane, q.column).Stray
 }
 
-// showsMore reports whether a lane has published, for its scrape at t, a series of the group that another lane lacks.
-func (r *round) showsMore(lane, other Lane, t int64) bool {
-	return r.publishesTurn(lane, t, r.lackedBy(other, t))
+// showsMore reports whether an ending's lane has published, for that scrape, a series in its place that another lane lacks.
+func (r *round) showsMore(q queued, other Lane) bool {
+	for i := range r.competing(q, other) {
+		if state, _ := r.stateAt(other, i, q.t); !state.holds() && r.publishesTurn(q.lane, q.t, []int32{i}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *round) lackedBy(other Lane, t int64) []int32 {

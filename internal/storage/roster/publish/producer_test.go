@@ -73,6 +73,8 @@ func named(metric string, more ...string) labels.Labels {
 }
 
 func (p *producer) Labels(i int32) labels.Labels { return p.names[i] }
+func (p *producer) Target(i int32) int32         { return i }
+
 func (p *producer) Group(i int32) uint64 {
 	return xxhash.Sum64String(p.names[i].Get(model.MetricNameLabel))
 }

@@ -32,6 +32,9 @@ type round struct {
 
 	searched  map[viewSearch][]laneTurn // see otherViews
 	searchers uint64                    // the lanes of those, a bit each
+
+	targets     map[int32]int32        // see targetOf
+	competitors map[targetTurn][]int32 // see competing
 }
 
 type queued struct {

@@ -57,6 +57,8 @@ type Source interface {
 	Labels(column int32) labels.Labels
 	// Group is the same for the series of one metric and target, and for no others.
 	Group(column int32) uint64
+	// Target returns the up that a series surely belongs to, or else the series itself.
+	Target(column int32) int32
 	Type(column int32) model.MetricType
 	Sender(Lane) Sender
 	Standing(lane Lane, column int32) Standing

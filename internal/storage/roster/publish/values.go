@@ -186,7 +186,7 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		return false, decided
 	}
 	common := r.isCommon(q, scrape.From)
-	for _, i := range r.doubtful(q.lane, q.t) {
+	for i := range r.competing(q, q.lane) {
 		if common && r.carriesOn(q.lane, i, q.t) && r.coexist(q.column, i) { // A quick way to the usual case, which reads no samples.
 			continue
 		}

@@ -1,0 +1,76 @@
+package roster
+
+import (
+	"cmp"
+
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/sources"
+	"vouch/internal/wire/batch"
+)
+
+// A target called localhost is another one on every host, whatever a replica label says. So such a name is held to more than unlabelled.go asks.
+
+// compareMachines names a target called localhost while a pusher and another sender mean different machines by that.
+// Collectors among themselves can do better; see lane/contest.go.
+func (r *Roster) compareMachines(in *intake) {
+	own := in.sender
+	own.machine = in.batch.Machine
+	for other := range in.producer.lanes {
+		collectors := own.Sender.Kind == evidence.Collector && other.Sender.Kind == evidence.Collector
+		if other.machine == 0 || other.machine.SharesHost(own.machine) || collectors {
+			continue
+		}
+		for samples := range in.witnessed {
+			column, span := samples[0].Series, lane.SpanOf(samples)
+			theirs := other.Standing(column)
+			if theirs.First <= span.To && (theirs.Open || theirs.Last > span.From) {
+				span.To += 2 * cmp.Or(max(theirs.Interval, own.Standing(column).Interval), lane.FirstInterval)
+				r.nameWitnessed(in, column, span)
+			}
+		}
+	}
+}
+
+// nameSecondValue is for a sample whose time has another value. Under a name like localhost that is another host's, since clones scrape at the same times.
+func (r *Roster) nameSecondValue(in *intake, s *Sample) {
+	if in.isLivePush() && in.batch.Machine != 0 && !s.IsMarker() {
+		interval := cmp.Or(in.sender.Standing(s.Series).Interval, lane.FirstInterval)
+		r.noted.Add(conflictIn(batch.Span{From: s.T - 1, To: s.T + 2*interval}), s.Series)
+		in.producer.revisedAt = r.position
+	}
+}
+
+// compareCounters is for hosts that share an address. It reads the batch's largest counter, in which two hosts are the likeliest to differ.
+func (r *Roster) compareCounters(in *intake) {
+	p, own, source := in.producer, in.sender, spliceSource{r, in.producer}
+	var largest Sample
+	for _, s := range in.samples {
+		if s.F > largest.F && publish.KindOf(source, s.Series, s.Sample) == model.MetricTypeCounter {
+			largest = s
+		}
+	}
+	if largest.F == 0 {
+		return
+	}
+	column, interval := largest.Series, own.LastTwoGaps(largest.Series)/2
+	lately := batch.Span{From: max(largest.T-(sources.InterleavedSamples+1)*interval, r.surelyKept()), To: largest.T}
+	sent := r.sentIn(in, column, lately)
+	nameFrom := func(t int64) {
+		r.nameWitnessed(in, source.Target(column), batch.Span{From: t - 1, To: largest.T + 3*interval})
+	}
+	if mixed := sources.Interleaved(sent); mixed != nil {
+		nameFrom(mixed[0].T)
+	}
+	for other := range p.lanes {
+		if other == own || !other.Has(column) || other.machine == 0 {
+			continue
+		}
+		if theirs := p.splice.Sent(other.number, column, lately); sources.AreTwoCounters(sent, theirs) {
+			nameFrom(max(sent[0].T, theirs[0].T))
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package publish
+
+import "slices"
+
+// A group may have the series of several targets, as when the pairs of two regions have the same replica names and one instance.
+// Two targets that one lane has had at the same time are not each other under new labels, so neither's series keep out the other's.
+
+// A targetTurn is a lane's scrape of one target.
+type targetTurn struct {
+	laneTurn
+	target int32
+}
+
+// areApart reports whether two series are of different targets, of which a lane that has had both has long been silent on one.
+// Until then it is taken to be late with a piece. A stale marker on either brings back the doubt, since the lanes then disagree.
+func (r *round) areApart(i, j int32) bool {
+	const long = 60_000
+	i, j = r.targetOf(i), r.targetOf(j)
+	if i == j {
+		return false
+	}
+	parted := false
+	for _, one := range r.columns[i].tracks {
+		other := r.columns[j].track(one.lane)
+		if other == nil {
+			continue
+		} else if r.source.Standing(one.lane, i).Marker || r.source.Standing(one.lane, j).Marker {
+			return false
+		}
+		parted = parted || max(one.last-other.last, other.last-one.last) > long
+	}
+	return parted && r.coexist(i, j)
+}
+
+// targetOf returns a series' up, or else the series itself.
+func (r *round) targetOf(i int32) int32 {
+	target, known := r.targets[i]
+	if known {
+		return target
+	}
+	if target = r.source.Target(i); int(target) >= len(r.columns) {
+		target = i
+	}
+	if r.targets == nil {
+		r.targets = map[int32]int32{}
+		r.competitors = map[targetTurn][]int32{}
+	}
+	r.targets[i] = target
+	return target
+}
+
+// competing is doubtful, less the series that are apart from a waiting one.
+func (r *round) competing(q queued, lane Lane) func(yield func(int32) bool) {
+	all := r.doubtful(lane, q.t)
+	isApart := func(i int32) bool { return r.areApart(q.column, i) }
+	if len(all) == 0 || r.targetOf(q.column) == q.column {
+		return func(yield func(int32) bool) {
+			for _, i := range all {
+				if !isApart(i) && !yield(i) {
+					return
+				}
+			}
+		}
+	}
+	turn := targetTurn{laneTurn{lane, q.t}, r.targetOf(q.column)} // Every series of its scrape asks the same.
+	columns, known := r.competitors[turn]
+	if !known {
+		columns = slices.DeleteFunc(slices.Clone(all), isApart)
+		r.competitors[turn] = columns
+	}
+	return slices.Values(columns)
+}
