@@ -92,3 +92,38 @@ func FuzzPodsThatComeAndGoLeaveSummariesAndCutsRight(f *testing.F) {
 		}
 	})
 }
+
+// A target without the label `pod` is not waited for, and shows which requests are stale in any case.
+func TestWaitingForAPodsMarkersMakesNoRequestStale(t *testing.T) {
+	t.Parallel()
+	for _, every := range []int{5, 15, 30} {
+		for _, delay := range []int{0, 12, 40} {
+			t.Run(fmt.Sprint(every, " ", delay), func(t *testing.T) {
+				s := newScene(t, `sum(x{job="pod"})`, `sum(x{job="task"})`)
+				for _, name := range []string{"pod1", "pod2", "task1", "task2"} {
+					const series = "up{instance=%q,job=%q,%[2]s=%[1]q} 1\nx{instance=%[1]q,job=%[2]q,%[2]s=%[1]q} 1"
+					s.senders[name] = &sender{series: fmt.Sprintf(series, name, name[:len(name)-1]), every: every, delay: delay}
+				}
+				s.until(240)
+				delete(s.senders, "pod1")
+				delete(s.senders, "task1")
+				waited := false
+				for now := 241; now < 360; now++ {
+					s.until(now)
+					for _, staleness := range []time.Duration{10 * time.Second, 30 * time.Second, time.Minute, 2 * time.Minute} {
+						bound := func(r *query.Request) { r.MaxStaleness = staleness }
+						ofPods, err := s.Ask(`sum(x{job="pod"})`, querytest.At(s.Now()), bound)
+						ofTasks, anyway := s.Ask(`sum(x{job="task"})`, querytest.At(s.Now()), bound)
+						if err != nil && anyway == nil {
+							t.Fatalf("at %d, with a bound of %s: %v", now, staleness, err)
+						}
+						waited = waited || ofPods.Certificate.Watermark < ofTasks.Certificate.Watermark
+					}
+				}
+				if !waited && delay == 0 {
+					t.Error("no request has waited")
+				}
+			})
+		}
+	}
+}
