@@ -82,8 +82,10 @@ func (w *agentWorld) pass(seconds int64) {
 		for _, a := range w.agents {
 			if a.powered {
 				a.scrape(w.second)
-				w.sent = a.send(w.sent, w.second)
 			}
+		}
+		for _, a := range w.agents {
+			w.sent = a.send(w.sent, w.second)
 		}
 	}
 }
@@ -237,4 +239,24 @@ func TestAHostThatDiesBehindARefusedPushSendsWhatAHealthyOneDoes(t *testing.T) {
 	death.pass(60)
 	healthy.wantPages(t)
 	death.wantPages(t, "firing Down h at 335")
+}
+
+// The Prometheus goes on sending its other job, and so does one that forwards for another. To end both would lose a page.
+func TestAJobThatIsDroppedSendsWhatAnAgentThatDiesDoes(t *testing.T) {
+	t.Parallel()
+	var reload, death agentWorld
+	reloaded := reload.boot(15, "stays", "h")
+	reload.pass(100)
+	reloaded.targets = reloaded.targets[:1] // The scrapes of a whole job stop without markers.
+	reload.pass(400)
+
+	forwarder := death.boot(15, "stays")
+	dying := death.boot(15, "h")
+	dying.via = forwarder
+	death.pass(95)
+	dying.powered = false
+	death.pass(405)
+
+	wantTwins(t, &reload, &death)
+	death.wantPages(t, "firing Down h at 135")
 }

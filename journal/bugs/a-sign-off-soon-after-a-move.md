@@ -1,4 +1,4 @@
-# A sign-off soon after a move from a Prometheus leaves its hosts named (open)
+# A sign-off soon after a move from a Prometheus leaves its hosts named
 
 **How it showed.** Ten targets moved from a Prometheus to a collector, which signed off 30 s after the Prometheus had let go. All ten stayed absent, and `sum(x)` was refused.
 
@@ -8,8 +8,6 @@
 
 **At first.** Passing over a pusher that [has marked the series stale](a-target-that-goes-during-a-move.md) was tried, and the hosts stayed absent, probably because a Prometheus writes no markers for a job that is removed whole. A shorter wait was considered, but the shard does not know the pusher's interval while the two take turns. The markers would then hide a slower pusher's samples from clean answers, which is worse than a false name.
 
-**Why it stays.** Each sender now [ends only its own lane](../ending-on-proof.md), so the hosts end if the Prometheus has sent stale markers. One that drops a whole job sends none, just like one that is cut off and still scrapes.
+**Why it stays.** Each sender now [ends only its own lane](../ending-on-proof.md), so the hosts end if the Prometheus has sent stale markers. One that drops a whole job sends none, just like one that is cut off and still scrapes. That its other jobs go on shows nothing either: so they do if it only forwarded the job, for an agent that has died.
 
-**Test.** `TestASignOffEndsWhatAPrometheusHasMarkedStale`. `TestASignOffDoesNotEndWhatAPrometheusHasStoppedSendingWithoutAWord` pins the answer.
-
-**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it.
+**Test.** `TestASignOffEndsWhatAPrometheusHasMarkedStale`. `TestASignOffDoesNotEndWhatAPrometheusHasStoppedSendingWithoutAWord` pins the answer, and `TestAJobThatIsDroppedSendsWhatAnAgentThatDiesDoes` has the twins.

@@ -1,4 +1,4 @@
-# A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named (open)
+# A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named
 
 **How it showed.** A producer without an `up` marked a series stale just as an unrelated target began to fail. It was named as failing until it was retired, and held against coverage for 15 minutes.
 If scrapes are spread evenly, that befalls one such ending in 1,000 for each target that begins to fail in a second: 1% while 400 targets flap at 15 s, and half of those in the 15 s in which 10,000 go dark. Senders that round their timestamps meet it far more often.
@@ -11,10 +11,8 @@ If scrapes are spread evenly, that befalls one such ending in 1,000 for each tar
 Servers also no longer connect a marker that comes beside a value of the same producer, job and time, since a scrape that fails marks all of its series.
 No fix is possible while the failure lasts: a Pushgateway that fails sends the same, and a sum without its series would be clean. Labels cannot narrow it, as `honor_labels` and relabeling may replace any. The naming still lasts until retirement if the failure lasts over two hours, or its zeros came late or from a standby.
 
-**Why it stays.** Servers now [relay a target's turns](../ending-on-proof.md) in place of verdicts, but the time is still the only link. Requiring earlier turns in common would leave a Pushgateway clean whose earlier `up` was lost, or had other labels.
+**Fix.** A target's failure is no longer [relayed](../ending-on-proof.md) if its last good scrape stated no more samples than its own producer has. That is so for an ordinary target of a Prometheus.
 
-**Test.** `TestAnEndingInTheMillisecondOfAFailureIsNamedLikeAPushgatewaysSeries` has the twins.
+**Limit.** For a target that states more, or no count, the time is still the only link. Its other samples may have been dropped by `write_relabel_configs`, or be the very series that has ended. Earlier turns in common cannot be required: a target with its own timestamps has none, and with `track_timestamps_staleness` its markers still have the time of the failed scrape.
 
-**Cost.** It takes format 5, in which a server's push may say how long such a failure has lasted.
-
-**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it.
+**Test.** `TestAnEndingBesideAFailingTargetThatHadOnlyItsOwnSeriesIsClean`. `TestAnEndingBesideAFailingTargetThatStatesMoreSeriesIsNamedLikeOneOfThose` has the twins, with and without turns in common, and `TestAnEndingInTheMillisecondOfAFailureIsNamedLikeAPushgatewaysSeries` those with no earlier `up`.

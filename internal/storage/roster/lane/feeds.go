@@ -54,7 +54,7 @@ func (in *Intake) showTurn(up *Sample, changes bool) {
 	switch {
 	case in.scrapes.HasSeriesElsewhere():
 		in.turns = append(in.turns, batch.Turn{Target: in.feedOf(up.Series), At: up.T, Outcome: up.outcome(), Binds: true})
-	case changes && in.scrapes.HasFailed(up.Series):
+	case changes && in.scrapes.HasFailed(up.Series) && !in.hadOnlyOwnSeries(up):
 		in.showTurns(up.Series, up.T)
 	}
 }
@@ -152,4 +152,10 @@ func (l *Lane) TakeListener() *via.Listener {
 	}
 	l.listens = false
 	return &via.Listener{Address: l.address(), Values: l.offered, Markers: slices.Clone(l.bare), Heard: l.scrapes.Heard()}
+}
+
+// hadOnlyOwnSeries reports whether a pushed target's failure can explain no other producer's stale markers.
+func (in *Intake) hadOnlyOwnSeries(up *Sample) bool {
+	j := in.judge()
+	return in.isRemoteWrite() && j.HadOnlyOwnSeries(up.Series, up.T)
 }
