@@ -296,8 +296,8 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZeroIfTheOtherIsBehind(t *testing.T) 
 		"the first is back before the other's scrape arrives": {back: 80, late: 5},
 		"the other is three scrapes behind":                   {back: 100, late: 30},
 		"the other restarts":                                  {back: 999, other: map[int]string{77: "", 87: ""}, hidden: [2]int{77, 97}},
-		"both end it, and the other just before":              {back: 80, late: 5, other: map[int]string{67: "stale"}, ended: [2]int{70, 80}},
-		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}, ended: [2]int{77, 100}},
+		"both end it, and the other just before":              {back: 80, late: 5, other: map[int]string{67: "stale"}, ended: [2]int{70, 77}, hidden: [2]int{77, 80}},
+		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}, ended: [2]int{77, 97}, hidden: [2]int{97, 100}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, `sum(x)`)

@@ -3,8 +3,6 @@ package worlds
 import (
 	"fmt"
 	"testing"
-
-	"vouch/tools/testkit"
 )
 
 // firstFailure returns nil for a world in which every answer is right.
@@ -26,6 +24,8 @@ func TestAPairThatDiffersAndFaltersShowsOneView(t *testing.T) {
 		"replica:do replica:gg,phase=3",
 		"replica:oo replica:lr,phase=7,joins=1",
 	} {
-		testkit.KnownIssue(t, "a-pair-that-differs-and-falters", firstFailure(t, name))
+		if err := firstFailure(t, name); err != nil {
+			t.Error(err)
+		}
 	}
 }

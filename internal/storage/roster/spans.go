@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -9,7 +10,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// spans are in order, and apart. None of its methods but with changes the list.
+// spans are in order, and apart. None of its methods but with and withAll changes the list.
 type spans []batch.Span
 
 // around returns the places of the spans that overlap another.
@@ -70,4 +71,42 @@ func (all spans) with(more batch.Span) spans {
 		more = batch.Span{From: min(more.From, all[end].From), To: max(more.To, all[end].To)}
 	}
 	return slices.Replace(all, first, end, more)
+}
+
+// withAll is with for several.
+func (all spans) withAll(more spans) spans {
+	for _, s := range more {
+		all = all.with(s)
+	}
+	return all
+}
+
+// withinAll returns the parts that are in any of some other spans.
+func (all spans) withinAll(others spans) (parts spans) {
+	for _, s := range others {
+		parts = append(parts, all.within(s)...)
+	}
+	return parts
+}
+
+// outnumber returns the times that are in more of some spans than of others. The spans may overlap, and be in any order.
+func outnumber(some, others []batch.Span) (times spans) {
+	steps := map[int64]int{}
+	for _, s := range some {
+		steps[s.From]++
+		steps[s.To]--
+	}
+	for _, s := range others {
+		steps[s.From]--
+		steps[s.To]++
+	}
+	lead := 0
+	edges := slices.Sorted(maps.Keys(steps))
+	for n, t := range edges {
+		lead += steps[t]
+		if lead > 0 {
+			times = times.with(batch.Span{From: t, To: edges[n+1]})
+		}
+	}
+	return times
 }

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
@@ -25,34 +26,63 @@ const unbounded = batch.Forever - 1
 // that, and no absence among named says so.
 func (p *Producer) unshown(claims []claim, named []*Absence) []*Absence {
 	var found absence.Builder
+	gaps := map[int32]spans{}
+	plain := make([]*sender, len(p.columns))
 	for i := range int32(len(p.columns)) {
-		if p.isPlainlyShown(i, claims) {
+		if plain[i] = p.plainlyShownBy(i, claims); plain[i] != nil {
 			continue
 		}
-		for _, gap := range p.unshownOf(i, claims, named) {
+		if holes := p.unshownOf(i, claims, named); holes != nil {
+			gaps[i] = holes
+		}
+	}
+	mayDiffer := func(columns []int32) bool {
+		return slices.ContainsFunc(columns, func(i int32) bool { return plain[i] == nil || plain[i] != plain[columns[0]] })
+	}
+	comparisons := p.splice.Comparisons(mayDiffer, missedByAny(claims), p.shownUntil-lane.MaxInterval)
+	p.compareViews(comparisons, claims, func(i int32, times spans) {
+		for _, span := range times {
+			if span.To > p.shownUntil {
+				gaps[i] = gaps[i].with(batch.Span{From: span.From, To: min(span.To, unbounded)})
+			}
+		}
+	})
+	for _, i := range slices.Sorted(maps.Keys(gaps)) {
+		for _, gap := range unnamed(gaps[i], i, named) {
 			found.Add(absence.Extent{Cause: Gap, Span: gap}, i)
 		}
 	}
 	return found.Done()
 }
 
-// isPlainlyShown is a quick test for the usual series, which one lane has had whole and published all along.
+// plainlyShownBy is a quick test for the usual series, which one lane has had whole and published all along. It returns nil for any other.
 // It matters while a pair's first scrapes come in pieces, since each piece with a new series costs a verdict.
-func (p *Producer) isPlainlyShown(column int32, claims []claim) bool {
-	begins, shownFrom := batch.Forever, batch.Forever
+func (p *Producer) plainlyShownBy(column int32, claims []claim) *sender {
+	number, since, sentFrom := p.splice.LastRun(column)
 	for n := range claims {
 		c := &claims[n]
-		life := c.Life(column)
-		if life.From < life.To {
-			begins = min(begins, life.From)
+		if c.number != number {
+			continue
 		}
-		since := p.splice.OwnedSince(c.number, column)
+		life := c.Life(column)
 		lacks := func(a *Absence) bool { return a.Cause != Delayed && a.To >= since && a.Series.Has(column) }
-		if since != batch.Forever && life.To == batch.Forever && c.away[column] == nil && !slices.ContainsFunc(c.absences, lacks) {
-			shownFrom = max(since-1, life.From)
+		whole := life.To == batch.Forever && c.away[column] == nil && !slices.ContainsFunc(c.absences, lacks)
+		if whole && max(since-1, life.From) <= max(sentFrom-1, p.shownUntil) {
+			return c.sender
 		}
 	}
-	return shownFrom <= max(begins, p.shownUntil)
+	return nil
+}
+
+func missedByAny(claims []claim) (missed absence.Set) {
+	for _, c := range claims {
+		for _, a := range c.absences {
+			if a.Cause != Delayed {
+				missed = missed.Union(a.Series)
+			}
+		}
+	}
+	return missed
 }
 
 func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (gaps spans) {
@@ -95,6 +125,11 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 			gaps = append(gaps, hole)
 		}
 	}
+	return gaps
+}
+
+// unnamed returns what some absences leave of a series' gaps.
+func unnamed(gaps spans, column int32, named []*Absence) spans {
 	for _, a := range named {
 		if gaps != nil && a.Cause != Delayed && a.Series.Has(column) {
 			gaps = gaps.without(a.Span)
@@ -146,6 +181,9 @@ func claimOf(sender string, claims []claim) *claim {
 func (r *Roster) settleUnshown(p *Producer, before int64) {
 	old := slices.DeleteFunc(slices.Clone(p.unshownGaps), func(a *Absence) bool { return a.To > before })
 	p.shownUntil = max(p.shownUntil, before)
+	if p.splice != nil {
+		p.splice.ForgetBreaks(before - CutLife.Milliseconds()) // A gap that is still open may have begun with one.
+	}
 	if len(old) > 0 {
 		r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, old), r.clock))
 		p.Changed = true

@@ -45,6 +45,9 @@ func (l *Lane) noteAway(i int32, last, next, interval int64) {
 // noteReturn comes before a sample extends a series that has ended, or may have. The time since a failed scrape is named as a whole.
 func (in *Intake) noteReturn(sample *Sample) {
 	s := in.at(sample.Series)
+	if in.Shared && sample.IsMarker() && !s.has(stale) && s.status == ended { // It only confirms what a scrape has shown.
+		return
+	}
 	inferred := in.batch.Kind == batch.Push && !in.batch.Imported
 	if inferred || in.Shared || s.status == failing {
 		in.noteAway(sample.Series, s.last, sample.T, s.scrapeInterval())

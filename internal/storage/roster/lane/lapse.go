@@ -202,11 +202,11 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 	s, theirs := v.at(i), other.at(i)
 	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped)) && !other.isUnconfirmed(i)
 	switch {
-	case s.imported(): // History is owed only up to where the series is live.
+	case s.imported(): // History is owed only up to where the series is live, or the rest of the history ends.
 		if s.inBreak() {
-			v.end(i, theirs.first-1)
+			v.end(i, max(theirs.first, v.newest+s.interval())-1)
 		} else {
-			v.noteMissedBefore(i, theirs.first)
+			v.noteMissedBefore(i, max(theirs.first, v.newest))
 			v.setStatus(s, ended)
 		}
 	case theirs.status == ended && v.isQuietOn(i) && (v.isFollowedBy(other, i) || marked && other.hasReached(i, theirs.last)):
@@ -251,6 +251,8 @@ func (l *Lane) hasReached(i int32, since int64) bool {
 	ups := l.upsOf(i)
 	if len(ups) == 0 {
 		return l.newest > since
+	} else if l.opening.at > since { // The series may be in another piece of that scrape.
+		return false
 	}
 	return slices.ContainsFunc(ups, func(up int32) bool { return l.scrapes.PartingOf(up, batch.Forever-1).Reached >= since })
 }

@@ -127,11 +127,15 @@ func (c *column) encode(e *encoding.Encbuf) {
 	e.PutByte(bit(c.ended) | bit(c.urgent)<<1)
 	e.PutUvarint32(uint32(c.widest))
 	putTimes(e, 0, c.last)
-	putTimes(e, c.last, c.since, c.former)
+	putTimes(e, c.last, c.first, c.since, c.former)
 	e.PutUvarint(len(c.tracks))
 	for _, t := range c.tracks {
 		e.PutByte(byte(t.lane))
 		putTimes(e, c.last, t.first, t.last, t.since, t.closed, t.claimed)
+	}
+	e.PutUvarint(len(c.breaks))
+	for _, b := range c.breaks {
+		putTimes(e, c.last, b.From, b.To)
 	}
 	e.PutUvarint(len(c.waiting))
 	for _, w := range c.waiting {
@@ -152,12 +156,17 @@ func (s *Splice) decodeColumn(d *codec.Decoder, i int32) {
 	}
 	c.widest = int32(d.Uvarint32())
 	readTimes(d, 0, &c.last)
-	readTimes(d, c.last, &c.since, &c.former)
+	readTimes(d, c.last, &c.first, &c.since, &c.former)
 	c.tracks = make([]track, d.Count())
 	for j := range c.tracks {
 		t := &c.tracks[j]
 		t.lane = readLane(d)
 		readTimes(d, c.last, &t.first, &t.last, &t.since, &t.closed, &t.claimed)
+	}
+	for range d.Count() {
+		var b batch.Span
+		readTimes(d, c.last, &b.From, &b.To)
+		c.breaks = append(c.breaks, b)
 	}
 	for range d.Count() {
 		w := wait{lane: readLane(d)}

@@ -171,6 +171,9 @@ func (r *round) publish(q queued, sample Sample, next int64) {
 		}
 	}
 	c.extend(q.lane, q.t, q.marker, interval)
+	if q.marker {
+		c.beginBreak(q.t, next)
+	}
 	r.overlay(q.column, sample)
 	r.forgetViewsOf(q.lane)
 	r.out = append(r.out, Decision{Column: q.column, Lane: q.lane, Sample: sample})

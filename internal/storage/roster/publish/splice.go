@@ -27,7 +27,9 @@ type column struct {
 	group   *group // nil until a lane has sent it
 	tracks  []track
 	waiting []wait // by time
+	breaks  []batch.Span
 
+	first  int64 // the time of its oldest sample, or batch.Forever
 	last   int64 // the time of its newest sample, or batch.Never
 	former int64 // the time of the oldest sample of any lane that was released, or batch.Forever
 	since  int64 // from here to last it has only values of owner,
@@ -87,8 +89,14 @@ func (s *Splice) adopt(lane Lane, i int32, standing Standing) {
 	t := c.join(lane)
 	t.extend(standing.Last, standing.Marker, 0)
 	t.first = first
+	c.first = min(c.first, first)
 	t.claimed = batch.Never
 	s.claim(lane, i, batch.Never, batch.Forever)
+	if first < standing.Last {
+		for _, earlier := range s.source.Read(i, "", batch.Span{From: max(c.last, standing.Last-apart), To: standing.Last - 1}) {
+			c.noteSample(earlier.T, earlier.IsMarker())
+		}
+	}
 	c.extend(lane, standing.Last, standing.Marker, 0)
 	s.noteTurn(c.group, lane, first, standing.Interval)
 	s.noteTurn(c.group, lane, standing.Last, standing.Interval)
@@ -101,6 +109,7 @@ func (s *Splice) column(i int32) *column {
 	}
 	c := &s.columns[i]
 	if c.group == nil {
+		c.first = batch.Forever
 		c.last = batch.Never
 		c.former = batch.Forever
 		c.owner = nobody
@@ -155,12 +164,15 @@ func (t *track) extend(at int64, marker bool, interval int64) {
 
 // extend takes a sample that is published.
 func (c *column) extend(lane Lane, t int64, marker bool, interval int64) {
+	c.first = min(c.first, t)
 	if t < c.last {
 		if t > c.since && (marker || lane != c.owner) {
 			c.since = c.last
 		}
+		c.endBreak(t)
 		return
 	}
+	c.noteSample(t, marker)
 	widest := max(t-c.last, int64(c.widest))
 	unbroken := lane == c.owner && !c.ended && widest < apart && (interval == 0 || widest <= widestGap(interval))
 	if marker || !unbroken {
@@ -249,10 +261,16 @@ func (s *Splice) Newest(i int32) (t int64, lane Lane, marker bool) {
 	return c.last, c.owner, c.ended
 }
 
-// OwnedSince returns the time from which a published series has only the values of one lane, or batch.Forever.
-func (s *Splice) OwnedSince(lane Lane, i int32) int64 {
-	if t, owner, marker := s.Newest(i); t == batch.Never || owner != lane || marker {
-		return batch.Forever
+// LastRun returns the lane whose values a published series ends with, and the time from which it has only those, or batch.Forever.
+// It also returns the time of any lane's oldest sample.
+func (s *Splice) LastRun(i int32) (owner Lane, since, sentFrom int64) {
+	if int(i) >= len(s.columns) || s.columns[i].group == nil || s.columns[i].ended {
+		return nobody, batch.Forever, batch.Never
 	}
-	return s.columns[i].since
+	c := &s.columns[i]
+	sentFrom = batch.Forever
+	for n := range c.tracks {
+		sentFrom = min(sentFrom, c.tracks[n].first)
+	}
+	return c.owner, c.since, sentFrom
 }

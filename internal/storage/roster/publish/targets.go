@@ -5,6 +5,9 @@ import "slices"
 // A group may have the series of several targets, as when the pairs of two regions have the same replica names and one instance.
 // Two targets that one lane has had at the same time are not each other under new labels, so neither's series keep out the other's.
 
+// LongSilence is after how long a lane that is silent on a target is no longer taken to be late with a piece.
+const LongSilence = 60_000
+
 // A targetTurn is a lane's scrape of one target.
 type targetTurn struct {
 	laneTurn
@@ -14,7 +17,6 @@ type targetTurn struct {
 // areApart reports whether two series are of different targets, of which a lane that has had both has long been silent on one.
 // Until then it is taken to be late with a piece. A stale marker on either brings back the doubt, since the lanes then disagree.
 func (r *round) areApart(i, j int32) bool {
-	const long = 60_000
 	i, j = r.targetOf(i), r.targetOf(j)
 	if i == j {
 		return false
@@ -27,7 +29,7 @@ func (r *round) areApart(i, j int32) bool {
 		} else if r.source.Standing(one.lane, i).Marker || r.source.Standing(one.lane, j).Marker {
 			return false
 		}
-		parted = parted || max(one.last-other.last, other.last-one.last) > long
+		parted = parted || max(one.last-other.last, other.last-one.last) > LongSilence
 	}
 	return parted && r.coexist(i, j)
 }
