@@ -242,6 +242,9 @@ func (s *source) loseCollector() bool {
 			s.ledger.Silent(s.id, silent, s.now+cutOff+away+job.Every+overdueAfter)
 		}
 	}
+	if fate == "killed with its spool" {
+		s.lapsesAt = s.now + cutOff + lapseAfter + s.Every
+	}
 	s.agent.link.cut = cutOff > 0
 	s.after(cutOff, func() {
 		s.collector, s.agent.link.cut, c.stopping, c.killed = nil, false, true, fate != "stopped"
@@ -257,7 +260,10 @@ func (s *source) loseCollector() bool {
 	return true
 }
 
-const overdueAfter = 10 * second
+const (
+	overdueAfter = 10 * second
+	lapseAfter   = 360 * second // five minutes, and one until a producer that sends nothing is looked at
+)
 
 func (s *source) exceedLimit() bool {
 	if s.extra > 0 {
@@ -339,6 +345,9 @@ func (s *source) scaleDown() bool {
 func (s *source) end(why string) {
 	s.tell("%s %s", s, why)
 	s.gone = true
+	if host := s.owner(); s.now < host.lapsesAt { // Only its next collector says so.
+		s.ledger.Lapsing(s.id, s.now, host.lapsesAt)
+	}
 	for _, series := range s.live {
 		series.Removed(s.now)
 	}

@@ -46,6 +46,7 @@ type source struct {
 
 	agent     *host
 	collector *collector // nil while there is none
+	lapsesAt  int64      // until when one that has lost its spool may pass for cut off
 	queues    [3]queue
 }
 

@@ -39,6 +39,8 @@ var Families = []Family{
 	}},
 	{"intervals", []string{
 		"replica:[od][ofd],then={5|20|30} replica:[od][ofd],phase=[37]{|,then=5|,then=20|,then=30}{|,lag=25}",
+		"replica:[od][od][od],every=30{|,then=5|,then=10|,then=5,keeps=2} replica:o,every=30,phase={3|14|26},then={5|10}{|,keeps=1}{|,lag=25}",
+		"replica:o[od][od],then={15|20|30|60}{|,keeps=3}{|,lag=25} replica:o,phase=[37],then={15|20|30|60}{|,keeps=1|,keeps=3}{|,lag=25}",
 	}},
 	{"unlabelled", []string{
 		"pusher:[ofd][ofdr]{|,slow=8} pusher:[ofd][od],phase=[37]{|,slow=8|,skew=20|,skew=-20}{|,joins=1} counter=1",
@@ -58,6 +60,8 @@ var Families = []Family{
 		"collector:[ofdrlge][ofdrlge][ofdrlge]{|,lag=25} {|via=1}",
 		"collector:[ofdrl][ofdrlg]{|,lag=25} {collector|replica}:[ofdrl][ofdrlg],phase=[37]{|,joins=1|,lag=25|,every=30}",
 		"collector:[ofr][ofdr] collector:[ofr][ofdr],phase=[37]{|,joins=1} {via=1|planned=1|restart=7|backup=65 restore=95}",
+		"collector:[ofdr][ofdr]{|,lag=25} collector:[ofdre][ofdre],phase=[37],joins=1",
+		"{collector|pusher}:[of][fr]r {collector|pusher|replica}:[of][of],every=30,phase=[37],joins=1",
 		"collector:[ofr][ofdr] replica:[ofr][ofdr],phase=3 replica:[ofr][ofdr],phase=7",
 	}},
 	{"imports", []string{
@@ -74,6 +78,7 @@ var Families = []Family{
 	{"via", []string{
 		"pusher:[ofdrle][ofdrle][ofr]{|,lag=25|,uplag=4|,uplag=-4} via=1 count=1",
 		"replica:[ofdre][ofdre]{|,lag=25|,uplag=4|,uplag=-4} replica:[ofdre][ofdre],phase=[37]{|,uplag=4} via=1 count=1",
+		"{collector|pusher}:[of][fr]r {collector|replica}:[of][of],phase=[37],joins=1 via=1 count=1",
 	}},
 	{"lapses", []string{
 		"replica:[ofdrl][ofdrle] {replica|pusher}:[ofdrl][ofdrle],phase=3 tail=400",

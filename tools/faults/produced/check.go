@@ -183,7 +183,7 @@ func (c *check) checkNamed() error {
 		}
 		lacks := func(s *Series) bool {
 			read := span{c.Start - c.window - s.Lag, c.End + 1 + s.Lag}
-			return a.names(s) && slices.ContainsFunc(c.holes(s), read.overlaps) && c.troubled(s, read)
+			return a.names(s) && c.mayLack(s, read)
 		}
 		if (a.State == "absent" || a.State == "down") && (c.mayBeAbsent(p) || slices.ContainsFunc(p.series, c.untimed)) {
 			continue
@@ -193,6 +193,11 @@ func (c *check) checkNamed() error {
 		}
 	}
 	return nil
+}
+
+// mayLack reports whether there is cause to think that a series lacks something in a span.
+func (c *check) mayLack(s *Series, in span) bool {
+	return s.producer.lapsing.overlaps(in) || slices.ContainsFunc(c.holes(s), in.overlaps) && c.troubled(s, in)
 }
 
 // history lists when the first series that an entry names had samples, from when the answer was asked.
@@ -241,7 +246,7 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 			return h.from-overdue-s.producer.lag() < t && t <= h.from+downAfter && (h.to > c.Asked || t < h.to && c.mayBeAbsent(s.producer))
 		})
 		lacks := func(s *Series) bool {
-			return len(s.samples) > 0 && c.troubled(s, at) && slices.ContainsFunc(c.holes(s), at.overlaps)
+			return len(s.samples) > 0 && c.mayLack(s, at)
 		}
 		justFailed := slices.ContainsFunc(s.failures, func(from int64) bool { return from <= t && t <= from+downAfter })
 		// One that is not waited for is complete only as far as its slowest series.

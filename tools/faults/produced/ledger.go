@@ -48,6 +48,7 @@ type Ledger struct {
 type producer struct {
 	series   []*Series
 	silences []span // in which it may be called absent, though no sample of its own was due
+	lapsing  span   // see Ledger.Lapsing
 	replaced bool
 
 	refusals     []span
@@ -130,6 +131,14 @@ func (l *Ledger) Silent(id string, from, to int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.producer(id).silences = append(l.producer(id).silences, span{from, to})
+}
+
+// Lapsing notes a time after a producer's removal in which its former collector, which has lost its folder, may pass for cut off.
+func (l *Ledger) Lapsing(id string, from, to int64) {
+	l.Silent(id, from, to)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.producer(id).lapsing = span{from, to}
 }
 
 // Replaced notes that another producer has taken this one's place, so that it is no cause for withholding.

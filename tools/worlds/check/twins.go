@@ -36,6 +36,11 @@ func (o *oracle) twins(sender int, series world.Series, a world.Answer) []world.
 			candidates = append(candidates, endingIn(letter, world.Down, s.Joins))
 		}
 	}
+	for letter := 0; s.Kind == world.Import && letter < len(s.Script); letter++ { // Nobody waits for history that just stops.
+		twin := endingIn(letter, world.Down, s.Joins)
+		twin.Senders[sender].Script = s.Script[:letter] + string(world.Removed) + twin.Senders[sender].Script[letter+1:]
+		candidates = append(candidates, twin)
+	}
 	return slices.DeleteFunc(candidates, func(twin world.World) bool { return !o.sendsTheSame(twin, sender, a.Now) })
 }
 

@@ -31,6 +31,9 @@ func (w World) Turns(sender int) (turns []Turn) {
 	}
 	for i := 0; t < end; i++ {
 		turn := Turn{T: t, Act: Act(s.Script[min(i, len(s.Script)-1)]), Interval: s.lastInterval(), Letter: i}
+		if i < s.Keeps {
+			turn.Interval = s.Every
+		}
 		if turn.Act.Relabels() {
 			turn.T += s.Moves
 		}

@@ -75,6 +75,7 @@ type Sender struct {
 	Every int // its interval
 	Phase int // its turns come this long after the multiples of that
 	Then  int // if not 0, a reload gives it this interval as its script begins
+	Keeps int // the reload comes only after so many turns of its script
 	Moves int // new labels move its turn by this much
 	Joins int // if 1, it does not have the target before its script
 	Lag   int // of all that it sends. A collector is cut off for that long, and an import is made that long after its script
@@ -116,7 +117,7 @@ var (
 
 func (s *Sender) settings() map[string]*int {
 	return map[string]*int{
-		"every": &s.Every, "phase": &s.Phase, "then": &s.Then, "moves": &s.Moves, "joins": &s.Joins,
+		"every": &s.Every, "phase": &s.Phase, "then": &s.Then, "keeps": &s.Keeps, "moves": &s.Moves, "joins": &s.Joins,
 		"lag": &s.Lag, "stall": &s.Stall, "later": &s.Later, "uplag": &s.UpLag, "skew": &s.Skew, "slow": &s.Slow,
 	}
 }
@@ -201,7 +202,7 @@ func (w World) Begin() (t int) {
 // Settled is a time by which every sender has come to the last act of its script.
 func (w World) Settled() (t int) {
 	for _, s := range w.Senders {
-		t = max(t, w.Begin()+len(s.Script)*s.lastInterval())
+		t = max(t, w.Begin()+s.Keeps*s.Every+len(s.Script)*s.lastInterval())
 	}
 	return t
 }

@@ -190,7 +190,7 @@ func (in *Intake) hearValue(sample *Sample, j *scrapes.Judge) {
 	}
 	in.scrapes.Sample(i, sample.T)
 	isNew := in.at(i).last == batch.Never
-	if isNew || in.at(i).status == ended {
+	if isNew || in.at(i).status > overdue {
 		in.noteNewcomer(sample)
 	}
 	if in.scrapes.IsCount(i) || isNew && in.isRemoteWrite() && in.metric(i) == scrapes.CountName {

@@ -101,7 +101,7 @@ func (in *Intake) judgeGap(sample *Sample, first bool) {
 	if s.status > overdue || s.has(stale) {
 		in.noteReturn(sample)
 	}
-	if !in.hasNextTurn(sample) && !in.holdToPace(sample) && !s.isSimplyFollowed(gap) {
+	if !in.hasNextTurn(sample) && !in.wasLacked(sample) && !in.holdToPace(sample) && !s.isSimplyFollowed(gap) {
 		in.resume(sample)
 	}
 	// A collector that has changed its schedule around a restore may have taken the lost samples at any time.
@@ -191,9 +191,6 @@ func (in *Intake) resume(sample *Sample) {
 	case s.gaps[1] == 0 && s.gaps[0] != 0 && s.gaps[0] < oneRound && gap <= long: // A sender that has stalled sends two at once.
 	case s.skips(gap, long), in.flaps(i, gap, long),
 		s.gaps[0] == 0 && (in.interval != 0 || in.batch.Kind == batch.Push) && gap > max(in.Times.FirstWait(), in.interval*3/2):
-		if in.wasLacked(sample) {
-			return
-		}
 		e := s.missing(absence.Gap, sample.T-1)
 		e.Unproven = s.former != 0
 		in.noted.Add(e, i)

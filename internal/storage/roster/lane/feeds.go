@@ -56,6 +56,21 @@ func (in *Intake) showTurn(up *Sample, changes bool) {
 		in.turns = append(in.turns, batch.Turn{Target: in.feedOf(up.Series), At: up.T, Outcome: up.outcome(), Binds: true})
 	case changes && in.scrapes.HasFailed(up.Series) && !in.hadOnlyOwnSeries(up):
 		in.showTurns(up.Series, up.T)
+		in.showFormerTurns(up.Series)
+	}
+}
+
+// showFormerTurns shows those that a target had under other labels. Only they lead to the series that it had then.
+func (l *Lane) showFormerTurns(up int32) {
+	const mostTargets = 64 // More are a prober's.
+	if l.ups.Len() > mostTargets {
+		return
+	}
+	for former := range l.ups.All {
+		stopped := !l.at(former).goesOn() || l.scrapes.PartingOf(former, batch.Forever-1).Removed != 0
+		if former != up && stopped && l.job(former) == l.job(up) && l.memberOf(former) == l.memberOf(up) {
+			l.showTurns(former, l.at(former).last)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
@@ -182,7 +183,14 @@ func (v *review) yields(i int32) bool {
 		if other == v.Lane || other.Sender.Kind == evidence.Import {
 			continue
 		}
-		if other.Has(i) && other.at(i).lastScrape() > s.lastScrape() {
+		if v.isRemovedBySuccessor(other, i) {
+			if v.isSilent() && v.hasWaited(s.heardAt()+s.usual(v.interval)) {
+				v.lapsed = v.now
+				v.end(i, v.now)
+				v.endAt(i, v.now) // The other's marker has waited for this lane.
+				return true
+			}
+		} else if other.Has(i) && other.at(i).lastScrape() > s.lastScrape() {
 			if v.yieldsTo(other, i) {
 				return true
 			}
@@ -231,9 +239,12 @@ func (l *Lane) isPartner(other *Lane) bool {
 	return l.Sender.Kind == evidence.Replica && other.Sender.Kind == evidence.Replica
 }
 
-// isRemovedByPartner reports whether the other replica has since ended a series that this one is silent on. That pages nobody.
+// isRemovedByPartner reports whether the other replica, or the next collector, has since ended a series that this one is silent on. That pages nobody.
 func (l *Lane) isRemovedByPartner(i int32) bool {
 	return l.Shared && slices.ContainsFunc(l.Lanes, func(other *Lane) bool {
+		if l.isRemovedBySuccessor(other, i) {
+			return true
+		}
 		return l.isPartner(other) && other.Has(i) && other.at(i).status == ended && other.at(i).has(stale) && other.at(i).last > l.at(i).last
 	})
 }
@@ -268,6 +279,18 @@ func (l *Lane) isFollowedBy(other *Lane, i int32) bool {
 		return !slices.ContainsFunc(ups, func(up int32) bool { return other.scrapes.ScrapedIn(up, lately) })
 	}
 	return other.oldest > lately.To
+}
+
+// isRemovedBySuccessor reports whether such a collector has let the target go again. That does not show that this one has: it may only be cut off.
+func (l *Lane) isRemovedBySuccessor(other *Lane, i int32) bool {
+	if other == l || !l.isFollowedBy(other, i) || other.newest <= l.newest {
+		return false
+	}
+	ups := other.upsOf(i)
+	if len(ups) == 0 {
+		return other.Has(i) && other.open == 0
+	}
+	return !slices.ContainsFunc(ups, func(up int32) bool { return !other.at(up).has(stale) })
 }
 
 // lackedBy returns the time of a whole scrape without a series, by a collector that has taken this one's place, or
@@ -321,7 +344,12 @@ func (v *review) endBy(i int32, at int64) {
 		v.end(i, at-1)
 		return
 	}
-	v.noteMissedBefore(i, at)
+	if s := v.at(i); s.timed() && at-s.lastScrape() > s.interval()+jitter(s.interval())+s.slack() { // No value follows, so this is no seam.
+		v.noted.Add(v.missingOf(i, absence.Gap, at-1), i)
+	} else {
+		v.noteMissedBefore(i, at)
+	}
 	v.scrapes.GiveUpTarget(i, at)
 	v.endAt(i, at)
+	v.stopped = append(v.stopped, stop{i, scrapes.Break{Follows: v.at(i).last, At: at, Next: batch.Forever, Proven: true, Inherited: true}})
 }

@@ -109,16 +109,19 @@ func (v *review) endOnProof(i int32) bool {
 // wasLacked is endOnProof for a pushed series that is back before any review has found that one whole scrape lacked it.
 func (in *Intake) wasLacked(sample *Sample) bool {
 	i, s := sample.Series, in.at(sample.Series)
-	if !in.isRemoteWrite() || s.has(isUp) || in.reports <= in.ups.Len() || sample.T-s.last > s.interval()*5/2 {
+	skipped := s.status <= overdue && !s.has(isUp|stale) && hasRoom(sample.T-s.last, s.interval())
+	if !skipped || !in.isRemoteWrite() || in.reports <= in.ups.Len() {
 		return false
 	}
 	if in.judged == nil {
 		in.judged = new(in.judge())
 	}
 	lack, found := in.judged.Lacks(i, s.last, nil)
-	if !found || lack.Dated || lack.At >= sample.T || lack.Outcome != scrapes.OK {
+	justBefore := lack.At < sample.T && sample.T-lack.At <= s.interval()*3/2
+	if !found || lack.Dated || !justBefore || lack.Outcome != scrapes.OK {
 		return false
 	}
+	in.noteMissedBefore(i, lack.At)
 	in.endings = append(in.endings, Ending{i, lack.At})
 	in.noteAway(i, lack.At, sample.T, 0)
 	return true

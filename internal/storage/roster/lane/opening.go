@@ -21,17 +21,23 @@ func (in *Intake) noteOpening(at int64) {
 	}
 }
 
-// noteNewcomer takes the value of a series that is new or had ended. If all the lane's targets have ended too, its up is still to come.
+// noteNewcomer takes the value of a series that is new or had stopped. If its target had stopped too, its up is still to come.
 func (in *Intake) noteNewcomer(sample *Sample) {
 	if in.newcomer || sample.Doubtful || !in.isRemoteWrite() || in.reports == 0 {
 		return
 	}
 	in.newcomer = true
 	ups := in.upsOf(sample.Series)
-	removed := len(ups) > 0 && !slices.ContainsFunc(ups, func(up int32) bool { return !in.at(up).has(stale) })
-	if removed || !in.HasUp() && in.oldest == sample.T {
+	stopped := len(ups) > 0 && !slices.ContainsFunc(ups, func(up int32) bool { return !in.hadStopped(in.at(up), sample.T) })
+	if stopped || !in.HasUp() && in.oldest == sample.T {
 		in.noteOpening(sample.T)
 	}
+}
+
+// hadStopped reports whether an up has its stale marker, or has missed a turn before a scrape that has only just been made.
+func (l *Lane) hadStopped(up *series, scraped int64) bool {
+	fresh := l.Clock-scraped <= up.delay.millis()+l.Times.Overdue.Milliseconds()/2
+	return up.has(stale) || fresh && scraped > up.last+up.usual(FirstInterval)*3/2
 }
 
 // awaitOpening holds the seal before a first scrape that has not come whole.

@@ -145,14 +145,14 @@ func (s *series) isOnSchedule(t int64) bool {
 	return t == s.last || t == s.first || interval > 0 && ((t-s.last)%interval == 0 || (t-s.first)%interval == 0)
 }
 
-// Scrapes reports whether the sender has an up that is no stray.
+// Scrapes reports whether the sender has an up that is no stray, in this producer or in one that feeds it.
 func (l *Lane) Scrapes() bool {
 	for up := range l.ups.All {
 		if !l.IsStray(up) {
 			return true
 		}
 	}
-	return false
+	return l.scrapes.IsBound()
 }
 
 func (in *Intake) noteStrays(s *series, samples []Sample) {

@@ -42,11 +42,16 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 	own := c.join(lane)
 	s.meet(lane, c)
 	interval := s.source.Standing(lane, i).Interval
+	gap := t - own.last
 	own.extend(t, marker, interval)
 	_, open := s.open[i]
 	claimed := marker && s.source.Sender(lane).Claimed
 	if claimed || (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
 		s.await(i, wait{t: t, arrived: now, lane: lane, marker: marker}, interval)
+		if hasty := 0 < gap && widestGap(gap) < interval; hasty && !marker {
+			// Its lane's next sample will show whether the interval has been lowered, so that there is room for this one.
+			s.insert(i, wait{t: t, arrived: now, due: now + gap + turnWait, lane: lane})
+		}
 		return false
 	}
 	if c.last == batch.Never {

@@ -24,6 +24,11 @@ func (l *Lane) own() []target {
 // isAwaited reports whether the lane will hear of every turn that it needs.
 func (t *target) isAwaited() bool { return t.up != elsewhere || t.bound }
 
+// IsBound reports whether another producer's target has been seen to feed the lane.
+func (l *Lane) IsBound() bool {
+	return slices.ContainsFunc(l.targets[:len(l.targets)-len(l.own())], func(t target) bool { return t.bound })
+}
+
 // Hear takes a turn of another producer's target.
 func (l *Lane) Hear(turn batch.Turn) {
 	others := l.targets[:len(l.targets)-len(l.own())]

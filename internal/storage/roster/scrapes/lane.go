@@ -57,9 +57,12 @@ type Break struct {
 	Next    int64 // the series' sample after it, or batch.Forever
 
 	Proven    bool // the series has ended, whatever any up says
-	Inherited bool // only another sender has had the series, so this one need not come to have it
+	Inherited bool // only another sender has had the series, or the proof. This one need not come to have it
 	Released  bool // that one had removed the target while it was healthy
 }
+
+// isHearsay reports whether only another sender's scrape has ended the series.
+func (b Break) isHearsay() bool { return b.Proven && b.Inherited }
 
 // A pause is a Break and what has become known of it since.
 type pause struct {
@@ -174,6 +177,10 @@ func (l *Lane) GiveUpTarget(up Column, at int64) {
 
 // Stop takes a stale marker, with as much as is known of the samples around it.
 func (l *Lane) Stop(c Column, b Break) {
+	if p := l.open(c); p != nil && p.isHearsay() && p.Follows < b.At && b.At <= p.At { // The sender's own word goes before another's.
+		l.pauses[c] = l.pauses[c][:len(l.pauses[c])-1]
+		l.kept--
+	}
 	l.narrow(c, b.At)
 	all := l.pauses[c]
 	i, known := searchPauses(all, b.At)
@@ -205,6 +212,9 @@ func (l *Lane) Sample(c Column, at int64) {
 	all := l.pauses[c]
 	if i, known := searchPauses(all, at); known { // That break had no marker, and was none after all.
 		all[i].Next = at
+		l.changed = append(l.changed, c)
+	} else if p := l.open(c); p != nil && p.isHearsay() && p.Follows < at && at < p.At { // Its next value will not be told.
+		p.Next = p.At + at - p.Follows
 		l.changed = append(l.changed, c)
 	} else if len(all) > 0 {
 		l.narrow(c, at)

@@ -110,7 +110,7 @@ func (j *Judge) Lacks(c Column, last int64, wasBeside func(Column) bool) (lack L
 			lack.At = at
 			lack.Outcome, _ = turns.at(at)
 		}
-		lack.Dated = lack.Dated && !turns.has(last)
+		lack.Dated = lack.Dated && !turns.has(last) && !turns.hasLost(last)
 	}
 	return lack, true
 }

@@ -262,3 +262,11 @@ func (l timeline[V]) hasMissedTurn(by int64) bool {
 	step := l.stepBefore(last)
 	return by-last >= step-jitter(step)
 }
+
+// hasLost reports whether a time is on the timeline's schedule, which has nothing near it.
+func (l timeline[V]) hasLost(t int64) bool {
+	last := l.before(t + 1)
+	step := l.stepBefore(last)
+	onSchedule := (t-last+jitter(step))%step <= 2*jitter(step)
+	return onSchedule && l.hasMissedTurn(t) && l.after(t)-t > step/2
+}

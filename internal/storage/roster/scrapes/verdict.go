@@ -89,6 +89,9 @@ func (j *Judge) Verdict(c Column) Verdict {
 }
 
 func (j *Judge) verdict(c Column, p pause) Verdict {
+	if p.isHearsay() {
+		return j.hearsay(p)
+	}
 	if p.Proven || len(j.lane.targets)+len(j.lane.words) == 0 && !j.lane.Attested {
 		return Verdict{Bare: !p.Proven}
 	}
@@ -106,6 +109,16 @@ func (j *Judge) verdict(c Column, p pause) Verdict {
 		j.known = map[question]Verdict{}
 	}
 	j.known[q] = d.Verdict
+	return d.Verdict
+}
+
+// hearsay is for a series that another sender's scrape has ended while this one was silent. If this one soon has it again,
+// it may have had it all along. The marker then hides a value, and cannot be taken back.
+func (j *Judge) hearsay(p pause) Verdict {
+	d := derivation{Judge: j, pause: p}
+	if p.Next <= p.At+lookback {
+		d.name(Gap, p.At, p.Next)
+	}
 	return d.Verdict
 }
 
