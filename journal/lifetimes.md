@@ -14,10 +14,42 @@ So the old step is withheld at first, and that is just when coverage [looks forg
 The lookup had the same fault, since it kept only a series' first and last sample. It now returns each life, which ends at a stale marker that nothing follows for two minutes.
 A join likewise merged all the times of a partner. It now keeps them apart, for up to 64 partners and lives of one key.
 
-The cost is a map entry for each series with a forgotten pause. A reader that looks nothing up, such as an alerting rule, may withhold an old step that it could have shown.
+The cost is a map entry for each series with a forgotten pause.
 
-## What this does not close
+## Beyond the bound of the lookups
 
-[Lookups have a bound](bugs/too-much-is-forgotten-to-look-up.md), of 16 million units. A sample is one, and a series that is kept is 128 and its labels.
-Stored lifetimes would save the samples, which would help a long window over few series. But the labels alone stop a lookup at some tens of thousands of series,
-and a join over a large fleet's pods has more. So that bug needs coverage that can ask for the partners of the missing series alone. This is arithmetic, and nothing was measured.
+Lookups stop at 16 million units. A sample is one, and a series that is kept is 128 and its labels. Beyond that, and for every alerting rule, the roster guessed: a missing series had fed what its producer's others feed,
+a series had been there since its producer began, and a partner that was forgotten had never been. [Each guess could show a group that had lacked too many](bugs/too-much-is-forgotten-to-look-up.md).
+
+| option | verdict |
+| --- | --- |
+| no bound | A week's graph of a large fleet reads as much as its exact answer. |
+| lifetimes on disk | They save the samples, but the labels alone stop a lookup at some tens of thousands of series. It moves the bound, and something must still happen there. |
+| refuse at the bound, or just withhold | A large fleet always lacks somebody. In the test of 200 hosts with churning pods, withholding alone left 13 of 121 points. |
+| **withhold, and prove with less** | Chosen. |
+
+The guesses are deleted. Only known series make a producer complete, a forgotten missing series counts against all that its labels allow, and a step is withheld if a missing series may have had a forgotten partner.
+Each lookup then only takes something back, so they can stop anywhere. They go from the newest step back. These keep them few:
+
+- **A census.** A group that lacks three producers is shown once thirty are found with samples. It stops there, keeps a number, and copies no catalog. That takes the 13 points to all but those of the real outage.
+- **Only the partners of the missing series** are asked for, by their producer or their matching labels. It used to be every series of the join.
+- **No partner is asked for** if the roster has one for the whole time, and another could add no group. That is the join with a host's own info series.
+- **Only steps that are withheld** have their missing series looked up.
+- **Slices of six hours** where a question covers them, so a window of 15 days is about 100 lookups for a shard, and not 2,160.
+
+`BenchmarkADayOfChurn` has 1,000 hosts whose pods live for an hour, with two hosts dark at every moment. All points are shown, before and after. These are from one run each on a busy machine, in ms:
+
+| graph | first, before | after | refresh, before | after |
+| --- | --- | --- | --- | --- |
+| `sum(x)` | 526 | 252 | 3.2 | 0.6 |
+| by service | 239 | 771 | 85 | 4.0 |
+| joined with an info series | 565 | 165 | 7.7 | 1.8 |
+
+Wrong turns:
+
+- The first census counted only series that spanned a whole slice, so pods of ten minutes never counted. It now joins a producer's lives, and keeps the others' times if they are too few.
+- With that census, and missing series looked up before anything was judged, the refreshes took 93 and 280 ms, mostly for counting copied catalogs.
+- Asking for partners at just the missed steps showed more than a recent answer does, which allows a partner five minutes either way. The random tests found that.
+
+What is left errs towards withholding. A census needs a single selector with no `label_replace`, so other large graphs reach the bound sooner. A join between producers that is over it loses all its groups at the old steps that lack anybody.
+A rule with an `offset` now waits for its lookups. Nothing was measured on 40,000 hosts, over a week, or with cold disks.

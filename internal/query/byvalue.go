@@ -3,10 +3,7 @@ package query
 import (
 	"context"
 	"errors"
-	"regexp"
-	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -69,7 +66,7 @@ func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid)
 // only narrows an expression to some producers, if that leaves their results as they are.
 func only(producers []string, expr parser.Expr, producerLabel string) parser.Expr {
 	const most = 1000 // A longer list would be refused as a regular expression.
-	among := oneOf(producerLabel, producers, most)
+	among := engine.OneOf(producerLabel, producers, most)
 	if among == nil || !plan.Local(expr, producerLabel) {
 		return expr
 	}
@@ -81,20 +78,4 @@ func only(producers []string, expr parser.Expr, producerLabel string) parser.Exp
 		return nil
 	})
 	return expr
-}
-
-// oneOf returns a matcher for some values of a label, or none if they are too many.
-func oneOf(name string, values []string, most int) []*labels.Matcher {
-	if values == nil || len(values) > most {
-		return nil
-	}
-	var quoted []string
-	for _, value := range values {
-		quoted = append(quoted, regexp.QuoteMeta(value))
-	}
-	among, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(quoted, "|"))
-	if err != nil {
-		return nil
-	}
-	return []*labels.Matcher{among}
 }

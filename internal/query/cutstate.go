@@ -231,8 +231,8 @@ func (a *attempt) narrow() {
 		}
 	}
 	a.narrowed, a.evidence.Missing = true, a.completeness.Count()
-	if a.evidence.Missing > 0 && a.completeness.Forgotten > 0 && !a.inReading() { // No page waits for a lookup.
-		a.completeness.Recall = a.recallForgotten
+	if a.evidence.Missing > 0 && a.completeness.Forgotten > 0 {
+		a.completeness.Recall = recaller{a}
 	}
 }
 

@@ -60,6 +60,8 @@ type Config struct {
 	IsHome func(expr string) bool
 	// Memory is the server's. If it is zero, requests and the cache get the most that they ever do.
 	Memory memory.Size
+	// MostRecalled, if not nil, lowers the bound mostRecalled, so that a small fleet can reach it.
+	MostRecalled func() int64
 	// Now is time.Now, unless time is simulated.
 	Now func() time.Time
 }
@@ -137,6 +139,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	}
 	a.warnOfSenders()
 	a.warnOfLoss()
+	a.warnOfForgotten()
 	a.warnOfRetention()
 	a.warnOfDerived()
 	a.warnOfUnseenOwn()
@@ -175,16 +178,17 @@ type attempt struct {
 
 	cutState
 	ruleState
-	sharedCut []uint64    // the positions that the next cut is to have, if not the newest
-	grid      engine.Grid // the request's, up to the watermark
-	fresh     engine.Grid // the end of it that no results cache has
-	every     int64       // between the steps that it can have
-	evidence  certificate.Evidence
-	withheld  withholding
-	unpaid    error            // why the budget did not allow for its coverage
-	byValue   withholding      // the part that judgeValues has found
-	loads     []reading.Load   // of the query and the recording rules behind it, if it reads any
-	overlay   *reading.Overlay // nil unless the request's reading changes some sample
+	sharedCut  []uint64    // the positions that the next cut is to have, if not the newest
+	grid       engine.Grid // the request's, up to the watermark
+	fresh      engine.Grid // the end of it that no results cache has
+	every      int64       // between the steps that it can have
+	evidence   certificate.Evidence
+	withheld   withholding
+	unpaid     error            // why the budget did not allow for its coverage
+	unrecalled bool             // coverage asked for more forgotten series than are looked up
+	byValue    withholding      // the part that judgeValues has found
+	loads      []reading.Load   // of the query and the recording rules behind it, if it reads any
+	overlay    *reading.Overlay // nil unless the request's reading changes some sample
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {

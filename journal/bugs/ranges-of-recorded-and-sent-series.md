@@ -10,4 +10,4 @@
 
 **Fix.** [Tiles](../tiles.md) closed it. A name is resolved in `Select`, where recorded and sent series are joined whatever the selector is part of.
 
-**Test.** `TestAPatternHasRecordedSeriesInAnyFunction` and `TestARuleOnARangeOverAPatternSeesRecordedSeries` in `internal/ruler`. `TestABareRangeOfARecordedNameHasWhatWasSent` is expected to fail.
+**Test.** `TestAPatternHasRecordedSeriesInAnyFunction` and `TestARuleOnARangeOverAPatternSeesRecordedSeries` in `internal/ruler`, and `TestABareRangeOfARecordedNameHasWhatWasSent`.

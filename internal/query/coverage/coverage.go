@@ -23,6 +23,8 @@ type Withheld struct {
 	Bare bool
 	// Shard narrows it to the results of that shard's producers.
 	Shard Shard
+
+	shortfalls []shortfall // its steps that forgotten series may make good
 }
 
 // Covers reports whether a series is withheld at the steps of w.
@@ -108,9 +110,7 @@ func (r *Rule) withhold(cache *Cache, completeness *roster.Completeness, least f
 	replacements := sync.OnceValue(func() *pairing { return cache.pairing(completeness, r.producerLabel) })
 	return r.spread(g, latest, func(o *operand, g engine.Grid) ([]Withheld, bool) {
 		if completeness.Recall != nil {
-			if found, blank, ok := o.strictly().withholdRecalling(cache, completeness, least, g); ok {
-				return found, blank
-			}
+			return o.withholdRecalling(cache, completeness, least, g)
 		}
 		return cache.producerCount(o).withhold(completeness, replacements, least, g)
 	})

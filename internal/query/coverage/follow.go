@@ -49,6 +49,8 @@ type join struct {
 	key      transform // from a result to the labels on which the operands matched
 	other    *hop      // the other operand's
 	partners []source  // its selectors
+	on       []string  // the matching labels, or nil with `ignoring`
+	toOne    bool      // a series has one partner at a step, or takes no labels from them
 	within   bool      // a series matches only those of its own producer
 	personal bool      // it matches on a label such as pod, so a total by that is of few producers
 }
@@ -79,8 +81,13 @@ func joinOf(b *parser.BinaryExpr, left bool, other parser.Expr) *join {
 		return nil
 	}
 	matched := project(m.On, m.MatchingLabels...)
-	return &join{key: func(p Pattern) Pattern { return matched(drop(m.Include...)(p)) },
-		personal: m.On && slices.ContainsFunc(m.MatchingLabels, personal.MatchString)}
+	j := &join{key: func(p Pattern) Pattern { return matched(drop(m.Include...)(p)) }}
+	j.toOne = m.Card == parser.CardOneToOne || left == (m.Card != parser.CardOneToMany) && b.Op != parser.LOR
+	if m.On {
+		j.on = m.MatchingLabels
+		j.personal = slices.ContainsFunc(j.on, personal.MatchString)
+	}
+	return j
 }
 
 // needs reports whether what an operand's series do depends on series of the other, which the catalogs have.

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -11,12 +12,30 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// Of a series that it has forgotten, a roster knows at most that something like it was missing. An old step is judged as it
-// was before by having such series looked up, and only those that can change the verdict: first the ones that
-// say which groups lacked somebody, and then the ones that may have made those groups complete.
+// Of a series that it has forgotten, a roster knows at most that something like it was missing. Without more, an old step is judged
+// on the safe side: whoever may have been missing from a group is, and only known series make a producer complete. Lookups then
+// take back what that withholds in excess: first those that say which groups lacked somebody, and then those that may make
+// such groups complete. They go from the newest step back, and wherever their bound stops them, the rest stays withheld.
 
-// withholdRecalling takes a strict operand. It reports false if too much would have to be looked up.
-func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank, ok bool) {
+// A run is the steps from first through last.
+type run struct{ first, last int64 }
+
+// runIn returns the steps of g in a span, if there are some.
+func runIn(g engine.Grid, span batch.Span) (_ run, some bool) {
+	first, last := stepsIn(g, span.From, span.To)
+	return run{g.At(first), g.At(last)}, first <= last
+}
+
+// An uncertainty is some steps at which it takes a lookup to say which groups lacked a producer.
+type uncertainty struct {
+	run
+	questions []roster.Question
+	withholds bool    // no count has allowed for it, so until they are answered,
+	pattern   Pattern // these results are withheld
+}
+
+// withholdRecalling judges an operand for a report that can look forgotten series up.
+func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	judge := func(report *roster.Completeness) {
 		counts, pairings := cache, cache
 		if report != r { // Its copies of catalogs are of no use to the next.
@@ -25,20 +44,37 @@ func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least 
 		if mostlyCopies(report) {
 			counts = pairings
 		}
-		withheld, blank = counts.producerCount(o).withhold(report, func() *pairing { return pairings.pairing(report, o.producerLabel) }, least, g)
+		short, dark := counts.producerCount(o).withhold(report, func() *pairing { return pairings.pairing(report, o.producerLabel) }, least, g)
+		rest, someShown := o.outnumber(short, r, least, g)
+		withheld = rest
+		blank = dark && !someShown
 	}
-	questions := append(o.aboutMissing(r, g), o.aboutPartners(r, g)...)
-	fuller := r.Recall(questions)
-	if fuller == nil {
-		return nil, false, false
+	judge(r)
+	uncertain := o.aboutPartners(r, g)
+	uncertain = append(uncertain, o.aboutMissing(r, stepsInDoubt(withheld, uncertain), g)...)
+	slices.SortStableFunc(uncertain, func(a, b uncertainty) int { return cmp.Compare(b.last, a.last) })
+	var questions []roster.Question
+	for _, u := range uncertain {
+		questions = append(questions, u.questions...)
 	}
-	judge(fuller)
+	fuller, answered := r.Recall.Answer(r, questions)
+	if fuller != r {
+		judge(fuller)
+	}
 	if more := o.aboutGroups(r, withheld, least); len(more) > 0 {
-		if fuller = r.Recall(append(questions, more...)); fuller != nil && fuller != r {
-			judge(fuller)
+		if fullest, n := r.Recall.Answer(r, append(questions[:answered], more...)); n > answered && fullest != r {
+			judge(fullest)
 		}
 	}
-	return withheld, blank, fuller != nil
+	for _, u := range uncertain {
+		if answered -= len(u.questions); answered < 0 && u.withholds {
+			withheld = append(withheld, Withheld{Pattern: u.pattern, From: u.first, To: u.last})
+		}
+	}
+	if answered < 0 {
+		withheld = joinRuns(withheld, g.Step)
+	}
+	return withheld, blank
 }
 
 // mostlyCopies reports whether counting all members anew is less work than exchanging the copies in a count that is kept, and back again.
@@ -61,106 +97,109 @@ func (t *producerCount) putBack(r *roster.Completeness, start int64, was *pairin
 	maps.DeleteFunc(t.known, func(p part, _ *class) bool { return r.Copies[p.catalog] })
 }
 
-// aboutMissing asks for the forgotten series that are missing at a step, unless it is plain which group they feed.
-func (o *operand) aboutMissing(r *roster.Completeness, g engine.Grid) (questions []roster.Question) {
-	r.EachForgotten(func(list int, a *roster.Absentee, m roster.Missing) bool {
-		inDoubt := func(s source) bool {
-			steps := s.steps(m.Span)
-			if first, last := stepsIn(g, steps.From, steps.To); first > last || !s.selector.SelectsRefused(m.Of) {
-				return false
-			} else if !o.merges || s.by == nil {
-				return true
-			}
-			values, more := s.selector.Refused(m.Of)
-			return slices.ContainsFunc(s.by, func(by labels.Label) bool {
-				of, known := values[by.Name]
-				return by.Value != "" && (known && len(of) != 1 || !known && more)
-			})
-		}
-		if slices.ContainsFunc(o.sources, inDoubt) {
-			for _, s := range o.sources {
-				questions = append(questions, s.selector.AboutMissing(list, a, m))
-			}
-		}
-		return len(questions) <= roster.MostQuestions
-	})
-	return questions
+// missedRun returns the steps of g at which something that an absentee lacks may count against a source's groups, if there are some.
+func (s *source) missedRun(a *roster.Absentee, m roster.Missing, g engine.Grid) (_ run, some bool) {
+	m, _ = a.Unexcused(m)
+	return runIn(g, s.steps(m.Span))
 }
 
-// aboutPartners asks for all the series of a join at the old steps that lack anybody. A forgotten partner may have put a missing one in any group.
-func (o *operand) aboutPartners(r *roster.Completeness, g engine.Grid) (questions []roster.Question) {
-	old := func(s source) bool { return s.around(batch.Span{From: g.Start, To: g.End}).From < r.Forgotten }
-	if !o.joins || !slices.ContainsFunc(o.selected, old) {
-		return nil
-	}
-	read := batch.Span{From: batch.Forever, To: batch.Never}
-	for i := range o.sources {
-		read = hull(read, o.sources[i].around(batch.Span{From: g.Start, To: g.End}))
-	}
-	var missing []batch.Span
-	for _, list := range r.Lists {
-		for _, a := range list.Absentees {
-			for _, m := range a.Missing {
-				if m.From < read.To && m.To > read.From {
-					missing = append(missing, m.Span)
-				}
-			}
-		}
-	}
-	var steps []batch.Span
-	for _, span := range union(missing, batch.Forever) {
-		for i := range o.sources {
-			steps = append(steps, o.sources[i].steps(span))
-		}
-		if len(steps) > roster.MostQuestions { // Asking for more time than is needed does no harm.
-			steps = []batch.Span{always}
-			break
-		}
-	}
-	for _, span := range union(steps, batch.Forever) {
-		for i := range o.selected {
-			if first, last := stepsIn(g, span.From, span.To); first <= last {
-				questions = o.selected[i].ask(questions, r, Withheld{From: g.At(first), To: g.At(last)})
-			}
-		}
-	}
-	return questions
-}
-
-// aboutGroups asks for the series that feed what is withheld.
-func (o *operand) aboutGroups(r *roster.Completeness, withheld []Withheld, least float64) (questions []roster.Question) {
-	if o.joins || least == 1 { // They are all known already, or can make nothing good.
-		return nil
-	}
+// stepsInDoubt returns, as union does, those at which anything is withheld, or may turn out to be.
+func stepsInDoubt(withheld []Withheld, uncertain []uncertainty) (steps []batch.Span) {
 	for _, w := range withheld {
-		for i := 0; i < len(o.sources) && !o.owns(w.Pattern); i++ {
-			questions = o.sources[i].ask(questions, r, w)
+		steps = append(steps, batch.Span{From: w.From - 1, To: w.To})
+	}
+	for _, u := range uncertain {
+		steps = append(steps, batch.Span{From: u.first - 1, To: u.last})
+	}
+	return union(steps, batch.Forever)
+}
+
+// aboutMissing asks for the forgotten series that are missing at some steps, unless it is plain which group they feed.
+func (o *operand) aboutMissing(r *roster.Completeness, steps []batch.Span, g engine.Grid) (all []uncertainty) {
+	if len(steps) == 0 {
+		return nil
+	}
+	r.EachForgotten(func(list int, a *roster.Absentee, m roster.Missing) {
+		for i := range o.sources {
+			s := &o.sources[i]
+			missed, counts := s.missedRun(a, m, g)
+			if counts && missed.meets(steps) && s.selector.SelectsRefused(m.Of) && !(o.merges && s.feedOneGroup(m.Of)) {
+				all = append(all, uncertainty{run: missed, questions: o.aboutAbsence(list, a, m)})
+				return
+			}
+		}
+	})
+	return all
+}
+
+// meets takes spans as union gives them.
+func (r run) meets(spans []batch.Span) bool {
+	i, _ := slices.BinarySearchFunc(spans, r.first, func(s batch.Span, t int64) int { return cmp.Compare(s.To, t) })
+	return i < len(spans) && spans[i].From < r.last
+}
+
+// aboutAbsence asks for each source's series. The absence is settled only by the last answer.
+func (o *operand) aboutAbsence(list int, a *roster.Absentee, m roster.Missing) (questions []roster.Question) {
+	for _, s := range o.sources {
+		questions = append(questions, s.selector.AboutOne(list, a, m.Around()))
+	}
+	questions[len(questions)-1].Settles = m.Of
+	return questions
+}
+
+// feedOneGroup reports whether the unlisted series of an absence all have the same labels of those that the source picks.
+func (s *source) feedOneGroup(a *roster.Absence) bool {
+	values, more := s.selector.Refused(a)
+	return s.by != nil && !slices.ContainsFunc(s.by, func(by labels.Label) bool {
+		of, known := values[by.Name]
+		return by.Value != "" && (known && len(of) != 1 || !known && more)
+	})
+}
+
+// aboutGroups asks for the series that feed what is withheld, the newest first.
+func (o *operand) aboutGroups(r *roster.Completeness, withheld []Withheld, least float64) (questions []roster.Question) {
+	if least == 1 { // They can make nothing good.
+		return nil
+	}
+	sources := o.sources
+	if o.joins {
+		sources = o.selected
+	}
+	var old []Withheld
+	for _, w := range withheld {
+		if readBefore(sources, w.From, r.Forgotten) && !o.owns(w.Pattern) {
+			old = append(old, w)
+		}
+	}
+	slices.SortFunc(old, func(a, b Withheld) int { return cmp.Or(cmp.Compare(b.To, a.To), byGroup(a, b)) })
+	for _, w := range old {
+		for i := range sources {
+			span := sources[i].around(run{w.From, w.To})
+			if span.To = min(span.To, r.Forgotten); span.From < span.To && len(questions) <= roster.MostQuestions {
+				questions = append(questions, sources[i].about(w.Pattern, span))
+			}
 		}
 	}
 	return questions
 }
 
-// ask appends the question for a source's series in a group, unless its steps are too recent for any to be forgotten, or there are too many already.
-func (s *source) ask(questions []roster.Question, r *roster.Completeness, w Withheld) []roster.Question {
-	span := s.around(batch.Span{From: w.From, To: w.To})
-	if span.To = min(span.To, r.Forgotten); span.From >= span.To || len(questions) > roster.MostQuestions {
-		return questions
-	}
+// about returns the question for a source's series in a group.
+func (s *source) about(group Pattern, span batch.Span) roster.Question {
 	q := s.selector.About(span)
-	q.Alike = s.by != nil && len(s.by) == len(w.Pattern)
-	for _, l := range w.Pattern {
+	q.Alike = s.by != nil && len(s.by) == len(group)
+	for _, l := range group {
 		if kept, _ := s.by.value(l.Name); s.plain() && (s.by == nil || kept != "") {
 			q.Matchers = append(q.Matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 		}
 	}
-	return append(questions, q)
+	return q
 }
 
 // around returns the times of the samples that show whether a source's series were there at some steps.
-func (s *source) around(steps batch.Span) batch.Span {
+func (s *source) around(steps run) batch.Span {
 	if s.pinned {
-		steps = batch.Span{}
+		steps = run{}
 	}
 	near := engine.Lookback.Milliseconds()
-	return batch.Span{From: steps.From - s.lag - s.window - near, To: steps.To - s.lag + near}
+	return batch.Span{From: steps.first - s.lag - s.window - near, To: steps.last - s.lag + near}
 }

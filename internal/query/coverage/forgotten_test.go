@@ -13,8 +13,8 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/reading"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A story is of hosts that start, move to another depot or team, are dark for a while and leave.
@@ -116,7 +116,7 @@ func (s *story) shown(least float64) (all []string) {
 }
 
 func TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting(t *testing.T) {
-	for seed := range 4 * *seeds {
+	for _, seed := range seedsAnd(4**seeds, 42) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng, others := rand.New(rand.NewPCG(seed, 0)), 0
@@ -148,8 +148,16 @@ func TestWhatAnOldStepWithholdsOutlastsRetiringAndForgetting(t *testing.T) {
 	}
 }
 
+// seedsAnd returns so many seeds, and some that have found faults.
+func seedsAnd(n uint64, more ...uint64) []uint64 {
+	for seed := range n {
+		more = append(more, seed)
+	}
+	return more
+}
+
 func TestWhatAnOldStepWithholdsOutlastsTheReturnOfASeries(t *testing.T) {
-	for seed := range *seeds {
+	for _, seed := range seedsAnd(*seeds, 70, 84) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
@@ -285,17 +293,109 @@ func TestARefreshThatRecallsOneHostDoesNotCountTheFleetAgain(t *testing.T) {
 	}
 }
 
-// The partner's window is too long to be looked up.
+// The last bound leaves room for no lookup at all.
 func TestAnOutageStaysWithheldHoweverMuchIsForgotten(t *testing.T) {
 	f := handedOver(t)
 	f.forget()
 	f.Advance(2 * time.Minute)
-	var symptom error
-	const expr = `sum by (team) (x * on (pod) group_left (team) last_over_time(owner[15d]))`
-	if got := describe(f.Ask(expr, querytest.At(epoch+7*step.Milliseconds()))); got != "big=38 -old" {
-		symptom = fmt.Errorf("it is %s", got)
+	ask := func(window string, at int64, want string) {
+		t.Helper()
+		expr := `sum by (team) (x * on (pod) group_left (team) last_over_time(owner[` + window + `]))`
+		if got := describe(f.Ask(expr, querytest.At(epoch+at*step.Milliseconds()))); got != want {
+			t.Errorf("with %s, step %d is %s, want %s", window, at, got, want)
+		}
 	}
-	testkit.KnownIssue(t, "too-much-is-forgotten-to-look-up", symptom)
+	ask("15d", 7, "big=38 -old")
+	ask("20y", 7, "refused: incomplete")
+	ask("20y", 3, "big=38 old=2")
+	f.MostRecalled = 1
+	ask("1m", 7, "refused: incomplete")
+	ask("1m", 3, "big=38 old=2")
+}
+
+func TestWhereverTheLookupsStopNothingMoreIsShown(t *testing.T) {
+	for _, seed := range seedsAnd(2**seeds, 66) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 2))
+			s, least := newStory(t, rng, 0), []float64{0.9, 0.6, 1}[rng.IntN(3)]
+			want := s.shown(least)
+			s.Limits.Down, s.Limits.Retire = 5*time.Minute, 5*time.Minute
+			s.play(40)
+			s.forget()
+			for range 2 {
+				s.play(35)
+				for _, s.MostRecalled = range []int64{1, 1 + rng.Int64N(40_000)} {
+					isRefusal := func(line string) bool { return strings.HasSuffix(line, "refused: incomplete") }
+					if more := slices.DeleteFunc(without(s.shown(least), want), isRefusal); len(more) > 0 {
+						t.Fatalf("with %g and a bound of %d, it also shows %q", least, s.MostRecalled, more[:min(5, len(more))])
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestAnAlertingRuleJudgesAnOldStepAsAGraphDoes(t *testing.T) {
+	fallingShort := func(f *fleet, expr string) (groups []string) {
+		a, err := f.Ask(expr, querytest.At(epoch+7*step.Milliseconds()), func(r *query.Request) { r.Reading.Kind = reading.Gone })
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, w := range a.Withheld {
+			groups = append(groups, fmt.Sprint(w.Pattern))
+		}
+		return groups
+	}
+	f := handedOver(t)
+	f.forget()
+	f.Advance(2 * time.Minute)
+	if got := fallingShort(f, `sum by (team) (x * on (pod) group_left (team) owner)`); fmt.Sprint(got) != "[[{team old}]]" {
+		t.Errorf("with a forgotten partner, %s fall short", got)
+	}
+	if got := fallingShort(leaving(t), `sum(x)`); got != nil {
+		t.Errorf("with a forgotten host that was complete, %s fall short", got)
+	}
+}
+
+// Every ten minutes each host's pod is replaced, and at every step two hosts are dark. From step 100 to 107, half are.
+func TestALongGraphOfAFleetThatChurnsAndAlwaysLacksSomebodyIsAnswered(t *testing.T) {
+	const hosts, steps = 200, 240
+	f := &fleet{Rig: querytest.New(t, 2, epoch), t: t}
+	f.Limits.MaxLabelBytes = 1000
+	for at := 1; at <= steps; at++ {
+		var text strings.Builder
+		for i := range hosts {
+			pod, begins := (at+i)/40, (at+i)%40 == 0
+			dark := at > 10 && at/4%30 == i/2 || 100 <= at && at < 108 && i%2 == 0
+			if begins {
+				fmt.Fprintf(&text, "x{instance='h%d',pod='p%d',job='web'} stale\n", i, pod-1)
+			}
+			if !dark {
+				fmt.Fprintf(&text, "x{instance='h%d',pod='p%d',job='web'} 1\nload{instance='h%[1]d'} 1\nbuild{instance='h%[1]d',version='v'} 1\n", i, pod)
+			}
+		}
+		f.Advance(step)
+		f.Push(querytest.Series(t, f.Now(), step, text.String())...)
+	}
+	g := engine.Grid{Start: epoch + 20*step.Milliseconds(), End: epoch + 140*step.Milliseconds(), Step: step.Milliseconds()}
+	ask := func(expr string) (points int, warnings string) {
+		a, err := f.Ask(expr, g)
+		if err != nil {
+			t.Fatalf("%s: %v", expr, err)
+		}
+		return engine.ToMatrix(a.Value).TotalSamples(), fmt.Sprint(a.Warnings)
+	}
+	f.MostRecalled = 120_000 // Looking up all the pods would take over twice that.
+	for _, expr := range []string{`sum(x)`, `sum by (job) (rate(x[1m]))`, `sum by (version) (load * on (instance) group_left (version) build)`} {
+		if points, _ := ask(expr); points > g.Len()-8 || points < g.Len()-12 {
+			t.Errorf("%s has %d of %d points", expr, points, g.Len())
+		}
+	}
+	f.MostRecalled = 5000
+	if points, warnings := ask(`sum(x)`); points > g.Len()/2 || !strings.Contains(warnings, "shorter range") {
+		t.Errorf("over the bound it has %d points, and the warnings %s", points, warnings)
+	}
 }
 
 func without(all, sorted []string) []string {

@@ -44,10 +44,11 @@ func (t *producerCount) withholdWithin(e *effort, r *roster.Completeness, replac
 		return nil, false
 	}
 	t.excuse(replacements())
+	old := t.lastStep(r.Forgotten)
 	dark := map[uint64]bool{} // by the pattern of the results
 	for _, group := range doubts {
 		before := len(withheld)
-		if withheld = group.judge(withheld, least, g); len(withheld) == before+1 {
+		if withheld = group.judge(withheld, least, g, old); len(withheld) == before+1 {
 			hash := group.pattern.hash()
 			dark[hash] = dark[hash] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
 		}
@@ -83,8 +84,8 @@ func (group *group) needs(least float64) float64 {
 	return least
 }
 
-// judge appends the runs of steps at which the group is withheld.
-func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
+// judge appends the runs of steps at which the group is withheld. Up to the step old, it may have had series that are forgotten.
+func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, old int64) []Withheld {
 	running := false
 	for at, next := 0, 0; at < g.Len(); at = next {
 		complete, missing, replaced, through := 0, 0, 0, batch.Forever
@@ -109,6 +110,10 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []W
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))
+		if g.At(at) <= old && !group.own && !group.blind {
+			steps, _ := runIn(g, batch.Span{From: g.At(at) - 1, To: min(w.To, old)})
+			w.shortfalls = append(w.shortfalls, shortfall{steps, missing})
+		}
 	}
 	return withheld
 }

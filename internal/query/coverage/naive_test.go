@@ -121,7 +121,7 @@ func (o twin) away(g engine.Grid, c *roster.Catalog, group uint64) (runs [][2]in
 			stays = append(stays, steps)
 		}
 	})
-	for _, pause := range union(append(o.between(c, stays), o.alone(c)...), batch.Forever) {
+	for _, pause := range union(append(between(stays), o.alone(c)...), batch.Forever) {
 		if first, last := stepsIn(g, pause.From, pause.To); max(first, o.born(g, c, group)) <= last && stays != nil {
 			runs = append(runs, [2]int{max(first, o.born(g, c, group)), last})
 		}

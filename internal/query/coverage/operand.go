@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/common/model"
@@ -29,9 +28,7 @@ type operand struct {
 	by            []string // just these labels
 	// relabels says that a result may have the producer label with some other producer's value.
 	relabels bool
-	joins    bool            // some series feed a group only while others are there
-	strict   bool            // see [roster.Selector.Strict]
-	strictly func() *operand // the same, but strict
+	joins    bool // some series feed a group only while others are there
 	expr     parser.Expr
 	key      atomic.Pointer[string] // worked out when first asked for
 }
@@ -80,14 +77,6 @@ type source struct {
 
 func newOperand(e parser.Expr, producerLabel string) *operand {
 	o := &operand{producerLabel: producerLabel, expr: e}
-	o.strictly = sync.OnceValue(func() *operand {
-		return (&operand{producerLabel: producerLabel, expr: e, strict: true}).analyse()
-	})
-	return o.analyse()
-}
-
-func (o *operand) analyse() *operand {
-	e := o.expr
 	a, merges := e.(*parser.AggregateExpr)
 	if o.merges, o.grouped = merges, merges && !a.Without; o.grouped {
 		_, named := engine.Unwrap(a.Expr).(*parser.VectorSelector) // Otherwise the name may have been dropped or changed.
@@ -121,7 +110,7 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 		s.window += n.Range.Milliseconds()
 	case *parser.VectorSelector:
 		s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
-		s.selector, s.presence = roster.NewSelector(n.LabelMatchers).Strict(o.strict), engine.MetricName(n.LabelMatchers) == "up"
+		s.selector, s.presence = roster.NewSelector(n.LabelMatchers), engine.MetricName(n.LabelMatchers) == "up"
 		o.sources = append(o.sources, s)
 	}
 	own = true
@@ -285,7 +274,7 @@ func (o *operand) identity() string {
 	}
 	var b strings.Builder
 	for _, s := range o.sources {
-		fmt.Fprintf(&b, "%s %q %d %d %t %q %t %t;", s.selector, s.by, s.lag, s.window, s.pinned, s.side, o.merges, o.strict)
+		fmt.Fprintf(&b, "%s %q %d %d %t %q %t;", s.selector, s.by, s.lag, s.window, s.pinned, s.side, o.merges)
 		for _, other := range s.beside {
 			fmt.Fprintf(&b, "%d %d %t,", other.lag, other.window, other.pinned)
 		}
@@ -308,16 +297,18 @@ func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 	series := func(l labels.Labels) { o.groupsEver(s, l, f, scratch, met) }
 	if p.ended {
 		s.selector.All(p.catalog, series)
-		for _, a := range p.catalog.Absences() { // Of its forgotten series, only those that missed something are known, and not for how long.
-			if a.HasUnlisted() && a.Cause != roster.Limited && !o.strict {
-				o.each(s, part{catalog: p.catalog, absence: a}, f, visit)
-			}
-		}
 		return
 	}
 	s.selector.Missing(p.catalog, p.absence, series)
+	if !s.selector.SelectsRefused(p.absence) || !s.selector.Accompanied(p.catalog, p.absence) {
+		return
+	}
+	if p.absence.Cause != roster.Limited {
+		o.eachForgotten(s, p.absence, visit)
+		return
+	}
 	// With no aggregation, a refused series has no result to leave out, and must not take its namesakes' along.
-	if !s.selector.SelectsRefused(p.absence) || !s.selector.Accompanied(p.catalog, p.absence) || !o.merges && s.selector.Selects(p.catalog, nil) {
+	if !o.merges && s.selector.Selects(p.catalog, nil) {
 		return
 	}
 	groups, exact := s.refusedGroups(p.absence, o.merges)
@@ -336,6 +327,18 @@ func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 		if !found {
 			visit(group)
 		}
+	}
+}
+
+// eachForgotten visits every group that the forgotten series of an absence may have fed.
+func (o *operand) eachForgotten(s *source, a *roster.Absence, visit func(Pattern)) {
+	groups, exact := s.refusedGroups(a, o.merges)
+	for _, group := range groups {
+		hasAllLabels := s.plain() || o.grouped && len(unmarked(group)) == len(o.by)
+		if !exact || !hasAllLabels {
+			group = group.with(blindLabel, "")
+		}
+		visit(group)
 	}
 }
 

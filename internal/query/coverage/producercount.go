@@ -226,7 +226,7 @@ func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64, away
 		if from >= t.horizon && from != t.lastStep(c.Born-1) {
 			joined[g] = from
 		}
-		if pauses := t.between(c, stays); len(pauses) > 0 && pauses[len(pauses)-1].To >= t.horizon {
+		if pauses := between(stays); len(pauses) > 0 && pauses[len(pauses)-1].To >= t.horizon {
 			away[g] = pauses
 		}
 	}
@@ -246,11 +246,10 @@ func (o *operand) eachStay(c *roster.Catalog, f *follower, visit func(Pattern, b
 
 // between returns the steps at which a producer had left a group that it came back to, as a machine does that is
 // given a pod of the same namespace again. A series that soon follows another has taken over from that.
-func (o *operand) between(c *roster.Catalog, stays []batch.Span) (pauses []batch.Span) {
+func between(stays []batch.Span) (pauses []batch.Span) {
 	stays = union(stays, batch.Forever)
-	known := o.lastStep(o.sources[0].selector.KnownAfter(c))
 	for i := 1; i < len(stays); i++ {
-		if pause := (batch.Span{From: max(stays[i-1].To, known), To: stays[i].From}); pause.From+endingTogether < pause.To {
+		if pause := (batch.Span{From: stays[i-1].To, To: stays[i].From}); pause.From+endingTogether < pause.To {
 			pauses = append(pauses, pause)
 		}
 	}
@@ -271,9 +270,8 @@ func (o *operand) alone(c *roster.Catalog) (pauses []batch.Span) {
 		}
 		had, fed = append(had, own...), append(fed, except(own, except(own, others))...)
 	}
-	known := o.lastStep(o.sources[0].selector.KnownAfter(c))
 	for _, pause := range except(union(had, batch.Forever), union(fed, batch.Forever)) {
-		if pause.From = max(pause.From, known); pause.From+endingTogether < pause.To {
+		if pause.From+endingTogether < pause.To {
 			pauses = append(pauses, pause)
 		}
 	}

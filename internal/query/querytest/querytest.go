@@ -4,9 +4,11 @@
 package querytest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,7 +51,8 @@ type Rig struct {
 	// Distance is how long a mirror takes to reach its shard, for raw samples and the like.
 	Distance time.Duration
 	// Lost has the times that shards have lost in format 4.
-	Lost map[int][]batch.Span
+	Lost         map[int][]batch.Span
+	MostRecalled int64 // unless 0; see [query.Config]
 
 	t          testing.TB
 	now        atomic.Int64
@@ -87,11 +90,12 @@ func New(t testing.TB, shards int, start int64) *Rig {
 			}
 			return err
 		},
-		Plan:   r.plan.Load,
-		Saw:    r.saw,
-		Budget: r.Budget,
-		Lost:   func(shard int) []batch.Span { return r.Lost[shard] },
-		Now:    func() time.Time { return time.UnixMilli(r.Now()) },
+		Plan:         r.plan.Load,
+		Saw:          r.saw,
+		Budget:       r.Budget,
+		MostRecalled: func() int64 { return cmp.Or(r.MostRecalled, math.MaxInt64) },
+		Lost:         func(shard int) []batch.Span { return r.Lost[shard] },
+		Now:          func() time.Time { return time.UnixMilli(r.Now()) },
 	})
 	r.plan.Store(plan.Build(0, nil, Label, nil))
 	r.Jump(start)

@@ -103,11 +103,16 @@ func (c *Catalog) Beside(a *Absence) *Absence {
 	beside := &Absence{Extent: a.Extent}
 	for i, e := range c.entries {
 		lives := int64(e.began)*1000 <= turn.To+a.Interval && (e.active() || int64(e.ended)*1000 >= a.From)
-		if lives && !lacking.Has(int32(i)) && !a.Series.Has(int32(i)) {
+		if lives && !c.isPaused(int32(i), turn.To) && !lacking.Has(int32(i)) && !a.Series.Has(int32(i)) {
 			beside.Series.Add(int32(i))
 		}
 	}
 	return beside
+}
+
+func (c *Catalog) isPaused(series int32, t int64) bool {
+	during := func(p interlude) bool { return int64(p.left)*1000 < t && t < int64(p.back)*1000 }
+	return during(c.entries[series].pause) || slices.ContainsFunc(c.pauses, func(p *earlierPause) bool { return p.series.Has(series) && during(p.interlude) })
 }
 
 // Jobs returns, for each value of the label job in order, the labels that all those series share. If every

@@ -24,9 +24,8 @@ type Completeness struct {
 	Pay func(meter.Cost) bool
 	// Forgotten is the time of the newest sample in any series that the rosters have dropped, or 0.
 	Forgotten int64
-	// Recall, if not nil, looks such series up, and gives what [Completeness.Recalling] makes of them. That is this report
-	// if there are none, and nil if there are too many. It may wait.
-	Recall func([]Question) *Completeness
+	// Recall, if not nil, looks such series up.
+	Recall Recaller
 	// Copies has the catalogs that [Completeness.Recalling] has made for this report, and Plain is the report that it began with.
 	Copies map[*Catalog]bool
 	Plain  *Completeness

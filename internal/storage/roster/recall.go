@@ -23,37 +23,59 @@ type Question struct {
 	// Alike says that one series of each producer will do, with the time of them all.
 	Alike bool
 
-	// If Of is not nil, it is for the series of that absence, which is of this producer in this list.
-	Of       *Absence
-	Producer string
-	List     int
+	// If Of is not nil, it is only for the series of that producer, in this list.
+	Of   *Absentee
+	List int
+	// Settles, if not nil, is an absence all of whose selected series are known once this and the questions before it are answered.
+	Settles *Absence
+}
+
+// A Group is those of the series that some matchers select for which Has is true. Name tells it from all others.
+type Group struct {
+	Name     string
+	Matchers []*labels.Matcher
+	Has      func(labels.Labels) bool
+}
+
+// A Census reports whether so many producers are sure to have had series in a group throughout some times, which include at.
+type Census func(g *Group, at int64, producers int) (times batch.Span, enough bool)
+
+// A Recaller looks series up in the raw stores, up to a bound for each call. It may wait.
+type Recaller interface {
+	// Answer gives what [Completeness.Recalling] makes of the first so many questions. That is the report itself if they find nothing.
+	Answer(*Completeness, []Question) (_ *Completeness, answered int)
+	// Census returns one that never finds enough once it has reached the bound.
+	Census() Census
 }
 
 // MostQuestions is as many as are ever answered at once.
-const MostQuestions = 2048
+const MostQuestions = 8192
+
+// Forgotten returns the time of the newest sample in the series that the producer no longer has.
+func (c *Catalog) Forgotten() int64 { return c.forgotten }
 
 // About returns the question for the selected series.
 func (s Selector) About(span batch.Span) Question {
 	return Question{Matchers: slices.Clip(s.matchers), Span: span}
 }
 
-// AboutMissing returns the question for the selected series among those that EachForgotten has visited.
-func (s Selector) AboutMissing(list int, a *Absentee, m Missing) Question {
-	return Question{Matchers: slices.Clip(s.matchers), Span: m.around(), Of: m.Of, Producer: a.ID, List: list}
+// AboutOne is About for one producer of a list.
+func (s Selector) AboutOne(list int, a *Absentee, span batch.Span) Question {
+	return Question{Matchers: slices.Clip(s.matchers), Span: span, Of: a, List: list}
 }
 
-// around returns the times in which each of an absence's series has a sample: its last before, or its first.
-func (m Missing) around() batch.Span {
+// Around returns the times in which each of an absence's series has a sample: its last before, or its first.
+func (m Missing) Around() batch.Span {
 	return batch.Span{From: m.From - m.Of.Interval - lookback, To: m.To + lookback}
 }
 
-// EachForgotten visits the absences that are about forgotten series, until told to stop.
-func (g *Completeness) EachForgotten(visit func(list int, a *Absentee, m Missing) (more bool)) {
+// EachForgotten visits the absences that are about forgotten series.
+func (g *Completeness) EachForgotten(visit func(list int, a *Absentee, m Missing)) {
 	for i, list := range g.Lists {
 		for _, a := range list.partial {
 			for _, m := range a.Missing {
-				if m.Of.HasUnlisted() && m.Of.Cause != Limited && !visit(i, a, m) {
-					return
+				if m.Of.HasUnlisted() && m.Of.Cause != Limited {
+					visit(i, a, m)
 				}
 			}
 		}
@@ -121,7 +143,7 @@ func (g *Completeness) Recalling(questions []Question, series []map[string][]Rec
 	}
 	answered := map[*Absence]bool{}
 	for _, q := range questions {
-		answered[q.Of] = q.Of != nil
+		answered[q.Settles] = q.Settles != nil
 	}
 	fuller := *g
 	fuller.Lists, fuller.Recall, fuller.Copies, fuller.Plain = slices.Clone(g.Lists), nil, map[*Catalog]bool{}, g
@@ -195,7 +217,7 @@ func (m *recalling) recall(list *ProducerList, series []Recalled, answered map[*
 
 // listing returns the absence with those that fit, of some series from a place in its catalog on, instead of its unlisted ones.
 func (m Missing) listing(series []Recalled, first int) *Absence {
-	listed, around := &Absence{Extent: m.Of.Extent}, m.around()
+	listed, around := &Absence{Extent: m.Of.Extent}, m.Around()
 	for i, s := range series {
 		if s.First <= around.To && s.Last > around.From && m.Of.Unlisted.MayHave(s.Labels) {
 			listed.Series.Add(int32(first + i))

@@ -23,8 +23,7 @@ type Selector struct {
 	matchers []*labels.Matcher
 	metric   uint32
 	named    bool
-	slow     bool // its regular expressions may be
-	strict   bool
+	slow     bool         // its regular expressions may be
 	bySender bool         // it reads hidden series too, which are those of the same labels
 	beside   [][]Selector // see Beside
 	timer    *meter.Timer // or nil
@@ -47,28 +46,14 @@ func (s Selector) Timed(t *meter.Timer) Selector {
 	return s
 }
 
-// Strict says how to take a series that began before a forgotten one had ended. It may have taken over from that, so usually it counts
-// as having been there for as long as its producer. One who looks the forgotten ones up can be strict, and go by its first sample.
-func (s Selector) Strict(strict bool) Selector {
-	s.strict = strict
+// Alone undoes Beside.
+func (s Selector) Alone() Selector {
+	s.beside = nil
 	return s
 }
 
-// KnownAfter returns the time after which a producer has had only the series that its catalog has. A strict reader takes it to have them all.
-func (s Selector) KnownAfter(c *Catalog) int64 {
-	if s.strict {
-		return batch.Never
-	}
-	return c.forgotten
-}
-
-// began returns the time of a series' first sample, or 0 if it counts as having begun with its producer.
-func (s Selector) began(c *Catalog, e catalogEntry) int64 {
-	if first := int64(e.began) * 1000; s.strict || first > c.forgotten+startingTogether {
-		return first
-	}
-	return 0
-}
+// first returns the time of a series' first sample, or 0 if it began with its producer.
+func (e catalogEntry) first() int64 { return int64(e.began) * 1000 }
 
 // Beside returns the selector as one that selects a catalog's series only if one of some others does too.
 func (s Selector) Beside(others []Selector) Selector {
@@ -240,7 +225,7 @@ func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)
 	}
 	s.each(c, nil, func(i int) bool {
 		if e := c.entries[i]; e.active() && !stopped.Has(int32(i)) {
-			visit(c.names.At(i), max(c.Born, s.began(c, e)))
+			visit(c.names.At(i), max(c.Born, e.first()))
 		}
 		return true
 	})
@@ -248,14 +233,14 @@ func (s Selector) CarriedOn(c *Catalog, visit func(l labels.Labels, first int64)
 
 // Lifetimes visits the selected series, each with the time of its samples. That is open at an end that is not known, or not yet.
 func (s Selector) Lifetimes(c *Catalog, visit func(labels.Labels, batch.Span)) {
-	s.each(c, nil, func(i int) bool { visit(c.names.At(i), s.lifetime(c, c.entries[i])); return true })
+	s.each(c, nil, func(i int) bool { visit(c.names.At(i), c.entries[i].lifetime()); return true })
 }
 
 // Stays is Lifetimes, but visits a series that has paused once for each time before, between and after its pauses.
 func (s Selector) Stays(c *Catalog, visit func(labels.Labels, batch.Span)) {
 	s.each(c, nil, func(i int) bool {
 		e, l := c.entries[i], c.names.At(i)
-		life := s.lifetime(c, e)
+		life := e.lifetime()
 		skip := func(pause interlude) {
 			visit(l, batch.Span{From: life.From, To: int64(pause.left) * 1000})
 			life.From = int64(pause.back)*1000 - 1
@@ -273,9 +258,9 @@ func (s Selector) Stays(c *Catalog, visit func(labels.Labels, batch.Span)) {
 	})
 }
 
-func (s Selector) lifetime(c *Catalog, e catalogEntry) batch.Span {
+func (e catalogEntry) lifetime() batch.Span {
 	life := batch.Span{From: batch.Never, To: batch.Forever}
-	if first := s.began(c, e); first != 0 {
+	if first := e.first(); first != 0 {
 		life.From = first - 1
 	}
 	if !e.active() {
@@ -286,7 +271,7 @@ func (s Selector) lifetime(c *Catalog, e catalogEntry) batch.Span {
 
 // BeganSince reports whether a selected series began after its producer, or came back, and not before a time.
 func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
-	lately := func(e catalogEntry) bool { return max(s.began(c, e), int64(e.pause.back)*1000) >= max(since, 1) }
+	lately := func(e catalogEntry) bool { return max(e.first(), int64(e.pause.back)*1000) >= max(since, 1) }
 	if slices.ContainsFunc(c.entries, lately) {
 		s.each(c, nil, func(i int) bool { found = lately(c.entries[i]); return !found })
 	}

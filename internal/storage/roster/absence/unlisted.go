@@ -91,6 +91,15 @@ func (u *Unlisted) ValuesOf(name string) []string {
 	return lacksLabel
 }
 
+// WholeValuesOf is ValuesOf, but also returns nil if a value is known only by its hash.
+func (u *Unlisted) WholeValuesOf(name string) []string {
+	values := u.ValuesOf(name)
+	if slices.ContainsFunc(values, IsDigest) {
+		return nil
+	}
+	return values
+}
+
 // Common returns the labels that all of the series are known to have.
 func (u *Unlisted) Common() labels.Labels {
 	b := labels.NewBuilder(labels.EmptyLabels())

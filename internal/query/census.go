@@ -1,0 +1,125 @@
+package query
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/partial"
+	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// censusMargin is how far beyond each end of a slice a census looks for the samples that show a series to span it.
+	censusMargin = 2 * 60_000
+	// producerCost is what each counted producer adds to the work. The samples that were really read depend on a replica's order of series.
+	producerCost = 100
+	spanBytes    = 16
+)
+
+// A census counts the producers of groups in the raw stores, a shard at a time, and stops as soon as it has enough.
+type census struct {
+	*attempt
+	work  int64
+	found map[groupSlice]headcount
+}
+
+type groupSlice struct {
+	group *roster.Group
+	times batch.Span
+}
+
+type headcount struct {
+	producers int
+	isAll     bool           // or else there may be more
+	others    [][]batch.Span // if it is all, the times of those that were there for a part, by shard
+}
+
+func (a recaller) Census() roster.Census {
+	return (&census{attempt: a.attempt, found: map[groupSlice]headcount{}}).hasEnough
+}
+
+func (c *census) hasEnough(g *roster.Group, at int64, enough int) (batch.Span, bool) {
+	start := partial.Floor(at-1, sliceWidth)
+	of := groupSlice{g, batch.Span{From: start, To: start + sliceWidth}}
+	if known := c.found[of]; !known.isAll && known.producers < enough {
+		c.found[of] = c.count(of, 1<<bits.Len(uint(enough-1))) // The slice's other steps lack a few more or less.
+	}
+	known := c.found[of]
+	if known.producers >= enough || known.others == nil {
+		return of.times, known.producers >= enough
+	}
+	for _, lives := range known.others {
+		for _, life := range lives {
+			if life.From < at && at <= life.To {
+				known.producers++
+			}
+		}
+	}
+	return batch.Span{From: at - 1, To: at}, known.producers >= enough
+}
+
+func (c *census) count(of groupSlice, enough int) (n headcount) {
+	key := sliceKey{Span: batch.Span{From: of.times.From - censusMargin, To: of.times.To + censusMargin}, matchers: of.group.Name}
+	for ; key.shard < len(c.shards) && n.producers < enough; key.shard++ {
+		if c.isTooMuch(c.work+sliceCost) || c.unpaid != nil {
+			break
+		}
+		key.enough = enough - n.producers
+		s, err := c.slice(key, func() (slice, error) { return c.countProducers(key, of.group, of.times) })
+		if err != nil {
+			c.unpaid = c.expired(err)
+			break
+		}
+		c.work += sliceCost + s.work
+		n.producers += s.producers
+		if s.others != nil {
+			n.others = append(n.others, s.others)
+		}
+	}
+	n.isAll = n.producers < enough
+	return n
+}
+
+// countProducers counts those that have series of a group throughout some times.
+func (a *attempt) countProducers(key sliceKey, g *roster.Group, times batch.Span) (slice, error) {
+	reader := lifeReader{attempt: a}
+	counted := map[string]bool{}
+	partly := map[string][]roster.Recalled{}
+	spansIt := func(life roster.Recalled) bool { return life.First <= times.From && life.Last > times.To }
+	var visited int64
+	err := a.eachInSlice(key, g.Matchers, func(series storage.Series) (bool, error) {
+		visited++
+		name := series.Labels()
+		id := name.Get(a.cfg.ProducerLabel)
+		if counted[id] || !g.Has(name) {
+			return true, a.charge(meter.Cost{Work: seriesCost})
+		}
+		lives, _, err := reader.read(series, key.Span)
+		if len(lives) == 0 {
+			return true, err
+		}
+		id = strings.Clone(id)
+		partly[id] = joinLives(append(partly[id], lives...))
+		if slices.ContainsFunc(partly[id], spansIt) {
+			counted[id] = true
+		}
+		return len(counted) < key.enough, err
+	})
+	s := slice{producers: len(counted), work: int64(len(counted)) * producerCost, bytes: 2*recalledBytes + int64(len(g.Name))}
+	if s.producers == key.enough {
+		return s, err
+	}
+	s.work += visited * seriesCost // It has visited them all, in whatever order.
+	for id, lives := range partly {
+		for i := 0; i < len(lives) && !counted[id]; i++ {
+			s.others = append(s.others, batch.Span{From: lives[i].First - 1, To: lives[i].Last - 1})
+			s.bytes += spanBytes
+		}
+	}
+	return s, err
+}
