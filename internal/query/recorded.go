@@ -186,7 +186,7 @@ func (a *attempt) findSent(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	sent := &sentSeries{attempt: a, ctx: ctx, readers: a.shards}
-	found := a.view.FindSent(sent.any)
+	found := a.view.FindSent(sent.any, sent.like)
 	return found, sent.err
 }
 

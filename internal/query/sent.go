@@ -10,7 +10,9 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -69,26 +71,69 @@ func (s *sentSeries) any(matchers []*labels.Matcher, from int64) bool {
 	return has(matchers)
 }
 
-// list asks the rosters, and the raw stores only for series that those may have forgotten.
-func (s *sentSeries) list(selector string, visit func(labels.Labels) bool) error {
+// like is a recording.SentLike. Where the rosters do not know the senders, they may be the same.
+func (s *sentSeries) like(series labels.Labels) recording.Sent {
+	var exactly []*labels.Matcher
+	series.Range(func(l labels.Label) { exactly = append(exactly, rulebook.Equal(l.Name, l.Value)) })
+	return func(matchers []*labels.Matcher, from int64) bool {
+		if !s.any(matchers, from) {
+			return false
+		}
+		var origins []uint32
+		s.someRoster(exactly, func(r *roster.Roster, scope *roster.Scope) bool {
+			origins = r.OriginsOf(scope, s.span, series)
+			return origins != nil
+		})
+		return origins == nil || s.someRoster(matchers, func(r *roster.Roster, scope *roster.Scope) bool { return r.MayHaveFrom(scope, s.span, origins) })
+	}
+}
+
+// someRoster reports whether a test is true of a selector's scope in any shard.
+func (s *sentSeries) someRoster(matchers []*labels.Matcher, test func(*roster.Roster, *roster.Scope) bool) (found bool) {
+	if s.err == nil {
+		_, s.err = s.eachScope(rulebook.Selector(matchers), func(r shard.Reader, scope *roster.Scope) bool {
+			found = test(r.Roster(), scope)
+			return !found
+		})
+	}
+	return found
+}
+
+// eachScope visits a selector's scope in each shard that may have its series, until told to stop.
+func (s *sentSeries) eachScope(selector string, visit func(shard.Reader, *roster.Scope) bool) (*prepared, error) {
 	q, err := s.cache.get(s.ctx, selector, s.cfg.ProducerLabel, s.now, nil)
 	if err == nil && (s.readers == nil || q.lacks(s.readers)) {
 		s.readers, err = s.shardsFor(s.ctx, q.need)
 	}
 	if err != nil || q.builtins > 0 {
-		return err
+		return q, err
 	}
-	var stores union
 	for i, scope := range q.scopesFor(len(s.readers)) {
 		r := s.readers[i]
 		if r == shard.Omitted || !q.need.Includes(i, len(s.readers)) {
 			continue
-		} else if err := scope.Fill(s.ctx, r.Roster()); err != nil || !r.Roster().Series(scope, s.span, visit) {
-			return err
+		} else if err := scope.Fill(s.ctx, r.Roster()); err != nil || !visit(r, scope) {
+			return q, err
+		}
+	}
+	return q, nil
+}
+
+// list asks the rosters, and the raw stores only for series that those may have forgotten.
+func (s *sentSeries) list(selector string, visit func(labels.Labels) bool) error {
+	var stores union
+	stopped := false
+	q, err := s.eachScope(selector, func(r shard.Reader, scope *roster.Scope) bool {
+		if stopped = !r.Roster().Series(scope, s.span, visit); stopped {
+			return false
 		}
 		if _, forgotten := r.Roster().Overlaps(scope, r.Position(), s.span); forgotten > s.span.From {
 			stores = append(stores, member{r.Latest(), elsewhere(r)})
 		}
+		return true
+	})
+	if err != nil || stopped {
+		return err
 	}
 	if l := q.emptyLook.Load(); stores == nil || l != nil && l.from <= s.span.From && s.now-l.at < emptyLookLife {
 		return nil

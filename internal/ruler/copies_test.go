@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
-	"vouch/internal/wire/batch"
 )
 
 func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
@@ -142,59 +140,4 @@ func TestABareRangeOfARecordedNameHasWhatWasSent(t *testing.T) {
 	}
 	// Samples with a result's own labels, as those of an import have, count until the rule has one.
 	d.wantValues(`sum_over_time(r{site="hq"}[1m])`, epoch, "", 4*7+2*1)
-}
-
-// A ruleSite is a Prometheus with the rule r = scale * sum(x).
-type ruleSite struct {
-	origin       uint32
-	external     string         // labels
-	hosts        map[string]int // x, by its labels
-	scale        int            // 0 if it lacks the rule
-	sendsSamples bool
-}
-
-// pushesOf returns the encoded batches of some sites.
-func pushesOf(t *testing.T, sites ...ruleSite) (all []string) {
-	for _, site := range sites {
-		send := func(format string, args ...any) {
-			series := querytest.Series(t, epoch, 0, fmt.Sprintf(format, args...))[0]
-			b := batch.Batch{Producer: series.Metric.Get("instance"), Kind: batch.Push, Origin: site.origin}
-			b.Samples.Add(series.Metric, series.Floats, nil)
-			all = append(all, string(b.AppendTo(nil)))
-		}
-		sum := 0
-		for host, x := range site.hosts {
-			sum += x
-			if site.sendsSamples {
-				send("x{%s,%s} %d", site.external, host, x)
-			}
-		}
-		if site.scale != 0 {
-			send("r{%s} %d", site.external, site.scale*sum)
-		}
-	}
-	return all
-}
-
-// The Prometheus that is being moved from has an older form of the rule, in another unit. A page for its r would be false.
-func TestAnEdgeThatSharesTheLabelsOfARulesInputsIsTakenForACopy(t *testing.T) {
-	t.Parallel()
-	for _, other := range []uint32{1, 2} { // The same address, or another.
-		hq := ruleSite{origin: 1, external: "site='hq'", hosts: map[string]int{"instance='h',region='eu'": 1}, sendsSamples: true}
-		edge := ruleSite{origin: other, external: "region='eu'", hosts: map[string]int{"instance='e1'": 15, "instance='e2'": 25}, scale: 1}
-
-		moved := map[string]int{"instance='h',site='hq'": 1}
-		agent := ruleSite{origin: 1, external: "region='eu'", hosts: moved, sendsSamples: true}
-		movedFrom := ruleSite{origin: other, external: "region='eu'", hosts: moved, scale: 40}
-		if !slices.Equal(pushesOf(t, hq, edge), pushesOf(t, agent, movedFrom)) {
-			t.Fatal("the worlds can be told apart")
-		}
-	}
-	_, told := watchScript(t, 0, func(_ int64, say func(string, ...any)) {
-		say("x{instance='h',region='eu',site='hq'} 1\nr{region='eu'} 40")
-	},
-		`record: r, expr: sum(x)`, `alert: High, expr: r > 10`, `alert: EdgeHigh, expr: 'r{region="eu"} > 10'`)
-	if len(told) != 1 || !strings.HasPrefix(told[0], "firing EdgeHigh") {
-		t.Errorf("told %q, want only the rule that selects the edge by its label", told)
-	}
 }

@@ -6,6 +6,13 @@
 
 **Cause.** A sent result [is taken for a copy](copies-of-recorded-series-count-twice.md) if all that the rule reads is sent with the same extra labels. That holds for any constant too, and an archive has no series that was left out.
 
-**Fix.** None is possible from the series. A Prometheus that is being moved from, with the external label `region="eu"`, sends just such an `x` and `r`. Two addresses show nothing, since an agent may have taken over the scrapes while the old server still sends its results. Nor do values that differ, since its rule may be an older one. Doubting both would give each of its alerts a twin, and leave every rule on a total of `r` unknown for as long as the move lasts.
+**Fix.** The series alone cannot tell, and this was first listed as a limit. But [two senders have two addresses](../changed-checks-7.md#limits-whose-proof-does-not-hold). A result is now surely a copy only if the inputs have come from
+the same collector, or from the same address with the same replica label. Otherwise a rule is evaluated with it and without it, and the edge's own result pages.
+A lane's last origin would not do, nor would a set for each producer: totals have no `instance`, so those of every Prometheus share one producer and one lane. So each origin of a producer has a bit for each series.
 
-**Test.** `TestAnEdgeThatSharesTheLabelsOfARulesInputsIsTakenForACopy` in `internal/ruler` shows that both send the same batches, from one address or two, and that selecting the edge by its label pages.
+**What stays a limit.** Behind one address, or for a constant, an edge sends what a Prometheus does that is being moved from and has an older text of the rule. Doubting both would give each of that one's alerts a twin, and leave every rule on a total of `r` unknown for as long as the move lasts.
+Different write tokens could tell two senders behind one address apart, but a gateway passes on only a token's role and host.
+
+**Test.** `TestAnEdgeThatSharesTheLabelsOfARulesInputsPages` and `TestAnEdgeBehindTheProxyOfARulesInputsIsIgnoredLikeACopy` in `internal/ruler`.
+
+**Cost.** One test of a bit for each series of a batch. A host keeps 8 origins, and the producer with no name up to 1,024. The results of any further ones are judged by their labels, as before.

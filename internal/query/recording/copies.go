@@ -27,9 +27,13 @@ const maxLookups = 64
 // Sent reports whether a selector may match a saved series that had not ended by a time.
 type Sent func(matchers []*labels.Matcher, from int64) bool
 
+// SentLike returns a Sent for only the series that may be from whoever sends one.
+type SentLike func(series labels.Labels) Sent
+
 // FindSent says which selectors must read saved samples too. Nearly always, nothing has been sent under a recorded name.
-func (v *View) FindSent(sent Sent) (some bool) {
+func (v *View) FindSent(sent Sent, like SentLike) (some bool) {
 	v.sent = sent
+	v.sentLike = like
 	for _, rd := range v.reads {
 		if rd != nil {
 			rd.sent = engine.MetricName(rd.Use.Matchers) == "" || sent(rd.Use.Matchers, rd.oldest())
@@ -93,18 +97,18 @@ func (v *View) withoutCopies(rd *read, all []*selected) []*selected {
 			mark, may = indexes[name].copies(s.Labels())
 		}
 		if _, known := leftOut[mark]; may && !known {
-			leftOut[mark] = v.leavesOut(rd, mark)
+			leftOut[mark] = v.leavesOut(rd, s.Labels(), mark)
 		}
 		return may && leftOut[mark]
 	})
 }
 
-// leavesOut decides on the sent series that have a mark, and may be copies.
-func (v *View) leavesOut(rd *read, mark labels.Labels) bool {
+// leavesOut decides on the sent series that have a mark, and may be copies, by one of them.
+func (v *View) leavesOut(rd *read, one, mark labels.Labels) bool {
 	note := func(n tile.Note) {
 		v.sentNotes = append(v.sentNotes, tile.Noted{Note: n, From: v.grid.Start, To: v.grid.End})
 	}
-	if !v.sendsInputs(rd, mark) {
+	if !v.sendsInputs(rd, v.sentLike(one), mark) {
 		note(tile.Note{Kind: tile.Doubted, Labels: mark})
 		if v.lens.CountsDoubted {
 			return false
@@ -114,15 +118,15 @@ func (v *View) leavesOut(rd *read, mark labels.Labels) bool {
 	return true
 }
 
-// sendsInputs reports whether whoever has a mark sends all that the rules behind a selector read. Its results are then surely copies.
-func (v *View) sendsInputs(rd *read, mark labels.Labels) bool {
+// sendsInputs reports whether a sender sends, with its mark, all that the rules behind a selector read. Its results are then surely copies.
+func (v *View) sendsInputs(rd *read, sends Sent, mark labels.Labels) bool {
 	inputs := rd.RawInputs()
 	from := v.query.Reads(batch.Span{From: rd.oldest(), To: tile.Forever}).From
 	sendsSome := len(inputs) == 0
 	for _, input := range inputs {
 		marked := slices.Clip(input)
 		mark.Range(func(l labels.Label) { marked = append(marked, rulebook.Equal(l.Name, l.Value)) })
-		if !mark.IsEmpty() && v.sent(marked, from) {
+		if !mark.IsEmpty() && sends(marked, from) {
 			sendsSome = true
 		} else if v.sent(input, from) { // One that nobody has, like an error that has yet to happen, shows nothing.
 			return false

@@ -35,6 +35,7 @@ type View struct {
 	rawFrom int64   // of its other selectors
 
 	sent      Sent
+	sentLike  SentLike
 	sentNotes []tile.Noted
 }
 

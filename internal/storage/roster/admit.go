@@ -117,6 +117,9 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 
 	// A certificate that names a producer gives its newest sample, so every query node must have that before the ack.
 	named := p.slow() || len(p.verdict)+len(p.absences)+len(p.refused)+len(r.noted) > 0
+	if len(in.samples) > 0 {
+		r.noteOrigin(in)
+	}
 	if in.sender != nil {
 		r.passToLane(in)
 	}

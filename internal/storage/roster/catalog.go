@@ -48,6 +48,7 @@ type traits struct {
 	members  member.Labels
 	grade    evidence.Grade
 	finished bool // it is a job that has finished, so its silence does not count against coverage
+	origins  packedOrigins
 }
 
 // startingTogether is how far apart the first samples of a producer's series may be, as its targets' first scrapes are.
@@ -167,12 +168,12 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 	if p.postponed != nil && !p.addedUp && old.entries != nil && old.Born == c.Born {
 		c.entries = old.entries
 		c.pauses = old.pauses
-		c.times = traits{p.Times, p.Members, old.times.grade, old.times.finished}
+		c.times = traits{p.Times, p.Members, old.times.grade, old.times.finished, p.origins.pack()}
 		p.withNewSeries(c).inheritAlike(old)
 		return c
 	}
 	p.addedUp = false
-	c.times = traits{p.Times, p.Members, p.grade(), p.hasFinished()}
+	c.times = traits{p.Times, p.Members, p.grade(), p.hasFinished(), p.origins.pack()}
 	c.entries = make([]catalogEntry, len(old.entries), len(p.columns))
 	for i, e := range old.entries {
 		c.entries[i] = p.entry(i, e.metric)

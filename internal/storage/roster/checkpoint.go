@@ -223,6 +223,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		}
 	}
 	p.scopes.Encode(e)
+	p.origins.encode(e)
 	if p.Shared {
 		p.splice.Encode(e)
 		e.PutVarint64(p.late.keptAt(p.Position))
@@ -259,6 +260,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		}
 	}
 	p.scopes = sources.DecodeScopes(d, len(names))
+	p.origins = decodeOrigins(d, len(names))
 	if p.Shared = len(p.senders) > 1; p.Shared {
 		p.splice = publish.Decode(d, spliceSource{r, p}, &r.rivals)
 		p.late.kept = []keptMark{{through: d.Varint64()}}

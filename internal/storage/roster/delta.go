@@ -181,6 +181,7 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 	e.PutUvarintStr(string(c.times.members))
 	e.PutByte(byte(c.times.grade))
 	e.PutByte(bit(c.times.finished))
+	e.PutUvarintStr(string(c.times.origins))
 	absence.AppendAll(&e.Encbuf, c.absences, old.absences)
 	putPauses(&e.Encbuf, c.pauses, old.pauses)
 }

@@ -94,6 +94,7 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 	p.Labels = p.Labels.Without(func(i int) bool { return places[i] < 0 })
 	p.lists = seriesLists{}
 	p.scopes = p.scopes.Renumbered(places)
+	p.origins.renumber(places)
 	p.Common.Renumber(places)
 	for s := range p.lanes {
 		s.Renumber(places, names)

@@ -169,6 +169,7 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	c.times.members = unique.Make(member.Labels(d.Bytes())).Value()
 	c.times.grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
 	c.times.finished = d.Byte() != 0
+	c.times.origins = packedOrigins(d.Text())
 	c.absences = absence.ReadAll(&d.Decoder, old.absences, len(c.entries))
 	c.pauses = readPauses(&d.Decoder, old.pauses)
 	c.inheritAlike(old)

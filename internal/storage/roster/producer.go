@@ -40,6 +40,7 @@ type Producer struct {
 	splice  *publish.Splice // nil until it has had a second sender
 	lists   seriesLists
 	scopes  sources.Scopes
+	origins origins
 
 	postponed *postponement // nil unless it waits to be added up
 

@@ -38,6 +38,12 @@ func (p *published) holdsUp(s *Scope, d Demand) bool {
 
 // Series visits those in a scope that had not ended before a span, at the newest position. It reports whether it was never told to stop.
 func (r *Roster) Series(s *Scope, span batch.Span, visit func(labels.Labels) (more bool)) (more bool) {
+	everybody := func(*Catalog) bool { return true }
+	return r.eachSeries(s, span, everybody, func(c *Catalog, series int) bool { return visit(c.names.At(series)) })
+}
+
+// eachSeries is Series for some of the producers.
+func (r *Roster) eachSeries(s *Scope, span batch.Span, takes func(*Catalog) bool, visit func(c *Catalog, series int) (more bool)) (more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refresh(r)
@@ -46,10 +52,10 @@ func (r *Roster) Series(s *Scope, span batch.Span, visit func(labels.Labels) (mo
 		r.mu.RLock()
 		c, overlaps := r.published[producer].catalog, r.published[producer].Through > span.From && r.published[producer].earliest <= span.To
 		r.mu.RUnlock()
-		for i := 0; i < len(s.selectors) && more && overlaps; i++ {
+		for i := 0; i < len(s.selectors) && more && overlaps && takes(c); i++ {
 			s.selectors[i].each(c, nil, func(series int) bool {
 				if e := c.entries[series]; e.active() || int64(e.ended)*1000 > span.From {
-					more = visit(c.names.At(series))
+					more = visit(c, series)
 				}
 				return more
 			})

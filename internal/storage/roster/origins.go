@@ -1,0 +1,186 @@
+package roster
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// A result that is sent under a recorded name is a copy only if its sender sends the rule's inputs too. Lanes cannot show
+// that, since all pushers without a replica label share one. So a producer notes from where each of its series has come.
+
+const (
+	// A host has few senders. The producer with no name has the totals of every Prometheus that pushes.
+	maxOrigins, maxOriginsOfTotals = 8, 1024
+	// maxOriginBits leaves a producer with very many series fewer origins.
+	maxOriginBits = 4 << 20
+	// originIdle is for how long an origin must have been silent to give its place to another.
+	originIdle = 10 * 60_000
+)
+
+// An origin is a collector, or an address that pushes with one replica label.
+type origin struct {
+	id     uint32
+	heard  int64
+	series absence.Set
+}
+
+// origins are those of one producer.
+type origins struct {
+	all    []origin
+	packed packedOrigins // or "" if they have changed since
+}
+
+// packedOrigins has the id and the series of each, for readers.
+type packedOrigins string
+
+func originOf(b *batch.Batch) uint32 {
+	if b.Kind != batch.Push {
+		return uint32(b.Stream)
+	}
+	return b.Origin ^ uint32(b.HAReplica)
+}
+
+func (r *Roster) noteOrigin(in *intake) {
+	p, most := in.producer, maxOrigins
+	if p.ID == "" {
+		most = max(most, min(maxOriginsOfTotals, maxOriginBits/len(p.columns)))
+	}
+	o := p.origins.placeOf(originOf(in.batch), r.clock, most)
+	if o == nil {
+		return
+	}
+	o.heard = r.clock
+	for _, column := range in.columns {
+		if column >= 0 && !o.series.Has(column) {
+			o.series.Add(column)
+			p.origins.packed = ""
+			p.recatalog = true
+		}
+	}
+}
+
+// placeOf returns nil if there is no room.
+func (s *origins) placeOf(id uint32, now int64, most int) *origin {
+	oldest := 0
+	for i := range s.all {
+		if s.all[i].id == id {
+			return &s.all[i]
+		} else if s.all[i].heard < s.all[oldest].heard {
+			oldest = i
+		}
+	}
+	if len(s.all) >= most {
+		if s.all[oldest].heard > now-originIdle {
+			return nil
+		}
+		s.all = slices.Delete(s.all, oldest, oldest+1)
+	}
+	s.all = append(s.all, origin{id: id})
+	return &s.all[len(s.all)-1]
+}
+
+func (s *origins) renumber(places []int32) {
+	for i, o := range s.all {
+		s.all[i].series = nil
+		for column := range o.series.All {
+			if places[column] >= 0 {
+				s.all[i].series.Add(places[column])
+			}
+		}
+	}
+	s.packed = ""
+}
+
+func (s *origins) pack() packedOrigins {
+	if s.packed != "" {
+		return s.packed
+	}
+	var e encoding.Encbuf
+	for _, o := range s.all {
+		e.PutUvarint32(o.id)
+		for words := o.series; len(words) > 0; { // Mostly it has sent all the series, or one run of them.
+			n := 1
+			for n < len(words) && n < math.MaxUint8 && words[n] == words[0] {
+				n++
+			}
+			e.PutByte(byte(n))
+			e.PutUvarint64(words[0] + 1)
+			words = words[n:]
+		}
+		e.PutByte(0)
+	}
+	s.packed = packedOrigins(e.Get())
+	return s.packed
+}
+
+func (p packedOrigins) unpack() (all []origin, ok bool) {
+	d := codec.NewDecoder([]byte(p))
+	for d.Len() > 0 && d.Err() == nil {
+		o := origin{id: d.Uvarint32()}
+		for n := d.Byte(); n > 0; n = d.Byte() {
+			word := d.Uvarint64() - 1
+			for range n {
+				o.series = append(o.series, word)
+			}
+		}
+		all = append(all, o)
+	}
+	return all, d.Err() == nil
+}
+
+func (s *origins) encode(e *encoding.Encbuf) {
+	e.PutUvarintStr(string(s.pack()))
+	for _, o := range s.all {
+		e.PutVarint64(o.heard)
+	}
+}
+
+func decodeOrigins(d *codec.Decoder, columns int) origins {
+	all, ok := packedOrigins(d.Text()).unpack()
+	d.Require(ok)
+	for i := range all {
+		all[i].heard = d.Varint64()
+		for column := range all[i].series.All {
+			d.Require(int(column) < columns)
+		}
+	}
+	return origins{all: all}
+}
+
+// OriginsOf returns a hash of each sender of one of a scope's series. It has none if the series
+// has not been sent since an upgrade, or only by origins beyond the bound.
+func (r *Roster) OriginsOf(s *Scope, span batch.Span, name labels.Labels) (ids []uint32) {
+	r.eachSeries(s, span, func(c *Catalog) bool { return c.ID == name.Get(r.label) }, func(c *Catalog, series int) bool {
+		if !labels.Equal(c.names.At(series), name) {
+			return true
+		}
+		all, _ := c.times.origins.unpack() // What is damaged is not known.
+		for _, o := range all {
+			if o.series.Has(int32(series)) {
+				ids = append(ids, o.id)
+			}
+		}
+		return false
+	})
+	return ids
+}
+
+// MayHaveFrom reports whether any of a scope's series has come from one of some origins, or from none that is known.
+func (r *Roster) MayHaveFrom(s *Scope, span batch.Span, ids []uint32) bool {
+	var theirs []origin
+	takes := func(c *Catalog) bool {
+		all, _ := c.times.origins.unpack()
+		theirs = slices.DeleteFunc(all, func(o origin) bool { return !slices.Contains(ids, o.id) })
+		return len(theirs) > 0 || len(all) == 0
+	}
+	return !r.eachSeries(s, span, takes, func(_ *Catalog, series int) (more bool) {
+		return len(theirs) > 0 && !slices.ContainsFunc(theirs, func(o origin) bool { return o.series.Has(int32(series)) })
+	})
+}
