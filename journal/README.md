@@ -50,7 +50,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [upgrades](upgrades.md): one format for the cluster, so that two builds can run side by side
 - [format-6](format-6.md): one set of rules, entered by one restart
 - [retention-in-the-log](retention-in-the-log.md): making replicas and summaries agree on what has gone
-- [lifetimes](lifetimes.md): when a series was there, once the roster has forgotten its pauses
+- [lifetimes](lifetimes.md): when a series was there, once the roster has forgotten it, and what is withheld if too many are
 - [lost-spans](lost-spans.md): damage that is no loss, and a loss that must not keep a restore from being ready
 - [raw-store](raw-store.md): the store that replaced Prometheus's TSDB
 - [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different
@@ -147,6 +147,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [changed-checks-4](changed-checks-4.md): and for those of the fixes for what testers found, of which two had been weakened
 - [changed-checks-5](changed-checks-5.md): and for those of the last fixes, of which two tests of discovery and those of slow moves had been weakened
 - [changed-checks-7](changed-checks-7.md): the oracles, upgrade tests and limits of 0.4.0: which checks are weaker, and which limits lack a twin
+- [closed-since-0.3](closed-since-0.3.md): an audit of the losses, wrong answers and wrong pages that were known in 0.3
 - [untraced-failures](untraced-failures.md): what lay behind the failing seeds of the recorder and the simulation, and the checks that are strict again
 - [testers](testers.md): what four rounds of testers found on real processes, and the leads that nobody followed
 - [testers-2](testers-2.md): the same for the last batch of fixes, two of which were undone

@@ -8,6 +8,7 @@
 
 **Fix.** The series alone cannot tell, and this was first listed as a limit. But [two senders have two addresses](../changed-checks-7.md#limits-whose-proof-does-not-hold). A result is now surely a copy only if the inputs have come from
 the same collector, or from the same address with the same replica label. Otherwise a rule is evaluated with it and without it, and the edge's own result pages.
+Two addresses are no proof of an edge: an agent may have taken over the scrapes while the old server still sends its results. Its alerts then get twins, as they do beside any other labels. That is the lesser harm than a lost page.
 A lane's last origin would not do, nor would a set for each producer: totals have no `instance`, so those of every Prometheus share one producer and one lane. So each origin of a producer has a bit for each series.
 
 **What stays a limit.** Behind one address, or for a constant, an edge sends what a Prometheus does that is being moved from and has an older text of the rule. Doubting both would give each of that one's alerts a twin, and leave every rule on a total of `r` unknown for as long as the move lasts.
