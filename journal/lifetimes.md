@@ -31,7 +31,7 @@ a series had been there since its producer began, and a partner that was forgott
 The guesses are deleted. Only known series make a producer complete, a forgotten missing series counts against all that its labels allow, and a step is withheld if a missing series may have had a forgotten partner.
 Each lookup then only takes something back, so they can stop anywhere. They go from the newest step back. These keep them few:
 
-- **A census.** A group that lacks three producers is shown once thirty are found with samples. It stops there, keeps a number, and copies no catalog. That takes the 13 points to all but those of the real outage.
+- **Counting, not listing.** A group that lacks three producers is shown once thirty are found with samples. It stops there, keeps a number, and copies no catalog. That takes the 13 points to all but those of the real outage.
 - **Only the partners of the missing series** are asked for, by their producer or their matching labels. It used to be every series of the join.
 - **No partner is asked for** if the roster has one for the whole time, and another could add no group. That is the join with a host's own info series.
 - **Only steps that are withheld** have their missing series looked up.
@@ -47,9 +47,9 @@ Each lookup then only takes something back, so they can stop anywhere. They go f
 
 Wrong turns:
 
-- The first census counted only series that spanned a whole slice, so pods of ten minutes never counted. It now joins a producer's lives, and keeps the others' times if they are too few.
-- With that census, and missing series looked up before anything was judged, the refreshes took 93 and 280 ms, mostly for counting copied catalogs.
+- The first count took only series that spanned a whole slice, so pods of ten minutes never counted. It now joins a producer's lives, and keeps the others' times if they are too few.
+- With that count, and missing series looked up before anything was judged, the refreshes took 93 and 280 ms, mostly for counting copied catalogs.
 - Asking for partners at just the missed steps showed more than a recent answer does, which allows a partner five minutes either way. The random tests found that.
 
-What is left errs towards withholding. A census needs a single selector with no `label_replace`, so other large graphs reach the bound sooner. A join between producers that is over it loses all its groups at the old steps that lack anybody.
+What is left errs towards withholding. Counting needs a single selector with no `label_replace`, so other large graphs reach the bound sooner. A join between producers that is over it loses all its groups at the old steps that lack anybody.
 A rule with an `offset` now waits for its lookups. Nothing was measured on 40,000 hosts, over a week, or with cold disks.

@@ -51,7 +51,7 @@ type sliceKey struct {
 type slice struct {
 	read, position uint64 // from and up to which it is known to hold
 	series         []roster.Recalled
-	producers      int          // of a census: those that were there throughout,
+	producers      int          // of a raw count: those that were there throughout,
 	others         []batch.Span // and if they are not enough, the times of the rest
 	work, bytes    int64
 }

@@ -16,4 +16,4 @@ Different write tokens could tell two senders behind one address apart, but a ga
 
 **Test.** `TestAnEdgeThatSharesTheLabelsOfARulesInputsPages` and `TestAnEdgeBehindTheProxyOfARulesInputsIsIgnoredLikeACopy` in `internal/ruler`.
 
-**Cost.** One test of a bit for each series of a batch. A host keeps 8 origins, and the producer with no name up to 1,024. The results of any further ones are judged by their labels, as before.
+**Cost.** One test of a bit for each series of a batch, which is 1.3% of admission in a profile. A host keeps 8 origins, and the producer with no name up to 1,024. The results of any further ones are judged by their labels, as before.

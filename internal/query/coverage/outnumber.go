@@ -53,7 +53,7 @@ func (o *operand) outnumber(withheld []Withheld, r *roster.Completeness, least f
 	slices.SortFunc(claims, func(a, b claim) int {
 		return cmp.Or(cmp.Compare(b.last, a.last), withheld[a.of].Pattern.compare(withheld[b.of].Pattern))
 	})
-	hasEnough, shown := r.Recall.Census(), make([][]batch.Span, len(withheld))
+	hasEnough, shown := r.Recall.RawCount(), make([][]batch.Span, len(withheld))
 	groups := map[uint64]*roster.Group{}
 	for _, c := range claims {
 		pattern := withheld[c.of].Pattern

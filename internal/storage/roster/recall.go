@@ -37,15 +37,15 @@ type Group struct {
 	Has      func(labels.Labels) bool
 }
 
-// A Census reports whether so many producers are sure to have had series in a group throughout some times, which include at.
-type Census func(g *Group, at int64, producers int) (times batch.Span, enough bool)
+// A RawCount reports whether so many producers are sure to have had series in a group throughout some times, which include at.
+type RawCount func(g *Group, at int64, producers int) (times batch.Span, enough bool)
 
 // A Recaller looks series up in the raw stores, up to a bound for each call. It may wait.
 type Recaller interface {
 	// Answer gives what [Completeness.Recalling] makes of the first so many questions. That is the report itself if they find nothing.
 	Answer(*Completeness, []Question) (_ *Completeness, answered int)
-	// Census returns one that never finds enough once it has reached the bound.
-	Census() Census
+	// RawCount returns one that never finds enough once it has reached the bound.
+	RawCount() RawCount
 }
 
 // MostQuestions is as many as are ever answered at once.

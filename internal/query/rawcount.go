@@ -14,18 +14,18 @@ import (
 )
 
 const (
-	// censusMargin is how far beyond each end of a slice a census looks for the samples that show a series to span it.
-	censusMargin = 2 * 60_000
+	// countMargin is how far beyond each end of a slice a raw count looks for the samples that show a series to span it.
+	countMargin = 2 * 60_000
 	// producerCost is what each counted producer adds to the work. The samples that were really read depend on a replica's order of series.
 	producerCost = 100
 	spanBytes    = 16
 )
 
-// A census counts the producers of groups in the raw stores, a shard at a time, and stops as soon as it has enough.
-type census struct {
+// A rawCount counts the producers of groups in the raw stores, a shard at a time, and stops as soon as it has enough.
+type rawCount struct {
 	*attempt
 	work  int64
-	found map[groupSlice]headcount
+	found map[groupSlice]producersFound
 }
 
 type groupSlice struct {
@@ -33,17 +33,17 @@ type groupSlice struct {
 	times batch.Span
 }
 
-type headcount struct {
+type producersFound struct {
 	producers int
 	isAll     bool           // or else there may be more
 	others    [][]batch.Span // if it is all, the times of those that were there for a part, by shard
 }
 
-func (a recaller) Census() roster.Census {
-	return (&census{attempt: a.attempt, found: map[groupSlice]headcount{}}).hasEnough
+func (a recaller) RawCount() roster.RawCount {
+	return (&rawCount{attempt: a.attempt, found: map[groupSlice]producersFound{}}).hasEnough
 }
 
-func (c *census) hasEnough(g *roster.Group, at int64, enough int) (batch.Span, bool) {
+func (c *rawCount) hasEnough(g *roster.Group, at int64, enough int) (batch.Span, bool) {
 	start := partial.Floor(at-1, sliceWidth)
 	of := groupSlice{g, batch.Span{From: start, To: start + sliceWidth}}
 	if known := c.found[of]; !known.isAll && known.producers < enough {
@@ -63,8 +63,8 @@ func (c *census) hasEnough(g *roster.Group, at int64, enough int) (batch.Span, b
 	return batch.Span{From: at - 1, To: at}, known.producers >= enough
 }
 
-func (c *census) count(of groupSlice, enough int) (n headcount) {
-	key := sliceKey{Span: batch.Span{From: of.times.From - censusMargin, To: of.times.To + censusMargin}, matchers: of.group.Name}
+func (c *rawCount) count(of groupSlice, enough int) (n producersFound) {
+	key := sliceKey{Span: batch.Span{From: of.times.From - countMargin, To: of.times.To + countMargin}, matchers: of.group.Name}
 	for ; key.shard < len(c.shards) && n.producers < enough; key.shard++ {
 		if c.isTooMuch(c.work+sliceCost) || c.unpaid != nil {
 			break
