@@ -112,12 +112,9 @@ func (r *round) hasHad(q queued) bool {
 
 // showsMore reports whether an ending's lane has published, for that scrape, a series in its place that another lane lacks.
 func (r *round) showsMore(q queued, other Lane) bool {
-	for i := range r.competing(q, other) {
-		if state, _ := r.stateAt(other, i, q.t); !state.holds() && r.publishesTurn(q.lane, q.t, []int32{i}) {
-			return true
-		}
-	}
-	return false
+	lacked := r.lackedBy(other, q.t)
+	replaces := func(i int32) bool { return r.publishesTurn(q.lane, q.t, []int32{i}) && !r.areApart(q.column, i) }
+	return r.publishesTurn(q.lane, q.t, lacked) && slices.ContainsFunc(lacked, replaces)
 }
 
 func (r *round) lackedBy(other Lane, t int64) []int32 {
