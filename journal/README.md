@@ -9,6 +9,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [completeness](completeness.md): up to when an answer is complete, when some producer is always late
 - [refused-samples](refused-samples.md): how long a refused sample is missing, samples out of turn, and what naming a producer costs its acks
 - [ending-on-proof](ending-on-proof.md): what a stale marker means, and when a silent series has ended
+- [dated-series](dated-series.md): how a pushed cAdvisor is judged, whose timestamps keep no interval
 - [streams](streams.md): why each series is judged on its own, and how whatever is missing stays named
 - [summaries-as-a-cache](summaries-as-a-cache.md): summaries that never hold up the log, are computed once, and are saved
 - [derived-summaries](derived-summaries.md): the first design, in which summaries were updated with each batch and never saved

@@ -68,5 +68,5 @@ The enumerated worlds found these:
 - A lane hears of at most 32 other producers' targets that fail in one millisecond.
 - Between a removal and the next sender's first scrape, nobody has the target, and answers given then are clean.
 - Until the old labels' markers have come, answers wait for a pushed target that was relabelled. At intervals over 30 s they cannot, and it counts twice until then, as in its own Prometheus.
-- A Pushgateway's lane is unbound for its first two scrapes, and for good if its sender drops the count. Its markers are then clean until the `up` has been relayed.
+- A new Pushgateway's lanes are bound 7.5 s after its first scrape, and [not at all while none of its `up` has come](bugs/pushgateway-failure-before-its-up.md).
 - Of 4,000 enumerated worlds with one sender, 10 certify a value that is one scrape old. In the one that was traced, `pusher:lrl,lag=25`, a new series' first gap is a removal whose markers are late, and passes for its interval. Four more name a gap in only one order of arrival.

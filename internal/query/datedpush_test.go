@@ -3,10 +3,7 @@ package query_test
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -14,167 +11,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
-
-// A kubeletPush is a simulated Prometheus that scrapes a cAdvisor, and pushes all that it gets.
-type kubeletPush struct {
-	every, queues, batching int   // times are in seconds
-	skew                    int64 // of the target's clock, in milliseconds
-	// Each of these befalls one request, scrape or container in so many, or none if it is 0.
-	resent, stalled, lost, failed, churn int
-	restarts                             bool // the shard does, from a checkpoint
-}
-
-// A pushOutcome counts what came of that.
-type pushOutcome struct {
-	answers, named  int // refusals included
-	revised         int // samples that came for a time that a clean answer had covered
-	lost, lostClean int // samples that never came, and those for which nobody is named
-	namedForGood    bool
-	checkpoint      string
-}
-
-type datedSample struct {
-	id int // -1 for up
-	promql.FPoint
-}
-
-type pushQueue struct {
-	waiting, again []datedSample
-	next           int // when it sends
-}
-
-func (k kubeletPush) run(t *testing.T, seed uint64) (o pushOutcome) {
-	const containers, scrapes = 24, 50
-	rig, rng := querytest.New(t, 1, epoch), rand.New(rand.NewPCG(seed, uint64(k.every)))
-	defer rig.Close()
-	oneIn := func(n int) bool { return n > 0 && rng.IntN(n) == 0 }
-	type container struct {
-		id             int
-		measured, next int64
-	}
-	all, born := make([]container, containers), containers
-	for i := range all {
-		all[i] = container{id: i, next: epoch - rng.Int64N(10_000)}
-	}
-	type key struct {
-		id int
-		t  int64
-	}
-	scraped, arrived := map[key]bool{}, map[key]bool{}
-	watermark := int64(0) // the latest of a clean answer
-	send := func(samples []datedSample) {
-		b := batch.Batch{Producer: "a", Kind: batch.Push}
-		samples = slices.Clone(samples)
-		slices.SortStableFunc(samples, func(a, b datedSample) int { return a.id - b.id })
-		for len(samples) > 0 {
-			id, name := samples[0].id, labels.FromStrings("__name__", "up", "instance", "a", "job", "j")
-			if id >= 0 {
-				name = labels.FromStrings("__name__", "x", "instance", "a", "job", "j", "id", fmt.Sprint(id))
-			}
-			var points []promql.FPoint
-			for ; len(samples) > 0 && samples[0].id == id; samples = samples[1:] {
-				at := key{id, samples[0].T}
-				if !arrived[at] && at.t <= watermark && id < containers { // Nobody can wait for a series that is new.
-					o.revised++
-				}
-				points, arrived[at] = append(points, samples[0].FPoint), true
-			}
-			b.Samples.Add(name, points, nil)
-		}
-		rig.Send(&b)
-	}
-	queues, phase, end := make([]pushQueue, k.queues), rng.IntN(k.every), scrapes*k.every
-	var ended []int
-	for now := 1; now <= end+3*k.every+60; now++ {
-		rig.Advance(time.Second)
-		if k.restarts && now%23 == 0 {
-			rig.Restart()
-		}
-		troubled := now > 8*k.every && now < end
-		for i := range all {
-			c := &all[i]
-			if troubled && now%k.every == 0 && oneIn(k.churn) {
-				ended = append(ended, c.id)
-				*c, born = container{id: born, next: rig.Now() - 100 - rng.Int64N(int64(k.every)*1000)}, born+1
-			}
-			for c.next <= rig.Now()-100 {
-				c.measured, c.next = c.next+k.skew, c.next+10_000+rng.Int64N(10_000)
-			}
-		}
-		enqueue := func(id int, at int64, v float64) {
-			q := &queues[(id+1)%k.queues]
-			if len(q.waiting) == 0 {
-				q.next = max(q.next, now+rng.IntN(k.batching+1))
-			}
-			q.waiting, scraped[key{id, at}] = append(q.waiting, datedSample{id, promql.FPoint{T: at, F: v}}), true
-		}
-		switch turn := rig.Now() - 100; {
-		case now%k.every != phase:
-		case troubled && oneIn(k.failed):
-			enqueue(-1, turn, 0)
-		default:
-			enqueue(-1, turn, 1)
-			for _, c := range all {
-				enqueue(c.id, c.measured, 1)
-			}
-			for _, id := range ended { // As with track_timestamps_staleness.
-				enqueue(id, turn, math.Float64frombits(value.StaleNaN))
-			}
-			ended = nil
-		}
-		for i := range queues {
-			for q := &queues[i]; now >= q.next && len(q.waiting)+len(q.again) > 0; {
-				if q.again != nil {
-					send(q.again)
-					q.again = nil
-					continue
-				} else if troubled && oneIn(k.stalled) {
-					q.next = now + 1 + rng.IntN(4*k.every)
-					break
-				}
-				request := q.waiting[:min(len(q.waiting), 2*containers/k.queues)]
-				q.waiting = q.waiting[len(request):]
-				if troubled && oneIn(k.lost) {
-					continue
-				}
-				send(request)
-				if troubled && oneIn(k.resent) {
-					q.again, q.next = request, now+1+rng.IntN(2)*rng.IntN(30)
-				}
-			}
-		}
-		if now%3 != 0 || now < 5*k.every {
-			continue
-		}
-		o.answers++
-		if a, err := rig.Ask(`sum(x)`, querytest.At(rig.Now())); err != nil || a.Certificate.Producers.AbsentCount > 0 {
-			o.named++
-		} else {
-			watermark = max(watermark, min(int64(math.Round(a.Certificate.Watermark*1000)), rig.Now()))
-		}
-	}
-	named := func(expr string, at int64) bool {
-		a, err := rig.Ask(expr, querytest.At(at), querytest.MinCoverage(0))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return a.Certificate.Producers.AbsentCount > 0
-	}
-	for at := range scraped {
-		if arrived[at] || at.id < 0 || at.t > fromStart(end) {
-			continue
-		}
-		o.lost++
-		if !named(fmt.Sprintf(`sum(count_over_time(x{id="%d"}[1s]))`, at.id), at.t) {
-			o.lostClean++
-		}
-	}
-	o.namedForGood = named(fmt.Sprintf(`sum(count_over_time(x[%ds]))`, end-4*k.every), fromStart(end))
-	o.checkpoint = string(rig.Shards[0].Checkpoint())
-	return o
-}
 
 // eachInterval runs a scenario at the usual scrape intervals.
 func (k kubeletPush) eachInterval(t *testing.T, check func(*testing.T, pushOutcome)) {
@@ -216,11 +53,76 @@ func TestTheLostSamplesOfAKubeletThatIsPushedAreNamed(t *testing.T) {
 func TestAKubeletThatIsPushedIsJudgedAlikeAfterACheckpoint(t *testing.T) {
 	t.Parallel()
 	k := kubeletPush{every: 10, queues: 6, batching: 5, resent: 6, stalled: 20, lost: 20, failed: 40, churn: 50}
-	want := k.run(t, 1)
-	k.restarts = true
-	if got := k.run(t, 1); got != want {
-		t.Errorf("%d answers name it, and %d without restarts; or the checkpoints differ", got.named, want.named)
+	for _, agents := range []bool{false, true} {
+		k.agent = agents
+		k.pair = agents
+		k.defaults = agents
+		k.restarts = false
+		want := k.run(t, 1)
+		k.restarts = true
+		if got := k.run(t, 1); got != want {
+			t.Errorf("%+v: %d answers name it, and %d without restarts; or the checkpoints differ", k, got.named, want.named)
+		}
 	}
+}
+
+// eachSender runs a scenario with the Prometheus Operator's labels and Prometheus's defaults.
+func (k kubeletPush) eachSender(t *testing.T, check func(*testing.T, pushOutcome)) {
+	k.queues = 3
+	k.batching = 5
+	k.defaults = true
+	k.operator = true
+	for _, sender := range []string{"a server", "an agent", "a pair"} {
+		k.agent = sender == "an agent"
+		k.pair = sender == "a pair"
+		k := k
+		t.Run(sender, func(t *testing.T) {
+			t.Parallel()
+			k.eachInterval(t, check)
+		})
+	}
+}
+
+// A sender's habits take its first few scrapes to show, which the first answers may still name.
+func TestAHealthyKubeletIsCleanWhoeverPushesIt(t *testing.T) {
+	kubeletPush{}.eachSender(t, func(t *testing.T, o pushOutcome) {
+		if o.named > o.answers/20 || o.namedForGood || o.revised+o.doubled+o.lost > 0 {
+			t.Error(o)
+		}
+	})
+}
+
+func TestAKubeletWithFewContainersAndASlowClockIsNotCertifiedTooSoon(t *testing.T) {
+	kubeletPush{containers: 3, skew: -3000, stalled: 30}.eachSender(t, func(t *testing.T, o pushOutcome) {
+		if o.revised > 0 || o.named > o.answers/2 {
+			t.Error(o)
+		}
+	})
+}
+
+func TestTheLostSamplesOfAKubeletAreNamedThoughAnAgentPushesIt(t *testing.T) {
+	kubeletPush{queues: 3, batching: 5, lost: 30, agent: true, defaults: true, operator: true}.eachInterval(t, func(t *testing.T, o pushOutcome) {
+		if o.lost == 0 || o.lostClean+o.revised > 0 {
+			t.Error(o)
+		}
+	})
+}
+
+func TestAKubeletOutlivesEitherOfItsPair(t *testing.T) {
+	for dies := 1; dies <= 2; dies++ {
+		o := kubeletPush{every: 30, queues: 3, batching: 5, pair: true, dies: dies, defaults: true, operator: true}.run(t, 1)
+		if o.named+o.revised+o.doubled+o.lost > 0 || o.namedForGood {
+			t.Errorf("replica %d dies: %v", dies, o)
+		}
+	}
+}
+
+func TestContainersComeAndGoUnnamedWithoutMarkers(t *testing.T) {
+	kubeletPush{queues: 3, batching: 5, churn: 50, idle: true, defaults: true, operator: true}.eachInterval(t, func(t *testing.T, o pushOutcome) {
+		if o.named+o.revised > 0 || o.namedForGood {
+			t.Error(o)
+		}
+	})
 }
 
 // A countedTarget has an up, and an x that is pushed by another queue.
@@ -371,7 +273,9 @@ func TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon(t *testing.T) {
 	c := newCountedTarget(t, 15)
 	c.scrape(1)
 	c.deliver(1, 190)
-	testkit.KnownIssue(t, "a-pushed-target-with-its-own-timestamps-is-named", c.comesTooLate(193))
+	if err := c.comesTooLate(193); err != nil {
+		t.Error(err)
+	}
 }
 
 // By default Prometheus writes no stale marker for a container that has ended. Its count tells that from a queue that has stalled.

@@ -59,11 +59,18 @@ func arrivals(t *testing.T, history []stint) (all []arrival) {
 
 // twins requires two histories to send the same, and sends that.
 func twins(t *testing.T, one, other []stint) *scene {
-	s := newScene(t)
-	sent := arrivals(t, one)
-	if !slices.EqualFunc(sent, arrivals(t, other), func(a, b arrival) bool { return a.at == b.at && bytes.Equal(a.encoded, b.encoded) }) {
+	return sendTwins(t, arrivals(t, one), arrivals(t, other))
+}
+
+func sendTwins(t *testing.T, sent, other []arrival) *scene {
+	if !slices.EqualFunc(sent, other, func(a, b arrival) bool { return a.at == b.at && bytes.Equal(a.encoded, b.encoded) }) {
 		t.Fatal("the histories can be told apart")
 	}
+	return sendAll(t, sent)
+}
+
+func sendAll(t *testing.T, sent []arrival) *scene {
+	s := newScene(t)
 	for _, a := range sent {
 		s.Advance(time.Duration(epoch+a.at-s.Now()) * time.Millisecond)
 		var b batch.Batch

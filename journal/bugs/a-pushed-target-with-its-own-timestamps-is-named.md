@@ -1,4 +1,4 @@
-# A healthy target that dates its own samples irregularly is named if a Prometheus pushes it (open)
+# A healthy target that dates its own samples irregularly is named if a Prometheus pushes it (a limit)
 
 **How it showed.** A simulated Prometheus pushes a punctual `up` and 24 containers of a cAdvisor, each of which is measured every 10 to 20 s, as in a kubelet. It has three queues, and batches for up to 5 s.
 The host was named, or `sum(x)` over it refused, in many answers, and yet a third of the samples that it lost were clean. Most of that is fixed. These are eight runs of 50 scrapes:
@@ -30,18 +30,16 @@ A reviewer gave the same traffic to builds with and without the first version, a
 
 Of those lost samples, 2,874 are clean where 16,689 were. They include 58 that used to be named. In those that were traced, the timestamps decided in both builds, and the name had come from an earlier false one.
 
-**What is left.** Where the timestamps decide, they still err both ways:
+**The second fix.** That left pairs, agents, slow clocks and the Prometheus Operator's labels to the timestamps. [The count was rewritten](../dated-series.md) to cover those.
 
-- A sample can come a few seconds behind the watermark if it is sooner than the series' last gaps suggest, and either the series is not counted or its target's clock is behind. With three containers and a clock 3 s behind, that was 25 samples where it had been 835. For a pair it is about half as many as before.
-- A lost sample is clean if its neighbours are no further apart than healthy ones. That is mostly in a queue that has only a few of the target's series, since a batch of nothing but repeats looks like one that is sent again.
-- A container that ends without a stale marker is overdue for 5 minutes, unless [the scrape's count](../ending-on-proof.md) shows that it has gone. `track_timestamps_staleness: true` gives it a marker.
-- Prometheus in agent mode drops repeats, which at intervals under 20 s looks like lost requests. There a missed turn is judged by timestamps until the sender has sent a repeat, so an agent is named about as often as before.
-- A pair is named about as often as before, or somewhat more. To excuse its gaps, the choice between its replicas would have to go by the count too.
-- A series is not counted if its labels do not tell which `up` is its own, as may be under `honor_labels`. Its timestamps are not that `up`'s, so they cannot tell either. Nor is it in its target's first few scrapes.
+**What is left.** Each of these has two worlds that send the same bytes.
 
-**Test.** `TestAPushedTargetThatDatesItsSamplesIsNotNamed`, `TestAHealthyKubeletThatIsPushedIsNeverNamedOrCertifiedTooSoon`, `TestAKubeletThatIsPushedIsNotNamedOnceItsBacklogHasCome`, `TestTheLostSamplesOfAKubeletThatIsPushedAreNamed`,
-`TestAKubeletThatIsPushedIsJudgedAlikeAfterACheckpoint`, `TestWhatOnlyLooksLikeAHearingForEachScrapeHidesNothing` and `TestACountCertifiesNoMoreThanTheTimestampsOfATargetWhoseClockIsBehind`.
-`TestAPushedContainerThatEndsWithoutAMarkerIsNotNamed` has the count. `TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon` is expected to fail.
+| one world | the other | the answer | test |
+| --- | --- | --- | --- |
+| An agent loses a request that had only dated series. | Nothing was measured, and it dropped the repeats. | clean, while the last sample is up to 30 s old | `TestAnAgentsLostSampleIsCleanLikeARepeatThatItDropped` |
+| A request of up to six measurements is resent, and the next is lost. | The scrape had only repeats. | clean, once the sender is known to repeat | `TestALossJustAfterASmallRequestIsSentAgainIsCleanLikeARepeat` |
+| An agent drops its first repeats. | A server loses requests. | named | `TestAnAgentsFirstDroppedRepeatIsNamedLikeALoss` |
+| A sample is measured, and exposed much later. | It is not measured yet. | waited for by 45 s, then clean | `TestASampleThatIsExposedLateIsNotWaitedForLikeOneThatIsNotMeasuredYet` |
+| A container ends beside series that the sender drops. | A dropped one ends, and the container's queue stalls. | named for 5 minutes | `TestAContainerThatEndsBesideDroppedSeriesIsNamedLikeAStalledOne` |
 
-**Cost.** Such a target keeps the watermark behind by about its interval or 30 s, whichever is less, as under a collector, and at most by 50 s. A request with a shorter `max_staleness` may be refused.
-Its producer takes 32 bytes more for each series, and the roster's checkpoint has the counts, in format 5. A lost request is named from 5 s before its earliest sample can have been dated, and also if it had only repeats.
+**Test.** `internal/query/datedpush_test.go`, above all `TestAHealthyKubeletIsCleanWhoeverPushesIt`, `TestTheLostSamplesOfAKubeletAreNamedThoughAnAgentPushesIt` and `TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon`.

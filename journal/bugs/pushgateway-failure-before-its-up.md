@@ -8,6 +8,12 @@
 
 **At first.** None is possible. A pod of a sender without any `up` that is scaled away leaves the same requests, and the `up` may take any time. Naming both would name every such pod, and waiting for an `up` that never comes would hold up every answer at each ending.
 
-**Fix.** The two cases do differ: every earlier sample of the one shared its timestamp with an `up`. So [a lane is bound to that target while it is healthy](../ending-on-proof.md#targets-whose-series-are-elsewhere), and only a bound lane's markers wait. In a lane's first two scrapes, or if its sender drops `scrape_samples_post_metric_relabeling`, the failure is still named only once the `up` has come.
+**Fix.** The two cases do differ: every earlier sample of the one shared its timestamp with an `up`. So [a lane is bound to that target while it is healthy](../ending-on-proof.md#targets-whose-series-are-elsewhere), and only a bound lane's markers wait.
 
-**Test.** `TestAFailureIsNamedBeforeAnothersUpHasCome`.
+At first that took two timestamps and a count. Now one timestamp binds, since two targets that share one mostly share the next too. A first scrape binds once it has failed to meet its count for 7.5 s, and any pushed target that states no count may have series elsewhere.
+Neither one timestamp nor a target without a count binds on whole seconds, where unrelated pushers met in a test. That test also showed that a turn relayed to a retired producer dated its retirement back, which made its outage clean.
+To hold every marker without an `up` for 10 s was tried, and undone: each ending of such a sender held up the watermark, and three tests showed it.
+
+**What is left.** If no `up` of the target has come, the series' sender looks like one that has none. And a new Pushgateway that is scraped more often than every 7.5 s is unbound at its second scrape, while the rest of its first may still be on its way. The one target in a thousand whose turns are on whole seconds is bound as before.
+
+**Test.** `TestAFailureIsNamedBeforeAnothersUpHasCome` and `TestAPushgatewaysFailureIsNotCleanFromItsFirstScrapeOn`. `TestAPushgatewayWhoseUpHasNeverComeEndsLikeASenderWithoutOne` has the twins.

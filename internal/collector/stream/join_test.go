@@ -21,7 +21,9 @@ func TestAnOutageOfMinutesCostsTheShardAFewBatchesAndNoRepair(t *testing.T) {
 			before := len(h.cluster.Admitted())
 			h.cluster.SetFault(shardtest.None)
 			h.run(12 * time.Second)
-			if came := len(h.cluster.Admitted()) - before; came > 7 || before > 25 || h.epochs() != 1 || h.cluster.Repaired() {
+			came := len(h.cluster.Admitted()) - before
+			h.run(6 * time.Second) // Who computed a batch's steps shows only with the next batch, and the backlog may have had no new step.
+			if came > 7 || before > 25 || h.epochs() != 1 || h.cluster.Repaired() {
 				h.Errorf("fault %d: %d batches came before its end and %d after; epoch %d; repaired: %v", fault, before, came, h.epochs(), h.cluster.Repaired())
 			}
 			h.expectState(roster.Live)

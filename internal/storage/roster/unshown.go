@@ -87,12 +87,13 @@ func missedByAny(claims []claim) (missed absence.Set) {
 
 func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (gaps spans) {
 	var holes spans
-	var interval int64
+	var interval, slack int64
 	for _, c := range claims {
 		for _, life := range c.lives(column) {
 			if life.To > p.shownUntil {
 				holes = holes.with(life)
 				interval = max(interval, c.Standing(column).Interval)
+				slack = max(slack, c.Standing(column).Count.Slack())
 			}
 		}
 	}
@@ -112,14 +113,14 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 	holes = holes.withoutAll(shown).withoutAll(provenGone(column, claims))
 	interval = cmp.Or(interval, p.interval, lane.FirstInterval)
 	for _, hole := range holes {
-		grace := interval + absence.Jitter(interval) // Two healthy senders see a series begin or end up to that far apart.
+		grace := interval + absence.Jitter(interval) + slack // Two healthy senders see a series begin or end up to that far apart.
 		if owner := claimOf(owners.At(hole.From+1), claims); owner != nil && hole.From >= p.columns[column].first {
 			grace = interval*155/100 - absence.ShortOf(0, owner.Standing(column).Interval) // The widest step from one's times to another's.
 		} else if slices.ContainsFunc(named, func(a *Absence) bool { return a.Cause != Delayed && a.Lacks(column, hole.To+1) }) {
 			grace = 0 // It has not ended.
 		}
 		if hole.To == batch.Forever {
-			hole = batch.Span{From: hole.From + grace, To: unbounded}
+			hole = batch.Span{From: hole.From + max(grace, slack), To: unbounded}
 		}
 		if hole.To-hole.From > grace && hole.To > p.shownUntil {
 			gaps = append(gaps, hole)

@@ -32,7 +32,7 @@ func (f facts) Life(column int32) scrapes.Life {
 		return scrapes.Life{First: batch.Forever, Last: batch.Never}
 	}
 	s := f.lane.at(column)
-	return scrapes.Life{First: s.first, Last: s.lastScrape(), Interval: s.interval(), Marked: s.has(stale), Heard: f.lane.heardFor(column)}
+	return scrapes.Life{First: f.lane.firstScrape(column), Last: s.lastScrape(), Interval: s.interval(), Marked: s.has(stale), Heard: f.lane.heardFor(column)}
 }
 
 func (l *Lane) judge() scrapes.Judge { return l.scrapes.Judge(facts{l}) }

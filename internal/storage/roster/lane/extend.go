@@ -94,6 +94,9 @@ func (in *Intake) judgeGap(sample *Sample, first bool) {
 	if s.gaps[0] == 0 {
 		in.continueHistory(s)
 	}
+	if hasRoom(gap, in.interval) {
+		in.takeTargetsPace(sample.Series)
+	}
 	settled, noted := in.isSettled(sample.Series) || in.datedBack.Has(sample.Series), in.noted
 	if settled { // Its timestamps are only learned from.
 		in.noted = nil

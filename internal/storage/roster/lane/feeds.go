@@ -74,6 +74,15 @@ func (l *Lane) showFormerTurns(up int32) {
 	}
 }
 
+// showShortOpening is for a first scrape that has not met its count in time. Other producers may have the rest.
+func (v *review) showShortOpening(at int64) {
+	for _, up := range v.scrapes.UpsAt(at) {
+		if v.isRelayed() && v.judged.IsShort(up, at) {
+			v.turns = append(v.turns, batch.Turn{Target: v.feedOf(up), At: at, Outcome: scrapes.OK, Binds: true})
+		}
+	}
+}
+
 func (l *Lane) showTurns(up int32, since int64) {
 	target := l.feedOf(up)
 	l.scrapes.Turns(up, since, func(at int64, outcome scrapes.Outcome) {
@@ -150,7 +159,8 @@ func (in *Intake) offerTimes() {
 	sample := &in.Samples[len(in.Samples)-1]
 	s := in.at(sample.Series)
 	steady := s.has(regular) && sample.T/bindEvery == s.last/bindEvery
-	if steady || s.last == batch.Never || sample.Doubtful || sample.IsMarker() || len(in.upsOf(sample.Series)) > 0 {
+	vague := s.last == batch.Never && !scrapes.IsDistinct(sample.T)
+	if steady || vague || s.has(isUp) || sample.Doubtful || sample.IsMarker() || len(in.upsOf(sample.Series)) > 0 {
 		return
 	}
 	in.offered = via.Pair{Follows: s.last, At: sample.T}

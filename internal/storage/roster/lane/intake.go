@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/dated"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/storage/roster/scrapes"
@@ -116,9 +117,10 @@ type Intake struct {
 	awayOf     map[int32][]awayTime       // likewise
 	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 
-	replayed bool      // it is the replay of a series, whose up may be late too; see rejudge.go
-	hearings []hearing // in order; see scrapecount.go
-	original bool      // it has a new sample, and so is no request that is sent again
+	replayed bool          // it is the replay of a series, whose up may be late too; see rejudge.go
+	hearings []hearing     // in order; see scrapecount.go
+	full     dated.Hearing // the one in hand
+	original bool          // it has a new sample, and so is no request that is sent again
 }
 
 // An Event is a sample that begins a series, ends it or brings it back.
@@ -129,7 +131,7 @@ type Event struct {
 
 // Begin takes a batch's samples, whose series the lane must have.
 func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Sample) {
-	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0], Events: in.Events[:0]}
+	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0], full: in.full, Events: in.Events[:0]}
 	in.join()
 	Sort(samples)
 	in.takeHint()
@@ -160,6 +162,7 @@ func (in *Intake) Take() {
 	in.learnStated()
 	in.divideFirstGaps()
 	in.takeLate()
+	in.noteMissedScrapes()
 	in.extendAll(true) // First, since the others are counted against them.
 	in.countHearings()
 	in.extendAll(false)

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/dated"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/member"
 	"vouch/internal/storage/roster/scrapes"
@@ -109,6 +110,11 @@ type Lane struct {
 
 	arrears arrears
 
+	// See scrapecount.go.
+	counts      []dated.Count // by place; nil until a pushed series has had timestamps of its own
+	habits      dated.Habits
+	lostScrapes batch.Span // the last for which all counted series were named
+
 	// See review.go.
 	reviewed   int64 // the log time of its last review
 	holders    int64 // the series that must each have a sample before another review can find anything new
@@ -117,7 +123,6 @@ type Lane struct {
 	stream    *stream // nil unless it is a collector or an OTLP resource
 	series    []series
 	rhythms   []rhythm           // by place; nil until a pushed series has jittered
-	counts    []scrapeCount      // by place; nil until a pushed series has had timestamps of its own
 	away      []awayTime         // see away.go
 	absences  []*absence.Absence // the closed ones; replaced, never changed
 	omissions absence.Builder    // see proveSplit

@@ -82,6 +82,10 @@ func (v *review) endOnProof(i int32) bool {
 	if !found {
 		return false
 	}
+	if c == nil && lack.Dated && lack.Outcome == scrapes.OK && s.remoteWritten() && !v.judged.MayHaveCounted(i, lack.At) {
+		v.dropCount(i)
+		return false
+	}
 	if c != nil && (!v.attests(lack, s) || !v.isOnTurn(i) || v.now <= s.heardAt()+s.usual(0)*3/2) {
 		return false
 	}
@@ -130,10 +134,10 @@ func (in *Intake) wasLacked(sample *Sample) bool {
 // heardFor returns a time just after the last turn for which a series has come that is counted against its up's, or else 0.
 func (l *Lane) heardFor(i int32) int64 {
 	c := l.storedCount(i)
-	if c == nil || c.interval == 0 || c.strays > 0 {
+	if c == nil || c.Heard() == 0 {
 		return 0
 	}
-	return c.turn + jitter(int64(c.interval))
+	return c.Heard() + jitter(c.Interval())
 }
 
 // isPassedOver reports whether a collector has sealed two of a series' turns without it.
@@ -179,7 +183,7 @@ func (l *Lane) attests(lack scrapes.Lack, s *series) bool {
 // noteMissedBefore names the scrapes that lie between a series' last and the one that surely lacked it.
 func (l *Lane) noteMissedBefore(i int32, lacked int64) {
 	s := l.at(i)
-	if c := l.storedCount(i); c != nil && lacked-l.heardFor(i) <= int64(c.interval) {
+	if c := l.storedCount(i); l.heardFor(i) != 0 && lacked <= c.NextTurn(&l.habits)+jitter(c.Interval()) {
 		return
 	}
 	if lacked-s.lastScrape() > s.usual(cmp.Or(l.firstPace(s), FirstInterval))*3/2+s.slack() {

@@ -136,7 +136,7 @@ func (m *Merged) ReadDoubts(d *codec.Decoder) {
 	l.omissions = slices.DeleteFunc(l.decodeAbsences(d), func(a *absence.Absence) bool { return a.Cause != absence.Delayed })
 	l.decodeAway(d)
 	l.decodeRhythms(d)
-	l.decodeCounts(d)
+	l.decodeOldCounts(d)
 }
 
 // SetReplica takes the replica that a series followed, or 0.

@@ -51,6 +51,7 @@ func (v *review) awaitOpening() {
 		return
 	}
 	if v.now > o.heard+v.overdue*3/4 || v.isWhole(o.at) {
+		v.showShortOpening(o.at)
 		v.opening = opening{}
 		return
 	}

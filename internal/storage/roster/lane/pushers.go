@@ -82,6 +82,9 @@ func (v *review) leavingWait(i int32, due int64) int64 {
 	if v.state != Live || s.status == overdue || !s.remoteWritten() || interval == 0 || interval > longestPodInterval+jitter(interval) {
 		return 0
 	}
+	if v.countOf(i) != nil { // It holds answers back as far as they can bear already.
+		return 0
+	}
 	wait, turn := RemovalWait(interval)-MarkersWithin, s.last+interval
 	if s.has(stale) { // The markers have begun to come.
 		turn = s.last

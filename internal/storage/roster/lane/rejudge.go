@@ -20,8 +20,7 @@ const youngFor = 128
 func (in *Intake) Young(column int32) (_ batch.Span, young bool) {
 	s := in.at(column)
 	inferred := in.batch.Kind == batch.Push && !in.batch.Imported && !s.has(stray)
-	counted := in.storedCount(column) != nil && in.storedCount(column).interval != 0
-	return batch.Span{From: s.first - 1, To: s.last}, inferred && !counted && s.last-s.first <= youngFor*s.usual(FirstInterval)
+	return batch.Span{From: s.first - 1, To: s.last}, inferred && !in.isCounted(column) && s.last-s.first <= youngFor*s.usual(FirstInterval)
 }
 
 // Rejudge takes all that the sender has sent of a young series, after Take. It names the gaps that would have been named in order.

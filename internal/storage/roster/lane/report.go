@@ -43,8 +43,12 @@ func (l *Lane) Standing(column int32) publish.Standing {
 		return publish.Standing{First: batch.Forever, Last: batch.Never}
 	}
 	s := l.at(column)
-	return publish.Standing{First: s.first, Last: s.last, Interval: s.scrapeInterval(), Slowing: int64(s.gaps[0]) > s.scrapeInterval()*5/4,
+	standing := publish.Standing{First: s.first, Last: s.last, Interval: s.scrapeInterval(), Slowing: int64(s.gaps[0]) > s.scrapeInterval()*5/4,
 		Delay: l.delayOf(s).millis(), Marker: s.has(stale), Dated: s.has(stamped), Stray: l.promisesNothing(s), Open: s.status < failing}
+	if l.counts != nil {
+		l.addCount(&standing, column)
+	}
+	return standing
 }
 
 // scrapeInterval is the former one while the pace is in doubt. A sender that loses every other scrape looks
@@ -86,6 +90,8 @@ func (l *Lane) Life(column int32) batch.Span {
 	case s.status < failing:
 	case s.has(stale):
 		life.To = s.last - 1
+	case l.countOf(column) != nil:
+		life.To = shortOf(s.last, l.countOf(column).Interval())
 	default:
 		life.To = shortOf(s.last, s.usual(0))
 	}

@@ -67,6 +67,9 @@ func (v *review) weigh(i int32) {
 	if (late || v.isPassedOver(s)) && s.last < v.newest && v.endOnProof(i) {
 		return
 	}
+	if late && s.last < v.newest && (s.status != overdue || v.proves) {
+		v.takeTargetsPace(i)
+	}
 	if late && v.leavingWait(i, due) > 0 {
 		timely, late = true, false
 	}
@@ -148,6 +151,9 @@ func (l *Lane) Review(news, accompanied bool) {
 	}
 	l.derive()
 	switch {
+	case l.open == 0 && l.state == Retired && !news && l.collector() == nil: // A relayed turn must not date that back.
+		l.record()
+		return
 	case l.open == 0 && len(l.series) > 0:
 		l.Retire(max(l.newest, v.lapsed, min(l.unscrapedUntil(l.noted), l.Clock)))
 		return
@@ -232,7 +238,7 @@ func (v *review) seal(accompanied bool) {
 				mark = s.last
 			}
 		}
-		switch delay := l.delayOf(s); {
+		switch delay := l.waitFor(i); {
 		case late && wasLive && v.awaitMarkers(i, mark, due):
 			continue
 		case late:

@@ -28,3 +28,35 @@ func (l *Lane) FailedAt(at int64) bool { return l.scrapes.FailedAt(at) }
 func (l *Lane) EndedBy(column int32, marker int64) bool {
 	return slices.ContainsFunc(l.upsOf(column), func(up int32) bool { return l.scrapes.PartingOf(up, marker).Reached == marker })
 }
+
+// takeTargetsPace gives a pushed series with one sample the interval of the up that has just that timestamp. It was in that
+// scrape, so the next one owes its second sample or a stale marker.
+func (l *Lane) takeTargetsPace(i int32) {
+	s := l.at(i)
+	if s.gaps[0] != 0 || !s.remoteWritten() || s.has(isUp|stale|stray) || s.status > overdue {
+		return
+	}
+	if interval := l.scrapeIntervalAt(i, s.last); interval >= oneRound && interval <= MaxInterval {
+		s.gaps[0] = int32(interval)
+		s.former = 0
+		l.Changed = l.Changed || s.status == overdue
+	}
+}
+
+// scrapeIntervalAt returns the interval of a series' target if that was scraped at just some time, or else 0. It may be another producer's.
+func (l *Lane) scrapeIntervalAt(i int32, at int64) int64 {
+	j := l.judge()
+	if up, found := j.NearestUp(i); found && l.scrapes.ScrapedIn(up, batch.Span{From: at - 1, To: at}) {
+		if l.at(up).gaps[1] == 0 { // Its only gap may be a hole.
+			return 0
+		}
+		return l.at(up).scrapeInterval()
+	}
+	heard := l.scrapes.Heard()
+	for n := 1; n < len(heard); n++ {
+		if heard[n].At == at && heard[n].Binds && heard[n-1].Target == heard[n].Target {
+			return at - heard[n-1].At
+		}
+	}
+	return 0
+}

@@ -47,9 +47,10 @@ type Standing struct {
 	Slowing     bool  // its newest gap is longer than Interval, which may have been raised
 	Delay       int64 // from a sample's time to its arrival, as a rule
 	Marker      bool  // the newest sample is a stale marker
-	Dated       bool  // its collector has said that its target dates its samples
+	Dated       bool  // its target is known to date its samples
 	Stray       bool  // its samples were only pushed into another sender's series, and promise nothing
 	Open        bool  // more values are owed: it has not ended or lapsed, and its target is not failing
+	Count       Count
 }
 
 // A Source is a producer, as its Splice sees it.

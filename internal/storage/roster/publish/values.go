@@ -13,6 +13,9 @@ const slowerLeader = 15_000
 // decideScraped publishes a scraper's value if its scrape is not published, its leader has had its chance,
 // the metric's series stay one sender's view, and no reset is faked.
 func (r *round) decideScraped(q queued, sample Sample) (due int64) {
+	if r.isCounted(q) {
+		return r.decideDated(q, sample)
+	}
 	interval := r.sharedInterval(q)
 	// Whether it is the scrape of a published sample may show only with its lane's next.
 	unsure := r.isNearRival(q) && !isSure(interval, r.source.Standing(q.lane, q.column).Interval)
@@ -166,6 +169,10 @@ func (s *Splice) leaderDue(w wait, i int32, interval int64) int64 {
 	standing := s.source.Standing(leader.lane, i)
 	ownDelay := max(0, w.arrived-w.t)
 	switch {
+	case standing.Count.counted() && c.owner == w.lane:
+		return decided
+	case standing.Count.counted():
+		return standing.countedDue(w.t)
 	case standing.Last > w.t-leastGap(interval): // It has spoken for that scrape.
 		return decided
 	case interval == 0:

@@ -191,7 +191,7 @@ func (r *round) stateAt(lane Lane, i int32, t int64) (_ state, due int64) {
 		return has, decided
 	}
 	standing := r.source.Standing(lane, i)
-	interval := cmp.Or(standing.Interval, r.interval())
+	interval := cmp.Or(standing.Interval, r.interval()) + standing.Count.Slack()
 	if t < own.last {
 		return stateAmong(r.sent(lane, i, around(t, max(apart, 2*interval))), t, interval), decided
 	}

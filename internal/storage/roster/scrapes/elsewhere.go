@@ -180,9 +180,13 @@ func (l *Lane) HasFailed(up Column) bool {
 	return slices.ContainsFunc(turns[max(0, len(turns)-2*exactRuns):], func(r run[Outcome]) bool { return r.value == Failed })
 }
 
-// HasSeriesElsewhere reports whether the lane's targets have ever, once settled, stated more samples than the lane has series, or had nothing but an up.
-// Other producers then have the rest, unless the sender drops it.
+// HasSeriesElsewhere reports whether the lane's targets have ever, once settled, stated more samples than the lane has series, or stated no count.
+// Other producers may then have the rest.
 func (l *Lane) HasSeriesElsewhere() bool { return l.feeds }
+
+// IsDistinct reports whether a timestamp is unlikely to be another sender's too. Prometheus gives each target a millisecond of its own,
+// and other timers mostly run on whole seconds.
+func IsDistinct(at int64) bool { return at%1000 != 0 }
 
 // NoteSize takes the number of the lane's series that have not ended, but for those that are reports.
 func (l *Lane) NoteSize(series int) {
@@ -203,7 +207,8 @@ func (l *Lane) NoteSize(series int) {
 			stated += int(min(count, newest))
 		}
 	}
-	l.feeds = settled && (stated > series || series <= 0 && len(l.counts) == 0)
+	uncounted := settled && len(l.counts) == 0 && (series <= 0 || IsDistinct(own[0].turns.last()))
+	l.feeds = settled && stated > series || uncounted
 }
 
 // IsFailing reports whether any of the producer's own targets is failing now.

@@ -118,6 +118,12 @@ func (j *Judge) Lacks(c Column, last int64, wasBeside func(Column) bool) (lack L
 // agreeing returns the targets that a series' labels agree with, and that had not been removed for good by its last sample. If some have that
 // sample's timestamp, it returns only those.
 func (j *Judge) agreeing(c Column, last int64) (own targetList) {
+	if j.src.Life(c).Heard != 0 { // It has been counted against that target's turns.
+		if place, found := j.nearest(c); found {
+			own.add(place)
+			return own
+		}
+	}
 	var onTime targetList
 	labelled := j.labelled(c)
 	for _, place := range labelled.all() {
@@ -213,15 +219,16 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 	if size, known = j.sizes[s]; known || len(j.sizes) == maxSized {
 		return size, known
 	}
-	turns, up := j.lane.targets[s.place].turns, j.index().names[s.place]
+	turns := j.lane.targets[s.place].turns
 	for c := range Column(j.src.Columns()) {
 		life := j.src.Life(c)
 		_, onTurn := turns.at(life.Last)
+		onTurn = onTurn || life.Last > turns.last() && life.isInStepWith(s.at) // Its up's next sample is in another queue.
 		had := onTurn && life.Last >= s.at || life.Heard >= s.at
 		if life.First > s.at || !had || life.Marked && life.Last == s.at || j.lane.pausedAt(c, s.at) {
 			continue
 		}
-		if name := j.src.Labels(c); Agree(up, name) && !IsReport(name.Get(model.MetricNameLabel)) {
+		if j.isOf(s.place, c) && !IsReport(j.src.Labels(c).Get(model.MetricNameLabel)) {
 			size++
 		}
 	}

@@ -191,11 +191,29 @@ func (l *Listener) hasHeardSuccess(target uint64, since int64) bool {
 	return false
 }
 
+// binding returns the turns that the listener's values share with a feed, until it has heard the two that show the interval.
+func (l *Listener) binding(f feed) []batch.Turn {
+	heard := 0
+	for _, t := range l.Heard {
+		if t.Target == f[0].Target && t.Binds {
+			heard++
+		}
+	}
+	switch i, found := f.search(l.Values.At); {
+	case heard >= 2 || !found || !f[i].Binds:
+	case l.Values.Follows == batch.Never:
+		return f[max(i-1, 0) : i+1]
+	case i > 0 && f[i-1].At == l.Values.Follows:
+		return f[i-1 : i+1]
+	}
+	return nil
+}
+
 // needs returns the turns of a feed that bear on a listener.
 func (l *Listener) needs(f feed) (turns []batch.Turn) {
 	bound := slices.ContainsFunc(l.Heard, func(t batch.Turn) bool { return t.Target == f[0].Target && t.Binds })
-	if i, found := f.search(l.Values.At); !bound && found && i > 0 && f[i].Binds && f[i-1].At == l.Values.Follows {
-		turns = append(turns, f[i-1], f[i])
+	if binding := l.binding(f); binding != nil {
+		turns = append(turns, binding...)
 		bound = true
 	}
 	for _, m := range l.Markers {

@@ -1,0 +1,52 @@
+package dated
+
+import (
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// Turns are the times of a target's scrapes, past and to come.
+type Turns struct {
+	Last     int64 // the newest whose up has come
+	Interval int64
+	Delay    int64 // from a turn to its up's arrival, as a rule
+}
+
+// MayHave reports whether a time may be that of a scrape. The newest is known to the millisecond.
+func (u Turns) MayHave(at int64) bool {
+	const within = 50
+	apart := distance(at, u.Last)
+	return apart == 0 || apart > u.Interval/2 && (apart+within)%u.Interval <= 2*within
+}
+
+// floor is the last turn that is not after a time.
+func (u Turns) floor(at int64) int64 {
+	return at - ((at-u.Last)%u.Interval+u.Interval)%u.Interval
+}
+
+// ceiling is the first turn that is not before a time.
+func (u Turns) ceiling(at int64) int64 { return u.floor(at-1) + u.Interval }
+
+// latest is the newest turn whose samples can have arrived by a time. The sender's clock may be a little ahead.
+func (u Turns) latest(clock int64) int64 {
+	return u.floor(clock + u.jitter() - max(0, u.Delay-u.Interval*3/4))
+}
+
+// current is the turn that a sample is of, if it has come without delay. An up that has been held up seems
+// to be from a late sender. But no sample is scraped before it is dated, or after it has come.
+func (u Turns) current(sample, clock int64) int64 {
+	earliest := min(u.ceiling(sample-clockSlack+1), u.floor(clock+u.jitter()))
+	return max(u.latest(clock), u.Last, earliest)
+}
+
+// between counts the intervals from one turn to another.
+func (u Turns) between(from, to int64) int64 { return (to - from + u.Interval/2) / u.Interval }
+
+func (u Turns) jitter() int64 { return absence.Jitter(u.Interval) }
+
+func distance(a, b int64) int64 { return max(a-b, b-a) }
+
+// Reach returns the steps that may lack a measurement, if the scrapes in a span are lost. The span begins at the turn before them.
+func Reach(scrapes batch.Span) batch.Span {
+	return batch.Span{From: scrapes.From - clockSlack, To: scrapes.To + Oldest}
+}
