@@ -34,7 +34,7 @@ func newMetrics(r *Ruler) metrics {
 	return metrics{
 		delay: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "vouch_rule_decision_seconds", Help: "Time from a step being complete until this server's decision on it is committed.",
-			Buckets: []float64{0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 5, 15, 60, 300},
+			Buckets: []float64{0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 3, 4, 5, 7.5, 15, 60, 300},
 		}),
 		decided:     counter("vouch_rule_steps_decided_total", "Steps that any server has decided."),
 		skipped:     counter("vouch_rule_steps_skipped_total", "Steps that were missed, and whose samples were no longer retained."),
