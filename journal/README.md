@@ -26,6 +26,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [sources](sources.md): hosts that all scrape `localhost`, senders without a replica label, and OTLP scopes
 - [real-senders](real-senders.md): right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana
 - [own-trouble](own-trouble.md): why no host pages for the cluster's outage, refusal or lost shard
+- [waiting-for-markers](waiting-for-markers.md): what clean answers cost in age, while pods come and go
 - [summarizing-pushes](summarizing-pushes.md): at the store, or in the gateway
 - [placement](placement.md): producers in shards by hash, or by depot
 - [evaluating](evaluating.md): computing a producer's partials: kernels, or Prometheus's engine

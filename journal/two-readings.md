@@ -123,6 +123,7 @@ An exact query that is scattered over the shards evaluates their complete produc
 | two readings | 1.31, 1.32, 1.62 | 1.93, 2.13, 2.48 | 1.18, 1.43, 1.50 | 1.48, 1.62, 1.53 |
 
 So the second reading is about free here, and no gain either. In the first minute, the p99 of deciding was over 5 s in two of the new runs, and in none of the old. That may be the load, and needs a quiet machine.
+A later run, at a load of 55 to 75, took 1.61, 2.44 and 1.37 cores, and every decision came within 5 s. Its p99 was over 2 s in calm too. One server's busiest 15 s took 17 s of CPU where a calm step takes 8, so the step that has waited for the dark hosts probably meets the next.
 This benchmark's rules share few views, so keeping shares does nothing for it: the ratio was 1.65 before, and 1.59 and 1.95 after.
 We had expected readings to be the first minute's cost. A profile gave them about 2 s of 11 s more, and polling the rules that waited for the dark hosts 2.7 s. A step that has been due for 2 s is now looked at every 100 ms instead of every 25. The table includes that, and its gain was not measured by itself.
 
