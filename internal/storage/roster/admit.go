@@ -138,6 +138,7 @@ func (r *Roster) passToLane(in *intake) {
 		p.lastCollector = b.Stream
 		p.Foreign = max(p.Foreign, p.Through)
 	}
+	r.recallPast(p, in.samples)
 	learner.Begin(in.sender.Lane, b, in.columns, in.samples)
 	r.hearAddresses(in)
 	learner.Unsure = r.dropReplays(in)

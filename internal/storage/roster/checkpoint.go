@@ -228,6 +228,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		p.splice.Encode(e)
 		e.PutVarint64(p.late.keptAt(p.Position))
 	}
+	p.encodePast(e)
 	// The verdict went by the intervals of its time, so working it out again could give another.
 	absence.AppendAll(e, p.verdict, p.closedInLanes())
 	e.PutUvarint(len(p.unshownGaps))
@@ -265,6 +266,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.splice = publish.Decode(d, spliceSource{r, p}, &r.rivals)
 		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}
+	p.decodePast(d)
 	p.verdict = absence.ReadAll(d, p.closedInLanes(), len(names))
 	p.unshownGaps = p.verdict[len(p.verdict)-int(d.UpTo(uint64(len(p.verdict)))):]
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))

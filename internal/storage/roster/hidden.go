@@ -28,11 +28,22 @@ type publishers struct {
 // showPublishers must come before a producer's new samples are in any cut.
 func (p *Producer) showPublishers() {
 	shown := p.publishers.Load()
-	if p.splice != nil && (shown == nil || shown.schedule == nil) {
-		p.publishers.Store(&publishers{schedule: p.splice.Schedule()})
+	if schedule := p.schedule(); schedule != nil && (shown == nil || shown.schedule == nil) {
+		p.publishers.Store(&publishers{schedule: schedule})
 	} else if shown == nil && len(p.senders) > 0 {
 		p.publishers.Store(&publishers{only: p.senders[0].Name})
 	}
+}
+
+// schedule is nil if the producer has only ever had one sender.
+func (p *Producer) schedule() *publish.Schedule {
+	switch {
+	case p.splice != nil:
+		return p.splice.Schedule()
+	case p.past != nil:
+		return p.past.schedule
+	}
+	return nil
 }
 
 // Owners says who has published a series' samples. Any goroutine may call it.

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -152,11 +153,19 @@ func (r *Roster) enrollInLane(in *intake, place int) (why string) {
 		in.columns[place], why = r.enroll(in, in.names[place])
 	} else if p.laneBytes() > r.limits.MaxLabelBytes && !in.sender.Has(in.columns[place]) {
 		why = fmt.Sprintf("its producer's senders already take %d KiB, the limit; give each sender one value of the replica label", r.limits.MaxLabelBytes>>10)
+	} else if r.under(PressureCritical) && p.isFurtherReplica(in.sender, in.columns[place]) {
+		why = memoryIsFull
 	}
 	if why == "" && !in.sender.Has(in.columns[place]) {
 		in.sender.Enroll(in.columns[place])
 	}
 	return why
+}
+
+// isFurtherReplica reports whether a replica is new to a series that another sends now. That takes as much memory as a new series.
+func (p *Producer) isFurtherReplica(s *sender, column int32) bool {
+	sends := func(l *lane.Lane) bool { return l.State() == lane.Live && l.Standing(column).Open }
+	return isReplica(s) && !s.Has(column) && slices.ContainsFunc(p.Lanes, sends)
 }
 
 // enroll adds a series, unless the same batch already has. At a limit it returns -1, and says which.

@@ -37,7 +37,8 @@ type Producer struct {
 
 	columns []column
 	senders []*sender       // by the numbers of their lanes; nil where one has been released
-	splice  *publish.Splice // nil until it has had a second sender
+	splice  *publish.Splice // nil while it has one sender
+	past    *sharedPast     // or nil; see alone.go
 	lists   seriesLists
 	scopes  sources.Scopes
 	origins origins
@@ -157,10 +158,12 @@ func (r *Roster) tidy(p *Producer) {
 	r.expireRefused(p)
 	r.expireAbsences(p)
 	r.releaseIdle(p)
+	r.releaseDeparted(p)
 	r.account(p)
 	if p.Changed || r.change.reviewed {
 		r.conclude(p)
 	}
+	p.dropSplice()
 }
 
 // expireAbsences drops those that lie well beyond the retention. The samples around one can outlast it, since a file goes
@@ -185,8 +188,8 @@ func (r *Roster) expireAbsences(p *Producer) {
 	for s := range p.lanes {
 		expire(s.Absences(), s.SetAbsences)
 	}
-	if p.splice != nil && (r.clock/tidyEvery+int64(p.Index))%60 == 0 { // It takes a pass over the schedule, so once an hour will do.
-		p.splice.Expire(before)
+	if schedule := p.schedule(); schedule != nil && (r.clock/tidyEvery+int64(p.Index))%60 == 0 { // It takes a pass, so once an hour will do.
+		schedule.Expire(before)
 	}
 }
 

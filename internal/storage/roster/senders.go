@@ -78,7 +78,7 @@ func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 		return nil
 	}
 	if p.splice == nil && len(p.senders) > 0 {
-		p.splice = publish.New(spliceSource{r, p}, 0, len(p.columns), &r.rivals)
+		r.startSplice(p)
 	}
 	return p.addLane(lane.New(&p.Common, who, storedNameOf(who), p.interval))
 }
@@ -162,6 +162,7 @@ func (r *Roster) release(p *Producer, s *sender) {
 	s.Retire(r.clock)
 	p.settleAbsences(batch.Forever)
 	r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, s.Absences()), r.clock))
+	s.Release()
 	p.splice.Release(s.number)
 	p.senders[s.number] = nil
 	p.listLanes()

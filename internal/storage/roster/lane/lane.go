@@ -167,6 +167,13 @@ func New(producer *Common, sender evidence.Sender, name string, interval int64) 
 	return l
 }
 
+// Release comes before a retired lane is dropped.
+func (l *Lane) Release() {
+	if l.history == l {
+		l.history = nil
+	}
+}
+
 // Has reports whether the sender has ever sent a series. The lane may be nil, and the column negative.
 func (l *Lane) Has(column int32) bool {
 	return l != nil && uint(column) < uint(len(l.places)) && l.places[column] != 0

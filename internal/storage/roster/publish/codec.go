@@ -33,7 +33,7 @@ func readLane(d *codec.Decoder) Lane { return Lane(d.UpTo(MaxLanes - 1)) }
 
 // Encode writes what Decode needs. Equal splices give equal bytes.
 func (s *Splice) Encode(e *encoding.Encbuf) {
-	s.schedule.encode(e)
+	s.schedule.Encode(e)
 	e.PutVarint64(s.due)
 	e.PutUvarint(len(s.rivals))
 	for _, set := range s.rivals {
@@ -70,7 +70,7 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 
 // Decode reads a Splice, and leaves any error in d. It asks nothing of source.
 func Decode(d *codec.Decoder, source Source, shared *Rivals) *Splice {
-	s := newSplice(source, shared, decodeSchedule(d))
+	s := newSplice(source, shared, DecodeSchedule(d))
 	due := d.Varint64()
 	for range d.UpTo(MaxLanes) {
 		s.rivals = append(s.rivals, laneSet(d.Uvarint64()))
@@ -179,18 +179,14 @@ func (s *Splice) decodeColumn(d *codec.Decoder, i int32) {
 	}
 }
 
-// encode gives each series the number of the list that its own goes on from, and then the changes that no earlier series had.
-func (s *Schedule) encode(e *encoding.Encbuf) {
-	e.PutUvarintStr(s.first)
-	e.PutUvarint(len(s.series))
+// Encode gives each series the number of the list that its own goes on from, and then the changes that no earlier series had.
+func (s *Schedule) Encode(e *encoding.Encbuf) {
 	numbers := map[*change]int{}
-	for _, key := range slices.Sorted(maps.Keys(s.series)) {
+	putList := func(known *change) {
 		var fresh []*change
-		known := s.series[key]
 		for ; known != nil && numbers[known] == 0; known = known.previous {
 			fresh = append(fresh, known)
 		}
-		e.PutBE64(key)
 		e.PutUvarint(numbers[known])
 		e.PutUvarint(len(fresh))
 		for _, c := range slices.Backward(fresh) {
@@ -199,19 +195,30 @@ func (s *Schedule) encode(e *encoding.Encbuf) {
 			e.PutUvarintStr(c.sender)
 		}
 	}
+	e.PutUvarintStr(s.first)
+	putList(s.usual)
+	e.PutUvarint(len(s.series))
+	for _, key := range slices.Sorted(maps.Keys(s.series)) {
+		e.PutBE64(key)
+		putList(s.series[key])
+	}
 }
 
-func decodeSchedule(d *codec.Decoder) *Schedule {
+// DecodeSchedule leaves any error in d.
+func DecodeSchedule(d *codec.Decoder) *Schedule {
 	s := newSchedule(d.Text())
 	numbered := []*change{nil}
-	for range d.Count() {
-		key := d.Be64()
+	readList := func() *change {
 		newest := numbered[d.UpTo(uint64(len(numbered)-1))]
 		for range d.Count() {
 			newest = s.then(newest, d.Varint64(), d.Text())
 			numbered = append(numbered, newest)
 		}
-		s.set(key, newest, nil)
+		return newest
+	}
+	s.usual = readList()
+	for range d.Count() {
+		s.set(d.Be64(), readList(), nil)
 	}
 	return s
 }

@@ -18,6 +18,7 @@ import (
 type Schedule struct {
 	mu     sync.RWMutex
 	first  string             // has published all that nothing else is said of
+	usual  *change            // the newest change of the series that are not listed
 	series map[uint64]*change // the newest change of each
 	shared map[change]*change
 }
@@ -46,7 +47,14 @@ func Only(sender string) Owners { return Owners{first: sender} }
 func (s *Schedule) Of(series labels.Labels) Owners {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return Owners{s.first, s.series[labels.StableHash(series)]}
+	return Owners{s.first, s.newest(labels.StableHash(series))}
+}
+
+func (s *Schedule) newest(key uint64) *change {
+	if c, listed := s.series[key]; listed {
+		return c
+	}
+	return s.usual
 }
 
 // At returns the sender of the published sample at a time. A marker that Settle has published has none.
@@ -80,7 +88,7 @@ func (s *Schedule) assign(series labels.Labels, sender string, from, until int64
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := labels.StableHash(series)
-	newest := s.series[key]
+	newest := s.newest(key)
 	var later []*change
 	for ; newest != nil && newest.from > until; newest = newest.previous {
 		later = append(later, newest)
@@ -98,13 +106,37 @@ func (s *Schedule) assign(series labels.Labels, sender string, from, until int64
 
 // set gives a series some changes, and then later ones, which come newest first.
 func (s *Schedule) set(key uint64, newest *change, later []*change) {
-	for _, c := range slices.Backward(later) {
-		newest = s.then(newest, c.from, c.sender)
-	}
-	if newest == nil {
+	if newest = s.thenAll(newest, later); newest == s.usual {
 		delete(s.series, key)
 	} else {
 		s.series[key] = newest
+	}
+}
+
+func (s *Schedule) thenAll(newest *change, later []*change) *change {
+	for _, c := range slices.Backward(later) {
+		newest = s.then(newest, c.from, c.sender)
+	}
+	return newest
+}
+
+// assignAll gives every series to a sender from a time on, also those that have yet to begin.
+func (s *Schedule) assignAll(sender string, from int64) {
+	s.rewrite(func(c *change) *change {
+		for c != nil && c.from >= from {
+			c = c.previous
+		}
+		return s.then(c, from, sender)
+	})
+}
+
+// rewrite replaces every list of changes.
+func (s *Schedule) rewrite(edit func(*change) *change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.usual = edit(s.usual)
+	for key, c := range s.series {
+		s.set(key, edit(c), nil)
 	}
 }
 
@@ -127,16 +159,14 @@ func (s *Schedule) then(previous *change, from int64, sender string) *change {
 	return s.shared[c]
 }
 
-// expire forgets who has published before a time, and the lists that no series has any longer.
-func (s *Schedule) expire(before int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.shared = map[change]*change{}
-	for key, c := range s.series {
+// Expire forgets who has published before a time, and the lists that no series has any longer.
+func (s *Schedule) Expire(before int64) {
+	s.shared = map[change]*change{} // Readers do not use it.
+	s.rewrite(func(c *change) *change {
 		var later []*change
 		for ; c != nil && c.from > before; c = c.previous {
 			later = append(later, c)
 		}
-		s.set(key, s.then(nil, batch.Never, s.senderOf(c)), later)
-	}
+		return s.thenAll(s.then(nil, batch.Never, s.senderOf(c)), later)
+	})
 }

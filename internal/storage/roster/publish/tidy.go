@@ -26,7 +26,7 @@ func (s *Splice) Renumber(places []int32, old func(int) labels.Labels) {
 				s.remove(&c, 0)
 			}
 			if c.last != batch.Never { // This lets the series leave the schedule once its samples have expired.
-				s.schedule.assign(old(i), s.schedule.first, c.last+1, batch.Forever)
+				s.schedule.assign(old(i), s.schedule.senderOf(s.schedule.usual), c.last+1, batch.Forever)
 			}
 		}
 	}
@@ -76,13 +76,4 @@ func (s *Splice) Release(lane Lane) {
 			s.rivals[other] = 0
 		}
 	}
-}
-
-// Expire forgets who has published the samples before a time. It takes a pass over the schedule.
-func (s *Splice) Expire(before int64) { s.schedule.expire(before) }
-
-// Bytes is about how much memory it takes.
-func (s *Splice) Bytes() int {
-	const perColumn, perGroup, perSeries, perChange = 220, 160, 24, 96
-	return perColumn*len(s.columns) + perGroup*len(s.groups) + perSeries*len(s.schedule.series) + perChange*len(s.schedule.shared)
 }
