@@ -2,6 +2,7 @@ package shape
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -73,6 +74,12 @@ func (l List) After(series []labels.Labels) List {
 // Extended returns the list with more shapes at its end. Like append, it may be called only once for a list.
 func (l List) Extended(shapes []labels.Labels) List {
 	return List{l.common, append(l.shapes, shapes...)}
+}
+
+// With returns the list with one more common label, which none of its series has.
+func (l List) With(label labels.Label) List {
+	i, _ := slices.BinarySearchFunc(l.common, label, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
+	return List{slices.Insert(slices.Clip(l.common), i, label), l.shapes}
 }
 
 // At returns all the labels of a series. It allocates them.

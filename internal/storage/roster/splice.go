@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
@@ -47,7 +48,7 @@ func (s spliceSource) Sender(number publish.Lane) publish.Sender {
 	l := s.producer.senders[number]
 	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.Scrapes()
 	collects := l.Sender.Kind == evidence.Collector
-	return publish.Sender{Name: l.Name, Scrapes: !pushes, Collects: collects, Gone: collects && l.State() != lane.Live, Claimed: l.IsClaimed()}
+	return publish.Sender{Name: l.Name, Scrapes: !pushes, Replica: isReplica(l), Collects: collects, Gone: collects && l.State() != lane.Live, Claimed: l.IsClaimed()}
 }
 
 // lane is nil if it has been forgotten.
@@ -74,11 +75,14 @@ func (s spliceSource) Read(column int32, sender string, span batch.Span) (sample
 	if span.From >= span.To {
 		return nil
 	}
-	refs := []storage.SeriesRef{0}
-	if sender == "" {
-		refs[0] = s.producer.columns[column].ref
+	p := s.producer
+	name, refs := p.Labels.Slice(int(column), int(column)+1), []storage.SeriesRef{p.columns[column].ref}
+	if sender != "" {
+		name = name.With(labels.Label{Name: engine.SenderLabel, Value: sender})
+		refs[0] = p.hiddenRef(column, sender)
 	}
-	saved := s.roster.readSaved(shape.Of(s.producer.storedName(column, sender)), refs, []int64{span.From}, span.To)[0]
+	saved := s.roster.readSaved(name, refs, []int64{span.From}, span.To)[0]
+	samples = slices.Grow(samples, len(saved.Floats)+len(saved.Histograms))
 	for _, point := range saved.Floats {
 		samples = append(samples, publish.Sample{T: point.T, F: point.F})
 	}
@@ -87,6 +91,16 @@ func (s spliceSource) Read(column int32, sender string, span batch.Span) (sample
 	}
 	slices.SortFunc(samples, func(a, b publish.Sample) int { return cmp.Compare(a.T, b.T) })
 	return samples
+}
+
+// hiddenRef is zero if it is not known.
+func (p *Producer) hiddenRef(column int32, sender string) storage.SeriesRef {
+	for s := range p.lanes {
+		if s.Name == sender && int(column) < len(s.hidden) {
+			return s.hidden[column]
+		}
+	}
+	return 0
 }
 
 // sentBy looks up what one sender has sent. It reads many series at once, since a retry that costs much more than the push

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -57,10 +58,7 @@ func BenchmarkAdmitRetried(b *testing.B) {
 
 func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64, tries int) {
 	const allSeries, interval, records = 90_000, 10_000, 40
-	db, _, err := rawstore.Open(rawstore.Config{Dir: b.TempDir(), ProducerLabel: label})
-	if err != nil {
-		b.Fatal(err)
-	}
+	db := openRaw(b)
 	defer db.Close()
 	var byRecord [records][]batch.Batch
 	for p := range allSeries / series {
@@ -75,14 +73,8 @@ func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64, tri
 			now += interval / records
 			s.Begin(s.Roster().Position()+1, now)
 			for i := range record {
-				samples := &record[i].Samples
-				for n := range samples.Times {
-					samples.Times[n] = now - lag
-				}
 				for range tries {
-					if v, _, err := s.Admit(&record[i]); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
-						b.Fatal(v, err)
-					}
+					admitAt(b, s, &record[i], now-lag)
 				}
 			}
 			must(0, s.Publish())
@@ -100,4 +92,71 @@ func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64, tri
 		round()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*allSeries*senders), "ns/sample")
+}
+
+// BenchmarkAdmitStalledPair times the minute after both replicas have been held up for 40 s. Their queues drain in any order.
+func BenchmarkAdmitStalledPair(b *testing.B) { benchmarkUpset(b, false) }
+
+// BenchmarkAdmitFailover times the minute after the leading replica has died.
+func BenchmarkAdmitFailover(b *testing.B) { benchmarkUpset(b, true) }
+
+func benchmarkUpset(b *testing.B, dies bool) {
+	const hosts, queues, interval, upset = 100, 16, 10_000, start + 300_000
+	type queue struct {
+		pieces     []batch.Batch
+		next, free int64
+	}
+	samples := 0
+	for b.Loop() {
+		b.StopTimer()
+		db := openRaw(b)
+		s, all, rng := shard.New(label, db), make([]queue, 2*queues), rand.New(rand.NewPCG(1, 1))
+		for n := range 2 * hosts {
+			for i, piece := range piecesOf(fmt.Sprint("host-", n/2), batch.HAReplica(1+n%2), 225, queues) {
+				q := &all[n%2*queues+i]
+				*q = queue{append(q.pieces, piece), start, upset + 40_000 + rng.Int64N(10_000)}
+				if dies {
+					q.free = batch.Forever * int64(1-n%2)
+				}
+			}
+		}
+		for now := int64(start); now < upset+60_000; now += 250 {
+			if now == upset {
+				b.StartTimer()
+			}
+			s.Begin(s.Roster().Position()+1, now)
+			for i := range all {
+				q := &all[i]
+				if q.next > now || now >= upset && now < q.free {
+					continue
+				}
+				for n := range q.pieces {
+					admitAt(b, s, &q.pieces[n], q.next)
+					if now >= upset {
+						samples += len(q.pieces[n].Samples.Times)
+					}
+				}
+				q.next += interval
+			}
+		}
+		db.Close()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(samples), "ns/sample")
+}
+
+func admitAt(b *testing.B, s *shard.Shard, piece *batch.Batch, t int64) {
+	for n := range piece.Samples.Times {
+		piece.Samples.Times[n] = t
+	}
+	if v, _, err := s.Admit(piece); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
+		b.Fatal(v, err)
+	}
+}
+
+func openRaw(t testing.TB) *rawstore.DB {
+	db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: label})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return db
 }

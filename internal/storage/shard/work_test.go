@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -124,10 +123,7 @@ func TestAGiantIsAdmitted(t *testing.T) {
 	var name string
 	var senders, pieces int
 	must(fmt.Sscan(cmp.Or(os.Getenv("GIANT"), "churn 1 50"), &name, &senders, &pieces))
-	db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: label})
-	if err != nil {
-		t.Fatal(err)
-	}
+	db := openRaw(t)
 	defer db.Close()
 	g := giant{t: t, shard: shard.New(label, db), now: start, senders: senders}
 	played := stories[name]

@@ -151,8 +151,9 @@ func (s *Splice) await(i int32, w wait, interval int64) {
 			w.short = int32(w.t - missed)
 		}
 		w.due = s.leaderDue(w, i, interval)
+		w.holds = w.holds && s.Unsealed(i) > w.t // Else its series is named anyway.
 	} else {
-		w.holds = s.source.Sender(w.lane).Claimed
+		w.holds = s.source.Sender(w.lane).Claimed || w.arrived <= w.t+holdingDelay && s.endsForAllReplicas(w.lane, i)
 	}
 	s.insert(i, w)
 	if w.due <= w.arrived || len(c.waiting) > 1 {

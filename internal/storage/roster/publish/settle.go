@@ -140,6 +140,11 @@ func (r *round) decide(q queued) (due int64) {
 	if q.marker && !r.source.Standing(q.lane, q.column).Stray {
 		return r.decideMarker(q)
 	}
+	if scrapes && r.isAhead(q.wait, q.column) { // This spares the reads.
+		if due := r.leaderDue(q.wait, q.column, r.group.interval()); r.mayWait(q, due) {
+			return due
+		}
+	}
 	sample, sent := sampleAt(r.stored(q.column, r.name(q.lane), around(q.t, 1)), q.t)
 	switch {
 	case q.marker && !(sent && sample.IsMarker()):

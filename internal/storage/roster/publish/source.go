@@ -32,6 +32,8 @@ type Sender struct {
 	Name string
 	// Scrapes says that its samples are readings of a target, which another sender may read too.
 	Scrapes bool
+	// Replica says that it is one of several Prometheus servers with a replica label.
+	Replica bool
 	// Collects says that it is a collector.
 	Collects bool
 	// Claimed says that it has let its targets go, and another collector is about to scrape them. Its markers wait for that.

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"cmp"
+	"slices"
 
 	"vouch/internal/wire/batch"
 )
@@ -12,6 +13,14 @@ func (c *column) isTurn(t, interval int64) bool {
 		return t > c.last
 	}
 	return interval != 0 && t >= c.last+interval-interval/10
+}
+
+// endsForAllReplicas reports whether a marker is a replica's, and every other replica that has had the series has sent one too.
+func (s *Splice) endsForAllReplicas(lane Lane, i int32) bool {
+	goesOn := func(t track) bool {
+		return t.lane != lane && s.source.Sender(t.lane).Replica && !s.source.Standing(t.lane, i).Marker
+	}
+	return s.source.Sender(lane).Replica && !slices.ContainsFunc(s.columns[i].tracks, goesOn)
 }
 
 // Unsealed returns the time of a column's first value that answers lack while it waits, though it does not hold the seal.

@@ -178,7 +178,8 @@ func (s *Splice) leaderDue(w wait, i int32, interval int64) int64 {
 	case interval == 0:
 		return w.arrived + turnWait
 	case standing.Open && !standing.Marker:
-		return turnFor(w.t, standing.Last, interval) + min(standing.Delay, ownDelay+slowerLeader) + turnWait
+		due := turnFor(w.t, standing.Last, interval) + min(standing.Delay, ownDelay+slowerLeader) + turnWait
+		return max(due, s.lateDue(w, i, leader.lane))
 	case leader.last > w.t-2*interval: // The series may be new, and in its next scrape or another piece of its last.
 		return max(w.t, turnFor(w.t, min(leader.last, w.t), interval)) + min(ownDelay, slowerLeader) + turnWait
 	}
