@@ -3,9 +3,9 @@
 // A hand-written test has the cases that its author thought of. Here each sender does every possible thing at each of a few turns.
 // Package world derives what real senders would then send, package stage plays that to the real code, and package check judges the answers.
 //
-//	go test ./tools/worlds                                        # a sample of each family that passes
+//	go test ./tools/worlds                                        # a sample of every family
 //	go test ./tools/worlds -family pair                           # all of one, or of "all", with failures by kind
-//	go test ./tools/worlds -family pair,trio -sample 2000         # so many of each
+//	go test ./tools/worlds -family pair,trio -sample 2000 -seed 2 # so many of each
 //	go test ./tools/worlds -family 'replica:{o|f}{o|d} pusher:of' # a family of your own
 //	go test ./tools/worlds -world 'replica:of replica:od,phase=3' -v # one world, as a story
 //

@@ -79,6 +79,7 @@ var Families = []Family{
 		"pusher:[ofdrle][ofdrle][ofr]{|,lag=25|,uplag=4|,uplag=-4} via=1 count=1",
 		"replica:[ofdre][ofdre]{|,lag=25|,uplag=4|,uplag=-4} replica:[ofdre][ofdre],phase=[37]{|,uplag=4} via=1 count=1",
 		"{collector|pusher}:[of][fr]r {collector|replica}:[of][of],phase=[37],joins=1 via=1 count=1",
+		"replica:[olg][olgr][or] replica:[olg][olgr][or],phase=[37] via=1 count=1",
 	}},
 	{"lapses", []string{
 		"replica:[ofdrl][ofdrle] {replica|pusher}:[ofdrl][ofdrle],phase=3 tail=400",

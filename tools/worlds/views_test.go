@@ -2,7 +2,10 @@ package worlds
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+
+	"vouch/tools/worlds/world"
 )
 
 // firstFailure returns nil for a world in which every answer is right.
@@ -23,9 +26,46 @@ func TestAPairThatDiffersAndFaltersShowsOneView(t *testing.T) {
 	for _, name := range []string{
 		"replica:do replica:gg,phase=3",
 		"replica:oo replica:lr,phase=7,joins=1",
+		"replica:or replica:lr,phase=3",
+		"replica:or,uplag=-4 replica:lr,phase=3,uplag=-4",
+		"replica:fo,lag=25 replica:or,phase=3",
+		"replica:do,lag=25 replica:oe,phase=3",
+		"replica:uo,lag=25 replica:oe,phase=7,lag=25",
+		"replica:rr replica:dd,phase=3 beside=3",
+		"replica:oe replica:ll,phase=3 wide=4 spread=1 count=1",
+		"replica:orr replica:lrr,phase=3 via=1 count=1",
+		"replica:gog replica:gfo,phase=0",
+		"replica:gro,uplag=-4 replica:ldo,phase=7,lag=25",
+		"replica:rll,uplag=-4 replica:lrg,phase=7,lag=25",
+		"replica:llr,lag=25 replica:lol,phase=3",
+		"replica:olo,phase=3,joins=1",
+		"collector:fo replica:lo,phase=3,joins=1",
+		"collector:lo,lag=25 collector:lg,phase=3,joins=1",
+		"import:dfr,lag=30 pusher:rll,phase=3",
+		"import:frf,lag=30 replica:rll,phase=7",
+		"import:dor,lag=30 replica:rll,phase=7",
 	} {
 		if err := firstFailure(t, name); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// New labels bring the scrape forward, so for a while its own Prometheus shows both. The oracle would let that pass.
+func TestARelabelledTargetNeverCountsTwice(t *testing.T) {
+	family := Family{Patterns: []string{
+		"{pusher|replica}:{lll|llo},every={10|30|60},moves={-8|8} {|count=1}",
+		"replica:lll,every=60,moves=-40 replica:{lll|oll},every=60,phase={10|45},moves=-40 {|restart=7}",
+	}}
+	for _, name := range family.Names() {
+		_, record, failures := judge(t, name)
+		twice := func(a world.Answer) bool { return len(a.Samples) > 1 && a.Caveat == "" }
+		answers := slices.Concat(record.Live, record.History)
+		if n := slices.IndexFunc(answers, twice); n >= 0 {
+			t.Errorf("%s: %+v", name, answers[n])
+		}
+		if last := answers[len(answers)-1]; last.Caveat != "" || failures != nil {
+			t.Errorf("%s: it ends with %+v; failures: %v", name, last, failures)
 		}
 	}
 }

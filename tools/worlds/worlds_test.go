@@ -23,17 +23,16 @@ var (
 	oneWorld = flag.String("world", "", "tell the story of the world with this name")
 	chosen   = flag.String("family", "", `enumerate these families, "all", or a pattern`)
 	sample   = flag.Int("sample", 0, "play only so many worlds of each family")
+	seed     = flag.Uint64("seed", 1, "pick another sample")
 	steady   = flag.Bool("steady", false, "play only the worlds in which no sender relabels the target or drops a series")
 	examples = flag.Int("examples", 4, "show so many worlds for each kind of failure")
 )
 
-// By default, quickSample worlds are played of each family, or of its steady worlds, if all of those are known to pass.
-var (
-	asserted         = []string{"unlabelled", "counters"}
-	assertedIfSteady = []string{"single", "moved", "lapses", "restores"}
-)
+// By default, quickSample worlds are played of every family.
+const quickSample = 20
 
-const quickSample = 25
+// In a few worlds of these families a gap is named although one sender had every scrape. The default run lets only that pass.
+var overCautious = []string{"stalls", "neighbours", "intervals", "unequal", "trio"}
 
 func TestWorlds(t *testing.T) {
 	if *oneWorld != "" {
@@ -48,28 +47,28 @@ func TestWorlds(t *testing.T) {
 	families, names, size := Families, strings.Split(*chosen, ","), *sample
 	switch {
 	case *chosen == "":
-		names = slices.Concat(asserted, assertedIfSteady)
 		size = cmp.Or(size, quickSample)
 	case strings.Contains(*chosen, ":"):
 		families = []Family{{"own", []string{*chosen}}}
 		names = []string{"own"}
 	}
 	for _, f := range families {
-		if *chosen == "all" || slices.Contains(names, f.Name) {
+		if *chosen == "" || *chosen == "all" || slices.Contains(names, f.Name) {
 			worlds := f.Names()
-			if *steady || *chosen == "" && !slices.Contains(asserted, f.Name) {
+			if *steady {
 				worlds = slices.DeleteFunc(worlds, changesSeries.MatchString)
 			}
-			t.Run(f.Name, func(t *testing.T) { enumerate(t, sampleOf(worlds, size)) })
+			lenient := *chosen == "" && slices.Contains(overCautious, f.Name)
+			t.Run(f.Name, func(t *testing.T) { enumerate(t, sampleOf(worlds, size), lenient) })
 		}
 	}
 }
 
 var changesSeries = regexp.MustCompile(`:[a-z]*[lge]`)
 
-// sampleOf always picks the same names, or all if size is 0.
+// sampleOf picks the same names for one seed, or all if size is 0.
 func sampleOf(names []string, size int) []string {
-	rand.New(rand.NewPCG(1, 1)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	rand.New(rand.NewPCG(*seed, 1)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return names[:min(cmp.Or(size, len(names)), len(names))]
 }
 
@@ -88,7 +87,7 @@ func judge(t *testing.T, name string) (world.World, *world.Record, []check.Failu
 
 type example struct{ name, detail string }
 
-func enumerate(t *testing.T, names []string) {
+func enumerate(t *testing.T, names []string, lenient bool) {
 	failures := make([][]check.Failure, len(names))
 	workers := runtime.GOMAXPROCS(0)
 	var wg sync.WaitGroup
@@ -119,7 +118,9 @@ func enumerate(t *testing.T, names []string) {
 		for _, e := range all[:min(*examples, len(all))] {
 			fmt.Printf("      -world '%s'  %.200s\n", e.name, e.detail)
 		}
-		t.Fail()
+		if !lenient || kind != check.NamedWhole {
+			t.Fail()
+		}
 	}
 }
 

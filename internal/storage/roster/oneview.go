@@ -43,6 +43,7 @@ type comparison struct {
 	*Producer
 	compared []int32
 	shown    []spans // for each of those, when answers have it
+	ends     []int64 // of all those spans, in order
 	views    []view
 	disputed spans // see timesDisputed
 	first    int64 // the oldest published sample
@@ -71,8 +72,13 @@ func (c *comparison) run(lanes []publish.Lane, claims []claim, name func(int32, 
 	}
 	for _, i := range c.compared {
 		c.first = min(c.first, c.columns[i].first)
-		c.shown = append(c.shown, c.timesShown(i))
+		shown := c.timesShown(i)
+		c.shown = append(c.shown, shown)
+		for _, part := range shown {
+			c.ends = append(c.ends, part.To)
+		}
 	}
+	slices.Sort(c.ends)
 	for n := range c.views {
 		c.fill(&c.views[n])
 	}
@@ -156,9 +162,10 @@ func (c *comparison) startsNear(v *view, t int64) bool {
 		}
 		slices.Sort(v.starts)
 	}
-	half := c.intervalOf(v.claim) / 2
-	next, _ := slices.BinarySearch(v.starts, t-half)
-	return v.starts[next] <= t+2*half
+	interval := c.intervalOf(v.claim)
+	lastSample := t - absence.ShortOf(0, interval)
+	next, _ := slices.BinarySearch(v.starts, lastSample)
+	return v.starts[next] <= t+interval
 }
 
 func (c *comparison) intervalOf(v *claim) int64 {
@@ -189,8 +196,8 @@ func (c *comparison) nameSurplus(name func(int32, spans)) {
 // If they do not, the other view must have as many series in its place.
 func (c *comparison) nameHidden(v *view, name func(int32, spans)) {
 	hidden := make([]spans, len(c.compared))
-	for n, i := range c.compared {
-		hidden[n] = v.cover(i).withoutAll(c.shown[n])
+	for n := range c.compared {
+		hidden[n] = c.timesHidden(v, n)
 	}
 	all := slices.Concat(hidden...)
 	if len(all) == 0 {
@@ -201,9 +208,23 @@ func (c *comparison) nameHidden(v *view, name func(int32, spans)) {
 	for n, i := range c.compared {
 		for _, part := range hidden[n].without(c.opening()) {
 			name(i, disputed.within(part))
-			name(i, spans{part}.without(c.headStart(v, i, part.From)).withoutAll(replaced))
+			name(i, spans{part}.without(c.headStart(v, n, part)).withoutAll(replaced))
 		}
 	}
+}
+
+// timesHidden returns those for which a lane has a series, and answers do not. A short one counts even if the lane has missed
+// a sample then, since the verdict may take that for the step from one sender's times to another's.
+func (c *comparison) timesHidden(v *view, place int) (hidden spans) {
+	column := c.compared[place]
+	for _, part := range v.lives(column).withoutAll(c.shown[place]) {
+		if part.To <= part.From+c.skew {
+			hidden = append(hidden, part)
+		} else {
+			hidden = append(hidden, v.cover(column).within(part)...)
+		}
+	}
+	return hidden
 }
 
 // timesDisputed returns those at which some lane has a target whose up is not in answers.
@@ -224,13 +245,19 @@ func (c *comparison) opening() batch.Span {
 	return batch.Span{From: c.first - c.skew/2 - 1, To: c.first - 1}
 }
 
-// headStart returns for how long after a time a lane may only have been the first to see a series begin.
-func (c *comparison) headStart(v *view, column int32, from int64) batch.Span {
-	begins := slices.ContainsFunc(v.lives(column), func(life batch.Span) bool { return life.From == from })
+// headStart returns the part of a hidden time in which a lane may only have been the first to see a series begin.
+func (c *comparison) headStart(v *view, place int, hidden batch.Span) batch.Span {
+	from := hidden.From
+	follows := hidden.To == batch.Forever || slices.ContainsFunc(c.shown[place], func(shown batch.Span) bool { return shown.From == hidden.To })
+	begins := slices.ContainsFunc(v.lives(c.compared[place]), func(life batch.Span) bool { return life.From == from })
 	failedThen := func(a *Absence) bool { return a.Cause == Failing && a.From < from && from <= a.To }
 	wasFailing := slices.ContainsFunc(c.views, func(other view) bool { return slices.ContainsFunc(other.absences, failedThen) })
-	if !begins || wasFailing {
+	if !begins || !follows || wasFailing {
 		return batch.Span{}
 	}
-	return batch.Span{From: from, To: from + c.skew}
+	lead := batch.Span{From: from, To: from + c.skew}
+	if next, _ := slices.BinarySearch(c.ends, from+1); next < len(c.ends) { // From then on, answers are of a later scrape.
+		lead.To = min(lead.To, c.ends[next])
+	}
+	return lead
 }

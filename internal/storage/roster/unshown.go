@@ -19,8 +19,8 @@ import (
 //	published  a───a───a         b───b
 //	named                  └─────┘
 
-// unbounded ends a gap that lasts until something is published. Unlike an open absence, that concerns only the answers that read its time.
-const unbounded = batch.Forever - 1
+// unbounded ends a gap that lasts until something is published.
+const unbounded = absence.Unbounded
 
 // unshown returns the times after the producer's shownUntil for which some lane has a series, the published series does not show
 // that, and no absence among named says so.

@@ -18,6 +18,9 @@ const (
 	MaxClosed, MaxNoted = 128, 32
 )
 
+// Unbounded ends a gap whose end is not known yet. Unlike an open absence, that concerns only the answers that read its time.
+const Unbounded = batch.Forever - 1
+
 // A Cause says why samples are missing. Of several, a certificate gives the first in this order.
 type Cause uint8
 

@@ -181,6 +181,7 @@ func (l *Lane) OpenAbsences() []*absence.Absence {
 			}
 		}
 	}
+	l.addSuccessions(&open)
 	l.addContest(&open, batch.Forever)
 	return append(open.Done(), l.derivedAbsences()...)
 }

@@ -51,6 +51,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
 	e.PutByte(bit(l.confined))
+	e.PutByte(bit(l.succeeded))
 	l.scrapes.Encode(e)
 }
 
@@ -86,6 +87,7 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	l.decodeRhythms(d)
 	l.decodeCounts(d)
 	l.confined = d.Byte() != 0
+	l.succeeded = d.Byte() != 0
 	l.scrapes.Decode(d, l.Labels.Len())
 	l.restoreDerived()
 	return l

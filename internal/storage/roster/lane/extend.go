@@ -97,6 +97,9 @@ func (in *Intake) judgeGap(sample *Sample, first bool) {
 	if hasRoom(gap, in.interval) {
 		in.takeTargetsPace(sample.Series)
 	}
+	if s.gaps[0] == 0 && s.has(isUp) && !s.has(stale) && in.isRemoteWrite() {
+		in.takeFormerLabelsPace(sample.Series, gap)
+	}
 	settled, noted := in.isSettled(sample.Series) || in.datedBack.Has(sample.Series), in.noted
 	if settled { // Its timestamps are only learned from.
 		in.noted = nil

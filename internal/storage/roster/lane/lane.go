@@ -129,6 +129,7 @@ type Lane struct {
 	scrapes   scrapes.Lane
 	opening   opening
 	confined  bool // its last samples came with a host's token
+	succeeded bool // its last review found a target that may have been replaced
 
 	// The rest follows from the above, or is empty between records.
 	places       []int32 // by column: the place in series, plus one

@@ -209,6 +209,7 @@ func (v *review) yields(i int32) bool {
 func (v *review) yieldsTo(other *Lane, i int32) bool {
 	s, theirs := v.at(i), other.at(i)
 	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped)) && !other.isUnconfirmed(i)
+	catchesUp := v.now <= s.heardAt()+v.overdue
 	switch {
 	case s.imported(): // History is owed only up to where the series is live, or the rest of the history ends.
 		if s.inBreak() {
@@ -217,7 +218,7 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 			v.noteMissedBefore(i, max(theirs.first, v.newest))
 			v.setStatus(s, ended)
 		}
-	case theirs.status == ended && v.isQuietOn(i) && (v.isFollowedBy(other, i) || marked && other.hasReached(i, theirs.last)):
+	case theirs.status == ended && v.isQuietOn(i) && (v.isFollowedBy(other, i) || marked && !catchesUp && other.hasReached(i, theirs.last)):
 		v.endAfter(other, i)
 	case marked && v.isPartner(other) && v.hasWaited(theirs.heardAt()) && !v.judged.Fails(i, s.last):
 		v.lapsed = v.now

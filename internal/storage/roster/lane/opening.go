@@ -70,7 +70,7 @@ func (v *review) mayReplace(at int64) bool {
 		s := v.at(up)
 		_, due := v.expect(s)
 		waited := s.status == expected && s.last < at && v.now <= due+v.overdue && 0 < s.interval() && s.interval() <= longestInterval
-		if waited && slices.ContainsFunc(began, func(next int32) bool { return v.job(next) == v.job(up) && v.memberOf(next) == v.memberOf(up) }) {
+		if waited && slices.ContainsFunc(began, func(next int32) bool { return v.areSiblings(next, up) }) {
 			return true
 		}
 	}

@@ -168,6 +168,7 @@ func (l *Lane) Review(news, accompanied bool) {
 		l.setState(Absent)
 		v.seal(accompanied)
 	}
+	l.noteSuccessions()
 	l.record()
 }
 

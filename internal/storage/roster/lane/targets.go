@@ -48,7 +48,7 @@ func (l *Lane) scrapeIntervalAt(i int32, at int64) int64 {
 	j := l.judge()
 	if up, found := j.NearestUp(i); found && l.scrapes.ScrapedIn(up, batch.Span{From: at - 1, To: at}) {
 		if l.at(up).gaps[1] == 0 { // Its only gap may be a hole.
-			return 0
+			return l.formerLabelsPace(up)
 		}
 		return l.at(up).scrapeInterval()
 	}

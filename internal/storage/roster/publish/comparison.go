@@ -98,15 +98,15 @@ func (s *Splice) areAlike(g *group, a, b Lane) bool {
 	}
 	resembles := func(i int32, others []int32) bool {
 		one := s.source.Labels(i)
-		return slices.ContainsFunc(others, func(j int32) bool {
-			other := s.source.Labels(j)
-			return includes(one, other) || includes(other, one)
-		})
+		return slices.ContainsFunc(others, func(j int32) bool { return DifferByAddedLabels(one, s.source.Labels(j)) })
 	}
 	ofA := s.sentByAny(g.columns, 1<<a)
 	ofB := s.sentByAny(g.columns, 1<<b)
 	return resembles(ofA[0], ofB) || resembles(ofB[0], ofA)
 }
+
+// DifferByAddedLabels reports whether either of two series has all the other's labels.
+func DifferByAddedLabels(a, b labels.Labels) bool { return includes(a, b) || includes(b, a) }
 
 func includes(whole, part labels.Labels) bool {
 	all := true

@@ -46,7 +46,8 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 	own.extend(t, marker, interval)
 	_, open := s.open[i]
 	claimed := marker && s.source.Sender(lane).Claimed
-	if claimed || (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
+	lateEnding := marker && c.last-apart < t && t < c.last // Only Settle can find out how long its break is.
+	if claimed || lateEnding || (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
 		s.await(i, wait{t: t, arrived: now, lane: lane, marker: marker}, interval)
 		if hasty := 0 < gap && widestGap(gap) < interval; hasty && !marker {
 			// Its lane's next sample will show whether the interval has been lowered, so that there is room for this one.

@@ -193,7 +193,7 @@ func (r *round) stateAt(lane Lane, i int32, t int64) (_ state, due int64) {
 	standing := r.source.Standing(lane, i)
 	interval := cmp.Or(standing.Interval, r.interval()) + standing.Count.Slack()
 	if t < own.last {
-		return stateAmong(r.sent(lane, i, around(t, max(apart, 2*interval))), t, interval), decided
+		return stateAmong(r.sent(lane, i, around(t, max(apart, 2*interval))), t, own.closed, interval), decided
 	}
 	due = own.last + interval + standing.Delay + turnWait
 	switch {
@@ -210,13 +210,13 @@ func (r *round) stateAt(lane Lane, i int32, t int64) (_ state, due int64) {
 }
 
 // stateAmong is for a time that the lane has gone past.
-func stateAmong(sent []Sample, t, interval int64) state {
+func stateAmong(sent []Sample, t, closed, interval int64) state {
 	before, after := neighbours(sent, t)
 	if s, ok := sampleAt(sent, t); ok {
 		before = s
 	}
 	switch {
-	case !before.isValue():
+	case !before.isValue(), before.T < closed && closed <= t:
 		return ended
 	case t < before.T+interval, after.T-before.T <= widestGap(interval):
 		return has
