@@ -46,7 +46,7 @@ The tests of the other 38 were run once, and were not run without their fixes. A
 
 ## Findings that never had an entry
 
-A pattern is an argument for `go test ./tools/worlds -family`. The three that had wrong worlds were in no family of the enumeration.
+A pattern is an argument for `go test ./tools/worlds -family`. The three that had wrong worlds were in no family of the enumeration. At `b8a64722` they had 0, 0 and 3.
 
 | finding | outcome | test or trial |
 | --- | --- | --- |
