@@ -62,6 +62,25 @@ The enumerated worlds found these:
 - A series that had not come back with its target was still named, but counted as ended for the other replica, which then gave it up too.
 - A marker that was inferred from the first piece of a scrape took the time of the value in the next piece. It now waits for that, and a value that finds its time taken by a marker is named.
 
+## A second pass through the worlds
+
+All 7,168 worlds of `single` had 30 wrong ones, and the other families with one sender had 16 of 5,844. Each cause got a rule, and `tools/worlds/handover_test.go` has its worlds.
+
+| world | what was clean and wrong | rule |
+| --- | --- | --- |
+| `pusher:qrr,uplag=-4` | Its last `up` was lost, so the series passed for one that its target dates, and outlived the removal. | A time in a hole of the `up`'s schedule is no sign of that. |
+| `pusher:deo,uplag=4 count=1` | Nothing, but a whole scrape ended the series in only one order of arrival. | The proof is looked for before the pace is judged, after a gap of any length. |
+| `pusher:orl,moves=4,uplag=4` | A target was back before its old markers or its new `up` had come. | A fresh value waits for an `up` that has missed a turn. Without "fresh", a late push held the watermark in three seeds of the simulation. |
+| `collector:rrg via=1` | A Pushgateway came back failing under new labels. | A failure is relayed with the turns that the target had under its old ones. |
+| `pusher:orr collector:oo,joins=1 via=1` | A Pushgateway's scrape counted twice. | A bound lane is a scraper's. |
+| `collector:oo pusher:oor,joins=1 via=1` | The joining Prometheus's samples were strays, and its markers ended the collector's series: 63 of 96 such worlds were wrong. | A fresh sample of a series that is fed from elsewhere is no stray. It is still published beside the other's until its lane is bound, and named as a conflict. Presuming it a scrape was rejected: rivals stay rivals, so a real second source would be merged for good. |
+| `collector:oo,lag=25 collector:ff,joins=1` | The next collector's marker hid what the first had, which was only cut off. | Such an ending is a break, named if the first has the series again. At first that break hid the first's own late marker, and a failure was clean for good. |
+| `collector:dd collector:or,joins=1` | The next collector's removal ended the target for a silent one. | It lapses five minutes after that one fell silent, and pages nobody. |
+
+The last has a price, which the simulated fleet showed. A collector that loses its folder sends what one that is cut off does, so the targets that go in the next five minutes are named until those are over.
+
+The oracle gained three twins. A late sender has sent what a dead one has, whose series another's good scrape ends. A target that is relabelled may go on lacking a series. And history that just stops may be that of a removed target.
+
 ## What is left
 
 - A break's facts are kept for two hours, and a target's for 128 changes of outcome. A marker among outcomes that were dropped is named. A first `up` that comes over two hours after a series has returned no longer makes its break a failure.
@@ -69,4 +88,3 @@ The enumerated worlds found these:
 - Between a removal and the next sender's first scrape, nobody has the target, and answers given then are clean.
 - Until the old labels' markers have come, answers wait for a pushed target that was relabelled. At intervals over 30 s they cannot, and it counts twice until then, as in its own Prometheus.
 - A new Pushgateway's lanes are bound 7.5 s after its first scrape, and [not at all while none of its `up` has come](bugs/pushgateway-failure-before-its-up.md).
-- Of 4,000 enumerated worlds with one sender, 10 certify a value that is one scrape old. In the one that was traced, `pusher:lrl,lag=25`, a new series' first gap is a removal whose markers are late, and passes for its interval. Four more name a gap in only one order of arrival.

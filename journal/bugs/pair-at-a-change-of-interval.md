@@ -1,4 +1,4 @@
-# A pair gains or loses a few scrapes as its interval changes (open)
+# A pair gains or loses a few scrapes as its interval changes
 
 **How it showed.** In random runs in which both replicas raised their interval, over a third had one sample more than either had sent. One in twelve had more where the replicas changed minutes apart or one was cut off, and mostly two. Where they lowered it and the followed one died just then, one in twenty lost a scrape or two. Until the followed replica has lowered its interval, the other's extra scrapes are dropped.
 
@@ -8,6 +8,10 @@
 
 **Fix.** None is possible for the first scrape. When the followed replica is 7.5 s late, one that has died and one that has slowed have sent the same. To wait would make a host absent in every failover, and a sample that answers have used cannot be taken back. To name the time would name every healthy pair at each failover or reload, for what a single Prometheus does too: a reload gives a target a new turn, and so one scrape more or less. What went on after it is fixed, for [live samples](pair-doubled-by-a-longer-interval.md) and for [most backlogs](pair-backlog-doubled-after-a-longer-interval.md). Guessing the longer interval from fewer gaps lost scrapes of pairs whose interval had not changed.
 
-**Test.** `TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied` in `tools/worlds` shows that both histories send the same requests, and that both fail over.
+**A lowered interval.** A standby's sample was dismissed by the interval that it had shown so far, so from 30 s to 5 s three scrapes were not published. A sample that comes early for its lane now waits for that lane's next.
+Only the scrape at which the interval changes can still be passed over, since it is on the old schedule. That time is named, unless the other replica lacks nothing at its own interval.
 
-**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it.
+**Limit.** A raised interval gains the one scrape of a failover. A pair that loses every other scrape is named until it has done so [ten times in a row](losses-that-look-healthy.md), and its scrapes are not all interleaved.
+
+**Test.** In `tools/worlds`, `TestAPairThatLowersItsIntervalLacksNoScrapeInACleanWindow` and `TestAPairThatRaisesItsIntervalGainsOnlyTheScrapeOfAFailover`.
+`TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied` and `TestAPairThatLosesEveryOtherScrapeSendsWhatOneThatHasSlowedDownDoes` each play two worlds, and compare what they sent.

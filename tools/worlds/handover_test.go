@@ -1,9 +1,12 @@
 package worlds
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 
 	"vouch/tools/worlds/check"
+	"vouch/tools/worlds/world"
 )
 
 // wantRight allows needless caution, where a marker has been published that cannot be taken back.
@@ -61,4 +64,86 @@ func TestATargetThatOnlyTheNextCollectorRemovesIsNamedUntilTheFirstLapses(t *tes
 		}
 	}
 	wantRight(t, "collector:dd collector:oooooooooooooooor,phase=3,joins=1 tail=300")
+}
+
+func TestAFailedReplicasLastValueStandsForNoLongerThanAnyOther(t *testing.T) {
+	wantRight(t, "replica:oro,lag=25 replica:rof,phase=3,lag=25")
+}
+
+func TestAnotherTargetsSeriesStandsInForNone(t *testing.T) {
+	wantRight(t, "replica:fr replica:od,phase=7 beside=3")
+}
+
+// Its first scrapes are published beside the other's, since only the relayed up shows them to be scrapes.
+func TestAPrometheusWithNoReplicaLabelThatJoinsAPushgatewayIsNamedUntilItIsBound(t *testing.T) {
+	family := Family{Patterns: []string{"{collector|replica}:o[or] pusher:{ooo|off|oor|for},phase=7,joins=1 via=1 count=1"}}
+	for _, name := range family.Names() {
+		_, record, failures := judge(t, name)
+		for _, f := range failures {
+			if f.Kind != check.Twice && f.Kind != check.NamedWhole {
+				t.Errorf("%s: %s: %s", name, f.Kind, f.Detail)
+			}
+		}
+		times := publishedTimes(record)
+		for i := 1; i < len(times); i++ {
+			hasBoth := func(w world.Window) bool { return w.Clean && w.From < times[i-1] && times[i] <= w.To }
+			if times[i]-times[i-1] < 5 && slices.ContainsFunc(record.Windows, hasBoth) {
+				t.Errorf("%s: a clean window has the samples of %d and %d", name, times[i-1], times[i])
+			}
+		}
+	}
+}
+
+func publishedTimes(record *world.Record) (times []int) {
+	for _, s := range record.Published {
+		if s.Series.Exposed() {
+			times = append(times, s.T)
+		}
+	}
+	return times
+}
+
+// The second replica has every scrape, and lowers its interval from 30 s.
+func TestAPairThatLowersItsIntervalLacksNoScrapeInACleanWindow(t *testing.T) {
+	family := Family{Patterns: []string{"replica:{o|od|ood},every=30{|,then=5} replica:o,every=30,phase={3|14|26},then={5|10}{|,lag=25}"}}
+	for _, name := range family.Names() {
+		w, record, _ := judge(t, name)
+		interval, lowered := w.Senders[1].Then, w.Begin()+w.Senders[1].Phase
+		times := publishedTimes(record)
+		for i := 1; i < len(times); i++ {
+			from, to := max(times[i-1], lowered), times[i]
+			covers := func(w world.Window) bool { return w.Clean && w.From < from && to <= w.To }
+			ofSlower := w.Senders[0].Then == 0 && times[i-1]%30 == 0 && to == times[i-1]+30 // That one lacks nothing.
+			if 2*(to-from) > 3*interval && !ofSlower && (to > lowered+2*interval || slices.ContainsFunc(record.Windows, covers)) {
+				t.Errorf("%s: nothing is published between %d and %d", name, times[i-1], to)
+			}
+		}
+	}
+}
+
+// To wait for a replica that has slowed down would make a host absent in every failover, so the other's next scrape is published too.
+func TestAPairThatRaisesItsIntervalGainsOnlyTheScrapeOfAFailover(t *testing.T) {
+	for _, then := range []string{"15", "20", "30", "60"} {
+		family := Family{Patterns: []string{"replica:oooooo,then=" + then + "{|,lag=25} replica:o,phase=[37],then=" + then + "{|,lag=25}"}}
+		for _, name := range family.Names() {
+			w, record, _ := judge(t, name)
+			own := slices.DeleteFunc(w.Turns(0), func(turn world.Turn) bool { return turn.T > w.Horizon() })
+			if times := publishedTimes(record); len(times) < len(own)-1 || len(times) > len(own)+1 {
+				t.Errorf("%s: %d scrapes are published as %v", name, len(own), times)
+			}
+		}
+	}
+}
+
+// To publish the scrapes of both would double the counts of a pair whose replicas were reloaded one after the other.
+func TestAPairThatLosesEveryOtherScrapeSendsWhatOneThatHasSlowedDownDoes(t *testing.T) {
+	const until = 190
+	var sent [][]world.Delivery
+	for _, name := range []string{"replica:ouououououou replica:oouououououou,phase=3", "replica:oooooo,then=20 replica:o,phase=3,then=20,keeps=1"} {
+		_, record, _ := judge(t, name)
+		sent = append(sent, slices.DeleteFunc(record.Deliveries, func(d world.Delivery) bool { return d.Now >= until }))
+	}
+	if !reflect.DeepEqual(sent[0], sent[1]) {
+		t.Errorf("the worlds can be told apart:\n%v\n%v", sent[0], sent[1])
+	}
 }

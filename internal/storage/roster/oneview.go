@@ -35,7 +35,7 @@ type view struct {
 	lacks  spans   // when answers show a series that it does not have
 	shares spans   // when they show one that it has
 
-	standIns []batch.Span // for each series that it lacks, the first interval of that
+	standIns []spans // for each of the columns, the first interval of each time that it lacks
 }
 
 // A comparison holds the published series of one metric and target against their senders' views.
@@ -131,9 +131,11 @@ func (c *comparison) fill(v *view) {
 		v.has = append(v.has, has)
 		v.lacks = v.lacks.withAll(lacks)
 		v.shares = v.shares.withAll(c.shown[n].withoutAll(lacks))
+		var standIns spans
 		for _, lack := range lacks {
-			v.standIns = append(v.standIns, batch.Span{From: lack.From, To: min(lack.To, lack.From+c.skew)})
+			standIns = append(standIns, batch.Span{From: lack.From, To: min(lack.To, lack.From+c.skew)})
 		}
+		v.standIns = append(v.standIns, standIns)
 	}
 }
 
@@ -203,8 +205,9 @@ func (c *comparison) nameHidden(v *view, name func(int32, spans)) {
 	if len(all) == 0 {
 		return
 	}
-	disputed := c.disputed.withinAll(outnumber(all, v.standIns))
-	replaced := spans{}.withAll(v.standIns)
+	standIns := c.standInsFor(v, slices.IndexFunc(hidden, func(times spans) bool { return len(times) > 0 }))
+	disputed := c.disputed.withinAll(outnumber(all, standIns))
+	replaced := spans{}.withAll(standIns)
 	for n, i := range c.compared {
 		for _, part := range hidden[n].without(c.opening()) {
 			name(i, disputed.within(part))
@@ -225,6 +228,17 @@ func (c *comparison) timesHidden(v *view, place int) (hidden spans) {
 		}
 	}
 	return hidden
+}
+
+// standInsFor leaves out the series that answers have long had beside a hidden one. They are another target's, and not in its place.
+func (c *comparison) standInsFor(v *view, hidden int) (standIns []batch.Span) {
+	isLong := func(both batch.Span) bool { return both.To-both.From > 3*c.skew }
+	for n, times := range v.standIns {
+		if times != nil && !slices.ContainsFunc(c.shown[n].withinAll(c.shown[hidden]), isLong) {
+			standIns = append(standIns, times...)
+		}
+	}
+	return standIns
 }
 
 // timesDisputed returns those at which some lane has a target whose up is not in answers.

@@ -116,6 +116,9 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 		grace := interval + absence.Jitter(interval) + slack // Two healthy senders see a series begin or end up to that far apart.
 		if owner := claimOf(owners.At(hole.From+1), claims); owner != nil && hole.From >= p.columns[column].first {
 			grace = interval*155/100 - absence.ShortOf(0, owner.Standing(column).Interval) // The widest step from one's times to another's.
+			if owner.marksAt(column, hole.From+1) {                                        // Its cover has gone right up to its turn.
+				grace -= absence.Jitter(owner.Standing(column).Interval)
+			}
 		} else if slices.ContainsFunc(named, func(a *Absence) bool { return a.Cause != Delayed && a.Lacks(column, hole.To+1) }) {
 			grace = 0 // It has not ended.
 		}
@@ -127,6 +130,12 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 		}
 	}
 	return gaps
+}
+
+// marksAt reports whether a lane has ended a series by a stale marker at a time.
+func (c claim) marksAt(column int32, t int64) bool {
+	standing := c.Standing(column)
+	return standing.Marker && standing.Last == t || slices.ContainsFunc(c.away[column], func(away batch.Span) bool { return away.From+1 == t })
 }
 
 // unnamed returns what some absences leave of a series' gaps.

@@ -45,6 +45,7 @@ func (l *Lane) Standing(column int32) publish.Standing {
 	s := l.at(column)
 	standing := publish.Standing{First: s.first, Last: s.last, Interval: s.scrapeInterval(), Slowing: int64(s.gaps[0]) > s.scrapeInterval()*5/4,
 		Delay: l.delayOf(s).millis(), Marker: s.has(stale), Dated: s.has(stamped), Stray: l.promisesNothing(s), Open: s.status < failing}
+	standing.AwaitsUp = s.gaps[0] == 0 && s.sender == evidence.Anonymous && !standing.Stray && !l.Scrapes()
 	if l.counts != nil {
 		l.addCount(&standing, column)
 	}

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
@@ -100,6 +102,8 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 		return owner
 	} else if s.has(isUp) || in.mayHaveScraped(s.column, samples[0].T) {
 		return nil
+	} else if !samples[0].IsMarker() && in.mayShareFeed(s.column, in.Clock-newest) {
+		return nil
 	}
 	return owner
 }
@@ -119,6 +123,16 @@ func (in *Intake) mayHaveScraped(column int32, t int64) bool {
 		}
 	}
 	return false
+}
+
+// mayShareFeed reports whether a sample that came after a delay may be of a scrape whose up is another producer's, as a
+// Pushgateway's is. That is so if it is fresh, and another sender scrapes the series like that. The up takes two scrapes to be relayed.
+func (l *Lane) mayShareFeed(column int32, delay int64) bool {
+	isFed := func(other *Lane) bool {
+		scrapes := other.collector() != nil || other.scrapes.IsBound()
+		return other != l && scrapes && other.Has(column) && !other.HasUp()
+	}
+	return delay <= l.Times.Overdue.Milliseconds() && slices.ContainsFunc(l.Lanes, isFed)
 }
 
 // isSenderAfterAll reports whether a series' strays keep a schedule, and arrive by it. Beside a sender that is on time it takes
@@ -175,7 +189,12 @@ func (l *Lane) IsStray(column int32) bool { return l.Has(column) && l.at(column)
 // promisesNothing is also true of the first two samples of a pusher without up, and of sporadic ones. They may be strays that
 // happened to come before their series' sender.
 func (l *Lane) promisesNothing(s *series) bool {
-	return s.has(stray) || s.sender == evidence.Anonymous && (s.gaps[1] == 0 || s.isSporadic()) && !l.Scrapes()
+	unproven := s.sender == evidence.Anonymous && (s.gaps[1] == 0 || s.isSporadic())
+	delay := s.heardAt() - s.last
+	if s.has(stale) { // A removal's markers are written that much later.
+		delay -= s.interval() * 11 / 10
+	}
+	return s.has(stray) || unproven && !l.Scrapes() && !l.mayShareFeed(s.column, delay)
 }
 
 // YieldStrays takes those for strays once another sender has their series. If it reports true, the lane must be reviewed.

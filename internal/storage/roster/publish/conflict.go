@@ -68,6 +68,9 @@ func (r *round) nameConflict(q queued, interval int64) {
 				continue
 			}
 			least = 3
+			if own.AwaitsUp { // The scraper may have published that very scrape.
+				least = 1
+			}
 		}
 		if changes := r.changesOfHands(q, other.lane, 2*longer); len(changes) >= least {
 			r.decideOn(q, Conflict, batch.Span{From: changes[0] - 1, To: changes[len(changes)-1] + widestGap(longer)})

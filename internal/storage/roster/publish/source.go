@@ -51,6 +51,7 @@ type Standing struct {
 	Marker      bool  // the newest sample is a stale marker
 	Dated       bool  // its target is known to date its samples
 	Stray       bool  // its samples were only pushed into another sender's series, and promise nothing
+	AwaitsUp    bool  // its one sample may be of a scrape whose up is another producer's, and has yet to be relayed
 	Open        bool  // more values are owed: it has not ended or lapsed, and its target is not failing
 	Count       Count
 }
