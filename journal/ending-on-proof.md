@@ -75,11 +75,14 @@ All 7,168 worlds of `single` had 30 wrong ones, and the other families with one 
 | `pusher:orr collector:oo,joins=1 via=1` | A Pushgateway's scrape counted twice. | A bound lane is a scraper's. |
 | `collector:oo pusher:oor,joins=1 via=1` | The joining Prometheus's samples were strays, and its markers ended the collector's series: 63 of 96 such worlds were wrong. | A fresh sample of a series that is fed from elsewhere is no stray. It is still published beside the other's until its lane is bound, and named as a conflict. Presuming it a scrape was rejected: rivals stay rivals, so a real second source would be merged for good. |
 | `collector:oo,lag=25 collector:ff,joins=1` | The next collector's marker hid what the first had, which was only cut off. | Such an ending is a break, named if the first has the series again. At first that break hid the first's own late marker, and a failure was clean for good. |
+| `replica:ror replica:dfr` | The seconds between two replicas' removals, of which the later had failed without markers, passed for a step from one's times to the other's. | Such a step must lead to a sample. |
+| `replica:ood,then=5 replica:o,every=30` | A dead replica's value stood for 1.55 of the slower one's intervals. | It stands for one of those, and half of its own. Jitter is allowed for only once the next sample is published. |
 | `collector:dd collector:or,joins=1` | The next collector's removal ended the target for a silent one. | It lapses five minutes after that one fell silent, and pages nobody. |
 
 The last has a price, which the simulated fleet showed. A collector that loses its folder sends what one that is cut off does, so the targets that go in the next five minutes are named until those are over.
 
 The oracle gained three twins. A late sender has sent what a dead one has, whose series another's good scrape ends. A target that is relabelled may go on lacking a series. And history that just stops may be that of a removed target.
+It was also wrong to demand a series that comes back from the first healthy replica's scrape on, when the other's of the same turn is the one that is shown.
 
 ## What is left
 

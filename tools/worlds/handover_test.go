@@ -27,7 +27,7 @@ func TestASeriesWhoseLastUpWasLostEndsWithItsTarget(t *testing.T) {
 }
 
 func TestAWholeScrapeAfterAGapEndsASeriesInAnyOrder(t *testing.T) {
-	wantRight(t, "pusher:deo,uplag=4 count=1", "replica:reo,uplag=-4 count=1")
+	wantRight(t, "pusher:deo,uplag=4 count=1", "replica:reo,uplag=-4 count=1", "pusher:lel,uplag=4 count=1")
 }
 
 func TestAnswersWaitForTheUpOfATargetThatIsBack(t *testing.T) {
@@ -68,6 +68,15 @@ func TestATargetThatOnlyTheNextCollectorRemovesIsNamedUntilTheFirstLapses(t *tes
 
 func TestAFailedReplicasLastValueStandsForNoLongerThanAnyOther(t *testing.T) {
 	wantRight(t, "replica:oro,lag=25 replica:rof,phase=3,lag=25")
+}
+
+func TestAQuickReplicasLastValueStandsOnlyUntilTheSlowOnesNextScrape(t *testing.T) {
+	wantRight(t, "replica:ood,every=30,then=5 replica:o,every=30,phase=26,then=5,lag=25",
+		"replica:ood,every=30,then=5 replica:o,every=30,phase=26,then=10,keeps=1,lag=25")
+}
+
+func TestAFailureWithoutMarkersIsNamedUntilBothReplicasHaveRemovedTheTarget(t *testing.T) {
+	wantRight(t, "replica:ror,uplag=-4 replica:dfr,phase=3", "replica:for,lag=25 replica:rfr,phase=3")
 }
 
 func TestAnotherTargetsSeriesStandsInForNone(t *testing.T) {

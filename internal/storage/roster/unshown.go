@@ -115,10 +115,7 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 	for _, hole := range holes {
 		grace := interval + absence.Jitter(interval) + slack // Two healthy senders see a series begin or end up to that far apart.
 		if owner := claimOf(owners.At(hole.From+1), claims); owner != nil && hole.From >= p.columns[column].first {
-			grace = interval*155/100 - absence.ShortOf(0, owner.Standing(column).Interval) // The widest step from one's times to another's.
-			if owner.marksAt(column, hole.From+1) {                                        // Its cover has gone right up to its turn.
-				grace -= absence.Jitter(owner.Standing(column).Interval)
-			}
+			grace = owner.stepInto(hole, column, interval)
 		} else if slices.ContainsFunc(named, func(a *Absence) bool { return a.Cause != Delayed && a.Lacks(column, hole.To+1) }) {
 			grace = 0 // It has not ended.
 		}
@@ -130,6 +127,20 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 		}
 	}
 	return gaps
+}
+
+// stepInto is for a hole that begins where a lane's cover of a series ends. It returns how much longer the widest step to another sender's times
+// may take: that one's last sample can have been just too near to be published, and its next comes within the longest interval.
+func (c claim) stepInto(hole batch.Span, column int32, longest int64) int64 {
+	own := c.Standing(column).Interval
+	widest := longest + cmp.Or(own, longest)/2
+	if hole.To != batch.Forever { // The sample that has closed it may have jittered.
+		widest += longest / 20
+	}
+	if c.marksAt(column, hole.From+1) { // Its cover has gone right up to its turn.
+		return widest - own
+	}
+	return widest - absence.ShortOf(0, own)
 }
 
 // marksAt reports whether a lane has ended a series by a stale marker at a time.

@@ -169,7 +169,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	for _, span := range rest {
 		part := e
 		part.Span = span
-		if part.Span != e.Span && isSeam(part, own.Times) {
+		if part.Span != e.Span && isSeam(part, own.Times) && !own.outlasts(others, column, span) {
 			continue
 		}
 		if part.Cause == Overdue && part.To < goesOn { // The series has not ended there, so later steps' windows lack that time too.
@@ -222,6 +222,12 @@ func isSeam(part absence.Extent, t times) bool {
 		return length <= t.FirstWait()
 	}
 	return length < part.Interval/2+absence.Jitter(part.Interval)
+}
+
+// outlasts reports whether a span lies between another lane's stale marker and the series' end for this one. That is a step to no sample.
+func (c claim) outlasts(others []claim, column int32, span batch.Span) bool {
+	marked := slices.ContainsFunc(others, func(other claim) bool { return other.marksAt(column, span.From+1) })
+	return marked && c.lives(column).within(batch.Span{From: span.To, To: span.To + 1}) == nil
 }
 
 // lives returns the steps for which a series had not ended for the lane.

@@ -117,7 +117,7 @@ func visible(samples []world.Sample, t int) int {
 
 // owes reports whether a sender has a series at an answer's time, in every world that would have sent the same by then.
 func (o *oracle) owes(sender int, series world.Series, a world.Answer) bool {
-	if !o.has(o.turns[sender], series, a.At) || o.neverExposed(series, a) {
+	if !o.has(o.turns[sender], series, a.At) || o.neverExposed(series, a) || o.isFirstToResume(sender, series, a.At) {
 		return false
 	}
 	for _, twin := range o.twins(sender, series, a) {
@@ -126,6 +126,21 @@ func (o *oracle) owes(sender int, series world.Series, a world.Answer) bool {
 		}
 	}
 	return true
+}
+
+// isFirstToResume reports whether a sender has just seen a series come back, and another healthy one does so in the same turn.
+// Either's scrape may be the one that is shown, and until the later one the answer is that sender's own.
+func (o *oracle) isFirstToResume(sender int, series world.Series, at int) bool {
+	resumesAt := func(sender, by int) (t int, ok bool) {
+		last, _ := lastTurn(o.turns[sender], by, world.Act.Succeeds)
+		before, _ := lastTurn(o.turns[sender], last.T-1, func(world.Act) bool { return true })
+		return last.T, before.Act.Lacks(series) && !last.Act.Lacks(series) && before.Act.Relabels() == last.Act.Relabels()
+	}
+	own, resumed := resumesAt(sender, at)
+	return resumed && o.someSender(func(other int) bool {
+		theirs, resumes := resumesAt(other, own+o.shortest/2)
+		return resumes && at < theirs
+	})
 }
 
 // has reports whether a sender with these turns has a series at a time: it has the target, and no

@@ -228,7 +228,7 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 		if life.First > s.at || !had || life.Marked && life.Last == s.at || j.lane.pausedAt(c, s.at) {
 			continue
 		}
-		if j.isOf(s.place, c) && !IsReport(j.src.Labels(c).Get(model.MetricNameLabel)) {
+		if j.isOf(s.place, c) && !j.fitsOtherBetter(s.place, c, life) && !IsReport(j.src.Labels(c).Get(model.MetricNameLabel)) {
 			size++
 		}
 	}
@@ -237,6 +237,15 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 	}
 	j.sizes[s] = size
 	return size, true
+}
+
+// fitsOtherBetter reports whether a series' labels point to another target, and its newest sample is of no scrape of this one.
+func (j *Judge) fitsOtherBetter(place int32, c Column, life Life) bool {
+	if _, onTurn := j.lane.targets[place].turns.at(life.Last); onTurn || life.Heard != 0 {
+		return false
+	}
+	own := j.labelled(c)
+	return own.n > 0 && !slices.Contains(own.all(), place)
 }
 
 func (l *Lane) pausedAt(c Column, at int64) bool {
