@@ -51,4 +51,4 @@ These name too much, or take several faults at once.
 
 - If an agent scrapes more often than every 30 s, and two containers end within 30 s, the stated count cannot tell when each went. One may keep a short gap.
 - A pair is sometimes named for a moment in a target's first three scrapes, or as a container begins. Each change of hands can add one sample to a series.
-- With one request in ten lost among stalls, resends and failed scrapes, a few lost samples in a thousand were clean. Those that were traced were among a container's first few.
+- With one request in ten lost among stalls, resends and failed scrapes, [a few lost samples are clean](bugs/a-dated-loss-among-other-faults.md).

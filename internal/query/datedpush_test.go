@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // eachInterval runs a scenario at the usual scrape intervals.
@@ -48,6 +49,35 @@ func TestTheLostSamplesOfAKubeletThatIsPushedAreNamed(t *testing.T) {
 			t.Errorf("%d of %d lost samples are clean", o.lostClean, o.lost)
 		}
 	})
+}
+
+// everyFault returns a world in which requests are lost, held up and sent again, while containers come and go.
+func everyFault(every int, agent bool) kubeletPush {
+	return kubeletPush{every: every, agent: agent, queues: 3, batching: 5, resent: 6, stalled: 20, lost: 10, failed: 40, churn: 50, defaults: true, operator: true}
+}
+
+func TestALossBesideAnotherFaultIsNamed(t *testing.T) {
+	for name, c := range map[string]struct {
+		world kubeletPush
+		seed  uint64
+	}{
+		"after a first sample that was held up":          {everyFault(15, false), 720},
+		"before a sample that seems to be of its turn":   {everyFault(15, false), 705},
+		"just before the container ends":                 {everyFault(10, false), 704},
+		"after a first sample that is on a turn by luck": {everyFault(10, true), 5020},
+	} {
+		if o := c.world.run(t, c.seed); o.lost == 0 || o.lostClean > 0 {
+			t.Errorf("%s: %v", name, o)
+		}
+	}
+}
+
+func TestEveryLossAmongOtherFaultsIsNamed(t *testing.T) {
+	var symptom error
+	if o := everyFault(15, false).run(t, 5004); o.lostClean > 0 {
+		symptom = fmt.Errorf("%v", o)
+	}
+	testkit.KnownIssue(t, "a-dated-loss-among-other-faults", symptom)
 }
 
 func TestAKubeletThatIsPushedIsJudgedAlikeAfterACheckpoint(t *testing.T) {

@@ -46,6 +46,7 @@ type Hearing struct {
 	Fresh    []int64 // the times of those after Previous, in order
 	Older    bool    // one is before Previous
 	Original bool    // the request has some new sample, and so is not one that is sent again
+	Latest   int64   // the time of the request's newest sample, of any series
 
 	Previous int64 // the series' newest sample until now, or batch.Never
 	Arrived  int64 // when that came
@@ -71,6 +72,12 @@ func (h *Hearing) oldest() int64 {
 }
 
 func (h *Hearing) now() int64 { return h.current(h.newest(), h.Clock) }
+
+// mayHaveBeenHeldUp reports whether its first new sample may be that of an earlier scrape than the current one.
+func (h *Hearing) mayHaveBeenHeldUp() bool {
+	now := h.now()
+	return now-h.Fresh[0] > Oldest || h.Latest <= now-h.Interval
+}
 
 // isTimed reports whether the gap before its first new sample is a timer's, as that of a recording rule is.
 func (h *Hearing) isTimed() bool {
@@ -150,7 +157,7 @@ func (c *Count) begin(h *Hearing, habits *Habits) {
 	}
 	if h.Previous != batch.Never {
 		turn = min(h.latest(h.Arrived), h.floor(h.Previous+lag+h.jitter())) + int64(c.unsure)*h.Interval
-	} else if habits.irregular && len(h.Fresh) > 0 && h.now()-h.Fresh[0] > Oldest {
+	} else if habits.irregular && len(h.Fresh) > 0 && h.mayHaveBeenHeldUp() {
 		turn = h.ceiling(h.Fresh[0]) - h.Interval
 	} else {
 		turn = h.now() - int64(h.Times)*h.Interval
@@ -253,7 +260,7 @@ func (c *Count) learn(h *Hearing) {
 func (c *Count) fallBehind(h *Hearing, behind int64, habits *Habits) {
 	now := h.now()
 	if c.behind == 0 {
-		c.gap.From = h.floor(h.oldest())
+		c.gap.From = h.floor(c.lastSure(h))
 	}
 	c.gap.To = max(h.newest(), h.ceiling(h.newest())-h.jitter()) - 1
 	c.stuck++
@@ -276,6 +283,15 @@ func (c *Count) fallBehind(h *Hearing, behind int64, habits *Habits) {
 	case 4*distance(h.newest()-h.Previous, h.LastGap) < h.LastGap: // It may keep a slower schedule of its own.
 		c.trust -= min(c.trust, 1)
 	}
+}
+
+// lastSure is the newest sample before which nothing is missing. One that is dated after its turn was taken to be
+// from a clock that is ahead, but may be of the next turn.
+func (c *Count) lastSure(h *Hearing) int64 {
+	if h.Previous > c.turn {
+		return h.Previous - h.LastGap
+	}
+	return h.oldest()
 }
 
 // Interval is that of the series' scrapes.

@@ -117,10 +117,11 @@ type Intake struct {
 	awayOf     map[int32][]awayTime       // likewise
 	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 
-	replayed bool          // it is the replay of a series, whose up may be late too; see rejudge.go
-	hearings []hearing     // in order; see scrapecount.go
-	full     dated.Hearing // the one in hand
-	original bool          // it has a new sample, and so is no request that is sent again
+	replayed    bool          // it is the replay of a series, whose up may be late too; see rejudge.go
+	hearings    []hearing     // in order; see scrapecount.go
+	full        dated.Hearing // the one in hand
+	original    bool          // it has a new sample, and so is no request that is sent again
+	latestHeard int64         // the time of its newest sample
 }
 
 // An Event is a sample that begins a series, ends it or brings it back.

@@ -186,7 +186,8 @@ func (l *Lane) noteMissedBefore(i int32, lacked int64) {
 	if c := l.storedCount(i); l.heardFor(i) != 0 && lacked <= c.NextTurn(&l.habits)+jitter(c.Interval()) {
 		return
 	}
-	if lacked-s.lastScrape() > s.usual(cmp.Or(l.firstPace(s), FirstInterval))*3/2+s.slack() {
+	missedTurn := l.countOf(i) != nil && !l.habits.DropsRepeats()
+	if missedTurn || lacked-s.lastScrape() > s.usual(cmp.Or(l.firstPace(s), FirstInterval))*3/2+s.slack() {
 		l.noted.Add(l.missingOf(i, absence.Gap, lacked-1), i)
 	}
 }

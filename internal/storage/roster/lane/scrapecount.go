@@ -36,6 +36,7 @@ func (in *Intake) listen() {
 		i := samples[0].Series
 		s, newest := in.at(i), samples[len(samples)-1].T
 		in.original = in.original || newest > s.last
+		in.latestHeard = max(in.latestHeard, newest)
 		resent = resent || newest <= s.last && !in.isCounted(i)     // No scrape repeats what it dates itself.
 		if in.isCounted(i) || !s.has(regular) || newest == s.last { // Else its timestamps say all.
 			in.hearings = append(in.hearings, hearing{series: i, times: int32(len(samples)), older: samples[0].T < s.last, newest: newest})
@@ -146,7 +147,7 @@ func (in *Intake) inFull(h *hearing) *dated.Hearing {
 	for _, sample := range in.between(h.series, s.last, batch.Forever) {
 		fresh = append(fresh, sample.T)
 	}
-	in.full = dated.Hearing{Turns: in.at(h.up).turns(), Clock: in.Clock, Times: int(h.times), Fresh: fresh, Older: h.older, Original: in.original,
+	in.full = dated.Hearing{Turns: in.at(h.up).turns(), Clock: in.Clock, Times: int(h.times), Fresh: fresh, Older: h.older, Original: in.original, Latest: in.latestHeard,
 		Previous: s.last, Arrived: s.heardAt(), Lag: s.delay.millis(), LastGap: int64(s.gaps[0]), Young: s.gaps[1] == 0, Regular: s.has(regular)}
 	return &in.full
 }
@@ -229,7 +230,8 @@ func (in *Intake) noteLostRequest(scrapes batch.Span) {
 func (in *Intake) nameCounted(scrapes batch.Span, up int32) {
 	j := in.judge()
 	for i, s := range in.all {
-		if s.status > overdue || in.countOf(i) == nil {
+		mayBeDated := in.countOf(i) != nil || s.last != batch.Never && s.last == s.first && !s.has(isUp) // One sample can be on a turn by chance.
+		if s.status > overdue || !mayBeDated {
 			continue
 		}
 		if own, _ := j.NearestUp(i); up < 0 || own == up {
