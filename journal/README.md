@@ -33,6 +33,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [replicas](replicas.md): counting a pair of Prometheus servers once
 - [lanes](lanes.md): why each sender has a state of its own, how those add up, and what a piece of a scrape costs
 - [members](members.md): several sources in one producer, and silences that are no loss
+- [one-view](one-view.md): checking what answers show against each sender's view, in place of more rules for publishing
 - [publishing](publishing.md): one series out of several senders, with no faked reset, and each sender readable alone
 - [stampedes](stampedes.md): keeping 40,000 collectors out of step
 - [fairness](fairness.md): making a write storm cost only those who make it

@@ -89,5 +89,5 @@ It was also wrong to demand a series that comes back from the first healthy repl
 - A break's facts are kept for two hours, and a target's for 128 changes of outcome. A marker among outcomes that were dropped is named. A first `up` that comes over two hours after a series has returned no longer makes its break a failure.
 - A lane hears of at most 32 other producers' targets that fail in one millisecond.
 - Between a removal and the next sender's first scrape, nobody has the target, and answers given then are clean.
-- Until the old labels' markers have come, answers wait for a pushed target that was relabelled. At intervals over 30 s they cannot, and it counts twice until then, as in its own Prometheus.
+- Until the old labels' markers have come, answers wait for a pushed target that was relabelled. At intervals over 30 s they cannot, and [name it instead](one-view.md#one-sender-that-relabels).
 - A new Pushgateway's lanes are bound 7.5 s after its first scrape, and [not at all while none of its `up` has come](bugs/pushgateway-failure-before-its-up.md).

@@ -42,7 +42,7 @@ One collector's successor is exempt for such series, since a young gauge lost sa
 
 `pair_test.go` enumerates pairs that fail, relabel and lose requests. Of 36,121 worlds, 8,809 were wrong without the rule that a metric shows one sender's
 view, 1,121 without the markers that end the other view, and none with both.
-That was the first version. In a larger sample of the present one (`-one-in 7`), 16 of 159,964 [still fail](bugs/a-pair-that-differs-and-falters.md).
+That was the first version. In a larger sample of the present one (`-one-in 7`), 16 of 159,964 failed. So the roster now [checks the outcome](one-view.md), and names such a time.
 
 These were found only outside that enumeration:
 

@@ -30,7 +30,7 @@ A world takes 8 ms of CPU, so the 12,960 of a pair take half a minute on four co
 
 ## What it found
 
-**The aim of no wrong world is not met.** Of all 12,960 worlds of a pair, 5,463 have a wrong answer in 0.3.0, and 456 at `30efb980`. In all but two of those, a replica relabels the target.
+The counts here are from before [the check of one view](one-view.md), which has the later ones. Of all 12,960 worlds of a pair, 5,463 have a wrong answer in 0.3.0, and 456 at `30efb980`. In all but two of those, a replica relabels the target.
 Most [show both sets of labels for some seconds](bugs/a-pair-that-differs-and-falters.md), and 63 lack the series. In every world that was played, each acknowledged sample can now be read under its sender, and no counter is falsely reset.
 
 These are the wrong worlds among 500 of each family, the same in both builds:
@@ -60,8 +60,7 @@ These are the wrong worlds among 500 of each family, the same in both builds:
 | summaries | 157 | 3 |
 | all 10,500 | 3,322 | 221 |
 
-A zero there is no proof. Run in full a little earlier, `via` had 23 wrong worlds of 10,432, and `losses` had 3 among 2,600. So the default run asserts only `unlabelled` and `counters`,
-and the worlds of `single`, `moved`, `lapses` and `restores` in which no series changes. `turns` has 1.5 million worlds, and has only been sampled.
+A zero there is no proof. Run in full a little earlier, `via` had 23 wrong worlds of 10,432, and `losses` had 3 among 2,600. The default run now asserts a sample of every family. `turns` has 1.5 million worlds, and has only been sampled.
 
 The first model's oracle found 2,196 wrong worlds of the pair in 0.3.0. This one finds more, since it also asks for `up`, holds a replica that is down to still have its target, and checks how old a shown value is.
 

@@ -102,7 +102,8 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A target that moves can be clean and absent for a moment if its next sender fails just then](a-next-sender-that-fails-leaves-a-short-hole.md)
 - [The page for an alert of an outage was lost if the servers came back one after another](a-page-of-an-outage-was-cut-short.md)
-- [A pair that differs in its labels, and also falters, can be miscounted for an interval](a-pair-that-differs-and-falters.md)
+- [A healthy pair can be named while series come and go](a-healthy-pair-is-named.md)
+- [A pair that differed in its labels, and also faltered, could be miscounted for an interval](a-pair-that-differs-and-falters.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](a-pattern-with-no-file-kept-removed-targets.md)

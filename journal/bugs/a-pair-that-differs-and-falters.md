@@ -1,15 +1,15 @@
-# A pair that differs in its labels, and also falters, can be miscounted for an interval (open)
+# A pair that differed in its labels, and also faltered, could be miscounted for an interval
 
 **How it showed.** In about 3% of the enumerated worlds of two replicas that relabel, fail and lose requests, and 8% of those of three senders, a clean answer had both the old and the new series, or lacked one.
 
 **Found by.** `tools/worlds`.
 
-**Cause.** There are three:
+**Cause.** Nothing checked what the splice had published. It went wrong in three main ways:
 
-- A lane publishes a series behind the seal, and the marker that ends its rival's view waits 7.5 s for the rest of the scrape. The answer is corrected then.
-- A newcomer that has shared no series with anybody is nobody's rival, so both views are published. That stays.
-- A published marker hides another lane's value from just before it, and that time is not named. That stays too.
+- A lane published a series behind the seal, and the marker that ends its rival's view waited 7.5 s for the rest of the scrape.
+- A newcomer that had shared no series with anybody was nobody's rival, so both views were published.
+- A published marker hid another lane's value from just before it.
 
-**Fix.** None yet. The first could be named while it waits.
+**Fix.** The verdict [compares what answers show with each sender's view](../one-view.md), and names any time at which it is nobody's.
 
-**Test.** `TestAPairThatDiffersAndFaltersShowsOneView`, which is expected to fail.
+**Test.** `TestAPairThatDiffersAndFaltersShowsOneView`, `TestARelabelledTargetNeverCountsTwice`, and `TestWorlds`.

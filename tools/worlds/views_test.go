@@ -38,6 +38,10 @@ func TestAPairThatDiffersAndFaltersShowsOneView(t *testing.T) {
 		"replica:gro,uplag=-4 replica:ldo,phase=7,lag=25",
 		"replica:rll,uplag=-4 replica:lrg,phase=7,lag=25",
 		"replica:llr,lag=25 replica:lol,phase=3",
+		"replica:or,uplag=4 replica:de,phase=3 count=1",
+		"replica:ro,lag=25 replica:eo,phase=3 count=1",
+		"replica:fr replica:or,phase=7 beside=3",
+		"replica:el replica:ll,phase=7 wide=4 spread=5",
 		"replica:olo,phase=3,joins=1",
 		"collector:fo replica:lo,phase=3,joins=1",
 		"collector:lo,lag=25 collector:lg,phase=3,joins=1",
@@ -66,6 +70,20 @@ func TestARelabelledTargetNeverCountsTwice(t *testing.T) {
 		}
 		if last := answers[len(answers)-1]; last.Caveat != "" || failures != nil {
 			t.Errorf("%s: it ends with %+v; failures: %v", name, last, failures)
+		}
+	}
+}
+
+// If the standby scrapes just before the leader, the splice does name the rest of its last interval under the old labels.
+func TestAPairThatRelabelsTogetherLeavesNoGap(t *testing.T) {
+	family := Family{Patterns: []string{
+		"replica:ll replica:ll,phase=[035] wide=[14] {|spread=5} {|count=1}",
+		"replica:ol replica:ll,phase=[357] wide=[14] {|spread=5} {|count=1}",
+	}}
+	for _, name := range family.Names() {
+		_, record, _ := judge(t, name)
+		if n := slices.IndexFunc(record.History, func(a world.Answer) bool { return a.Caveat != "" }); n >= 0 {
+			t.Errorf("%s: %+v", name, record.History[n])
 		}
 	}
 }

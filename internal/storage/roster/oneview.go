@@ -15,7 +15,8 @@ import (
 // checked here, from the markers that were really published. At each time, for each metric of a target:
 //
 //  1. some one sender has all the series that answers show;
-//  2. a sender's series is out of answers only while they show, in its place, one that the sender lacks.
+//  2. a sender's series is out of answers only while they show, in its place, one that the sender lacks,
+//     or while that sender is merely the first to have seen it.
 //
 // Any other time is named, whatever led to it. With x' for x under new labels, and s for a marker:
 //
@@ -220,7 +221,13 @@ func (c *comparison) nameHidden(v *view, name func(int32, spans)) {
 // a sample then, since the verdict may take that for the step from one sender's times to another's.
 func (c *comparison) timesHidden(v *view, place int) (hidden spans) {
 	column := c.compared[place]
-	for _, part := range v.lives(column).withoutAll(c.shown[place]) {
+	owed := v.lives(column)
+	for _, a := range v.absences {
+		if a.Cause == Gap && a.Series.Has(column) { // It may lie between the last sample and the proof of the end.
+			owed = owed.with(a.Span)
+		}
+	}
+	for _, part := range owed.withoutAll(c.shown[place]) {
 		if part.To <= part.From+c.skew {
 			hidden = append(hidden, part)
 		} else {

@@ -63,7 +63,7 @@ func TestEachKindOfFailureIsCaught(t *testing.T) {
 		Twice:        func(r *world.Record) { r.Published = slices.Insert(r.Published, 1, sampleAt(r, "b", 13)) },
 		Miscounted:   func(r *world.Record) { r.Published = r.Published[:10] },
 		FalseReset:   func(r *world.Record) { r.Published[4].V = 7 },
-		CutChanged:   func(r *world.Record) { r.Reads = []world.Read{{AtCut: &world.Read{Watermark: 1}}} },
+		CutChanged:   func(r *world.Record) { r.Reads = []world.Read{{AtCut: []world.Read{{Watermark: 1}}}} },
 		Unsummarized: func(r *world.Record) { r.Summaries = []world.Summary{{Summarized: "1", Exact: "2"}} },
 		NamedWhole:   func(r *world.Record) { r.History[0].Caveat = "t gap" },
 		Revised:      func(r *world.Record) { r.Reads = []world.Read{{Now: 12, Watermark: 12}} },

@@ -103,9 +103,11 @@ func (o *oracle) windows() {
 // reads checks that answers stay as they were given.
 func (o *oracle) reads() {
 	for _, r := range o.Reads {
-		if again := r.AtCut; again != nil && (again.Watermark != r.Watermark || again.Caveat != r.Caveat || !slices.Equal(again.Samples, r.Samples)) {
-			o.fail(CutChanged, "the cut of %d had %v up to %d (%s), and later %v up to %d (%s)",
-				r.Now, r.Samples, r.Watermark, r.Caveat, again.Samples, again.Watermark, again.Caveat)
+		for _, again := range r.AtCut {
+			if again.Watermark != r.Watermark || again.Caveat != r.Caveat || !slices.Equal(again.Samples, r.Samples) {
+				o.fail(CutChanged, "the cut of %d had %v up to %d (%s), and later %v up to %d (%s)",
+					r.Now, r.Samples, r.Watermark, r.Caveat, again.Samples, again.Watermark, again.Caveat)
+			}
 		}
 		if r.Caveat != "" || !o.punctualFailover() {
 			continue

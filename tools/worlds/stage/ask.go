@@ -58,11 +58,8 @@ func (s *stage) askHistory() {
 			r.Windows = append(r.Windows, world.Window{From: t - 4*longest, To: t, Clean: caveat(a, err) == ""})
 		}
 	}
-	for i, cut := range s.cuts {
-		if cut != "" && s.Restart == 0 && r.Reads[i].Now >= s.Restore {
-			again, _ := s.read(r.Reads[i].Now, cut)
-			r.Reads[i].AtCut = &again
-		}
+	for i := range s.cuts {
+		s.readAgain(i)
 	}
 	s.compareSources(s.now())
 
@@ -73,6 +70,15 @@ func (s *stage) askHistory() {
 	a, err = s.ask(s.selector("", names, `__sender__!=""`)+"[1h]", s.Horizon(), "")
 	s.must(err)
 	r.Lanes = s.samplesBySender(a)
+}
+
+// readAgain repeats one of the record's reads at its cut, unless that may have expired.
+func (s *stage) readAgain(i int) {
+	first := &s.record.Reads[i]
+	if s.cuts[i] != "" && s.Restart == 0 && first.Now >= s.Restore {
+		again, _ := s.read(first.Now, s.cuts[i])
+		first.AtCut = append(first.AtCut, again)
+	}
 }
 
 // ask reads raw samples, withholds nothing, and takes any watermark.

@@ -49,6 +49,9 @@ func (s *stage) pusher(sender int, gateway http.Handler) player {
 func (s *stage) push(sender int, gateway http.Handler, samples []world.Sample) {
 	refusal := s.write(sender, gateway, samples, "")
 	s.delivered(world.Delivery{Now: s.now(), Sender: sender, Samples: samples, Refusal: refusal})
+	if len(s.cuts) > 0 {
+		s.readAgain(len(s.cuts) - 1)
+	}
 }
 
 // neighbour plays a healthy target that has the same instance, and must vouch for nothing. No query selects it.

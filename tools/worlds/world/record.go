@@ -42,7 +42,7 @@ type Read struct {
 	Now, Watermark int
 	Samples        []Sample
 	Caveat         string
-	AtCut          *Read // the same query at the same cut, at the end; nil if the cut may have expired
+	AtCut          []Read // the same query at the same cut: after each push until the next read, and at the end
 }
 
 // A Summary is one query's result from both sources, at one cut.

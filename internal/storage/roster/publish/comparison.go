@@ -43,10 +43,14 @@ func (s *Splice) Comparisons(wanted func(columns []int32) bool, missed absence.S
 }
 
 func (s *Splice) distinct(g *group, missed absence.Set, settled int64) (columns []int32) {
+	oldest := batch.Forever
+	for _, w := range g.writers {
+		oldest = min(oldest, w.first)
+	}
 	var example *column
 	for _, i := range g.columns {
 		c := &s.columns[i]
-		if !missed.Has(i) && c.isUnbrokenLike(cmp.Or(example, c), settled) {
+		if c.first <= max(oldest, settled) && !missed.Has(i) && c.isUnbrokenLike(cmp.Or(example, c), settled) {
 			if example != nil {
 				continue
 			}

@@ -28,7 +28,8 @@
 //
 //  1. Every sample is in its sender's hidden series, or in the published one at a time that the Schedule gives to its sender.
 //  2. A published series has each scrape from one sender, and only grows.
-//  3. The published series of one metric and target are all series that some one sender has.
+//  3. The published series of one metric and target are all series that some one sender has. Where that fails, the
+//     roster finds it from the Breaks and Comparisons, and names the time.
 //  4. A published counter falls no more often than it was reset.
 //  5. Between two successive values of a lane, the published series has a value too, or that time is named.
 //  6. While the leader is punctual, a sample costs no read and no pass over other series.

@@ -52,7 +52,7 @@ func (r *round) nameHoles(q queued, interval int64, f fate) {
 			r.withhold(q, from, min(next.T, q.t+2*interval))
 		case seam && (f == wasSupplied || r.publisher(q.column, last.T) != r.publisher(q.column, next.T)):
 			r.withhold(q, from, next.T)
-		case !last.isValue() && last.T < since && next.isValue() && next.T <= since+leastGap(interval): // A rival has supplied its first scrape.
+		case last.T == batch.Never && next.isValue() && next.T <= since+leastGap(interval): // A rival has supplied its first scrape.
 		case !continued, last.isValue() && next.T > q.t && last.T > q.t-leastGap(interval):
 		case f == wasSupplied && last.T < since: // The rest was for its last value to name.
 			r.withhold(q, max(from, q.t), min(next.T, q.t+interval))
