@@ -142,8 +142,9 @@ func (r *race) open(s *side) *shard.Shard {
 	return core
 }
 
-func planOf(f *world.Fleet) *plan.Plan {
-	var queries []plan.Query
+func planOf(f *world.Fleet) *plan.Plan { return plan.Build(1, queriesOf(f), "instance", nil) }
+
+func queriesOf(f *world.Fleet) (queries []plan.Query) {
 	for _, d := range f.Dashboards() {
 		for _, p := range d.Panels {
 			queries = append(queries, plan.Query{Expr: p.Expr})
@@ -152,7 +153,7 @@ func planOf(f *world.Fleet) *plan.Plan {
 	for _, rule := range f.Rules() {
 		queries = append(queries, plan.Query{Expr: rule.Expr, Urgent: true})
 	}
-	return plan.Build(1, queries, "instance", nil)
+	return queries
 }
 
 func (r *race) step() {
@@ -186,10 +187,8 @@ func (r *race) send(millis int64) {
 	r.now += millis
 	var records [2][][]byte
 	for _, h := range r.producers {
-		if h.epoch == 0 {
-			open := (&batch.Batch{Producer: h.id, Kind: batch.Open, Seq: 1}).AppendTo(nil)
-			records[0], records[1], h.epoch = append(records[0], open), append(records[1], open), 1
-		}
+		open := h.opening()
+		records[0], records[1] = append(records[0], open...), append(records[1], open...)
 		b := h.cut(r.now)
 		records[0] = append(records[0], b.AppendTo(nil))
 		if h.evaluator != nil {
@@ -201,14 +200,27 @@ func (r *race) send(millis int64) {
 	for i, s := range r.sides {
 		s.applying += cpuOf(func() { r.apply(s.first, records[i]) }) + 2*cpuOf(func() { r.apply(s.second, records[i]) })
 		s.bytes += len(slices.Concat(records[i]...))
-		for _, db := range s.stores {
-			if r.now%120_000 == 0 { // About as often as a server makes a checkpoint.
-				mark, err := db.Mark()
-				r.check(err)
-				r.check(errors.Join(mark.Save(rawstore.State{}), db.Compact(r.Context())))
-			}
+		r.checkpoint(s)
+	}
+}
+
+func (r *race) checkpoint(s *side) {
+	for _, db := range s.stores {
+		if r.now%120_000 == 0 { // About as often as a server makes one.
+			mark, err := db.Mark()
+			r.check(err)
+			r.check(errors.Join(mark.Save(rawstore.State{}), db.Compact(r.Context())))
 		}
 	}
+}
+
+// opening returns the batch that opens the producer's stream, the first time.
+func (h *racer) opening() [][]byte {
+	if h.epoch > 0 {
+		return nil
+	}
+	h.epoch = 1
+	return [][]byte{(&batch.Batch{Producer: h.id, Kind: batch.Open, Seq: 1}).AppendTo(nil)}
 }
 
 func (r *race) apply(s *shard.Shard, record [][]byte) {
