@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
 )
@@ -26,6 +27,7 @@ type compiler struct {
 	fed   []int32
 	nodes int
 	annos []Annotation
+	reads []read
 	until time.Time // after which it gives up too
 }
 
@@ -41,6 +43,7 @@ func (c *compiler) compile(e parser.Expr) (k kernel) {
 	case *parser.VectorSelector:
 		if series, ok := c.selected(n); ok {
 			k = &instantKernel{series, n.OriginalOffset.Milliseconds()}
+			c.reads = append(c.reads, read{series, column.Newest, (n.OriginalOffset + engine.Lookback).Milliseconds()})
 		}
 	case *parser.Call:
 		k = c.call(n)
@@ -111,6 +114,8 @@ func (c *compiler) call(call *parser.Call) kernel {
 	if k.per != 0 {
 		c.noteNonCounters(k.series)
 	}
+	k.use = k.useOfColumns()
+	c.reads = append(c.reads, read{k.series, k.use, k.offset + k.span})
 	k.signature = unique.Make(fmt.Sprint(call.Func.Name, k.scalars, k.span, k.offset))
 	return k
 }

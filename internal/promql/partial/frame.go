@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
@@ -30,12 +31,16 @@ type Frame struct {
 	series []promql.Series
 	live   [][]promql.FPoint // each series' floats less its stale markers, once asked for
 
+	columns  *column.Reader // if not nil, it has the samples in place of series
+	unpacked []promql.FPoint
+
 	functionCaches []functionCache
 	shared         []cell
 
 	grid    engine.Grid
 	cells   []cell
 	call    rangeCall
+	rated   bool // a rate or an increase has had a value in this task
 	timing  timing
 	buckets promql.Buckets
 	result  Result
@@ -49,6 +54,7 @@ func (f *Frame) Load(names shape.List, series []promql.Series) {
 	f.names, f.series, f.functionCaches, f.shared = names, series, f.functionCaches[:0], f.shared[:0]
 	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
 	clear(f.live)
+	f.columns = nil
 	f.far.rawStore, f.timing = nil, timing{windows: f.timing.windows}
 }
 
@@ -62,8 +68,8 @@ func (f *Frame) Evaluate(t *Task, g engine.Grid) (r *Result) {
 		}
 	}()
 	f.resetResult(t)
-	f.far.in = f.far.rawStore != nil && t.View.Def.Long()
-	floats := f.far.in || !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
+	f.far.in = f.columns == nil && f.far.rawStore != nil && t.View.Def.Long()
+	floats := f.far.in || f.columns != nil || !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
 	if t.kernel == nil || !floats || !f.runKernel(t, g) {
 		f.resetResult(t)
 		f.result.Err = f.runEngine(t, g)
@@ -81,6 +87,7 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 	r := &f.result
 	r.keys, r.groupOf, r.items, r.step = t.Groups.keys, t.groupOf, t.Groups.items, g.Step
 	f.grid, f.call.annotated, f.watch = g, false, stopwatch{task: t}
+	f.rated = false
 	if k, plain := t.kernel.(*rangeKernel); plain && f.far.in && g.Len() >= manySteps && window.Functions[k.call.Func.Name] != nil {
 		f.pointsFromRawStore(k, window.Functions[k.call.Func.Name], g)
 	} else {
@@ -89,8 +96,7 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 	if f.call.annotated || r.Err != nil {
 		return !f.call.annotated
 	}
-	if len(t.Annotations) > 0 && (len(r.points) > 0 || f.far.in && slices.ContainsFunc(r.cells, func(c cell) bool { return c.ok }) ||
-		slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Floats) > 1 })) {
+	if f.rated || len(r.points) > 0 {
 		r.Annotations = t.Annotations
 	}
 	return true
@@ -106,7 +112,7 @@ func (f *Frame) evalSteps(k kernel, g engine.Grid) {
 
 func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 	r := &f.result
-	value, annos, err := f.evalWithin(t, g, f.queryable(t))
+	value, annos, err := f.evalWithin(t, g, f.queryable(t, g))
 	if err != nil {
 		return err
 	} else if err := f.checkLabels(t, value.(promql.Matrix)); err != nil {

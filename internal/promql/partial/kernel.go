@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/window"
 )
@@ -32,19 +33,6 @@ func (f *Frame) take(n int) []cell {
 	return f.cells[len(f.cells)-n:]
 }
 
-// through counts the points at or before t.
-func through(points []promql.FPoint, t int64) int {
-	lo, hi := 0, len(points)
-	for lo < hi {
-		if mid := int(uint(lo+hi) >> 1); points[mid].T <= t {
-			lo = mid + 1
-		} else {
-			hi = mid
-		}
-	}
-	return lo
-}
-
 // instantKernel is an instant selector.
 type instantKernel struct {
 	series []int32
@@ -64,8 +52,12 @@ func (k *instantKernel) eval(f *Frame, t int64) []cell {
 	}
 	out, t := f.take(len(k.series)), t-k.offset
 	for i, s := range k.series {
+		if f.columns != nil {
+			out[i].v, out[i].ok = f.columns.Latest(s, t-engine.Lookback.Milliseconds(), t)
+			continue
+		}
 		points := f.series[s].Floats
-		if n := through(points, t); n > 0 {
+		if n := column.Count(points, t); n > 0 {
 			p := points[n-1]
 			out[i] = cell{p.F, p.T > t-engine.Lookback.Milliseconds() && !value.IsStaleNaN(p.F)}
 		}

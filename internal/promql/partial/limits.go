@@ -31,6 +31,8 @@ const (
 	// An evaluation has baseTime, and at each step many times what a plain function of its input takes.
 	baseTime, seriesTime, sampleTime = 500 * time.Millisecond, 3 * time.Microsecond, 5 * time.Nanosecond
 	longestTime                      = 15 * time.Second
+	// usualInterval is taken for the milliseconds between samples that have not been counted.
+	usualInterval = 5000
 	// Compiling has baseTime too, and this for each series.
 	compileTime = 20 * time.Microsecond
 
@@ -59,7 +61,11 @@ func overrun(why any) error { return fmt.Errorf("%w: %v", ErrOverrun, why) }
 func (f *Frame) allowance(t *Task, g engine.Grid) time.Duration {
 	var step time.Duration
 	for _, i := range t.Series {
-		step += seriesTime + sampleTime*time.Duration(len(f.series[i].Floats)+len(f.series[i].Histograms))
+		samples := int(t.View.Def.Reach / usualInterval)
+		if f.columns == nil {
+			samples = len(f.series[i].Floats) + len(f.series[i].Histograms)
+		}
+		step += seriesTime + sampleTime*time.Duration(samples)
 	}
 	return min(baseTime+step*time.Duration(g.Len()), cmp.Or(f.maxTime, longestTime))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
 	"vouch/internal/promql/window"
@@ -23,6 +24,7 @@ type rangeKernel struct {
 	call         *parser.Call
 	scalars      []promql.Vector
 	span, offset int64
+	use          column.Use
 	per          float64               // what an increase is divided by, in rate and increase
 	signature    unique.Handle[string] // the same for kernels that differ only in their series
 }
@@ -53,6 +55,12 @@ func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
 }
 
 func (k *rangeKernel) eval(f *Frame, t int64) []cell {
+	out := k.values(f, t)
+	f.rated = f.rated || k.per != 0 && slices.ContainsFunc(out, func(c cell) bool { return c.ok })
+	return out
+}
+
+func (k *rangeKernel) values(f *Frame, t int64) []cell {
 	if function := window.Functions[k.call.Func.Name]; f.far.in && function != nil {
 		return f.fromRawStore(k, function, t)
 	} else if f.far.in {
@@ -78,7 +86,9 @@ func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 
 // over appends a series' value at each step.
 func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []cell {
-	if k.per != 0 {
+	if f.columns != nil {
+		return k.overColumns(dst, f, series, g)
+	} else if k.per != 0 {
 		return k.rates(dst, f, series, g)
 	}
 	return k.calls(dst, f, series, f.withoutMarkers(series), g)
@@ -88,7 +98,7 @@ func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []
 func (k *rangeKernel) calls(dst []cell, f *Frame, series int32, points []promql.FPoint, g engine.Grid) []cell {
 	c, function := &f.call, engine.Function(k.call.Func.Name)
 	c.window[0].Metric, c.helper.LookbackDelta = f.names.Shapes()[series], engine.Lookback // Functions read only the metric's name and type.
-	from, to := through(points, g.Start-k.offset-k.span), through(points, g.Start-k.offset)
+	from, to := column.Count(points, g.Start-k.offset-k.span), column.Count(points, g.Start-k.offset)
 	for t := g.Start; t <= g.End; t += g.Step {
 		for to < len(points) && points[to].T <= t-k.offset {
 			to++
@@ -123,11 +133,11 @@ func (f *Frame) functionCache(signature unique.Handle[string]) []int32 {
 	}
 	const maxFunctionCaches = 64
 	n := len(f.functionCaches)
-	if n == maxFunctionCaches || (n+1)*len(f.series) > maxShared {
+	if n == maxFunctionCaches || (n+1)*f.names.Len() > maxShared {
 		return nil
 	}
 	f.functionCaches = slices.Grow(f.functionCaches, 1)[:n+1]
-	f.functionCaches[n] = functionCache{signature, g, append(f.functionCaches[n].ends[:0], make([]int32, len(f.series))...)}
+	f.functionCaches[n] = functionCache{signature, g, append(f.functionCaches[n].ends[:0], make([]int32, f.names.Len())...)}
 	return f.functionCaches[n].ends
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/window"
 )
@@ -29,7 +30,7 @@ type timedWindow struct {
 // windows with a reset.
 func (k *rangeKernel) rates(dst []cell, f *Frame, series int32, g engine.Grid) []cell {
 	points, m := f.withoutMarkers(series), &f.timing
-	points = points[through(points, g.Start-k.offset-k.span):through(points, g.End-k.offset)]
+	points = column.Within(points, g.Start-k.offset-k.span, g.End-k.offset)
 	sameTimes, resets := m.signature == k.signature && m.grid == g && len(m.points) == len(points), false
 	for i, p := range points {
 		sameTimes = sameTimes && p.T == m.points[i].T

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
@@ -19,8 +20,7 @@ import (
 // A RawStore has all the samples of a frame's series. A definition that reaches far back asks it for
 // what it needs, where the others share what the frame was loaded with.
 type RawStore interface {
-	// Read sets into[i] to the samples of series i after a time and through another.
-	Read(into []promql.Series, after []int64, through int64) error
+	column.Source
 	// Aggregate fills into with each of some series in turn, and calls visit. If ok is false, it has to be read.
 	Aggregate(series []int32, into *window.Series, visit func(series int32, ok bool)) error
 }
@@ -153,11 +153,16 @@ func unread(err error) error {
 }
 
 // queryable gives the engine a task's series.
-func (f *Frame) queryable(t *Task) storage.Queryable {
-	if !f.far.in {
+func (f *Frame) queryable(t *Task, g engine.Grid) storage.Queryable {
+	inMemory := !f.far.in && (f.columns == nil || t.kernel == nil) // Columns have only what the kernel reads.
+	if inMemory {
 		fed := make([]promql.Series, len(t.Series))
 		for i, at := range t.Series {
-			fed[i] = f.series[at]
+			if f.columns != nil {
+				fed[i].Floats = f.columns.Samples(at, g.Start-t.View.Def.Reach, g.End-t.View.Def.Lag)
+			} else {
+				fed[i] = f.series[at]
+			}
 			fed[i].Metric = f.names.At(int(at))
 		}
 		return engine.Memory(fed)

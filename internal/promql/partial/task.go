@@ -35,6 +35,7 @@ type Program struct {
 	Annotations []Annotation
 
 	kernel  kernel
+	reads   []read
 	groupOf []int32 // for each of the kernel's outputs
 }
 
@@ -90,7 +91,7 @@ func (b *Binder) Bind(m plan.Match, series []labels.Labels) (bound Binding) {
 	if k == nil {
 		return Binding{Program: p}
 	}
-	p.kernel, p.Annotations = k, c.annos
+	p.kernel, p.reads, p.Annotations = k, c.reads, c.annos
 	outputs := make([]labels.Labels, k.width())
 	for i := range outputs {
 		outputs[i] = k.labels(i, series)

@@ -43,6 +43,9 @@ func FuzzEachNewStepIsWhatTheEngineGives(f *testing.F) {
 			}
 			s.advance([]int64{5000, 15_000, 15_000, 15_000, 40_000}[s.rng.IntN(5)])
 			must(0, s.Tables().CatchUp())
+			if round > 10 && s.Tables().ColumnBytes() == 0 {
+				t.Fatal("no samples are kept in memory")
+			}
 			for _, e := range s.plan.Entries {
 				if s.rng.IntN(3) == 0 {
 					s.compare(e.View, partial.Floor(s.now-15_000, e.Def.Step))

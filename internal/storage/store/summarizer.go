@@ -87,11 +87,11 @@ func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 	return lookEvery
 }
 
-// SummaryBytes is the memory of the summaries on this server, and of the window caches from which they are computed.
+// SummaryBytes is the memory of the summaries on this server, and of the columns and window caches from which they are computed.
 func (s *Store) SummaryBytes() (bytes int64) {
 	for _, t := range s.handles {
 		if core := t.replica.core.Load(); core != nil {
-			bytes += core.Tables().Status().Bytes
+			bytes += core.Tables().Status().Bytes + core.Tables().ColumnBytes()
 		}
 		if db := t.replica.db.Load(); db != nil {
 			bytes += db.WindowCacheBytes()

@@ -168,6 +168,7 @@ func (t *Tables) review(clock int64) {
 		return
 	}
 	t.shareCores(clock)
+	t.sweepColumns(clock)
 	earliest := clock
 	for _, tb := range t.inOrder() {
 		tb.reads.Add(-(tb.reads.Load() + 3) / 4)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/summary"
@@ -50,20 +51,22 @@ type Job struct {
 	claimed       int64
 	err           error
 	turns         *turns.Task
-	discard       bool // they are only for the caller
+	lapAt, shared time.Duration // when the last unit ended, and what each of a producer's owes for its samples
+	discard       bool          // they are only for the caller
 }
 
 // A piece is a need in hand.
 type piece struct {
 	need
-	fresh, old block.Builder // old has what is to be taken out of the stale extent
-	repairing  bool
-	redo       bool // the repair cannot be done after all
-	overBudget string
-	err        error
-	failure    error // of the expression itself, on some producer's samples
-	took       time.Duration
-	probe      probe
+	fresh, old  block.Builder // old has what is to be taken out of the stale extent
+	repairing   bool
+	fromColumns bool
+	redo        bool // the repair cannot be done after all
+	overBudget  string
+	err         error
+	failure     error // of the expression itself, on some producer's samples
+	took        time.Duration
+	probe       probe
 }
 
 // A unit is one producer's part in a piece.
@@ -80,6 +83,8 @@ type scratch struct {
 	arena      block.Arena
 	units      []unit
 	frame      partial.Frame
+	current    partial.Task
+	columns    column.Reader
 	after      []int64
 	samples    []promql.Series
 	offers     offerReader
@@ -131,6 +136,7 @@ func (j *Job) plan() {
 		}
 	}
 	for _, p := range j.pieces {
+		p.fromColumns = j.isNewStep(p)
 		kind := p.table.view.Def.Merge.Kind
 		p.fresh, p.old = j.arena.NewBuilder(kind, p.grid), j.arena.NewBuilder(kind, p.grid)
 		for i := 0; p.repairing && i < len(p.changes); i++ {
@@ -208,6 +214,7 @@ func (j *Job) Abandon() {
 	j.claim.Release()
 	j.arena.Release()
 	clear(j.units)
+	j.columns.Open(nil, nil, 0)
 	points := 0
 	for _, s := range j.samples[:cap(j.samples)] {
 		points += cap(s.Floats)
@@ -263,15 +270,18 @@ func (j *Job) evaluateTogether(units []unit) {
 	}
 	list.mu.Lock()
 	defer list.mu.Unlock()
-	began := j.stopwatch()
+	j.counts.evaluated.Add(uint64(len(units)))
+	if units = j.evaluateFromColumns(units, list); len(units) == 0 {
+		return
+	}
+	j.startLaps()
 	if err := j.load(units, list); err != nil {
 		for _, u := range units {
 			j.fail(u, err)
 		}
 		return
 	}
-	loaded := j.stopwatch()
-	share := (loaded - began) / time.Duration(len(units))
+	j.spread(len(units))
 	for i, u := range units {
 		if i > 0 && u.position != units[i-1].position {
 			if err := j.goBack(u, list); err != nil {
@@ -281,12 +291,27 @@ func (j *Job) evaluateTogether(units []unit) {
 				return
 			}
 		}
-		j.run(u)
-		began, loaded = loaded, j.stopwatch()
-		u.piece.took += share + loaded - began
-		u.piece.probe.note(u, loaded-began)
+		j.current = j.task(u)
+		j.take(u, j.frame.Evaluate(&j.current, u.grid))
+		j.lap(&u)
 	}
-	j.counts.evaluated.Add(uint64(len(units)))
+}
+
+func (j *Job) startLaps() { j.lapAt, j.shared = j.stopwatch(), 0 }
+
+// spread has the time since the last lap shared by so many units.
+func (j *Job) spread(units int) {
+	now := j.stopwatch()
+	j.shared += (now - j.lapAt) / time.Duration(units)
+	j.lapAt = now
+}
+
+// lap charges a unit with the time since the last.
+func (j *Job) lap(u *unit) {
+	now := j.stopwatch()
+	u.piece.took += j.shared + now - j.lapAt
+	u.piece.probe.note(*u, now-j.lapAt)
+	j.lapAt = now
 }
 
 // fail gives a piece up, unless it is only the past that cannot be read. The others go on.
@@ -343,9 +368,9 @@ func (j *Job) goBack(u unit, list *seriesList) error {
 	return err
 }
 
-func (j *Job) run(u unit) {
-	p, task := u.piece, j.task(u)
-	r := j.frame.Evaluate(&task, u.grid)
+// take puts a unit's result into its piece.
+func (j *Job) take(u unit, r *partial.Result) {
+	p := u.piece
 	switch {
 	case errors.Is(r.Err, partial.ErrOverrun):
 		p.overBudget = r.Err.Error()

@@ -66,6 +66,7 @@ type seriesList struct {
 	common  labels.Labels
 	// lineage is shared by the lists of which each only adds to the one before.
 	lineage uint64
+	columns *keptColumns // of the lineage; nil in a list that one input has to itself
 
 	hashed sync.Once
 	hashes []byte
@@ -222,9 +223,9 @@ func (t *Tables) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 		return old, nil
 	}
 	s := &seriesList{names: c.names, catalog: c, horizon: max(horizon, c.forgotten)}
-	s.lineage = t.lineages.Add(1)
+	s.lineage, s.columns = t.lineages.Add(1), new(keptColumns)
 	if reaches && old.continuesInto(c) {
-		s.lineage, s.horizon = old.lineage, old.horizon
+		s.lineage, s.columns, s.horizon = old.lineage, old.columns, old.horizon
 		s.names = c.names.After(old.forgotten())
 	} else if c.forgotten > horizon {
 		saved, err := t.cfg.Series(p.id, batch.Span{From: horizon, To: c.forgotten})

@@ -59,6 +59,9 @@ type Tables struct {
 	index     producerIndex
 	binder    partial.Binder
 
+	withColumns sync.Map // its keys are the *keptColumns that take memory
+	columnBytes atomic.Int64
+
 	now        atomic.Pointer[publication]
 	version    atomic.Uint64 // of the plan
 	lineages   atomic.Uint64

@@ -1,0 +1,239 @@
+package column
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+)
+
+var (
+	// ErrNotKept means that a series was read which nobody has wanted, or further back than that. The store is still sound.
+	ErrNotKept = errors.New("the samples are not kept in memory")
+	// ErrFull means that the wanted series take more memory than they may.
+	ErrFull = errors.New("there is no room to keep the samples in memory")
+
+	errChanged = errors.New("the samples have changed since they were kept")
+)
+
+// A Source has all of a producer's samples.
+type Source interface {
+	// Read sets into[i] to the samples of series i after a time and through another.
+	Read(into []promql.Series, after []int64, through int64) error
+}
+
+const unasked = math.MaxInt64
+
+// A Reader works on one store after another. The zero value is ready, and keeps its memory.
+//
+// Its reads are of the window (after, through]. They give nothing of use once Err is not nil.
+type Reader struct {
+	store   *Store
+	source  Source
+	err     error
+	located [uses]window // the last of each
+
+	after          []int64
+	samples, spare []promql.Series
+
+	// The page in hand:
+	times     timetable
+	values    values
+	points    []promql.FPoint
+	lastTimes *timetable
+}
+
+// A window says where the samples between two times are. It is found once for all the columns of a scrape.
+type window struct {
+	band           *band
+	after, through int64
+	lo, hi         int32 // it holds for these columns
+	count          int
+	first, last    spot
+}
+
+// A spot is where a sample is.
+type spot struct {
+	page, row int
+	t         int64
+}
+
+// Open turns to the store of a producer that has so many series.
+func (r *Reader) Open(s *Store, source Source, series int) {
+	r.store, r.source, r.err = s, source, nil
+	clear(r.located[:])
+	r.after = slices.Grow(r.after[:0], series)[:series]
+	for i := range r.after {
+		r.after[i] = unasked
+	}
+}
+
+// Err is the first error since Advance.
+func (r *Reader) Err() error { return r.err }
+
+// find returns a series' column and window. The window is nil after an error.
+func (r *Reader) find(use Use, series int32, after, through int64) (int32, *window) {
+	var at place
+	if places := r.store.places[use]; int(series) < len(places) {
+		at = places[series]
+	}
+	b := r.located[use].band
+	if b == nil || b.minutes != at.minutes() {
+		b = r.store.findBand(use, at.minutes())
+	}
+	if at.column() < 0 || after < b.start || through > r.store.through {
+		r.err = cmp.Or(r.err, ErrNotKept)
+		return 0, nil
+	}
+	return at.column(), r.locate(b, at.column(), after, through)
+}
+
+func (r *Reader) locate(b *band, column int32, after, through int64) *window {
+	w := &r.located[b.use]
+	if w.band != b || w.after != after || w.through != through || column < w.lo || column >= w.hi {
+		*w = window{band: b, after: after, through: through, hi: math.MaxInt32}
+		w.measure(column)
+	}
+	return w
+}
+
+func (w *window) measure(column int32) {
+	b := w.band
+	for at := b.pageOf(w.after + 1); at < len(b.pages) && b.startOf(at) < w.through; at++ {
+		offsets, lo, hi := b.pages[at].find(column)
+		w.lo, w.hi = max(w.lo, lo), min(w.hi, hi)
+		start := b.startOf(at)
+		from, to := rowsThrough(offsets, w.after-start), rowsThrough(offsets, w.through-start)
+		if from >= to {
+			continue
+		} else if w.count == 0 {
+			w.first = spot{at, from, start + int64(offsets[from])}
+		}
+		w.last = spot{at, to - 1, start + int64(offsets[to-1])}
+		w.count += to - from
+	}
+}
+
+// rowsThrough counts the offsets up to one, which may lie outside the page.
+func rowsThrough(offsets []int32, offset int64) int {
+	switch {
+	case offset <= 0:
+		return 0
+	case offset >= pageSpan:
+		return len(offsets)
+	}
+	rows, _ := slices.BinarySearch(offsets, int32(offset)+1)
+	return rows
+}
+
+// valuesOf returns those of a page, or nil after an error.
+func (r *Reader) valuesOf(b *band, page int) *values {
+	v := b.pages[page].values
+	if v == nil {
+		if v = r.warm(b, page); v == nil {
+			return nil
+		}
+	}
+	v.used = r.store.through
+	return v
+}
+
+func (r *Reader) point(b *band, column int32, at spot) promql.FPoint {
+	v := r.valuesOf(b, at.page)
+	if v == nil {
+		return promql.FPoint{}
+	}
+	floats := v.of(column)
+	return promql.FPoint{T: at.t, F: floats.at(at.row)}
+}
+
+// Latest returns the value that an instant selector gives, of a series that is wanted as Newest.
+func (r *Reader) Latest(series int32, after, through int64) (_ float64, ok bool) {
+	column, w := r.find(Newest, series, after, through)
+	if w == nil || w.count == 0 || len(w.band.markers.within(column, w.last.t, through)) > 0 {
+		return 0, false
+	}
+	return r.point(w.band, column, w.last).F, true
+}
+
+// AppendLastTwo appends the last two floats, or fewer, of a series that is wanted as Newest. Stale markers do not count.
+func (r *Reader) AppendLastTwo(dst []promql.FPoint, series int32, after, through int64) []promql.FPoint {
+	column, w := r.find(Newest, series, after, through)
+	if w == nil || w.count == 0 {
+		return dst
+	}
+	if w.count > 1 {
+		dst = append(dst, r.point(w.band, column, w.band.before(column, w.last)))
+	}
+	return append(dst, r.point(w.band, column, w.last))
+}
+
+// before finds the sample before another. There must be one.
+func (b *band) before(column int32, at spot) spot {
+	offsets, _, _ := b.pages[at.page].find(column)
+	for at.row == 0 {
+		at.page--
+		offsets, _, _ = b.pages[at.page].find(column)
+		at.row = len(offsets)
+	}
+	return spot{at.page, at.row - 1, b.startOf(at.page) + int64(offsets[at.row-1])}
+}
+
+// A Rise is what rate needs to know of a window.
+type Rise struct {
+	Samples int // The rest is set only if there are two or more.
+	Oldest  promql.FPoint
+	Newest  int64
+	By      float64 // with resets made up for, in Prometheus's order of additions
+}
+
+// Rise returns that of a series that is wanted as Rising.
+func (r *Reader) Rise(series int32, after, through int64) Rise {
+	column, w := r.find(Rising, series, after, through)
+	if w == nil || w.count < 2 {
+		return Rise{}
+	}
+	oldest := r.point(w.band, column, w.first)
+	by := r.point(w.band, column, w.last).F - oldest.F
+	for _, reset := range w.band.resets.within(column, oldest.T, through) {
+		by += reset.F
+	}
+	return Rise{w.count, oldest, w.last.t, by}
+}
+
+// AppendFloats appends those of a series that is wanted Whole, less stale markers.
+func (r *Reader) AppendFloats(dst []promql.FPoint, series int32, after, through int64) []promql.FPoint {
+	column, w := r.find(Whole, series, after, through)
+	if w == nil || w.count == 0 {
+		return dst
+	}
+	for at := w.first.page; at <= w.last.page; at++ {
+		p := w.band.pages[at]
+		offsets, _, _ := p.find(column)
+		row := 0
+		if at == w.last.page {
+			offsets = offsets[:w.last.row+1]
+		}
+		if at == w.first.page {
+			row = w.first.row
+		}
+		dst = p.values.appendRows(dst, column, row, w.band.startOf(at), offsets[row:])
+	}
+	return dst
+}
+
+// Samples is AppendFloats with the stale markers, into new memory.
+func (r *Reader) Samples(series int32, after, through int64) []promql.FPoint {
+	column, w := r.find(Whole, series, after, through)
+	if w == nil {
+		return nil
+	}
+	markers := w.band.markers.within(column, after, through)
+	points := r.AppendFloats(make([]promql.FPoint, 0, w.count+len(markers)), series, after, through)
+	for _, marker := range markers {
+		points = slices.Insert(points, Count(points, marker.T), marker)
+	}
+	return points
+}

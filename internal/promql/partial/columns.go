@@ -1,0 +1,68 @@
+package partial
+
+import (
+	"vouch/internal/promql/column"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
+	"vouch/internal/promql/window"
+)
+
+// A read is what one of a kernel's selectors takes from its series.
+type read struct {
+	series []int32
+	use    column.Use
+	reach  int64
+}
+
+// SuitsColumns reports whether a definition's windows are near enough, and its steps frequent enough, to be worth keeping in memory.
+func SuitsColumns(def *plan.Definition) bool {
+	return def.Reach <= column.LongestReach && def.Lag >= 0 && def.Step < engine.LongStep
+}
+
+// WantIn has a store keep all that the task reads.
+func (t *Task) WantIn(s *column.Store) {
+	if t.kernel == nil {
+		s.Want(t.Series, column.Whole, t.View.Def.Reach)
+	}
+	for _, r := range t.reads {
+		s.Want(r.series, r.use, r.reach)
+	}
+}
+
+// LoadColumns points the frame at samples that are kept in memory. Its results are of no use once the reader has an error.
+// The raw store is for a kernel that has to leave a task to the engine.
+func (f *Frame) LoadColumns(names shape.List, columns *column.Reader, rawStore RawStore) {
+	f.LoadFrom(names, nil, rawStore)
+	f.columns = columns
+}
+
+func (k *rangeKernel) useOfColumns() column.Use {
+	switch k.call.Func.Name {
+	case "rate", "increase":
+		return column.Rising
+	case "irate", "idelta", "last_over_time", "present_over_time":
+		return column.Newest
+	}
+	return column.Whole
+}
+
+// overColumns is over for a frame that has columns.
+func (k *rangeKernel) overColumns(dst []cell, f *Frame, series int32, g engine.Grid) []cell {
+	if k.use == column.Whole {
+		f.unpacked = f.columns.AppendFloats(f.unpacked[:0], series, g.Start-k.offset-k.span, g.End-k.offset)
+		return k.calls(dst, f, series, f.unpacked, g)
+	}
+	for t := g.Start; t <= g.End; t += g.Step {
+		from, to := t-k.offset-k.span, t-k.offset
+		if k.use == column.Newest {
+			f.unpacked = f.columns.AppendLastTwo(f.unpacked[:0], series, from, to)
+			dst = k.calls(dst, f, series, f.unpacked, engine.Grid{Start: t, End: t, Step: g.Step})
+		} else if rise := f.columns.Rise(series, from, to); rise.Samples > 1 {
+			dst = append(dst, cell{rise.By * window.Extrapolation(rise.Oldest, rise.Newest, rise.Samples, rise.By, from, to, k.per), true})
+		} else {
+			dst = append(dst, cell{})
+		}
+	}
+	return dst
+}

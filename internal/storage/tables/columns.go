@@ -1,0 +1,182 @@
+package tables
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"vouch/internal/promql/column"
+	"vouch/internal/promql/partial"
+	"vouch/internal/wire/batch"
+)
+
+// These are in milliseconds, but for the first.
+const (
+	mostStepsFromColumns = 8
+	// columnsIdle is how long columns last unused, and how old a step may be to use them.
+	columnsIdle = 6 * 60_000
+	// Columns start afresh after one to two columnsLife, without the series that no view reads any more.
+	columnsLife = 30 * 60_000
+	// columnsRest is how long a producer goes without columns, once they could not be filled.
+	columnsRest = 2 * 60_000
+)
+
+// keptColumns are the recent samples of one lineage of a producer's series, as of a position.
+type keptColumns struct {
+	mu       sync.Mutex    // guards all, and is held while they are read
+	store    *column.Store // or nil
+	position uint64
+	series   int   // in the longest list that it has been used with
+	renewAt  int64 // when to make another store
+	bytes    int64
+}
+
+// ColumnBytes is the memory of the samples that are kept from one step to the next.
+func (t *Tables) ColumnBytes() int64 { return t.columnBytes.Load() }
+
+// columnRoom is what a shard's columns may take, besides its summaries.
+func (b Budget) columnRoom() int64 { return b.ShardBytes / 2 }
+
+func (t *Tables) resize(c *keptColumns, bytes int) {
+	t.columnBytes.Add(int64(bytes) - c.bytes)
+	c.bytes = int64(bytes)
+}
+
+func (t *Tables) dropColumns(c *keptColumns, until int64) {
+	c.store, c.renewAt = nil, until
+	t.resize(c, 0)
+}
+
+// sweepColumns frees those that no job has used lately: their producer or lineage has ended, or another replica computes.
+func (t *Tables) sweepColumns(clock int64) {
+	for key := range t.withColumns.Range {
+		c := key.(*keptColumns)
+		if !c.mu.TryLock() {
+			continue
+		}
+		if c.store != nil && c.store.Through() < clock-columnsIdle {
+			t.dropColumns(c, clock)
+		}
+		if c.store == nil {
+			t.withColumns.Delete(c)
+		}
+		c.mu.Unlock()
+	}
+}
+
+// suitsColumns reports whether a unit is of the steps that follow one another as samples arrive.
+func (j *Job) suitsColumns(u *unit) bool {
+	return u.piece.fromColumns && u.claim == nil
+}
+
+func (j *Job) isNewStep(p *piece) bool {
+	isNew := !p.repairing && !j.discard && p.grid.Len() <= mostStepsFromColumns && p.grid.Start > j.clock()-columnsIdle
+	return isNew && partial.SuitsColumns(p.table.view.Def)
+}
+
+// evaluateFromColumns computes the units that a producer's columns can serve, and returns the others.
+func (j *Job) evaluateFromColumns(units []unit, list *seriesList) (left []unit) {
+	first, last := batch.Forever, batch.Never
+	for i := range units {
+		if u := &units[i]; j.suitsColumns(u) {
+			first, last = min(first, u.grid.Start), max(last, u.grid.End)
+		}
+	}
+	c := list.columns
+	if c == nil || first > last {
+		return units
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	producer := units[0].feeder
+	if list.names.Len() < c.series || !j.bringToPosition(c, producer, first) {
+		return units
+	}
+	source, err := j.cfg.Samples(j.position, producer.id, list.names, list.refs)
+	if err != nil {
+		return units
+	}
+	c.series = list.names.Len()
+	j.columns.Open(c.store, source, c.series)
+	room := int(j.budget.columnRoom() - j.ColumnBytes() + c.bytes)
+	advance := func() error {
+		j.frame.LoadColumns(list.names, &j.columns, source)
+		defer j.spread(len(units))
+		return j.columns.Advance(last, room)
+	}
+	j.startLaps()
+	err = advance()
+	left = units[:0]
+	for i := range units {
+		done := false
+		if err == nil {
+			done, err = j.runFromColumns(&units[i], c.store)
+		}
+		if errors.Is(err, column.ErrNotKept) { // A series or a view is new, and most likely others are too.
+			j.want(units[i:], c.store)
+			if err = advance(); err == nil {
+				done, err = j.runFromColumns(&units[i], c.store)
+			}
+		}
+		if !done {
+			left = append(left, units[i])
+		}
+	}
+	if err != nil { // The raw store has the last word on what can be read.
+		j.dropColumns(c, j.clock()+columnsRest)
+	} else {
+		j.resize(c, c.store.Trim(first))
+	}
+	return left
+}
+
+// bringToPosition makes the columns true of the job's position, for the steps from one on. It reports whether there are any.
+func (j *Job) bringToPosition(c *keptColumns, f *feeder, step int64) bool {
+	clock := j.clock()
+	if j.position < c.position {
+		return false
+	}
+	if c.store != nil {
+		late, known := j.changeLog.of([]*feeder{f}, search{after: c.position, last: j.position, through: c.store.Through()})
+		outlived := clock >= c.renewAt || c.store.Through() < clock-columnsIdle
+		if !known || outlived || j.cfg.Roster.Retains(c.position) != nil {
+			j.dropColumns(c, clock)
+		} else if len(late) > 0 {
+			c.store.Rewind(late[0].first)
+		}
+	}
+	// A tenth of the room is left for those that exist to grow in.
+	if c.store == nil && clock >= c.renewAt && j.ColumnBytes() < j.budget.columnRoom()/10*9 {
+		c.store = column.NewStore(int(f.index), step)
+		c.renewAt = clock + columnsLife + int64(f.index)*37_000%columnsLife
+		j.withColumns.Store(c, nil)
+	}
+	c.position = j.position
+	return c.store != nil
+}
+
+func (j *Job) want(units []unit, store *column.Store) {
+	for u := range slices.Values(units) {
+		if j.suitsColumns(&u) {
+			task := j.task(u)
+			task.WantIn(store)
+		}
+	}
+}
+
+func (j *Job) runFromColumns(u *unit, store *column.Store) (done bool, _ error) {
+	if !j.suitsColumns(u) || u.grid.Start < store.Earliest() {
+		return false, nil
+	}
+	j.current = j.task(*u)
+	if store.HasHistograms(j.current.Series) {
+		return false, nil
+	}
+	r := j.frame.Evaluate(&j.current, u.grid)
+	if err := j.columns.Err(); err != nil {
+		return false, err
+	}
+	j.take(*u, r)
+	j.lap(u)
+	return true, nil
+}
