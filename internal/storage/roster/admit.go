@@ -100,7 +100,10 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 		return v
 	}
 	in := &r.intake
-	*in = intake{producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, columns: columns, names: names, samples: in.samples[:0]}
+	*in = intake{producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, columns: columns, names: names, samples: in.samples[:0], steady: in.steady[:0]}
+	in.at = timeOfPiece(&b.Samples)
+	in.list = p.lists.find(b.Samples.Digest, r.position)
+	r.takeSteady(in)
 	r.sift(in)
 	if b.Oversized {
 		r.noteOversized(in)
@@ -108,8 +111,8 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 	if names != nil {
 		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, len(p.columns))
 		r.adoptScopes(p, columns)
+		in.list = p.lists.find(b.Samples.Digest, r.position)
 	}
-	in.list = p.lists.find(b.Samples.Digest, r.position)
 	r.describe(b.Metadata)
 	if b.Imported {
 		r.noteImport(p, b.Import)
@@ -117,7 +120,7 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 
 	// A certificate that names a producer gives its newest sample, so every query node must have that before the ack.
 	named := p.slow() || len(p.verdict)+len(p.absences)+len(p.refused)+len(r.noted) > 0
-	if len(in.samples) > 0 {
+	if len(in.samples)+len(in.steady) > 0 {
 		r.noteOrigin(in)
 	}
 	if in.sender != nil {
@@ -139,7 +142,7 @@ func (r *Roster) passToLane(in *intake) {
 		p.Foreign = max(p.Foreign, p.Through)
 	}
 	r.recallPast(p, in.samples)
-	learner.Begin(in.sender.Lane, b, in.columns, in.samples)
+	learner.Begin(in.sender.Lane, b, in.columns, in.samples, len(in.steady))
 	r.hearAddresses(in)
 	learner.Unsure = r.dropReplays(in)
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
@@ -166,7 +169,7 @@ func (r *Roster) passToLane(in *intake) {
 	r.change.mayWait = outcome.MayWait
 	if outcome.MayWait {
 		r.noteUnjudged(p, in.sender, learner.Events)
-		r.change.settlesLater = p.maySettleLater(in.samples)
+		r.change.settlesLater = p.maySettleLater(in)
 	}
 	if outcome.Review && outcome.MayWait {
 		p.Changed = true

@@ -35,15 +35,18 @@ type intake struct {
 	list     *seriesList     // nil unless the producer keeps it
 	columns  []int32         // of the batch's series, or -1 where the producer has none
 	names    []labels.Labels // of those, unless its list was known
-	samples  []Sample
-	unsaved  []Sample // those that the store has refused
+	at       int64           // see timeOfPiece
+	steady   []int32         // the places in the batch of the samples that takeSteady has taken, in order
+	samples  []Sample        // the others
+	unsaved  []Sample        // those that the store has refused
 
-	doubtful bool // some sample may have been sent before
-	crowded  bool // there is no room for its sender
-	refused  int
-	reasons  []string
-	ending   int            // series that the batch ends, or -1 until a limit makes it matter
-	failures map[int64]bool // nil until needed; see hasFailure
+	doubtful                    bool // some sample may have been sent before
+	notedPublished, notedHidden bool // see notePiece
+	crowded                     bool // there is no room for its sender
+	refused                     int
+	reasons                     []string
+	ending                      int            // series that the batch ends, or -1 until a limit makes it matter
+	failures                    map[int64]bool // nil until needed; see hasFailure
 }
 
 // sift applies the limits, and adds the new series.
@@ -56,8 +59,13 @@ func (r *Roster) sift(in *intake) {
 	}
 	late := r.limits.LateFor(in.batch)
 	oldest, newest := r.clock-late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
-	next := 0
+	next, steady := 0, in.steady
 	for i, end := range all.Ends {
+		if len(steady) > 0 && steady[0] == int32(i) {
+			steady = steady[1:]
+			next++
+			continue
+		}
 		// These take time by the length of the series' labels, so they are worked out once, and not for each sample.
 		var l, brief labels.Labels
 		var unenrolled string

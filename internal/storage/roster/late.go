@@ -52,6 +52,8 @@ type lateLog struct {
 	dropped uint64        // the position of the last that was cut off
 	bytes   int
 	kept    []keptMark // in order
+
+	pieces pieceLog
 }
 
 // appendHoles appends the holes that some samples of one series go into, in order. The series has no sample after last,
@@ -147,12 +149,13 @@ func (b *lateBatch) each(visit func(labels.Labels, []batch.Span)) {
 // trimLate drops what no position needs any more. While the rest is over the limit, the producer
 // that has most gives up its oldest.
 func (r *Roster) trimLate(limit int) {
-	if r.lateBytes == 0 {
+	if len(r.producers) == 0 {
 		return
 	}
 	var largest *lateLog
 	for _, p := range r.producers {
 		r.dropLate(&p.late, func(b *lateBatch) bool { return b.position <= min(r.oldest, r.lateWanted) })
+		p.late.pieces.expire(min(r.oldest, r.lateWanted))
 		if largest == nil || p.late.bytes > largest.bytes {
 			largest = &p.late
 		}

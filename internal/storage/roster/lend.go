@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
@@ -15,7 +16,8 @@ import (
 // keeps those for as long as the log has their records, and saves them with its checkpoint.
 
 // maxSavedLate bounds what that adds to a checkpoint. A producer that does not fit is lent only as of later positions.
-const maxSavedLate = 8 << 20
+// Pieces take far more there than in memory, and get only a part of it.
+const maxSavedLate, maxSavedPieces = 8 << 20, 1 << 20
 
 // LateMask returns a mask that hides only a producer's late samples since a position, which need not be kept.
 // Like any mask, it holds for the samples that have been read by the time it is made.
@@ -37,8 +39,19 @@ func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 	e.PutUvarint64(max(from, r.lendsFrom.Load()))
 	for _, p := range r.producers {
 		batches, dropped, size := p.late.batches, p.late.dropped, p.late.bytes
+		if newest := p.late.pieces.newest.Load(); newest > from && e.Len()-len(checkpoint) > maxSavedPieces {
+			dropped = max(dropped, newest)
+		} else if newest > from {
+			pieces, expired := p.late.pieces.batches(from, batch.Forever)
+			for i := range pieces {
+				size += pieces[i].size()
+			}
+			dropped = max(dropped, expired)
+			batches = append(pieces, batches...)
+			slices.SortStableFunc(batches, byPosition)
+		}
 		for len(batches) > 0 && (batches[0].position <= from || e.Len()-len(checkpoint)+size > maxSavedLate) {
-			batches, dropped, size = batches[1:], batches[0].position, size-batches[0].size()
+			batches, dropped, size = batches[1:], max(dropped, batches[0].position), size-batches[0].size()
 		}
 		e.PutUvarint64(dropped)
 		e.PutUvarint(len(batches))

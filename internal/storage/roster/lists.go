@@ -2,9 +2,9 @@ package roster
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -25,6 +25,7 @@ type seriesList struct {
 	columns []int32
 	used    uint64 // the position of its last use
 	saved   savedBatches
+	repeats bool // some series is in it twice
 }
 
 // seriesLists are in order of their digests.
@@ -34,8 +35,20 @@ type seriesLists struct {
 }
 
 func (l *seriesLists) search(digest batch.Digest) (int, bool) {
-	i := sort.Search(len(l.all), func(i int) bool { return string(l.all[i].digest[:]) >= string(digest[:]) })
+	// Digests are spread evenly, so this guess is near, and spares most of a bisection's cache misses.
+	i := int(binary.BigEndian.Uint16(digest[:])) * len(l.all) >> 16
+	for i > 0 && !isBefore(&l.all[i-1].digest, &digest) {
+		i--
+	}
+	for i < len(l.all) && isBefore(&l.all[i].digest, &digest) {
+		i++
+	}
 	return i, i < len(l.all) && l.all[i].digest == digest
+}
+
+func isBefore(a, b *batch.Digest) bool {
+	one, other := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])
+	return one < other || one == other && binary.BigEndian.Uint64(a[8:]) < binary.BigEndian.Uint64(b[8:])
 }
 
 // find returns nil for a digest that is not known.
@@ -53,6 +66,7 @@ func (l *seriesLists) remember(list seriesList, series int) {
 	if _, known := l.search(list.digest); known || len(list.columns) == 0 || slices.Contains(list.columns, -1) {
 		return
 	}
+	list.repeats = len(slices.Compact(slices.Sorted(slices.Values(list.columns)))) < len(list.columns)
 	l.columns += len(list.columns)
 	for len(l.all) == maxSeriesLists || len(l.all) >= listsPerSeries && l.columns > listsPerSeries*series {
 		oldest := slices.MinFunc(l.all, func(a, b seriesList) int { return cmp.Compare(a.used, b.used) })

@@ -25,6 +25,8 @@ type Mask struct {
 	producer *Producer
 	position uint64
 	lends    bool                     // see LateMask
+	pieces   uint64                   // how many of its pieces have been seen,
+	piecesTo uint64                   // among them all up to this position
 	seen     uint64                   // of the producer's late batches
 	series   map[string]*maskedSeries // by the bytes of its labels, as no hash may stand for a series
 	key      []byte
@@ -90,6 +92,11 @@ func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
 			return nil, err
 		}
 	}
+	if m.producer != nil && m.producer.late.pieces.count.Load() != m.pieces {
+		if err := m.catchUpPieces(); err != nil {
+			return nil, err
+		}
+	}
 	if m.series == nil {
 		return nil, nil
 	}
@@ -125,6 +132,25 @@ func (m *Mask) catchUp() error {
 		}
 	}
 	m.asked, m.found = labels.EmptyLabels(), nil
+	return nil
+}
+
+func (m *Mask) catchUpPieces() error {
+	l := &m.producer.late.pieces
+	count, newest := l.count.Load(), l.newest.Load()
+	if newest > m.position {
+		batches, dropped := l.batches(max(m.position, m.piecesTo), max(m.Through, m.kept))
+		if m.position < dropped {
+			return ErrExpired
+		}
+		for i := range batches {
+			batches[i].each(m.hide)
+		}
+		m.piecesTo = newest - 1
+		m.asked = labels.EmptyLabels()
+		m.found = nil
+	}
+	m.pieces = count
 	return nil
 }
 

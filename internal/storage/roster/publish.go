@@ -71,6 +71,13 @@ func (p *published) transitioned(to *published) bool {
 	return to.Seal < p.Seal || p.delay != to.delay && max(p.delay, to.delay).millis() > leastDelay
 }
 
+// repeats reports whether readers would learn nothing from it.
+func (p published) repeats(old *published) bool {
+	p.position = old.position
+	p.derived = old.derived
+	return p == *old
+}
+
 // A changeLog lists the producers that something happened to, so that a reader can catch up
 // without looking at everyone.
 type changeLog struct {
@@ -120,7 +127,11 @@ func (r *Roster) Publish() {
 		if p.recatalog {
 			item.catalog = p.catalog(item.catalog)
 		}
-		b.items, p.touched, p.recatalog = append(b.items, item), false, false
+		p.touched = false
+		p.recatalog = false
+		if !isPublished(r.published, p) || !item.repeats(&r.published[p.Index]) {
+			b.items = append(b.items, item)
+		}
 	}
 	delta := keptDelta{clock: r.clock}
 	if n := len(r.publications); n > 0 {

@@ -72,10 +72,11 @@ func (r *Roster) putOff(p *Producer) bool {
 
 // maySettleLater reports whether what a piece has given the splice to decide can wait for the next sweep of the timers, since
 // no answer covers it yet. Deciding on a new series or a marker takes a pass over the others of its metric.
-func (p *Producer) maySettleLater(samples []Sample) bool {
+func (p *Producer) maySettleLater(in *intake) bool {
 	undecided := p.splice != nil && p.splice.Due() <= p.Clock
 	awaited := p.state == Live && !p.slow() && p.lateDelay == 0
-	return undecided && awaited && len(p.columns) > modestSeries && lane.SpanOf(samples).From >= p.complete
+	return undecided && awaited && len(p.columns) > modestSeries && lane.SpanOf(in.samples).From >= p.complete &&
+		(len(in.steady) == 0 || in.at > p.complete)
 }
 
 // isBeyondSeal reports whether every answer that covers an event names its producer.

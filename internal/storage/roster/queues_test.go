@@ -175,7 +175,7 @@ func (s *queuedShard) checkUnshown(t *testing.T, p *published, sample *queuedSam
 }
 
 // TestQueuesThatStall holds every position to the promises, for senders that split each scrape and lose nothing. A second
-// replica of the shard restarts now and then, and must publish the same bytes.
+// replica of the shard restarts now and then, takes no shortcut for steady series, and must publish the same bytes.
 func TestQueuesThatStall(t *testing.T) {
 	for seed := range uint64(*queueSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -187,6 +187,7 @@ func TestQueuesThatStall(t *testing.T) {
 			}
 			scrapes := queuedScrapes(rng, series)
 			s, twin, mirror := newQueuedShard(), newQueuedShard(), NewMirror("instance")
+			twin.log.NoShortcuts = true
 			var unshown []*queuedSample
 			turn := 0
 			record := func(now int64, piece *queuedPiece) {
@@ -221,6 +222,10 @@ func TestQueuesThatStall(t *testing.T) {
 					if err != nil {
 						t.Fatal(err)
 					}
+					if !bytes.Equal(s.Checkpoint(), twin.Checkpoint()) {
+						t.Fatalf("at %d, the replicas' checkpoints differ", s.clock-start)
+					}
+					restored.log.NoShortcuts = true
 					twin.open(restored)
 				}
 			}

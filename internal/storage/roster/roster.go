@@ -73,13 +73,15 @@ type Roster struct {
 	err      error
 
 	// For the batch in hand. They keep their memory for the next.
-	intake         intake
-	separation     sources.Separation // of the batch in hand
-	learner        lane.Intake
-	change         change
-	straight, kept []Sample
-	columns        []int32
-	refs           []storage.SeriesRef
+	intake                     intake
+	separation                 sources.Separation // of the batch in hand
+	learner                    lane.Intake
+	change                     change
+	straight, kept             []Sample
+	straightPlaces, keptPlaces []int32
+	steadySample               Sample
+	columns                    []int32
+	refs                       []storage.SeriesRef
 
 	hosts     map[string]usage
 	fullUntil map[uint64]int64 // by the hashes in FullHosts
@@ -209,7 +211,8 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 // tellLanes must follow each change to what lanes know of their shard.
 func (r *Roster) tellLanes() {
 	r.log = lane.Log{Position: r.position, Clock: r.clock, Listening: r.listening, Outages: r.outages, Restored: int64(r.epochFloor),
-		Wait: r.limits.Wait.Milliseconds(), Late: r.limits.Late.Milliseconds(), Ahead: r.limits.Ahead.Milliseconds(), MaxSeries: r.limits.MaxSeries}
+		Wait: r.limits.Wait.Milliseconds(), Late: r.limits.Late.Milliseconds(), Ahead: r.limits.Ahead.Milliseconds(), MaxSeries: r.limits.MaxSeries,
+		NoShortcuts: r.log.NoShortcuts}
 }
 
 // Position is that of the current record.

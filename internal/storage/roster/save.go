@@ -53,10 +53,12 @@ type change struct {
 	born         []int32
 	unjudged     []lane.Event // see putoff.go
 	from         int64        // the oldest sample that has been published, or unrevised
-	published    int          // samples
+	published    int          // series that have gained samples
 	revises      bool         // an answer that has been given may change
 	mayWait      bool         // see lane.Outcome
 	settlesLater bool         // see maySettleLater
+	steady       bool         // all of the batch was
+	hold         int64        // that of the splice before such a batch
 	reviewed     bool
 }
 
@@ -87,7 +89,9 @@ func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, ref
 	if len(samples) == 0 {
 		return
 	}
-	r.noteLate(p, nil, samples)
+	if from == nil || !r.notePiece(&r.intake, nil) {
+		r.noteLate(p, nil, samples)
+	}
 	span := batch.Span{From: batch.Forever, To: batch.Never}
 	for i := range samples {
 		s := &samples[i]
@@ -103,8 +107,15 @@ func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, ref
 		c.last = max(c.last, s.T)
 		span = batch.Span{From: min(span.From, s.T-1), To: max(span.To, s.T)}
 	}
-	if span.From > span.To {
-		return
+	if span.From < span.To {
+		r.notePublished(p, from, r.columnsOf(samples), span)
+	}
+}
+
+// notePublished follows the storing of samples in some published series. from is nil if the roster has decided on them.
+func (r *Roster) notePublished(p *Producer, from *sender, columns []int32, span batch.Span) {
+	if span.From+1 < p.earliest || span.To > p.Through {
+		r.touch(p)
 	}
 	p.earliest = min(p.earliest, span.From+1)
 	p.Through = max(p.Through, span.To)
@@ -115,11 +126,10 @@ func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, ref
 		p.Foreign = max(p.Foreign, span.To)
 	}
 	late := span.From < p.seal || p.state != Live
-	r.change.published += len(samples)
+	r.change.published += len(columns)
 	r.change.from = min(r.change.from, span.From+1)
 	r.change.revises = r.change.revises || late
-	r.touch(p)
-	r.tell(p, evidence.Effect{Kind: evidence.Published, Columns: r.columnsOf(samples), Span: span, Late: late})
+	r.tell(p, evidence.Effect{Kind: evidence.Published, Columns: columns, Span: span, Late: late})
 }
 
 // put stores a sample under a sender's name, or in the published series if that is empty, and keeps the reference up to date.

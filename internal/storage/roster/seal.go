@@ -95,9 +95,11 @@ func (r *Roster) retire(p *Producer) {
 // conclude follows whatever has changed a producer's lanes. It publishes what is due, and adds the lanes up to the producer's
 // state, its absences and its seal.
 func (r *Roster) conclude(p *Producer) {
-	if r.change.mayWait && r.putOff(p) {
+	switch {
+	case r.isUnmoved(p):
+	case r.change.mayWait && r.putOff(p):
 		r.touch(p)
-	} else {
+	default:
 		r.addUpLanes(p)
 	}
 	r.listChange(p)

@@ -227,14 +227,14 @@ func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error))
 		return
 	}
 	lane.Sort(samples)
-	if more := int(samples[len(samples)-1].Series) + 1 - len(from.hidden); more > 0 {
-		from.hidden = append(from.hidden, make([]storage.SeriesRef, more)...)
-	}
+	from.makeHidden(samples[len(samples)-1].Series)
 	span := lane.SpanOf(samples)
 	for i := range samples { // That was of all its samples, of which the one before may have been published.
 		samples[i].SameHole = samples[i].SameHole && len(r.straight) == 0
 	}
-	r.noteLate(p, from, samples)
+	if !r.notePiece(in, from) {
+		r.noteLate(p, from, samples)
+	}
 	r.noteKept(p, span.To)
 	for i := range samples {
 		s := &samples[i]
@@ -245,11 +245,22 @@ func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error))
 	if in.batch.Kind == batch.Sequenced { // The collector's partials have them.
 		p.Foreign = max(p.Foreign, span.To)
 	}
+	r.tellKept(p, r.columnsOf(samples), span)
+}
+
+// makeHidden makes room for the references of the sender's own series, up to a column.
+func (s *sender) makeHidden(column int32) {
+	if more := int(column) + 1 - len(s.hidden); more > 0 {
+		s.hidden = append(s.hidden, make([]storage.SeriesRef, more)...)
+	}
+}
+
+func (r *Roster) tellKept(p *Producer, columns []int32, span batch.Span) {
 	late := span.From < p.seal || p.state != Live
 	if late {
 		p.revisedAt = r.position
 	}
-	r.tell(p, evidence.Effect{Kind: evidence.Kept, Columns: r.columnsOf(samples), Span: span, Late: late})
+	r.tell(p, evidence.Effect{Kind: evidence.Kept, Columns: columns, Span: span, Late: late})
 }
 
 // decide publishes what has waited and is now due, and the stale markers of the series that lanes have ended without one.

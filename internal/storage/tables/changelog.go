@@ -21,7 +21,8 @@ type change struct {
 type changeEntry struct {
 	change
 	position uint64
-	previous int // the number of the same producer's entry before it, or 0
+	repeated uint64 // the last position with the same change, as each piece of a scrape makes
+	previous int    // the number of the same producer's entry before it, or 0
 }
 
 // Nearly all samples are newer than every step that was computed before they came. A page of entries
@@ -29,10 +30,11 @@ type changeEntry struct {
 const pageEntries = 64
 
 type page struct {
-	entries []changeEntry
-	first   int64
-	floor   int64 // the earliest first of this page and all later ones
-	clock   int64 // at its last entry
+	entries  []changeEntry
+	first    int64
+	floor    int64  // the earliest first of this page and all later ones
+	clock    int64  // at its last entry
+	repeated uint64 // the latest of this page and all earlier ones
 }
 
 // A changeLog lists the changes for as long as the raw samples can be read as they were before them.
@@ -49,6 +51,10 @@ type changeLog struct {
 func (j *changeLog) add(l changeEntry, clock int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	if j.repeat(l) {
+		return
+	}
+	l.repeated = l.position
 	if n := len(j.pages); n == 0 || len(j.pages[n-1].entries) == pageEntries {
 		j.pages = append(j.pages, page{entries: make([]changeEntry, 0, pageEntries), first: batch.Forever, floor: batch.Forever})
 	}
@@ -56,13 +62,36 @@ func (j *changeLog) add(l changeEntry, clock int64) {
 	j.newest = append(j.newest, make([]int, max(0, int(l.producer)+1-len(j.newest)))...)
 	l.previous, j.newest[l.producer] = j.newest[l.producer], j.dropped+(len(j.pages)-1)*pageEntries+len(p.entries)+1
 	p.entries, p.first, p.clock = append(p.entries, l), min(p.first, l.first), clock
+	p.repeated = l.position
 	for i := len(j.pages) - 1; i >= 0 && j.pages[i].floor > l.first; i-- {
 		j.pages[i].floor = l.first
 	}
 	for j.pages[0].clock < clock-roster.CutLife.Milliseconds() {
-		j.start = j.pages[0].entries[pageEntries-1].position
+		j.start = j.pages[0].repeated
 		j.pages[0], j.pages, j.dropped = page{}, j.pages[1:], j.dropped+pageEntries
 	}
+}
+
+// repeat prolongs a producer's last entry, if that is recent and has the same change. A search then finds it between
+// any two positions in its time, which can only cost an evaluation.
+func (j *changeLog) repeat(l changeEntry) bool {
+	const recentPages = 256
+	if int(l.producer) >= len(j.newest) {
+		return false
+	}
+	n := j.newest[l.producer] - j.dropped - 1
+	if n < 0 || n/pageEntries < len(j.pages)-recentPages {
+		return false
+	}
+	last := &j.pages[n/pageEntries].entries[n%pageEntries]
+	if last.change != l.change {
+		return false
+	}
+	last.repeated = l.position
+	for i := n / pageEntries; i < len(j.pages) && j.pages[i].repeated < l.position; i++ {
+		j.pages[i].repeated = l.position
+	}
+	return true
 }
 
 // A search is for the changes between two positions that reach back to a time.
@@ -72,12 +101,12 @@ type search struct {
 }
 
 func (s search) finds(l *changeEntry) bool {
-	return l.first <= s.through && s.after < l.position && l.position <= s.last
+	return l.first <= s.through && s.after < l.repeated && l.position <= s.last
 }
 
 // firstPage returns the first that can have an entry for the search. The caller holds the lock.
 func (j *changeLog) firstPage(s search) int {
-	return sort.Search(len(j.pages), func(i int) bool { return j.pages[i].entries[len(j.pages[i].entries)-1].position > s.after })
+	return sort.Search(len(j.pages), func(i int) bool { return j.pages[i].repeated > s.after })
 }
 
 // reaching yields the entries of the pages that can have one for the search. The caller holds the lock.
@@ -133,7 +162,7 @@ func (j *changeLog) of(feeders []*feeder, s search) (changes []change, known boo
 		}
 		for n := j.newest[f.index] - j.dropped - 1; n >= 0; {
 			l := &j.pages[n/pageEntries].entries[n%pageEntries]
-			if l.position <= s.after {
+			if l.repeated <= s.after {
 				break
 			} else if s.finds(l) {
 				found.add(l.change)

@@ -65,6 +65,7 @@ type members struct {
 	Shapes []shape
 	Spans  []bundle.Span // of their samples
 
+	filled  bundle.Slots // those that are not vacant
 	owner   *producer
 	metrics filter // of the metric names in their shapes
 }
@@ -103,7 +104,7 @@ func (c *Catalog) Has(ref storage.SeriesRef) bool {
 }
 
 func (m *members) has(slot int) bool {
-	return m != nil && slot < len(m.Shapes) && m.Shapes[slot] != vacant
+	return m != nil && m.filled.Has(slot)
 }
 
 func (c *Catalog) members(id bundle.ID) *members {
@@ -211,6 +212,7 @@ func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 func (c *Catalog) place(m *members, slot int, rest labels.Labels) {
 	s := c.intern(rest)
 	m.Shapes[slot] = s
+	m.filled |= 1 << slot
 	m.metrics |= filterOf(rest.Get(model.MetricNameLabel))
 	at, _ := m.owner.search(s)
 	m.owner.byShape = slices.Insert(m.owner.byShape, at, entry{s, m.ID, uint8(slot)})
@@ -241,6 +243,7 @@ func (c *Catalog) index(p *producer) {
 		m.owner = p
 		for slot, s := range m.Shapes {
 			if s != vacant {
+				m.filled |= 1 << slot
 				p.byShape = append(p.byShape, entry{s, m.ID, uint8(slot)})
 				m.metrics |= filterOf(c.shapes[s].Get(model.MetricNameLabel))
 			}

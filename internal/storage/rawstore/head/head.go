@@ -10,54 +10,30 @@ import (
 	"vouch/internal/storage/rawstore/bundle"
 )
 
-const (
-	slabFloats = 4096
-	runBytes   = 24
-)
+const slabFloats = 4096
 
-// A run is floats that came one after another: a scrape's, in neighbouring slots at one time, or
-// history's, in one slot at a steady interval.
-type run struct {
-	t        int64
-	interval int32 // zero for a scrape
-	slab     uint32
-	at       uint16
-	count    uint16
-	slot     uint8
-}
-
-// extend takes one more float into the run, if it follows on.
-func (r *run) extend(slot int, t int64) bool {
-	gap := t - r.t
-	switch {
-	case r.interval == 0 && gap == 0 && slot == int(r.slot)+int(r.count):
-	case slot != int(r.slot) || t <= r.t:
-		return false
-	case r.count == 1 && gap == int64(int32(gap)):
-		r.interval = int32(gap)
-	case gap != int64(r.interval)*int64(r.count):
-		return false
-	}
-	r.count++
-	return true
-}
-
-// contents are one bundle's samples. The slices are only appended to.
+// contents are one bundle's samples. The slices are only appended to, but a row may gain slots.
 type contents struct {
-	slots      bundle.Slots
 	runs       []run
+	newest     int64 // of their floats
+	slots      bundle.Slots
 	histograms []bundle.Sample
 }
 
 // A Head is safe for concurrent use.
 type Head struct {
-	mu      sync.RWMutex // guards everything. What has been added never changes, and is read without it.
+	mu      sync.RWMutex // guards everything. A float that has been added never changes, and is read without it.
 	bundles map[bundle.ID]*contents
-	slabs   []*[slabFloats]float64
+	slabs   slabs
 	floats  int
 	bytes   int
 	span    bundle.Span
 }
+
+type slabs []*[slabFloats]float64
+
+// from returns the floats from a place to the end of its slab.
+func (s slabs) from(at uint32) []float64 { return s[at/slabFloats][at%slabFloats:] }
 
 // New returns an empty head.
 func New() *Head { return &Head{bundles: map[bundle.ID]*contents{}, span: bundle.Never} }
@@ -66,38 +42,77 @@ func New() *Head { return &Head{bundles: map[bundle.ID]*contents{}, span: bundle
 func (h *Head) Add(samples []bundle.Sample) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var (
-		current bundle.ID
-		c       *contents
-		open    *run // no reader has seen it yet
-	)
-	for _, s := range samples {
-		id, slot := bundle.Of(s.Ref)
+	var current bundle.ID
+	var c *contents
+	for len(samples) > 0 {
+		first := &samples[0]
+		id, slot := bundle.Of(first.Ref)
 		if id != current {
-			current, c, open = id, h.contentsOf(id), nil
+			current = id
+			c = h.contentsOf(id)
 		}
 		c.slots |= 1 << slot
-		h.span = h.span.Union(bundle.Span{First: s.T, Last: s.T})
-		if s.H != nil {
-			c.histograms, h.bytes = append(c.histograms, s), h.bytes+s.H.Size()
-			continue
+		n := 1
+		if first.H != nil {
+			c.histograms = append(c.histograms, *first)
+			h.bytes += first.H.Size()
+		} else if n = lengthOfColumn(samples); n > 1 {
+			h.addColumn(c, samples[:n])
+		} else {
+			n = h.addRow(c, samples)
 		}
-		slab, at := h.floats/slabFloats, h.floats%slabFloats
-		if at == 0 {
-			h.slabs, open = append(h.slabs, new([slabFloats]float64)), nil
-		}
-		if open == nil || !open.extend(slot, s.T) {
-			c.runs = append(c.runs, run{t: s.T, slab: uint32(slab), at: uint16(at), count: 1, slot: uint8(slot)})
-			open, h.bytes = &c.runs[len(c.runs)-1], h.bytes+runBytes
-		}
-		h.slabs[slab][at], h.floats = s.F, h.floats+1
+		h.span = h.span.Union(bundle.Span{First: first.T, Last: samples[n-1].T})
+		samples = samples[n:]
 	}
+}
+
+func (h *Head) addColumn(c *contents, samples []bundle.Sample) {
+	_, slot := bundle.Of(samples[0].Ref)
+	column := run{t: samples[0].T, interval: int32(samples[1].T - samples[0].T), slots: 1 << slot, room: bundle.Slots(len(samples))}
+	floats := h.slabs.from(h.begin(c, column, len(samples)).at)
+	for i := range samples {
+		floats[i] = samples[i].F
+	}
+	c.newest = max(c.newest, samples[len(samples)-1].T)
+}
+
+// addRow takes as many of the first samples as can share a row, and counts them.
+func (h *Head) addRow(c *contents, samples []bundle.Sample) int {
+	slots := slotsOfRow(samples)
+	t := samples[0].T
+	row := c.rowFor(t, slots)
+	if row == nil {
+		room := slots | c.companions(t, slots)
+		row = h.begin(c, run{t: t, room: room}, room.Len())
+	}
+	floats := h.slabs.from(row.at)
+	for i := range slots.Len() {
+		_, slot := bundle.Of(samples[i].Ref)
+		floats[row.room.Rank(slot)] = samples[i].F
+	}
+	row.slots |= slots
+	c.slots |= slots
+	c.newest = max(c.newest, t)
+	return slots.Len()
+}
+
+// begin adds a run, with room for so many floats in one slab.
+func (h *Head) begin(c *contents, r run, floats int) *run {
+	if h.floats+floats > len(h.slabs)*slabFloats {
+		h.floats = len(h.slabs) * slabFloats
+		h.slabs = append(h.slabs, new([slabFloats]float64))
+	}
+	r.at = uint32(h.floats)
+	h.floats += floats
+	h.bytes += runBytes
+	c.runs = append(c.runs, r)
+	return &c.runs[len(c.runs)-1]
 }
 
 func (h *Head) contentsOf(id bundle.ID) *contents {
 	c := h.bundles[id]
 	if c == nil {
-		c = new(contents)
+		c = &contents{newest: bundle.Never.Last}
 		h.bundles[id] = c
 	}
 	return c
@@ -126,20 +141,22 @@ func (h *Head) Bundles() []bundle.ID {
 
 // Read adds the wanted samples to a read buffer. It never fails.
 func (h *Head) Read(r *bundle.ReadBuffer) error {
-	h.mu.RLock()
 	var c contents
+	runs := make([]run, 0, 48)
+	h.mu.RLock()
 	if found := h.bundles[r.ID]; found != nil {
 		c = *found
 	}
-	slabs, span := h.slabs, h.span
+	wanted, slabs := c.slots&r.During(h.span), h.slabs
+	for _, run := range c.runs {
+		if run.slots&wanted != 0 {
+			runs = append(runs, run)
+		}
+	}
 	h.mu.RUnlock()
 
-	wanted := c.slots & r.During(span)
-	if wanted == 0 {
-		return nil
-	}
-	for _, run := range c.runs {
-		run.read(r, wanted, slabs[run.slab][run.at:][:run.count])
+	for i := range runs {
+		runs[i].read(r, wanted, slabs.from(runs[i].at))
 	}
 	for _, s := range c.histograms {
 		if _, slot := bundle.Of(s.Ref); wanted.Has(slot) && r.Spans[slot].HasHistogram(s.T) {
@@ -147,21 +164,4 @@ func (h *Head) Read(r *bundle.ReadBuffer) error {
 		}
 	}
 	return nil
-}
-
-func (r run) read(into *bundle.ReadBuffer, wanted bundle.Slots, floats []float64) {
-	first := int(r.slot)
-	if r.interval == 0 {
-		for slot := range (wanted & ((1<<r.count - 1) << first)).All() {
-			if into.Spans[slot].Has(r.t) {
-				into.Points[slot].AddFloat(r.t, floats[slot-first])
-			}
-		}
-	} else if wanted.Has(first) {
-		for i, f := range floats {
-			if t := r.t + int64(i)*int64(r.interval); into.Spans[first].Has(t) {
-				into.Points[first].AddFloat(t, f)
-			}
-		}
-	}
 }

@@ -54,7 +54,7 @@ func (s Sample) outcome() scrapes.Outcome {
 
 // hearUps takes a batch's samples of up, and whatever else it says of scrapes.
 func (in *Intake) hearUps() {
-	if len(in.Samples) > 0 {
+	if len(in.Samples)+in.carried > 0 {
 		in.confined = in.batch.Confined
 	}
 	for i := 0; len(in.ups) > 0 && i < len(in.Samples); i++ {

@@ -97,6 +97,7 @@ type Intake struct {
 	notes     []batch.Note // by series, then time
 	stamped   absence.Set  // the series that have notes on their scrapes
 	datedBack absence.Set  // those that are dated far back, and have missed no scrape
+	carried   int          // the samples that were steady
 	starts    bool         // some sample is a Start
 	early     bool         // a sample has come out of turn
 	filled    bool         // a sample has shrunk an absence
@@ -130,9 +131,12 @@ type Event struct {
 	T      int64
 }
 
-// Begin takes a batch's samples, whose series the lane must have.
-func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Sample) {
+// Begin takes a batch's samples, whose series the lane must have. So many more were steady, and have been carried on.
+func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Sample, steady int) {
 	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0], full: in.full, Events: in.Events[:0]}
+	in.carried = steady
+	in.news = steady > 0
+	in.original = steady > 0
 	in.join()
 	Sort(samples)
 	in.takeHint()
@@ -219,7 +223,7 @@ func (in *Intake) Finish() Outcome {
 		in.heard = in.Clock
 	}
 	if in.news || in.filled {
-		in.unreviewed += int64(len(in.Samples))
+		in.unreviewed += int64(len(in.Samples) + in.carried)
 	}
 	return Outcome{News: in.news || in.strayNews, MayWait: in.mayWait(), Review: in.reopened || in.news && !in.mayPutOffReview()}
 }

@@ -24,6 +24,8 @@ type Log struct {
 
 	Wait, Late, Ahead int64 // see roster.Limits
 	MaxSeries         int
+
+	NoShortcuts bool // for the tests that compare steady.go with the whole way
 }
 
 // Times are the limits that may differ from one producer to the next.

@@ -52,6 +52,14 @@ func (l *Lane) Standing(column int32) publish.Standing {
 	return standing
 }
 
+// Last is that of Standing.
+func (l *Lane) Last(column int32) int64 {
+	if !l.Has(column) {
+		return batch.Never
+	}
+	return l.at(column).last
+}
+
 // scrapeInterval is the former one while the pace is in doubt. A sender that loses every other scrape looks
 // slower than it is, and that is just when another's samples are needed.
 func (s *series) scrapeInterval() int64 { return min(s.interval(), cmp.Or(int64(s.former), MaxGap)) }

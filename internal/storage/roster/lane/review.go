@@ -114,7 +114,8 @@ func (l *Lane) end(i int32, at int64) {
 // only if enough samples have come for that, and to pay for it. Failing only the second, the next timer sees to it.
 type review struct {
 	*Lane
-	now, overdue int64
+	now, overdue  int64
+	punctualAfter int64 // a steady series that is due after this is well in time
 
 	timely, late bool  // some series is well in time; one that was waited for has become overdue
 	waiting      int   // series that were waited for
@@ -139,6 +140,10 @@ const (
 // Review follows a lane's news, or one of its timers. Only news can make it live. accompanied says that another lane is live.
 func (l *Lane) Review(news, accompanied bool) {
 	v := review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
+	v.punctualAfter = batch.Forever
+	if l.HasSteadyScrapes() {
+		v.punctualAfter = v.now - v.overdue*3/4
+	}
 	v.judged = l.judge()
 	v.lapsed = batch.Never
 	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery || l.Shared && l.Changed && (l.isSilent() || l.Sender.Kind == evidence.Import)
@@ -196,6 +201,12 @@ func (v *review) weighAll() {
 		if s.status == ended {
 			continue
 		}
+		if _, punctual := v.punctual(s); punctual {
+			v.timely = true
+			v.waiting++
+			shortest = min(shortest, int64(s.gaps[0]))
+			continue
+		}
 		if v.Shared && v.proves && (s.status > delayed || v.state != Live) && v.yields(i) {
 			continue
 		}
@@ -226,6 +237,12 @@ func (v *review) seal(accompanied bool) {
 	l.holders = 0
 	for i, s := range l.all {
 		if s.status > overdue || s.has(leftOut) {
+			continue
+		}
+		if due, punctual := v.punctual(s); punctual && live {
+			l.delay = max(l.delay, s.delay)
+			l.young = false
+			v.hold(s, shortOf(s.last, int64(s.gaps[0])), due)
 			continue
 		}
 		mark, due := l.expectOf(i)

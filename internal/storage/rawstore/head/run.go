@@ -1,0 +1,110 @@
+package head
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"vouch/internal/storage/rawstore/bundle"
+)
+
+const (
+	runBytes = 32
+	// recentRuns bounds the search for a row. A bundle's first scrape in a head may take a run for each slot.
+	recentRuns = bundle.Size + 2
+	// longestColumn bounds what is wasted at the end of a slab.
+	longestColumn = slabFloats / 16
+)
+
+// A run is some of a bundle's floats, side by side. A row has one scrape's, by slot. A column has one slot's history, at a steady interval.
+//
+// A scrape comes in pieces, each with a few scattered slots. So its first piece leaves room in the row for the slots
+// that the scrape before had, and the other pieces fill that.
+type run struct {
+	t        int64
+	slots    bundle.Slots // that have a float
+	room     bundle.Slots // in a row, the slots that have a place. In a column, the number of floats
+	at       uint32
+	interval int32 // zero for a row
+}
+
+// lengthOfColumn counts the first samples that can be one.
+func lengthOfColumn(samples []bundle.Sample) int {
+	n := 1
+	for ; n < min(len(samples), longestColumn); n++ {
+		s, before := &samples[n], &samples[n-1]
+		if s.Ref != before.Ref || s.H != nil || s.T <= before.T {
+			break
+		}
+		if gap := uint64(s.T - before.T); gap > math.MaxInt32 || gap != uint64(samples[1].T-samples[0].T) {
+			break
+		}
+	}
+	return n
+}
+
+// slotsOfRow returns those of the first samples that can be in one.
+func slotsOfRow(samples []bundle.Sample) (slots bundle.Slots) {
+	first, _ := bundle.Of(samples[0].Ref)
+	for i := range samples {
+		s := &samples[i]
+		id, slot := bundle.Of(s.Ref)
+		if id != first || s.T != samples[0].T || s.H != nil || slots.Has(slot) {
+			break
+		}
+		slots |= 1 << slot
+	}
+	return slots
+}
+
+func (c *contents) recent() []run { return c.runs[max(0, len(c.runs)-recentRuns):] }
+
+// rowFor returns a row that has room for some slots at a time, or nil. It must follow all their other samples, which keep their order.
+func (c *contents) rowFor(t int64, slots bundle.Slots) *run {
+	recent := c.recent()
+	for i := len(recent) - 1; i >= 0 && t <= c.newest && recent[i].slots&slots == 0; i-- {
+		if r := &recent[i]; r.t == t && r.interval == 0 && slots&^r.room == 0 {
+			return r
+		}
+	}
+	return nil
+}
+
+// companions returns the slots that were in the last scrape of some others, and have no place at a time yet.
+func (c *contents) companions(t int64, slots bundle.Slots) (all bundle.Slots) {
+	last := t
+	for _, r := range slices.Backward(c.recent()) {
+		if r.slots&slots != 0 {
+			last = r.t
+			break
+		}
+	}
+	var placed bundle.Slots
+	for _, r := range c.recent() {
+		switch {
+		case r.interval != 0:
+		case r.t == t || r.t > last:
+			placed |= r.room
+		case r.t == last:
+			all |= r.slots
+		}
+	}
+	return all &^ placed
+}
+
+func (r *run) read(into *bundle.ReadBuffer, wanted bundle.Slots, floats []float64) {
+	if r.interval == 0 {
+		for slot := range (wanted & r.slots).All() {
+			if into.Spans[slot].Has(r.t) {
+				into.Points[slot].AddFloat(r.t, floats[r.room.Rank(slot)])
+			}
+		}
+		return
+	}
+	slot := bits.TrailingZeros64(uint64(r.slots))
+	for i, f := range floats[:r.room] {
+		if t := r.t + int64(i)*int64(r.interval); into.Spans[slot].Has(t) {
+			into.Points[slot].AddFloat(t, f)
+		}
+	}
+}

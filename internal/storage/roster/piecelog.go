@@ -1,0 +1,171 @@
+package roster
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/promql/shape"
+	"vouch/internal/wire/batch"
+)
+
+// Every piece of a scrape but the first is late, in the sense of late.go. A lateBatch for each would take 50 times the memory of
+// the roster's other state. But a piece is a known list of series and one time, so two bytes can record it.
+
+// runBytes bounds what a reader of a recent position has to decode.
+const runBytes = 1024
+
+// A pieceLog lists a producer's pieces that did not raise its Through. None of a piece's series had a sample from its time on.
+type pieceLog struct {
+	mu      sync.Mutex  // guards the next two. The roster's lock would hold up every reader of the shard
+	runs    []*pieceRun // by their first positions
+	dropped uint64      // the last position of any that has expired
+
+	count  atomic.Uint64 // of all pieces that were ever added
+	newest atomic.Uint64 // the position of the last
+}
+
+// A pieceRun is some pieces of the published series, or of one sender's hidden ones. Each is
+//
+//	distance from the last position    place among the lists<<1 | has another time    that time's distance, if so
+type pieceRun struct {
+	names      shape.List
+	renumbered uint64
+	sender     string
+	lists      [][]int32 // only appended to, like the next
+	entries    []byte
+	position   uint64 // of the last piece
+	t          int64  // likewise
+}
+
+// A piece is what a pieceRun says of one.
+type piece struct {
+	position uint64
+	columns  []int32
+	t        int64
+}
+
+// notePiece is noteLate for all of the batch in hand. It reports false, and does nothing, unless that is a piece which is new to its series.
+func (r *Roster) notePiece(in *intake, hiddenBy *sender) bool {
+	p, noted, sender, through := in.producer, &in.notedPublished, "", in.producer.Through
+	if hiddenBy != nil {
+		noted = &in.notedHidden
+		sender = hiddenBy.Name
+		through = p.late.keptAt(r.position)
+	}
+	if *noted || in.at > through {
+		*noted = true
+		return true
+	}
+	if in.list == nil || in.at <= p.Forgotten {
+		return false
+	}
+	for _, column := range in.list.columns {
+		if hiddenBy == nil && p.columns[column].last >= in.at || hiddenBy != nil && hiddenBy.Last(column) >= in.at {
+			return false
+		}
+	}
+	p.late.pieces.add(p, sender, piece{r.position, in.list.columns, in.at})
+	*noted = true
+	return true
+}
+
+func (l *pieceLog) add(p *Producer, sender string, one piece) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	run := l.openRun(p, sender)
+	run.names = p.Labels.List
+	place := slices.IndexFunc(run.lists, func(list []int32) bool { return &list[0] == &one.columns[0] })
+	if place < 0 {
+		place = len(run.lists)
+		run.lists = append(run.lists, one.columns)
+	}
+	run.entries = binary.AppendUvarint(run.entries, one.position-run.position)
+	run.entries = binary.AppendUvarint(run.entries, uint64(place)<<1|uint64(bit(one.t != run.t)))
+	if one.t != run.t {
+		run.entries = binary.AppendVarint(run.entries, one.t-run.t)
+	}
+	run.position = one.position
+	run.t = one.t
+	l.newest.Store(one.position)
+	l.count.Add(1)
+}
+
+func (l *pieceLog) openRun(p *Producer, sender string) *pieceRun {
+	for _, run := range slices.Backward(l.runs) {
+		if run.sender != sender {
+			continue
+		}
+		if run.renumbered == p.renumbered && len(run.entries)+3*binary.MaxVarintLen64 <= runBytes {
+			return run
+		}
+		break
+	}
+	run := &pieceRun{sender: sender, renumbered: p.renumbered}
+	l.runs = append(l.runs, run)
+	return run
+}
+
+// expire drops the runs that only positions before oldest would need.
+func (l *pieceLog) expire(oldest uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.runs = slices.DeleteFunc(l.runs, func(run *pieceRun) bool {
+		if run.position <= oldest {
+			l.dropped = max(l.dropped, run.position)
+		}
+		return run.position <= oldest
+	})
+}
+
+// batches returns, in order, a lateBatch for each piece after a position that has samples up to a time.
+// They are complete from dropped on.
+func (l *pieceLog) batches(after uint64, through int64) (all []lateBatch, dropped uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, run := range l.runs {
+		if run.position <= after {
+			continue
+		}
+		for one := range run.pieces {
+			if one.position > after && one.t <= through {
+				all = append(all, run.batchOf(one))
+			}
+		}
+	}
+	slices.SortStableFunc(all, byPosition)
+	return all, l.dropped
+}
+
+func byPosition(a, b lateBatch) int { return cmp.Compare(a.position, b.position) }
+
+func (run *pieceRun) pieces(yield func(piece) bool) {
+	var one piece
+	for rest := run.entries; len(rest) > 0; {
+		distance, n := binary.Uvarint(rest)
+		head, m := binary.Uvarint(rest[n:])
+		rest = rest[n+m:]
+		if head&1 != 0 {
+			later, n := binary.Varint(rest)
+			rest = rest[n:]
+			one.t += later
+		}
+		one.position += distance
+		one.columns = run.lists[head>>1]
+		if !yield(one) {
+			return
+		}
+	}
+}
+
+func (run *pieceRun) batchOf(one piece) lateBatch {
+	b := lateBatch{position: one.position, clock: one.t, from: batch.Forever, names: run.names, sender: run.sender}
+	holes, before := []batch.Span{{From: one.t - 1, To: batch.Forever}}, int32(0)
+	for i, column := range slices.Sorted(slices.Values(one.columns)) {
+		b.add(column-before, holes, i > 0)
+		before = column
+	}
+	return b
+}
