@@ -23,23 +23,6 @@ const (
 	silenceMargin = 60 * time.Millisecond
 )
 
-// A Heartbeat may be lost, delayed or overtaken.
-type Heartbeat struct {
-	From  string          `json:"from"`
-	Sent  time.Duration   `json:"sent"`
-	Hears map[string]Echo `json:"hears"` // the nodes that it is in contact with
-	// Young says that it has just started, and that an earlier process may have been in contact with others.
-	Young bool `json:"young,omitempty"`
-	// Asks says that a query waits for the echo, so that it should be sent at once.
-	Asks bool `json:"asks,omitempty"`
-}
-
-// An Echo promises a node that its contact will not be broken within Silence of one of its heartbeats.
-type Echo struct {
-	Sent    time.Duration `json:"sent"`    // as in that heartbeat
-	Session time.Duration `json:"session"` // changes whenever contact has been broken
-}
-
 // Contacts is what one process knows from heartbeats. The times that it is given must never go back.
 type Contacts struct {
 	name    string
@@ -77,10 +60,12 @@ func NewContacts(name string, now, offset time.Duration) *Contacts {
 
 // Heartbeat returns the one to send now.
 func (c *Contacts) Heartbeat(now time.Duration) Heartbeat {
-	h := Heartbeat{From: c.name, Sent: c.offset + now, Hears: map[string]Echo{}, Young: now < c.started+Silence}
+	h := Heartbeat{From: c.name, Sent: c.offset + now, Young: now < c.started+Silence}
+	const usualEchoBytes = 32
+	h.Hears = make(Echoes, 0, usualEchoBytes*len(c.peers))
 	for name, p := range c.peers {
-		if now < p.heard+Silence {
-			h.Hears[name] = Echo{p.last.Sent, p.session}
+		if p.inContact(now) {
+			h.Hears = h.Hears.with(name, Echo{p.last.Sent, p.session})
 		}
 	}
 	return h
@@ -97,7 +82,7 @@ func (c *Contacts) Hear(h Heartbeat, now time.Duration) {
 		p.session = c.offset + now
 	}
 	p.last, p.heard, p.echoed = h, now, -1
-	if echo, ok := h.Hears[c.name]; ok && c.offset <= echo.Sent && echo.Sent <= c.offset+now {
+	if echo, ok := h.Hears.of(c.name); ok && c.offset <= echo.Sent && echo.Sent <= c.offset+now {
 		if echo.Session != p.theirs {
 			p.theirs, p.since = echo.Session, now
 			p.leads, p.leadsFrom = [2]time.Duration{h.Sent - now, h.Sent - now}, now
@@ -125,7 +110,7 @@ type Spans struct {
 
 // Spans returns those of the members, this node included. Every node that acknowledges must count these among the members.
 func (c *Contacts) Spans(members []string) Spans {
-	spans := Spans{others: len(members) / 2}
+	spans := Spans{all: make([]Span, 0, len(members)), others: len(members) / 2}
 	for _, name := range members {
 		if p := c.peers[name]; p != nil && p.echoed >= 0 {
 			spans.all = append(spans.all, Span{name, p.since, p.echoed + Silence - silenceMargin, p.echoed, p.last.Sent - min(p.leads[0], p.leads[1])})
@@ -189,7 +174,7 @@ func (s Spans) TickAfter(began time.Duration) time.Duration {
 // Revoked calls f for each node that all the other members have lost contact with. No tick that it sent up to the
 // time that is given to f can give it a lease any more: each of them has said so since, and will begin a new session.
 func (c *Contacts) Revoked(members []string, now time.Duration, f func(name string, through time.Duration)) {
-	if now < c.started+Silence {
+	if now < c.started+Silence || c.hearsAll(members, now) {
 		return
 	}
 	// One that has been removed may not know it, and so may keep up a contact that another still counts on.
@@ -202,7 +187,7 @@ func (c *Contacts) Revoked(members []string, now time.Duration, f func(name stri
 	}
 	slices.Sort(candidates)
 	for _, name := range slices.Compact(candidates) {
-		if p := c.peers[name]; name == c.name || p != nil && now < p.heard+Silence {
+		if name == c.name || c.peers[name].inContact(now) {
 			continue
 		}
 		through := now
@@ -217,12 +202,24 @@ func (c *Contacts) Revoked(members []string, now time.Duration, f func(name stri
 	}
 }
 
+// hearsAll reports whether this node is in contact with all the members, and with all who have been.
+func (c *Contacts) hearsAll(members []string, now time.Duration) bool {
+	for _, p := range c.peers {
+		if !p.inContact(now) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(members, func(name string) bool { return name != c.name && c.peers[name] == nil })
+}
+
+func (p *contact) inContact(now time.Duration) bool { return p != nil && now < p.heard+Silence }
+
 // lostContact returns a time after which the peer has said that it does not hear a node, or a negative one.
 func (p *contact) lostContact(name string) time.Duration {
 	if p == nil || p.last.Young {
 		return -1
 	}
-	if _, hears := p.last.Hears[name]; hears {
+	if _, hears := p.last.Hears.of(name); hears {
 		return -1
 	}
 	return p.echoed

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,7 +87,7 @@ func (s *Store) sendHeartbeat(asks bool, peers ...string) {
 	defer s.contacts.mu.Unlock()
 	heartbeat := s.contacts.known.Heartbeat(now())
 	heartbeat.Asks = asks
-	data, _ := json.Marshal(heartbeat) // Plain values cannot fail.
+	data := heartbeat.Encode()
 	for _, peer := range peers {
 		if peer == "" {
 			s.cfg.Log.Announce(s.topic(heartbeatTopic), data)
@@ -108,12 +107,14 @@ func (s *Store) sendHeartbeats(ctx context.Context) {
 // hearHeartbeat is given this node's own too.
 func (s *Store) hearHeartbeat(data []byte) {
 	var heartbeat lease.Heartbeat
-	if json.Unmarshal(data, &heartbeat) != nil {
+	if heartbeat.Decode(data) != nil {
 		return
 	}
 	// Others may not know yet of a member that is joining, and may already have forgotten one that is leaving.
-	var members, settled []string
-	for _, m := range s.cfg.Log.Members() {
+	all := s.cfg.Log.Members()
+	members := make([]string, 0, len(all))
+	settled := make([]string, 0, len(all))
+	for _, m := range all {
 		members = append(members, m.Name)
 		if !m.Joining && !m.Leaving {
 			settled = append(settled, m.Name)

@@ -1,0 +1,83 @@
+package lease
+
+import (
+	"encoding/binary"
+	"time"
+
+	"vouch/internal/wire/codec"
+)
+
+// A Heartbeat may be lost, delayed or overtaken. On the wire, a field is a uvarint length and that many bytes:
+//
+//	flags   sent  from   hears
+//	1 byte  8     field  field
+type Heartbeat struct {
+	From  string
+	Sent  time.Duration
+	Hears Echoes
+	// Young says that it has just started, and that an earlier process may have been in contact with others.
+	Young bool
+	// Asks says that a query waits for the echo, so that it should be sent at once.
+	Asks bool
+}
+
+const (
+	youngFlag = 1 << iota
+	asksFlag
+)
+
+// Encode returns the heartbeat as it is sent.
+func (h Heartbeat) Encode() []byte {
+	var flags byte
+	if h.Young {
+		flags |= youngFlag
+	}
+	if h.Asks {
+		flags |= asksFlag
+	}
+	const fixedBytes = 16
+	dst := make([]byte, 0, fixedBytes+len(h.From)+len(h.Hears))
+	dst = append(dst, flags)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Sent))
+	dst = codec.AppendField(dst, h.From)
+	return codec.AppendField(dst, h.Hears)
+}
+
+// Decode keeps parts of src, which must not change afterwards.
+func (h *Heartbeat) Decode(src []byte) error {
+	d := codec.NewDecoder(src)
+	flags := d.Byte()
+	h.Young = flags&youngFlag != 0
+	h.Asks = flags&asksFlag != 0
+	h.Sent = time.Duration(d.Le64())
+	h.From = d.Text()
+	h.Hears = d.Bytes()
+	return d.End()
+}
+
+// An Echo promises a node that its contact will not be broken within Silence of one of its heartbeats.
+type Echo struct {
+	Sent    time.Duration // as in that heartbeat
+	Session time.Duration // changes whenever contact has been broken
+}
+
+// Echoes has one for each node that the sender is in contact with: its name as a field, and 16 bytes.
+// They stay encoded, since as a rule each receiver looks only for its own.
+type Echoes []byte
+
+func (e Echoes) with(name string, echo Echo) Echoes {
+	e = codec.AppendField(e, name)
+	e = binary.LittleEndian.AppendUint64(e, uint64(echo.Sent))
+	return binary.LittleEndian.AppendUint64(e, uint64(echo.Session))
+}
+
+func (e Echoes) of(name string) (_ Echo, found bool) {
+	for d := codec.NewDecoder(e); d.Len() > 0 && d.Err() == nil; {
+		node := d.Bytes()
+		echo := Echo{Sent: time.Duration(d.Le64()), Session: time.Duration(d.Le64())}
+		if string(node) == name {
+			return echo, d.Err() == nil
+		}
+	}
+	return Echo{}, false
+}
