@@ -111,12 +111,14 @@ type Spans struct {
 // Spans returns those of the members, this node included. Every node that acknowledges must count these among the members.
 func (c *Contacts) Spans(members []string) Spans {
 	spans := Spans{all: make([]Span, 0, len(members)), others: len(members) / 2}
-	for _, name := range members {
+	next := slices.Index(members, c.name) + 1 // Each node begins with another, so that not all ask the same peers for echoes.
+	for i := range members {
+		name := members[(next+i)%len(members)]
 		if p := c.peers[name]; p != nil && p.echoed >= 0 {
 			spans.all = append(spans.all, Span{name, p.since, p.echoed + Silence - silenceMargin, p.echoed, p.last.Sent - min(p.leads[0], p.leads[1])})
 		}
 	}
-	slices.SortFunc(spans.all, func(a, b Span) int { return cmp.Compare(b.Echoed, a.Echoed) })
+	slices.SortStableFunc(spans.all, func(a, b Span) int { return cmp.Compare(b.Echoed, a.Echoed) })
 	return spans
 }
 
@@ -126,6 +128,14 @@ func (s Spans) echoedSince(began time.Duration) (echoed, lacking int) {
 		echoed++
 	}
 	return echoed, max(1, s.others) - echoed
+}
+
+// Echoed returns the time up to which queries have all the echoes that they need. It is negative if none has.
+func (s Spans) Echoed() time.Duration {
+	if needed := max(1, s.others); needed <= len(s.all) {
+		return s.all[needed-1].Echoed
+	}
+	return -1
 }
 
 // Within returns a time from which on all readings of this node's clock were less than a term old, at most Term, when

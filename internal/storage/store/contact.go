@@ -10,16 +10,13 @@ import (
 	"vouch/internal/storage/lease"
 )
 
-const (
-	heartbeatTopic = "heartbeat"
-	askAgain       = 50 * time.Millisecond // if no echo has come
-)
+const heartbeatTopic = "heartbeat"
 
 // contacts gives lease.Contacts its clock and its network.
 type contacts struct {
 	spans   atomic.Pointer[lease.Spans]
 	changed signal
-	wanted  chan struct{} // a query waits for an echo
+	echoes  echoes
 
 	mu    sync.Mutex // guards known, and orders the readings of the clock that it is given, and the heartbeats that are sent
 	known *lease.Contacts
@@ -49,36 +46,6 @@ func (s *Store) Awake(ctx context.Context, term time.Duration) time.Time {
 	began := lease.Asked(ctx).Sub(started)
 	s.awaitEcho(ctx, began)
 	return started.Add(s.contacts.spans.Load().Within(term, began))
-}
-
-// awaitEcho returns once a peer has echoed for a query that began at a time, or none is going to, or ctx has ended.
-func (s *Store) awaitEcho(ctx context.Context, began time.Duration) {
-	for c := &s.contacts; ctx.Err() == nil; {
-		changed := c.changed.next()
-		if c.spans.Load().Awaited(began, now()) == nil {
-			return
-		}
-		pause.Nudge(c.wanted)
-		pause.Until(ctx, changed, lease.HeartbeatEvery)
-	}
-}
-
-// askForEchoes has one question under way at a time, so that the peers' work does not grow with the number of queries.
-func (s *Store) askForEchoes(ctx context.Context) {
-	for c := &s.contacts; ; {
-		select {
-		case <-c.wanted:
-		case <-ctx.Done():
-			return
-		}
-		asked := now()
-		s.sendHeartbeat(true, c.spans.Load().Awaited(asked, asked)...)
-		for changed := c.changed.next(); c.spans.Load().Awaited(asked, now()) != nil && now() < asked+askAgain; changed = c.changed.next() {
-			if !pause.Until(ctx, changed, askAgain) {
-				return
-			}
-		}
-	}
 }
 
 // sendHeartbeat sends one to some peers. "" stands for all, and this node too.
@@ -125,13 +92,17 @@ func (s *Store) hearHeartbeat(data []byte) {
 	if heartbeat.From != s.cfg.Name {
 		c.known.Hear(heartbeat, now())
 	}
-	c.spans.Store(new(c.known.Spans(settled)))
+	spans := c.known.Spans(settled)
+	before := c.spans.Swap(&spans)
 	c.known.Revoked(members, now(), func(name string, through time.Duration) { revoked[name] = through })
 	c.mu.Unlock()
 	if heartbeat.Asks {
 		s.sendHeartbeat(false, heartbeat.From)
 	}
 	c.changed.raise()
+	if spans.Echoed() != before.Echoed() {
+		c.echoes.came.raise()
+	}
 	for name, through := range revoked {
 		for _, t := range s.handles {
 			t.replica.peers.revoke(name, through)

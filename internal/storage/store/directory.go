@@ -169,10 +169,7 @@ func (d *directory) statusOf(index int) func() shard.Status {
 	}
 }
 
-func (d *directory) raiseHorizon(to int64) {
-	for had := d.horizon.Load(); had < to && !d.horizon.CompareAndSwap(had, to); had = d.horizon.Load() {
-	}
-}
+func (d *directory) raiseHorizon(to int64) { raiseTo(&d.horizon, to) }
 
 // Horizon is the time before which retention may have dropped samples, or zero. It covers all that this
 // node has read so far, and is never unknown: inventories may be lost, but each reply of a peer brings its own.

@@ -175,7 +175,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.suspensions = newSuspensions(clock.Machine())
 	s.contacts.known = lease.NewContacts(cfg.Name, now(), rand.N(time.Duration(1<<62)))
 	s.contacts.spans.Store(new(lease.Spans))
-	s.contacts.wanted = make(chan struct{}, 1)
+	s.contacts.echoes.wanted = make(chan struct{}, 1)
 	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))
 	s.routes.Store(new(s.chooseRoutes()))
 	s.mux = s.newMux()
