@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/json"
 	"log/slog"
 	"slices"
 	"sync"
@@ -160,8 +159,10 @@ func (t *handle) report(r shard.Reader) uint64 {
 	if _, isReplica := r.(*shard.Shard); isReplica && t.replica.serving() {
 		p.Applied = &position
 	}
-	data, _ := json.Marshal(p) // Plain values cannot fail.
-	t.store.cfg.Log.Announce(t.store.topic(t.stream), data)
+	topic, data := t.store.topic(t.stream), p.encode()
+	for _, name := range t.store.route(t.index) {
+		t.store.cfg.Log.Tell(name, topic, data)
+	}
 	return position
 }
 

@@ -2,25 +2,39 @@ package store
 
 import (
 	"context"
-	"encoding/json"
+	"encoding/binary"
 	"sync"
 	"time"
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
+	"vouch/internal/wire/codec"
 )
 
 // A progress tells a shard's replicas how far another node has come. It may be lost: that delays
 // acknowledgements, and does no other harm.
 type progress struct {
-	Store     string  `json:"store"`
-	Published uint64  `json:"published,omitempty"` // to that node's queries
-	Applied   *uint64 `json:"applied,omitempty"`   // by its replica, if that is keeping up
+	Store     string
+	Published uint64  // to that node's queries
+	Applied   *uint64 // by its replica, if that is keeping up
+}
+
+func (p progress) encode() []byte {
+	data := codec.AppendField(nil, p.Store)
+	data = binary.AppendUvarint(data, p.Published)
+	if p.Applied != nil {
+		data = binary.AppendUvarint(data, *p.Applied)
+	}
+	return data
 }
 
 func (r *replica) hear(data []byte) {
-	var p progress
-	if json.Unmarshal(data, &p) == nil && p.Store != r.store.cfg.Name {
+	d := codec.NewDecoder(data)
+	p := progress{Store: d.Text(), Published: d.Uvarint64()}
+	if d.Len() > 0 {
+		p.Applied = new(d.Uvarint64())
+	}
+	if d.End() == nil && p.Store != r.store.cfg.Name {
 		r.peers.heard(p)
 	}
 }
