@@ -32,7 +32,7 @@ func (c Config) openClock() *clock.Clock {
 // steerClock acts on the readings that the probes of peers bring, until ctx ends.
 func (s *server) steerClock(ctx context.Context) {
 	var logged error
-	for running := true; running; running = pause.For(ctx, steerEvery) {
+	for running := true; running; running = pause.Beat(ctx, steerEvery) {
 		s.clock.Steer(len(s.members.all()))
 		if doubt := s.clock.Doubt(); doubt != logged && doubt != clock.ErrUnset {
 			logged = doubt

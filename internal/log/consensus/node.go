@@ -78,6 +78,11 @@ func (m *Message) Bulky() bool {
 	return m.kind == proposalMessage || m.kind == repairMessage || m.raft.GetType() == pb.MsgApp || m.raft.GetType() == pb.MsgSnap
 }
 
+// Routine reports whether the message may wait a few milliseconds for others.
+func (m *Message) Routine() bool {
+	return m.kind == reportMessage || m.raft.GetType() == pb.MsgHeartbeat || m.raft.GetType() == pb.MsgHeartbeatResp
+}
+
 // Effects are what a node wants done, but for writing: see NextWrite.
 type Effects struct {
 	Messages []Message
@@ -106,6 +111,8 @@ type Node struct {
 	now       int64
 	adoptions int
 	ticks     int
+	sinceBeat int // Ticks.
+	beats     int
 	joined    bool // It has heard what its peers know of its disk and its history, or has waited long enough.
 	copied    bool // Its files are a copy, and still go by the original's name.
 	caughtUp  bool // All its replicas have been whole since it started.
@@ -223,14 +230,23 @@ func (n *Node) Greet() {
 }
 
 const (
-	reportTicks = 4
-	reviewTicks = 10
+	// At each beat the node reports to all its peers, and now and then with the cluster metadata.
+	beatTicks     = 4
+	metadataBeats = 10
+	reviewTicks   = 10
+
+	// BeatEvery is how often an idle node speaks.
+	BeatEvery = beatTicks * TickEvery
 )
+
+// KeepBeat makes the next tick a beat, so that the node's routine messages can travel with the caller's own. It is optional.
+func (n *Node) KeepBeat() { n.sinceBeat = beatTicks - 1 }
 
 // Tick tells the node that TickEvery has passed. now, in Unix ms, sets no timer: it dates a recovery's losses for
 // people, and helps to tell which of two unrelated histories is the later.
 func (n *Node) Tick(now int64) {
 	n.ticks, n.now = n.ticks+1, now
+	n.sinceBeat = (n.sinceBeat + 1) % beatTicks
 	for _, p := range n.peers {
 		p.silence = min(p.silence+1, reportLife)
 	}
@@ -254,7 +270,11 @@ func (n *Node) Tick(now int64) {
 	if n.ticks%reviewTicks == 0 {
 		n.review()
 	}
-	n.reportDue, n.resendDue = n.reportDue || n.ticks%reportTicks == 0, true
+	if n.sinceBeat == 0 {
+		n.beats++
+		n.reportDue = true
+	}
+	n.resendDue = true
 	n.settle()
 }
 

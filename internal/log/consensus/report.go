@@ -72,7 +72,8 @@ func (n *Node) report() {
 		r.Replicas[stream] = n.reported(n.cfg.Name, stream)
 	}
 	differs := func(p *peer) bool { return p.fresh() && (p.history != n.clusterMetadata.id() || p.Version < r.Version) }
-	if n.clusterMetadataDue || !n.joined || n.ticks%(10*reportTicks) == 0 || slices.ContainsFunc(n.peers, differs) {
+	routinely := n.sinceBeat == 0 && n.beats%metadataBeats == 0
+	if n.clusterMetadataDue || !n.joined || routinely || slices.ContainsFunc(n.peers, differs) {
 		r.ClusterMetadata = n.encoded
 	}
 	n.reportDue, n.clusterMetadataDue = false, false

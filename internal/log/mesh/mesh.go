@@ -6,7 +6,8 @@
 //
 // One who gives no name takes nobody's place, and gets a single frame: see Ask.
 //
-// Frames may be lost. All that wait for one peer leave in one write, the urgent ones first.
+// Frames may be lost. All that wait for one peer leave in one write, the urgent ones first. A write costs far more
+// than a frame, so routine frames wait a moment for company.
 package mesh
 
 import (
@@ -21,6 +22,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -67,6 +69,9 @@ type Mesh struct {
 	end      context.CancelFunc
 	workers  sync.WaitGroup
 
+	flushing atomic.Bool // Routine frames wait, and flusher is set.
+	flusher  *time.Timer
+
 	mu        sync.RWMutex // Guards the rest.
 	peers     map[string]*peer
 	listeners map[string]*listener
@@ -87,6 +92,7 @@ func Listen(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{cfg: cfg, listener: ln, peers: map[string]*peer{}, listeners: map[string]*listener{}}
 	m.life, m.end = context.WithCancel(context.Background())
+	m.flusher = time.AfterFunc(linger, m.flush)
 	return m, nil
 }
 

@@ -25,6 +25,18 @@ const (
 	turnBytes = 512 << 10
 	// keepBytes bounds the buffers that are used again.
 	keepBytes = 1 << 20
+	// linger is how long a routine frame waits for the others of its beat.
+	linger = 2 * time.Millisecond
+)
+
+// A Class says when a frame leaves. Frames keep their order, except that bulky ones may be overtaken by others.
+type Class int
+
+// The classes.
+const (
+	Urgent  Class = iota // It leaves at once.
+	Bulky                // It gives way to the others.
+	Routine              // It leaves with the next frame of another class, or after a few milliseconds.
 )
 
 // A listener is a connection that frames are sent on.
@@ -37,31 +49,51 @@ type listener struct {
 }
 
 // Send queues the frame that encode appends, for one member, or for all who listen if to is empty.
-func (m *Mesh) Send(to string, bulky bool, encode func(dst []byte) []byte) {
+func (m *Mesh) Send(to string, class Class, encode func(dst []byte) []byte) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if to != "" {
-		m.listeners[to].queue(bulky, encode)
-		return
+		m.listeners[to].queue(class, encode)
+	} else {
+		frame := encode(nil)
+		for _, l := range m.listeners {
+			l.queue(class, func(dst []byte) []byte { return append(dst, frame...) })
+		}
 	}
-	for _, l := range m.listeners {
-		l.queue(bulky, encode)
+	if class == Routine && m.flushing.CompareAndSwap(false, true) {
+		m.flusher.Reset(linger)
 	}
 }
 
-func (l *listener) queue(bulky bool, encode func([]byte) []byte) {
+// flush lets the routine frames go.
+func (m *Mesh) flush() {
+	m.flushing.Store(false)
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, l := range m.listeners {
+		l.mu.Lock()
+		if len(l.urgent) > 0 {
+			pause.Nudge(l.wake)
+		}
+		l.mu.Unlock()
+	}
+}
+
+func (l *listener) queue(class Class, encode func([]byte) []byte) {
 	if l == nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lane, limit := &l.urgent, maxUrgent
-	if bulky {
+	if class == Bulky {
 		lane, limit = &l.bulky, maxBulky
 	}
 	if start := len(*lane); start < limit {
 		*lane = encode(append(*lane, 0, 0, 0, 0))
 		binary.BigEndian.PutUint32((*lane)[start:], uint32(len(*lane)-start-4))
+	}
+	if class != Routine {
 		pause.Nudge(l.wake)
 	}
 }
@@ -99,7 +131,7 @@ func (m *Mesh) serve(conn net.Conn) {
 	l := &listener{conn: conn, wake: make(chan struct{}, 1), urgent: []byte(greeting)}
 	if !m.admit(h, l) {
 		if h == (hello{To: m.cfg.Name}) {
-			l.queue(false, func(dst []byte) []byte { return append(dst, m.cfg.Asked()...) })
+			l.queue(Urgent, func(dst []byte) []byte { return append(dst, m.cfg.Asked()...) })
 			_, _ = conn.Write(l.urgent) // It will ask again.
 		}
 		return

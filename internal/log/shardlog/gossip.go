@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"vouch/internal/log/mesh"
 	"vouch/internal/wire/codec"
 )
 
@@ -18,16 +19,22 @@ type gossip struct {
 }
 
 // Announce sends data to the topic's listeners on every member of this history, this one
-// included. It is not stored, and may be lost. The caller must not change data afterwards.
+// included. It waits a few milliseconds for other messages, is not stored, and may be lost.
+// The caller must not change data afterwards.
 func (l *Log) Announce(topic string, data []byte) {
 	l.gossip.deliver(topic, data)
 	l.Tell("", topic, data)
 }
 
 // Tell is Announce for one other member.
-func (l *Log) Tell(member, topic string, data []byte) {
+func (l *Log) Tell(member, topic string, data []byte) { l.tell(member, topic, data, mesh.Routine) }
+
+// TellNow is Tell without the wait.
+func (l *Log) TellNow(member, topic string, data []byte) { l.tell(member, topic, data, mesh.Urgent) }
+
+func (l *Log) tell(member, topic string, data []byte, class mesh.Class) {
 	if l.mesh != nil {
-		l.mesh.Send(member, false, func(dst []byte) []byte {
+		l.mesh.Send(member, class, func(dst []byte) []byte {
 			return append(append(appendNumbers(l.wrap(dst, gossipFrame), uint64(len(topic))), topic...), data...)
 		})
 	}

@@ -192,7 +192,7 @@ func (l *Log) unlock() {
 	}
 	for i := 0; i < len(out.Messages) && l.mesh != nil; i++ {
 		l.message = &out.Messages[i]
-		l.mesh.Send(l.message.To, l.message.Bulky(), l.encode)
+		l.mesh.Send(l.message.To, classOf(l.message), l.encode)
 	}
 	for _, result := range out.Results {
 		if waiter := l.results[result.ID]; waiter != nil {
@@ -212,21 +212,28 @@ func (l *Log) unlock() {
 	}
 }
 
+func classOf(m *consensus.Message) mesh.Class {
+	switch {
+	case m.Routine():
+		return mesh.Routine
+	case m.Bulky():
+		return mesh.Bulky
+	}
+	return mesh.Urgent
+}
+
 func (l *Log) tick() {
-	ticker := time.NewTicker(consensus.TickEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			l.do(func() {
-				l.node.Tick(l.now())
-				l.rival.Store(l.node.Rival())
-				l.callBack()
-				l.askOutsiders()
-			})
-		case <-l.life.Done():
-			return
-		}
+	for pause.Beat(l.life, consensus.TickEvery) {
+		onBeat := pause.ToBeat(consensus.BeatEvery) > consensus.BeatEvery-consensus.TickEvery
+		l.do(func() {
+			if onBeat {
+				l.node.KeepBeat()
+			}
+			l.node.Tick(l.now())
+			l.rival.Store(l.node.Rival())
+			l.callBack()
+			l.askOutsiders()
+		})
 	}
 }
 

@@ -12,10 +12,11 @@ import (
 
 	"vouch/internal/log/consensus"
 	"vouch/internal/log/placement"
+	"vouch/internal/sched/pause"
 )
 
 const (
-	balanceEvery   = 250 * time.Millisecond
+	balanceEvery   = consensus.BeatEvery
 	balanceTimeout = 2 * time.Second
 )
 
@@ -133,7 +134,7 @@ type StateMachines interface {
 // Every member runs it, and the leader of the placement's stream acts. It only changes the placement, which each stream's leader follows.
 // Any member may correct an address.
 func (l *Log) Balance(ctx context.Context, stateMachines StateMachines) {
-	for !l.cfg.alone() && l.pause(ctx, balanceEvery) == nil {
+	for !l.cfg.alone() && l.pause(ctx, pause.ToBeat(balanceEvery)) == nil {
 		l.correctAddresses(ctx)
 		if l.Stream(consensus.PlacementStream).Leader != l.cfg.Name {
 			continue

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/log/consensus"
+	"vouch/internal/log/mesh"
 	"vouch/internal/wire/codec"
 )
 
@@ -104,7 +105,7 @@ func (l *Log) fetch(ctx context.Context, peer string, stream int, from uint64, g
 	id, reply := rand.Uint64(), make(chan page, 1)
 	l.do(func() { l.fetches[id] = reply })
 	defer l.do(func() { delete(l.fetches, id) })
-	l.mesh.Send(peer, false, func(dst []byte) []byte { return appendNumbers(l.wrap(dst, fetchFrame), id, uint64(stream), from) })
+	l.mesh.Send(peer, mesh.Urgent, func(dst []byte) []byte { return appendNumbers(l.wrap(dst, fetchFrame), id, uint64(stream), from) })
 	ctx, cancel := context.WithTimeout(ctx, fetchWait+grace)
 	defer cancel()
 	p, err := await(ctx, l, reply)
@@ -120,7 +121,7 @@ func (l *Log) serveFetch(peer string, request []byte) {
 	ctx, cancel := context.WithTimeout(l.life, fetchWait)
 	defer cancel()
 	p, _, _ := l.readOwn(ctx, stream, from) // An empty page says it all.
-	l.mesh.Send(peer, true, func(dst []byte) []byte {
+	l.mesh.Send(peer, mesh.Bulky, func(dst []byte) []byte {
 		dst = append(appendNumbers(l.wrap(dst, pageFrame), id, from), 0)
 		if p.trimmed {
 			dst[len(dst)-1] = 1

@@ -77,7 +77,7 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	var kept [looksInStep]int64
 	var peak requestPeak
 	pacer := pacer{percent: 100}
-	for began := time.Now(); pause.For(ctx, lookEvery); {
+	for began := time.Now(); pause.Beat(ctx, lookEvery); {
 		h, look := readHeap(), time.Since(began)/(step/looksInStep)%looksInStep
 		k.requests.Store(peak.note(h.collections, k.Requests()))
 		k.caches.Store(k.Caches())

@@ -23,7 +23,7 @@ func AddThreads(ctx context.Context, longWork func() bool) {
 		}
 	}
 	defer set(usual)
-	for pause.For(ctx, lookEvery) {
+	for pause.Beat(ctx, lookEvery) {
 		if longWork() {
 			until = time.Now().Add(keepFor)
 			set(2 * usual)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
 )
 
@@ -37,7 +38,7 @@ func Feed(ctx context.Context, w io.Writer, r *roster.Roster, after uint64, revi
 		if buffer = buffer[:0]; cap(buffer) > 1<<20 {
 			buffer = nil
 		}
-		timer.Reset(feedEvery)
+		timer.Reset(pause.ToBeat(feedEvery))
 		select {
 		case <-urgent:
 		case <-timer.C:

@@ -59,13 +59,13 @@ func (s *Store) sendHeartbeat(asks bool, peers ...string) {
 		if peer == "" {
 			s.cfg.Log.Announce(s.topic(heartbeatTopic), data)
 		} else {
-			s.cfg.Log.Tell(peer, s.topic(heartbeatTopic), data)
+			s.cfg.Log.TellNow(peer, s.topic(heartbeatTopic), data)
 		}
 	}
 }
 
 func (s *Store) sendHeartbeats(ctx context.Context) {
-	for running := true; running; running = pause.For(ctx, lease.HeartbeatEvery) {
+	for running := true; running; running = pause.Beat(ctx, lease.HeartbeatEvery) {
 		s.suspensions.last() // So that a query does not wait for one that is long past.
 		s.sendHeartbeat(false, "")
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
@@ -20,7 +21,7 @@ import (
 
 const (
 	inventoryTopic = "store"
-	inventoryEvery = 250 * time.Millisecond
+	inventoryEvery = lease.HeartbeatEvery
 	// inventoryLife is how long a store's word on its replicas is good for. It may since have stopped, or lost its disk.
 	inventoryLife = 1500 * time.Millisecond
 )
@@ -191,7 +192,7 @@ func (s *Store) Replicas(shard int) []string {
 
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
-	for running := true; running; running = pause.For(ctx, inventoryEvery) {
+	for running := true; running; running = pause.Beat(ctx, inventoryEvery) {
 		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Closed: map[int]closedReplica{}, Retention: s.retentionFlags(), Lost: s.unsavedLosses.all()}
 		for i, t := range s.handles {
 			t.replica.tellLog()

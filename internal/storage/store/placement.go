@@ -9,7 +9,7 @@ import (
 	"vouch/internal/sched/pause"
 )
 
-const placeEvery = 250 * time.Millisecond
+const placeEvery = 200 * time.Millisecond
 
 // A placer keeps a replica of a shard where the log keeps its stream, and a mirror elsewhere. Through
 // a move, whichever this node had goes on answering until the other is ready.
@@ -31,7 +31,7 @@ func (t *handle) place(ctx context.Context) {
 	if _, err := os.Stat(t.replica.dir); err == nil { // Even if it has been moved away, it may be needed.
 		p.startReplica(ctx)
 	}
-	for running := true; running; running = pause.For(ctx, placeEvery) {
+	for running := true; running; running = pause.Beat(ctx, placeEvery) {
 		t.forgetFormer()
 		switch {
 		case slices.Contains(t.store.cfg.Log.Owners(t.stream), t.store.cfg.Name):

@@ -91,6 +91,7 @@ func (w *watcher) applied() {
 }
 
 // tick sends the next one only after the last has come back: each holds up everyone's revisions.
+// All mirrors tick on the second, so that their ticks share messages and syncs.
 func (w *watcher) tick(ctx context.Context) {
 	cfg := &w.handle.store.cfg
 	header := record{flags: fromMirror, writer: cfg.Name}
@@ -123,7 +124,7 @@ func (w *watcher) tick(ctx context.Context) {
 		if !cfg.BarrierReads {
 			pause.For(ctx, sent+barrierEvery-now())
 		}
-		pause.Until(ctx, w.handle.barrier, sent+tickEvery-now())
+		pause.Until(ctx, w.handle.barrier, min(sent+tickEvery-now(), pause.ToBeat(tickEvery)))
 	}
 }
 
