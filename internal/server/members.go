@@ -93,7 +93,7 @@ func (m *members) otherNames() (names []string) {
 
 func (m *members) probeSoon(name string) {
 	if p := m.peer(name); p != nil {
-		pause.Nudge(p.wanted)
+		pause.Nudge(p.pace.wanted)
 	}
 }
 
@@ -116,7 +116,7 @@ func (m *members) peer(name string) *peer {
 // answering ends when a member next fails a probe.
 func (m *members) answering(name string) context.Context {
 	if p := m.peer(name); p != nil {
-		return p.seen.Load().alive
+		return p.answering()
 	}
 	return context.Background()
 }

@@ -81,14 +81,17 @@ func (s *server) Peers() []api.Peer {
 	if len(peers) == 0 {
 		peers = s.peersIn(apiv1.Backfilling)
 	}
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return peers
+	var shuffled []api.Peer
+	for _, i := range rand.Perm(len(peers)) {
+		shuffled = append(shuffled, api.Peer{URL: peers[i].url, Alive: peers[i].answering()})
+	}
+	return shuffled
 }
 
-func (s *server) peersIn(state apiv1.State) (peers []api.Peer) {
+func (s *server) peersIn(state apiv1.State) (peers []*peer) {
 	for _, p := range s.members.others() {
-		if seen := p.seen.Load(); seen.state == state {
-			peers = append(peers, api.Peer{URL: p.url, Alive: seen.alive})
+		if p.seen.Load().state == state {
+			peers = append(peers, p)
 		}
 	}
 	return peers

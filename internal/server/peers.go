@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/sched/pause"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
 )
@@ -32,7 +31,7 @@ type peer struct {
 	url    string
 	client *http.Client
 	seen   atomic.Pointer[probeResult]
-	wanted chan struct{} // brings the next probe forward
+	pace   *probePace
 }
 
 // A probeResult's alive ends when the peer next fails to respond.
@@ -46,7 +45,7 @@ type probeResult struct {
 }
 
 func (c Config) newPeer(m Member) *peer {
-	p := &peer{Member: m, wanted: make(chan struct{}, 1), url: c.urlOf(m), client: &http.Client{Transport: c.Port.Credentials.Transport(&http.Transport{}), Timeout: probeTimeout}}
+	p := &peer{Member: m, pace: newProbePace(), url: c.urlOf(m), client: &http.Client{Transport: c.Port.Credentials.Transport(&http.Transport{}), Timeout: probeTimeout}}
 	p.seen.Store(unreachable())
 	return p
 }
@@ -54,6 +53,12 @@ func (c Config) newPeer(m Member) *peer {
 func unreachable() *probeResult {
 	alive, lose := context.WithCancel(context.Background())
 	return &probeResult{apiv1.Unreachable, 0, 0, nil, alive, lose}
+}
+
+// answering is for a request to the peer, and ends when that next fails a probe. Heartbeats say nothing of its HTTP port.
+func (p *peer) answering() context.Context {
+	p.pace.alert()
+	return p.seen.Load().alive
 }
 
 // probe asks the peer for its state and its time. The only error is that it disagrees with our settings or format.
@@ -110,7 +115,7 @@ func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {
 func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
 	answered, missed := time.Now(), false
-	for warned := false; pause.Until(ctx, p.wanted, probeEvery); {
+	for warned := false; p.pace.await(ctx); {
 		var history string
 		b, asked := s.Backend(), time.Now()
 		if b != nil {
@@ -119,6 +124,9 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 		err := p.probe(ctx, s.cfg.Settings, history, s.clock)
 		if edited := p.seen.Load().edited; edited != nil && b != nil {
 			b.Ruler.Hear(p.Name, *edited, asked)
+		}
+		if p.seen.Load().state != apiv1.Ready {
+			p.pace.alert()
 		}
 		if p.seen.Load().state != apiv1.Unreachable {
 			if missed {

@@ -61,6 +61,7 @@ type server struct {
 	backend    atomic.Pointer[api.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
 	backfilled atomic.Bool
+	calm       atomic.Bool // see note
 
 	recentOutages recentOutages
 }
@@ -138,6 +139,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 		return nil
 	})
 	group.Go(func() error { return s.watchMembers(ctx) })
+	group.Go(func() error { s.watchSelf(ctx); return nil })
 	group.Go(func() error { s.steerClock(ctx); return nil })
 	group.Go(func() error { s.saveClock(ctx); return nil })
 	group.Go(func() error { cfg.reserve().keep(ctx); return nil })
@@ -216,7 +218,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, OtherStreams: []string{control.Stream, ruler.Stream},
-		Peers: s.members.urls, Answering: s.members.answering, Isolated: s.isolated, HoldUps: &b.HoldUps,
+		Peers: s.members.urls, Answering: s.members.answering, Notes: s, Isolated: s.isolated, HoldUps: &b.HoldUps,
 		LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Rival: b.Log.Rival, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
 		Budget: cfg.planBudget(len(s.members.all())), Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),

@@ -71,8 +71,8 @@ func (c *Contacts) Heartbeat(now time.Duration) Heartbeat {
 	return h
 }
 
-// Hear takes another node's heartbeat.
-func (c *Contacts) Hear(h Heartbeat, now time.Duration) {
+// Hear takes another node's heartbeat. It returns when this node sent what that echoes, or a negative time.
+func (c *Contacts) Hear(h Heartbeat, now time.Duration) (echoed time.Duration) {
 	p := c.peers[h.From]
 	if p == nil {
 		p = &contact{heard: now - Silence}
@@ -90,6 +90,7 @@ func (c *Contacts) Hear(h Heartbeat, now time.Duration) {
 		p.noteLead(h.Sent-now, now)
 		p.echoed = echo.Sent - c.offset
 	}
+	return p.echoed
 }
 
 // A Span is a time in which some peer has not broken its contact with this node, and will not.

@@ -9,8 +9,8 @@ import (
 
 // A Heartbeat may be lost, delayed or overtaken. On the wire, a field is a uvarint length and that many bytes:
 //
-//	flags   sent  from   hears
-//	1 byte  8     field  field
+//	flags   sent  from   hears  note
+//	1 byte  8     field  field  field
 type Heartbeat struct {
 	From  string
 	Sent  time.Duration
@@ -19,6 +19,8 @@ type Heartbeat struct {
 	Young bool
 	// Asks says that a query waits for the echo, so that it should be sent at once.
 	Asks bool
+	// Note is carried for the sender, which wrote it after it had heard what it echoes.
+	Note []byte
 }
 
 const (
@@ -36,11 +38,12 @@ func (h Heartbeat) Encode() []byte {
 		flags |= asksFlag
 	}
 	const fixedBytes = 16
-	dst := make([]byte, 0, fixedBytes+len(h.From)+len(h.Hears))
+	dst := make([]byte, 0, fixedBytes+len(h.From)+len(h.Hears)+len(h.Note))
 	dst = append(dst, flags)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Sent))
 	dst = codec.AppendField(dst, h.From)
-	return codec.AppendField(dst, h.Hears)
+	dst = codec.AppendField(dst, h.Hears)
+	return codec.AppendField(dst, h.Note)
 }
 
 // Decode keeps parts of src, which must not change afterwards.
@@ -52,6 +55,7 @@ func (h *Heartbeat) Decode(src []byte) error {
 	h.Sent = time.Duration(d.Le64())
 	h.From = d.Text()
 	h.Hears = d.Bytes()
+	h.Note = d.Bytes()
 	return d.End()
 }
 

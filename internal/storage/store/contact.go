@@ -12,6 +12,13 @@ import (
 
 const heartbeatTopic = "heartbeat"
 
+// Notes travel with a server's regular heartbeats. Neither method may wait, since the leases would.
+type Notes interface {
+	Note() []byte
+	// HearNote takes a peer's, which that wrote at some moment after asked. That is zero if nothing is known.
+	HearNote(peer string, note []byte, asked time.Time)
+}
+
 // contacts gives lease.Contacts its clock and its network.
 type contacts struct {
 	spans   atomic.Pointer[lease.Spans]
@@ -48,27 +55,38 @@ func (s *Store) Awake(ctx context.Context, term time.Duration) time.Time {
 	return started.Add(s.contacts.spans.Load().Within(term, began))
 }
 
-// sendHeartbeat sends one to some peers. "" stands for all, and this node too.
+// sendHeartbeat sends one out of turn.
 func (s *Store) sendHeartbeat(asks bool, peers ...string) {
 	s.contacts.mu.Lock()
 	defer s.contacts.mu.Unlock()
 	heartbeat := s.contacts.known.Heartbeat(now())
 	heartbeat.Asks = asks
-	data := heartbeat.Encode()
+	topic, data := s.topic(heartbeatTopic), heartbeat.Encode()
 	for _, peer := range peers {
-		if peer == "" {
-			s.cfg.Log.Announce(s.topic(heartbeatTopic), data)
-		} else {
-			s.cfg.Log.TellNow(peer, s.topic(heartbeatTopic), data)
-		}
+		s.cfg.Log.TellNow(peer, topic, data)
 	}
 }
 
 func (s *Store) sendHeartbeats(ctx context.Context) {
 	for running := true; running; running = pause.Beat(ctx, lease.HeartbeatEvery) {
 		s.suspensions.last() // So that a query does not wait for one that is long past.
-		s.sendHeartbeat(false, "")
+		s.contacts.mu.Lock()
+		heartbeat := s.contacts.known.Heartbeat(now())
+		if s.cfg.Notes != nil {
+			heartbeat.Note = s.cfg.Notes.Note()
+		}
+		s.cfg.Log.Announce(s.topic(heartbeatTopic), heartbeat.Encode())
+		s.contacts.mu.Unlock()
 	}
+}
+
+// timeOf returns what time.Now was at a reading of now. That is zero if it is negative, or the wall clock has gained since.
+func (s *Store) timeOf(reading time.Duration) time.Time {
+	at := time.Now()
+	if reading < 0 || reading <= s.suspensions.last() {
+		return time.Time{}
+	}
+	return at.Add(reading - at.Sub(started))
 }
 
 // hearHeartbeat is given this node's own too.
@@ -88,9 +106,10 @@ func (s *Store) hearHeartbeat(data []byte) {
 		}
 	}
 	c, revoked := &s.contacts, map[string]time.Duration{}
+	echoed := never
 	c.mu.Lock()
 	if heartbeat.From != s.cfg.Name {
-		c.known.Hear(heartbeat, now())
+		echoed = c.known.Hear(heartbeat, now())
 	}
 	spans := c.known.Spans(settled)
 	before := c.spans.Swap(&spans)
@@ -102,6 +121,9 @@ func (s *Store) hearHeartbeat(data []byte) {
 	c.changed.raise()
 	if spans.Echoed() != before.Echoed() {
 		c.echoes.came.raise()
+	}
+	if len(heartbeat.Note) > 0 && s.cfg.Notes != nil {
+		s.cfg.Notes.HearNote(heartbeat.From, heartbeat.Note, s.timeOf(echoed))
 	}
 	for name, through := range revoked {
 		for _, t := range s.handles {

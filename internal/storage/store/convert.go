@@ -33,7 +33,7 @@ const (
 	// conversionWait is how long nobody must have had a shard before it is converted. The others may still be starting.
 	conversionWait = 2 * time.Second
 	// shortConversionWait is enough if every owner is waiting.
-	shortConversionWait = 2 * inventoryEvery
+	shortConversionWait = 500 * time.Millisecond
 )
 
 var (

@@ -56,6 +56,7 @@ type Config struct {
 	Peers func() map[string]string // each store's base URL by name, this node's included
 	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.
 	Answering func(name string) context.Context
+	Notes     Notes // may be nil
 	// Isolated, if not nil, reports whether the server is cut off from so much of the cluster that senders may not reach it.
 	Isolated func() bool
 	HoldUps  *holdup.Set // what gateways have reported; it may be nil
