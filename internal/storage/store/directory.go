@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -17,11 +18,14 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 const (
 	inventoryTopic = "store"
 	inventoryEvery = lease.HeartbeatEvery
+	// positionsEvery is how often it has new positions. The rest seldom changes, and a repeated inventory is not decoded.
+	positionsEvery = time.Second
 	// inventoryLife is how long a store's word on its replicas is good for. It may since have stopped, or lost its disk.
 	inventoryLife = 1500 * time.Millisecond
 )
@@ -29,7 +33,7 @@ const (
 // An inventory tells every store which replicas one has. Inventories may be lost: that delays moves
 // and trimming, sends reads the long way round, and does no other harm.
 type inventory struct {
-	Store    string                `json:"store"`
+	Store    string                `json:"-"`        // precedes the JSON of the rest, as a field
 	Replicas map[int]replicaInfo   `json:"replicas"` // those that are open, by shard
 	Closed   map[int]closedReplica `json:"closed,omitempty"`
 
@@ -58,23 +62,36 @@ type directory struct {
 
 type listing struct {
 	inventory
-	alive  context.Context // ends when the inventory is too old, which frees those who wait for its store
-	expiry *time.Timer
+	encoded []byte
+	alive   context.Context // ends when the inventory is too old, which frees those who wait for its store
+	expiry  *time.Timer
 }
 
 func (s *Store) hearInventory(data []byte) {
-	var heard inventory
-	if json.Unmarshal(data, &heard) != nil {
+	d := codec.NewDecoder(data)
+	name := d.Text()
+	heard, repeated := s.directory.last(name, data)
+	if !repeated && json.Unmarshal(d.Rest(), &heard) != nil {
 		return
 	}
-	s.directory.list(heard)
+	s.directory.list(heard, data)
 	for shard, spans := range heard.Lost {
 		s.unsavedLosses.add(shard, spans)
 	}
 	_ = s.unsavedLosses.save() // The next inventory tries again.
 }
 
-func (d *directory) list(heard inventory) {
+// last returns a store's last inventory if that was encoded likewise, and otherwise an empty one.
+func (d *directory) last(name string, encoded []byte) (_ inventory, same bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if l := d.stores[name]; l != nil && bytes.Equal(l.encoded, encoded) {
+		return l.inventory, true
+	}
+	return inventory{Store: name}, false
+}
+
+func (d *directory) list(heard inventory, encoded []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	l := d.stores[heard.Store]
@@ -84,6 +101,7 @@ func (d *directory) list(heard inventory) {
 		d.stores[heard.Store] = l
 	}
 	l.inventory = heard
+	l.encoded = encoded
 	l.expiry.Reset(inventoryLife)
 	for _, c := range heard.Replicas {
 		d.raiseHorizon(c.Status.Horizon)
@@ -192,18 +210,24 @@ func (s *Store) Replicas(shard int) []string {
 
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
-	for running := true; running; running = pause.Beat(ctx, inventoryEvery) {
+	positions := map[*shard.Shard]uint64{}
+	for running, round := true, 0; running; running = pause.Beat(ctx, inventoryEvery) {
+		round++
+		if round%int(positionsEvery/inventoryEvery) == 0 {
+			clear(positions)
+		}
 		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Closed: map[int]closedReplica{}, Retention: s.retentionFlags(), Lost: s.unsavedLosses.all()}
 		for i, t := range s.handles {
 			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
-				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status(), r.usage()}
+				positions[core] = cmp.Or(positions[core], core.Position())
+				own.Replicas[i] = replicaInfo{positions[core], r.checkpointed(), r.serving(), r.filled.Load(), core.Status(), r.usage()}
 			} else if t.kept.Load() {
 				own.Closed[i] = r.asClosed()
 			}
 		}
 		data, _ := json.Marshal(own) // Plain values cannot fail.
-		s.cfg.Log.Announce(s.topic(inventoryTopic), data)
+		s.cfg.Log.Announce(s.topic(inventoryTopic), append(codec.AppendField(nil, own.Store), data...))
 		s.routes.Store(new(s.chooseRoutes()))
 	}
 }
