@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"vouch/internal/log/placement"
@@ -113,13 +114,16 @@ func (s *server) isHome(expr string) bool {
 func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Formats: apiv1.Formats{Format: format.Current, Newest: format.Current}, Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name, Outages: s.outages()}
+	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Formats: apiv1.Formats{Format: format.Current, Newest: format.Current}, Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name}
 	for _, m := range members {
 		state, itsFormat := s.stateOf(m.Name)
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: state, Joining: m.Joining, Leaving: m.Leaving,
 			NewestFormat: itsFormat,
 		})
+	}
+	if slices.ContainsFunc(status.Servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }) {
+		status.Outages = s.outages() // Every probe comes here, and this goes through every log.
 	}
 	return status
 }
