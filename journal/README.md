@@ -18,6 +18,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [clocks](clocks.md): one time for the cluster, which a wrong wall clock cannot move
 - [readings](readings.md): why a query costs no more when thousands of its producers are absent
 - [mirrors](mirrors.md): shards on three servers, and answers from any
+- [quiet](quiet.md): making more servers cost little by themselves
 
 ## Getting samples in
 
