@@ -17,6 +17,7 @@ func (r *Reader) Advance(through int64, mostBytes int) error {
 	s := r.store
 	r.err = nil
 	if through = max(through, s.earliest); through > s.through {
+		r.preload()
 		r.extend(through)
 	}
 	for use := Use(0); use < uses && s.unplaced; use++ {

@@ -152,24 +152,17 @@ func (v *values) set(o *values) {
 	}
 }
 
-// packed is the values of one column in one page.
-type packed struct {
-	least, mask  uint64
-	width, shift uint
-	data         []byte
-}
+// packed is the values of one column in one page, and whatever follows them.
+type packed []byte
 
 // of returns those of a column that has some.
-func (v *values) of(column int32) packed {
-	data := v.data[v.starts[column]:cap(v.data)]
-	width := uint(data[wordBytes])
-	return packed{binary.LittleEndian.Uint64(data), 1<<width - 1, width, uint(data[wordBytes+1]), data[headerBytes:]}
-}
+func (v *values) of(column int32) packed { return v.data[v.starts[column]:cap(v.data)] }
 
-func (p *packed) at(row int) float64 {
-	bit := uint(row) * p.width
-	word := binary.LittleEndian.Uint64(p.data[bit/8:]) >> (bit % 8)
-	return math.Float64frombits(p.least + word&p.mask<<(p.shift%64))
+func (p packed) at(row int) float64 {
+	shift, width := p[wordBytes+1], uint(p[wordBytes])
+	bit := uint(row) * width
+	difference := binary.LittleEndian.Uint64(p[headerBytes+bit/8:]) >> (bit % 8) & (1<<width - 1)
+	return math.Float64frombits(binary.LittleEndian.Uint64(p) + difference<<(shift%64))
 }
 
 // appendRows appends a column's samples from a row on, given their times.
@@ -178,8 +171,10 @@ func (v *values) appendRows(dst []promql.FPoint, column int32, row int, start in
 		return dst
 	}
 	floats := v.of(column)
+	dst = slices.Grow(dst, len(offsets))[:len(dst)+len(offsets)]
+	points := dst[len(dst)-len(offsets):]
 	for i, offset := range offsets {
-		dst = append(dst, promql.FPoint{T: start + int64(offset), F: floats.at(row + i)})
+		points[i] = promql.FPoint{T: start + int64(offset), F: floats.at(row + i)}
 	}
 	return dst
 }

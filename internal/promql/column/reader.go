@@ -30,10 +30,11 @@ const unasked = math.MaxInt64
 //
 // Its reads are of the window (after, through]. They give nothing of use once Err is not nil.
 type Reader struct {
-	store   *Store
-	source  Source
-	err     error
-	located [uses]window // the last of each
+	store     *Store
+	source    Source
+	err       error
+	located   [uses]window // the last of each
+	preloaded byte         // keeps the compiler from dropping the loads
 
 	after          []int64
 	samples, spare []promql.Series
@@ -68,6 +69,29 @@ func (r *Reader) Open(s *Store, source Source, series int) {
 	for i := range r.after {
 		r.after[i] = unasked
 	}
+}
+
+// preload brings the store into the processor's cache. These loads wait for memory side by side, where the reads
+// that follow would wait one after another.
+func (r *Reader) preload() {
+	const lineBytes = 64
+	var sum byte
+	for _, b := range r.store.bands {
+		for _, p := range b.pages {
+			sum += byte(p.runs[0].to)
+			if p.values == nil {
+				continue
+			}
+			data, starts := p.values.data, p.values.starts
+			for i := 0; i < len(data); i += lineBytes {
+				sum += data[i]
+			}
+			for i := 0; i < len(starts); i += lineBytes / 4 {
+				sum += byte(starts[i])
+			}
+		}
+	}
+	r.preloaded = sum
 }
 
 // Err is the first error since Advance.

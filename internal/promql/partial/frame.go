@@ -21,6 +21,8 @@ type Annotation string
 // of order. The others mean that samples were dropped or misread, which only the exact path can tell in full.
 const Unusual Annotation = ""
 
+var bucketsOutOfOrder = []Annotation{Annotation(annotations.HistogramQuantileForcedMonotonicityInfo.Error())}
+
 // A Frame is one producer's samples, with the scratch memory to evaluate tasks over them.
 type Frame struct {
 	// MaxBytes, if not zero, lowers the memory that one evaluation may take.
@@ -41,6 +43,7 @@ type Frame struct {
 	cells   []cell
 	call    rangeCall
 	rated   bool // a rate or an increase has had a value in this task
+	forced  bool // a histogram's buckets were out of order
 	timing  timing
 	buckets promql.Buckets
 	result  Result
@@ -87,7 +90,7 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 	r := &f.result
 	r.keys, r.groupOf, r.items, r.step = t.Groups.keys, t.groupOf, t.Groups.items, g.Step
 	f.grid, f.call.annotated, f.watch = g, false, stopwatch{task: t}
-	f.rated = false
+	f.rated, f.forced = false, false
 	if k, plain := t.kernel.(*rangeKernel); plain && f.far.in && g.Len() >= manySteps && window.Functions[k.call.Func.Name] != nil {
 		f.pointsFromRawStore(k, window.Functions[k.call.Func.Name], g)
 	} else {
@@ -98,6 +101,11 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 	}
 	if f.rated || len(r.points) > 0 {
 		r.Annotations = t.Annotations
+	}
+	if f.forced && len(r.Annotations) == 0 {
+		r.Annotations = bucketsOutOfOrder
+	} else if f.forced {
+		r.Annotations = slices.Concat(r.Annotations, bucketsOutOfOrder)
 	}
 	return true
 }

@@ -119,7 +119,8 @@ func (k *bucketKernel) eval(f *Frame, t int64) []cell {
 		}
 		if len(f.buckets) > 0 {
 			v, forcedMonotonic, _, _, _, _ := promql.BucketQuantile(k.rank, f.buckets)
-			out[i], f.call.annotated = cell{v, true}, f.call.annotated || forcedMonotonic
+			out[i] = cell{v, true}
+			f.forced = f.forced || forcedMonotonic
 		}
 	}
 	return out

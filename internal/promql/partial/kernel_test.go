@@ -52,6 +52,10 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 			if (got.Err == nil) != (want.Err == nil) || slices.Contains(got.Annotations, partial.Unusual) != slices.Contains(want.Annotations, partial.Unusual) {
 				t.Fatalf("seed %d: %s: got %v and %q, want %v and %q", seed, m.View.Text, got.Err, got.Annotations, want.Err, want.Annotations)
 			}
+			forced := func(a partial.Annotation) bool { return strings.Contains(string(a), "monotonicity") }
+			if i := slices.IndexFunc(want.Annotations, forced); slices.ContainsFunc(got.Annotations, forced) != (i >= 0) || i >= 0 && !slices.Contains(got.Annotations, want.Annotations[i]) {
+				t.Fatalf("seed %d: %s: the notes are %q, want %q", seed, m.View.Text, got.Annotations, want.Annotations)
+			}
 			gotStates, wantStates := states(m.View, got, g), states(m.View, want, g)
 			for i := range g.Len() {
 				if got, want := gotStates[i], wantStates[i]; !maps.Equal(got, want) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -59,6 +60,12 @@ func (b Budget) CheckProducer(id string, def *plan.Definition, series int) strin
 		return fmt.Sprintf("producer %s would read about %d samples at each step, and the budget is %d", id, samples, b.ProducerSamples)
 	}
 	return ""
+}
+
+// fewSeries is a number of series up to which CheckProducer has nothing to say.
+func (b Budget) fewSeries(def *plan.Definition) int32 {
+	each := (def.Reach-def.Lag)/plan.BaseStep.Milliseconds() + 1
+	return int32(min(int64(b.ProducerSeries), b.ProducerSamples/each, math.MaxInt32))
 }
 
 // CheckView says how a view of this size in one shard is over budget, if it is.
@@ -144,7 +151,7 @@ const probed, slowFactor, leastSlow = 3, 4, 2 * time.Millisecond
 var errCostly = errors.New("the piece has to wait until the cores have been shared out")
 
 func (p *probe) note(u unit, took time.Duration) {
-	if p.left < 0 || took < leastSlow || u.piece.err != nil {
+	if p.left < 0 || u.piece.err != nil {
 		return
 	}
 	plain := plainCost(&need{table: u.piece.table, grid: u.grid, feeders: []*feeder{u.feeder}})

@@ -2,7 +2,6 @@ package tables
 
 import (
 	"errors"
-	"slices"
 	"sync"
 
 	"vouch/internal/promql/column"
@@ -64,28 +63,34 @@ func (t *Tables) sweepColumns(clock int64) {
 	}
 }
 
-// suitsColumns reports whether a unit is of the steps that follow one another as samples arrive.
-func (j *Job) suitsColumns(u *unit) bool {
-	return u.piece.fromColumns && u.claim == nil
-}
-
+// isNewStep reports whether a piece is of the steps that follow one another as samples arrive.
 func (j *Job) isNewStep(p *piece) bool {
 	isNew := !p.repairing && !j.discard && p.grid.Len() <= mostStepsFromColumns && p.grid.Start > j.clock()-columnsIdle
 	return isNew && partial.SuitsColumns(p.table.view.Def)
 }
 
 // evaluateFromColumns computes the units that a producer's columns can serve, and returns the others.
-func (j *Job) evaluateFromColumns(units []unit, list *seriesList) (left []unit) {
+func (j *Job) evaluateFromColumns(units []unit) (left []unit) {
+	var list *seriesList
 	first, last := batch.Forever, batch.Never
 	for i := range units {
-		if u := &units[i]; j.suitsColumns(u) {
-			first, last = min(first, u.grid.Start), max(last, u.grid.End)
+		u := &units[i]
+		own := u.feeder.list
+		u.fromColumns = u.piece.fromColumns && u.claim == nil && own.columns != nil && (list == nil || own.columns == list.columns)
+		if !u.fromColumns {
+			continue
+		}
+		first, last = min(first, u.grid.Start), max(last, u.grid.End)
+		if list == nil || own.names.Len() > list.names.Len() { // In one lineage, the longest list has all the others.
+			list = own
 		}
 	}
-	c := list.columns
-	if c == nil || first > last {
+	if list == nil {
 		return units
 	}
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	c := list.columns
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	producer := units[0].feeder
@@ -156,8 +161,8 @@ func (j *Job) bringToPosition(c *keptColumns, f *feeder, step int64) bool {
 }
 
 func (j *Job) want(units []unit, store *column.Store) {
-	for u := range slices.Values(units) {
-		if j.suitsColumns(&u) {
+	for _, u := range units {
+		if u.fromColumns {
 			task := j.task(u)
 			task.WantIn(store)
 		}
@@ -165,7 +170,7 @@ func (j *Job) want(units []unit, store *column.Store) {
 }
 
 func (j *Job) runFromColumns(u *unit, store *column.Store) (done bool, _ error) {
-	if !j.suitsColumns(u) || u.grid.Start < store.Earliest() {
+	if !u.fromColumns || u.grid.Start < store.Earliest() {
 		return false, nil
 	}
 	j.current = j.task(*u)

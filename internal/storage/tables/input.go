@@ -244,18 +244,16 @@ func (s *seriesList) metricHashes() []byte {
 	return s.hashes
 }
 
-// bind compiles the view for a feeder, the first time.
-func (t *Tables) bind(in *input, f *feeder, s *labelCache) partial.Binding {
-	if f.binding.Load() == nil {
-		series := in.match(make([]int32, 0, f.count), f.list, nil)
-		last := in.bound.Load()
-		if last == nil || !last.Fits(in.view.Def, last.names, f.list.names, series) {
-			last = &bound{new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.expand(f.list, series))), f.list.names}
-			in.bound.Store(last)
-		}
-		f.binding.Store(last.Binding)
+// bind compiles the view for a feeder.
+func (t *Tables) bind(in *input, f *feeder, s *labelCache) *partial.Binding {
+	series := in.match(make([]int32, 0, f.count), f.list, nil)
+	last := in.bound.Load()
+	if last == nil || !last.Fits(in.view.Def, last.names, f.list.names, series) {
+		last = &bound{new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.expand(f.list, series))), f.list.names}
+		in.bound.Store(last)
 	}
-	return *f.binding.Load()
+	f.binding.Store(last.Binding)
+	return last.Binding
 }
 
 // A labelCache keeps the whole labels of one list's series, as far as bindings have needed them. A job goes

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,15 +11,13 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/column"
-	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/sched/share"
 	"vouch/internal/sched/turns"
-	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
-	"vouch/internal/wire/batch"
 )
 
 const (
@@ -43,7 +40,6 @@ type Job struct {
 	position      uint64
 	budget        Budget
 	pieces        []*piece
-	next          int // unit
 	results       []extent
 	tooWide       []need // have more groups than was thought, and are to be met in shorter pieces
 	states, bytes int64  // that the pieces hold, the latter as they would be stored
@@ -57,30 +53,29 @@ type Job struct {
 
 // A piece is a need in hand.
 type piece struct {
-	need
-	fresh, old  block.Builder // old has what is to be taken out of the stale extent
+	// What every unit uses comes first, and is copied from the table, so that it takes few lines of the processor's cache.
+	view        *plan.View
 	repairing   bool
 	fromColumns bool
-	redo        bool // the repair cannot be done after all
+	redo        bool                        // the repair cannot be done after all
+	fewSeries   int32                       // see Budget.fewSeries
+	readByAll   struct{ first, last int64 } // a producer whose samples span these times feeds every step
+	took        time.Duration
 	overBudget  string
 	err         error
-	failure     error // of the expression itself, on some producer's samples
-	took        time.Duration
 	probe       probe
-}
+	fresh       block.Builder
 
-// A unit is one producer's part in a piece.
-type unit struct {
-	piece    *piece
-	feeder   *feeder
-	position uint64
-	grid     engine.Grid
-	claim    *partial.StepStates // its collector's partial, if that is being audited
+	need
+	old     block.Builder // what is to be taken out of the stale extent
+	failure error         // of the expression itself, on some producer's samples
 }
 
 // scratch is the memory that jobs pass on to one another.
 type scratch struct {
 	arena      block.Arena
+	inHand     []piece
+	agenda     agenda
 	units      []unit
 	frame      partial.Frame
 	current    partial.Task
@@ -96,10 +91,12 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (t *Tables) newJob(position uint64, needs []need, task *turns.Task) *Job {
 	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), turns: task}
 	j.frame.MaxBytes, j.claim = max(leastViewBytes, 2*j.budget.ShardBytes), partial.Working.Claim()
-	pieces := make([]piece, len(needs))
+	j.inHand = slices.Grow(j.inHand[:0], len(needs))[:len(needs)]
+	j.pieces = make([]*piece, len(needs))
 	for i, n := range needs {
-		pieces[i] = piece{need: n, repairing: n.repairable() && retractable(n, position)}
-		j.pieces = append(j.pieces, &pieces[i])
+		p := &j.inHand[i]
+		p.need, p.repairing = n, n.repairable() && retractable(n, position)
+		j.pieces[i] = p
 	}
 	j.plan()
 	return j
@@ -120,84 +117,23 @@ func retractable(n need, position uint64) bool {
 	})
 }
 
-// plan lists the units of the pieces, with those that can share a read side by side.
-func (j *Job) plan() {
-	most := 0
-	for _, p := range j.pieces {
-		most += 2 * len(p.changes)
-		if !p.repairing {
-			most += len(p.feeders)
-		}
-	}
-	j.units, j.next = slices.Grow(j.units[:0], most), 0
-	add := func(p *piece, f *feeder, position uint64, first, last int64) {
-		if g := stepsReading(p.table, p.grid, first, last); g.Start <= g.End {
-			j.units = append(j.units, unit{piece: p, feeder: f, position: position, grid: g})
-		}
-	}
-	for _, p := range j.pieces {
-		p.fromColumns = j.isNewStep(p)
-		kind := p.table.view.Def.Merge.Kind
-		p.fresh, p.old = j.arena.NewBuilder(kind, p.grid), j.arena.NewBuilder(kind, p.grid)
-		for i := 0; p.repairing && i < len(p.changes); i++ {
-			c := p.changes[i]
-			at, _ := find(p.feeders, c.producer)
-			add(p, p.feeders[at], p.stale[0].position, c.first, c.last)
-			add(p, p.feeders[at], j.position, c.first, c.last)
-		}
-		for i := 0; !p.repairing && i < len(p.feeders); i++ {
-			f := p.feeders[i]
-			add(p, f, j.position, f.first.Load(), f.last.Load())
-		}
-	}
-	if len(j.pieces) > 1 {
-		sortByProducer(j.units)
-	}
-}
-
-// sortByProducer is a counting sort, as a step has a hundred units for each producer.
-func sortByProducer(units []unit) {
-	var starts []int
-	for _, u := range units {
-		starts = append(starts, make([]int, max(0, int(u.feeder.index)+2-len(starts)))...)
-		starts[u.feeder.index+1]++
-	}
-	for i := 1; i < len(starts); i++ {
-		starts[i] += starts[i-1]
-	}
-	places := make([]int32, len(units))
-	for i, u := range units {
-		places[i] = int32(starts[u.feeder.index])
-		starts[u.feeder.index]++
-	}
-	for i := range units {
-		for to := places[i]; int(to) != i; to = places[i] {
-			units[i], units[to], places[i], places[to] = units[to], units[i], places[to], to
-		}
-	}
-}
-
 // Step does one producer's work, or stores the results and reports that there is no more.
 func (j *Job) Step() (more bool) {
 	j.turns.Yield()
-	if j.next == len(j.units) {
+	units := j.nextUnits()
+	if len(units) == 0 {
 		if j.finish() {
 			return true
 		}
 		j.Abandon()
 		return false
 	}
-	units, n := j.units[j.next:], 1
-	for n < len(units) && units[n].feeder.producer == units[0].feeder.producer {
-		n++
-	}
-	j.next += n
 	p, isNew := units[0].feeder.producer, func(u unit) bool { return u.piece.stale == nil && u.claim == nil }
-	anyNew := slices.ContainsFunc(units[:n], isNew)
-	for _, u := range units[:n] {
-		u.piece.probe.left--
+	anyNew := slices.ContainsFunc(units, isNew)
+	for i := range units {
+		units[i].piece.probe.left--
 	}
-	left := j.takeOffers(units[:n])
+	left := j.takeOffers(units)
 	if anyNew {
 		p.helped.Store(!slices.ContainsFunc(left, isNew))
 	}
@@ -214,6 +150,11 @@ func (j *Job) Abandon() {
 	j.claim.Release()
 	j.arena.Release()
 	clear(j.units)
+	clear(j.agenda.entries)
+	for i := range j.inHand {
+		p := &j.inHand[i]
+		*p = piece{fresh: p.fresh, old: p.old}
+	}
 	j.columns.Open(nil, nil, 0)
 	points := 0
 	for _, s := range j.samples[:cap(j.samples)] {
@@ -223,176 +164,6 @@ func (j *Job) Abandon() {
 		scratches.Put(j.scratch)
 	}
 	j.scratch = nil
-}
-
-func (j *Job) task(u unit) partial.Task {
-	return partial.Task{View: u.piece.table.view, Binding: j.bind(u.piece.table.input, u.feeder, &j.labelCache)}
-}
-
-// evaluate computes one producer's units from its raw samples.
-func (j *Job) evaluate(units []unit) {
-	pass := func(u unit) int64 { return (j.opened - u.grid.End + u.piece.table.view.Def.Lag) / passWidth }
-	// Long windows load nothing, and their caches only go forward. So their repairs come first, and the oldest of those.
-	turn := func(u unit) uint64 {
-		if u.piece.repairing && u.piece.table.view.Def.Long() {
-			return u.position
-		}
-		return math.MaxUint64
-	}
-	order := func(a, b unit) int {
-		return cmp.Or(cmp.Compare(a.feeder.list.lineage, b.feeder.list.lineage), cmp.Compare(turn(a), turn(b)), cmp.Compare(pass(a), pass(b)))
-	}
-	newestFirst := func(a, b unit) int { return cmp.Or(order(a, b), cmp.Compare(b.position, a.position)) }
-	if !slices.IsSortedFunc(units, newestFirst) {
-		slices.SortStableFunc(units, newestFirst)
-	}
-	for len(units) > 0 {
-		n := 1
-		for n < len(units) && order(units[0], units[n]) == 0 {
-			n++
-		}
-		j.evaluateTogether(units[:n])
-		units = units[n:]
-	}
-}
-
-// evaluateTogether reads the samples once, as of the first unit's position. Those of an earlier position are among them.
-func (j *Job) evaluateTogether(units []unit) {
-	list := units[0].feeder.list
-	for _, u := range units { // In one lineage, the longest list has all the others.
-		if u.feeder.list.names.Len() > list.names.Len() {
-			list = u.feeder.list
-		}
-	}
-	units = slices.DeleteFunc(units, func(u unit) bool { return !j.worthDoing(u) })
-	if len(units) == 0 {
-		return
-	}
-	list.mu.Lock()
-	defer list.mu.Unlock()
-	j.counts.evaluated.Add(uint64(len(units)))
-	if units = j.evaluateFromColumns(units, list); len(units) == 0 {
-		return
-	}
-	j.startLaps()
-	if err := j.load(units, list); err != nil {
-		for _, u := range units {
-			j.fail(u, err)
-		}
-		return
-	}
-	j.spread(len(units))
-	for i, u := range units {
-		if i > 0 && u.position != units[i-1].position {
-			if err := j.goBack(u, list); err != nil {
-				for _, u := range units[i:] {
-					j.fail(u, err)
-				}
-				return
-			}
-		}
-		j.current = j.task(u)
-		j.take(u, j.frame.Evaluate(&j.current, u.grid))
-		j.lap(&u)
-	}
-}
-
-func (j *Job) startLaps() { j.lapAt, j.shared = j.stopwatch(), 0 }
-
-// spread has the time since the last lap shared by so many units.
-func (j *Job) spread(units int) {
-	now := j.stopwatch()
-	j.shared += (now - j.lapAt) / time.Duration(units)
-	j.lapAt = now
-}
-
-// lap charges a unit with the time since the last.
-func (j *Job) lap(u *unit) {
-	now := j.stopwatch()
-	u.piece.took += j.shared + now - j.lapAt
-	u.piece.probe.note(*u, now-j.lapAt)
-	j.lapAt = now
-}
-
-// fail gives a piece up, unless it is only the past that cannot be read. The others go on.
-func (j *Job) fail(u unit, err error) {
-	switch {
-	case u.position != j.position:
-		u.piece.redo = true
-	case errors.Is(err, rawstore.ErrLost): // No later try would do better, so these steps are left to the exact path, and the backfill can end.
-		u.piece.fresh.Note(block.Failed, u.grid)
-	default:
-		u.piece.err, j.err = err, err
-	}
-}
-
-func (j *Job) worthDoing(u unit) bool {
-	p := u.piece
-	if p.overBudget == "" {
-		p.overBudget = j.budget.CheckProducer(u.feeder.id, p.table.view.Def, int(u.feeder.count))
-	}
-	if p.overBudget == "" {
-		p.overBudget = j.budget.CheckView(p.fresh.LeastSize())
-	}
-	return p.overBudget == "" && p.err == nil && !p.redo
-}
-
-// load gives the frame the samples that the units need.
-func (j *Job) load(units []unit, list *seriesList) error {
-	rawStore, err := j.cfg.Samples(units[0].position, units[0].feeder.id, list.names, list.refs)
-	if err != nil {
-		return err
-	}
-	n, through := list.names.Len(), batch.Never
-	j.after, j.samples = slices.Grow(j.after[:0], n)[:n], slices.Grow(j.samples[:0], n)[:n]
-	for i := range j.after {
-		j.after[i] = batch.Forever
-	}
-	for _, u := range units {
-		task := j.task(u)
-		through = max(through, task.Want(j.after, u.grid))
-	}
-	err = rawStore.Read(j.samples, j.after, through)
-	j.frame.LoadFrom(list.names, j.samples, rawStore)
-	return err
-}
-
-// goBack leaves in the frame only the samples that had come by a unit's position.
-func (j *Job) goBack(u unit, list *seriesList) error {
-	samples, err := j.cfg.Samples(u.position, u.feeder.id, list.names, list.refs)
-	if err != nil {
-		return err
-	}
-	err = samples.Hide(j.samples)
-	j.frame.LoadFrom(list.names, j.samples, samples)
-	return err
-}
-
-// take puts a unit's result into its piece.
-func (j *Job) take(u unit, r *partial.Result) {
-	p := u.piece
-	switch {
-	case errors.Is(r.Err, partial.ErrOverrun):
-		p.overBudget = r.Err.Error()
-	case errors.Is(r.Err, partial.ErrRawStore):
-		j.fail(u, r.Err)
-	case u.position != j.position:
-		p.redo = p.redo || r.Fragile || r.Err != nil
-		r.AddTo(&p.old, u.grid.Start)
-	case r.Err != nil:
-		p.failure = r.Err
-		p.fresh.Note(block.Failed, u.grid)
-	case j.outgrows(p, r):
-		p.err = errTooWide
-	default:
-		if u.claim != nil {
-			j.verify(u, r)
-		}
-		for _, note := range r.Annotations {
-			p.fresh.Note(note, u.grid)
-		}
-		j.add(p, r, u.grid.Start)
-	}
 }
 
 var errTooWide = errors.New("the piece has too many groups for its steps")

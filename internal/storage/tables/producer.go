@@ -64,6 +64,7 @@ type seriesList struct {
 	catalog *catalog
 	horizon int64 // it has every series with a sample after this
 	common  labels.Labels
+	kin     string // those less the producer's own, so that it sorts beside others that feed the same views
 	// lineage is shared by the lists of which each only adds to the one before.
 	lineage uint64
 	columns *keptColumns // of the lineage; nil in a list that one input has to itself
@@ -235,6 +236,7 @@ func (t *Tables) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 		s.names, s.horizon = c.names.After(without(saved, c.names)), horizon
 	}
 	s.common, s.refs = s.names.Common(), make([]storage.SeriesRef, s.names.Len())
+	s.kin = s.common.MatchLabels(false, t.cfg.ProducerLabel).String()
 	p.series = s
 	return s, nil
 }

@@ -192,23 +192,31 @@ type dictionary struct {
 
 func (d *dictionary) reset() {
 	clear(d.keys)
-	d.keys, d.index = d.keys[:0], nil
+	if len(d.keys) < cap(d.keys)/8 { // Clearing a map costs its largest size ever.
+		d.index = nil
+	}
+	clear(d.index)
+	d.keys = d.keys[:0]
 }
 
 func (d *dictionary) number(key string) int32 {
 	const few = 12
-	d.last++
+	if d.last++; int(d.last) >= len(d.keys) {
+		d.last = 0
+	}
 	if int(d.last) < len(d.keys) && d.keys[d.last] == key { // Groups mostly come in the same order each time.
 		return d.last
 	}
-	if d.index == nil && len(d.keys) > few {
-		d.index = make(map[string]int32, 4*few)
+	if len(d.index) == 0 && len(d.keys) > few {
+		if d.index == nil {
+			d.index = make(map[string]int32, 4*few)
+		}
 		for i, k := range d.keys {
 			d.index[k] = int32(i)
 		}
 	}
 	var known bool
-	if d.index != nil {
+	if len(d.index) > 0 {
 		d.last, known = d.index[key]
 	} else {
 		d.last = int32(slices.Index(d.keys, key))
@@ -216,7 +224,7 @@ func (d *dictionary) number(key string) int32 {
 	}
 	if !known {
 		d.last, d.keys = int32(len(d.keys)), append(d.keys, key)
-		if d.index != nil {
+		if len(d.index) > 0 {
 			d.index[key] = d.last
 		}
 	}

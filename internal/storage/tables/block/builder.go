@@ -60,6 +60,13 @@ func (a *Arena) NewBuilder(kind summary.Kind, g engine.Grid) Builder {
 	return Builder{Grid: g, arena: a, kind: kind}
 }
 
+// Reuse makes a builder as NewBuilder would, in the memory of one that is finished.
+func (a *Arena) Reuse(b *Builder, kind summary.Kind, g engine.Grid) {
+	b.reset()
+	clear(b.states)
+	*b = Builder{Grid: g, arena: a, kind: kind, dictionary: b.dictionary, states: b.states[:0], annos: b.annos[:0]}
+}
+
 // Groups counts those that have been asked for.
 func (b *Builder) Groups() int { return len(b.states) }
 
@@ -71,7 +78,11 @@ func (b *Builder) LeastSize() int64 {
 
 // States returns a group's, from a step on.
 func (b *Builder) States(key string, from int64) []summary.State {
-	return b.statesOf(b.number(key))[(from-b.Grid.Start)/b.Grid.Step:]
+	states := b.statesOf(b.number(key))
+	if from == b.Grid.Start {
+		return states
+	}
+	return states[(from-b.Grid.Start)/b.Grid.Step:]
 }
 
 func (b *Builder) statesOf(group int32) []summary.State {
