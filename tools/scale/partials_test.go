@@ -2,12 +2,14 @@ package main
 
 import (
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"golang.org/x/sys/unix"
 
@@ -70,6 +72,8 @@ type racer struct {
 	viewListFilter partial.ViewListFilter
 	epoch, seq     uint64
 	seal           int64
+	pods           int64 // how often its pod has been replaced
+	named          bool  // its present series
 }
 
 // A side has the replica that computes, and one that stands for the two that copy.
@@ -240,13 +244,20 @@ func (r *race) apply(s *shard.Shard, record [][]byte) {
 func (h *racer) cut(now int64) *batch.Batch {
 	h.seq++
 	b := &batch.Batch{Producer: h.id, Kind: batch.Sequenced, Epoch: h.epoch, Seq: h.seq, Seal: now, Plan: 1, Since: batch.Never}
+	ended := false
 	first := h.hosts[0] // The others are scraped with it.
 	for i := 0; i < len(h.series) && first.ScrapeAt(now) > first.ScrapeAt(h.seal); i++ {
 		host, held := h.hosts[i/len(world.Metrics)], &h.series[i]
 		s, had := host.Series(&world.Metrics[i%len(world.Metrics)]), len(held.Floats)
-		if h.seq == 1 {
+		if !h.named {
+			before := held.Metric
 			held.Metric = labels.FromStrings(append([]string{"__name__", s.Name, "instance", host.Name,
-				"region", host.Region, "depot", host.Depot, "service", host.Service}, s.Labels(0)...)...)
+				"region", host.Region, "depot", host.Depot, "service", host.Service}, s.Labels(h.pods)...)...)
+			if !before.IsEmpty() && !labels.Equal(before, held.Metric) {
+				marker := promql.FPoint{T: first.TimeOf(first.ScrapeAt(h.seal) + 1), F: math.Float64frombits(value.StaleNaN)}
+				b.Samples.Add(before, []promql.FPoint{marker}, nil)
+				ended = true
+			}
 		}
 		for scrape := first.ScrapeAt(h.seal) + 1; scrape <= first.ScrapeAt(now); scrape++ {
 			held.Floats = append(held.Floats, promql.FPoint{T: first.TimeOf(scrape), F: s.Value(scrape)})
@@ -254,10 +265,10 @@ func (h *racer) cut(now int64) *batch.Batch {
 		b.Samples.Add(held.Metric, held.Floats[had:], nil)
 	}
 	b.Samples.Digest = b.Samples.SeriesList.Digest()
-	if h.seq > 1 {
+	if h.named {
 		b.Samples.SeriesList = nil
 	}
-	h.seal = now
+	h.seal, h.named = now, !ended
 	return b
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/pprof"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,44 +21,61 @@ import (
 
 // BenchmarkStep has one of the six shards of 5,000 hosts make its new steps, from a real raw store. An operation is 15 s.
 // The figures are for one host: processor time and garbage for a step, processor time to take up the plan, and the
-// memory that the plan keeps. The wide plan needs a file of queries in VOUCH_CORPUS, as for the flag -corpus.
+// memory of its columns. The wide plan needs a file of queries in VOUCH_CORPUS, as for the flag -corpus.
 //
 // In a profile, -tagfocus=work=step shows the steps alone, and -tagfocus=work=declare the taking up.
 func BenchmarkStep(b *testing.B) {
-	b.Run("fleet", func(b *testing.B) {
-		f := world.NewFleet(1, 0.125)
-		benchmarkStep(b, f, queriesOf(f))
-	})
-	b.Run("unrelated", func(b *testing.B) {
-		f := world.NewFleet(1, 0.125)
-		queries := queriesOf(f)
-		for i := range 10 * len(planOf(f).Entries) {
-			expr := fmt.Sprintf(`sum by (code) (rate(http_requests_total{depot="elsewhere-%d"}[%dm]))`, i/10, 1+i%10)
-			queries = append(queries, plan.Query{Expr: expr})
-		}
-		benchmarkStep(b, f, queries)
-	})
-	b.Run("wide", func(b *testing.B) {
-		path := os.Getenv("VOUCH_CORPUS")
-		if path == "" {
-			b.Skip("VOUCH_CORPUS is not set")
-		}
-		shapes, err := corpus.Read(path)
-		if err != nil {
-			b.Fatal(err)
-		}
-		f := world.NewFleet(1, 0.125)
-		f.Shapes = shapes
-		benchmarkStep(b, f, queriesOf(f))
-	})
+	for _, name := range []string{"fleet", "wide", "unrelated", "churn", "churn+unrelated", "history"} {
+		b.Run(name, func(b *testing.B) {
+			f := world.NewFleet(1, 0.125)
+			if name == "wide" {
+				f.Shapes = corpusShapes(b)
+			}
+			queries := queriesOf(f)
+			for i := range queries {
+				if name == "history" && !queries[i].Urgent {
+					queries[i].Range = 30 * time.Minute
+				}
+			}
+			if strings.Contains(name, "unrelated") {
+				queries = append(queries, unrelatedQueries(10*len(planOf(f).Entries))...)
+			}
+			s := newStepper(b, f)
+			s.churns = strings.Contains(name, "churn")
+			benchmarkStep(b, s, queries)
+		})
+	}
 }
 
-func benchmarkStep(b *testing.B, f *world.Fleet, queries []plan.Query) {
+func corpusShapes(b *testing.B) world.Shapes {
+	path := os.Getenv("VOUCH_CORPUS")
+	if path == "" {
+		b.Skip("VOUCH_CORPUS is not set")
+	}
+	shapes, err := corpus.Read(path)
+	if err != nil {
+		b.Fatal(err)
+	}
+	return shapes
+}
+
+// unrelatedQueries select a metric that every host has, in depots that none is in. Half of them have lists, as from a variable.
+func unrelatedQueries(n int) (queries []plan.Query) {
+	for i := range n {
+		depots := fmt.Sprintf("far-%d", i/10)
+		if i%2 == 1 {
+			depots += "|further"
+		}
+		expr := fmt.Sprintf(`sum by (code) (rate(http_requests_total{depot=~%q}[%dm]))`, depots, 1+i%10)
+		queries = append(queries, plan.Query{Expr: expr})
+	}
+	return queries
+}
+
+func benchmarkStep(b *testing.B, s *stepper, queries []plan.Query) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	s := newStepper(b, f)
 	p := plan.Build(1, queries, "instance", nil)
-	without := liveHeap()
 	declaring := labelled("declare", func() {
 		s.first.Tables().SetPlan(p)
 		s.check(s.first.Tables().CatchUp())
@@ -74,7 +92,7 @@ func benchmarkStep(b *testing.B, f *world.Fleet, queries []plan.Query) {
 	b.ReportMetric(s.computing.Seconds()*1e6/hosts/float64(b.N), "step-µs")
 	b.ReportMetric(float64(s.garbage)/hosts/float64(b.N), "step-bytes")
 	b.ReportMetric(declaring.Seconds()*1e6/hosts, "declare-µs")
-	b.ReportMetric((liveHeap()-without)/hosts, "kept-bytes")
+	b.ReportMetric(float64(s.first.Tables().ColumnBytes())/hosts, "column-bytes")
 	b.ReportMetric(0, "ns/op")
 	b.Logf("%d hosts, %d views: %+v", len(s.producers), len(p.Entries), s.first.Tables().Counts())
 }
@@ -84,6 +102,7 @@ type stepper struct {
 	race
 	side
 	garbage uint64
+	churns  bool // each host's pod is replaced every five minutes
 }
 
 func newStepper(b *testing.B, f *world.Fleet) *stepper {
@@ -114,7 +133,11 @@ func (s *stepper) step() {
 func (s *stepper) send(to *shard.Shard, millis int64) {
 	s.now += millis
 	var record [][]byte
-	for _, h := range s.producers {
+	for n, h := range s.producers {
+		if s.churns && (s.now/millis+int64(n))%20 == 0 {
+			h.pods++
+			h.named = false
+		}
 		record = append(append(record, h.opening()...), h.cut(s.now).AppendTo(nil))
 		for i := range h.series {
 			h.series[i].Floats = h.series[i].Floats[:0]
@@ -127,12 +150,4 @@ func (s *stepper) send(to *shard.Shard, millis int64) {
 func labelled(work string, do func()) (spent time.Duration) {
 	pprof.Do(context.Background(), pprof.Labels("work", work), func(context.Context) { spent = cpuOf(do) })
 	return spent
-}
-
-func liveHeap() float64 {
-	runtime.GC()
-	runtime.GC() // Pools last through one.
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapAlloc)
 }
