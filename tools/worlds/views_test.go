@@ -42,6 +42,8 @@ func TestAPairThatDiffersAndFaltersShowsOneView(t *testing.T) {
 		"replica:ro,lag=25 replica:eo,phase=3 count=1",
 		"replica:fr replica:or,phase=7 beside=3",
 		"replica:el replica:ll,phase=7 wide=4 spread=5",
+		"replica:rll,uplag=4 replica:lld,phase=5",
+		"replica:lgf,uplag=-4 replica:flr,phase=5,lag=25",
 		"replica:olo,phase=3,joins=1",
 		"collector:fo replica:lo,phase=3,joins=1",
 		"collector:lo,lag=25 collector:lg,phase=3,joins=1",

@@ -277,7 +277,7 @@ func (c *comparison) headStart(v *view, place int, hidden batch.Span) batch.Span
 		return batch.Span{}
 	}
 	lead := batch.Span{From: from, To: from + c.skew}
-	if next, _ := slices.BinarySearch(c.ends, from+1); next < len(c.ends) { // From then on, answers are of a later scrape.
+	if next, _ := slices.BinarySearch(c.ends, from); next < len(c.ends) { // From then on, answers are no longer of an earlier scrape.
 		lead.To = min(lead.To, c.ends[next])
 	}
 	return lead

@@ -192,6 +192,7 @@ func (l *Lane) Stop(c Column, b Break) {
 	p.Follows = max(p.Follows, b.Follows)
 	p.Next = min(p.Next, b.Next)
 	p.Proven = p.Proven || b.Proven
+	p.Inherited = p.Inherited && b.Inherited
 	p.Released = b.Released
 	if i > 0 {
 		p.Follows = max(p.Follows, all[i-1].At)
