@@ -23,13 +23,14 @@ The state is for each `up`, and not for each series. Without an `up`, a batch's 
 | The same with even gaps, from a new address's first scrape on | 6 intervals |
 | Uneven gaps repeat to within 25 ms | 4 intervals, or 3 under a loopback name |
 | Under a loopback name, two lanes are from different hosts | at once |
-| Under a loopback name, the largest counter is really several | 3 or 4 intervals |
+| The largest counter is really several | 3 or 4 intervals under a loopback name, and otherwise up to 8 |
 
 Each names the time since the doubt began. Until then a counter's falls are named, now also if only its history shows it to be one.
 A pair on two hosts that each scrape their own `localhost:9090` is a conflict too. Those are two processes, and a failover used to splice their counters.
 
 Wrong guesses:
 
+- Counters were at first compared only under a loopback name, as that takes a read. Two hosts called `node-exporter:9100`, half an interval apart, then had a clean rate of 17,308 where each had 1. Other names are now compared at one scrape in eight.
 - One late sender in eight was at first let pass in a repeating pattern. That took one sender's single hole for a second schedule, in 2 of the shuffled histories. The allowance now grows with the number of uneven gaps.
 - `target_info` comes with every request of a resource. As a witness it made a conflict of two libraries that were already apart. Only the test with the real SDK showed that.
 - An alternation of addresses made a doubt, which the next one then took for a proof. That would name a pool.

@@ -209,6 +209,19 @@ func TestHostsBehindOneAddressAreToldApartByTheirCounters(t *testing.T) {
 	}
 }
 
+func TestEvenlySpacedHostsAreToldApartByTheirCountersUnderAnyName(t *testing.T) {
+	for _, every := range []int64{10_000, 15_000, 30_000} {
+		for _, off := range []int64{0, 40, 200} {
+			t.Run(fmt.Sprint(every, " ", off), func(t *testing.T) {
+				newScene(t).play(pushesOf("node-exporter:9100",
+					agent{exporter: upFor(1), suffix: "_total", from: 10_000, to: 400_000, every: every, addresses: byWayOf("nat")},
+					agent{exporter: upFor(2), suffix: "_total", from: 10_000 + every/2 + off, to: 400_000, every: every, addresses: byWayOf("nat")},
+				)).wantConflict(`sum(load)`, 26, 370, true)
+			})
+		}
+	}
+}
+
 func TestACollectorAndAnAgentThatMeanDifferentMachinesByLocalhostAreAConflict(t *testing.T) {
 	for _, host := range []string{"a", "b"} {
 		t.Run(host, func(t *testing.T) {

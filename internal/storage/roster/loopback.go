@@ -3,12 +3,8 @@ package roster
 import (
 	"cmp"
 
-	"github.com/prometheus/common/model"
-
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
-	"vouch/internal/storage/roster/publish"
-	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 )
 
@@ -41,36 +37,5 @@ func (r *Roster) nameSecondValue(in *intake, s *Sample) {
 		interval := cmp.Or(in.sender.Standing(s.Series).Interval, lane.FirstInterval)
 		r.noted.Add(conflictIn(batch.Span{From: s.T - 1, To: s.T + 2*interval}), s.Series)
 		in.producer.revisedAt = r.position
-	}
-}
-
-// compareCounters is for hosts that share an address. It reads the batch's largest counter, in which two hosts are the likeliest to differ.
-func (r *Roster) compareCounters(in *intake) {
-	p, own, source := in.producer, in.sender, spliceSource{r, in.producer}
-	var largest Sample
-	for _, s := range in.samples {
-		if s.F > largest.F && publish.KindOf(source, s.Series, s.Sample) == model.MetricTypeCounter {
-			largest = s
-		}
-	}
-	if largest.F == 0 {
-		return
-	}
-	column, interval := largest.Series, own.LastTwoGaps(largest.Series)/2
-	lately := batch.Span{From: max(largest.T-(sources.InterleavedSamples+1)*interval, r.surelyKept()), To: largest.T}
-	sent := r.sentIn(in, column, lately)
-	nameFrom := func(t int64) {
-		r.nameWitnessed(in, source.Target(column), batch.Span{From: t - 1, To: largest.T + 3*interval})
-	}
-	if mixed := sources.Interleaved(sent); mixed != nil {
-		nameFrom(mixed[0].T)
-	}
-	for other := range p.lanes {
-		if other == own || !other.Has(column) || other.machine == 0 {
-			continue
-		}
-		if theirs := p.splice.Sent(other.number, column, lately); sources.AreTwoCounters(sent, theirs) {
-			nameFrom(max(sent[0].T, theirs[0].T))
-		}
 	}
 }

@@ -85,9 +85,7 @@ func (r *Roster) judgeSchedules(in *intake) {
 			r.heed(in, w, w.Judge(span, from.LastTwoGaps(column), timesIn, is))
 		}
 	}
-	if is.Loopback {
-		r.compareCounters(in)
-	}
+	r.compareCounters(in)
 	if from.mixedUntil != 0 {
 		r.nameDoubtfulFalls(in)
 	}

@@ -1,0 +1,80 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/sources"
+	"vouch/internal/wire/batch"
+)
+
+// Hosts that share an address and scrape at even distances show only by their counters that they are several.
+
+// compareEvery is how many scrapes pass between two looks at a target's counters, since each takes a read. Under a name like localhost none do.
+const compareEvery = 8
+
+// compareCounters comes after a batch's samples are stored.
+func (r *Roster) compareCounters(in *intake) {
+	unseen := int64(0) // scrapes
+	if in.batch.Machine == 0 {
+		unseen = compareEvery + 1
+	}
+	if !in.isLivePush() || unseen != 0 && !in.isTurnToCompare() {
+		return
+	}
+	p, own, source := in.producer, in.sender, spliceSource{r, in.producer}
+	largest := in.largestCounter(source)
+	if largest.F == 0 {
+		return
+	}
+	column, interval := largest.Series, own.LastTwoGaps(largest.Series)/2
+	lately := batch.Span{From: max(largest.T-(sources.InterleavedSamples+1)*interval, r.surelyKept()), To: largest.T}
+	sent := r.sentIn(in, column, lately)
+	nameFrom := func(t int64) {
+		r.nameWitnessed(in, source.Target(column), batch.Span{From: t - 1 - unseen*interval, To: largest.T + (3+unseen)*interval})
+	}
+	if mixed := sources.Interleaved(sent); mixed != nil {
+		nameFrom(mixed[0].T)
+	}
+	for other := range p.lanes {
+		if other == own || !other.Has(column) || other.machine == 0 {
+			continue
+		}
+		if theirs := p.splice.Sent(other.number, column, lately); sources.AreTwoCounters(sent, theirs) {
+			nameFrom(max(sent[0].T, theirs[0].T))
+		}
+	}
+}
+
+// isTurnToCompare keeps no state. It chooses scrapes by their times, and of each the piece that has the up, if there is one.
+func (in *intake) isTurnToCompare() bool {
+	const wholeSecond = 1000
+	samples, own := &in.batch.Samples, in.sender
+	if len(in.columns) == 0 || len(samples.Ends) == 0 || samples.Ends[0] == 0 || !in.hasSeries(in.columns[0]) {
+		return false
+	}
+	interval := max(wholeSecond, (own.LastTwoGaps(in.columns[0])+wholeSecond)/(2*wholeSecond)*wholeSecond)
+	chosen := slices.ContainsFunc(samples.Times[:samples.Ends[0]], func(t int64) bool { return t%(compareEvery*interval) < interval*5/4 })
+	return chosen && (!own.HasUp() || slices.ContainsFunc(in.columns, func(c int32) bool { return in.hasSeries(c) && own.IsUp(c) }))
+}
+
+// hasSeries is false for one that was refused.
+func (in *intake) hasSeries(column int32) bool { return column >= 0 && in.sender.Has(column) }
+
+// largestCounter returns the sample in which two hosts are the likeliest to differ. Its value is 0 if the batch has none.
+func (in *intake) largestCounter(source spliceSource) (largest Sample) {
+	samples := &in.batch.Samples
+	var start uint32
+	for place, end := range samples.Ends {
+		if end > start && in.hasSeries(in.columns[place]) {
+			s := Sample{Series: in.columns[place], Sample: publish.Sample{T: samples.Times[end-1], F: samples.Floats[end-1]}}
+			if s.F > largest.F && publish.KindOf(source, s.Series, s.Sample) == model.MetricTypeCounter {
+				largest = s
+			}
+		}
+		start = end
+	}
+	return largest
+}
