@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -163,15 +164,19 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 		ready = append(ready, roster.NewSelector(matchers))
 	}
 	scopes := make([]*roster.Scope, len(shards))
-	var cost int64
-	for i, s := range shards {
+	var cost atomic.Int64
+	err = spread(ctx, len(shards), func(int) bool { return false }, e.cfg.Budget, func(ctx context.Context, i int) error {
 		scopes[i] = roster.NewScope(ready)
-		if err := scopes[i].Fill(ctx, s.Roster()); err != nil {
-			return nil, err
+		if err := scopes[i].Fill(ctx, shards[i].Roster()); err != nil {
+			return err
 		}
-		cost += seriesCost * int64(scopes[i].Size(s.Roster()).Series)
+		cost.Add(seriesCost * int64(scopes[i].Size(shards[i].Roster()).Series))
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	if err := meter.Of(ctx).Admit(ctx, cost); err != nil {
+	if err := meter.Of(ctx).Admit(ctx, cost.Load()); err != nil {
 		return nil, err
 	}
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"runtime"
 	"runtime/debug"
@@ -19,6 +20,7 @@ import (
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
 )
 
@@ -148,10 +150,13 @@ func series(ctx context.Context, c *call, b *Backend) error {
 	for _, matchers := range l.selectors {
 		sets = append(sets, l.Select(ctx, true, &storage.SelectHints{Start: l.start, End: l.end, Func: "series", Limit: l.limit + 1}, matchers...))
 	}
-	found, all := []labels.Labels{}, storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
+	found := []json.RawMessage{}
+	all := storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
+	var text []byte
 	for len(found) <= l.limit && all.Next() {
-		found = append(found, all.At().Labels())
-		if err := meter.Charge(ctx, meter.Cost{Bytes: int64(found[len(found)-1].ByteSize())}); err != nil {
+		text = promjson.AppendLabels(text[:0], all.At().Labels())
+		found = append(found, slices.Clone(text))
+		if err := meter.Charge(ctx, meter.Cost{Bytes: int64(len(text))}); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,9 @@ package catalog
 
 import (
 	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -67,5 +70,36 @@ func TestSeriesThatEachLackAnotherLabelLeaveFewShapes(t *testing.T) {
 	}
 	if len(c.shapes) > 25*series {
 		t.Errorf("%d series left %d shapes", series, len(c.shapes))
+	}
+}
+
+func TestTheLabelsListedAreThoseOfTheSeriesSelected(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	names := []string{"__name__", "instance", "rack", "n"}
+	value := func() string { return strconv.Itoa(rng.IntN(4)) }
+	for range 300 {
+		c := New("instance")
+		for range 12 {
+			l := labels.NewBuilder(labels.FromStrings("__name__", value(), "instance", value())).Set(names[2+rng.IntN(2)], value()).Labels()
+			if c.Find(l) == 0 {
+				c.Note([]bundle.Sample{{Ref: c.Add(l), T: rng.Int64N(4)}})
+			}
+		}
+		span := bundle.Span{First: rng.Int64N(2), Last: 2}
+		matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchType(rng.IntN(2)), names[rng.IntN(4)], value())}
+		selected, _ := c.Select(t.Context(), span, matchers)
+		want := map[string][]string{}
+		for _, s := range selected {
+			s.Labels.Range(func(l labels.Label) { want[l.Name] = append(want[l.Name], l.Value) })
+		}
+		if got, _ := c.Names(t.Context(), span, matchers); !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
+			t.Fatalf("the names of %v are %v", selected, got)
+		}
+		for _, name := range names {
+			slices.Sort(want[name])
+			if got, _ := c.Values(t.Context(), name, span, matchers); !slices.Equal(got, slices.Compact(want[name])) {
+				t.Fatalf("the values of %s in %v are %v", name, selected, got)
+			}
+		}
 	}
 }

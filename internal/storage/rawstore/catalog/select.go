@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -26,7 +25,7 @@ type Series struct {
 func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) ([]Series, error) {
 	var all []Series
 	var builder labels.ScratchBuilder
-	err := c.match(ctx, span, matchers, func(s *selection) {
+	err := c.match(ctx, newSelection(ctx, span, matchers), func(s *selection) {
 		for _, h := range s.hits {
 			all = append(all, Series{labelset.Join(&builder, s.shapes[h.shape], s.common), h.ref, h.span})
 		}
@@ -36,7 +35,7 @@ func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labe
 
 // CountSeries counts the series that Select would return, and adds up the lengths of their spans.
 func (c *Catalog) CountSeries(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) (series, alive int64) {
-	_ = c.match(ctx, span, matchers, func(s *selection) { // An error is for the query to meet.
+	_ = c.match(ctx, newSelection(ctx, span, matchers), func(s *selection) { // An error is for the query to meet.
 		for _, h := range s.hits {
 			series, alive = series+1, alive+h.span.Last-h.span.First
 		}
@@ -44,48 +43,9 @@ func (c *Catalog) CountSeries(ctx context.Context, span bundle.Span, matchers []
 	return series, alive
 }
 
-// Names returns the label names of the series that Select would, in order.
-func (c *Catalog) Names(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) ([]string, error) {
-	names := map[string]bool{}
-	err := c.eachLabel(ctx, span, matchers, func(l labels.Label) { names[l.Name] = true })
-	return slices.Sorted(maps.Keys(names)), err
-}
-
-// Values returns the values of a label in the series that Select would, in order.
-func (c *Catalog) Values(ctx context.Context, name string, span bundle.Span, matchers []*labels.Matcher) ([]string, error) {
-	values := map[string]bool{}
-	err := c.eachLabel(ctx, span, matchers, func(l labels.Label) {
-		if l.Name == name {
-			values[l.Value] = true
-		}
-	})
-	return slices.Sorted(maps.Keys(values)), err
-}
-
-// eachLabel visits every label of the matching series at least once.
-func (c *Catalog) eachLabel(ctx context.Context, span bundle.Span, matchers []*labels.Matcher, visit func(labels.Label)) error {
-	var seen []bool
-	return c.match(ctx, span, matchers, func(s *selection) {
-		for _, l := range s.common {
-			visit(l)
-		}
-		seen = append(seen, make([]bool, len(s.shapes)-len(seen))...)
-		for _, h := range s.hits {
-			if !seen[h.shape] {
-				seen[h.shape] = true
-				s.shapes[h.shape].Range(visit)
-			}
-		}
-	})
-}
-
 // match calls visit for each producer that has matching series.
-func (c *Catalog) match(ctx context.Context, span bundle.Span, matchers []*labels.Matcher, visit func(*selection)) error {
-	s := &selection{span: span, matchers: matchers, matchCaches: map[string]*matchCache{}}
-	if meter.MayBeSlow(matchers) {
-		s.timer = meter.NewTimer(ctx)
-	}
-	for _, p := range c.candidates(matchers) {
+func (c *Catalog) match(ctx context.Context, s *selection, visit func(*selection)) error {
+	for _, p := range c.candidates(s.matchers) {
 		s.search(c, p)
 		if err := s.timer.Err(); err != nil {
 			return err
@@ -107,10 +67,21 @@ type selection struct {
 	timer       *meter.Timer           // or nil
 	matchCaches map[string]*matchCache // by open
 	open        []byte                 // for each matcher, 1 if the producer's common labels do not settle it
+	onlyLabel   string                 // if set, nothing is wanted of the series but their values of this
 
-	common []labels.Label
-	shapes []labels.Labels
-	hits   []hit
+	common    []labels.Label
+	cache     *matchCache
+	oneWillDo bool // onlyLabel is a common one
+	shapes    []labels.Labels
+	hits      []hit
+}
+
+func newSelection(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) *selection {
+	s := &selection{span: span, matchers: matchers, matchCaches: map[string]*matchCache{}}
+	if meter.MayBeSlow(matchers) {
+		s.timer = meter.NewTimer(ctx)
+	}
+	return s
 }
 
 type hit struct {
@@ -128,6 +99,8 @@ func (s *selection) search(c *Catalog, p *producer) {
 	if cache == nil {
 		return
 	}
+	s.cache = cache
+	s.oneWillDo = s.onlyLabel != "" && slices.ContainsFunc(s.common, func(l labels.Label) bool { return l.Name == s.onlyLabel })
 	untried, ok := s.gather(c, p, cache)
 	if !ok {
 		s.search(c, p)
@@ -136,7 +109,7 @@ func (s *selection) search(c *Catalog, p *producer) {
 			if cache.verdicts[h.shape] == untested && s.timer.Tick() {
 				cache.verdicts[h.shape] = cache.test(s.shapes[h.shape])
 			}
-			return cache.verdicts[h.shape] != passes
+			return cache.verdicts[h.shape] < passes
 		})
 	}
 }
@@ -151,13 +124,21 @@ func (s *selection) gather(c *Catalog, p *producer, cache *matchCache) (untried,
 	}
 	s.shapes = c.shapes
 	cache.verdicts = append(cache.verdicts, make([]verdict, len(s.shapes)-len(cache.verdicts))...)
+	found := false
 	for _, m := range p.Bundles {
 		if m.metrics&cache.metric != cache.metric {
 			continue
 		}
 		for slot, shape := range m.Shapes {
-			if v := cache.verdicts[shape]; v != fails && m.Spans[slot].Overlaps(s.span) {
-				s.hits, untried = append(s.hits, hit{m.ID.Ref(slot), shape, m.Spans[slot].Within(s.span)}), untried || v == untested
+			v := cache.verdicts[shape]
+			if v == fails || v == listed && found || !m.Spans[slot].Overlaps(s.span) {
+				continue
+			}
+			s.hits = append(s.hits, hit{m.ID.Ref(slot), shape, m.Spans[slot].Within(s.span)})
+			untried = untried || v == untested
+			found = found || v != untested
+			if found && s.oneWillDo {
+				return untried, true
 			}
 		}
 	}
@@ -209,8 +190,9 @@ type verdict uint8
 
 const (
 	untested verdict = iota
-	passes
 	fails
+	passes
+	listed // It passes, and its labels have been listed. So it now shows only that its producer matches.
 )
 
 func (s *matchCache) test(l labels.Labels) verdict {
