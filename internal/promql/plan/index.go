@@ -1,17 +1,16 @@
 package plan
 
 import (
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
 )
 
 // An Index finds the views that a producer's series can feed. The work grows with the
-// definitions on those series' names, not with the views.
+// definitions that may select them, not with the views.
 type Index struct {
 	definitions map[ID]*indexed
-	byName      map[string][]indexedSelector // "" holds the selectors that name no one metric
+	selectors   Sieve[*indexedSelector]
 }
 
 type indexed struct {
@@ -26,7 +25,7 @@ type indexedSelector struct {
 
 // NewIndex returns an empty index.
 func NewIndex() *Index {
-	return &Index{definitions: map[ID]*indexed{}, byName: map[string][]indexedSelector{}}
+	return &Index{definitions: map[ID]*indexed{}}
 }
 
 // Add puts a view in the index.
@@ -36,8 +35,7 @@ func (ix *Index) Add(s *View) {
 		def = &indexed{s.Def, map[string][]*View{}}
 		ix.definitions[def.ID] = def
 		for _, matchers := range def.Selectors {
-			name := engine.MetricName(matchers)
-			ix.byName[name] = append(ix.byName[name], indexedSelector{def, matchers})
+			ix.selectors.Add(matchers, &indexedSelector{def, matchers})
 		}
 	}
 	var key []byte
@@ -60,8 +58,8 @@ type Match struct {
 func (ix *Index) Match(series []labels.Labels) (matches []Match) {
 	var key []byte
 	positions := map[*View]int{}
-	try := func(i int32, selectors []indexedSelector) {
-		for _, sel := range selectors {
+	for i := range int32(len(series)) {
+		for sel := range ix.selectors.Candidates(series[i].Get) {
 			key = key[:0]
 			for _, name := range sel.Lifted {
 				key = appendValue(key, series[i].Get(name))
@@ -81,12 +79,6 @@ func (ix *Index) Match(series []labels.Labels) (matches []Match) {
 				}
 			}
 		}
-	}
-	for i, l := range series {
-		if name := l.Get(model.MetricNameLabel); name != "" {
-			try(int32(i), ix.byName[name])
-		}
-		try(int32(i), ix.byName[""])
 	}
 	return matches
 }

@@ -2,7 +2,6 @@ package tables
 
 import (
 	"errors"
-	"sync"
 
 	"vouch/internal/promql/column"
 	"vouch/internal/promql/partial"
@@ -22,10 +21,8 @@ const (
 
 // keptColumns are the recent samples of one lineage of a producer's series, as of a position.
 type keptColumns struct {
-	mu       sync.Mutex    // guards all, and is held while they are read
 	store    *column.Store // or nil
 	position uint64
-	series   int   // in the longest list that it has been used with
 	renewAt  int64 // when to make another store
 	bytes    int64
 }
@@ -49,17 +46,18 @@ func (t *Tables) dropColumns(c *keptColumns, until int64) {
 // sweepColumns frees those that no job has used lately: their producer or lineage has ended, or another replica computes.
 func (t *Tables) sweepColumns(clock int64) {
 	for key := range t.withColumns.Range {
-		c := key.(*keptColumns)
-		if !c.mu.TryLock() {
+		l := key.(*lineage)
+		if !l.mu.TryLock() {
 			continue
 		}
+		c := &l.columns
 		if c.store != nil && c.store.Through() < clock-columnsIdle {
 			t.dropColumns(c, clock)
 		}
 		if c.store == nil {
-			t.withColumns.Delete(c)
+			t.withColumns.Delete(l)
 		}
-		c.mu.Unlock()
+		l.mu.Unlock()
 	}
 }
 
@@ -71,41 +69,34 @@ func (j *Job) isNewStep(p *piece) bool {
 
 // evaluateFromColumns computes the units that a producer's columns can serve, and returns the others.
 func (j *Job) evaluateFromColumns(units []unit) (left []unit) {
-	var list *seriesList
+	var producer *feeder
 	first, last := batch.Forever, batch.Never
 	for i := range units {
 		u := &units[i]
-		own := u.feeder.list
-		u.fromColumns = u.piece.fromColumns && u.claim == nil && own.columns != nil && (list == nil || own.columns == list.columns)
-		if !u.fromColumns {
-			continue
-		}
-		first, last = min(first, u.grid.Start), max(last, u.grid.End)
-		if list == nil || own.names.Len() > list.names.Len() { // In one lineage, the longest list has all the others.
-			list = own
+		own := u.feeder.lineage
+		u.fromColumns = u.piece.fromColumns && u.claim == nil && !own.private && (producer == nil || own == producer.lineage)
+		if u.fromColumns {
+			producer = u.feeder
+			first, last = min(first, u.grid.Start), max(last, u.grid.End)
 		}
 	}
-	if list == nil {
+	if producer == nil {
 		return units
 	}
-	list.mu.Lock()
-	defer list.mu.Unlock()
-	c := list.columns
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	producer := units[0].feeder
-	if list.names.Len() < c.series || !j.bringToPosition(c, producer, first) {
+	producer.lineage.mu.Lock()
+	defer producer.lineage.mu.Unlock()
+	c := &producer.lineage.columns
+	if !j.bringToPosition(c, producer, first) {
 		return units
 	}
-	source, err := j.cfg.Samples(j.position, producer.id, list.names, list.refs)
+	names, source, err := j.samplesOf(producer, j.position)
 	if err != nil {
 		return units
 	}
-	c.series = list.names.Len()
-	j.columns.Open(c.store, source, c.series)
+	j.columns.Open(c.store, source, names.Len())
 	room := int(j.budget.columnRoom() - j.ColumnBytes() + c.bytes)
 	advance := func() error {
-		j.frame.LoadColumns(list.names, &j.columns, source)
+		j.frame.LoadColumns(names, &j.columns, source)
 		defer j.spread(len(units))
 		return j.columns.Advance(last, room)
 	}
@@ -154,7 +145,7 @@ func (j *Job) bringToPosition(c *keptColumns, f *feeder, step int64) bool {
 	if c.store == nil && clock >= c.renewAt && j.ColumnBytes() < j.budget.columnRoom()/10*9 {
 		c.store = column.NewStore(int(f.index), step)
 		c.renewAt = clock + columnsLife + int64(f.index)*37_000%columnsLife
-		j.withColumns.Store(c, nil)
+		j.withColumns.Store(f.lineage, nil)
 	}
 	c.position = j.position
 	return c.store != nil

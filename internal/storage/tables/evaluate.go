@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/promql/partial"
+	"vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
@@ -38,7 +39,7 @@ func (j *Job) evaluateFromRawStore(units []unit) {
 		return math.MaxUint64
 	}
 	order := func(a, b unit) int {
-		return cmp.Or(cmp.Compare(a.feeder.list.lineage, b.feeder.list.lineage), cmp.Compare(turn(a), turn(b)), cmp.Compare(pass(a), pass(b)))
+		return cmp.Or(cmp.Compare(a.feeder.lineage.number, b.feeder.lineage.number), cmp.Compare(turn(a), turn(b)), cmp.Compare(pass(a), pass(b)))
 	}
 	newestFirst := func(a, b unit) int { return cmp.Or(order(a, b), cmp.Compare(b.position, a.position)) }
 	if !slices.IsSortedFunc(units, newestFirst) {
@@ -56,16 +57,12 @@ func (j *Job) evaluateFromRawStore(units []unit) {
 
 // evaluateTogether reads the samples once, as of the first unit's position. Those of an earlier position are among them.
 func (j *Job) evaluateTogether(units []unit) {
-	list := units[0].feeder.list
-	for _, u := range units { // In one lineage, the longest list has all the others.
-		if u.feeder.list.names.Len() > list.names.Len() {
-			list = u.feeder.list
-		}
-	}
-	list.mu.Lock()
-	defer list.mu.Unlock()
+	lineage := units[0].feeder.lineage
+	lineage.mu.Lock()
+	defer lineage.mu.Unlock()
 	j.startLaps()
-	if err := j.load(units, list); err != nil {
+	names, err := j.load(units)
+	if err != nil {
 		for _, u := range units {
 			j.fail(u, err)
 		}
@@ -74,7 +71,7 @@ func (j *Job) evaluateTogether(units []unit) {
 	j.spread(len(units))
 	for i, u := range units {
 		if i > 0 && u.position != units[i-1].position {
-			if err := j.goBack(u, list); err != nil {
+			if err := j.goBack(u, names); err != nil {
 				for _, u := range units[i:] {
 					j.fail(u, err)
 				}
@@ -130,12 +127,12 @@ func (j *Job) worthDoing(u unit) bool {
 }
 
 // load gives the frame the samples that the units need.
-func (j *Job) load(units []unit, list *seriesList) error {
-	rawStore, err := j.cfg.Samples(units[0].position, units[0].feeder.id, list.names, list.refs)
+func (j *Job) load(units []unit) (shape.List, error) {
+	names, rawStore, err := j.samplesOf(units[0].feeder, units[0].position)
 	if err != nil {
-		return err
+		return names, err
 	}
-	n, through := list.names.Len(), batch.Never
+	n, through := names.Len(), batch.Never
 	j.after, j.samples = slices.Grow(j.after[:0], n)[:n], slices.Grow(j.samples[:0], n)[:n]
 	for i := range j.after {
 		j.after[i] = batch.Forever
@@ -145,18 +142,18 @@ func (j *Job) load(units []unit, list *seriesList) error {
 		through = max(through, task.Want(j.after, u.grid))
 	}
 	err = rawStore.Read(j.samples, j.after, through)
-	j.frame.LoadFrom(list.names, j.samples, rawStore)
-	return err
+	j.frame.LoadFrom(names, j.samples, rawStore)
+	return names, err
 }
 
 // goBack leaves in the frame only the samples that had come by a unit's position.
-func (j *Job) goBack(u unit, list *seriesList) error {
-	samples, err := j.cfg.Samples(u.position, u.feeder.id, list.names, list.refs)
+func (j *Job) goBack(u unit, names shape.List) error {
+	samples, err := j.cfg.Samples(u.position, u.feeder.id, names, u.feeder.lineage.refs)
 	if err != nil {
 		return err
 	}
 	err = samples.Hide(j.samples)
-	j.frame.LoadFrom(list.names, j.samples, samples)
+	j.frame.LoadFrom(names, j.samples, samples)
 	return err
 }
 

@@ -1,17 +1,37 @@
 package tables
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/plan"
 )
 
-// A producerIndex finds the producers that a new view can have, by the labels that all their series share. In an
-// incident thousands of views are new, and most are about one depot or one host.
+// A producerIndex brings inputs and producers together, so that neither has to be tried with all of the other.
+//
+// A new input finds its producers by the labels that all their series share. In an incident thousands of views are new,
+// and most are about one depot or one host. From then on a new series finds the inputs that may select it, and gives them a notice.
 type producerIndex struct {
-	mu      sync.Mutex
+	seen atomic.Int64 // of the producers' changes, all of which have been given notice of
+
+	mu      sync.Mutex // guards the rest, and each input's subscription
 	byLabel map[string]*postings
+	inputs  plan.Sieve[*input]
+	lists   []*seriesList // by producer: the last that was given notice of
+}
+
+// A subscription is an input's place in the index.
+type subscription struct {
+	current atomic.Bool // it is in the index, and has no notices
+	joined  bool
+	left    bool           // for good
+	notices map[int32]bool // by the producer's index
 }
 
 // postings are the producers by their value of one label, with "" for those that have none or several.
@@ -20,22 +40,134 @@ type postings struct {
 	seen    int // of the producers' changes
 }
 
-// candidates returns at least the producers that feed a view. Like changedProducers.since, it returns how many changes that covers.
-func (t *Tables) candidates(view *plan.View) (found []*producer, horizon int64, seen int, err error) {
-	found, horizon, seen = t.roster.since(-1)
+// upToDate reports whether no producer has changed that may feed an input, since it last took its notices.
+func (t *Tables) upToDate(in *input) bool {
+	_, _, seen := t.roster.since(-1)
+	return t.index.seen.Load() >= int64(seen) && in.current.Load()
+}
+
+// takeNotices returns at least the producers whose series in an input have changed since the last call.
+func (t *Tables) takeNotices(in *input) (changed []*producer, err error) {
 	t.index.mu.Lock()
 	defer t.index.mu.Unlock()
-	for i, name := range view.Def.Lifted {
-		list, err := t.postingsOf(name)
+	if err := t.giveNotices(); err != nil {
+		return nil, err
+	}
+	if !in.joined {
+		return t.join(in)
+	}
+	changed = t.roster.at(slices.Sorted(maps.Keys(in.notices)))
+	in.notices = nil
+	in.current.Store(true)
+	return changed, nil
+}
+
+// join returns at least the producers that feed an input, and has it told of any others. The caller holds the index's lock.
+func (t *Tables) join(in *input) ([]*producer, error) {
+	var all []int32
+	for _, selector := range in.selectors {
+		found, err := t.candidates(selector)
 		if err != nil {
-			return nil, 0, 0, err
+			return nil, err
 		}
-		changed, _, _ := t.roster.since(list.seen)
-		if with, without := list.byValue[view.Values[i]], list.byValue[""]; len(with)+len(without)+len(changed) < len(found) {
-			found = slices.Concat(with, without, changed)
+		for _, p := range found {
+			if p != nil {
+				all = append(all, p.index)
+			}
 		}
 	}
-	return found, horizon, seen, nil
+	if !in.left {
+		for _, selector := range in.selectors {
+			t.index.inputs.Add(selector, in)
+		}
+		in.joined = true
+		in.current.Store(true)
+	}
+	slices.Sort(all)
+	return t.roster.at(slices.Compact(all)), nil
+}
+
+// leave takes an input out of the index. Unless that is for good, it joins again at its next look.
+func (t *Tables) leave(in *input, forGood bool) {
+	t.index.mu.Lock()
+	defer t.index.mu.Unlock()
+	for i := 0; in.joined && i < len(in.selectors); i++ {
+		t.index.inputs.Remove(in.selectors[i], in)
+	}
+	in.current.Store(false)
+	in.joined, in.notices = false, nil
+	in.left = in.left || forGood
+}
+
+// giveNotices covers the producers' changes so far. The caller holds the index's lock.
+func (t *Tables) giveNotices() error {
+	ix := &t.index
+	changed, horizon, seen := t.roster.since(int(ix.seen.Load()))
+	for _, p := range changed {
+		if p == nil {
+			continue
+		}
+		list, err := t.seriesOf(p, horizon)
+		if err != nil {
+			return err
+		}
+		for int(p.index) >= len(ix.lists) {
+			ix.lists = append(ix.lists, nil)
+		}
+		known := 0
+		if old := ix.lists[p.index]; old != nil && old.lineage == list.lineage {
+			known = old.names.Len()
+		} else if old != nil { // Its series have other numbers now, and some may have gone.
+			ix.notify(p, old, 0)
+		}
+		ix.notify(p, list, known)
+		ix.lists[p.index] = list
+	}
+	ix.seen.Store(int64(seen))
+	return nil
+}
+
+// notify gives notice to the inputs that may select a list's series, from one on.
+func (ix *producerIndex) notify(p *producer, list *seriesList, from int) {
+	if ix.inputs.Empty() {
+		return
+	}
+	for _, own := range list.names.Shapes()[from:] {
+		valueOf := func(label string) string { return cmp.Or(own.Get(label), list.common.Get(label)) }
+		for in := range ix.inputs.Candidates(valueOf) {
+			if in.notices == nil {
+				in.notices = map[int32]bool{}
+				in.current.Store(false)
+			}
+			in.notices[p.index] = true
+		}
+	}
+}
+
+// candidates returns at least the producers that have a series for a selector. The caller holds the index's lock.
+func (t *Tables) candidates(selector []*labels.Matcher) ([]*producer, error) {
+	found, _, _ := t.roster.since(-1)
+	for label, values := range plan.Demands(selector) {
+		if label == model.MetricNameLabel {
+			continue
+		}
+		list, err := t.postingsOf(label)
+		if err != nil {
+			return nil, err
+		}
+		changed, _, _ := t.roster.since(list.seen)
+		if len(changed)+len(list.byValue[""]) >= len(found) {
+			continue
+		}
+		some := slices.Concat(changed, list.byValue[""])
+		for _, v := range values {
+			some = append(some, list.byValue[v]...)
+		}
+		if len(some) < len(found) {
+			found = some
+		}
+	}
+	return found, nil
 }
 
 // postingsOf makes them afresh once many producers have changed. The caller holds the index's lock.

@@ -11,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
@@ -30,11 +29,12 @@ type input struct {
 	slow     bool // matching it may be
 	measured atomic.Pointer[measuredShare]
 	tables   int // that use it; guarded by Tables.mu
+	subscription
 
 	mu        sync.Mutex // guards the rest
 	selectors [][]*labels.Matcher
 	listed    int64     // the reach that its feeders have
-	seen      int       // of the producer list's changes
+	seen      int       // of the producer list's changes, once listed is set
 	feeders   []*feeder // by producer; replaced, and never changed
 	matching  matchTimer
 }
@@ -81,7 +81,7 @@ type bound struct {
 // A feeder is one producer's series in an input.
 type feeder struct {
 	*producer
-	list    *seriesList
+	lineage *lineage
 	binding atomic.Pointer[partial.Binding] // nil until it is first evaluated
 	index   int32                           // the producer's, here so that a search need not follow the pointer
 	count   int32                           // of the series
@@ -115,13 +115,31 @@ func (t *Tables) findFeeders(in *input, leeway time.Duration) ([]*feeder, error)
 	if reach := in.reach.Load(); reach > in.listed {
 		in.listed, in.seen = reach, -1
 	}
-	changed, horizon, seen := t.roster.since(in.seen)
-	if in.seen < 0 && in.listed == 0 {
-		var err error
-		if changed, horizon, seen, err = t.candidates(in.view); err != nil {
+	if in.selectors == nil {
+		in.selectors = in.view.Selectors()
+	}
+	if in.listed > 0 { // The index does not know the older series.
+		changed, _, seen := t.roster.since(in.seen)
+		if err := t.refeed(in, changed); err != nil {
+			return nil, err
+		}
+		in.seen = seen
+	} else if !t.upToDate(in) {
+		changed, err := t.takeNotices(in)
+		if err == nil {
+			err = t.refeed(in, changed)
+		}
+		if err != nil {
+			t.leave(in, false)
 			return nil, err
 		}
 	}
+	return in.feeders, nil
+}
+
+// refeed matches an input anew with some producers. The caller holds its lock.
+func (t *Tables) refeed(in *input, changed []*producer) error {
+	_, horizon, _ := t.roster.since(-1)
 	feeders, shared := in.feeders, true
 	for _, p := range changed {
 		if p == nil {
@@ -132,7 +150,7 @@ func (t *Tables) findFeeders(in *input, leeway time.Duration) ([]*feeder, error)
 			list, err = t.withOlderSeries(list, p, in)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		var old *feeder
 		at, was := find(feeders, p.index)
@@ -141,7 +159,7 @@ func (t *Tables) findFeeders(in *input, leeway time.Duration) ([]*feeder, error)
 		}
 		f := in.feederOf(p, list, old)
 		if in.matching.overrun() {
-			return nil, errSlowMatch
+			return errSlowMatch
 		}
 		if f != old && shared {
 			feeders, shared = slices.Clone(feeders), false
@@ -156,8 +174,8 @@ func (t *Tables) findFeeders(in *input, leeway time.Duration) ([]*feeder, error)
 			feeders = slices.Insert(feeders, at, f)
 		}
 	}
-	in.feeders, in.seen = feeders, seen
-	return feeders, nil
+	in.feeders = feeders
+	return nil
 }
 
 // withOlderSeries returns a producer's list, or a longer one if the input reaches series that have ended before its horizon.
@@ -175,22 +193,19 @@ func (t *Tables) withOlderSeries(list *seriesList, p *producer, in *input) (*ser
 		return list, nil
 	}
 	names := list.names.After(older)
-	return &seriesList{names: names, common: names.Common(), lineage: t.lineages.Add(1), refs: make([]storage.SeriesRef, names.Len())}, nil
+	longer := &seriesList{names: names, common: names.Common()}
+	t.found(longer, true)
+	return longer, nil
 }
 
 func find(feeders []*feeder, producer int32) (at int, found bool) {
 	return slices.BinarySearchFunc(feeders, producer, func(f *feeder, index int32) int { return cmp.Compare(f.index, index) })
 }
 
-// feederOf returns nil if none of the series matches. It keeps what it can of old, which may be nil.
+// feederOf returns nil if none of the series matches. It returns old, which may be nil, if that still holds.
 func (in *input) feederOf(p *producer, list *seriesList, old *feeder) *feeder {
-	if old != nil && old.list == list {
-		return old
-	} else if in.view.Excludes(list.common) {
+	if in.view.Excludes(list.common) {
 		return nil
-	}
-	if in.selectors == nil {
-		in.selectors = in.view.Selectors()
 	}
 	if in.slow {
 		in.matching.last = time.Now()
@@ -199,11 +214,10 @@ func (in *input) feederOf(p *producer, list *seriesList, old *feeder) *feeder {
 	if count == 0 {
 		return nil
 	}
-	f := &feeder{producer: p, list: list, index: p.index, count: count}
-	if old != nil && old.list.lineage == list.lineage && old.count == count {
-		f.binding.Store(old.binding.Load())
+	if old != nil && old.lineage == list.lineage && old.count == count {
+		return old
 	}
-	return f
+	return &feeder{producer: p, lineage: list.lineage, index: p.index, count: count}
 }
 
 // match appends the positions of the series that any selector selects.
@@ -246,10 +260,11 @@ func (s *seriesList) metricHashes() []byte {
 
 // bind compiles the view for a feeder.
 func (t *Tables) bind(in *input, f *feeder, s *labelCache) *partial.Binding {
-	series := in.match(make([]int32, 0, f.count), f.list, nil)
+	list := f.lineage.latest.Load()
+	series := in.match(make([]int32, 0, f.count), list, nil)[:f.count] // Any more belong to a later feeder.
 	last := in.bound.Load()
-	if last == nil || !last.Fits(in.view.Def, last.names, f.list.names, series) {
-		last = &bound{new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.expand(f.list, series))), f.list.names}
+	if last == nil || !last.Fits(in.view.Def, last.names, list.names, series) {
+		last = &bound{new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.expand(list, series))), list.names}
 		in.bound.Store(last)
 	}
 	f.binding.Store(last.Binding)

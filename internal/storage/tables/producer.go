@@ -64,16 +64,38 @@ type seriesList struct {
 	catalog *catalog
 	horizon int64 // it has every series with a sample after this
 	common  labels.Labels
-	kin     string // those less the producer's own, so that it sorts beside others that feed the same views
-	// lineage is shared by the lists of which each only adds to the one before.
-	lineage uint64
-	columns *keptColumns // of the lineage; nil in a list that one input has to itself
+	lineage *lineage
 
 	hashed sync.Once
 	hashes []byte
+}
 
-	mu   sync.Mutex // held while the samples are read
-	refs []storage.SeriesRef
+// A lineage is the lists of which each only adds to the one before. A series has the same number in all of them.
+type lineage struct {
+	number  uint64
+	latest  atomic.Pointer[seriesList]
+	kin     string // its common labels less the producer's own, so that it sorts beside others that feed the same views
+	private bool   // one input has it to itself
+
+	mu      sync.Mutex // guards the rest, and is held while the samples are read
+	refs    []storage.SeriesRef
+	columns keptColumns
+}
+
+// found makes a list the first of a lineage.
+func (t *Tables) found(s *seriesList, private bool) {
+	kin := s.common.MatchLabels(false, t.cfg.ProducerLabel).String()
+	s.lineage = &lineage{number: t.lineages.Add(1), kin: kin, private: private}
+	s.lineage.latest.Store(s)
+}
+
+// samplesOf returns all of a lineage's series, with their samples as of a position. The caller holds its lock.
+func (t *Tables) samplesOf(f *feeder, position uint64) (shape.List, Samples, error) {
+	l := f.lineage
+	names := l.latest.Load().names
+	l.refs = append(l.refs, make([]storage.SeriesRef, names.Len()-len(l.refs))...)
+	samples, err := t.cfg.Samples(position, f.id, names, l.refs)
+	return names, samples, err
 }
 
 // Added notes that a producer has saved samples in a span, at a position that is not yet published.
@@ -214,6 +236,16 @@ func (r *changedProducers) since(seen int) (changed []*producer, horizon int64, 
 	return changed, r.horizon, r.dropped + len(r.changed)
 }
 
+// at returns the producers with some indexes.
+func (r *changedProducers) at(indexes []int32) []*producer {
+	all, _, _ := r.since(-1)
+	found := make([]*producer, len(indexes))
+	for i, index := range indexes {
+		found[i] = all[index]
+	}
+	return found
+}
+
 // seriesOf returns a producer's series, with all that have samples after a time.
 func (t *Tables) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 	p.mu.Lock()
@@ -224,9 +256,8 @@ func (t *Tables) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 		return old, nil
 	}
 	s := &seriesList{names: c.names, catalog: c, horizon: max(horizon, c.forgotten)}
-	s.lineage, s.columns = t.lineages.Add(1), new(keptColumns)
 	if reaches && old.continuesInto(c) {
-		s.lineage, s.columns, s.horizon = old.lineage, old.columns, old.horizon
+		s.lineage, s.horizon = old.lineage, old.horizon
 		s.names = c.names.After(old.forgotten())
 	} else if c.forgotten > horizon {
 		saved, err := t.cfg.Series(p.id, batch.Span{From: horizon, To: c.forgotten})
@@ -235,8 +266,11 @@ func (t *Tables) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 		}
 		s.names, s.horizon = c.names.After(without(saved, c.names)), horizon
 	}
-	s.common, s.refs = s.names.Common(), make([]storage.SeriesRef, s.names.Len())
-	s.kin = s.common.MatchLabels(false, t.cfg.ProducerLabel).String()
+	s.common = s.names.Common()
+	if s.lineage == nil {
+		t.found(s, false)
+	}
+	s.lineage.latest.Store(s)
 	p.series = s
 	return s, nil
 }

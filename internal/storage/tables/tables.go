@@ -59,7 +59,7 @@ type Tables struct {
 	index     producerIndex
 	binder    partial.Binder
 
-	withColumns sync.Map // its keys are the *keptColumns that take memory
+	withColumns sync.Map // its keys are the lineages whose columns take memory
 	columnBytes atomic.Int64
 
 	now        atomic.Pointer[publication]
@@ -263,6 +263,7 @@ func (t *Tables) remove(tb *table) {
 	t.ordered = nil
 	if tb.input.tables--; tb.input.tables == 0 {
 		delete(t.inputs, tb.view.Input)
+		t.leave(tb.input, true)
 	}
 }
 

@@ -89,7 +89,7 @@ func (a *agenda) count(e entry) {
 		a.ends = append(a.ends, 0)
 	}
 	if a.ends[producer] == 0 {
-		a.turns = append(a.turns, turn{kin: e.feeder.list.kin, producer: producer})
+		a.turns = append(a.turns, turn{kin: e.feeder.lineage.kin, producer: producer})
 	}
 	a.ends[producer]++
 }
