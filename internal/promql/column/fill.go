@@ -21,10 +21,11 @@ func (r *Reader) Advance(through int64, mostBytes int) error {
 		r.extend(through)
 	}
 	for use := Use(0); use < uses && s.unplaced; use++ {
+		s.places[use] = slices.Clone(s.places[use]) // It has grown with room to spare.
 		for minutes, series := range s.unplacedFor(use) {
 			for some := range slices.Chunk(series, fillTogether) {
 				r.place(s.bandFor(use, minutes), some)
-				if r.err == nil && s.Trim(s.earliest) > mostBytes {
+				if r.err == nil && r.Trim(s.earliest) > mostBytes {
 					r.err = ErrFull
 				}
 			}
@@ -61,7 +62,7 @@ func (s *Store) bandFor(use Use, minutes uint8) *band {
 		b = &band{use: use, minutes: minutes}
 		b.start = s.startFor(b)
 		for range b.pageOf(s.through) + 1 {
-			b.pages = append(b.pages, page{values: &values{used: s.through}})
+			b.pages = append(b.pages, page{values: new(values)})
 		}
 		s.bands = append(s.bands, b)
 	}
@@ -121,7 +122,7 @@ func (r *Reader) extend(through int64) {
 func (r *Reader) lastCounted(b *band, column int32) float64 {
 	if b.use == Rising {
 		if w := r.locate(b, column, b.start, r.store.through); w.count > 0 {
-			return r.point(w.band, column, w.last).F
+			return r.point(w.band, column, &w.last).F
 		}
 	}
 	return math.NaN()
@@ -146,7 +147,7 @@ func (b *band) note(column int32, before float64, points []promql.FPoint) {
 // extendPage packs the last page anew with the samples that have been read, or begins the page after it.
 func (r *Reader) extendPage(b *band, at int) {
 	if at == len(b.pages) {
-		b.turnPage()
+		r.turnPage(b)
 	}
 	old, start := b.pages[at], b.startOf(at)
 	r.times.set(nil)
@@ -163,13 +164,14 @@ func (r *Reader) extendPage(b *band, at int) {
 }
 
 // turnPage adds an empty page. It gets the memory of the one before, which has grown to the size that it will need.
-func (b *band) turnPage() {
-	next := new(values)
+func (r *Reader) turnPage(b *band) {
+	var next *values
 	if n := len(b.pages); n > 0 && b.pages[n-1].values != nil {
 		full := &b.pages[n-1]
-		next.set(full.values)
-		next.used = full.values.used
-		full.values, next = next, full.values
+		next = full.values
+		full.values = r.copyOf(next)
+	} else {
+		next = new(values)
 	}
 	b.pages = append(b.pages, page{values: next})
 }
@@ -216,8 +218,7 @@ func (r *Reader) warm(b *band, at int) *values {
 		r.err = errChanged
 		return nil
 	}
-	p.values = new(values)
-	p.values.set(&r.values)
+	p.values = r.copyOf(&r.values)
 	return p.values
 }
 
@@ -247,4 +248,54 @@ func (r *Reader) read(through int64) bool {
 		}
 	}
 	return r.err == nil
+}
+
+// Trim frees what the steps from one on will not need, and returns about the bytes that are left.
+func (r *Reader) Trim(step int64) (bytes int) {
+	s := r.store
+	clear(r.located[:])
+	s.earliest = max(s.earliest, min(step, s.through)-slack)
+	for _, b := range s.bands {
+		if start := s.startFor(b); start > b.start {
+			b.pages = slices.Delete(b.pages, 0, b.pageOf(start+1))
+			b.start = start
+			b.markers.keep(start, s.through)
+			b.resets.keep(start, s.through)
+		}
+		for i := 0; b.use != Whole && i < len(b.pages)-1; i++ {
+			if p := &b.pages[i]; p.values != nil && p.values.used <= s.through-coldAfter {
+				r.recycle(p.values)
+				p.values = nil
+			}
+		}
+		bytes += b.bytes()
+	}
+	for _, places := range s.places {
+		bytes += 4 * cap(places)
+	}
+	return bytes
+}
+
+// recycle keeps the last few values that pages have given up. The next producer most likely needs the same sizes.
+func (r *Reader) recycle(v *values) {
+	const most = 64
+	if len(r.free) == most {
+		r.free = slices.Delete(r.free, 0, 1)
+	}
+	r.free = append(r.free, v)
+}
+
+func (r *Reader) copyOf(from *values) *values {
+	size := len(from.data) + wordBytes
+	fits := func(v *values) bool { return size <= cap(v.data) && cap(v.data) <= size+size/4 }
+	var v *values
+	if i := slices.IndexFunc(r.free, fits); i >= 0 {
+		v = r.free[i]
+		r.free = slices.Delete(r.free, i, i+1)
+	} else {
+		v = new(values)
+	}
+	v.set(from)
+	v.used = from.used
+	return v
 }

@@ -152,17 +152,28 @@ func (v *values) set(o *values) {
 	}
 }
 
-// packed is the values of one column in one page, and whatever follows them.
-type packed []byte
+// A packing says how the values of one column in one page are packed.
+type packing struct {
+	least, mask  uint64
+	width, shift uint
+}
 
-// of returns those of a column that has some.
-func (v *values) of(column int32) packed { return v.data[v.starts[column]:cap(v.data)] }
+// of returns the packing and the differences of a column that has values.
+func (v *values) of(column int32) (packing, []byte) {
+	data := v.data[v.starts[column]:cap(v.data)]
+	shift, width := uint(data[wordBytes+1]), uint(data[wordBytes])
+	return packing{binary.LittleEndian.Uint64(data), 1<<width - 1, width, shift}, data[headerBytes:]
+}
 
-func (p packed) at(row int) float64 {
-	shift, width := p[wordBytes+1], uint(p[wordBytes])
-	bit := uint(row) * width
-	difference := binary.LittleEndian.Uint64(p[headerBytes+bit/8:]) >> (bit % 8) & (1<<width - 1)
-	return math.Float64frombits(binary.LittleEndian.Uint64(p) + difference<<(shift%64))
+func (p packing) unpack(data []byte, row int) float64 {
+	bit := uint(row) * p.width
+	difference := binary.LittleEndian.Uint64(data[bit/8:bit/8+wordBytes]) >> (bit % 8) & p.mask
+	return math.Float64frombits(p.least + difference<<(p.shift%64))
+}
+
+func (v *values) at(column int32, row int) float64 {
+	layout, data := v.of(column)
+	return layout.unpack(data, row)
 }
 
 // appendRows appends a column's samples from a row on, given their times.
@@ -170,11 +181,11 @@ func (v *values) appendRows(dst []promql.FPoint, column int32, row int, start in
 	if len(offsets) == 0 {
 		return dst
 	}
-	floats := v.of(column)
 	dst = slices.Grow(dst, len(offsets))[:len(dst)+len(offsets)]
-	points := dst[len(dst)-len(offsets):]
+	points := dst[len(dst)-len(offsets):][:len(offsets)]
+	layout, data := v.of(column)
 	for i, offset := range offsets {
-		points[i] = promql.FPoint{T: start + int64(offset), F: floats.at(row + i)}
+		points[i] = promql.FPoint{T: start + int64(offset), F: layout.unpack(data, row+i)}
 	}
 	return dst
 }

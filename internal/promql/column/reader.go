@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/window"
 )
 
 var (
@@ -33,8 +35,9 @@ type Reader struct {
 	store     *Store
 	source    Source
 	err       error
-	located   [uses]window // the last of each
-	preloaded byte         // keeps the compiler from dropping the loads
+	located   [uses][16]location // by a hash of their times
+	free      []*values          // that pages have given up
+	preloaded byte               // keeps the compiler from dropping the loads
 
 	after          []int64
 	samples, spare []promql.Series
@@ -46,19 +49,23 @@ type Reader struct {
 	lastTimes *timetable
 }
 
-// A window says where the samples between two times are. It is found once for all the columns of a scrape.
-type window struct {
+// A location says where the samples between two times are. It is found once for all the columns of a scrape.
+type location struct {
 	band           *band
 	after, through int64
 	lo, hi         int32 // it holds for these columns
 	count          int
 	first, last    spot
+	minutes        uint8 // the band's
+	// factor turns the rise of a counter that is far from zero into its increase, divided by per.
+	factor, per float64
 }
 
 // A spot is where a sample is.
 type spot struct {
 	page, row int
 	t         int64
+	values    *values // the page's, once they have been asked for
 }
 
 // Open turns to the store of a producer that has so many series.
@@ -97,33 +104,42 @@ func (r *Reader) preload() {
 // Err is the first error since Advance.
 func (r *Reader) Err() error { return r.err }
 
-// find returns a series' column and window. The window is nil after an error.
-func (r *Reader) find(use Use, series int32, after, through int64) (int32, *window) {
+// find returns a series' column and location. The location is nil after an error.
+func (r *Reader) find(use Use, series int32, after, through int64) (int32, *location) {
 	var at place
 	if places := r.store.places[use]; int(series) < len(places) {
 		at = places[series]
 	}
-	b := r.located[use].band
-	if b == nil || b.minutes != at.minutes() {
-		b = r.store.findBand(use, at.minutes())
+	column, w := at.column(), r.slot(use, at.minutes(), after, through)
+	if w.holds(at.minutes(), column, after, through) {
+		return column, w
 	}
-	if at.column() < 0 || after < b.start || through > r.store.through {
+	b := r.store.findBand(use, at.minutes())
+	if column < 0 || after < b.start || through > r.store.through {
 		r.err = cmp.Or(r.err, ErrNotKept)
 		return 0, nil
 	}
-	return at.column(), r.locate(b, at.column(), after, through)
+	return column, r.locate(b, column, after, through)
 }
 
-func (r *Reader) locate(b *band, column int32, after, through int64) *window {
-	w := &r.located[b.use]
-	if w.band != b || w.after != after || w.through != through || column < w.lo || column >= w.hi {
-		*w = window{band: b, after: after, through: through, hi: math.MaxInt32}
+func (r *Reader) slot(use Use, minutes uint8, after, through int64) *location {
+	return &r.located[use][(uint64(through-after)+uint64(minutes))*0x9e3779b97f4a7c15>>60]
+}
+
+func (w *location) holds(minutes uint8, column int32, after, through int64) bool {
+	return w.minutes == minutes && w.after == after && w.through == through && w.lo <= column && column < w.hi
+}
+
+func (r *Reader) locate(b *band, column int32, after, through int64) *location {
+	w := r.slot(b.use, b.minutes, after, through)
+	if !w.holds(b.minutes, column, after, through) {
+		*w = location{band: b, minutes: b.minutes, after: after, through: through, hi: math.MaxInt32}
 		w.measure(column)
 	}
 	return w
 }
 
-func (w *window) measure(column int32) {
+func (w *location) measure(column int32) {
 	b := w.band
 	for at := b.pageOf(w.after + 1); at < len(b.pages) && b.startOf(at) < w.through; at++ {
 		offsets, lo, hi := b.pages[at].find(column)
@@ -133,9 +149,9 @@ func (w *window) measure(column int32) {
 		if from >= to {
 			continue
 		} else if w.count == 0 {
-			w.first = spot{at, from, start + int64(offsets[from])}
+			w.first = spot{page: at, row: from, t: start + int64(offsets[from])}
 		}
-		w.last = spot{at, to - 1, start + int64(offsets[to-1])}
+		w.last = spot{page: at, row: to - 1, t: start + int64(offsets[to-1])}
 		w.count += to - from
 	}
 }
@@ -164,13 +180,13 @@ func (r *Reader) valuesOf(b *band, page int) *values {
 	return v
 }
 
-func (r *Reader) point(b *band, column int32, at spot) promql.FPoint {
-	v := r.valuesOf(b, at.page)
-	if v == nil {
-		return promql.FPoint{}
+func (r *Reader) point(b *band, column int32, at *spot) promql.FPoint {
+	if at.values == nil {
+		if at.values = r.valuesOf(b, at.page); at.values == nil {
+			return promql.FPoint{}
+		}
 	}
-	floats := v.of(column)
-	return promql.FPoint{T: at.t, F: floats.at(at.row)}
+	return promql.FPoint{T: at.t, F: at.values.at(column, at.row)}
 }
 
 // Latest returns the value that an instant selector gives, of a series that is wanted as Newest.
@@ -179,7 +195,7 @@ func (r *Reader) Latest(series int32, after, through int64) (_ float64, ok bool)
 	if w == nil || w.count == 0 || len(w.band.markers.within(column, w.last.t, through)) > 0 {
 		return 0, false
 	}
-	return r.point(w.band, column, w.last).F, true
+	return r.point(w.band, column, &w.last).F, true
 }
 
 // AppendLastTwo appends the last two floats, or fewer, of a series that is wanted as Newest. Stale markers do not count.
@@ -189,9 +205,9 @@ func (r *Reader) AppendLastTwo(dst []promql.FPoint, series int32, after, through
 		return dst
 	}
 	if w.count > 1 {
-		dst = append(dst, r.point(w.band, column, w.band.before(column, w.last)))
+		dst = append(dst, r.point(w.band, column, new(w.band.before(column, w.last))))
 	}
-	return append(dst, r.point(w.band, column, w.last))
+	return append(dst, r.point(w.band, column, &w.last))
 }
 
 // before finds the sample before another. There must be one.
@@ -202,29 +218,28 @@ func (b *band) before(column int32, at spot) spot {
 		offsets, _, _ = b.pages[at.page].find(column)
 		at.row = len(offsets)
 	}
-	return spot{at.page, at.row - 1, b.startOf(at.page) + int64(offsets[at.row-1])}
+	return spot{page: at.page, row: at.row - 1, t: b.startOf(at.page) + int64(offsets[at.row-1])}
 }
 
-// A Rise is what rate needs to know of a window.
-type Rise struct {
-	Samples int // The rest is set only if there are two or more.
-	Oldest  promql.FPoint
-	Newest  int64
-	By      float64 // with resets made up for, in Prometheus's order of additions
-}
-
-// Rise returns that of a series that is wanted as Rising.
-func (r *Reader) Rise(series int32, after, through int64) Rise {
+// Increase returns that of a series that is wanted as Rising, divided by per. It has the same bits as Prometheus's rate or increase.
+func (r *Reader) Increase(series int32, after, through int64, per float64) (_ float64, ok bool) {
 	column, w := r.find(Rising, series, after, through)
 	if w == nil || w.count < 2 {
-		return Rise{}
+		return 0, false
 	}
-	oldest := r.point(w.band, column, w.first)
-	by := r.point(w.band, column, w.last).F - oldest.F
-	for _, reset := range w.band.resets.within(column, oldest.T, through) {
-		by += reset.F
+	oldest := r.point(w.band, column, &w.first)
+	rise := r.point(w.band, column, &w.last).F - oldest.F
+	if len(w.band.resets) > 0 {
+		for _, reset := range w.band.resets.within(column, oldest.T, through) {
+			rise += reset.F
+		}
 	}
-	return Rise{w.count, oldest, w.last.t, by}
+	if !window.FarFromZero(oldest.F, rise, w.count) {
+		return rise * window.Extrapolation(oldest, w.last.t, w.count, rise, after, through, per), true
+	} else if w.per != per {
+		w.factor, w.per = window.Extrapolation(oldest, w.last.t, w.count, 0, after, through, per), per
+	}
+	return rise * w.factor, true
 }
 
 // AppendFloats appends those of a series that is wanted Whole, less stale markers.

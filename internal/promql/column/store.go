@@ -181,29 +181,6 @@ func (b *band) startOf(page int) int64 { return b.start + int64(page)*pageSpan }
 // startFor is where a band's pages must begin.
 func (s *Store) startFor(b *band) int64 { return s.pageStart(s.earliest - int64(b.minutes)*minute + 1) }
 
-// Trim frees what the steps from one on will not need, and returns about the bytes that are left.
-func (s *Store) Trim(step int64) (bytes int) {
-	s.earliest = max(s.earliest, min(step, s.through)-slack)
-	for _, b := range s.bands {
-		if start := s.startFor(b); start > b.start {
-			b.pages = slices.Delete(b.pages, 0, b.pageOf(start+1))
-			b.start = start
-			b.markers.keep(start, s.through)
-			b.resets.keep(start, s.through)
-		}
-		for i := 0; b.use != Whole && i < len(b.pages)-1; i++ {
-			if p := &b.pages[i]; p.values != nil && p.values.used <= s.through-coldAfter {
-				p.values = nil
-			}
-		}
-		bytes += b.bytes()
-	}
-	for _, places := range s.places {
-		bytes += 4 * cap(places)
-	}
-	return bytes
-}
-
 func (b *band) bytes() int {
 	const overhead = 64 // of a small object
 	bytes := 2*overhead + 4*cap(b.series) + 16*cap(b.pages)

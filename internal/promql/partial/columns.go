@@ -5,7 +5,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
-	"vouch/internal/promql/window"
 )
 
 // A read is what one of a kernel's selectors takes from its series.
@@ -58,10 +57,9 @@ func (k *rangeKernel) overColumns(dst []cell, f *Frame, series int32, g engine.G
 		if k.use == column.Newest {
 			f.unpacked = f.columns.AppendLastTwo(f.unpacked[:0], series, from, to)
 			dst = k.calls(dst, f, series, f.unpacked, engine.Grid{Start: t, End: t, Step: g.Step})
-		} else if rise := f.columns.Rise(series, from, to); rise.Samples > 1 {
-			dst = append(dst, cell{rise.By * window.Extrapolation(rise.Oldest, rise.Newest, rise.Samples, rise.By, from, to, k.per), true})
 		} else {
-			dst = append(dst, cell{})
+			v, ok := f.columns.Increase(series, from, to, k.per)
+			dst = append(dst, cell{v, ok})
 		}
 	}
 	return dst

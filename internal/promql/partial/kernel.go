@@ -80,7 +80,8 @@ func (k *pointKernel) labels(i int, series []labels.Labels) labels.Labels {
 
 func (k *pointKernel) eval(f *Frame, t int64) []cell {
 	cells, c := k.in.eval(f, t), &f.call
-	function, args := promql.FunctionCalls[k.call.Func.Name], append([]promql.Vector{{{}}}, k.scalars...)
+	c.args = append(append(c.args[:0], c.in[:]), k.scalars...)
+	function, args := promql.FunctionCalls[k.call.Func.Name], c.args
 	for i := range cells {
 		args[0][0].F, c.helper.Out = cells[i].v, c.out[:0]
 		if cells[i].ok {

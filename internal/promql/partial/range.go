@@ -31,6 +31,10 @@ type rangeKernel struct {
 
 // rangeCall is the memory that such calls share.
 type rangeCall struct {
+	signature unique.Handle[string] // of the last
+	function  promql.FunctionCall
+	args      []promql.Vector // of a pointKernel
+	in        [1]promql.Sample
 	helper    promql.EvalNodeHelper
 	window    [1]promql.Series
 	out       [1]promql.Sample
@@ -67,7 +71,10 @@ func (k *rangeKernel) values(f *Frame, t int64) []cell {
 		return f.fromRawSamples(k, t)
 	}
 	out, g := f.take(len(k.series)), f.grid
-	ends, steps, left := f.functionCache(k.signature), g.Len(), int32((g.End-t)/g.Step)+1
+	ends, steps, left := f.functionCache(k.signature), 1, int32(1)
+	if g.Start < g.End {
+		steps, left = g.Len(), int32((g.End-t)/g.Step)+1
+	}
 	for i, s := range k.series {
 		if ends != nil && ends[s] == 0 && len(f.shared)+steps <= maxShared {
 			f.shared = k.over(f.shared, f, s, g)
@@ -96,7 +103,10 @@ func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []
 
 // calls is over by way of Prometheus's function.
 func (k *rangeKernel) calls(dst []cell, f *Frame, series int32, points []promql.FPoint, g engine.Grid) []cell {
-	c, function := &f.call, engine.Function(k.call.Func.Name)
+	c := &f.call
+	if c.signature != k.signature {
+		c.signature, c.function = k.signature, engine.Function(k.call.Func.Name)
+	}
 	c.window[0].Metric, c.helper.LookbackDelta = f.names.Shapes()[series], engine.Lookback // Functions read only the metric's name and type.
 	from, to := column.Count(points, g.Start-k.offset-k.span), column.Count(points, g.Start-k.offset)
 	for t := g.Start; t <= g.End; t += g.Step {
@@ -109,7 +119,7 @@ func (k *rangeKernel) calls(dst []cell, f *Frame, series int32, points []promql.
 		var v cell
 		if from < to && f.spend(to-from) {
 			c.window[0].Floats, c.helper.Ts, c.helper.Out = points[from:to], t, c.out[:0]
-			result, annos := function(k.scalars, c.window[:], k.call.Args, &c.helper)
+			result, annos := c.function(k.scalars, c.window[:], k.call.Args, &c.helper)
 			c.annotated = c.annotated || len(annos) > 0
 			if len(result) > 0 {
 				v = cell{result[0].F, true}

@@ -21,8 +21,7 @@ type timing struct {
 
 type timedWindow struct {
 	first, last int32 // of the points
-	// factor turns the rise of a counter that is far from zero into the result. It is 0 if
-	// there is none, because the window has too few samples for that to be enough.
+	// factor turns the rise of a counter that is far from zero into the result.
 	factor float64
 }
 
@@ -50,7 +49,7 @@ func (k *rangeKernel) rates(dst []cell, f *Frame, series int32, g engine.Grid) [
 		}
 		oldest, factor := points[w.first], w.factor
 		rise := points[w.last].F - oldest.F
-		if factor == 0 || oldest.F < rise { // The counter may have started within the window.
+		if !window.FarFromZero(oldest.F, rise, int(w.last-w.first)+1) {
 			end := g.At(step) - k.offset
 			factor = window.Extrapolation(oldest, points[w.last].T, int(w.last-w.first)+1, rise, end-k.span, end, k.per)
 		}
@@ -70,9 +69,7 @@ func (k *rangeKernel) time(m *timing, points []promql.FPoint, g engine.Grid) {
 			from++
 		}
 		w := timedWindow{first: int32(from), last: int32(to - 1)}
-		// With three samples, they span more than is ever extrapolated. So a counter that was at
-		// least as high at the first as it has risen since cannot have been at zero in that time.
-		if to-from >= 3 {
+		if to-from >= 2 {
 			w.factor = window.Extrapolation(points[from], points[to-1].T, to-from, 0, end-k.span, end, k.per)
 		}
 		m.windows = append(m.windows, w)

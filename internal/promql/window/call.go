@@ -247,4 +247,9 @@ func Extrapolation(oldest promql.FPoint, newest int64, samples int, rise float64
 	return (seen + before + after) / seen / per
 }
 
+// FarFromZero reports whether Extrapolation gives what it would for no rise, which depends on the times alone.
+// Three samples span more than is ever extrapolated. So a counter that was at least as high at the first as it has risen
+// since cannot have been at zero in that time.
+func FarFromZero(oldest, rise float64, samples int) bool { return samples >= 3 && oldest >= rise }
+
 func seconds(ms int64) float64 { return float64(ms) / 1000 }

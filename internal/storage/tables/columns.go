@@ -121,7 +121,7 @@ func (j *Job) evaluateFromColumns(units []unit) (left []unit) {
 	if err != nil { // The raw store has the last word on what can be read.
 		j.dropColumns(c, j.clock()+columnsRest)
 	} else {
-		j.resize(c, c.store.Trim(first))
+		j.resize(c, j.columns.Trim(first))
 	}
 	return left
 }

@@ -171,15 +171,21 @@ var errTooWide = errors.New("the piece has too many groups for its steps")
 // outgrows reports whether a result might take the job's states past their bound. How many groups a view has
 // cannot be told from its text: count_values may make new ones at every step.
 func (j *Job) outgrows(p *piece, r *partial.Result) bool {
+	if p.fresh.Grid.Start == p.fresh.Grid.End {
+		return false
+	}
 	steps := int64(p.grid.Len())
 	own, more := int64(p.fresh.Groups())*steps, int64(r.Groups())*steps
-	return steps > 1 && j.states+more > 3*mostStates && own+more > mostStates/32
+	return j.states+more > 3*mostStates && own+more > mostStates/32
 }
 
 // add gives up a large piece once the job holds more than the shard could store.
 func (j *Job) add(p *piece, r *partial.Result, first int64) {
 	groups, bytes := p.fresh.Groups(), p.fresh.LeastSize()
 	r.AddTo(&p.fresh, first)
+	if p.fresh.Groups() == groups {
+		return
+	}
 	j.states, j.bytes = j.states+int64((p.fresh.Groups()-groups)*p.grid.Len()), j.bytes+p.fresh.LeastSize()-bytes
 	if held := stateBytes*j.states + 2*j.bytes; held > j.claimed+1<<20 { // A group's key is in the builder, and then in its block.
 		j.claim.Grow(int(held - j.claimed))
