@@ -62,20 +62,21 @@ func BenchmarkAbsent(b *testing.B) {
 					continue
 				}
 				b.Run(fmt.Sprintf("hosts=%d/absent=%d/%s", hosts, absent, kind), func(b *testing.B) {
-					refreshes(b, &outage{querytest.New(b, 8, epoch), out, kind == "gaps", make([]int64, hosts)})
+					o := &outage{querytest.New(b, 8, epoch), out, kind == "gaps", make([]int64, hosts)}
+					refreshes(b, o.Rig, o.run)
 				})
 			}
 		}
 	}
 }
 
-func refreshes(b *testing.B, o *outage) {
+func refreshes(b *testing.B, o *querytest.Rig, run func(seconds int)) {
 	var panels []plan.Query
 	for _, expr := range []string{`sum(load)`, `max by (region) (load)`, `sum by (code) (rate(requests_total[1m]))`, `sum by (region) (rate(requests_total{code="500"}[1m]))`} {
 		panels = append(panels, plan.Query{Expr: expr, Step: 15 * time.Second, Range: 5 * time.Minute})
 	}
 	o.Declare(panels...)
-	o.run(120)
+	run(120)
 	reply := make([]byte, 0, 1<<20)
 	refresh := func(full bool) (microseconds float64, named int) {
 		began, end := time.Now(), o.Now()-o.Now()%15_000
@@ -93,7 +94,7 @@ func refreshes(b *testing.B, o *outage) {
 	var first, again, full []float64
 	var named int
 	for b.Loop() {
-		o.run(5)
+		run(5)
 		o.Engine.Shards(b.Context()) // The mirrors catch up.
 		for _, list := range []*[]float64{&first, &again, &full} {
 			var took float64
