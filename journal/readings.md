@@ -53,12 +53,26 @@ And summaries are now repaired by the query that reads them, which the first vie
 
 That profile showed the same fault in another place: every read of a table went through the whole backlog in the shard's journal. Each producer's lines there are now chained, so a table with few feeders follows only theirs. That was not measured on its own.
 
+## Senders that are late, and keep sending
+
+After an outage, and under an overload, thousands of senders are neither silent nor on time. Coverage then took 22% of six servers at an eighth of the fleet, and 66% of one with the whole fleet.
+`BenchmarkAbsent` had missed that for two reasons: none of its hosts is steadily late, and they have three series each. `BenchmarkAThirdIsLate` has 6,000 hosts of 100 series.
+
+1. **A shared scope keeps its decision about slow producers** (`roster/slow.go`). Whether one is absent depends on the request, so each query made a new line for each. Coverage knows lines by their addresses, and so entered them all again.
+   The decision now holds for a range of requests, and all scopes get the same line for it. A second viewer of a panel with 2,000 hosts that are 75 s late went from 9,819 and 10,084 µs to 25 and 27.
+2. **A catalog has an overview** (`roster/overview.go`). Entering a line passed over the producer's series up to three times, only to find that none had begun or ended lately. By the profiles, entering one went from about 2.1 µs to 0.8.
+   An absence of all of a producer's series needs no matching either.
+3. **A cut that trails has a shared scope of its own.** Any read before the last turn used to count every member from nothing. That was rare until queries began to cut where repairs have got to. It was not measured alone.
+
+We did not share the counts of coverage between aggregations. The whole fleet has about ten million pairs of an aggregation and a host. With a third of the hosts changing every 15 s, following them takes a third of a core, which is reckoned and not measured.
+Repairing the summaries of the same pairs takes several times that.
+
 ## What still grows
 
 - **Flapping costs each aggregation about a microsecond for each turn** among its producers since its last refresh, mostly in cache misses. That follows the changes, but when a quarter of the fleet flaps, they are as many as the absent.
 - Finding the changes compares one address for each line, counting the hosts with gaps reads 24 bytes for each, and a turn copies the roll of its shard. These are nanoseconds for each absentee.
 - A full certificate is as long as the outage. So is the work on a query with a group for each host, such as `sum by (instance)`.
-- Senders that are later than the request will wait are judged one by one, as before. A cohort remembers the least `max_staleness` that it was ever asked with.
+- A cohort remembers the least `max_staleness` that it was ever asked with.
 - While any producer is new enough to have replaced an absent one, pairing them takes a pass over the query's producers after each turn.
 - A query that reaches back to series which the roster has forgotten, normally a day, still passes over the whole roster for their seals.
 - An alerting rule on `up` goes to raw samples while any of its targets is silent: 300 ms for 40,000. `max by (depot) (vouch_producer_up)` passes over the fleet at each step: 13 to 25 ms.

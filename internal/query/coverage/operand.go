@@ -44,6 +44,9 @@ type part struct {
 
 // partOf returns the part that something missing is about.
 func (o *operand) partOf(c *roster.Catalog, m roster.Missing) part {
+	if m.Of != nil && c.LacksAll(m.Of) { // All such absences of a producer are then one part.
+		m.Of = nil
+	}
 	if !o.joins {
 		return part{catalog: c, absence: m.Of}
 	}

@@ -37,9 +37,10 @@ type Catalog struct {
 	base       *Catalog // nil if it is its own
 	whole      *Catalog // its producer's, if it is a member's base
 
-	jobs     atomic.Pointer[[]labels.Labels] // worked out when first asked for
-	division atomic.Pointer[division]        // likewise
-	alike    atomic.Int32                    // so many of its first series are known to be of one member
+	jobs       atomic.Pointer[[]labels.Labels] // worked out when first asked for
+	division   atomic.Pointer[division]        // likewise
+	overviewed atomic.Pointer[overview]        // likewise
+	alike      atomic.Int32                    // so many of its first series are known to be of one member
 }
 
 // traits are what a catalog has of its producer's settings and senders.
@@ -254,4 +255,9 @@ func (c *Catalog) shared(name string) string {
 }
 
 // labelsOf returns the labels that all of an absence's series have.
-func (c *Catalog) labelsOf(a *Absence) labels.Labels { return a.Common(c.names) }
+func (c *Catalog) labelsOf(a *Absence) labels.Labels {
+	if c.concernsEveryScope(a) {
+		return c.Common
+	}
+	return a.Common(c.names)
+}

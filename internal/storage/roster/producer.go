@@ -70,6 +70,7 @@ type Producer struct {
 	lastTransition uint64  // the position at which its state last changed
 	undos          []catalogUndo
 	rebuilt        atomic.Pointer[rebuiltCatalog] // the last that was made from those
+	decided        atomic.Pointer[decided]        // by the last request, if it is slow
 	late           lateLog
 	publishers     atomic.Pointer[publishers]
 }

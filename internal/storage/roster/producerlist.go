@@ -186,14 +186,14 @@ func (s *Scope) filtered(in *ProducerList) *ProducerList {
 	return v.out
 }
 
-// selected returns the absentee itself if the scope selects series of all its absences, and nil if no absentee is left.
+// selected returns a member's absentee itself if the scope selects series of all its absences, and nil if no absentee is left.
 func (s *Scope) selected(a *Absentee) *Absentee {
 	var last *Absence
 	var touches bool
 	return a.keeping(func(m Missing) bool {
 		// A producer's gaps are mostly of the same series.
 		if m.Of != nil && (last == nil || last.Unlisted != m.Of.Unlisted || !slices.Equal(last.Series, m.Of.Series)) {
-			last, touches = m.Of, s.touches(a.Catalog, m.Of)
+			last, touches = m.Of, a.concernsEveryScope(m.Of) || s.touches(a.Catalog, m.Of)
 		}
 		return m.Of == nil || touches
 	})

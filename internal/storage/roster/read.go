@@ -20,39 +20,20 @@ type Demand struct {
 	Taken     int64      // when the cut was, or 0
 }
 
-// leastDelay is the usual delay up to which a sender is waited for by every request.
-const leastDelay = 5000
-
-// leaves reports whether the query does not wait for series that have a usual delay and are complete up to a time.
-func (d Demand) leaves(delay centis, seal int64) bool {
-	return seal < d.Time && delay.millis() > d.maxDelay()
-}
-
-// leavesDelayed is for series that summaries do not wait for either, and so need never make a query stale. It goes by
-// the cut's time, so that the same question about an earlier time, such as the answer's watermark, leaves them too.
-func (d Demand) leavesDelayed(g *Progress) bool {
-	return d.leaves(g.lateDelay, g.lateSeal()) || g.lateSeal() < min(d.Time, max(d.Time, d.Taken)-d.Staleness)
-}
-
-func (g *Progress) lateSeal() int64 { return g.Seal - int64(g.lateLag) }
-
-func (g *Progress) longestDelay() int64 { return max(g.delay, g.lateDelay).millis() }
-
-// maxDelay is the longest usual delay that the request always waits for.
-func (d Demand) maxDelay() int64 { return max(d.Staleness, leastDelay) }
-
 // Read adds the scope's producers, as they were at a position, to a completeness report. matched is false if no
 // saved sample that the query reads can be selected.
 func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Completeness) (matched bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	members := s.membersAt(r, position)
-	all, clock, err := members.sharedScope.read(r, position, d.maxDelay())
+	all, clock, err := members.sharedScope.read(r, position, d.maxDelay(), &d)
 	if err != nil {
 		return false, err
 	}
 	list := s.filtered(all.list)
-	g.Watermark, g.window = min(g.Watermark, clock, all.seal), window{Span: d.Reads, first: batch.Never}
+	g.Watermark = min(g.Watermark, clock, all.seal, all.decisions.seal, s.lateSeal(&all.decisions))
+	g.Unsummarized = g.Unsummarized || all.decisions.unsummarized
+	g.window = window{Span: d.Reads, first: batch.Never}
 	g.Required, g.Repaired = g.Required+all.required-list.waived, g.Repaired+all.repaired-list.waivedFixed
 
 	r.mu.RLock()
@@ -61,11 +42,8 @@ func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Completeness) (mat
 		return false, ErrExpired
 	}
 	edit := listEdit{from: list}
-	for _, producer := range all.slow {
-		edit.replace(nil, g.judge(s, &r.published[producer], position, true, d))
-	}
 	for _, producer := range members.onlyUnlisted {
-		edit.replace(nil, g.judge(s, &r.published[producer], position, false, d))
+		edit.replace(nil, g.judgeUnlisted(s, &r.published[producer], position, d))
 	}
 	g.Watermark, g.Forgotten = min(g.Watermark, r.forgottenSeal(position, d.Reads.From)), max(g.Forgotten, r.forgotten)
 	matched = s.sharedScope != nil || members.sharedScope != nil || r.forgotten > d.Reads.From
@@ -79,45 +57,27 @@ func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Completeness) (mat
 	return matched, nil
 }
 
-// judge takes a producer whose absence depends on the request, and returns its Absentee or nil. matches is false if
-// the scope has none of its catalog's series.
-func (g *Completeness) judge(s *Scope, p *published, position uint64, matches bool, d Demand) *Absentee {
-	progress, catalog, absentee := p.absenteeAt(position)
-	a := Absentee{Catalog: catalog, State: Live, Gone: batch.Forever, producer: int32(p.producer.Index), retired: batch.Forever}
-	var known []Missing
-	if absentee != nil {
-		absentee = s.selected(absentee)
-	}
-	if absentee != nil {
-		a, known = *absentee, absentee.Missing
-		a.Missing = nil
-	}
-	for _, m := range known {
-		switch {
-		case m.Of == nil && !matches:
-			a.State, a.Gone = Live, batch.Forever
-		case m.Of == nil || m.Of.Cause != Delayed:
-			a.Missing = append(a.Missing, m)
-		case d.leavesDelayed(&progress):
-			a.Missing = append(a.Missing, Missing{batch.Span{From: progress.lateSeal(), To: batch.Forever}, m.Of})
-		default:
-			g.Watermark = min(g.Watermark, progress.lateSeal())
-		}
-	}
-	switch {
-	case !matches || !progress.waited:
-	case d.leaves(progress.delay, progress.Seal):
-		a.Missing, g.Unsummarized = append(a.Missing, Missing{Span: batch.Span{From: progress.Seal, To: batch.Forever}}), true
-	case slices.ContainsFunc(a.Missing, Missing.absent):
-		g.Watermark = min(g.Watermark, progress.Seal)
-	default:
-		g.Watermark, g.Required, g.Repaired = min(g.Watermark, progress.Seal), g.Required+1, g.Repaired+int(bit(progress.repaired))
-	}
-	if len(a.Missing) == 0 && (a.State != Retired || !matches) {
+// judgeUnlisted takes a producer of whose catalog the scope has no series, and returns its Absentee or nil.
+func (g *Completeness) judgeUnlisted(s *Scope, p *published, position uint64, d Demand) *Absentee {
+	progress, _, whole := p.absenteeAt(position)
+	if whole == nil {
 		return nil
 	}
-	a.OnlyUnlisted = !matches
-	return a.shared()
+	a := *whole
+	a.OnlyUnlisted = true
+	if slices.ContainsFunc(a.Missing, func(m Missing) bool { return m.Of == nil }) {
+		a.State = Live
+		a.Gone = batch.Forever
+	}
+	a.Missing = slices.DeleteFunc(slices.Clone(a.Missing), func(m Missing) bool { return m.Of == nil || !s.touches(a.Catalog, m.Of) })
+	made := decision{leavesDelayed: d.leavesDelayed(&progress)}
+	if !made.leavesDelayed && slices.ContainsFunc(a.Missing, Missing.isDelayed) {
+		g.Watermark = min(g.Watermark, progress.lateSeal())
+	}
+	if judged := made.apply(a, &progress); judged != nil && len(judged.Missing) > 0 {
+		return judged
+	}
+	return nil
 }
 
 // Overlaps reports whether, at a position, a producer in the scope had samples in a span, retired

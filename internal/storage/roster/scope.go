@@ -204,7 +204,7 @@ func (s Selector) All(c *Catalog, visit func(labels.Labels)) {
 // Ended visits the selected series that lasted until a time or longer, and that their producer has carried on without.
 func (s Selector) Ended(c *Catalog, since int64, visit func(l labels.Labels, last int64)) {
 	lately := func(e catalogEntry) bool { return !e.active() && int64(e.ended)*1000 >= since }
-	if !slices.ContainsFunc(c.entries, lately) || !slices.ContainsFunc(c.entries, catalogEntry.active) {
+	if o := c.overview(); o.lastEnded < max(since, 1) || len(o.active) == 0 {
 		return
 	}
 	s.each(c, nil, func(i int) bool {
@@ -271,9 +271,8 @@ func (e catalogEntry) lifetime() batch.Span {
 
 // BeganSince reports whether a selected series began after its producer, or came back, and not before a time.
 func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
-	lately := func(e catalogEntry) bool { return max(e.first(), int64(e.pause.back)*1000) >= max(since, 1) }
-	if slices.ContainsFunc(c.entries, lately) {
-		s.each(c, nil, func(i int) bool { found = lately(c.entries[i]); return !found })
+	if since = max(since, 1); c.overview().lastBegan >= since {
+		s.each(c, nil, func(i int) bool { found = c.entries[i].lastStart() >= since; return !found })
 	}
 	return found
 }
@@ -281,7 +280,7 @@ func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
 // EndedBefore reports whether a selected series had its last sample before a time.
 func (s Selector) EndedBefore(c *Catalog, t int64) (found bool) {
 	early := func(e catalogEntry) bool { return !e.active() && int64(e.ended)*1000 < t }
-	if slices.ContainsFunc(c.entries, early) {
+	if c.overview().lastEnded > 0 && slices.ContainsFunc(c.entries, early) {
 		s.each(c, nil, func(i int) bool { found = early(c.entries[i]); return !found })
 	}
 	return found
@@ -305,6 +304,7 @@ type Scope struct {
 	forgot       uint64         // the roster's forgotAt
 	memberFilter *memberFilter  // nil while no producer has several members
 	filter       *absenceFilter // nil while nobody lacks only some of its series
+	delayFilter  *delayFilter   // nil while no request waits for only some of a member's series
 }
 
 // members are the producers that can match.

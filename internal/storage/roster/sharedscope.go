@@ -25,18 +25,27 @@ type sharedScope struct {
 	maxDelay       int64         // the least that any request has had with a usual delay
 	memberStates   []memberState // by place in producers; nil until it is first read
 
-	slow               []int32 // the producers that each request has to judge for itself
-	required, repaired int     // among the others, if no series of theirs is overdue
-	seals              seals   // of those
+	slow               []int32   // the places of the members whose absence depends on the request
+	decisions          decisions // about those, by the last request
+	seals              seals     // of the others that are required
+	required, repaired int       // if no series of theirs is overdue, or left out by the request
 	list               *ProducerList
 	revised            revisedSince
+
+	trailing *sharedScope // for earlier positions; nil unless one has been read lately
+	trailed  int64        // when that was, by the log
 }
+
+// trailFor is how long a trailing scope outlasts its last use, in milliseconds.
+const trailFor = 60_000
 
 // A memberState is what a shared scope has counted one member as.
 type memberState struct {
-	absentee                 *Absentee
+	decided                  // with no decision, unless it is slow
 	slow, required, repaired bool
 }
+
+func (s *memberState) isInSeals() bool { return s.required && !s.slow }
 
 // sharedScopes finds a roster's shared scopes by their members. A shared scope lives as long as some scope has it.
 type sharedScopes struct {
@@ -78,11 +87,12 @@ type scopeState struct {
 	seal               int64
 	required, repaired int
 	slow               []int32
+	decisions          decisions
 	list               *ProducerList
 }
 
-// read returns the state at a position. The shared scope may be nil.
-func (c *sharedScope) read(r *Roster, position uint64, maxDelay int64) (_ scopeState, clock int64, err error) {
+// read returns the state at a position. Without a demand, that has only the seal and the slow members. The shared scope may be nil.
+func (c *sharedScope) read(r *Roster, position uint64, maxDelay int64, d *Demand) (_ scopeState, clock int64, err error) {
 	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -94,14 +104,37 @@ func (c *sharedScope) read(r *Roster, position uint64, maxDelay int64) (_ scopeS
 	case !ok:
 		return scopeState{}, 0, ErrExpired
 	case c == nil:
-		return scopeState{seal: batch.Forever, list: emptyList}, now.clock, nil
-	case position < c.position && (position < c.lastTransition || maxDelay < c.maxDelay): // An old cut must not set it back.
-		c = &sharedScope{producers: c.producers}
+		return scopeState{seal: batch.Forever, decisions: decisions{seal: batch.Forever}, list: emptyList}, now.clock, nil
+	}
+	newest := r.publications[len(r.publications)-1].clock
+	if c.isPast(position, maxDelay) {
+		c.trailed = newest
+		c = c.trail(position, maxDelay)
+	} else if newest > c.trailed+trailFor {
+		c.trailing = nil
 	}
 	if position >= c.position {
 		c.advance(r, now, maxDelay)
 	}
-	return scopeState{c.lowestSeal(r, position), c.required, c.repaired, c.slow, c.list}, now.clock, nil
+	if d == nil {
+		return scopeState{seal: c.lowestSeal(r, position), slow: c.slow}, now.clock, nil
+	}
+	c.decide(r, position, *d)
+	return scopeState{c.lowestSeal(r, position), c.required, c.repaired, c.slow, c.decisions, c.list}, now.clock, nil
+}
+
+// isPast reports whether reading a position would set the shared scope back.
+func (c *sharedScope) isPast(position uint64, maxDelay int64) bool {
+	return position < c.position && (position < c.lastTransition || maxDelay < c.maxDelay || len(c.slow) > 0)
+}
+
+// trail returns a second shared scope of the same members, under the same lock. While late samples are being repaired, queries
+// cut a moment behind the position that rules watch. Each of the two then only moves forward.
+func (c *sharedScope) trail(position uint64, maxDelay int64) *sharedScope {
+	if c.trailing == nil || c.trailing.isPast(position, maxDelay) {
+		c.trailing = &sharedScope{producers: c.producers}
+	}
+	return c.trailing
 }
 
 // advance looks again at the members that have had a transition, or at all if that is quicker.
@@ -140,19 +173,24 @@ func (c *sharedScope) recount(r *Roster, place int, edit *listEdit) {
 	c.lastTransition = max(c.lastTransition, min(p.transitionAt, c.position))
 
 	was, now := c.memberStates[place], memberState{slow: absentee != nil && absentee.delayed || progress.waited && progress.delay.millis() > c.maxDelay}
+	now.required = progress.waited
+	now.repaired = progress.waited && progress.repaired
 	if !now.slow {
-		now.absentee, now.required, now.repaired = absentee, progress.waited, progress.waited && progress.repaired
+		now.absentee = absentee
+	} else if was.slow {
+		now.decided = was.decided
 	}
 	c.memberStates[place] = now
 	c.required += int(bit(now.required)) - int(bit(was.required))
 	c.repaired += int(bit(now.repaired)) - int(bit(was.repaired))
-	if now.required {
+	if now.isInSeals() {
 		c.seals.push(sealOf{progress.Seal, int32(place)})
 	}
 	if now.slow && !was.slow {
-		c.slow = append(c.slow, producer)
+		c.slow = append(c.slow, int32(place))
+		c.decisions = decisions{}
 	} else if was.slow && !now.slow { // Readers hold the old list.
-		c.slow = slices.DeleteFunc(slices.Clone(c.slow), func(other int32) bool { return other == producer })
+		c.slow = slices.DeleteFunc(slices.Clone(c.slow), func(other int32) bool { return other == int32(place) })
 	}
 	edit.replace(was.absentee, now.absentee)
 	edit.setCatalog(place, catalog)
@@ -169,7 +207,7 @@ func (c *sharedScope) lowestSeal(r *Roster, position uint64) int64 {
 		switch {
 		case len(c.seals) == 0:
 			return batch.Forever
-		case !c.memberStates[c.seals[0].place].required:
+		case !c.memberStates[c.seals[0].place].isInSeals():
 			c.seals.pop()
 		case c.seals[0].seal == sealAt(c.seals[0].place):
 			return c.seals[0].seal
@@ -182,7 +220,7 @@ func (c *sharedScope) lowestSeal(r *Roster, position uint64) int64 {
 	lowest := batch.Forever
 	c.seals = c.seals[:0]
 	for place, s := range c.memberStates {
-		if s.required {
+		if s.isInSeals() {
 			seal := sealAt(int32(place))
 			c.seals, lowest = append(c.seals, sealOf{seal, int32(place)}), min(lowest, seal)
 		}

@@ -19,13 +19,14 @@ func (r *Roster) Await(s *Scope, position uint64, t, staleness int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := Demand{Time: t, Staleness: staleness}
-	all, clock, err := s.membersAt(r, position).sharedScope.read(r, position, d.maxDelay())
+	members := s.membersAt(r, position)
+	all, clock, err := members.sharedScope.read(r, position, d.maxDelay(), nil)
 	if err != nil || min(clock, all.seal) < t {
 		return false
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return !slices.ContainsFunc(all.slow, func(producer int32) bool { return r.published[producer].holdsUp(s, d) })
+	return !slices.ContainsFunc(all.slow, func(place int32) bool { return r.published[members.producers()[place]].holdsUp(s, d) })
 }
 
 func (p *published) holdsUp(s *Scope, d Demand) bool {
