@@ -3,6 +3,8 @@ package roster
 import (
 	"fmt"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
@@ -16,10 +18,16 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 	if p == nil {
 		return nil, v, 0
 	}
+	if b.Kind != batch.Push {
+		r.admitGathered(p)
+	}
 	if v.Outcome = r.checkHeader(p, b); v.Outcome == 0 {
 		if v = r.take(p, b); v.Outcome == batch.Saved {
 			taken = p
 		}
+	}
+	if p.IsGathering() {
+		return taken, v, p.revisedAt
 	}
 	from := p.senderOf(evidence.SenderOf(b))
 	r.learnName(from, b)
@@ -99,10 +107,28 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 	if v.Outcome != 0 {
 		return v
 	}
+	g := r.gatheringOf(p, b, timeOfPiece(&b.Samples))
+	if g != nil && r.gather(p, g, b, columns) {
+		r.finishGathered(p, g, b, columns, names != nil)
+		return batch.Verdict{Outcome: batch.Saved}
+	}
+	r.admitGathered(p)
+	v = r.takeResolved(p, b, columns, names, p.lists.find(b.Samples.Digest, r.position))
+	p.noteAdmitted(g, columns)
+	return v
+}
+
+// mayBeNamed reports whether a certificate may give the producer's newest sample.
+func (p *Producer) mayBeNamed() bool {
+	return p.slow() || len(p.verdict)+len(p.absences)+len(p.refused) > 0
+}
+
+// takeResolved takes what resolve has returned, and the batch's list if that is known.
+func (r *Roster) takeResolved(p *Producer, b *batch.Batch, columns []int32, names []labels.Labels, list *seriesList) batch.Verdict {
 	in := &r.intake
 	*in = intake{producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, columns: columns, names: names, samples: in.samples[:0], steady: in.steady[:0]}
 	in.at = timeOfPiece(&b.Samples)
-	in.list = p.lists.find(b.Samples.Digest, r.position)
+	in.list = list
 	r.takeSteady(in)
 	r.sift(in)
 	if b.Oversized {
@@ -119,7 +145,7 @@ func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
 	}
 
 	// A certificate that names a producer gives its newest sample, so every query node must have that before the ack.
-	named := p.slow() || len(p.verdict)+len(p.absences)+len(p.refused)+len(r.noted) > 0
+	named := p.mayBeNamed() || len(r.noted) > 0
 	if len(in.samples)+len(in.steady) > 0 {
 		r.noteOrigin(in)
 	}

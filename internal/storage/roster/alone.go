@@ -44,6 +44,7 @@ func (p *Producer) dropSplice() {
 	}
 	p.past = &sharedPast{p.splice.LeaveTo(only.number, p.Through+1), p.Through}
 	p.splice = nil
+	p.endGatherings()
 	p.Shared = false
 	p.senders = []*sender{only}
 	only.number = 0

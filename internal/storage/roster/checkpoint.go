@@ -229,6 +229,9 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		e.PutVarint64(p.late.keptAt(p.Position))
 	}
 	p.encodePast(e)
+	for i := range p.gatherings {
+		p.gatherings[i].encode(e)
+	}
 	// The verdict went by the intervals of its time, so working it out again could give another.
 	absence.AppendAll(e, p.verdict, p.closedInLanes())
 	e.PutUvarint(len(p.unshownGaps))
@@ -267,6 +270,9 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}
 	p.decodePast(d)
+	for i := range p.gatherings {
+		p.gatherings[i].decode(d, len(names))
+	}
 	p.verdict = absence.ReadAll(d, p.closedInLanes(), len(names))
 	p.unshownGaps = p.verdict[len(p.verdict)-int(d.UpTo(uint64(len(p.verdict)))):]
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))

@@ -93,6 +93,7 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 	p.renumberReborn(places)
 	p.Labels = p.Labels.Without(func(i int) bool { return places[i] < 0 })
 	p.lists = seriesLists{}
+	p.endGatherings()
 	p.scopes = p.scopes.Renumbered(places)
 	p.origins.renumber(places)
 	p.Common.Renumber(places)

@@ -67,18 +67,22 @@ func (r *Roster) notePiece(in *intake, hiddenBy *sender) bool {
 			return false
 		}
 	}
-	p.late.pieces.add(p, sender, piece{r.position, in.list.columns, in.at})
+	p.late.pieces.add(p, sender, piece{r.position, in.list.columns, in.at}, in.list == &r.gatheredList)
 	*noted = true
 	return true
 }
 
-func (l *pieceLog) add(p *Producer, sender string, one piece) {
+// add keeps the piece's list of columns, or a copy if that is only lent.
+func (l *pieceLog) add(p *Producer, sender string, one piece, lent bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	run := l.openRun(p, sender)
 	run.names = p.Labels.List
-	place := slices.IndexFunc(run.lists, func(list []int32) bool { return &list[0] == &one.columns[0] })
+	place := slices.IndexFunc(run.lists, func(list []int32) bool { return &list[0] == &one.columns[0] || lent && slices.Equal(list, one.columns) })
 	if place < 0 {
+		if lent {
+			one.columns = slices.Clone(one.columns)
+		}
 		place = len(run.lists)
 		run.lists = append(run.lists, one.columns)
 	}

@@ -35,13 +35,14 @@ type Producer struct {
 	excusedUntil  int64        // its silence may be a server's doing; see trouble.go
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 
-	columns []column
-	senders []*sender       // by the numbers of their lanes; nil where one has been released
-	splice  *publish.Splice // nil while it has one sender
-	past    *sharedPast     // or nil; see alone.go
-	lists   seriesLists
-	scopes  sources.Scopes
-	origins origins
+	columns    []column
+	senders    []*sender       // by the numbers of their lanes; nil where one has been released
+	splice     *publish.Splice // nil while it has one sender
+	past       *sharedPast     // or nil; see alone.go
+	lists      seriesLists
+	gatherings [2]gathering // as many as a pair needs
+	scopes     sources.Scopes
+	origins    origins
 
 	postponed *postponement // nil unless it waits to be added up
 
@@ -139,6 +140,7 @@ func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.
 func (r *Roster) tidy(p *Producer) {
+	r.admitGathered(p)
 	for s := range p.lanes {
 		if s.HasUndecided() {
 			r.review(p, s, false)

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 )
@@ -17,12 +18,13 @@ import (
 type savedBatches [2]uint64
 
 // fingerprintOf is 0 for a batch that has none. To forge one gains only an ack in place of the refusal of a second value.
-func fingerprintOf(from *sender, samples *batch.Samples) uint64 {
+func fingerprintOf(b *batch.Batch) uint64 {
+	from, samples := evidence.SenderOf(b), &b.Samples
 	if samples.Histograms != nil {
 		return 0
 	}
 	const odd, other = 0x9e3779b97f4a7c15, 0xd6e8feb86659fd93
-	sum := uint64(from.Sender.ID)<<8 | uint64(from.Sender.Kind)
+	sum := uint64(from.ID)<<8 | uint64(from.Kind)
 	for i, t := range samples.Times {
 		high, low := bits.Mul64(sum^math.Float64bits(samples.Floats[i])^other, odd)
 		sum = (high ^ low) + uint64(t)*other
@@ -40,8 +42,7 @@ func (in *intake) lastSaved() *uint64 {
 
 // findRepeated does what a search would, if the batch is known to be saved. The retention may have dropped an old one.
 func (r *Roster) findRepeated(in *intake) (found bool) {
-	last := in.lastSaved()
-	if last == nil || *last == 0 || *last != fingerprintOf(in.sender, &in.batch.Samples) {
+	if own := fingerprintOf(in.batch); in.list == nil || own == 0 || !slices.Contains(in.list.saved[:], own) {
 		return false
 	}
 	kept := r.surelyKept()
@@ -57,7 +58,7 @@ func (r *Roster) findRepeated(in *intake) (found bool) {
 // noteSaved follows the storing of a batch's samples.
 func (in *intake) noteSaved() {
 	if last := in.lastSaved(); last != nil && len(in.samples)+len(in.steady) == len(in.batch.Samples.Times) && in.refused == 0 {
-		*last = fingerprintOf(in.sender, &in.batch.Samples)
+		*last = fingerprintOf(in.batch)
 	}
 }
 

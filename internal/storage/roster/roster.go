@@ -79,9 +79,10 @@ type Roster struct {
 	change                     change
 	straight, kept             []Sample
 	straightPlaces, keptPlaces []int32
-	steadySample               Sample
-	columns                    []int32
-	refs                       []storage.SeriesRef
+	gatherer
+	steadySample Sample
+	columns      []int32
+	refs         []storage.SeriesRef
 
 	hosts     map[string]usage
 	fullUntil map[uint64]int64 // by the hashes in FullHosts

@@ -180,6 +180,9 @@ func (r *Roster) publishOwn(p *Producer, samples []Sample) {
 			r.change.unjudged = append(r.change.unjudged, lane.Event{Column: s.Series, T: s.T})
 		}
 	}
+	if p.splice == nil {
+		p.endGatherings()
+	}
 	r.lookUpPublished(p, samples)
 	r.publishSamples(p, nil, samples, func(s *Sample, _ error) { r.noteEpisode(s.T, s.T+lookback).Series.Add(s.Series) })
 }

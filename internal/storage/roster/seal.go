@@ -26,6 +26,9 @@ type arrivalStats struct {
 
 // judge runs a producer's timers.
 func (r *Roster) judge(p *Producer) {
+	if r.keepsGathering(p) {
+		return
+	}
 	if r.keepsWaiting(p) {
 		if p.splice != nil && p.splice.Due() <= r.clock {
 			r.change.mayWait = true

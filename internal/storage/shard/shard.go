@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -153,6 +154,9 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 			s.Exemplars.Add(e)
 		}
 	}
+	if p.IsGathering() {
+		return v, after, nil
+	}
 	if b.Kind == batch.Sequenced {
 		s.tables.Offered(p, s.roster.Position(), b)
 		s.collectors.plans[p] = b.Plan
@@ -177,7 +181,8 @@ func (s *Shard) apply(e evidence.Effect) {
 // they are expected to send, stays as it is.
 func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
 	if s.err == nil {
-		s.err = s.raw.flush()
+		s.roster.AdmitGathered()
+		s.err = cmp.Or(s.roster.Err(), s.raw.flush())
 	}
 	if s.err == nil {
 		// This must not depend on what the raw store finds, as replicas apply the retention at different times.

@@ -142,14 +142,17 @@ func (h *Head) Bundles() []bundle.ID {
 // Read adds the wanted samples to a read buffer. It never fails.
 func (h *Head) Read(r *bundle.ReadBuffer) error {
 	var c contents
-	runs := make([]run, 0, 48)
+	runs, span := make([]run, 0, 48), bundle.Never
+	for slot := range r.Wanted.All() {
+		span = span.Union(r.Spans[slot])
+	}
 	h.mu.RLock()
 	if found := h.bundles[r.ID]; found != nil {
 		c = *found
 	}
 	wanted, slabs := c.slots&r.During(h.span), h.slabs
 	for _, run := range c.runs {
-		if run.slots&wanted != 0 {
+		if run.slots&wanted != 0 && (run.interval != 0 || span.Has(run.t)) {
 			runs = append(runs, run)
 		}
 	}

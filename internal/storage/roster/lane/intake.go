@@ -241,11 +241,14 @@ func (l *Lane) hasPaidForReview() bool {
 }
 
 // MayBeWhole reports whether enough samples have come since the last review for the next to move the seal.
-func (l *Lane) MayBeWhole() bool {
+func (l *Lane) MayBeWhole() bool { return l.Awaited() <= 0 }
+
+// Awaited counts the samples that must still come for that.
+func (l *Lane) Awaited() int {
 	if l.state != Live || l.holders == 0 {
-		return l.unreviewed >= max(int64(l.open), 1)
+		return max(l.open, 1) - int(l.unreviewed)
 	}
-	return l.unreviewed >= l.holders
+	return int(l.holders - l.unreviewed)
 }
 
 func (in *Intake) hasLate() bool {

@@ -1,6 +1,11 @@
 package lane
 
-import "vouch/internal/storage/roster/evidence"
+import (
+	"slices"
+
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/wire/batch"
+)
 
 // Nearly every sample is the next of a regular series, just one interval after its last. It teaches a lane only how late it came.
 // This file is a short way for those, to the same state as an Intake and a review give.
@@ -52,4 +57,23 @@ func (l *Lane) CarryOn(columns []int32, t int64) {
 func (v *review) punctual(s *series) (due int64, ok bool) {
 	due = min(s.last, s.heardAt()) + int64(s.gaps[0]) + s.delay.millis()
 	return due, s.isSteady() && due > v.punctualAfter && s.delay.millis() <= v.Wait
+}
+
+// IsLarge reports whether the lane has so many series that its scrapes' pieces are worth gathering.
+func (l *Lane) IsLarge() bool { return len(l.series) > manySeries }
+
+// HasAll reports whether the sender has had a sample of each of some series.
+func (l *Lane) HasAll(columns []int32) bool {
+	return len(l.series) == l.Labels.Len() || !slices.ContainsFunc(columns, func(column int32) bool { return !l.Has(column) })
+}
+
+// CalmUntil returns the log time before which none of the lane's timers runs out, unless it has news.
+func (l *Lane) CalmUntil() int64 {
+	switch {
+	case l.state == Retired:
+		return batch.Forever
+	case l.state == Absent, l.opening.at != 0, l.ReviewIsDue():
+		return l.Clock
+	}
+	return l.due + l.Times.Overdue.Milliseconds()/2
 }

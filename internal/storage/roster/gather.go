@@ -1,0 +1,297 @@
+package roster
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/lane"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// However few samples a batch has, it misses the cache some fifty times on its way through a lane and into the raw store. So the
+// pieces of a scrape are gathered here, and go that way together. A piece is gathered only if nobody can tell:
+//
+//   - its time is beyond its producer's seal, so no answer covers it, and
+//   - all of its series are known and have no sample there, so nothing of it can be refused.
+//
+// It is acknowledged as usual, since it is in the log, and in any checkpoint. Whatever else is about to happen to the producer,
+// be it another batch or a timer, admits what has been gathered first.
+
+const (
+	// longestGathering is a little more than the five seconds for which a Prometheus lets a request fill.
+	longestGathering = 6000
+	// oldestGathered is the age of the oldest piece that is gathered.
+	oldestGathered = 60_000
+	// spareBuffers bounds the memory, in samples, that is kept for the next scrapes.
+	spareBuffers = 1 << 18
+)
+
+// A gathering is one sender's newest scrape of a producer.
+type gathering struct {
+	envelope
+	t       int64       // or 0 if there is none
+	seen    absence.Set // the series that have had their samples
+	samples []gatheredSample
+	need    int   // with so many, the seal may move
+	until   int64 // the log time by which they must be admitted
+}
+
+// An envelope is what the pieces of a scrape have in common.
+type envelope struct {
+	replica  batch.HAReplica
+	origin   uint32
+	confined bool
+}
+
+type gatheredSample struct {
+	column int32
+	value  float64
+}
+
+// envelopeOf reports false for a batch that is anything but floats from remote write.
+func envelopeOf(b *batch.Batch) (_ envelope, plain bool) {
+	remoteWrite := b.Kind == batch.Push && !b.Imported && b.Stream == 0
+	saysMore := b.Oversized || b.Machine != 0 || len(b.Turns)+len(b.Failing)+len(b.Lost) > 0
+	return envelope{b.HAReplica, b.Origin, b.Confined}, remoteWrite && !saysMore && b.Samples.Histograms == nil
+}
+
+// IsGathering reports whether some of the producer's acknowledged samples have yet to be admitted.
+func (p *Producer) IsGathering() bool {
+	return len(p.gatherings[0].samples)+len(p.gatherings[1].samples) > 0
+}
+
+// gatheringOf returns the one of which a batch is a piece, or nil. A piece of a newer scrape than its sender has had begins one.
+func (r *Roster) gatheringOf(p *Producer, b *batch.Batch, at int64) *gathering {
+	e, plain := envelopeOf(b)
+	if !plain || at <= 0 {
+		return nil
+	}
+	g := &p.gatherings[0]
+	if other := &p.gatherings[1]; g.replica != e.replica && (other.replica == e.replica && other.t != 0 || other.t < g.t) {
+		g = other
+	}
+	if g.t == at && g.envelope == e {
+		return g
+	}
+	if len(g.samples) > 0 {
+		r.admitGathered(p)
+	}
+	from := p.senderOf(evidence.SenderOf(b))
+	if from == nil || !from.IsLarge() || at <= max(from.Progress().Newest, p.Forgotten) || p.splice == nil && at <= p.Through {
+		return nil
+	}
+	*g = gathering{envelope: e, t: at, seen: g.seen[:0]}
+	return g
+}
+
+// gather reports whether it has taken a piece.
+func (r *Roster) gather(p *Producer, g *gathering, b *batch.Batch, columns []int32) bool {
+	if slices.ContainsFunc(columns, func(column int32) bool { return column < 0 || g.seen.Has(column) }) {
+		return false
+	}
+	if len(g.samples) == 0 && !r.beginGathering(p, g, b) {
+		return false
+	}
+	if p.Shared && !p.senderOf(evidence.SenderOf(b)).HasAll(columns) {
+		return false
+	}
+	had := len(g.samples)
+	if g.samples == nil {
+		g.samples = r.takeBuffer()
+	}
+	for i, column := range columns {
+		if g.seen.Has(column) { // It is in the batch twice.
+			g.samples = g.samples[:had]
+			return false
+		}
+		g.seen.Add(column)
+		g.samples = append(g.samples, gatheredSample{column, b.Samples.Floats[i]})
+	}
+	return true
+}
+
+// finishGathered does for a gathered piece what cannot wait, and admits its scrape if that may be whole.
+func (r *Roster) finishGathered(p *Producer, g *gathering, b *batch.Batch, columns []int32, isNewList bool) {
+	if isNewList {
+		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, len(p.columns))
+		r.adoptScopes(p, columns)
+	}
+	if list := p.lists.find(b.Samples.Digest, r.position); list != nil {
+		list.saved[bit(g != &p.gatherings[0])] = fingerprintOf(b)
+	}
+	r.describe(b.Metadata)
+	if len(g.samples) >= g.need || len(r.noted) > 0 {
+		r.admitGathered(p)
+	}
+}
+
+// beginGathering reports whether a batch is worth keeping back, and no answer will lack it.
+func (r *Roster) beginGathering(p *Producer, g *gathering, b *batch.Batch) bool {
+	from := p.senderOf(evidence.SenderOf(b))
+	recent := r.clock-oldestGathered < g.t && g.t <= r.clock+min(r.log.Ahead, longestGathering) && r.log.Late >= 2*oldestGathered
+	if from == nil || !recent || from.State() != lane.Live || g.t <= max(p.seal, from.Progress().Complete) {
+		return false
+	}
+	// A certificate that names a producer gives its newest sample.
+	if p.slow() || p.lateDelay > 0 || p.postponed != nil || p.mayBeNamed() && g.t > p.Through {
+		return false
+	}
+	g.need = from.Awaited()
+	g.until = r.clock + longestGathering
+	for _, l := range p.Lanes {
+		g.until = min(g.until, l.CalmUntil())
+	}
+	return len(b.Samples.Floats) < g.need && r.clock < g.until
+}
+
+// noteAdmitted follows a batch that was not gathered. g is its gathering, or nil.
+func (p *Producer) noteAdmitted(g *gathering, columns []int32) {
+	if g == nil {
+		p.endGatherings()
+		return
+	}
+	for _, column := range columns {
+		if column >= 0 {
+			g.seen.Add(column)
+		}
+	}
+}
+
+// endGatherings follows whatever may have given series samples that the gatherings have not seen.
+func (p *Producer) endGatherings() {
+	for i := range p.gatherings {
+		if g := &p.gatherings[i]; len(g.samples) == 0 {
+			*g = gathering{seen: g.seen[:0]}
+		}
+	}
+}
+
+// keepsGathering reports whether none of a producer's timers can have run out, and otherwise admits what it has gathered.
+func (r *Roster) keepsGathering(p *Producer) bool {
+	if !p.IsGathering() {
+		return false
+	}
+	isDue := func(g gathering) bool { return len(g.samples) > 0 && r.clock >= g.until }
+	if slices.ContainsFunc(p.gatherings[:], isDue) || p.splice != nil && p.splice.Due() <= r.clock {
+		r.admitGathered(p)
+	}
+	return p.IsGathering()
+}
+
+// AdmitGathered puts every acknowledged sample in the store.
+func (r *Roster) AdmitGathered() {
+	for _, p := range r.producers {
+		r.admitGathered(p)
+	}
+}
+
+func (r *Roster) admitGathered(p *Producer) {
+	for i := range p.gatherings {
+		g := &p.gatherings[i]
+		if len(g.samples) == 0 {
+			continue
+		}
+		b := &r.gathered
+		b.Producer = p.ID
+		b.HAReplica = g.replica
+		b.Origin = g.origin
+		b.Confined = g.confined
+		b.Samples.Reset()
+		columns := r.gatheredColumns[:0]
+		for _, s := range r.inOrder(g.samples, len(p.columns)) {
+			columns = append(columns, s.column)
+			b.Samples.Times = append(b.Samples.Times, g.t)
+			b.Samples.Floats = append(b.Samples.Floats, s.value)
+			b.Samples.Ends = append(b.Samples.Ends, uint32(len(columns)))
+		}
+		r.gatheredColumns = columns
+		r.returnBuffer(g.samples)
+		g.samples = nil
+		r.gatheredList = seriesList{columns: columns}
+		r.takeResolved(p, b, columns, nil, &r.gatheredList)
+	}
+}
+
+// inOrder sorts some samples by column, unless they are few of so many series. The result lasts until the next call.
+func (r *Roster) inOrder(samples []gatheredSample, series int) []gatheredSample {
+	if series > 4*len(samples) {
+		return samples
+	}
+	r.ordered = slices.Grow(r.ordered[:0], series)[:series]
+	for i := range r.ordered {
+		r.ordered[i].column = -1
+	}
+	for _, s := range samples {
+		r.ordered[s.column] = s
+	}
+	return slices.DeleteFunc(r.ordered, func(s gatheredSample) bool { return s.column < 0 })
+}
+
+func (r *Roster) takeBuffer() (buffer []gatheredSample) {
+	if n := len(r.buffers); n > 0 {
+		buffer = r.buffers[n-1]
+		r.buffers = r.buffers[:n-1]
+		r.buffered -= cap(buffer)
+	}
+	return buffer
+}
+
+func (r *Roster) returnBuffer(buffer []gatheredSample) {
+	if r.buffered+cap(buffer) <= spareBuffers {
+		r.buffers = append(r.buffers, buffer[:0])
+		r.buffered += cap(buffer)
+	}
+}
+
+// gatherer is a roster's memory for all this.
+type gatherer struct {
+	gathered        batch.Batch
+	gatheredList    seriesList
+	gatheredColumns []int32
+	ordered         []gatheredSample
+	buffers         [][]gatheredSample
+	buffered        int // their room, in samples
+}
+
+func (g *gathering) encode(e *encoding.Encbuf) {
+	e.PutVarint64(g.t)
+	if g.t == 0 {
+		return
+	}
+	e.PutUvarint32(uint32(g.replica))
+	e.PutUvarint32(g.origin)
+	e.PutByte(bit(g.confined))
+	e.PutUvarint(len(g.seen))
+	for _, word := range g.seen {
+		e.PutBE64(word)
+	}
+	e.PutUvarint(g.need)
+	e.PutVarint64(g.until)
+	e.PutUvarint(len(g.samples))
+	for _, s := range g.samples {
+		e.PutUvarint32(uint32(s.column))
+		e.PutBE64(math.Float64bits(s.value))
+	}
+}
+
+func (g *gathering) decode(d *codec.Decoder, series int) {
+	if g.t = d.Varint64(); g.t == 0 {
+		return
+	}
+	g.envelope = envelope{batch.HAReplica(d.Uvarint32()), d.Uvarint32(), d.Byte() != 0}
+	for range d.Count() {
+		g.seen = append(g.seen, d.Be64())
+	}
+	g.need = d.Uvarint()
+	g.until = d.Varint64()
+	for range d.Count() {
+		column := d.Uvarint64()
+		d.Require(column < uint64(series))
+		g.samples = append(g.samples, gatheredSample{int32(column), math.Float64frombits(d.Be64())})
+	}
+}
