@@ -6,3 +6,6 @@ import "context"
 
 // ShedCode needs Linux.
 func ShedCode(context.Context) {}
+
+// JoinPages needs Linux.
+func JoinPages(context.Context) {}

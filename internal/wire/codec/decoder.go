@@ -61,7 +61,13 @@ func (d *Decoder) Byte() byte {
 }
 
 // Uvarint64 reads an unsigned varint.
-func (d *Decoder) Uvarint64() uint64 { return d.UpTo(^uint64(0)) }
+func (d *Decoder) Uvarint64() uint64 {
+	if d.next < len(d.data) && d.data[d.next] < 0x80 { // Most are small.
+		d.next++
+		return uint64(d.data[d.next-1])
+	}
+	return d.UpTo(^uint64(0))
+}
 
 // Uvarint is Uvarint64 for a number that was an int.
 func (d *Decoder) Uvarint() int { return int(d.Uvarint64()) }
@@ -99,7 +105,7 @@ func (d *Decoder) Count() int { return d.CountOf(1) }
 // CountOf reads the length of a list whose elements take at least size bytes each. That keeps a
 // forged length from allocating more than the input justifies.
 func (d *Decoder) CountOf(size int) int {
-	if n := d.Uvarint64(); d.Require(n <= uint64(d.Len()/size)) {
+	if n := d.Uvarint64(); n == 0 || d.Require(n <= uint64(d.Len()/size)) {
 		return int(n)
 	}
 	return 0

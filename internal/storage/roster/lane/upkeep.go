@@ -89,6 +89,9 @@ func (l *Lane) HasUndecided() bool {
 
 // Tidy drops what no late sample can need any more.
 func (l *Lane) Tidy() {
+	if cap(l.series) > len(l.series)*5/4 { // Growing has left room for half as many again.
+		l.series = slices.Clone(l.series)
+	}
 	l.trimAway()
 	l.expireOmissions()
 	l.scrapes.Trim(facts{l}, l.Clock, l.keep)
