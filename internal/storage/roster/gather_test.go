@@ -1,0 +1,135 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
+)
+
+// A splitTarget has 100 series, which come in ten pieces.
+type splitTarget struct {
+	*queuedShard
+	series []labels.Labels
+}
+
+func newSplitTarget() splitTarget {
+	s := splitTarget{newQueuedShard(), []labels.Labels{labels.FromStrings("__name__", "up", "instance", "h")}}
+	for i := range 99 {
+		s.series = append(s.series, labels.FromStrings("__name__", "x", "instance", "h", "n", fmt.Sprint(i)))
+	}
+	for at := int64(start); at < start+50_000; at += 10_000 {
+		s.until(at)
+		push(s.Roster, at, s.series...)
+	}
+	s.until(start + 50_000)
+	s.open(s.Roster)
+	return s
+}
+
+func (s splitTarget) until(now int64) {
+	for s.clock < now {
+		s.Publish()
+		s.Begin(s.position+1, max(start, s.clock+500))
+	}
+}
+
+func (s splitTarget) send(piece int, at int64, value float64) batch.Verdict {
+	b := batch.Batch{Producer: "h"}
+	for i := piece; i < len(s.series); i += 10 {
+		b.Samples.Add(s.series[i], []promql.FPoint{{T: at, F: value}}, nil)
+	}
+	_, v, _ := s.Admit(&b)
+	return v
+}
+
+func TestPiecesAreStoredTogetherOrInTime(t *testing.T) {
+	s := newSplitTarget()
+	for piece := range 10 {
+		if len(s.saved) > 0 {
+			t.Fatalf("%d series are stored before piece %d", len(s.saved), piece)
+		}
+		s.send(piece, start+50_000, 1)
+	}
+	if seal := s.producers[0].complete; len(s.saved) != 100 || seal < start+50_000 {
+		t.Fatalf("after the last piece, %d series are stored, and the seal is at %d", len(s.saved), seal-start)
+	}
+	s.until(start + 60_500)
+	s.send(3, start+60_000, 1)
+	s.until(start + 60_500 + longestGathering)
+	if got := s.saved[s.series[3]]; len(got) != 2 {
+		t.Errorf("a piece whose scrape has stalled has left %v", got)
+	}
+}
+
+func TestASecondValueForAGatheredSampleIsRefused(t *testing.T) {
+	s := newSplitTarget()
+	verdicts := []batch.Verdict{s.send(3, s.clock, 1), s.send(3, s.clock, 2), s.send(3, s.clock, 1), s.send(3, s.clock, 2)}
+	for n, want := range []int{0, 10, 0, 10} {
+		if verdicts[n].Refused != want {
+			t.Errorf("push %d gets %+v", n, verdicts[n])
+		}
+	}
+	if got := s.saved[s.series[3]]; !slices.Equal(got, []promql.FPoint{{T: s.clock, F: 1}}) {
+		t.Errorf("the series has %v", got)
+	}
+}
+
+func TestARetryReadsNoSamples(t *testing.T) {
+	s := newSplitTarget()
+	s.Attach(testStore{saved: func(l labels.Labels) []promql.FPoint { t.Fatalf("%v is read", l); return nil }}, nil)
+	for piece := range 20 {
+		s.send(piece/2, s.clock, 1)
+	}
+}
+
+// Every position must hide just the pieces that were stored after it.
+func TestMasksHideLaterPieces(t *testing.T) {
+	for seed := range uint64(8) {
+		rng, s := rand.New(rand.NewPCG(seed, 0)), newQueuedShard()
+		stored := map[uint64]map[labels.Labels]int{}
+		for _, piece := range queuedPieces(rng, queuedScrapes(rng, 100), 1+int(seed%2)) {
+			s.record(t, piece.arrives, &piece)
+			stored[s.position] = map[labels.Labels]int{}
+			for l, points := range s.saved {
+				stored[s.position][l] = len(points)
+			}
+		}
+		for position, had := range stored {
+			mask, _ := s.Mask("h", position)
+			for l, points := range s.saved {
+				hidden, _ := mask.Hidden(l)
+				for n, p := range points {
+					if shown := p.T <= mask.ThroughOf(l) && !hidden.Has(p.T); shown != (n < had[l]) {
+						t.Fatalf("seed %d: at position %d, %v of %d is shown: %v", seed, position, l, p.T-start, shown)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAValueThatBothReplicasSendLateIsShown(t *testing.T) {
+	rng, s := rand.New(rand.NewPCG(103, 0)), newQueuedShard()
+	scrapes := queuedScrapes(rng, 100)
+	for _, piece := range queuedPieces(rng, scrapes, 2) {
+		for s.clock != 0 && s.clock+1000 < piece.arrives {
+			s.record(t, s.clock+1000, nil)
+		}
+		s.record(t, piece.arrives, &piece)
+	}
+	var symptom error
+	for _, sample := range slices.Concat(scrapes[:]...) {
+		if sample.F > 0 && !slices.Contains(s.saved[sample.series], sample.FPoint) {
+			symptom = errors.Join(symptom, fmt.Errorf("%v lacks its value of %d", sample.series, sample.T-start))
+		}
+	}
+	testkit.KnownIssue(t, "a-stalled-queue-passes-for-new-labels", symptom)
+}

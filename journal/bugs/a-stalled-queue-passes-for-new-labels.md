@@ -1,0 +1,12 @@
+# A series that both replicas send late can pass for one that has got new labels (open)
+
+**How it showed.** One replica begins a new series of a metric, while the queue that has another series of that metric is over 15 s late in both replicas.
+The late value is then missing from the default view for good. Its time is named as a gap, and `__sender__` reads it.
+
+**Found by.** `TestQueuesThatStall`, in 9 of 800 targets. In eight, the pair had just taken over from a sender with no replica label.
+
+**Cause.** The splice takes the new series for the old one under new labels, and publishes a stale marker at the time of that scrape. A published sample is never replaced.
+
+**Fix.** None yet. Writing no marker if the target's `up` had that scrape mended none of the nine. Dating the marker a millisecond sooner let the value in, but left it unnamed while it waited, which is worse.
+
+**Test.** `TestAValueThatBothReplicasSendLateIsShown`, which is expected to fail.
