@@ -3,10 +3,11 @@
 **How it showed.** One replica begins a new series of a metric, while the queue that has another series of that metric is over 15 s late in both replicas.
 The late value is then missing from the default view for good. Its time is named as a gap, and `__sender__` reads it.
 
-**Found by.** `TestQueuesThatStall`, in 9 of 800 targets. In eight, the pair had just taken over from a sender with no replica label.
+**Found by.** `TestQueuesThatStall`, in 9 of 800 targets. In eight, no series was new, but the stall was in the scrape with which the pair took over from another sender. One lost 65 values of 100.
 
 **Cause.** The splice takes the new series for the old one under new labels, and publishes a stale marker at the time of that scrape. A published sample is never replaced.
 
-**Fix.** None yet. Writing no marker if the target's `up` had that scrape mended none of the nine. Dating the marker a millisecond sooner let the value in, but left it unnamed while it waited, which is worse.
+**Fix.** A series that a replica's first scrape lacks, with nothing in its place, is now waited for a minute, and named meanwhile. That mended the eight. The ninth is open.
+Writing no marker if the target's `up` had that scrape mended none of the nine. Dating the marker a millisecond sooner let the value in, but left it unnamed while it waited, which is worse.
 
-**Test.** `TestAValueThatBothReplicasSendLateIsShown`, which is expected to fail.
+**Test.** `TestAValueThatBothReplicasSendLateBesideANewSeriesIsShown`, which is expected to fail.

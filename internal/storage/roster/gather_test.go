@@ -116,20 +116,29 @@ func TestMasksHideLaterPieces(t *testing.T) {
 	}
 }
 
-func TestAValueThatBothReplicasSendLateIsShown(t *testing.T) {
-	rng, s := rand.New(rand.NewPCG(103, 0)), newQueuedShard()
-	scrapes := queuedScrapes(rng, 100)
+func TestAPairWhoseFirstScrapeStallsLosesNoValue(t *testing.T) {
+	if err := valuesLostByPair(t, 103, 100); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAValueThatBothReplicasSendLateBesideANewSeriesIsShown(t *testing.T) {
+	testkit.KnownIssue(t, "a-stalled-queue-passes-for-new-labels", valuesLostByPair(t, 261, 1100))
+}
+
+func valuesLostByPair(t *testing.T, seed uint64, series int) (symptom error) {
+	rng, s := rand.New(rand.NewPCG(seed, 0)), newQueuedShard()
+	scrapes := queuedScrapes(rng, series)
 	for _, piece := range queuedPieces(rng, scrapes, 2) {
 		for s.clock != 0 && s.clock+1000 < piece.arrives {
 			s.record(t, s.clock+1000, nil)
 		}
 		s.record(t, piece.arrives, &piece)
 	}
-	var symptom error
 	for _, sample := range slices.Concat(scrapes[:]...) {
 		if sample.F > 0 && !slices.Contains(s.saved[sample.series], sample.FPoint) {
 			symptom = errors.Join(symptom, fmt.Errorf("%v lacks its value of %d", sample.series, sample.T-start))
 		}
 	}
-	testkit.KnownIssue(t, "a-stalled-queue-passes-for-new-labels", symptom)
+	return symptom
 }

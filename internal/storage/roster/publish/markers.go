@@ -33,6 +33,9 @@ func (r *round) decideMarker(q queued) (due int64) {
 	if own == none || own == silent { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
 	}
+	if own == none && r.mayBeInFirstScrape(q) {
+		due = max(due, q.t+guessedInterval)
+	}
 	if r.source.Sender(q.lane).Claimed {
 		due = max(due, before.T+widestGap(r.interval())+turnWait)
 	}
@@ -59,6 +62,14 @@ func (r *round) decideMarker(q queued) (due int64) {
 		}
 	}
 	return decided
+}
+
+// mayBeInFirstScrape reports whether a replica has so far only left a series out of its first scrape, with nothing in its place.
+// Some queue of it has then as likely stalled, and a marker would keep that value out for good.
+func (r *round) mayBeInFirstScrape(q queued) bool {
+	own := r.group.writer(q.lane)
+	replaced := func(other track) bool { return other.first < q.t && r.showsMore(q, other.lane) }
+	return r.source.Sender(q.lane).Replica && (own == nil || own.first >= q.t) && !slices.ContainsFunc(r.columns[q.column].tracks, replaced)
 }
 
 // isTakenOver reports whether a rival has had its first value of a series between a marker and a time.
