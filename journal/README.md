@@ -34,6 +34,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [evaluating](evaluating.md): computing a producer's partials: kernels, or Prometheus's engine
 - [replicas](replicas.md): counting a pair of Prometheus servers once
 - [lanes](lanes.md): why each sender has a state of its own, how those add up, and what a piece of a scrape costs
+- [pieces](pieces.md): admitting scrapes that a Prometheus has split, in work, memory and cache misses
 - [members](members.md): several sources in one producer, and silences that are no loss
 - [one-view](one-view.md): checking what answers show against each sender's view, in place of more rules for publishing
 - [publishing](publishing.md): one series out of several senders, with no faked reset, and each sender readable alone

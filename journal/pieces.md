@@ -33,7 +33,7 @@ It found walks that reading had not: the catalog's copy, its comparison, its und
 
 A new series cannot wait, since a query must find the producer to wait for it. So the catalog only grows meanwhile, in the old one's array.
 What lags is then in the checkpoint: a replica that restarted would otherwise give mirrors other deltas.
-With the thresholds set to zero, 3,150 sampled worlds had 57 wrong answers, against 63 without putting anything off.
+With the thresholds set to zero, 3,150 sampled worlds had 56 wrong answers, against 62 without putting anything off.
 
 A pair in a backlog still takes a pass over the series of one metric for each new series or marker in it.
 

@@ -72,6 +72,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A failure whose zeros came late ended with the last of them, though its `up` was missing after that](a-late-failure-ended-at-its-last-zero.md)
 - [A late reply replaced a collector's newer receipts](a-late-reply-replaced-newer-receipts.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
+- [A pair's late value was missing from clean answers while it waited for the leader](a-late-value-waited-unnamed.md)
 - [A leap of a collector's clock passed for a slow scrape](a-leap-of-the-clock-passed-for-a-slow-scrape.md)
 - [A limit on other series kept an OTLP export from ending the one that it left out](a-limit-kept-an-export-from-ending-a-series.md)
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
@@ -191,6 +192,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
 - [A sum of smoothed gauges against a multiple of the live hosts paged for a dead one](a-smoothed-gauge-per-live-host-paged.md)
 - [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)
+- [A series that both replicas send late can pass for one that has got new labels](a-stalled-queue-passes-for-new-labels.md)
 - [A stand-in's last post can reach Alertmanager after a newer one](a-stand-ins-last-post-comes-late.md)
 - [A step of all clocks stopped a cluster for as long as one server was dead](a-step-of-all-clocks-waited-for-a-dead-server.md)
 - [A collector that was stopped just after an outage left its spool unsent](a-stopping-collector-waited-out-its-retry.md)
