@@ -61,6 +61,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	if err != nil {
 		return counts{}, err
 	}
+	defer out.release()
 	r.beginWaiting(ctx, out)
 	defer r.endWaiting(out)
 	if out.newest > 0 && len(out.batches) > 0 {
@@ -104,7 +105,9 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	}
 	p.confine(access.GrantOf(ctx))
 	p.origin = originOf(ctx)
-	out := &outgoing{intervals: &r.intervals, refusals: p.refusals}
+	out := outgoings.Get().(*outgoing)
+	out.intervals = &r.intervals
+	out.refusals = p.refusals
 	if len(p.samples.Times) > 0 {
 		out.newest = slices.Max(p.samples.Times)
 	}
@@ -113,13 +116,21 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		r.intervals.watch(p, r.cluster.Clock().Now().UnixMilli())
 	}
 	r.seriesLists.age(r.cluster.Clock().Now().UnixMilli())
-	for i := range p.groups {
-		switch g := &p.groups[i]; {
-		case only == nil:
-			if digest, ok := r.seriesLists.find(g.fingerprint); !ok || !out.addByDigest(p, g, digest) {
-				out.addWithSeriesList(p, g)
+	if only == nil {
+		r.seriesLists.recognize(p.pieces)
+	}
+	for i := range p.pieces {
+		g := &p.pieces[i]
+		if only != nil && !only[g.producer] {
+			continue
+		}
+		if !g.isKnown() {
+			p.firsts = emptied(p.firsts)
+			if g.chainRepeats(p.firsts) && only == nil { // It may be several scrapes of a piece that is known.
+				r.seriesLists.recognize(p.pieces[i : i+1])
 			}
-		case only[g.producer]:
+		}
+		if !g.isKnown() || !out.addByDigest(p, g) {
 			out.addWithSeriesList(p, g)
 		}
 	}

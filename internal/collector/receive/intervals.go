@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/wire/batch"
 )
 
 const (
@@ -27,19 +29,22 @@ type watchedJob struct {
 	last     map[uint64]int64 // by a hash of an up's labels, which include its replica
 }
 
+// An upSeries is one of a push's series whose name is up.
+type upSeries struct {
+	series
+	replica batch.HAReplica
+}
+
 // watch takes a push's ups.
 func (j *jobIntervals) watch(p *push, now int64) {
-	for i := range p.groups {
-		for _, s := range p.groups[i].series {
-			if isUp(s.labels) {
-				j.note(p, s, uint64(p.groups[i].replica), now)
-			}
-		}
+	for i := range p.ups {
+		j.note(p, &p.ups[i], now)
 	}
 }
 
-func (j *jobIntervals) note(p *push, up series, replica uint64, now int64) {
-	name, target := labelOf(up.labels, model.JobLabel), maphash.Bytes(seed, up.labels)+replica
+func (j *jobIntervals) note(p *push, up *upSeries, now int64) {
+	labels := p.dialect.labelsOf(&up.series)
+	name, target := labelOf(labels, model.JobLabel), maphash.Bytes(seed, labels)+uint64(up.replica)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.now == nil || now > j.since+intervalsLife {

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"vouch/internal/wire/batch"
 )
 
 // maxLabelBytes bounds the labels of one series.
@@ -49,50 +51,75 @@ func appendLabel[T string | []byte](dst []byte, name, value T) []byte {
 // A labelParser checks labels and puts them in the form that is saved.
 type labelParser struct {
 	drop    ReplicaLabels
-	list    []labels.Label
+	list    []batch.Label
 	builder labels.ScratchBuilder
 }
 
-// parse sorts the labels and drops those with no value, as Prometheus does.
-func (p *labelParser) parse(wire []byte) (labels.Labels, error) {
+var scopeLabel = []byte(batch.ScopeLabel)
+
+// check sorts the labels and drops those with no value, as Prometheus does. It adds the scope, if there is one.
+// The result is valid until the next call.
+func (p *labelParser) check(wire []byte, scope string) ([]batch.Label, error) {
 	if len(wire) > maxLabelBytes {
-		return labels.EmptyLabels(), fmt.Errorf("its labels take more than %d bytes", maxLabelBytes)
+		return nil, fmt.Errorf("its labels take more than %d bytes", maxLabelBytes)
 	}
-	p.list = slices.DeleteFunc(listLabels(p.list[:0], wire), func(l labels.Label) bool { return l.Value == "" || p.drop.has(l.Name) })
-	slices.SortFunc(p.list, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
-	p.builder.Reset()
+	p.list = slices.DeleteFunc(listLabels(p.list[:0], wire), func(l batch.Label) bool {
+		return len(l.Value) == 0 || p.drop.has(l.Name) || scope != "" && bytes.Equal(l.Name, scopeLabel)
+	})
+	if scope != "" {
+		p.list = append(p.list, batch.Label{Name: scopeLabel, Value: []byte(scope)})
+	}
+	slices.SortFunc(p.list, func(a, b batch.Label) int { return bytes.Compare(a.Name, b.Name) })
+	named := false
 	for i, l := range p.list {
 		switch {
-		case l.Name == "" || !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value):
-			return labels.EmptyLabels(), fmt.Errorf("label %.100q has no name or is not UTF-8", l.Name)
-		case i > 0 && l.Name == p.list[i-1].Name:
-			return labels.EmptyLabels(), fmt.Errorf("label %.100q is given twice", l.Name)
+		case len(l.Name) == 0 || !utf8.Valid(l.Name) || !utf8.Valid(l.Value):
+			return nil, fmt.Errorf("label %.100q has no name or is not UTF-8", l.Name)
+		case i > 0 && bytes.Equal(l.Name, p.list[i-1].Name):
+			return nil, fmt.Errorf("label %.100q is given twice", l.Name)
+		case string(l.Name) == model.MetricNameLabel:
+			named = true
 		}
-		p.builder.Add(l.Name, l.Value)
 	}
-	set := p.builder.Labels()
-	if !set.Has(model.MetricNameLabel) {
-		return set, errors.New("it has no metric name")
+	if !named {
+		return nil, errors.New("it has no metric name")
 	}
-	return set, nil
+	return p.list, nil
+}
+
+// parse is check for labels that are to be kept.
+func (p *labelParser) parse(wire []byte) (labels.Labels, error) {
+	list, err := p.check(wire, "")
+	p.builder.Reset()
+	for _, l := range list {
+		p.builder.Add(string(l.Name), string(l.Value))
+	}
+	return p.builder.Labels(), err
 }
 
 // listLabels trusts the protobuf, which the decoders have walked or written.
-func listLabels(dst []labels.Label, wire []byte) []labels.Label {
-	for m := (message{rest: wire}); m.next(); {
+func listLabels(dst []batch.Label, wire []byte) []batch.Label {
+	m := message{rest: wire}
+	for m.next() {
 		if m.tag == seriesLabel {
 			name, value, _ := splitLabel(m.bytes)
-			dst = append(dst, labels.Label{Name: string(name), Value: string(value)})
+			dst = append(dst, batch.Label{Name: name, Value: value})
 		}
 	}
 	return dst
 }
 
-// describe names a series in an error, however bad its labels are.
-func describe(wire []byte) string {
+// A seriesName names a series in an error, however bad its labels are. They are read only if the error is one of the few that are told.
+type seriesName struct {
+	dialect dialect
+	wire    []byte
+}
+
+func (n seriesName) String() string {
+	wire := n.dialect.labelsOf(&series{wire: n.wire})
 	var pairs []string
 	for _, l := range listLabels(nil, wire[:min(len(wire), 1024)]) {
-		pairs = append(pairs, fmt.Sprintf("%s=%q", strings.ToValidUTF8(l.Name, "?"), l.Value))
+		pairs = append(pairs, fmt.Sprintf("%s=%q", strings.ToValidUTF8(string(l.Name), "?"), l.Value))
 	}
 	return "series {" + strings.Join(pairs, ", ") + "}"
 }

@@ -63,6 +63,8 @@ func otlp(header http.Header) (protocol, error) {
 }
 
 func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error, unmarshaler pmetric.Unmarshaler) error {
+	p.otlp = otlpDialect{}
+	p.dialect = &p.otlp
 	if gzipped {
 		if err := p.inflateGzip(body); err != nil {
 			return err
@@ -264,15 +266,15 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 		return 0, err
 	}
 	replica := p.ReplicaLabels.valueIn(set)
-	if err := p.addSeries([]byte(set.Get(p.label)), replica, wire, from); err != nil {
+	meta := options.Metadata
+	s := p.otlp.newSeries(wire, scope, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: help})
+	s.from = int32(from)
+	if err := p.addSeries([]byte(set.Get(p.label)), replica, s, isUp(wire)); err != nil {
 		return 0, err
 	}
-	p.current.addScope(scope)
 	if len(options.Exemplars) > 0 {
 		p.addExemplars(replica, appendLabel(slices.Clip(wire), batch.ScopeLabel, scope), options.Exemplars)
 	}
-	meta := options.Metadata
-	p.describe(p.current, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: help})
 	return 0, nil
 }
 

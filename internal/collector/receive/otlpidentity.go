@@ -111,8 +111,27 @@ func takeScope(marked string) (scope, description string) {
 	return "", marked
 }
 
-// addScope gives a scope to the series that was added last.
-func (g *group) addScope(scope string) {
-	g.scopes = append(g.scopes, scope)
-	g.fingerprint = maphash.Comparable(seed, [2]uint64{g.fingerprint, maphash.String(seed, scope)})
+// An otlpDialect has each series' labels written out, and its scope and metadata in a list.
+type otlpDialect struct {
+	metrics  []otlpDescription // by series.about
+	lastHash uint64            // of the last of those
 }
+
+type otlpDescription struct {
+	scope    string
+	metadata batch.Metadata
+}
+
+func (d *otlpDialect) newSeries(labels []byte, scope string, metadata batch.Metadata) series {
+	if m := (otlpDescription{scope, metadata}); len(d.metrics) == 0 || d.metrics[len(d.metrics)-1] != m {
+		d.metrics = append(d.metrics, m)
+		d.lastHash = maphash.Comparable(seed, m)
+	}
+	return series{wire: labels, hash: fold(d.lastHash, maphash.Bytes(seed, labels)), about: int32(len(d.metrics) - 1)}
+}
+
+func (*otlpDialect) labelsOf(s *series) []byte { return s.wire }
+
+func (d *otlpDialect) scopeOf(s *series) string { return d.metrics[s.about].scope }
+
+func (d *otlpDialect) metadataOf(s *series) batch.Metadata { return d.metrics[s.about].metadata }

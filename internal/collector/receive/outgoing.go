@@ -1,11 +1,12 @@
 package receive
 
 import (
+	"hash/maphash"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/histogram"
 
 	"vouch/internal/wire/batch"
 )
@@ -17,7 +18,23 @@ type outgoing struct {
 	encoded [][]byte
 	batches []pending
 	bytes   int
-	newest  int64 // the time of its newest sample
+	newest  int64  // the time of its newest sample
+	room    []byte // has the latest of encoded
+}
+
+// mostReused is the size of the batches of a usual push of 2,000 samples in small pieces, with room to spare.
+const mostReused = 64 << 10
+
+var outgoings = sync.Pool{New: func() any { return new(outgoing) }}
+
+// release lets another push have the memory, unless that is more than a usual one needs.
+func (o *outgoing) release() {
+	if o.bytes <= mostReused {
+		clear(o.encoded)
+		clear(o.batches)
+		*o = outgoing{encoded: o.encoded[:0], batches: o.batches[:0], room: o.room[:0]}
+		outgoings.Put(o)
+	}
 }
 
 // pending is what the verdict on a batch has to be matched with.
@@ -31,56 +48,61 @@ type pending struct {
 	fingerprint uint64
 }
 
-// addByDigest adds a group whose labels are known to be fit for a batch as they are, if one batch holds it.
-func (o *outgoing) addByDigest(p *push, g *group, digest batch.Digest) bool {
-	b := p.newBatch(g)
-	b.Samples.Digest = digest
-	for i := range g.series {
-		p.copySeries(&b.Samples, g.series[i:i+1])
+// addByDigest adds a piece whose labels are known to be fit for a batch as they are, if one batch holds it.
+func (o *outgoing) addByDigest(p *push, g *piece) bool {
+	if g.describeAgain {
+		p.describe(g)
 	}
+	b := p.newBatch(g)
+	b.Samples.Digest = g.digest
 	return o.add(p, b, pending{byDigest: true})
 }
 
-// addWithSeriesList checks a group's labels, and adds its valid series in as many batches as they need.
-func (o *outgoing) addWithSeriesList(p *push, g *group) {
-	b := p.newBatch(g)
+// addWithSeriesList checks a piece's labels, and adds its valid series in as many batches as they need.
+func (o *outgoing) addWithSeriesList(p *push, g *piece) {
 	var (
-		seriesList batch.SeriesList
-		distinct   [][]series // Prometheus repeats a series for each of its samples
-		index      = make(map[string]int, len(g.series))
+		seriesList       = p.seriesList[:0]
+		interval         int64
+		refused, chained bool
 	)
-	for i, s := range g.series {
-		set, err := p.parser.parse(s.labels)
+	p.firsts = emptied(p.firsts)
+	for i := range g.series {
+		s := &g.series[i]
+		if s.skipped {
+			continue
+		}
+		labels := p.dialect.labelsOf(s)
+		set, err := p.parser.check(labels, p.dialect.scopeOf(s))
 		if err != nil {
-			o.refusals.add("%s: %v", describe(s.labels), err)
-			b.Partial = true // It is no whole export without that series.
+			o.refusals.addMany(g.lengthOfChain(s), "%s: %v", seriesName{p.dialect, s.wire}, err)
+			s.skipped = true
+			refused = true
 			continue
 		}
 		if len(seriesList) == 0 && g.stream == 0 { // Only a batch that has labels can be a new target's.
-			b.Interval = uint32(min(o.intervals.of(set.Get(model.JobLabel)), math.MaxUint32))
-		}
-		if g.scopes != nil {
-			p.relabel.Reset(set)
-			set = p.relabel.Set(batch.ScopeLabel, g.scopes[i]).Labels()
+			interval = o.intervals.of(string(labelOf(labels, model.JobLabel)))
 		}
 		start := len(seriesList)
-		seriesList = seriesList.Append(set)
-		if j, ok := index[string(seriesList[start:])]; ok {
-			seriesList, distinct[j] = seriesList[:start], append(distinct[j], s)
-			continue
+		seriesList = seriesList.AppendLabels(set)
+		if g.chainIfRepeat(int32(i), maphash.Bytes(seed, seriesList[start:]), p.firsts) { // It was only written in another way.
+			seriesList = seriesList[:start]
+			chained = true
 		}
-		index[string(seriesList[start:])] = len(distinct)
-		distinct = append(distinct, g.series[i:i+1:i+1])
 	}
-	if len(distinct) == 0 && len(g.series) > 0 {
+	p.seriesList = seriesList
+	if len(seriesList) == 0 && len(g.series) > 0 {
 		return
 	}
-	for _, parts := range distinct {
-		p.copySeries(&b.Samples, parts)
+	if !g.describeAgain {
+		p.describe(g)
 	}
-	b.Samples.SeriesList, b.Samples.Digest = seriesList, seriesList.Digest()
+	b := p.newBatch(g)
+	b.Partial = b.Partial || refused // It is no whole export without that series.
+	b.Interval = uint32(min(interval, math.MaxUint32))
+	b.Samples.SeriesList = seriesList
+	b.Samples.Digest = seriesList.Digest()
 	var note pending
-	if len(distinct) == len(g.series) {
+	if !refused && !chained {
 		note = pending{teaches: b.Samples.Digest, fingerprint: g.fingerprint}
 	}
 	if !o.add(p, b, note) {
@@ -115,12 +137,18 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 		}
 	}
 	note.producer, note.floats, note.exemplars = b.Producer, len(b.Samples.Times)-note.histograms, len(b.Exemplars)
-	o.encoded, o.batches = append(o.encoded, slices.Clone(p.encoded)), append(o.batches, note)
+	if cap(o.room)-len(o.room) < len(p.encoded) {
+		o.room = make([]byte, 0, max(len(p.encoded), min(2*cap(o.room), mostReused)))
+	}
+	o.room = append(o.room, p.encoded...)
+	o.encoded = append(o.encoded, slices.Clip(o.room[len(o.room)-len(p.encoded):]))
+	o.batches = append(o.batches, note)
 	o.bytes += len(p.encoded)
 	return true
 }
 
-func (p *push) newBatch(g *group) *batch.Batch {
+// newBatch returns all of a piece's batch but its series list. It is valid until the next call.
+func (p *push) newBatch(g *piece) *batch.Batch {
 	b := &p.scratch
 	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata, b.Exemplars = g.producer, batch.Push, g.replica, g.stream, g.metadata, g.exemplars
 	b.Sender = g.sender
@@ -131,20 +159,32 @@ func (p *push) newBatch(g *group) *batch.Batch {
 	}
 	b.Interval = 0
 	b.Partial = p.incomplete[g.stream]
-	b.Samples.Reset()
+	p.copySamples(&b.Samples, g)
 	return b
 }
 
-// copySeries adds the samples of parts to dst as one series.
-func (p *push) copySeries(dst *batch.Samples, parts []series) {
-	for _, s := range parts {
-		for i := s.from; i < s.to; i++ {
-			var h *histogram.FloatHistogram
-			if p.samples.Histograms != nil {
-				h = p.samples.Histograms[i]
-			}
-			dst.Append(p.samples.Times[i], p.samples.Floats[i], h)
+// copySamples replaces dst with a piece's samples, of which each chain's are one series.
+func (p *push) copySamples(dst *batch.Samples, g *piece) {
+	ends, times, floats := dst.Ends[:0], dst.Times[:0], dst.Floats[:0]
+	histograms := dst.Histograms[:0]
+	all := &p.samples
+	for i := range g.series {
+		if g.series[i].skipped {
+			continue
 		}
+		for s := &g.series[i]; s != nil; s = g.nextInChain(s) {
+			for n := s.from; n < s.to; n++ {
+				times = append(times, all.Times[n])
+				floats = append(floats, all.Floats[n])
+			}
+			if all.Histograms != nil {
+				histograms = append(histograms, all.Histograms[s.from:s.to]...)
+			}
+		}
+		ends = append(ends, uint32(len(times)))
 	}
-	dst.Ends = append(dst.Ends, uint32(len(dst.Times)))
+	*dst = batch.Samples{Ends: ends, Times: times, Floats: floats}
+	if len(histograms) > 0 {
+		dst.Histograms = histograms
+	}
 }

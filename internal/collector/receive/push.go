@@ -1,12 +1,11 @@
 package receive
 
 import (
-	"hash/maphash"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
@@ -23,95 +22,77 @@ const (
 	maxExemplarBytes  = 1 << 10   // of one, on the wire
 	maxBuckets        = 4_000_000 // and spans, of all histograms
 	maxHistogramBytes = 1 << 20   // of one, on the wire
-	maxMetadataBytes  = 1 << 20   // for each producer; metadata beyond it is left out
 
-	maxPushMetadataBytes, maxPushExemplarBytes = 8 << 20, 32 << 20 // likewise, for all producers together
+	maxPushExemplarBytes = 32 << 20 // for all producers together; beyond it they are left out
 
 	// maxStreams is as many of one producer's resources as a shard tells apart. The rest share a batch that is no
 	// whole export, since each batch costs the shard a pass over the producer's series.
 	maxStreams = 64
 )
 
-// A push is one request, decoded and grouped by producer. Its memory is reused for the next.
-//
-// Whatever the protocol, labels stay in the wire form of remote write 1.0, unchecked.
-// They are parsed only if the producer's list of them has not been seen before.
+// A push is one request, decoded and divided into pieces. Its memory is reused for the next.
 type push struct {
 	label string
 	Settings
 	replicaLengths uint64
 	origin         origin
+	dialect        dialect
 	inflated       []byte // the request, which series may alias
 	arena          []byte // the labels of protocols other than remote write 1.0
 	refusals       refusals
 
-	samples                      batch.Samples // the columns only
-	histograms                   int
-	buckets                      int
-	series                       int
-	exemplars                    int
-	metadataBytes, exemplarBytes int
-	groups                       []group
-	byProducer                   map[groupKey]int // index in groups
-	stream                       batch.Stream     // of the series that are being added
-	sender                       string           // of the latest group, kept so that the next need not copy it
-	current                      *group           // of the latest series; the next is usually the same producer's
+	samples batch.Samples // the columns only
+	amounts
+	pieces     []piece
+	byProducer map[pieceKey]int // index in pieces
+	producers  strings.Builder  // has all their names, which outlive the push
+	current    *piece           // of the latest series; the next is usually the same producer's
+	stream     batch.Stream     // of the series that are being added
+	sender     string           // of the latest series, kept so that the next need not copy or hash it
+	replica    batch.HAReplica  // of that sender
+	ups        []upSeries
 	// incomplete has the resources of which something was refused. Their batches must not pass for whole exports,
 	// or the series that they lack would end.
 	incomplete map[batch.Stream]bool
 	streams    map[string]int // that each producer has asked for
 
-	parser  labelParser
-	relabel labels.Builder
-	scratch batch.Batch // for encoding
-	encoded []byte
+	// The rest is room to work in.
+	version2   decoder2
+	otlp       otlpDialect
+	parser     labelParser
+	describer  describer
+	firsts     map[uint64]int32
+	seriesList batch.SeriesList
+	scratch    batch.Batch
+	encoded    []byte
 }
 
-type groupKey struct {
-	producer string
-	replica  batch.HAReplica
-	stream   batch.Stream
-}
+// amounts are how much a push has of the things that have limits.
+type amounts struct{ histograms, buckets, series, exemplars, exemplarBytes int }
 
-// A group is one producer's part of a push, from one replica and stream.
-type group struct {
-	groupKey
-	sender      string // the value of its replica label
-	series      []series
-	scopes      []string // of each of those, if they are from OTLP; see batch.ScopeLabel
-	fingerprint uint64   // of the series' labels, in order
-
-	metadata      []batch.Metadata
-	described     map[string]bool
-	metadataBytes int
-
-	exemplars     []batch.Exemplar
-	exemplarBytes int
-}
-
-type series struct {
-	labels   []byte
-	from, to int // in the push's columns
-}
-
-// seed keeps senders from choosing labels whose fingerprints collide.
-var seed = maphash.MakeSeed()
-
-func newPush() *push {
-	return &push{byProducer: map[groupKey]int{}, incomplete: map[batch.Stream]bool{}, streams: map[string]int{}}
-}
+func newPush() *push { return &push{} }
 
 func (p *push) reset(label string, settings Settings) {
+	p.label = label
 	p.Settings = settings
 	p.replicaLengths = settings.ReplicaLabels.lengths()
 	p.parser.drop = settings.ReplicaLabels
-	p.label, p.arena, p.refusals, p.stream = label, p.arena[:0], refusals{}, 0
+	p.arena = p.arena[:0]
+	p.refusals = refusals{}
 	p.samples.Reset()
-	p.histograms, p.buckets, p.series, p.exemplars, p.groups, p.current = 0, 0, 0, 0, p.groups[:0], nil
-	p.metadataBytes, p.exemplarBytes = 0, 0
-	clear(p.byProducer)
-	clear(p.incomplete)
-	clear(p.streams)
+	p.amounts = amounts{}
+	p.pieces = p.pieces[:0]
+	p.byProducer = emptied(p.byProducer)
+	namesBefore := p.producers.Len()
+	p.producers.Reset()
+	p.producers.Grow(min(namesBefore*5/4, pushOverhead/2))
+	p.current = nil
+	p.stream = 0
+	p.ups = p.ups[:0]
+	p.incomplete = emptied(p.incomplete)
+	p.streams = emptied(p.streams)
+	p.describer.pushBytes = 0
+	p.describer.beginPiece()
 }
 
 // worthKeeping keeps one huge push from pinning its memory for good.
@@ -129,8 +110,8 @@ func (p *push) addFloat(t int64, v float64) error {
 	return nil
 }
 
-// addHistogram takes either kind of histogram, or refuses it if it is invalid.
-func (p *push) addHistogram(labels []byte, t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) error {
+// addHistogram takes either kind of histogram, or refuses it if it is invalid. owner is the wire of its series.
+func (p *push) addHistogram(owner []byte, t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) error {
 	if h != nil {
 		p.buckets += len(h.PositiveSpans) + len(h.NegativeSpans) + len(h.PositiveBuckets) + len(h.NegativeBuckets) + len(h.CustomValues)
 	} else {
@@ -141,25 +122,28 @@ func (p *push) addHistogram(labels []byte, t int64, h *histogram.Histogram, fh *
 	}
 	fh, err := batch.Storable(h, fh)
 	if err != nil {
-		p.refusals.add("the histogram of %s at %d: %v", describe(labels), t, err)
+		p.refusals.add("the histogram of %s at %d: %v", seriesName{p.dialect, owner}, t, err)
 		return nil
 	}
 	p.samples.Append(t, 0, fh)
 	return nil
 }
 
-// addSeries gives the samples added since index from to a series.
-func (p *push) addSeries(producer, replica, labels []byte, from int) error {
-	to := len(p.samples.Times)
-	if to == from {
+// addSeries gives a series the samples that were added from its index on.
+func (p *push) addSeries(producer, replica []byte, s series, isUp bool) error {
+	s.to = int32(len(p.samples.Times))
+	if s.to == s.from {
 		return nil
 	}
-	if p.series++; p.series > maxSeries || len(p.groups) > maxProducers {
+	if p.series++; p.series > maxSeries || len(p.pieces) > maxProducers {
 		return errTooLarge
 	}
-	g := p.groupOf(producer, replica)
-	g.series = append(g.series, series{labels, from, to})
-	g.fingerprint = maphash.Comparable(seed, [2]uint64{g.fingerprint, maphash.Bytes(seed, labels)})
+	g := p.pieceOf(producer, replica)
+	g.series = append(g.series, s)
+	g.fingerprint = fold(g.fingerprint, s.hash)
+	if isUp {
+		p.ups = append(p.ups, upSeries{s, g.replica})
+	}
 	return nil
 }
 
@@ -179,7 +163,7 @@ func (p *push) addExemplars(replica, wire []byte, all []exemplar.Exemplar) {
 	if err != nil {
 		return
 	}
-	g := p.groupOf([]byte(series.Get(p.label)), replica)
+	g := p.pieceOf([]byte(series.Get(p.label)), replica)
 	for _, e := range all {
 		if kept, ok := batch.NewExemplar(series, e); ok && g.exemplarBytes+kept.Bytes() <= batch.MaxExemplarBytes {
 			g.exemplars, g.exemplarBytes = append(g.exemplars, kept), g.exemplarBytes+kept.Bytes()
@@ -188,30 +172,33 @@ func (p *push) addExemplars(replica, wire []byte, all []exemplar.Exemplar) {
 	}
 }
 
-func (p *push) groupOf(producer, sender []byte) *group {
-	replica := batch.HAReplicaOf(sender)
+func (p *push) pieceOf(producer, sender []byte) *piece {
+	if p.sender != string(sender) {
+		p.sender = string(sender)
+		p.replica = batch.HAReplicaOf(sender)
+	}
+	replica := p.replica
 	if p.current != nil && p.current.producer == string(producer) && p.current.replica == replica && p.current.stream == p.stream {
 		return p.current
 	}
 	stream := p.stream
-	i, ok := p.byProducer[groupKey{string(producer), replica, stream}]
+	i, ok := p.byProducer[pieceKey{string(producer), replica, stream}]
 	if !ok && stream != 0 {
 		if p.streams[string(producer)]++; p.streams[string(producer)] > maxStreams {
 			stream = 0
-			i, ok = p.byProducer[groupKey{string(producer), replica, stream}]
+			i, ok = p.byProducer[pieceKey{string(producer), replica, stream}]
 		}
 	}
 	if !ok {
-		i = len(p.groups)
-		p.groups = slices.Grow(p.groups, 1)[:i+1]
-		p.groups[i] = group{groupKey: groupKey{string(producer), replica, stream}, series: p.groups[i].series[:0]}
-		p.byProducer[p.groups[i].groupKey] = i
-		if p.sender != string(sender) {
-			p.sender = string(sender)
-		}
-		p.groups[i].sender = p.sender
+		i = len(p.pieces)
+		p.pieces = slices.Grow(p.pieces, 1)[:i+1]
+		p.producers.Grow(len(producer)) // It doubles, so that few outgrown arrays are kept alive.
+		p.producers.Write(producer)
+		key := pieceKey{p.producers.String()[p.producers.Len()-len(producer):], replica, stream}
+		p.pieces[i] = piece{pieceKey: key, sender: p.sender, series: p.pieces[i].series[:0]}
+		p.byProducer[key] = i
 	}
-	p.current = &p.groups[i]
+	p.current = &p.pieces[i]
 	return p.current
 }
 
@@ -221,8 +208,8 @@ func (p *push) confine(sender access.Grant) {
 		return
 	}
 	kept := 0
-	for i := range p.groups {
-		g := &p.groups[i]
+	for i := range p.pieces {
+		g := &p.pieces[i]
 		if len(g.series)+len(g.exemplars) == 0 {
 			g.producer = sender.Producer // Remote write 1.0 sends metadata for no producer in particular.
 		}
@@ -231,25 +218,8 @@ func (p *push) confine(sender access.Grant) {
 			p.refusals.forbidden = true
 			continue
 		}
-		p.groups[kept], p.groups[i] = p.groups[i], p.groups[kept] // Each keeps memory of its own, to be reused.
+		p.pieces[kept], p.pieces[i] = p.pieces[i], p.pieces[kept] // Each keeps memory of its own, to be reused.
 		kept++
 	}
-	p.groups = p.groups[:kept]
-}
-
-// describe records a group's first description of each metric family. Each group's batch gets a copy of a text
-// that the push may hold only once, so the push as a whole has a bound too.
-func (p *push) describe(g *group, m batch.Metadata) {
-	if m.Metric == "" || p.metadataBytes >= maxPushMetadataBytes || g.metadataBytes >= maxMetadataBytes || g.described[m.Metric] {
-		return
-	}
-	m, ok := m.Shortened()
-	if !ok {
-		return
-	}
-	if g.described == nil {
-		g.described = map[string]bool{}
-	}
-	g.metadata, g.described[m.Metric] = append(g.metadata, m), true
-	g.metadataBytes, p.metadataBytes = g.metadataBytes+m.Bytes(), p.metadataBytes+m.Bytes()
+	p.pieces = p.pieces[:kept]
 }

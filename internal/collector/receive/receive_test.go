@@ -289,7 +289,7 @@ func BenchmarkRemoteWrite1(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if forget {
-					clear(r.seriesLists.young)
+					r.seriesLists = newSeriesLists()
 				}
 				held := reservation{r.memory.Begin(share.Source{})}
 				if _, err := r.forward(b.Context(), remoteWrite1, body, &held); err != nil {

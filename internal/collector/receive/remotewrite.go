@@ -2,6 +2,7 @@ package receive
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"math"
 	"mime"
 	"net/http"
@@ -63,7 +64,15 @@ const (
 	sampleTime       = 2<<3 | varint
 )
 
+// dialect1 has the labels as they came.
+type dialect1 struct{}
+
+func (dialect1) labelsOf(s *series) []byte         { return s.wire }
+func (dialect1) scopeOf(*series) string            { return "" }
+func (dialect1) metadataOf(*series) batch.Metadata { return batch.Metadata{} }
+
 func decodeRemoteWrite1(p *push, body []byte) error {
+	p.dialect = dialect1{}
 	if err := p.inflateSnappy(body); err != nil {
 		return err
 	}
@@ -92,7 +101,7 @@ func (p *push) decodeSeries1(wire []byte) error {
 			name, value, err := splitLabel(m.bytes)
 			if string(name) == p.label && len(value) > 0 {
 				producer = value
-			} else if p.ReplicaLabels.has(string(name)) && len(value) > 0 {
+			} else if p.ReplicaLabels.has(name) && len(value) > 0 {
 				replica = value
 			}
 			m.fail(err)
@@ -112,7 +121,7 @@ func (p *push) decodeSeries1(wire []byte) error {
 		return m.err
 	}
 	p.addExemplars(replica, labels, exemplars)
-	return p.addSeries(producer, replica, labels, from)
+	return p.addSeries(producer, replica, series{wire: labels, hash: maphash.Bytes(seed, labels), from: int32(from)}, isUp(labels))
 }
 
 // skipLabels passes over the labels at the start of a series that have a short name and then a short value.
@@ -125,7 +134,7 @@ func (p *push) skipLabels(wire []byte) (producer, replica []byte, length int) {
 		}
 		if name := rest[4:nameEnd]; string(name) == p.label {
 			producer = rest[nameEnd+2 : end]
-		} else if p.replicaLengths>>(len(name)&63)&1 != 0 && p.ReplicaLabels.has(string(name)) {
+		} else if p.replicaLengths>>(len(name)&63)&1 != 0 && p.ReplicaLabels.has(name) {
 			replica = rest[nameEnd+2 : end]
 		}
 		length += end
@@ -155,7 +164,7 @@ func (p *push) decodeSample(wire []byte) error {
 	return p.addFloat(int64(t), math.Float64frombits(bits))
 }
 
-func (p *push) decodeHistogram(labels, wire []byte) error {
+func (p *push) decodeHistogram(owner, wire []byte) error {
 	if len(wire) > maxHistogramBytes {
 		return errTooLarge
 	}
@@ -164,9 +173,9 @@ func (p *push) decodeHistogram(labels, wire []byte) error {
 		return err
 	}
 	if h.IsFloatHistogram() {
-		return p.addHistogram(labels, h.Timestamp, nil, h.ToFloatHistogram())
+		return p.addHistogram(owner, h.Timestamp, nil, h.ToFloatHistogram())
 	}
-	return p.addHistogram(labels, h.Timestamp, h.ToIntHistogram(), nil)
+	return p.addHistogram(owner, h.Timestamp, h.ToIntHistogram(), nil)
 }
 
 // decodeMetadata1 files metadata under the producer "", since 1.0 sends it apart from any series.
@@ -175,7 +184,7 @@ func (p *push) decodeMetadata1(wire []byte) error {
 	if err := m.Unmarshal(wire); err != nil {
 		return err
 	}
-	p.describe(p.groupOf(nil, nil), batch.Metadata{Metric: m.MetricFamilyName, Type: typeName(m.Type), Unit: m.Unit, Help: m.Help})
+	p.describer.add(p.pieceOf(nil, nil), batch.Metadata{Metric: m.MetricFamilyName, Type: typeName(m.Type), Unit: m.Unit, Help: m.Help})
 	return nil
 }
 

@@ -1,7 +1,10 @@
 package receive
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/maphash"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -34,6 +37,9 @@ const (
 	maxExemplarRefs = 32
 )
 
+// leastLabelBytes is what a label takes in remote write 1.0 besides its name and value.
+const leastLabelBytes = 6
+
 var errBadSymbol = errors.New("a series refers to a symbol that is not in the table, or to half a label")
 
 func reportWritten(header http.Header, saved counts) {
@@ -42,23 +48,77 @@ func reportWritten(header http.Header, saved counts) {
 	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(saved.exemplars))
 }
 
+// A decoder2 hashes each symbol once, and a series by its symbols' hashes. As a dialect, it takes a series' wire to be its packed references.
 type decoder2 struct {
-	*push
-	symbols []string
-	refs    []uint64
+	p          *push
+	symbols    []string
+	traits     []symbolTraits // of each of those
+	metadata   []metadataRefs // by series.about
+	refs       []uint32       // of one series
+	labelBytes int            // that all series' labels would take, if they were written out
+}
+
+type symbolTraits struct {
+	hash uint64
+	role labelRole // as the name of a label
+}
+
+type labelRole uint8
+
+const (
+	namesProducer labelRole = 1 << iota
+	namesReplica
+	namesMetric
+)
+
+func (d *decoder2) roleOf(name []byte) (role labelRole) {
+	if string(name) == d.p.label {
+		role = namesProducer
+	} else if d.p.ReplicaLabels.has(name) {
+		role = namesReplica
+	}
+	if string(name) == model.MetricNameLabel {
+		role |= namesMetric
+	}
+	return role
+}
+
+// readSymbols copies them into one string, since metadata may keep some.
+func (d *decoder2) readSymbols() error {
+	var all strings.Builder
+	m := message{rest: d.p.inflated}
+	for m.next() {
+		if m.tag != request2Symbol {
+			continue
+		}
+		if len(d.symbols) == maxSymbols {
+			return errTooLarge
+		}
+		all.Grow(len(m.bytes))
+		all.Write(m.bytes)
+		d.symbols = append(doubled(d.symbols), all.String()[all.Len()-len(m.bytes):])
+		d.traits = append(doubled(d.traits), symbolTraits{maphash.Bytes(seed, m.bytes), d.roleOf(m.bytes)})
+	}
+	return m.err
+}
+
+// doubled makes room for one more. Left to append, a long list would leave five times its size in garbage.
+func doubled[T any](list []T) []T {
+	if len(list) < cap(list) {
+		return list
+	}
+	return append(make([]T, 0, max(2*len(list), 64)), list...)
 }
 
 func decodeRemoteWrite2(p *push, body []byte) error {
 	if err := p.inflateSnappy(body); err != nil {
 		return err
 	}
-	d := decoder2{push: p}
-	for m := (message{rest: p.inflated}); m.next(); {
-		if m.tag == request2Symbol {
-			if d.symbols = append(d.symbols, string(m.bytes)); len(d.symbols) > maxSymbols {
-				return errTooLarge
-			}
-		}
+	d := &p.version2
+	*d = decoder2{p: p, symbols: d.symbols[:0], traits: d.traits[:0], metadata: d.metadata[:0], refs: d.refs}
+	p.dialect = d
+	if err := d.readSymbols(); err != nil {
+		return err
 	}
 	m := message{rest: p.inflated}
 	for m.next() {
@@ -75,36 +135,46 @@ func decodeRemoteWrite2(p *push, body []byte) error {
 }
 
 func (d *decoder2) decodeSeries(wire []byte) error {
-	if err := d.decodeRefs(wire); err != nil {
+	p := d.p
+	packed, err := d.packedRefs(wire)
+	if err != nil {
 		return err
 	}
-	start, from := len(d.arena), len(d.samples.Times)
+	if err := d.unpack(packed); err != nil {
+		return err
+	}
+	s := series{wire: packed, from: int32(len(p.samples.Times))}
 	var producer, replica, metric string
 	for i := 0; i < len(d.refs); i += 2 {
-		name, value := d.symbols[d.refs[i]], d.symbols[d.refs[i+1]]
-		// A few bytes of references can stand for any amount of text.
-		if d.arena = appendLabel(d.arena, name, value); len(d.arena) > maxInflatedBytes {
-			return errTooLarge
+		name, value := d.refs[i], d.refs[i+1]
+		s.hash = fold(s.hash, fold(d.traits[name].hash, d.traits[value].hash))
+		d.labelBytes += leastLabelBytes + len(d.symbols[name]) + len(d.symbols[value])
+		role, text := d.traits[name].role, d.symbols[value]
+		if role == 0 || text == "" {
+			continue
 		}
-		if name == d.label && value != "" {
-			producer = value
-		} else if d.ReplicaLabels.has(name) && value != "" {
-			replica = value
+		if role&namesProducer != 0 {
+			producer = text
 		}
-		if name == model.MetricNameLabel {
-			metric = value
+		if role&namesReplica != 0 {
+			replica = text
+		}
+		if role&namesMetric != 0 {
+			metric = text
 		}
 	}
-	labels := d.arena[start:]
+	if d.labelBytes > maxInflatedBytes { // A few bytes of references can stand for any amount of text.
+		return errTooLarge
+	}
 	var meta writev2.Metadata
 	var exemplars []exemplar.Exemplar
 	m := message{rest: wire}
 	for m.next() {
 		switch m.tag {
 		case seriesSample:
-			m.fail(d.decodeSample(m.bytes))
+			m.fail(p.decodeSample(m.bytes))
 		case series2Histogram:
-			m.fail(d.decodeHistogram(labels, m.bytes))
+			m.fail(p.decodeHistogram(packed, m.bytes))
 		case series2Metadata:
 			m.fail(meta.Unmarshal(m.bytes))
 		case series2Exemplar:
@@ -113,58 +183,114 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 			}
 		}
 	}
-	d.addExemplars([]byte(replica), labels, exemplars)
-	if m.err != nil || len(d.samples.Times) == from {
+	if len(exemplars) > 0 {
+		p.addExemplars([]byte(replica), d.writeOut(packed), exemplars)
+	}
+	if m.err != nil || len(p.samples.Times) == int(s.from) {
 		return m.err
 	}
 	if int(max(meta.HelpRef, meta.UnitRef)) >= len(d.symbols) {
 		return errBadSymbol
 	}
-	if err := d.addSeries([]byte(producer), []byte(replica), labels, from); err != nil {
-		return err
+	s.about = d.number(metadataRefs{meta.Type, meta.HelpRef, meta.UnitRef})
+	s.hash = fold(fold(s.hash+uint64(meta.Type), d.traits[meta.HelpRef].hash), d.traits[meta.UnitRef].hash)
+	return p.addSeries([]byte(producer), []byte(replica), s, metric == "up")
+}
+
+type metadataRefs struct {
+	kind       writev2.Metadata_MetricType
+	help, unit uint32
+}
+
+func (d *decoder2) number(m metadataRefs) int32 {
+	if len(d.metadata) == 0 || d.metadata[len(d.metadata)-1] != m {
+		d.metadata = append(d.metadata, m)
 	}
-	if meta.Type != 0 || meta.HelpRef != 0 || meta.UnitRef != 0 {
-		kind := typeName(prompb.MetricMetadata_MetricType(meta.Type))
-		d.describe(d.current, batch.Metadata{Metric: familyOf(metric, kind), Type: kind, Unit: d.symbols[meta.UnitRef], Help: d.symbols[meta.HelpRef]})
+	return int32(len(d.metadata) - 1)
+}
+
+func (d *decoder2) labelsOf(s *series) []byte { return d.writeOut(s.wire) }
+
+func (d *decoder2) writeOut(packed []byte) []byte {
+	_ = d.unpack(packed) // It has succeeded before.
+	labels := d.p.arena[:0]
+	for i := 0; i < len(d.refs); i += 2 {
+		labels = appendLabel(labels, d.symbols[d.refs[i]], d.symbols[d.refs[i+1]])
 	}
-	return nil
+	d.p.arena = labels
+	return labels
+}
+
+func (*decoder2) scopeOf(*series) string { return "" }
+
+func (d *decoder2) metadataOf(s *series) batch.Metadata {
+	m := d.metadata[s.about]
+	if m == (metadataRefs{}) {
+		return batch.Metadata{}
+	}
+	_ = d.unpack(s.wire) // It has succeeded before.
+	var metric string
+	for i := 0; i < len(d.refs); i += 2 {
+		if d.traits[d.refs[i]].role&namesMetric != 0 {
+			metric = d.symbols[d.refs[i+1]]
+		}
+	}
+	kind := typeName(prompb.MetricMetadata_MetricType(m.kind))
+	return batch.Metadata{Metric: familyOf(metric, kind), Type: kind, Unit: d.symbols[m.unit], Help: d.symbols[m.help]}
 }
 
 func (d *decoder2) decodeExemplar(wire []byte) (_ exemplar.Exemplar, ok bool) {
 	var e writev2.Exemplar
 	// A few bytes of references can stand for any amount of text.
 	long := func(ref uint32) bool { return int(ref) >= len(d.symbols) || len(d.symbols[ref]) > maxExemplarBytes/2 }
-	if !d.wantsExemplar(wire) || e.Unmarshal(wire) != nil || len(e.LabelsRefs) > maxExemplarRefs || slices.ContainsFunc(e.LabelsRefs, long) {
+	if !d.p.wantsExemplar(wire) || e.Unmarshal(wire) != nil || len(e.LabelsRefs) > maxExemplarRefs || slices.ContainsFunc(e.LabelsRefs, long) {
 		return exemplar.Exemplar{}, false
 	}
-	decoded, err := e.ToExemplar(&d.parser.builder, d.symbols)
+	decoded, err := e.ToExemplar(&d.p.parser.builder, d.symbols)
 	return decoded, err == nil && decoded.Labels.ByteSize() <= maxExemplarBytes
 }
 
-// decodeRefs sets refs to a series' references: a name and a value for each label, all in the table.
-func (d *decoder2) decodeRefs(wire []byte) error {
-	d.refs = d.refs[:0]
+// packedRefs returns a series' references as one list of varints. They nearly always come so, but may be in any number of fields.
+func (d *decoder2) packedRefs(wire []byte) (packed []byte, _ error) {
 	m := message{rest: wire}
-	for m.next() && len(d.refs) <= maxRefs {
-		switch m.tag {
-		case series2Ref:
-			d.refs = append(d.refs, m.scalar)
-		case series2PackedRefs:
-			for packed := m.bytes; len(packed) > 0 && len(d.refs) <= maxRefs; {
-				ref, n := protowire.ConsumeVarint(packed)
-				if n < 0 {
-					return protowire.ParseError(n)
-				}
-				d.refs, packed = append(d.refs, ref), packed[n:]
-			}
+	for m.next() {
+		switch {
+		case len(packed) > maxRefs*binary.MaxVarintLen64:
+			return nil, errTooLarge
+		case m.tag == series2PackedRefs && packed == nil:
+			packed = slices.Clip(m.bytes)
+		case m.tag == series2PackedRefs:
+			packed = append(packed, m.bytes...)
+		case m.tag == series2Ref:
+			packed = protowire.AppendVarint(packed, m.scalar)
+		}
+		if len(packed) > 0 && packed[len(packed)-1] >= 0x80 {
+			return nil, io.ErrUnexpectedEOF
 		}
 	}
-	switch {
-	case m.err != nil:
-		return m.err
-	case len(d.refs) > maxRefs:
-		return errTooLarge
-	case len(d.refs)%2 != 0 || len(d.refs) > 0 && slices.Max(d.refs) >= uint64(len(d.symbols)):
+	return packed, m.err
+}
+
+// unpack sets refs to a series' references: a name and a value for each label, all in the table.
+func (d *decoder2) unpack(packed []byte) error {
+	refs := d.refs[:0]
+	var highest uint64
+	for len(packed) > 0 {
+		ref, n := uint64(packed[0]), 1
+		if ref >= 0x80 {
+			if ref, n = protowire.ConsumeVarint(packed); n < 0 {
+				return protowire.ParseError(n)
+			}
+		}
+		if len(refs) == maxRefs {
+			return errTooLarge
+		}
+		refs = append(refs, uint32(ref))
+		highest = max(highest, ref)
+		packed = packed[n:]
+	}
+	d.refs = refs
+	if len(refs)%2 != 0 || len(refs) > 0 && highest >= uint64(len(d.symbols)) {
 		return errBadSymbol
 	}
 	return nil

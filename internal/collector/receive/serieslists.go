@@ -1,55 +1,123 @@
 package receive
 
 import (
+	"math/bits"
 	"sync"
 
 	"vouch/internal/wire/batch"
 )
 
 const (
-	// A generation of series lists lasts listsLife, unless it is full sooner. A list that has not come for two is sent whole again.
-	// That is mostly a piece that the end of a request has cut in two. Its shard soon forgets it, and would have to ask.
+	// A generation of series lists lasts listsLife, unless the table is full sooner. A list that has not come for a whole one is sent
+	// in full again. That is mostly a piece that the end of a request has cut in two. Its shard soon forgets it, and would have to ask.
 	listsLife = 150_000
-	// maxLists is 40,000 hosts' from a pair with 25 queues each, and takes about 100 MiB.
-	maxLists = 2_000_000
+	// maxLists is 40,000 hosts' from a pair with 50 queues each. Each takes 30 to 48 bytes.
+	maxLists = 4_000_000
+	// A known list's metadata is sent again once in so many generations, which is well within the time for which a shard keeps it.
+	describeEvery = 4
 )
 
 // seriesLists remembers which digest stands for which labels on the wire, by their fingerprint. A Prometheus has one list
 // for each target in each of its queues. An entry only ever saves work: a shard that does not know the digest says so.
+//
+// It is far larger than a processor's cache, so it is a flat table, in which finding an entry mostly takes one read of memory.
 type seriesLists struct {
 	mu         sync.Mutex // guards the rest
 	since      int64
-	young, old map[uint64]batch.Digest
+	generation uint64
+	slots      []knownList // each is at the first free place from that of its key, and some are always free
+	taken      int
 }
 
-func newSeriesLists() *seriesLists { return &seriesLists{young: map[uint64]batch.Digest{}} }
-
-// age begins a new generation if it is time.
-func (l *seriesLists) age(now int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if now > l.since+listsLife || len(l.young) >= maxLists {
-		l.since = now
-		l.old = l.young
-		l.young = map[uint64]batch.Digest{}
-	}
+type knownList struct {
+	key    uint64 // a fingerprint, whose lowest bits are the next two; 0 in a free slot
+	digest batch.Digest
 }
 
-func (l *seriesLists) find(fingerprint uint64) (batch.Digest, bool) {
+const (
+	usedBit  = 1 << iota // the list has come in this generation
+	takenBit             // always set
+)
+
+func newSeriesLists() *seriesLists {
+	l := &seriesLists{}
+	l.resize()
+	return l
+}
+
+// slot returns that of a fingerprint, or the free one where it would go.
+func (l *seriesLists) slot(fingerprint uint64) *knownList {
+	key := fingerprint | takenBit | usedBit
+	i, _ := bits.Mul64(key, uint64(len(l.slots)))
+	for l.slots[i].key != 0 && l.slots[i].key|usedBit != key {
+		if i++; i == uint64(len(l.slots)) {
+			i = 0
+		}
+	}
+	return &l.slots[i]
+}
+
+// recognize gives their digests to the pieces whose lists are known.
+func (l *seriesLists) recognize(pieces []piece) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if digest, known := l.young[fingerprint]; known {
-		return digest, true
+	for i := range pieces {
+		g := &pieces[i]
+		known := l.slot(g.fingerprint)
+		g.digest = known.digest
+		if known.key != 0 && known.key&usedBit == 0 {
+			known.key |= usedBit
+			g.describeAgain = (g.fingerprint+l.generation)%describeEvery == 0
+		}
 	}
-	digest, known := l.old[fingerprint]
-	if known {
-		l.young[fingerprint] = digest
-	}
-	return digest, known
 }
 
 func (l *seriesLists) remember(fingerprint uint64, digest batch.Digest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.young[fingerprint] = digest
+	for l.taken >= maxLists {
+		l.forgetUnused()
+	}
+	if l.taken >= len(l.slots)/5*4 {
+		l.resize()
+	}
+	slot := l.slot(fingerprint)
+	if slot.key == 0 {
+		l.taken++
+	}
+	*slot = knownList{fingerprint | takenBit | usedBit, digest}
+}
+
+// age begins a new generation if it is time.
+func (l *seriesLists) age(now int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now > l.since+listsLife {
+		l.since = now
+		l.forgetUnused()
+	}
+}
+
+func (l *seriesLists) forgetUnused() {
+	l.generation++
+	for i, known := range l.slots {
+		if known.key&usedBit != 0 {
+			l.slots[i].key &^= usedBit
+		} else if known.key != 0 {
+			l.slots[i] = knownList{}
+			l.taken--
+		}
+	}
+	l.resize()
+}
+
+// resize moves the entries to a table that they fill by half.
+func (l *seriesLists) resize() {
+	old := l.slots
+	l.slots = make([]knownList, max(2*l.taken, 64))
+	for _, known := range old {
+		if known.key != 0 {
+			*l.slot(known.key) = known
+		}
+	}
 }

@@ -25,7 +25,9 @@ type ReplicaLabels []string
 // DefaultReplicaLabels are those of Mimir's guides and of the Prometheus Operator.
 var DefaultReplicaLabels = ReplicaLabels{"__replica__", "prometheus_replica"}
 
-func (r ReplicaLabels) has(name string) bool { return slices.Contains(r, name) }
+func (r ReplicaLabels) has(name []byte) bool {
+	return slices.ContainsFunc(r, func(label string) bool { return label == string(name) })
+}
 
 // lengths has a bit for the length of each, by which nearly every other label is passed over at once.
 func (r ReplicaLabels) lengths() (bits uint64) {
@@ -38,7 +40,7 @@ func (r ReplicaLabels) lengths() (bits uint64) {
 // valueIn returns that of the last replica label in a set, as the decoders of remote write do.
 func (r ReplicaLabels) valueIn(set labels.Labels) (value []byte) {
 	set.Range(func(l labels.Label) {
-		if r.has(l.Name) {
+		if slices.Contains(r, l.Name) {
 			value = []byte(l.Value)
 		}
 	})

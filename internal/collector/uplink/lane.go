@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -227,7 +228,8 @@ func (l *lane) pack(due bool) *pendingBatch {
 	if l.queue.Len() == 0 || !due && !l.full() {
 		return nil
 	}
-	p := &pendingBatch{}
+	size := min(l.queue.Bytes()-l.queue.Len()*orderOverhead, l.requestBytes)
+	p := &pendingBatch{body: make([]byte, 0, size+size/32+binary.MaxVarintLen32)} // with room for the batches' lengths
 	for l.queue.Len() > 0 && (p.batches == 0 || len(p.body)+l.queue.First().bytes <= l.requestBytes) {
 		o := l.queue.Pop()
 		p.body = batch.AppendRequest(p.body, o.encoded)

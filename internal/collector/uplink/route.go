@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"vouch/internal/wire/batch"
 )
 
@@ -42,15 +44,8 @@ func (r *route) run(ctx context.Context) {
 	r.discover(ctx)
 }
 
-// routeFor opens a route if none leads to the batch's shard.
-func (u *Uplink) routeFor(encoded []byte) *route {
-	producer, _ := batch.ProducerOf(encoded) // The server will say what is wrong with it.
-	u.servers.serve(producer)
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.meter.Producers() < manyProducers || u.ProducerLabel() == "" {
-		return u.first
-	}
+// routeFor opens a route if none leads to a producer's shard. The caller holds the lock.
+func (u *Uplink) routeFor(producer string) *route {
 	if i := slices.IndexFunc(u.routes, func(r *route) bool { return r.servers.holdAlso(producer) }); i >= 0 {
 		return u.routes[i]
 	}
@@ -64,40 +59,69 @@ func (u *Uplink) routeFor(encoded []byte) *route {
 	}
 }
 
+// A leg is those of a caller's batches that take one route.
+type leg struct {
+	route  *route
+	places []int // among all of them; nil if it has them all
+}
+
+// divide looks for each shard's route once, so that a producer's batches stay together.
+func (u *Uplink) divide(encoded [][]byte) (legs []leg) {
+	u.servers.serve(string(batch.ProducerIn(encoded[0]))) // The server will say if anything is wrong with it.
+	shards, sameOwners := u.servers.shards()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if sameOwners || u.meter.Producers() < manyProducers || u.ProducerLabel() == "" {
+		return []leg{{route: u.first}}
+	}
+	legOf := slices.Repeat([]int{-1}, shards)
+	for place, one := range encoded {
+		producer := batch.ProducerIn(one)
+		shard := batch.ShardOf(string(producer), shards)
+		if legOf[shard] < 0 {
+			r := u.routeFor(string(producer))
+			if legOf[shard] = slices.IndexFunc(legs, func(l leg) bool { return l.route == r }); legOf[shard] < 0 {
+				legOf[shard] = len(legs)
+				legs = append(legs, leg{r, make([]int, 0, 2*len(encoded)/shards)})
+			}
+		}
+		l := &legs[legOf[shard]]
+		l.places = append(l.places, place)
+	}
+	return legs
+}
+
 // Send returns a verdict for each batch, which may be batch.Unknown or batch.Busy. The cluster gets each producer's
 // batches in order. After an error, any of them may or may not have been saved. It keeps nothing of encoded.
 func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
-	if len(encoded) == 1 {
-		return u.routeFor(encoded[0]).send(ctx, encoded)
+	if len(encoded) == 0 {
+		return nil, nil
 	}
-	chosen, places := map[string]*route{}, map[*route][]int{}
-	for i, one := range encoded {
-		producer, _ := batch.ProducerOf(one)
-		if chosen[producer] == nil {
-			chosen[producer] = u.routeFor(one)
-		}
-		places[chosen[producer]] = append(places[chosen[producer]], i)
+	legs := u.divide(encoded)
+	if len(legs) == 1 {
+		return legs[0].route.send(ctx, encoded)
 	}
-	verdicts, failures := make([]batch.Verdict, len(encoded)), make(chan error, len(places))
-	var wg sync.WaitGroup
-	for r, places := range places {
-		wg.Go(func() {
-			own := make([][]byte, len(places))
-			for i, place := range places {
-				own[i] = encoded[place]
-			}
-			got, err := r.send(ctx, own)
+	verdicts := make([]batch.Verdict, len(encoded))
+	var sending errgroup.Group
+	for _, l := range legs {
+		sending.Go(func() error {
+			got, err := l.route.send(ctx, pick(encoded, l.places))
 			for i, v := range got {
-				verdicts[places[i]] = v
+				verdicts[l.places[i]] = v
 			}
-			if err != nil {
-				failures <- err
-			}
+			return err
 		})
 	}
-	wg.Wait()
-	if len(failures) > 0 {
-		return nil, <-failures
+	if err := sending.Wait(); err != nil {
+		return nil, err
 	}
 	return verdicts, nil
+}
+
+func pick(encoded [][]byte, places []int) [][]byte {
+	picked := make([][]byte, len(places))
+	for i, place := range places {
+		picked[i] = encoded[place]
+	}
+	return picked
 }

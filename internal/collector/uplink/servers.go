@@ -115,7 +115,19 @@ func (s *servers) holdAlso(producer string) bool {
 		return true
 	}
 	ours, theirs := s.owners[batch.ShardOf(*s.producer, len(s.owners))], s.owners[batch.ShardOf(producer, len(s.owners))]
+	return hasAll(ours, theirs)
+}
+
+func hasAll(ours, theirs []string) bool {
 	return !slices.ContainsFunc(theirs, func(url string) bool { return !slices.Contains(ours, url) })
+}
+
+// shards counts them, and reports whether all have the same owners, as far as is known.
+func (s *servers) shards() (n int, sameOwners bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	differs := func(owners []string) bool { return !hasAll(s.owners[0], owners) || !hasAll(owners, s.owners[0]) }
+	return len(s.owners), !slices.ContainsFunc(s.owners, differs)
 }
 
 func (s *servers) knowOwners() bool {

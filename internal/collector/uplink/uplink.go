@@ -104,7 +104,7 @@ func AsBacklog(ctx context.Context) context.Context {
 }
 
 func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
-	verdicts := make([]batch.Verdict, 0, len(encoded))
+	var verdicts []batch.Verdict
 	for len(encoded) > 0 {
 		o := newOrder(encoded)
 		rank, lane := r.charge(o.encoded), r.usual
@@ -127,7 +127,12 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 		if err != nil {
 			return nil, err
 		}
-		verdicts, encoded = append(verdicts, got...), encoded[len(got):]
+		if verdicts == nil {
+			verdicts = slices.Clip(got) // Mostly there is no more.
+		} else {
+			verdicts = append(verdicts, got...)
+		}
+		encoded = encoded[len(got):]
 	}
 	return verdicts, nil
 }
@@ -138,8 +143,7 @@ func (u *Uplink) charge(encoded [][]byte) (last share.Rank) {
 	defer u.mu.Unlock()
 	now := time.Since(u.started)
 	for _, e := range encoded {
-		producer, _ := batch.ProducerOf(e) // The server will say what is wrong with it.
-		if rank := u.meter.Charge(producer, len(e), now, now < u.crowdedUntil); rank.Compare(last) > 0 {
+		if rank := u.meter.Charge(string(batch.ProducerIn(e)), len(e), now, now < u.crowdedUntil); rank.Compare(last) > 0 {
 			last = rank
 		}
 	}
@@ -150,9 +154,8 @@ func (u *Uplink) charge(encoded [][]byte) (last share.Rank) {
 func (u *Uplink) refund(encoded [][]byte, verdicts []batch.Verdict, err error) {
 	for i, e := range encoded {
 		if err != nil || verdicts[i].Outcome == batch.Busy || verdicts[i].Outcome == batch.Unknown {
-			producer, _ := batch.ProducerOf(e)
 			u.mu.Lock()
-			u.meter.Refund(producer, len(e))
+			u.meter.Refund(string(batch.ProducerIn(e)), len(e))
 			u.crowdedUntil = time.Since(u.started) + crowdedFor
 			u.mu.Unlock()
 		}
