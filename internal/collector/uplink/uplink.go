@@ -114,8 +114,8 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 			lane = r.held
 		}
 		got, err := lane.send(ctx, o, rank, r.stopped)
-		if slices.ContainsFunc(got, func(v batch.Verdict) bool { return v.Outcome == batch.Held }) {
-			got, err = r.held.send(ctx, newOrder(o.encoded), rank, r.stopped)
+		if err == nil {
+			got, err = r.awaitHeld(ctx, o.encoded, got, rank)
 		}
 		if errors.Is(err, errNoRoom) {
 			g := access.GrantOf(ctx) // A few hosts may not keep answers waiting.
@@ -133,6 +133,27 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 			verdicts = append(verdicts, got...)
 		}
 		encoded = encoded[len(got):]
+	}
+	return verdicts, nil
+}
+
+// awaitHeld replaces the verdicts that are batch.Held. A server that has applied such a batch only waits until it may say so.
+func (r *route) awaitHeld(ctx context.Context, encoded [][]byte, verdicts []batch.Verdict, rank share.Rank) ([]batch.Verdict, error) {
+	var places []int
+	for i := range verdicts {
+		if verdicts[i].Outcome == batch.Held {
+			places = append(places, i)
+		}
+	}
+	if places == nil {
+		return verdicts, nil
+	}
+	final, err := r.held.send(ctx, newOrder(pick(encoded, places)), rank, r.stopped)
+	if err != nil {
+		return nil, err
+	}
+	for i, place := range places {
+		verdicts[place] = final[i]
 	}
 	return verdicts, nil
 }

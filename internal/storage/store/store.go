@@ -111,6 +111,7 @@ type Store struct {
 	relays, prefetches atomic.Int32  // under way
 	unrelayed          share.Crowd   // the hosts for which there were too many relays
 	verdicts           [len(outcomeNames)]atomic.Uint64
+	held               heldVerdicts
 	refusingUntil      atomic.Int64 // one of our gateways has lately turned senders away
 
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands

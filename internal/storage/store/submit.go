@@ -67,6 +67,8 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		waiting sync.WaitGroup
 
 		held        []string // producers
+		revisions   []unreleased
+		mayBeHeld   = !how.promptly && s.held.any()
 		prefetching errgroup.Group
 	)
 	prefetching.SetLimit(prefetchesOfRequest)
@@ -88,6 +90,12 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 			distant = append(distant, i)
 			continue
 		}
+		if mayBeHeld {
+			if applied, found := s.held.take(encoded); found {
+				revisions = append(revisions, unreleased{applied, i})
+				continue
+			}
+		}
 		replica := s.handles[index].replica
 		if rereads := replica.rereads(h.Producer, encoded); how.promptly && (rereads || slices.Contains(held, h.Producer)) {
 			r.verdicts[i].Outcome, held = batch.Held, append(held, h.Producer) // It comes again, in a request that nobody else waits for.
@@ -101,7 +109,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 	}
 
 	_ = prefetching.Wait() // None fails.
-	taken, turnedAway := false, len(distant) > 0
+	taken, turnedAway := len(revisions) > 0, len(distant) > 0
 	for index, chosen := range byShard {
 		if len(chosen) > 0 {
 			ok := s.handles[index].replica.writer.enqueue(chosen)
@@ -124,32 +132,41 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		return nil, ErrOverloaded
 	}
 	waiting.Wait()
-	r.awaitAll(ctx, batches)
+	r.awaitAll(ctx, batches, revisions)
 	return r.verdicts, nil
 }
 
-// awaitAll fills in the verdicts of the batches that were submitted here, once they may be given.
-func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch) {
-	var revisions []int
+// An unreleased is a revision, with its place in a request.
+type unreleased struct {
+	revision
+	place int
+}
+
+// awaitAll fills in the verdicts of the batches that were submitted here, now or before, once they may be given.
+func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch, revisions []unreleased) {
 	for i := range batches {
 		if k := &batches[i]; k.waiting != nil {
 			d := awaitDecision(ctx, k)
 			r.verdicts[i] = d.verdict
 			if d.after != 0 {
-				revisions = append(revisions, i)
+				revisions = append(revisions, unreleased{revision{d, k.recordInFlight.hold}, i})
 			}
 		}
 	}
-	unreleased := batch.Unknown
 	if r.promptly && len(revisions) > 0 {
 		limited, cancel := context.WithTimeout(ctx, promptWait)
 		defer cancel()
-		ctx, unreleased = limited, batch.Held
+		ctx = limited
 	}
-	for _, i := range revisions {
-		k := &batches[i]
-		if !r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, k.recordInFlight.hold, k.recordInFlight.decisions[k.slot].after) {
-			r.verdicts[i] = batch.Verdict{Outcome: unreleased}
+	for _, one := range revisions {
+		switch i := one.place; {
+		case r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, one.hold, one.after):
+			r.verdicts[i] = one.verdict
+		case r.promptly:
+			r.verdicts[i] = batch.Verdict{Outcome: batch.Held}
+			r.held.keep(r.encoded[i], one.revision)
+		default:
+			r.verdicts[i] = batch.Verdict{Outcome: batch.Unknown}
 		}
 	}
 }
