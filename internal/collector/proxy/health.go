@@ -16,6 +16,8 @@ const (
 	fewRequests             = 20
 	probePerRequest         = 2 * time.Millisecond
 	crowdedWait, crowdedFor = 500 * time.Millisecond, 10 * time.Second
+	// stoppedAfter is the silence after which a server's requests move, however many have lately.
+	stoppedAfter = crowdedWait + 200*time.Millisecond
 	// goneAfter is the silence after which requests that have nowhere else to go are given up.
 	goneAfter = 5 * time.Second
 	// maxProbation is how long a server that was away must answer before it is used again.
@@ -35,6 +37,7 @@ const (
 	slow
 	unready // it says so, refuses connections, or has only just come back
 	silent
+	stopped // silent for longer than load explains
 	gone
 )
 
@@ -118,6 +121,9 @@ func (h *health) judge(now time.Time) state {
 		return gone
 	case h.probing && now.Sub(h.probed) >= timeout && now.Sub(h.quiet) >= timeout:
 		h.failed(now)
+		if min(now.Sub(h.probed), now.Sub(h.quiet)) >= stoppedAfter+2*h.roundTrip {
+			return stopped
+		}
 		return silent
 	case !h.failedSince.IsZero() || now.Before(h.usableFrom):
 		return unready
@@ -170,7 +176,7 @@ type retryBudget struct {
 	at    time.Time
 }
 
-const retryBurst, retriesPerSecond, retriesPerRequest = 256, 100, 0.1
+const retryBurst, retriesPerSecond, retriesPerRequest = 256, 2, 0.05
 
 func (b *retryBudget) earn() { b.spent = max(0, b.spent-retriesPerRequest) }
 

@@ -108,7 +108,7 @@ func TestRetriesAreBoundedUntilRequestsOrTimeEarnMore(t *testing.T) {
 	expect(retryBurst)
 	now = now.Add(time.Second)
 	expect(retriesPerSecond)
-	for range 35 {
+	for range 70 {
 		b.earn()
 	}
 	expect(3)

@@ -185,7 +185,7 @@ func (p *Proxy) advance(ctx context.Context, a *routing) (changed <-chan struct{
 		hope = p.start(ctx, a, next, p.first)
 	case len(a.pending) == 0 && next.state < silent && (a.free || p.retries.spend(now)):
 		hope = p.start(ctx, a, next, p.retried)
-	case len(a.pending) > 0 && a.read && next.state < min(hope, silent) && (hope == gone || p.retries.spend(now)):
+	case len(a.pending) > 0 && a.read && next.state < min(hope, silent) && (hope >= stopped || p.retries.spend(now)):
 		hope = p.start(ctx, a, next, p.hedged)
 	}
 	if hope == gone {

@@ -149,6 +149,22 @@ func TestAReadGetsThroughAServersFailure(t *testing.T) {
 	}
 }
 
+func TestAReadLeavesAFrozenServerThoughTheBudgetIsSpent(t *testing.T) {
+	onNetwork(t, func(t *testing.T, n *network) {
+		_, first := n.query(1)
+		n.set(first, frozen)
+		began := time.Now()
+		var clients sync.WaitGroup
+		for range 2 * retryBurst {
+			clients.Go(func() { n.query(1) })
+		}
+		clients.Wait()
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the last took %s", took)
+		}
+	})
+}
+
 func TestBusyServersAreAskedOnce(t *testing.T) {
 	for _, m := range []mood{labouring, swamped} {
 		onNetwork(t, func(t *testing.T, n *network) {

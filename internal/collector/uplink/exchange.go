@@ -65,6 +65,8 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 	var (
 		finished = make(chan attempt, len(order))
 		hedge    = time.NewTicker(req.hedgeDelay)
+		probing  = time.NewTicker(probeEvery)
+		paid     bool // the latest attempt is a hedge, from the budget
 		tries    = maxTries
 		running  int
 		latest   *server
@@ -75,14 +77,18 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 		answers  = r.answers.Load()
 	)
 	defer hedge.Stop()
+	defer probing.Stop()
+	r.hedges.earn()
 	// Exchanges also fail while the servers answer, if one shard has lost two of them. Those two may come first.
 	if r.failing.Load() && !slices.ContainsFunc(order, func(s *server) bool { return s.silence() < stuckAfter }) {
 		tries--
 	}
+	canTry := func() bool { return len(order) > 0 && tries > 0 && (ctx.Err() == nil || latest == nil) }
 	tryNext := func() {
-		if len(order) == 0 || tries == 0 || ctx.Err() != nil && latest != nil {
+		if !canTry() {
 			return
 		}
+		paid = false
 		s := order[0]
 		order, latest, started, running, tries = order[1:], s, time.Now(), running+1, tries-1
 		hedge.Reset(max(req.hedgeDelay, req.first))
@@ -95,8 +101,19 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 	for tryNext(); running > 0; {
 		select {
 		case <-hedge.C:
-			if waited := time.Since(started); min(waited, latest.silence()) >= time.Duration(running)*req.hedgeDelay || waited >= stuckAfter {
+			waited := time.Since(started)
+			due := min(waited, latest.silence()) >= time.Duration(running)*req.hedgeDelay || waited >= stuckAfter
+			switch {
+			case !due || !canTry():
+			case latest.seemsDown(order):
 				tryNext()
+			case r.hedges.spend():
+				tryNext()
+				paid = true
+			}
+		case <-probing.C:
+			if s := latest; canTry() && r.hedges.isEmpty() && s.startProbe() {
+				wg.Go(func() { r.probe(ctx, s) })
 			}
 		case <-again:
 			order, failed, again = slices.Concat(order, failed), nil, nil
@@ -108,6 +125,9 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 				a.err = accept(a.reply)
 			}
 			if a.err == nil {
+				if paid && a.server == latest && time.Since(started) < silentAfter { // So load was not the cause.
+					r.hedges.refund()
+				}
 				r.answered(a.server)
 				return nil
 			}

@@ -21,6 +21,7 @@ type route struct {
 	servers *servers
 
 	usual, overQuota, held *lane
+	hedges                 hedgeBudget
 
 	turnover  atomic.Int64  // of the cluster, when it listed its servers
 	outdated  chan struct{} // it has grown since

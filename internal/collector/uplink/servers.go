@@ -23,15 +23,19 @@ import (
 const refreshEvery, ownersEvery = 2 * time.Minute, 5 * time.Second
 
 type server struct {
-	url       string
-	lastReply atomic.Pointer[time.Time]
-	receipt   atomic.Value // the last string that it gave
+	url                  string
+	lastReply            atomic.Pointer[time.Time]
+	lastProbe, lastReady atomic.Pointer[time.Time] // when one was sent, and when it said yes to one
+	receipt              atomic.Value              // the last string that it gave
 }
 
 func (s *server) heard() { s.lastReply.Store(new(time.Now())) }
 
-func (s *server) silence() time.Duration {
-	if last := s.lastReply.Load(); last != nil {
+func (s *server) silence() time.Duration { return since(&s.lastReply) }
+
+// since is as long as can be for what has never happened.
+func since(event *atomic.Pointer[time.Time]) time.Duration {
+	if last := event.Load(); last != nil {
 		return time.Since(*last)
 	}
 	return time.Duration(1<<63 - 1)

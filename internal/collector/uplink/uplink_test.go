@@ -36,6 +36,7 @@ type network struct {
 	requests   []string    // the host that each request with batches went to
 	joined     []string    // URLs, besides those of a, b and c
 	owners     [][]int     // by shard, if the cluster names them
+	batches    int         // in all requests
 	relayed    int         // batches that came to a host which does not own their shard
 	shown      []string    // the receipts of the last such request. Each is the name of the host that gave it
 	heldUp     holdup.List // by all reports
@@ -49,6 +50,7 @@ type condition struct {
 	status     int
 	outcome    batch.Outcome
 	clock      *told  // nil if it says nothing of the time
+	busy       bool   // it is ready, and says so without the delay
 	starting   bool   // it describes the cluster, but is not serving yet
 	revision   uint64 // the batch with this number waits five seconds for a lease, unless it is 0
 	receipt    string // if it is not the host's name
@@ -108,6 +110,9 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	if c.largeDelay > 0 && req.ContentLength > largeRequest {
 		c.delay = c.largeDelay
 	}
+	if c.busy && req.URL.Path == "/-/ready" {
+		c.delay = 0
+	}
 	pause.For(req.Context(), c.delay)
 	if req.Context().Err() != nil {
 		return nil, req.Context().Err()
@@ -134,6 +139,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 				return nil, err
 			}
 			n.mu.Lock()
+			n.batches++
 			if n.owners != nil && !slices.Contains(n.owners[batch.ShardOf(b.Producer, len(n.owners))], slices.Index(servers, "http://"+req.URL.Host)) {
 				n.relayed++
 			}
@@ -351,6 +357,50 @@ func TestARevisionDoesNotHoldUpTheOthersInItsRequest(t *testing.T) {
 		}
 		wg.Wait()
 	})
+}
+
+func TestOnlyTheHeldBatchOfAPushIsSentAgain(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		n.set(condition{revision: 3}, "a", "b", "c")
+		mustSave(t, u, 0) // The next two share a request.
+		n.batches = 0
+		n.take()
+		var wg sync.WaitGroup
+		wg.Go(func() { mustSave(t, u, 1) })
+		got, err := u.Send(t.Context(), [][]byte{numbered(2), numbered(3), numbered(4)})
+		wg.Wait()
+		want := []batch.Verdict{{Outcome: batch.Saved, Seq: 2}, {Outcome: batch.Saved, Seq: 3}, {Outcome: batch.Saved, Seq: 4}}
+		if later := len(n.take()) - 1; !slices.Equal(got, want) || later == 0 || n.batches != 4+later {
+			t.Errorf("got %v, %v, after %d batches and %d more requests", got, err, n.batches, later)
+		}
+	})
+}
+
+func TestAnOverloadedClusterGetsFewCopiesAndAFrozenServerIsStillLeftAsSoon(t *testing.T) {
+	for name, pace := range map[string]time.Duration{"a gateway": 200 * time.Millisecond, "a host": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+				const requests = 400
+				n.set(condition{delay: 7 * time.Second, busy: true}, "a", "b", "c")
+				var wg sync.WaitGroup
+				for range requests {
+					wg.Go(func() { mustSave(t, u, 1) })
+					time.Sleep(pace)
+				}
+				wg.Wait()
+				if copies := len(n.take()) - requests; copies > requests*6/100+hedgeBurst { // Asking for the list of servers earns a little too.
+					t.Errorf("%d requests had %d copies", requests, copies)
+				}
+				for u.first.hedges.spend() {
+				}
+				n.set(condition{}, "a", "b", "c")
+				n.set(paused, u.servers.fromPreferred()[0].url[len("http://"):])
+				if took := mustSave(t, u, 1); took > silentAfter+maxAllowance {
+					t.Errorf("with the budget spent, a frozen server costs %s", took)
+				}
+			})
+		})
+	}
 }
 
 func TestABusyServerIsNotHedged(t *testing.T) {
