@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/share"
+	"vouch/internal/wire/batch"
 )
 
 const (
@@ -25,6 +26,11 @@ const (
 	longestBacklogWait = 25 * time.Second
 	// A push that the cluster keeps for so long may leave its sender behind.
 	clusterSlow = 3 * time.Second
+	// A backlog that the cluster has caused may be the whole fleet's, for which backlogTurns would be less than the usual traffic.
+	// It gets one more turn for each of its pushes that is saved within clusterPrompt, and loses one for each that is not.
+	clusterPrompt = 500 * time.Millisecond
+	// troubleOver is how long after the last such push, or failure, a backlog is no longer put down to the cluster.
+	troubleOver = 30 * time.Second
 	// A sender's usual delay falls at once, and rises by one second in this many.
 	delayRisesSlower = 10
 )
@@ -41,11 +47,15 @@ const (
 type backlogs struct {
 	maxBytes int // of the pushes that wait
 
-	mu      sync.Mutex       // guards the rest
-	senders map[uint64]delay // by their first producers
-	sending int
-	waiting share.Queue[chan struct{}]
-	since   time.Time // the turns have been doubling
+	mu        sync.Mutex       // guards the rest
+	senders   map[uint64]delay // by their first producers
+	sending   int
+	waiting   share.Queue[chan struct{}]
+	since     time.Time // the turns have been doubling
+	lastSaved time.Time // of a push that had a turn
+
+	trouble batch.Span // from the cluster's first failure to the latest, or to the latest push of the backlogs that those caused
+	extra   int        // turns for those backlogs
 }
 
 // A delay is how late a sender's pushes usually are, as of a time.
@@ -55,14 +65,20 @@ type delay struct {
 }
 
 // await returns when a push may be sent, with the context for that. The caller calls done once it has its verdicts.
-func (b *backlogs) await(ctx context.Context, producer string, now, newest int64, bytes int) (sending context.Context, done func()) {
+func (b *backlogs) await(ctx context.Context, producer string, now, newest int64, bytes int) (sending context.Context, done func(saved bool)) {
 	b.mu.Lock()
 	if b.lateness(producer, now, newest) < backlogAfter {
 		b.mu.Unlock()
-		return ctx, func() {}
+		return ctx, func(bool) {}
 	}
 	if b.waiting.Len() == 0 {
 		b.narrow()
+	}
+	ours := b.isOurs(now, newest)
+	if ours {
+		b.trouble.To = now
+	} else if !b.inTrouble(now) {
+		b.extra = 0
 	}
 	turn := make(chan struct{})
 	b.waiting.Push(turn, share.Rank{Bytes: -float64(newest)}, bytes)
@@ -84,10 +100,21 @@ func (b *backlogs) await(ctx context.Context, producer string, now, newest int64
 		})
 		b.mu.Unlock()
 	}
-	return uplink.AsBacklog(ctx), func() {
+	began := time.Now()
+	return uplink.AsBacklog(ctx), func(saved bool) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.sending--
+		if saved {
+			b.lastSaved = time.Now()
+		} else if time.Since(b.lastSaved) > widenEvery/2 { // A line that lasts through an outage is no reason for more turns after it.
+			b.since = time.Now()
+		}
+		if prompt := saved && time.Since(began) < clusterPrompt; !ours || !prompt {
+			b.extra = max(0, b.extra-1)
+		} else if b.waiting.Len() > 0 {
+			b.extra++
+		}
 		b.dispatch()
 	}
 }
@@ -107,14 +134,31 @@ func (b *backlogs) lateness(producer string, now, newest int64) time.Duration {
 	return age - usual
 }
 
-// sent follows every push. If the cluster has failed it or been slow, the backlogs to come are our own doing, and
-// their producers are not absent. They must not become so by waiting here.
-func (b *backlogs) sent(took time.Duration, failed bool) {
-	if failed || took > clusterSlow {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.senders = nil
+// sent follows every push. If the cluster has failed it or been slow, the backlogs to come are our own doing.
+func (b *backlogs) sent(now int64, took time.Duration, failed bool) {
+	if !failed && took <= clusterSlow {
+		return
 	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.inTrouble(now) {
+		b.trouble.From = now - took.Milliseconds()
+	}
+	b.trouble.To = now
+}
+
+func (b *backlogs) inTrouble(now int64) bool { return now < b.trouble.To+troubleOver.Milliseconds() }
+
+// isOurs reports whether a late push's sender was on time until the cluster's trouble began.
+func (b *backlogs) isOurs(now, newest int64) bool {
+	return b.inTrouble(now) && newest > b.trouble.From-backlogAfter.Milliseconds()
+}
+
+// causedByCluster is isOurs for a caller without the lock. Such a push's producers are not absent, and must not become so by waiting here.
+func (b *backlogs) causedByCluster(now, newest int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.isOurs(now, newest)
 }
 
 // narrow takes back the doublings that are not in use. Taking back the others would put the senders that have just
@@ -127,7 +171,7 @@ func (b *backlogs) narrow() {
 }
 
 func (b *backlogs) dispatch() {
-	for b.sending < backlogTurns<<min(time.Since(b.since)/widenEvery, 20) && b.waiting.Len() > 0 {
+	for b.sending < b.extra+backlogTurns<<min(time.Since(b.since)/widenEvery, 20) && b.waiting.Len() > 0 {
 		b.start(b.waiting.Pop())
 	}
 }

@@ -21,7 +21,7 @@ func returning(t *testing.T, b *backlogs, hosts int, roundTrip, delay, silence t
 			time.Sleep(time.Duration(host) * time.Millisecond)
 			scraped := time.Now().Add(-delay)
 			_, done := b.await(t.Context(), fmt.Sprint(host), time.Now().UnixMilli(), scraped.UnixMilli(), 1)
-			done()
+			done(true)
 			time.Sleep(silence)
 			for sent := 0; time.Since(scraped) > delay+scrapeEvery && sent < 1000; sent++ {
 				scraped = scraped.Add(scrapeEvery)
@@ -34,7 +34,7 @@ func returning(t *testing.T, b *backlogs, hosts int, roundTrip, delay, silence t
 				most, longest = max(most, underWay), max(longest, time.Since(began))
 				mu.Unlock()
 				time.Sleep(roundTrip)
-				done()
+				done(true)
 				time.Sleep(time.Millisecond)
 			}
 			mu.Lock()
@@ -81,12 +81,39 @@ func TestNoPushWaitsLongOrForBeingAsLateAsUsual(t *testing.T) {
 	})
 }
 
-func TestABacklogThatTheClusterHasCausedDoesNotWait(t *testing.T) {
+// failing has the cluster fail a push every second, for so long.
+func failing(b *backlogs, outage time.Duration) {
+	for at := time.Second; at <= outage; at += time.Second {
+		time.AfterFunc(at, func() { b.sent(time.Now().UnixMilli(), near, true) })
+	}
+}
+
+func TestAfterAnOutageAClusterThatKeepsUpIsNotHeldBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &backlogs{maxBytes: 1 << 20}
-		time.AfterFunc(30*time.Second, func() { b.sent(near, true) })
-		if _, longest := returning(t, b, 300, near, 0, time.Minute); longest != 0 {
-			t.Errorf("a push waited for %s", longest)
+		b, began := &backlogs{maxBytes: 1 << 20}, time.Now()
+		failing(b, time.Minute)
+		_, longest := returning(t, b, 900, near, 0, time.Minute)
+		if took := time.Since(began) - time.Minute; longest > 10*near || took > 1500*time.Millisecond { // With no line it takes 1.2 s.
+			t.Errorf("it took %s, and a push waited for %s", took, longest)
 		}
 	})
+}
+
+func TestAfterAnOutageASlowClusterGetsAFewSendersAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &backlogs{maxBytes: 1 << 20}
+		failing(b, time.Minute)
+		if most, _ := returning(t, b, 160, clusterPrompt+near, 0, time.Minute); most > 3*backlogTurns {
+			t.Errorf("%d hosts were catching up at once", most)
+		}
+	})
+}
+
+func TestOnlyASenderThatWasOnTimeHasTheClusterToBlame(t *testing.T) {
+	const began = 1_800_000_000_000
+	var b backlogs
+	b.sent(began, near, true)
+	if !b.causedByCluster(began+20_000, began-5000) || b.causedByCluster(began+20_000, began-60_000) || b.causedByCluster(began+60_000, began) {
+		t.Error("a backlog from before the failure, or from long after it, is put down to the cluster, or one from then is not")
+	}
 }

@@ -64,13 +64,15 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	defer out.release()
 	r.beginWaiting(ctx, out)
 	defer r.endWaiting(out)
+	result := result{refusals: out.refusals}
 	if out.newest > 0 && len(out.batches) > 0 {
 		r.cluster.Clock().NotePush(out.newest)
-		var done func()
+		var done func(saved bool)
+		out.inLine.Store(true)
 		ctx, done = r.backlogs.await(ctx, out.batches[0].producer, r.cluster.Clock().Now().UnixMilli(), out.newest, pushOverhead+len(body)+out.bytes)
-		defer done()
+		out.inLine.Store(false)
+		defer func() { done(result.decided) }()
 	}
-	result := result{refusals: out.refusals}
 	if err := r.send(ctx, out, held, &result); err != nil {
 		return result.saved, err
 	}
@@ -82,6 +84,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 			return result.saved, err
 		}
 	}
+	result.decided = true
 	return result.saved, result.err()
 }
 
@@ -154,6 +157,7 @@ func (r *receiver) currentSettings() Settings {
 type result struct {
 	refusals
 	saved     counts
+	decided   bool            // nothing has to be sent again
 	forgotten map[string]bool // producers whose shards asked for their series lists
 }
 
@@ -164,7 +168,7 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 	began := time.Now()
 	verdicts, err := r.cluster.Send(ctx, out.encoded)
 	defer func() {
-		r.backlogs.sent(time.Since(began), err != nil && ctx.Err() == nil)
+		r.backlogs.sent(r.cluster.Clock().Now().UnixMilli(), time.Since(began), err != nil && ctx.Err() == nil)
 		if err != nil {
 			r.heldUp(ctx, out.newest, r.othersWait(ctx, out, verdicts))
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/holdup"
 )
 
@@ -54,11 +55,21 @@ func (r *receiver) reportStuck() {
 	defer w.mu.Unlock()
 	for out, push := range w.pushes {
 		if time.Since(push.since) >= stuckAfter {
-			r.heldUp(push.ctx, out.newest, false)
+			r.heldUp(push.ctx, out.newest, r.isAwaited(push.ctx, out))
 		}
 	}
 	w.watched = len(w.pushes) > 0
 	if w.watched {
 		time.AfterFunc(time.Second, r.reportStuck)
 	}
+}
+
+// isAwaited reports whether answers are to wait for a stuck push's hosts. They would if it were not for the line of backlogs,
+// since the shards would then see it making up ground after their own trouble. A few hosts may not keep answers waiting.
+func (r *receiver) isAwaited(ctx context.Context, out *outgoing) bool {
+	if !out.inLine.Load() || !r.backlogs.causedByCluster(r.cluster.Clock().Now().UnixMilli(), out.newest) {
+		return false
+	}
+	grant := access.GrantOf(ctx)
+	return grant.Has(access.Write) || r.crowd.Refuse(grant.Producer, time.Since(r.started))
 }

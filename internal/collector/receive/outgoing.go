@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 
@@ -20,6 +21,8 @@ type outgoing struct {
 	bytes   int
 	newest  int64  // the time of its newest sample
 	room    []byte // has the latest of encoded
+
+	inLine atomic.Bool // it is part of a backlog, and waits for its turn
 }
 
 // mostReused is the size of the batches of a usual push of 2,000 samples in small pieces, with room to spare.

@@ -114,7 +114,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 			overload := r.crowdedOut(req, body != nil)
 			r.heldUp(ctx, 0, overload)
 			if overload {
-				r.backlogs.sent(0, true)
+				r.backlogs.sent(r.cluster.Clock().Now().UnixMilli(), 0, true)
 			}
 		}
 		if proto.report != nil {
