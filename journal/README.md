@@ -83,6 +83,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [lists](lists.md): Grafana's lists of values
 - [exact-budget](exact-budget.md): who gets the exact path
 - [exact-path](exact-path.md): reading raw samples on other servers, and faster
+- [cold-queries](cold-queries.md): label values without a walk over all series, and idle cores for one large query
 - [replies](replies.md): writing JSON fast, and byte for byte
 - [forwarding](forwarding.md): what a server does until it is ready
 - [read-proxy](read-proxy.md): one URL for queries, through a server's failure

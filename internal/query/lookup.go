@@ -14,7 +14,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
@@ -159,14 +158,9 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 	if err := meter.Of(ctx).Admit(ctx, smallLookup); err != nil {
 		return nil, err
 	}
-	var ready []roster.Selector
-	for _, matchers := range selectors {
-		ready = append(ready, roster.NewSelector(matchers))
-	}
-	scopes := make([]*roster.Scope, len(shards))
+	scopes := e.cache.selectorStates.ofLookup(selectors).scopesFor(len(shards))
 	var cost atomic.Int64
 	err = spread(ctx, len(shards), func(int) bool { return false }, e.cfg.Budget, func(ctx context.Context, i int) error {
-		scopes[i] = roster.NewScope(ready)
 		if err := scopes[i].Fill(ctx, shards[i].Roster()); err != nil {
 			return err
 		}

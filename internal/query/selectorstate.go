@@ -2,11 +2,15 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"weak"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/query/coverage"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 )
 
@@ -36,6 +40,29 @@ func (a *selectorState) scopesFor(shards int) []*roster.Scope {
 type selectorStates struct {
 	mu     sync.Mutex
 	byText map[string]weak.Pointer[selectorState]
+
+	// A lookup has no prepared query, but a dashboard's variables repeat theirs. So the latest are kept here.
+	lookedUp [64]*selectorState
+	next     int
+}
+
+// ofLookup is like of. It keeps no selectors that may be large.
+func (all *selectorStates) ofLookup(selectors [][]*labels.Matcher) *selectorState {
+	var ready []roster.Selector
+	for _, matchers := range selectors {
+		ready = append(ready, roster.NewSelector(matchers))
+	}
+	if len(selectors) != 1 || meter.MayBeSlow(selectors[0]) {
+		return &selectorState{selectors: ready}
+	}
+	state := all.of(ready)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if !slices.Contains(all.lookedUp[:], state) {
+		all.lookedUp[all.next] = state
+		all.next = (all.next + 1) % len(all.lookedUp)
+	}
+	return state
 }
 
 func (all *selectorStates) of(selectors []roster.Selector) *selectorState {

@@ -92,13 +92,13 @@ func borrow(helper *exact.Budget, jobs chan int, allTaken <-chan struct{}, worke
 	}
 }
 
-// helperFor lends cores only to work that they can finish while somebody is still looking.
+// helperFor lends cores only to work that they can finish while somebody is still looking, or that keeps nobody from them.
 func (a *attempt) helperFor(work int64) *exact.Budget {
 	most := int64(60_000_000)
 	if a.looksAtWeeks() { // People wait longer for weeks, and do not refresh them every few seconds.
 		most *= 4
 	}
-	if work > most {
+	if work > most && (a.cfg.Budget == nil || !a.cfg.Budget.IsIdle()) {
 		return nil
 	}
 	return a.cfg.Budget

@@ -214,7 +214,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	})
 	// Where a server has every shard, a recurring query makes its own summaries, and need not give way to the backfill.
 	cfg.Exact.Backfilling = func() bool { return cores.Wanted() && len(s.members.all()) > placement.Replicas }
-	cfg.Exact.FirstTimers, cfg.Exact.Busy = max(1, runtime.GOMAXPROCS(0)-1), cores.Busy
+	cfg.Exact.FirstTimers = max(1, runtime.GOMAXPROCS(0)-1)
+	cfg.Exact.Busy = cores.Busy
+	cfg.Exact.Idle = cores.Idle
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, OtherStreams: []string{control.Stream, ruler.Stream},

@@ -12,6 +12,19 @@ func TestABusyServerLendsNothing(t *testing.T) {
 	}
 }
 
+func TestAnIdleServerLendsAllButOneCore(t *testing.T) {
+	for idle, want := range map[int]int{1: 2, 3: 2, 7: 6} {
+		b := NewBudget(Config{Slots: 1, Reserve: 2, Idle: func() int { return idle }})
+		lent := 0
+		for _, ok := b.Borrow(); ok; _, ok = b.Borrow() {
+			lent++
+		}
+		if lent != want || b.IsIdle() != (want > 2) {
+			t.Errorf("with %d idle cores it lends %d, and IsIdle is %t", idle, lent, b.IsIdle())
+		}
+	}
+}
+
 func TestTheReserveIsLentOnlyWhileTheQueueIsShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBudget(Config{Slots: 3, Reserve: 2})

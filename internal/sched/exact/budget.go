@@ -66,6 +66,8 @@ type Config struct {
 	Backfilling func() bool
 	// Busy, if not nil, reports whether the server has no core to lend.
 	Busy func() bool
+	// Idle, if not nil, counts the cores that nothing uses. While no query waits, those that run may borrow all but one.
+	Idle func() int
 }
 
 // A Budget decides when exact queries run. It is safe for concurrent use.
@@ -194,9 +196,10 @@ func (b *Budget) Borrow() (release func(), ok bool) {
 	} else if release, ok = b.takeIdle(); ok {
 		return release, true
 	}
+	reserve := max(b.scheduler.Reserve, b.idleCores())
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.lent >= b.scheduler.Reserve || b.scheduler.waiting() > shortQueue {
+	if b.lent >= reserve || b.scheduler.waiting() > shortQueue {
 		return nil, false
 	}
 	b.lent++
@@ -205,6 +208,23 @@ func (b *Budget) Borrow() (release func(), ok bool) {
 		defer b.mu.Unlock()
 		b.lent--
 	}, true
+}
+
+// IsIdle reports whether no query waits, and the server has more cores to spare than its reserve.
+func (b *Budget) IsIdle() bool { return b.idleCores() > b.scheduler.Reserve }
+
+// idleCores leaves one for the network.
+func (b *Budget) idleCores() int {
+	if b.scheduler.Idle == nil {
+		return 0
+	}
+	idle := b.scheduler.Idle()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.scheduler.waiting() > 0 {
+		return 0
+	}
+	return idle - 1
 }
 
 // takeIdle never takes a slot that anyone is waiting for.

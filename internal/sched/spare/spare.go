@@ -40,6 +40,7 @@ type Cores struct {
 	paid    time.Duration // when credit was last settled
 	running int
 	busy    bool
+	idle    float64       // cores that nothing has lately used
 	wanted  time.Duration // until when somebody is taken to have more work
 
 	measured, usedThen time.Duration
@@ -107,6 +108,7 @@ func (c *Cores) measure(now time.Duration) {
 	used := c.used()
 	others := float64(used-c.usedThen-c.spent) / float64(elapsed)
 	c.rate, c.busy = max(least*c.cores, most*c.cores-max(0, others)), others > most*c.cores
+	c.idle = c.cores - float64(used-c.usedThen)/float64(elapsed)
 	if c.pressed != nil && c.pressed() {
 		c.rate = max(c.rate, leastIfPressed*c.cores)
 	}
@@ -119,6 +121,14 @@ func (c *Cores) Busy() bool {
 	defer c.mu.Unlock()
 	c.measure(c.settle())
 	return c.busy
+}
+
+// Idle counts the whole cores that the process has lately left unused.
+func (c *Cores) Idle() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.measure(c.settle())
+	return int(c.idle)
 }
 
 func (c *Cores) end() {

@@ -1,0 +1,36 @@
+# Cold queries and lookups
+
+## The problem
+
+Beside VictoriaMetrics and Prometheus, with 1.13 million series, the values of `instance` took us 150 ms and them 71 and 3. Our three slowest exact queries took up to 4.3 s, and used 1.1 cores of 8.
+
+## Lookups
+
+A profile had two costs. The raw store's catalog listed every matching series, only to read a few labels. And each roster matched the selector against every series, only to estimate the cost.
+
+| option | verdict |
+| --- | --- |
+| An inverted index, as Prometheus has | Not built. It takes memory for each label of each series, and does not know their times. |
+| **Stop at a producer's first match if the label is common to it, and pass over shapes that are listed already** | Chosen. It needs no memory. |
+| **Keep the scopes of the last 64 selectors**, which then follow the rosters' changes | Chosen. A dashboard's variables repeat. |
+
+These are from `tools/bench/cold` on one server with 5,000 hosts, in ms: the median of 15, and the least. The machine's 32 cores had a load of 70 to 140 from other work, and the builds were not alternated three times.
+
+| | before | with the catalog's change | and kept scopes |
+| --- | --- | --- | --- |
+| values of `instance` | 34, 21 | 8.9, 6.6 | 9.8, 7.6 |
+| those of one metric | 29, 23 | 23, 19 | 15, 10 |
+| values of `handler` in one metric | 31, 24 | 23, 12 | 15, 7.0 |
+| metric names | 24, 21 | 19, 10 | 25, 17 |
+| label names | 29, 19 | 16, 8.6 | 17, 9.8 |
+| 1,111 series by a regex | 16, 12 | 14, 11 | 12, 8.9 |
+
+Names still take a pass over four bytes a series. Producers with equal lists of shapes could share that.
+
+## Exact queries
+
+A query of over 60 million samples could borrow no core, since [one such had once filled a server in an incident](incident.md). Smaller ones could have half of the cores at most.
+Now any query may borrow the cores that the process has left idle in the last 50 ms, less one, while no other query waits. It gives each back after one shard's work.
+
+In one run each on 8 threads, at a load of about 70, a quantile over 25 minutes went from 2.4 s to 0.93. The other six did not change beyond the noise. An instant `topk`, the join and the count by name took 1.6 to 2.4 s, and were not profiled.
+No peer was run beside this.
