@@ -32,7 +32,7 @@ The samples differ from row to row, and each row includes those above it.
 | A relabelled `up` keeps its interval, and a target that may have been replaced is named | of 1,500 each: `turns` 11 to 0, doubles in `imports` 25 to 0 |
 | A head start ends at the metric's next published marker | relabelling behind a Pushgateway: 3 to 0 of 576, from 32 at the outset |
 | A lane that is catching up yields no series; a short hole counts even where the lane had missed a sample | 8 of the 9 in a fresh 31,500 |
-| A gap before the proof of an end counts; a marker at the same time ends a head start; a marker replaces an inherited break | the last few, of about 1 in 10,000 |
+| A gap before the proof of an end counts; a marker at the same time ends a head start; a marker replaces an inherited break; a late value that waits to fill a hole is named | the last few, of about 1 in 10,000 |
 
 ## Wrong guesses
 

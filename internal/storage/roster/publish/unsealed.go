@@ -31,7 +31,8 @@ func (s *Splice) Unsealed(i int32) int64 {
 	}
 	c := &s.columns[i]
 	for _, w := range c.waiting {
-		if !w.marker && !w.holds && c.isTurn(w.t, cmp.Or(s.source.Standing(w.lane, i).Interval, c.group.interval())) {
+		mayFillHole := w.t < c.since
+		if !w.marker && !w.holds && (mayFillHole || c.isTurn(w.t, cmp.Or(s.source.Standing(w.lane, i).Interval, c.group.interval()))) {
 			return w.t
 		}
 	}
