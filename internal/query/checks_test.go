@@ -133,28 +133,30 @@ func manySeries(t *testing.T, r *querytest.Rig, host string, from int64, values 
 	r.Push(querytest.Series(t, from, 5*time.Minute, text.String())...)
 }
 
-func TestMuchIsComputedOnlyForAClientThatTakesExactAnswersAndIsThenKept(t *testing.T) {
+func TestALargeBackfillIsNotWaitedForButALargeRepairIs(t *testing.T) {
 	r, g := querytest.New(t, 1, epoch), engine.Grid{Start: epoch - 40*minute, End: epoch, Step: step}
-	ask := func(source certificate.Source, cut, failed string) string {
+	ask := func(source certificate.Source, cut, failed string, answeredFrom certificate.Source) string {
 		t.Helper()
-		a, _ := r.Ask(`sum(many)`, g, querytest.From(source), func(r *query.Request) { r.Cut = cut })
-		if got := strings.Join(failedChecks(a), " "); got != failed || failed == "" && a.Certificate.Source != certificate.Summary {
-			t.Fatalf("from %s, the checks %q failed, want %q: %+v", source, got, failed, a.Certificate)
+		a, err := r.Ask(`sum(many)`, g, querytest.From(source), func(r *query.Request) { r.Cut = cut })
+		if got := strings.Join(failedChecks(a), " "); got != failed || a.Certificate.Source != answeredFrom {
+			t.Fatalf("from %s, the checks %q failed, want %q: %v, %+v", source, got, failed, err, a.Certificate)
 		}
 		return a.Certificate.Cut
 	}
 	manySeries(t, r, "a", g.Start, "1x8")
 	r.SetPlan(plan.Query{Expr: `sum(many)`, Range: time.Hour})
-	ask(certificate.Summary, "", "range")
-	ask(certificate.Auto, "", "")
-	cut := ask(certificate.Summary, "", "")
+	ask(certificate.Summary, "", "range", "")
+	ask(certificate.Auto, "", "range", certificate.Exact)
+	r.Backfill()
+	cut := ask(certificate.Summary, "", "", certificate.Summary)
 
-	manySeries(t, r, "a", g.Start+1, "2x7")
-	ask(certificate.Summary, "", "sequence")
-	ask(certificate.Auto, "", "")
-	ask(certificate.Summary, cut, "sequence")
-	ask(certificate.Auto, cut, "")
-	ask(certificate.Summary, "", "") // The earlier cut has not replaced what was kept.
+	manySeries(t, r, "a", g.Start+150_000, "2x7")
+	ask(certificate.Auto, "", "", certificate.Summary)
+	ask(certificate.Summary, cut, "", certificate.Summary) // What the repair has replaced is kept for a while.
+	r.Advance(25 * time.Second)
+	r.Backfill()
+	ask(certificate.Summary, cut, "sequence", "")
+	ask(certificate.Auto, cut, "sequence", certificate.Exact)
 }
 
 func TestCompleteCheck(t *testing.T) {

@@ -144,14 +144,13 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 		return nil
 	}
 	if a.req.Cut == "" {
-		a.cut = cut{history: a.history, positions: a.sharedCut, taken: a.now, ceiling: batch.Forever}
-		if a.sharedCut == nil {
-			a.cut.positions = a.positions()
+		a.cut = cut{history: a.history, positions: a.newCut(), taken: a.now, ceiling: batch.Forever}
+		if a.wait.stopBefore != 0 {
+			a.cut.ceiling = a.wait.stopBefore - 1
 		}
 		if a.rules != nil {
 			a.cut.rules = a.rules.Position
 		}
-		a.sharedCut = nil
 		return nil
 	}
 	if a.cut, err = parseCut(a.req.Cut, len(a.shards)); errors.Is(err, errOlderCut) {

@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -159,20 +158,6 @@ func TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead(t *testing.T) {
 	check("one of its samples", false)
 }
 
-// interrupted runs a function at its second Err, which a read asks for between one producer and the next.
-type interrupted struct {
-	context.Context
-	calls int
-	by    func()
-}
-
-func (c *interrupted) Err() error {
-	if c.calls++; c.calls == 2 {
-		c.by()
-	}
-	return c.Context.Err()
-}
-
 func TestSummariesThatADeletionOvertakesAreNotGiven(t *testing.T) {
 	for selector, whole := range map[string]bool{`x`: false, `y`: true} {
 		r, q := querytest.New(t, 1, epoch), plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Minute}
@@ -180,13 +165,20 @@ func TestSummariesThatADeletionOvertakesAreNotGiven(t *testing.T) {
 			r.Push(querytest.Series(t, epoch, 0, fmt.Sprintf("x{instance='%d'} 1\ny{instance='%[1]d'} 1", host))...)
 		}
 		r.SetPlan(q)
-		ctx := &interrupted{Context: t.Context(), by: func() { r.Delete(selector, batch.Span{From: batch.Never, To: batch.Forever}) }}
+		summaries, before := r.Shards[0].Tables(), r.Shards[0].Position()
+		job := summaries.History().Start()
+		job.Step()
+		r.Delete(selector, batch.Span{From: batch.Never, To: batch.Forever})
+		steps := 1
+		for job.Step() {
+			steps++
+		}
 		ask := tables.ReadRequest{View: plan.Build(1, []plan.Query{q}, querytest.Label, nil).Entries[0].ID,
-			Grid: engine.Grid{Start: epoch, End: epoch, Step: step}, MayWork: tables.SmallWork, MayDefer: batch.Forever}
+			Grid: engine.Grid{Start: epoch, End: epoch, Step: step}, MayDefer: batch.Forever}
 		var x tables.ReadResponse
 		x.Reset()
-		if err := r.Shards[0].Tables().Read(ctx, &ask, r.Shards[0].Position(), &x); err != nil || ctx.calls < 3 || x.Whole() != whole {
-			t.Errorf("after deleting %s at turn 2 of %d: %+v, %v", selector, ctx.calls, x, err)
+		if err := summaries.Read(&ask, before, &x); err != nil || steps < 3 || x.Whole() != whole {
+			t.Errorf("after deleting %s at turn 2 of %d: %+v, %v", selector, steps, x, err)
 		}
 	}
 }

@@ -64,10 +64,7 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 	}
 	var annos []partial.Annotation
 	if e.ReadSteps > 0 {
-		mayDefer := e.Asked - e.MaxStaleness.Milliseconds() + grain
-		if a.req.Cut != "" || a.doubt.reason() != "" {
-			mayDefer = batch.Forever
-		}
+		mayDefer := a.mayDefer(grain)
 		if a.leavesToPrefetcher(m, mayDefer) {
 			return a.fresh.Start, nil
 		}

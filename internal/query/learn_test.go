@@ -72,6 +72,7 @@ func newLearner(t *testing.T) *learner {
 	t.Cleanup(running.Wait)
 	l = &learner{Rig: querytest.New(t, 2, now), control: c, series: requests(t, 0, 40, now-3600_000, 400)}
 	l.Engine = query.New(query.Config{
+		Summarize:     l.ServeReaders,
 		ProducerLabel: querytest.Label, Plan: c.Plan, Saw: c.Saw, WhyDropped: c.WhyDropped, Budget: exact.NewBudget(exact.Config{}),
 		Shards: func(context.Context) ([]shard.Reader, error) { return l.Readers(), nil },
 	})

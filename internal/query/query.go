@@ -62,6 +62,8 @@ type Config struct {
 	Memory memory.Size
 	// MostRecalled, if not nil, lowers the bound mostRecalled, so that a small fleet can reach it.
 	MostRecalled func() int64
+	// Summarize, if not nil, is called in place of waiting for the shards' writers, where time is simulated.
+	Summarize func()
 	// Now is time.Now, unless time is simulated.
 	Now func() time.Time
 }
@@ -115,9 +117,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 }
 
 func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
-	a := e.newAttempt(req)
-	a.doubt = doubtOf(ctx)
-	err := a.run(ctx)
+	a, err := e.attemptUntilServed(ctx, req)
 	c := &a.answer.Certificate
 	if refused, ok := errors.AsType[*refusal.Error](err); ok {
 		c.Refused = refused.Reason
@@ -178,7 +178,8 @@ type attempt struct {
 
 	cutState
 	ruleState
-	sharedCut  []uint64    // the positions that the next cut is to have, if not the newest
+	wait       waitState
+	adHoc      bool        // the plan is the query's own
 	grid       engine.Grid // the request's, up to the watermark
 	fresh      engine.Grid // the end of it that no results cache has
 	every      int64       // between the steps that it can have
@@ -242,6 +243,9 @@ func (a *attempt) answerRequest(ctx context.Context) (err error) {
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
 	a.answer.Certificate.Plan = a.plan.Version
 	a.showAllSent()
+	if err = a.awaitServed(ctx); err != nil {
+		return err
+	}
 	if err = a.fromBestSource(ctx); err == nil && a.inReading() {
 		a.describeReading()
 	}
@@ -275,6 +279,7 @@ func (a *attempt) fromBestSource(ctx context.Context) error {
 			return err
 		}
 	}
+	a.wait.arrived = nil // Raw samples are always served.
 	return a.fromRaw(ctx)
 }
 

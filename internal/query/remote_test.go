@@ -86,6 +86,7 @@ func newSpreadRig(t *testing.T, shards int, now int64) *spreadRig {
 func (r *spreadRig) engine(shards func(context.Context) ([]shard.Reader, error)) *query.Engine {
 	empty := plan.Build(0, nil, querytest.Label, nil)
 	return query.New(query.Config{
+		Summarize:     r.ServeReaders,
 		ProducerLabel: querytest.Label, Shards: shards, Plan: func() *plan.Plan { return empty },
 		Budget: exact.NewBudget(exact.Config{Slots: 4}), Now: func() time.Time { return time.UnixMilli(r.Now()) },
 	})

@@ -141,27 +141,37 @@ func (q *prepared) countWithoutResults() {
 }
 
 // lock waits for the other viewers of a panel. If one of them has meanwhile fixed a cut that has all that this
-// request must see, the request takes that cut too. So late samples cost a crowd one repair, not one each.
+// request must see, the request takes that cut too. So late samples cost a crowd one reading of the revised steps, not one each.
 //
 // If one of them has failed, it reports false and holds no lock. The request will most likely fail too, and
 // viewers who did so one after another would come faster than they left.
 func (a *attempt) lock(m *resultsCache) bool {
 	if m.mu.TryLock() {
+		a.keepUpWith(m)
 		return true
 	}
-	arrived, failures := a.positions(), m.failures.Load()
+	if a.wait.arrived == nil {
+		a.wait.arrived = a.positions()
+	}
+	failures := m.failures.Load()
 	m.mu.Lock()
 	if m.failures.Load() != failures {
 		m.mu.Unlock()
 		return false
 	}
-	for i, now := range a.positions() {
-		if m.positions == nil || m.positions[i] < arrived[i] || m.positions[i] > now {
-			return true
-		}
-	}
-	a.sharedCut = m.positions
+	a.keepUpWith(m)
 	return true
+}
+
+// keepUpWith keeps the cut from being older than that of a results cache, whose points would then be lost.
+func (a *attempt) keepUpWith(m *resultsCache) {
+	if a.wait.arrived == nil || m.positions == nil {
+		return
+	}
+	a.wait.arrived = slices.Clone(a.wait.arrived)
+	for i, position := range m.positions {
+		a.wait.arrived[i] = max(a.wait.arrived[i], min(position, a.shards[i].Position()))
+	}
 }
 
 func (m *resultsCache) unlock(failed bool) {
@@ -297,7 +307,10 @@ func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 			return 0
 		}
 		r := a.shards[i].Roster()
-		stable = min(stable, r.FirstAdded(scope, m.positions[i]), r.FirstDeleted(scope, m.positions[i], readsAfter))
+		if m.positions[i] < a.cut.positions[i] {
+			stable = min(stable, r.FirstAdded(scope, m.positions[i]))
+		}
+		stable = min(stable, r.FirstDeleted(scope, m.positions[i], readsAfter))
 		proof.Revisions.Consulted++
 	}
 	proof.Revisions.Needed, proof.FirstRevised = len(a.shards), stable

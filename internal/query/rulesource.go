@@ -140,6 +140,7 @@ func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recordin
 	req.Limit, req.Lookback, req.Full = 0, 0, false
 	a := outer.Engine.newAttempt(req)
 	a.query, a.shards, a.now = q, outer.shards, outer.now
+	a.wait = waitState{left: outer.wait.left, fixed: outer.wait.fixed}
 	a.ruleState = ruleState{rules: outer.rules, source: s, nested: true}
 	return a
 }

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -16,6 +18,8 @@ const (
 	// worthKeeping is the estimate, in samples, from which a query's work is kept in case it comes again.
 	// Below it, the exact path takes a few milliseconds.
 	worthKeeping = 200_000
+	// smallWork is what such a query may compute without a turn in the exact budget, as its refreshes do.
+	smallWork = 500_000
 	// longestUnplanned bounds the range of such a query, unless it is answered from stored aggregates.
 	longestUnplanned = 24 * time.Hour
 )
@@ -51,8 +55,9 @@ func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) 
 	}
 	real, checks := a.plan, a.answer.Certificate.Checks
 	a.plan, a.answer.Certificate.Checks = p, nil
+	a.adHoc = true
 	failure, err = a.try(ctx)
-	a.plan = real
+	a.plan, a.adHoc = real, false
 	if failure != nil && err == nil {
 		a.answer.Certificate.Checks = checks
 		return false, nil
@@ -83,4 +88,73 @@ func (a *attempt) adHocPlanFor(q plan.Query) *plan.Plan {
 	d := &adHocPlan{q, plan.Build(a.plan.Version, []plan.Query{q}, a.cfg.ProducerLabel, nil)}
 	a.query.adHocPlan.Store(d)
 	return d.Plan
+}
+
+// workToSupply returns what the shards would have to compute for the summaries to answer, or 0 if they are not to.
+func (a *attempt) workToSupply() (work int64) {
+	if !a.adHoc || a.anyElsewhere() {
+		return 0
+	}
+	for i := range a.scratch.responses {
+		x := &a.scratch.responses[i]
+		work += x.Work
+		if !x.Whole() && x.Work == 0 {
+			return 0
+		}
+	}
+	return work
+}
+
+// worthSupplying is false where the exact path is far cheaper, as it is for steps that lie far apart.
+func (a *attempt) worthSupplying(work int64) bool {
+	if work < 20_000_000 {
+		return true
+	}
+	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+	if err != nil {
+		return true
+	}
+	sources := a.sources(a.reads(a.grid))
+	a.refine(sources, expr)
+	return work < 4*sources.cost()
+}
+
+// supply computes the views of the query's own plan, on as many cores as the exact budget can spare.
+func (a *attempt) supply(ctx context.Context, work int64) error {
+	if work > smallWork {
+		if err := a.metered.Meter.Admit(ctx, work); err != nil {
+			return err
+		}
+	}
+	type piece struct {
+		tables   *tables.Tables
+		request  *tables.ReadRequest
+		position uint64
+	}
+	var own, delegated []piece
+	for i, reader := range a.shards {
+		for j := 0; a.scratch.matched[i] && j < len(a.scratch.requests); j++ {
+			p := piece{reader.(*shard.Shard).Tables(), &a.scratch.requests[j], a.cut.positions[i]}
+			if a.looksAtWeeks() && p.tables.Copying() {
+				delegated = append(delegated, p)
+			} else {
+				own = append(own, p)
+			}
+		}
+	}
+	pass := func(pieces []piece, elsewhere int) error {
+		return spread(ctx, len(pieces), func(i int) bool { return i < elsewhere }, a.helperFor(work), func(ctx context.Context, i int) error {
+			p := pieces[i]
+			if i < elsewhere {
+				p.tables.Delegate(ctx, p.request, p.position)
+				return nil
+			}
+			return p.tables.Supply(ctx, p.request, p.position)
+		})
+	}
+	err := pass(slices.Concat(delegated, own), len(delegated))
+	if err == nil && delegated != nil { // Their writers may have failed.
+		err = pass(delegated, 0)
+	}
+	return err
 }

@@ -105,7 +105,7 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	case err == nil:
 		err = e.observe(ctx, r, s, at, &d)
 	case !isRefusal:
-	case source == certificate.Summary:
+	case source == certificate.Summary && refused.Reason != refusal.Overloaded: // Summaries that are late are waited for.
 		return d, errNeedsExact
 	case !refused.Final: // The step can wait, and is caught up.
 		return d, errNotYet

@@ -115,7 +115,7 @@ func (s *stage) perform(scenario scenario) error {
 	}
 	path := s.recordPath()
 	var err error
-	if s.record, err = record.Create(path, record.Header{Servers: s.servers, Fleet: s.fleet, Demands: scenario.demands}); err != nil {
+	if s.record, err = record.Create(path, record.Header{Servers: s.servers, Shards: cmp.Or(scenario.shards, 8), Fleet: s.fleet, Demands: scenario.demands}); err != nil {
 		return err
 	}
 	s.Rig, s.load = rig.New(s.vouch, s.dir, s.isolated, s.record), load.New(s.servers, s.gateways, s.fleet, s.record)

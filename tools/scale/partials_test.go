@@ -78,6 +78,7 @@ type racer struct {
 
 // A side has the replica that computes, and one that stands for the two that copy.
 type side struct {
+	subscription                 *tables.Subscription
 	name                         string
 	first, second                *shard.Shard
 	stores                       []*rawstore.DB
@@ -116,6 +117,7 @@ func newRace(b *testing.B, f *world.Fleet, label string, producerOf func(world.H
 		r.check(errors.Join(s.first.Tables().CatchUp(), s.second.Tables().CatchUp()))
 		s.first.Tables().Tend(false, 0)
 		s.second.Tables().Tend(true, 0)
+		s.subscription = s.second.Tables().Subscribe()
 	}
 	for _, h := range r.producers {
 		_, views := r.sides[1].first.Views(h.id)
@@ -180,9 +182,10 @@ func (r *race) compute(s *side) {
 }
 
 func (r *race) copy(s *side) {
-	if work := s.second.Tables().NewSteps(); !work.Empty() {
-		reply, err := s.first.Tables().Reply(nil, work.Request(), nil)
-		r.check(errors.Join(err, work.Adopt(reply, nil)))
+	for before := uint64(math.MaxUint64); before != s.second.Tables().Counts().Copied; {
+		before = s.second.Tables().Counts().Copied
+		reply, err := s.first.Tables().Stream(nil, s.subscription.Request(), nil)
+		r.check(errors.Join(err, s.subscription.Take(reply, nil)))
 	}
 }
 

@@ -76,6 +76,7 @@ func (w *world) request(p panel) query.Request {
 }
 
 func (s *server) query(req query.Request) exchange {
+	s.waited = false
 	answer, err := s.engine.Query(context.Background(), req)
 	if _, refused := errors.AsType[*refusal.Error](err); err != nil && !refused {
 		s.fail("%s on %s: %v", req.Expr, s.name, err)

@@ -34,7 +34,7 @@ func runFleet(t *testing.T, seed uint64, untidy bool) (*fleet, error) {
 	if *troubled != "" {
 		troubles = strings.Split(*troubled, ",")
 	}
-	if err := f.play(func() { f.happen(troubles) }); err != nil {
+	if err := f.playAs(t.Name(), func() { f.happen(troubles) }); err != nil {
 		return f, fmt.Errorf("with %q %w", troubles, err)
 	}
 	return f, nil

@@ -42,7 +42,7 @@ func TestScripts(t *testing.T) {
 			}
 			s := &script{world: newWorld(setup{shards: 2, servers: 2, limits: roster.DefaultLimits(), realStore: true, dir: t.TempDir()}),
 				answers: map[string]exchange{}, folders: map[string]string{}}
-			if err := s.play(func() { s.perform(string(want)) }); err != nil {
+			if err := s.playAs(t.Name(), func() { s.perform(string(want)) }); err != nil {
 				t.Fatalf("%s\n%v", &s.output, err)
 			}
 			got := s.output.String()

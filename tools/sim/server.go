@@ -26,6 +26,7 @@ const (
 
 // A server does for its shards what a store does, without goroutines or a real clock.
 type server struct {
+	waited bool // for summaries, in this query. Its mirrors would have caught up with their holders meanwhile.
 	*world
 	machine
 	index     int
@@ -53,15 +54,16 @@ type replica struct {
 	core    *shard.Shard
 	mirror  *mirrortest.Mirror // if not nil, queries read the shard through it, as on a server that does not hold it
 
-	plan      *plan.Plan
-	caughtUp  bool
-	opened    uint64         // the position of the checkpoint that it started from
-	jobs      [2]*tables.Job // under way: for new steps, and for history
-	ticked    int64          // when it sent its last tick
-	ticking   bool           // it has yet to see that tick
-	confirmed int64          // when it sent the last one that it has seen
-	holders   lease.Holders
-	held      []held
+	plan         *plan.Plan
+	caughtUp     bool
+	opened       uint64         // the position of the checkpoint that it started from
+	jobs         [4]*tables.Job // under way, by their kind
+	subscription *tables.Subscription
+	ticked       int64 // when it sent its last tick
+	ticking      bool  // it has yet to see that tick
+	confirmed    int64 // when it sent the last one that it has seen
+	holders      lease.Holders
+	held         []held
 }
 
 // held is verdicts that wait for other servers to publish a position.
@@ -101,6 +103,7 @@ func (s *server) start() {
 		}
 		r.core.OnEffect = r.noteEffect
 		r.core.Tables().AuditEvenly()
+		r.subscription = r.core.Tables().Subscribe()
 		for other := range s.setup.servers { // A tick that the checkpoint covers may have given a lease.
 			if name := fmt.Sprint("server-", other); name != s.name {
 				r.holders.Ticked(name, s.monotonic())
@@ -117,7 +120,7 @@ func (s *server) start() {
 	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards, History: fmt.Sprint(s.history),
 		Distant: mirrortest.Client(func(i int) *shard.Shard { return s.replicas[i].holder() }).Read, Plan: func() *plan.Plan { return s.plan },
 		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}),
-		Now: s.clock.Now})
+		Now: s.clock.Now, Summarize: s.serveReaders})
 }
 
 func (s *server) stop() {
@@ -165,7 +168,7 @@ func (r *replica) others() (all []*replica) {
 func (r *replica) holder() *shard.Shard {
 	for _, o := range r.others() {
 		ahead := o.core.Roster().Clock() - r.core.Roster().Clock()
-		if ahead > 0 && ahead < 2*second && o.plan == r.plan && !o.core.Status().Backfilling {
+		if !r.server.waited && ahead > 0 && ahead < 2*second && o.plan == r.plan && !o.core.Status().Backfilling {
 			return o.core
 		}
 	}

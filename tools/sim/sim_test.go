@@ -20,7 +20,7 @@ var (
 
 // rare lists what a run must have reached for its passing to mean anything.
 var rare = []string{
-	"partials accepted", "partials rejected", "repairs", "rebuilds", "computed for a query", "steps copied", "steps loaded", "damaged summaries",
+	"partials accepted", "partials rejected", "repairs", "rebuilds", "waits for summaries", "steps copied", "steps loaded", "damaged summaries",
 	"fenced", "restored", "checkpoints compared",
 	"leases waited out", "summary answers", "exact answers", "stale answers", "incomplete answers", "groups withheld",
 	"named as absent", "named as down", "named as gap", "cuts repeated from summary", "cuts repeated from exact", "cuts expired", "clock steps",
@@ -34,7 +34,7 @@ func runSeed(t *testing.T, seed uint64) (*scenario, error) {
 	}
 	defer os.RemoveAll(dir)
 	s := newScenario(seed, dir)
-	return s, s.play(s.happen)
+	return s, s.playAs(t.Name(), s.happen)
 }
 
 func TestSeeds(t *testing.T) {
@@ -96,7 +96,7 @@ func TestRestores(t *testing.T) {
 				setup.realStore = false
 				s := &scenario{world: newWorld(setup)}
 				s.keepRestoring()
-				if err := s.play(s.happen); err != nil {
+				if err := s.playAs(t.Name(), s.happen); err != nil {
 					t.Errorf("%v\n%s", err, strings.Join(s.story, "\n"))
 				}
 				givenUp.Add(int64(s.reached["samples given up"]))
@@ -125,7 +125,7 @@ func TestOnRaft(t *testing.T) {
 				setup.realStore = false
 				s := &scenario{world: newWorld(setup)}
 				s.useRaft()
-				if err := s.play(s.happen); err != nil {
+				if err := s.playAs(t.Name(), s.happen); err != nil {
 					t.Errorf("%v\n%s", err, strings.Join(s.story, "\n"))
 				}
 				mu.Lock()

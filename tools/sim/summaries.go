@@ -14,6 +14,8 @@ import (
 // copy from others, which may be ahead, behind or on another plan.
 func (r *replica) summarize() {
 	s, t := r.server, r.core.Tables()
+	chance := func(p float64) bool { return s.summaryRandom.Float64() < p }
+	s.skipDraws()
 	if r.caughtUp && r.plan != s.plan {
 		r.plan = s.plan
 		t.SetPlan(r.plan)
@@ -21,10 +23,15 @@ func (r *replica) summarize() {
 	if r.plan == nil {
 		return
 	}
-	for i, next := range []func() *tables.Work{t.NewSteps, t.History} {
+	if others := r.others(); len(others) > 0 && chance(0.1) {
+		reply, err := others[s.summaryRandom.IntN(len(others))].core.Tables().Stream(nil, r.subscription.Request(), nil)
+		s.must(err)
+		s.must(r.subscription.Take(reply, nil))
+	}
+	for i, next := range []func() *tables.Work{t.NewSteps, t.Round, t.Wanted, t.History} {
 		switch {
 		case r.jobs[i] != nil:
-			for r.jobs[i] != nil && s.chance(0.5) {
+			for r.jobs[i] != nil && chance(0.5) {
 				if !r.jobs[i].Step() {
 					if err := r.jobs[i].Err(); !errors.Is(err, roster.ErrExpired) { // Time may have leapt.
 						s.must(err)
@@ -32,10 +39,10 @@ func (r *replica) summarize() {
 					r.jobs[i] = nil
 				}
 			}
-		case s.chance(0.2):
+		case chance(0.2):
 			work := next()
-			if others := r.others(); len(others) > 0 && !work.Empty() && s.chance(0.5) {
-				reply, err := others[s.random.IntN(len(others))].core.Tables().Reply(nil, work.Request(), nil)
+			if others := r.others(); len(others) > 0 && tables.Kind(i) >= tables.Wanted && !work.Empty() && chance(0.5) {
+				reply, err := others[s.summaryRandom.IntN(len(others))].core.Tables().Reply(nil, work.Request())
 				s.must(err)
 				s.must(work.Adopt(reply, nil))
 			}
@@ -44,6 +51,18 @@ func (r *replica) summarize() {
 			}
 		}
 	}
+}
+
+// serveReaders is what happens while a query waits.
+func (s *server) serveReaders() {
+	s.reached["waits for summaries"]++
+	for _, r := range s.replicas {
+		t := r.core.Tables()
+		if err := errors.Join(t.NewSteps().Do(), t.ServeReaders()); !errors.Is(err, roster.ErrExpired) {
+			s.must(err)
+		}
+	}
+	s.waited = true
 }
 
 // saveSummaries keeps every file, since a disk may come back with an old one.
@@ -78,7 +97,7 @@ func (r *replica) loadSummaries() {
 
 func (s *server) count(c tables.Counts) {
 	for name, n := range map[string]uint64{"partials accepted": c.Accepted, "partials rejected": c.Rejected, "repairs": c.Repairs,
-		"rebuilds": c.Rebuilds, "computed for a query": c.OnDemand, "steps copied": c.Copied, "steps loaded": c.Loaded} {
+		"rebuilds": c.Rebuilds, "steps copied": c.Copied, "steps loaded": c.Loaded} {
 		s.reached[name] += int(n)
 	}
 }

@@ -47,11 +47,14 @@ type setup struct {
 // A world is a cluster, its producers and its clients.
 type world struct {
 	setup
-	random  *rand.Rand
-	now     int64
-	events  events
-	oracle  *oracle.Oracle
-	witness *fleet // if not nil, it judges in the oracle's place
+	random *rand.Rand
+	// summaryRandom is apart, so that a seed means the same events however summaries are computed.
+	summaryRandom *rand.Rand
+	skips         []byte
+	now           int64
+	events        events
+	oracle        *oracle.Oracle
+	witness       *fleet // if not nil, it judges in the oracle's place
 
 	history int      // counts restores
 	raft    *raftLog // nil if the logs commit at once
@@ -74,6 +77,7 @@ func newWorld(s setup) *world {
 		plan: plan.Build(0, nil, producerLabel, nil),
 		oracle: oracle.New(s.shards, oracle.Limits{Overdue: r.Overdue.Milliseconds(), Down: r.Down.Milliseconds(),
 			Retire: r.Retire.Milliseconds(), Late: r.Late.Milliseconds(), Ahead: r.Ahead.Milliseconds()})}
+	w.summaryRandom = rand.New(rand.NewPCG(s.seed, 2))
 	for i := range s.shards {
 		w.logs = append(w.logs, &log{world: w, shard: i, digests: map[uint64]uint64{}})
 	}

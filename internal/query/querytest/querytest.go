@@ -83,6 +83,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 		ProducerLabel: Label,
 		Shards:        r.mixed,
 		Retention:     func() time.Duration { return r.Limits.Keep },
+		Summarize:     r.ServeReaders,
 		Distant: func(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
 			err := distant.Read(ctx, places, requests, responses)
 			if r.AfterDistant != nil {
@@ -270,6 +271,13 @@ func (r *Rig) Backfill() {
 	r.t.Helper()
 	for _, s := range r.Shards {
 		r.must(s.Tables().CatchUp())
+	}
+}
+
+// ServeReaders stands in for the shards' writers. A query hears of any error when it reads raw samples in the end.
+func (r *Rig) ServeReaders() {
+	for _, s := range r.Shards {
+		_ = s.Tables().ServeReaders()
 	}
 }
 

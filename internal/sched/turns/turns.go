@@ -1,69 +1,67 @@
-// Package turns shares a few cores among tasks that compute, and leaves the others to answering and saving.
+// Package turns shares a few cores among the tasks that compute summaries, and leaves the others to saving and answering.
 //
 // Go has no priorities. It lets a goroutine keep a core for 10 ms, and looks at the network mostly when a core
-// is idle. So once every core computes, a query that needs 0.2 ms waits in line at each of its hops. Here a task
-// offers its core to the others every millisecond, and the one that has run for the least time so far goes next.
-// Nobody has to know its cost beforehand: the repair of one host overtakes the first load of a dashboard,
-// which overtakes a scan of the whole fleet.
+// is idle. So once every core computes, a log record or a query that needs 0.2 ms waits in line at each of its hops.
+// Here a task offers its core to the others every millisecond, and the most urgent class goes next.
 //
-// Half of the cores belong to such tasks, and half to those in the background. Each kind uses what the other leaves.
+// Two exceptions keep queries from waiting for the second that a large step takes. A task that has hardly run goes
+// first whatever its class, so nobody has to know its cost beforehand. And new steps leave one core to repairs.
 package turns
 
 import (
-	"context"
 	"runtime"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 )
 
-const slice = time.Millisecond
+const (
+	slice = time.Millisecond
+	// brief is how long a task runs before its class counts.
+	brief = 5 * time.Millisecond
+	// lateAfter is the age from which new steps may also take the cores that are otherwise left to others.
+	lateAfter = 2 * time.Second
+)
+
+// A Class is a kind of work. The lowest is the most urgent.
+type Class uint8
+
+// The classes.
+const (
+	NewSteps Class = iota
+	Repairs
+	NewViews
+	classes
+)
 
 // A Queue hands out turns. A nil one has every task run at once. It is safe for concurrent use.
 type Queue struct {
-	cores int
+	cores, most int
 
-	mu               sync.Mutex // guards the rest
-	read, background line
+	mu      sync.Mutex // guards the rest
+	running [classes]int
+	waiting []*Task // in the order in which they came
 }
 
-type line struct {
-	running int
-	waiting []*Task // in their order
-}
+// New returns a queue for so many cores. New steps that are late may have up to most.
+func New(cores, most int) *Queue { return &Queue{cores: cores, most: most} }
 
-// New returns a queue for so many cores.
-func New(cores int) *Queue { return &Queue{cores: cores} }
-
-// Cores is how many tasks run at once.
+// Cores is how many tasks usually run at once.
 func (q *Queue) Cores() int { return q.cores }
 
 // A Task is some work of one goroutine. Between Yield and Stop it must not wait for another task.
 type Task struct {
-	queue      *Queue
-	ctx        context.Context
-	background bool
-	ran        time.Duration
-	since      time.Time // zero unless it is running
-	held       bool
-	granted    chan struct{}
+	queue   *Queue
+	class   Class
+	began   time.Time
+	ran     time.Duration
+	since   time.Time // zero unless it is running
+	held    bool
+	granted chan struct{}
 }
 
-// Task returns one that is not running. Once ctx has ended, it no longer waits for turns.
-func (q *Queue) Task(ctx context.Context) *Task { return &Task{queue: q, ctx: ctx} }
-
-// Background returns a task that nobody waits for. Those take their turns in a circle.
-func (q *Queue) Background() *Task {
-	return &Task{queue: q, ctx: context.Background(), background: true}
-}
-
-func (t *Task) line() *line {
-	if t.background {
-		return &t.queue.background
-	}
-	return &t.queue.read
-}
+// Task returns one that is not running.
+func (q *Queue) Task(class Class) *Task { return &Task{queue: q, class: class, began: time.Now()} }
 
 // Yield comes before each small piece of work. It waits for a turn, unless the task's last one has only just begun.
 func (t *Task) Yield() {
@@ -88,21 +86,10 @@ func (t *Task) wait() {
 		t.granted = make(chan struct{}, 1)
 	}
 	q.mu.Lock()
-	l := t.line()
-	l.waiting = slices.Insert(l.waiting, sort.Search(len(l.waiting), func(i int) bool { return !t.background && l.waiting[i].ran > t.ran }), t)
+	q.waiting = append(q.waiting, t)
 	q.release(t)
 	q.mu.Unlock()
-	select {
-	case <-t.granted:
-	case <-t.ctx.Done():
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		if i := slices.Index(l.waiting, t); i >= 0 {
-			l.waiting = slices.Delete(l.waiting, i, i+1)
-		} else {
-			<-t.granted
-		}
-	}
+	<-t.granted
 }
 
 // Stop gives the core back. The task may go on later.
@@ -110,7 +97,8 @@ func (t *Task) Stop() {
 	if t.since.IsZero() {
 		return
 	}
-	t.ran, t.since = t.ran+time.Since(t.since), time.Time{}
+	t.ran += time.Since(t.since)
+	t.since = time.Time{}
 	if q := t.queue; q != nil {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -122,18 +110,36 @@ func (t *Task) Stop() {
 func (q *Queue) release(t *Task) {
 	if t.held {
 		t.held = false
-		t.line().running--
+		q.running[t.class]--
 	}
-	for q.read.running+q.background.running < q.cores {
-		l := &q.read
-		if len(l.waiting) == 0 || len(q.background.waiting) > 0 && q.background.running <= l.running {
-			l = &q.background
-		}
-		if len(l.waiting) == 0 {
-			return
-		}
-		next := l.waiting[0]
-		l.waiting, l.running, next.held = slices.Delete(l.waiting, 0, 1), l.running+1, true
+	for i := q.next(); i >= 0; i = q.next() {
+		next := q.waiting[i]
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+		q.running[next.class]++
+		next.held = true
 		next.granted <- struct{}{}
 	}
+}
+
+// next returns the place of the waiting task that may run now, or -1. A shard has only a few tasks, so the list is short.
+func (q *Queue) next() int {
+	running := q.running[NewSteps] + q.running[Repairs] + q.running[NewViews]
+	best := -1
+	for i, t := range q.waiting {
+		hasRoom := running < q.cores || running < q.most && t.class == NewSteps && time.Since(t.began) >= lateAfter
+		if hasRoom && (best < 0 || q.rank(t) < q.rank(q.waiting[best])) {
+			best = i
+		}
+	}
+	return best
+}
+
+func (q *Queue) rank(t *Task) int {
+	switch {
+	case t.ran < brief:
+		return -2
+	case t.class == Repairs && q.running[Repairs] == 0 && q.running[NewSteps] > 0:
+		return -1
+	}
+	return int(t.class)
 }

@@ -1,8 +1,6 @@
 package turns_test
 
 import (
-	"context"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,51 +18,46 @@ func work(task *turns.Task, millis int) {
 	}
 }
 
-func TestAShortTaskOvertakesLongOnesAndTheBackgroundKeepsItsHalf(t *testing.T) {
+// play runs some milliseconds of each class from a start, beside four new steps of 3 s each, and says how long each took.
+func play(t *testing.T, most int, start time.Duration, millis map[turns.Class]int) (took [turns.NewViews + 1]time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		q, began := turns.New(2), time.Now()
-		var reads, background sync.WaitGroup
-		for range 10 {
-			reads.Go(func() { work(q.Task(t.Context()), 100) })
-			background.Go(func() { work(q.Background(), 30) })
+		q, began := turns.New(2, most), time.Now()
+		var steps, others sync.WaitGroup
+		for range 4 {
+			steps.Go(func() { work(q.Task(turns.NewSteps), 3000) })
 		}
-		time.Sleep(100 * time.Millisecond)
-		work(q.Task(t.Context()), 5)
-		if took := time.Since(began) - 100*time.Millisecond; took > 7*time.Millisecond {
-			t.Errorf("5 ms of work took %s", took)
+		time.Sleep(start)
+		for class, millis := range millis {
+			others.Go(func() {
+				work(q.Task(class), millis)
+				took[class] = time.Since(began) - start
+			})
 		}
-		background.Wait()
-		if took := time.Since(began); took < 295*time.Millisecond || took > 305*time.Millisecond {
-			t.Errorf("300 ms of work in the background took %s", took)
-		}
-		reads.Wait()
-		if took := time.Since(began); took < 650*time.Millisecond || took > 660*time.Millisecond {
-			t.Errorf("1.3 s of work took %s on two cores", took)
-		}
+		steps.Wait()
+		took[turns.NewSteps] = time.Since(began)
+		others.Wait()
 	})
+	return took
 }
 
-func TestATaskThatIsCancelledLeavesTheLineAndLosesNoCore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := turns.New(1)
-		holder := q.Task(t.Context())
-		holder.Yield()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		work(q.Task(ctx), 3)
+func near(t *testing.T, what string, got time.Duration, millis int) {
+	t.Helper()
+	if want := time.Duration(millis) * time.Millisecond; (got - want).Abs() > 5*time.Millisecond+want/50 {
+		t.Errorf("%s took %s, want about %d ms", what, got, millis)
+	}
+}
 
-		var order []string
-		var next sync.WaitGroup
-		next.Go(func() {
-			work(q.Task(t.Context()), 1)
-			order = append(order, "next")
-		})
-		time.Sleep(time.Second)
-		order = append(order, "holder")
-		holder.Stop()
-		next.Wait()
-		if !slices.Equal(order, []string{"holder", "next"}) {
-			t.Errorf("they ended in the order %v", order)
-		}
-	})
+func TestNewViewsWaitForNewStepsAndRepairsKeepOneCore(t *testing.T) {
+	took := play(t, 2, time.Second, map[turns.Class]int{turns.Repairs: 1000, turns.NewViews: 500})
+	near(t, "the repair", took[turns.Repairs], 1000)
+	near(t, "the new steps", took[turns.NewSteps], 6500)
+	near(t, "the new view", took[turns.NewViews], 6000)
+}
+
+func TestABriefTaskOvertakesAll(t *testing.T) {
+	near(t, "it", play(t, 2, time.Second, map[turns.Class]int{turns.NewViews: 4})[turns.NewViews], 4)
+}
+
+func TestLateStepsTakeMoreCores(t *testing.T) {
+	near(t, "they", play(t, 4, 0, nil)[turns.NewSteps], 4000)
 }

@@ -30,8 +30,6 @@ type call struct {
 	done     chan<- *call
 }
 
-func (c *call) patient() bool { return c.question[0] == 1 }
-
 // A peer is the queue of calls to one server.
 type peer struct {
 	name     string
@@ -104,22 +102,13 @@ func (p *peer) request(calls []*call) (heard bool) {
 	for _, c := range calls {
 		request = append(binary.AppendUvarint(request, uint64(len(c.question))), c.question...)
 	}
-	ctx := context.Background()
-	if len(calls) == 1 && calls[0].patient() { // Its work ends with its query.
-		ctx = calls[0].ctx
-	}
-	ctx, cancel := context.WithTimeout(ctx, readWait)
+	ctx, cancel := context.WithTimeout(context.Background(), readWait)
 	defer cancel()
 	reply, err := p.exchange(ctx, p.name, request)
 	d := codec.NewDecoder(reply)
 	for _, c := range calls {
 		if err == nil {
 			c.answer = d.Bytes()
-		}
-		if string(c.answer) == askAlone && !c.patient() {
-			c.answer, c.question[0] = nil, 1
-			go p.request([]*call{c})
-			continue
 		}
 		c.done <- c // It has room for all of its read's calls.
 	}

@@ -19,14 +19,11 @@ import (
 // A request is a format byte and then questions, and its reply an answer to each. Both come behind
 // their lengths. An empty answer means that this owner cannot give one now.
 //
-//	question  patient  places...  requests...
-//	answer    for each request: flags, shards, over budget, lacking, stale, deferred, notes..., blocks...
+//	question  places...  requests...
+//	answer    for each request: flags, delay, shards, over budget, lacking, stale, deferred, notes..., blocks...
 //
-// Questions travel many to a request, and are answered in turn. So one for which an owner has to compute
-// gets askAlone for an answer, and comes again as a patient one, in a request of its own.
-const readFormat = 4
-
-const askAlone = "\xff"
+// Questions travel many to a request, and are answered in turn. None takes long, since a read computes nothing.
+const readFormat = 5
 
 // maxSteps is far more than any table holds.
 const maxSteps = 1 << 22
@@ -39,7 +36,6 @@ const (
 
 func encodeQuestion(places []shard.Place, requests []tables.ReadRequest) []byte {
 	e := encoding.Encbuf{B: make([]byte, 0, 8*len(places)+64*len(requests))}
-	e.PutByte(0)
 	e.PutUvarint(len(places))
 	for _, p := range places {
 		e.PutUvarint(p.Shard)
@@ -82,9 +78,9 @@ func (h *Responder) Reply(ctx context.Context, dst, request []byte) ([]byte, err
 		return nil, fmt.Errorf("a peer asks for summaries in format %d, and this version of Vouch reads %d", format, readFormat)
 	}
 	defer h.response.Reset()
-	for d.Len() > 0 && d.Err() == nil {
+	for d.Len() > 0 && d.Err() == nil && ctx.Err() == nil {
 		h.answer.Reset()
-		if !h.respond(ctx, codec.NewDecoder(d.Bytes())) {
+		if !h.respond(codec.NewDecoder(d.Bytes())) {
 			h.answer.Reset()
 		}
 		dst = append(binary.AppendUvarint(dst, uint64(h.answer.Len())), h.answer.Get()...)
@@ -92,8 +88,7 @@ func (h *Responder) Reply(ctx context.Context, dst, request []byte) ([]byte, err
 	return dst, d.End()
 }
 
-func (h *Responder) respond(ctx context.Context, d codec.Decoder) bool {
-	patient := d.Byte() == 1
+func (h *Responder) respond(d codec.Decoder) bool {
 	n := d.Count()
 	places, shards := make([]shard.Place, n), make([]*shard.Shard, n)
 	for i := range places {
@@ -103,22 +98,16 @@ func (h *Responder) respond(ctx context.Context, d codec.Decoder) bool {
 		}
 	}
 	for range d.Count() {
-		req := tables.ReadRequest{MayWork: tables.QuickWork}
-		if patient {
-			req.MayWork = tables.ShardWork
-		}
+		var req tables.ReadRequest
 		copy(req.View[:], d.Bytes())
 		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
 		h.response.Reset()
 		for i, s := range shards {
-			if d.Err() != nil || s.Tables().Read(ctx, &req, places[i].Position, &h.response) != nil {
+			if d.Err() != nil || s.Tables().Read(&req, places[i].Position, &h.response) != nil {
 				return false
 			}
 		}
-		if h.response.Work > 0 && !patient {
-			h.answer.B = append(h.answer.B[:0], askAlone...)
-			return true
-		} else if h.putResponse(req.Grid) != nil {
+		if h.putResponse(req.Grid) != nil {
 			return false
 		}
 	}
@@ -134,6 +123,7 @@ func (h *Responder) putResponse(g engine.Grid) error {
 		}
 	}
 	e.PutByte(flags)
+	e.PutByte(byte(x.Delay))
 	e.PutUvarint(x.Shards)
 	e.PutUvarintStr(x.OverBudget)
 	for _, step := range []int64{x.Lacking, x.Stale, x.Deferred} {
@@ -164,8 +154,9 @@ func (h *Responder) putResponse(g engine.Grid) error {
 func lags(answer []byte, requests int) bool {
 	d := codec.NewDecoder(answer)
 	for range requests {
-		flags, _, overBudget, lacking, _, _ := d.Byte(), d.Uvarint(), d.Bytes(), d.Varint64(), d.Varint64(), d.Varint64()
-		if (flags&dropped != 0 || lacking != 0) && flags&shed == 0 && len(overBudget) == 0 {
+		flags, delay := d.Byte(), tables.Delay(d.Byte())
+		_, overBudget, _, _, _ := d.Uvarint(), d.Bytes(), d.Varint64(), d.Varint64(), d.Varint64()
+		if delay == tables.Distant && flags&shed == 0 && len(overBudget) == 0 {
 			return true
 		}
 		for range d.Count() + 1 { // The notes, and the block.
@@ -180,7 +171,8 @@ func addAnswer(answer []byte, responses []tables.ReadResponse) error {
 	d := codec.NewDecoder(answer)
 	for i := range responses {
 		flags := d.Byte()
-		x := tables.ReadResponse{Dropped: flags&dropped != 0, Failed: flags&failed != 0, Shed: flags&shed != 0, Shards: d.Uvarint(), OverBudget: d.Text()}
+		x := tables.ReadResponse{Dropped: flags&dropped != 0, Failed: flags&failed != 0, Shed: flags&shed != 0,
+			Delay: tables.Delay(d.Byte()), Shards: d.Uvarint(), OverBudget: d.Text()}
 		for _, step := range []*int64{&x.Lacking, &x.Stale, &x.Deferred} {
 			*step = batch.Forever - d.Varint64()
 		}

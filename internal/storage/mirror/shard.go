@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -38,6 +39,9 @@ type Shard struct {
 	mirror   *roster.Mirror
 	roster   atomic.Pointer[roster.Roster]
 	position atomic.Uint64
+
+	served      atomic.Uint64
+	servedMoved pause.Signal
 }
 
 // New returns a mirror at position 0, where it cannot be read.
@@ -67,6 +71,10 @@ func (s *Shard) Position() uint64       { return s.position.Load() }
 func (s *Shard) Roster() *roster.Roster { return s.roster.Load() }
 func (s *Shard) Status() shard.Status   { return s.cfg.Status() }
 func (s *Shard) Budget() tables.Budget  { return s.cfg.Budget }
+
+// Served is that of the owner that feeds it.
+func (s *Shard) Served() uint64              { return s.served.Load() }
+func (s *Shard) NextServed() <-chan struct{} { return s.servedMoved.Next() }
 
 // Weigh counts nothing, as this server keeps none of the shard's summaries.
 func (s *Shard) Weigh(plan.ID) (bytes int64, overBudget string) { return 0, "" }

@@ -85,7 +85,7 @@ func TestQueriesDuringAdmitPublishAndBackfill(t *testing.T) {
 			runtime.Gosched()
 		}
 	}
-	if w := r.Tables().Counts(); summary.Load() == 0 || w.Repairs == 0 || w.OnDemand == 0 {
+	if w := r.Tables().Counts(); summary.Load() == 0 || w.Repairs == 0 || w.OnDemand != 0 {
 		t.Errorf("%d answers came from summaries, with %+v", summary.Load(), w)
 	}
 }

@@ -51,6 +51,8 @@ func newOmitted() omitted {
 }
 
 func (omitted) Position() uint64                     { return NoPosition }
+func (omitted) Served() uint64                       { return NoPosition }
+func (omitted) NextServed() <-chan struct{}          { return nil }
 func (o omitted) Roster() *roster.Roster             { return o.roster }
 func (omitted) Status() Status                       { return Status{} }
 func (omitted) Budget() tables.Budget                { return tables.DefaultBudget() }

@@ -16,9 +16,11 @@ import (
 )
 
 // A Reader is a shard as queries see it: a *Shard, or a mirror of one that other servers hold. The
-// first five methods are always local. Any goroutine may call them all.
+// first seven methods are always local. Any goroutine may call them all.
 type Reader interface {
 	Position() uint64
+	Served() uint64 // as in package tables, like the next
+	NextServed() <-chan struct{}
 	Roster() *roster.Roster
 	Status() Status
 	Budget() tables.Budget
@@ -28,6 +30,9 @@ type Reader interface {
 	Latest() storage.Queryable
 	Evaluate(context.Context, Evaluation) (promql.Matrix, annotations.Annotations, error)
 }
+
+func (s *Shard) Served() uint64              { return s.tables.Served() }
+func (s *Shard) NextServed() <-chan struct{} { return s.tables.NextServed() }
 
 // A Place is one shard of a cut.
 type Place struct {

@@ -126,8 +126,11 @@ func (s *stepping) advance(millis int64) {
 func (s *stepping) compare(view *plan.View, step int64) {
 	g := engine.Grid{Start: step, End: step, Step: view.Def.Step}
 	var read tables.ReadResponse
-	read.Reset()
-	must(0, s.Tables().Read(s.Context(), &tables.ReadRequest{View: view.ID, Grid: g}, s.Position(), &read))
+	for range 2 { // The first read may have to ask for the step.
+		must(0, s.Tables().ServeReaders())
+		read.Reset()
+		must(0, s.Tables().Read(&tables.ReadRequest{View: view.ID, Grid: g, MayDefer: batch.Forever}, s.Position(), &read))
+	}
 	if !read.Whole() || read.Failed || slices.Contains(read.Annotations, partial.Unusual) {
 		return
 	}

@@ -132,16 +132,23 @@ func (d *directory) keepingMostFirst(names []string, index int) {
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(horizons[a], horizons[b]) })
 }
 
-// replicas returns the shard's serving replicas.
-func (d *directory) replicas(index int) map[string]replicaInfo {
+// inTouch returns the replicas of a shard that their stores have lately said are open.
+func (d *directory) inTouch(index int) map[string]replicaInfo {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	found := map[string]replicaInfo{}
 	for name, l := range d.stores {
-		if c := l.Replicas[index]; c.Serving && l.alive.Err() == nil {
+		if c, open := l.Replicas[index]; open && l.alive.Err() == nil {
 			found[name] = c
 		}
 	}
+	return found
+}
+
+// replicas returns the shard's serving replicas.
+func (d *directory) replicas(index int) map[string]replicaInfo {
+	found := d.inTouch(index)
+	maps.DeleteFunc(found, func(_ string, c replicaInfo) bool { return !c.Serving })
 	return found
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -63,19 +64,31 @@ func TestAcknowledgedRevisionsAreInEveryMirrorThatAnswers(t *testing.T) {
 
 // count returns how many samples a node's summaries of sum(m) have at the last whole second.
 func (n *node) count() (total uint64, err error) {
+	at := partial.Floor(time.Now().UnixMilli(), 1000) - 1000
+	for range 1000 {
+		if total, err = n.countAt(at); err != errLate {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return total, err
+}
+
+var errLate = errors.New("the summaries are late")
+
+func (n *node) countAt(at int64) (total uint64, err error) {
 	s := n.store.Load()
 	readers, err := s.Shards(n.t.Context())
 	if err != nil {
 		return 0, err
 	}
-	at := partial.Floor(time.Now().UnixMilli(), 1000) - 1000
 	g, responses := engine.Grid{Start: at, End: at}, make([]tables.ReadResponse, 1)
-	requests := []tables.ReadRequest{{View: planOf(1, "sum(m)").Entries[0].ID, Grid: g, MayWork: tables.SmallWork, MayDefer: batch.Forever}}
+	requests := []tables.ReadRequest{{View: planOf(1, "sum(m)").Entries[0].ID, Grid: g, MayDefer: batch.Forever}}
 	responses[0].Reset()
 	var distant []shard.Place
 	for i, r := range readers {
 		if core, ok := r.(*shard.Shard); ok {
-			if err := core.Tables().Read(n.t.Context(), &requests[0], r.Position(), &responses[0]); err != nil {
+			if err := core.Tables().Read(&requests[0], r.Position(), &responses[0]); err != nil {
 				return 0, err
 			}
 		} else {
@@ -84,6 +97,8 @@ func (n *node) count() (total uint64, err error) {
 	}
 	if err := s.ReadDistant(n.t.Context(), distant, requests, responses); err != nil {
 		return 0, err
+	} else if !responses[0].Whole() {
+		return 0, errLate
 	}
 	var m block.Merger
 	m.Reset(summary.Sum, g)

@@ -55,7 +55,7 @@ type replica struct {
 	ticked    atomic.Int64 // when we sent the newest tick or barrier that the open core has published
 	computing atomic.Bool  // the shard's summaries, which the other replicas copy
 
-	advanced, revised, summarized signal
+	advanced, revised signal
 
 	scrubbed, repaired atomic.Uint64 // bytes and segments, for operators
 	samples, refused   atomic.Uint64 // for operators

@@ -39,6 +39,7 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/prefetch", s.ofShard(servePrefetch))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/extents", s.ofShard(serveExtents))
+	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/stream", s.ofShard(serveStream))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/compute", s.ofShard(serveCompute))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/exemplars", s.ofShard(serveExemplars))
@@ -131,7 +132,7 @@ func serveFeed(w http.ResponseWriter, req *http.Request, r *replica) {
 	ctx, cancel := context.WithCancel(req.Context())
 	defer cancel()
 	defer context.AfterFunc(r.store.closing, cancel)()
-	_ = mirror.Feed(ctx, stallWriter{w}, core.Roster(), after, r.revised.next)
+	_ = mirror.Feed(ctx, stallWriter{w}, core, after, r.revised.next)
 }
 
 func serveViews(w http.ResponseWriter, req *http.Request, r *replica) {

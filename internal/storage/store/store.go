@@ -168,7 +168,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
 	s.unsavedLosses.load(cfg.Dir)
 	s.sizeLimit.load(&cfg)
-	s.delegated = make(chan struct{}, 2*s.summaryTurns.Cores())
+	s.delegated = make(chan struct{}, s.summaryTurns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -75,15 +74,16 @@ func TestALongReadIsComputedByTheShardsFirstReplicaOrElseHere(t *testing.T) {
 		core, expr := others[0].replicaOf("host-0").core.Load(), fmt.Sprintf("sum(count_over_time(m[%ds]))", window)
 		e := plan.Build(1, []plan.Query{{Expr: expr, Step: time.Second, Range: 10 * time.Hour}}, "instance", nil).Entries[0]
 		end := partial.Floor(at, 1000) + 1000
-		req := tables.ReadRequest{View: e.ID, Grid: engine.Grid{Start: end - 9*3600_000, End: end, Step: 1000}, MayWork: math.MaxInt64, MayDefer: batch.Forever}
+		req := tables.ReadRequest{View: e.ID, Grid: engine.Grid{Start: end - 9*3600_000, End: end, Step: 1000}, MayDefer: batch.Forever}
 		core.Tables().Propose(e)
 		core.Tables().Delegate(t.Context(), &req, core.Position())
 		var x tables.ReadResponse
-		for _, req.MayWork = range []int64{0, math.MaxInt64} {
-			x.Reset()
-			must(t, core.Tables().Read(t.Context(), &req, core.Position(), &x))
-			delegated = delegated || req.MayWork == 0 && x.Whole()
-		}
+		x.Reset()
+		must(t, core.Tables().Read(&req, core.Position(), &x))
+		delegated = x.Whole()
+		x.Reset()
+		must(t, core.Tables().Supply(t.Context(), &req, core.Position()))
+		must(t, core.Tables().Read(&req, core.Position(), &x))
 		var m block.Merger
 		m.Reset(summary.Sum, engine.Grid{Start: end, End: end})
 		for _, b := range x.Blocks {
@@ -107,16 +107,16 @@ func TestAcknowledgementsDoNotWaitForSummaries(t *testing.T) {
 	for _, n := range nodes { // No new step is computed in the background from now on.
 		queue := n.store.Load().summaryTurns
 		for range queue.Cores() {
-			held = append(held, queue.Task(t.Context()))
+			held = append(held, queue.Task(turns.NewSteps))
 			held[len(held)-1].Yield()
 		}
 	}
-	for _, task := range held {
-		defer task.Stop()
-	}
 	saved := nodes[0].save("host-", 16)
+	for _, task := range held {
+		task.Stop()
+	}
 	for _, n := range nodes {
-		eventually(t, "a query computes what it lacks", func() bool {
+		eventually(t, "the summaries catch up", func() bool {
 			got, err := n.count()
 			return err == nil && got == uint64(len(saved))
 		})

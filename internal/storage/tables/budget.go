@@ -176,10 +176,15 @@ func (t *Tables) review(clock int64) {
 	}
 	t.shareCores(clock)
 	t.sweepColumns(clock)
+	t.expireVersions(clock)
+	t.outbox.expire(clock)
+	t.inUse = nil
 	earliest := clock
 	for _, tb := range t.inOrder() {
 		tb.reads.Add(-(tb.reads.Load() + 3) / 4)
-		tb.shed = tb.shed && !t.copying.Load() // The replica that computes will say so again.
+		if tb.class == learned && tb.used.Load() > clock-3*every && t.Copying() {
+			t.inUse = append(t.inUse, tb.view.ID)
+		}
 		if tb.reach() <= sharedReach {
 			earliest = min(earliest, clock-tb.reach())
 		}
@@ -191,12 +196,15 @@ func (t *Tables) review(clock int64) {
 }
 
 // shareCores shares out those for new steps, by what each table has been measured to cost. Rules are
-// always kept up. Then come declared views and then learned ones, in each class those with the most reads
-// for their cost first. What does not fit is computed only when it is read, within the budget of queries.
+// always kept up, and so are declared views unless they are costly. Then come learned ones, those with the most reads
+// for their cost first. What does not fit is computed only when it is Wanted.
 // The caller holds the lock.
 func (t *Tables) shareCores(clock int64) {
 	t.schedule.unshared, t.schedule.shed = false, 0
 	if t.copying.Load() {
+		for _, tb := range t.inOrder() {
+			t.schedule.shed += int(bit(tb.shed))
+		}
 		return
 	}
 	type claim struct {
@@ -224,15 +232,20 @@ func (t *Tables) shareCores(clock int64) {
 	for _, c := range claims {
 		limited := c.table.class != forRule && c.table.costly()
 		if limited && c.cores > leftForCostly {
-			c.table.shed = true
-			t.schedule.shed++
+			t.shed(c.table)
 			continue
 		} else if limited {
 			leftForCostly -= c.cores
 		}
-		if left -= c.cores; left < 0 && c.table.class != forRule {
-			c.table.shed = true
-			t.schedule.shed++
+		if left -= c.cores; left < 0 && c.table.class == learned {
+			t.shed(c.table)
 		}
 	}
+}
+
+// shed lasts for the other replicas until the table's next extent.
+func (t *Tables) shed(tb *table) {
+	tb.shed = true
+	t.schedule.shed++
+	t.post(post{view: tb.view.ID, shed: true})
 }

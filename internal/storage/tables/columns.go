@@ -63,7 +63,7 @@ func (t *Tables) sweepColumns(clock int64) {
 
 // isNewStep reports whether a piece is of the steps that follow one another as samples arrive.
 func (j *Job) isNewStep(p *piece) bool {
-	isNew := !p.repairing && !j.discard && p.grid.Len() <= mostStepsFromColumns && p.grid.Start > j.clock()-columnsIdle
+	isNew := !p.repairing && j.work.kind == NewSteps && p.grid.Len() <= mostStepsFromColumns && p.grid.Start > j.clock()-columnsIdle
 	return isNew && partial.SuitsColumns(p.table.view.Def)
 }
 

@@ -22,19 +22,20 @@
 //
 // The view is sum(rate(x[1m])), every 15 s. At position 100 the step 12:00:00 is computed, while host-7
 // is late. At 130 host-7's scrape of 11:59:58 arrives, and is acknowledged as soon as it is in the
-// change log. A query at 140 finds that entry, so it cannot use the extent as it is. It evaluates host-7 as of
-// position 100 and takes that out of the sum, evaluates it as of 140 and puts that in, and leaves an extent
-// for position 140 behind. Sums are exact, so this gives the same bits as starting afresh, which is
-// what happens where a value cannot be taken out, as from a maximum.
+// change log. A query at 135 sees that revision in the roster, and waits. A round at 140 finds the entry, and the tables that
+// host-7 feeds. For all of them at once it evaluates host-7 as of position 100 and takes that out of the sum, evaluates it
+// as of 140 and puts that in. Sums are exact, so this gives the same bits as starting afresh, which is what happens where
+// a value cannot be taken out, as from a maximum. Position 140 is now served, and the query cuts there.
 //
 // # What follows
 //
-//   - A Job is the one way to make extents: new steps, history and repairs alike. A query runs a small one
-//     for what it lacks. Work in the background only saves queries from that, so it can be late, shed or
-//     skipped, and no answer changes.
-//   - An extent from another replica of the same log is as good as our own, and so is one from disk. One
-//     replica computes each step, and the others copy it. If that one dies, nothing has to be handed over.
-//   - Extents can be stored in any order, by any goroutine. An older one that replaces a newer costs a repair.
+//   - One replica, the writer, computes. It has four kinds of Work: NewSteps, a Round of repairs, the little that waiting
+//     readers have Wanted, and History. A Job is the one way to make extents for any of them.
+//   - A Read computes nothing. If it cannot have its steps, it says whether they are worth waiting for.
+//   - An extent from another replica of the same log is as good as our own, and so is one from disk. The writer streams
+//     its extents to the others. If it dies, nothing has to be handed over.
+//   - Extents can be stored in any order, by any goroutine. At each step the later position wins, and the other stays readable for a while.
+//   - No answer depends on who is the writer, or on what it says is served. Each Read checks each extent against the change log.
 //
 // # What must hold
 //

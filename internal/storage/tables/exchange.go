@@ -20,11 +20,11 @@ import (
 
 // Extents go to other replicas and to disk in one form, with a checksum for each view's:
 //
-//	record   length, view, shed, extents..., CRC-32C
+//	record   length, view, state, extents..., CRC-32C
 //	extent   position, block
 //
-//	request  dialect, plan version, purpose, then for each need: view, first step, last step
-//	reply    dialect, a bit for each producer whose partials were enough, newest position, busy, records...
+//	request  dialect, plan version, kind, then for each need: view, first step, last step, work
+//	reply    dialect, records...
 //	file     dialect, history of the log, records...
 
 // format changes with the encoding, and with anything that would change a value in a summary.
@@ -39,6 +39,15 @@ var (
 	errDamaged = errors.New("the summaries are damaged")
 )
 
+// A tableState is what a record says beside its extents.
+type tableState byte
+
+const (
+	kept    tableState = iota
+	shed               // the writer has no time to keep it up to date
+	refused            // the writer will not compute the steps that were asked for
+)
+
 // maxReply is about the most that one reply holds. The rest is asked for again.
 const maxReply = 2 << 20
 
@@ -47,11 +56,12 @@ func (w *Work) Request() []byte {
 	e := encoding.Encbuf{B: make([]byte, 0, 64+32*len(w.needs))}
 	e.PutUvarintStr(dialect)
 	e.PutUvarint64(w.t.Version())
-	e.PutByte(byte(w.purpose))
+	e.PutByte(byte(w.kind))
 	for _, n := range w.needs {
 		e.PutBytes(n.table.view.ID[:])
 		e.PutVarint64(n.grid.Start)
 		e.PutVarint64(n.grid.End - n.grid.Start)
+		e.PutVarint64(n.work())
 	}
 	return e.Get()
 }
@@ -63,104 +73,84 @@ func bit(set bool) byte {
 	return 0
 }
 
-type wanted struct {
-	table    *table
-	from, to int64
-}
-
-// Reply appends the answer to a request, from what the tables have, and computes nothing. While steps that were
-// asked for are on their way, it calls wait, which may be nil, until that reports false.
-func (t *Tables) Reply(dst, request []byte, wait func() bool) ([]byte, error) {
+// Reply appends the answer to a request, from what the tables have. It computes nothing, but a writer takes note of what is asked for.
+func (t *Tables) Reply(dst, request []byte) ([]byte, error) {
 	d := codec.NewDecoder(request)
 	if d.Text() != dialect {
 		return nil, errDialect
 	}
-	planVersion, why := d.Uvarint64(), purpose(d.Byte())
-	all := t.parseWanted(&d, why != forHistory)
-	for wait != nil && t.awaits(all, why) && wait() {
-	}
+	planVersion, kind := d.Uvarint64(), Kind(d.Byte())
 	e := encoding.Encbuf{B: dst}
 	e.PutUvarintStr(dialect)
-	producers, _, _ := t.roster.since(-1)
-	helped := make([]byte, (len(producers)+7)/8)
-	for i, p := range producers {
-		helped[i/8] |= bit(p != nil && p.helped.Load()) << (i % 8)
-	}
-	e.PutUvarintBytes(helped)
-	header := e.Len() // Its rest is known only at the end.
-	e.PutBytes(make([]byte, 9))
 	var joiner block.Joiner
-	var newest uint64
-	busy := t.Version() < planVersion
-	for _, w := range all {
-		t.mu.RLock()
-		extents, shed := overlapping(w.table.extents, w.from, w.to), w.table.shed
-		busy = busy || w.table.behind || e.Len() > maxReply
-		t.mu.RUnlock()
-		if e.Len() <= maxReply && (len(extents) > 0 || shed) {
-			newest = max(newest, putRecord(&e, w, shed, extents, &joiner))
+	for d.Len() > 0 && e.Len() <= maxReply {
+		var view plan.ID
+		d.Fill(view[:])
+		from, width, work := d.Varint64(), d.Varint64(), d.Varint64()
+		if !d.Require(batch.Never < from && from < batch.Forever && 0 <= width && width < batch.Forever-from) {
+			break
+		}
+		hasPlan := t.Version() >= planVersion
+		if tb, _ := t.open(view, t.clock()); tb != nil {
+			state, extents := t.answer(want{span{tb, from, from + width}, work}, kind)
+			putRecord(&e, view, state, extents, &joiner)
+		} else if hasPlan {
+			putRecord(&e, view, refused, nil, &joiner)
 		}
 	}
-	binary.BigEndian.PutUint64(e.B[header:], newest)
-	e.B[header+8] = bit(busy)
-	return e.Get(), d.End()
+	return e.Get(), d.Err()
 }
 
-func (t *Tables) parseWanted(d *codec.Decoder, inUse bool) (all []wanted) {
-	all = make([]wanted, 0, d.Len()/len(plan.ID{}))
+func (t *Tables) answer(asked want, kind Kind) (tableState, []extent) {
+	tb, clock := asked.table, t.clock()
 	t.mu.RLock()
-	defer t.mu.RUnlock()
-	for d.Len() > 0 {
-		var id plan.ID
-		d.Fill(id[:])
-		from, width := d.Varint64(), d.Varint64()
-		if tb := t.tables[id]; d.Require(batch.Never < from && from < batch.Forever && 0 <= width && width < batch.Forever-from) && tb != nil {
-			all = append(all, wanted{tb, from, from + width})
-			if inUse {
-				tb.use(t.clock())
-			}
-		}
+	extents := appendWithin(nil, overlapping(tb.extents, asked.from, asked.to), asked.from, asked.to)
+	unable := tb.restUntil > clock || t.cutOff(tb, tb.steps(asked.from, asked.to))
+	state, filled := tableState(bit(tb.shed)), !tb.behind
+	t.mu.RUnlock()
+	switch {
+	case t.Copying():
+	case unable || filled && t.unfed(tb):
+		state = refused
+	case kind == Wanted:
+		tb.use(clock)
+		t.addWant(asked)
+	case kind == History && filled && stepsOf(extents) < tb.steps(asked.from, asked.to).Len():
+		t.askFor(tb, tb.steps(asked.from, asked.to))
 	}
-	return all
+	return state, extents
 }
 
-// awaits reports whether any of the steps is one that this replica is about to compute.
-func (t *Tables) awaits(all []wanted, why purpose) bool {
-	if why != forNewSteps {
-		return why == forRead && slices.ContainsFunc(all, func(w wanted) bool { return w.table.supplying.Load() })
-	}
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	clock := t.clock()
-	return !t.copying.Load() && slices.ContainsFunc(all, func(w wanted) bool {
-		return !w.table.closed && w.table.eager(clock) && len(overlapping(w.table.extents, w.to, w.to)) == 0
-	})
+// unfed can differ between replicas, as each applies the retention in its own time.
+func (t *Tables) unfed(tb *table) bool {
+	feeders, _ := t.feedersOf(tb)
+	return len(feeders) == 0
 }
 
-// putRecord writes the extents' steps that are wanted, and returns their newest position.
-func putRecord(e *encoding.Encbuf, w wanted, shed bool, extents []extent, joiner *block.Joiner) (newest uint64) {
+func stepsOf(extents []extent) (steps int) {
+	for _, r := range extents {
+		steps += r.Grid.Len()
+	}
+	return steps
+}
+
+func putRecord(e *encoding.Encbuf, view plan.ID, state tableState, extents []extent, joiner *block.Joiner) {
 	start := e.Len()
 	e.PutBE32(0)
-	e.PutBytes(w.table.view.ID[:])
-	e.PutByte(bit(shed))
+	e.PutBytes(view[:])
+	e.PutByte(byte(state))
 	for _, r := range extents {
-		r.Block = r.Within(w.from, w.to)
-		if r.Grid.Start > r.Grid.End {
-			continue
-		}
 		if b, err := joiner.Join(r.Block); err == nil {
 			e.PutUvarint64(r.position)
 			e.PutUvarintBytes(b.Data)
-			newest = max(newest, r.position)
 		}
 	}
 	e.PutBE32(crc32.Checksum(e.B[start+4:], castagnoli))
 	binary.BigEndian.PutUint32(e.B[start:], uint32(e.Len()-start-4))
-	return newest
 }
 
 // eachRecord visits the records up to the first that is damaged. The extents do not alias the input.
-func eachRecord(records []byte, visit func(id plan.ID, shed bool, extents []extent)) error {
+func eachRecord(records []byte, visit func(id plan.ID, state tableState, extents []extent)) error {
 	for d := codec.NewDecoder(records); d.Len() > 0; {
 		var length [4]byte
 		d.Fill(length[:])
@@ -173,7 +163,7 @@ func eachRecord(records []byte, visit func(id plan.ID, shed bool, extents []exte
 		var extents []extent
 		r := codec.NewDecoder(record[:end])
 		r.Fill(id[:])
-		shed := r.Byte() == 1
+		state := tableState(r.Byte())
 		for r.Len() > 0 {
 			position := r.Uvarint64()
 			b, err := block.Parse(bytes.Clone(r.Bytes()))
@@ -182,47 +172,67 @@ func eachRecord(records []byte, visit func(id plan.ID, shed bool, extents []exte
 			}
 			extents = append(extents, extent{b, position})
 		}
-		visit(id, shed, extents)
+		visit(id, state, extents)
 	}
 	return nil
 }
 
 // Adopt takes the extents in a reply to the work's request, and leaves the work with what is still needed.
-// The other replica may be ahead in the log, so it first calls await, which may be nil, with their newest position.
+// The other replica may be ahead in the log, so it calls await, which may be nil, with a position that this one has yet to reach.
 func (w *Work) Adopt(reply []byte, await func(position uint64)) error {
 	d := codec.NewDecoder(reply)
 	if d.Text() != dialect {
 		return errDialect
 	}
-	helped, newest, busy := d.Bytes(), d.Be64(), d.Byte() == 1
-	producers, _, _ := w.t.roster.since(-1)
-	for i, p := range producers[:min(len(producers), 8*len(helped))] {
-		if p != nil && w.purpose == forNewSteps {
-			p.helped.Store(helped[i/8]>>(i%8)&1 == 1)
-		}
-	}
-	if await != nil {
-		await(newest)
-	}
-	t := w.t
-	w.now, w.peerBusy = t.now.Load(), busy || newest > t.now.Load().position
-	err := eachRecord(d.Rest(), func(id plan.ID, shed bool, extents []extent) {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		tb := t.tables[id]
-		if tb == nil {
-			return
-		}
-		tb.shed = tb.shed || shed && t.copying.Load()
+	w.answers = map[*table]tableState{}
+	err := eachRecord(d.Rest(), func(view plan.ID, state tableState, extents []extent) {
 		for _, r := range extents {
-			if tb.onGrid(r.Grid) && r.position <= w.now.position && improves(tb.extents, r) {
-				t.store(tb, r)
-				t.counts.copied.Add(uint64(r.Grid.Len()))
+			if await != nil && r.position > w.t.now.Load().position {
+				await(r.position)
+			}
+			if r.position > w.t.now.Load().position {
+				await = nil // This replica is too far behind to wait again.
 			}
 		}
+		w.t.mu.Lock()
+		defer w.t.mu.Unlock()
+		if tb := w.t.tables[view]; tb != nil {
+			w.t.adopt(tb, state, extents)
+			w.answers[tb] = state
+			tb.missed = tb.missed && w.kind != History
+		}
 	})
-	w.refresh(w.validate())
+	w.refresh()
 	return errors.Join(err, d.Err())
+}
+
+// adopt stores the extents of positions that this replica has reached. The caller holds the lock.
+func (t *Tables) adopt(tb *table, state tableState, extents []extent) {
+	if t.Copying() && state != refused {
+		t.schedule.shed += int(bit(state == shed)) - int(bit(tb.shed))
+		tb.shed = state == shed
+	}
+	for _, r := range extents {
+		if tb.onGrid(r.Grid) && r.position <= t.now.Load().position && improves(tb.extents, r) {
+			t.store(tb, r)
+			t.rounds.after = min(t.rounds.after, r.position)
+			t.counts.copied.Add(uint64(r.Grid.Len()))
+		}
+	}
+}
+
+// LeaveToWriter follows Adopt of the writer's reply. It keeps only what the writer has refused, as it does a table
+// that is over its budget. This replica then finds that out for itself.
+func (w *Work) LeaveToWriter() {
+	w.t.mu.Lock()
+	defer w.t.mu.Unlock()
+	w.needs = slices.DeleteFunc(w.needs, func(n need) bool {
+		state, answered := w.answers[n.table]
+		if state != refused && (answered || len(w.answers) == 0) { // What did not fit in the reply is asked for at once.
+			n.table.askAfter = w.now.clock + askEvery
+		}
+		return state != refused
+	})
 }
 
 // improves reports whether an extent has a step that is missing from others, or is older there.

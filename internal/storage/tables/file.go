@@ -17,7 +17,7 @@ import (
 // from a checkpoint at that position or before, in the same history of the log.
 func (t *Tables) Save(to io.Writer, history string) error {
 	now := t.now.Load()
-	s := validator{Tables: t, position: now.position, published: now.position, asked: map[question][]change{}}
+	s := validator{Tables: t, position: now.position, asked: map[question][]change{}}
 	t.mu.Lock()
 	tables := t.inOrder()
 	t.mu.Unlock()
@@ -31,7 +31,7 @@ func (t *Tables) Save(to io.Writer, history string) error {
 		extents, oldest := tb.extents, tb.oldest(now.clock)
 		t.mu.RUnlock()
 		if sound, _, err := s.sort(tb, extents, oldest, now.clock, nil, nil); err == nil && len(sound) > 0 {
-			putRecord(&e, wanted{tb, oldest, now.clock}, false, sound, &joiner)
+			putRecord(&e, tb.view.ID, kept, sound, &joiner)
 		}
 		out.Write(e.Get()) // An error stays until Flush.
 		e.Reset()
@@ -51,7 +51,7 @@ func (t *Tables) Load(saved []byte, history string) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return eachRecord(d.Rest(), func(id plan.ID, _ bool, extents []extent) {
+	return eachRecord(d.Rest(), func(id plan.ID, _ tableState, extents []extent) {
 		if t.loaded != nil {
 			t.loaded[id] = extents
 		}

@@ -105,6 +105,7 @@ func (t *Tables) feedersOf(tb *table) ([]*feeder, error) {
 		defer t.mu.Unlock()
 		t.close(tb, err.Error())
 	}
+	t.fed.note(tb, feeders)
 	return feeders, err
 }
 

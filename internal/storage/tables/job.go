@@ -40,15 +40,13 @@ type Job struct {
 	position      uint64
 	budget        Budget
 	pieces        []*piece
-	results       []extent
-	tooWide       []need // have more groups than was thought, and are to be met in shorter pieces
-	states, bytes int64  // that the pieces hold, the latter as they would be stored
+	states, bytes int64 // that the pieces hold, the latter as they would be stored
 	claim         share.Claim
 	claimed       int64
 	err           error
 	turns         *turns.Task
 	lapAt, shared time.Duration // when the last unit ended, and what each of a producer's owes for its samples
-	discard       bool          // they are only for the caller
+	work          *Work         // that it is a part of
 }
 
 // A piece is a need in hand.
@@ -88,8 +86,9 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (t *Tables) newJob(position uint64, needs []need, task *turns.Task) *Job {
-	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), turns: task}
+func (w *Work) newJob(needs []need) *Job {
+	t, position := w.t, w.now.position
+	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), turns: w.task, work: w}
 	j.frame.MaxBytes, j.claim = max(leastViewBytes, 2*j.budget.ShardBytes), partial.Working.Claim()
 	j.inHand = slices.Grow(j.inHand[:0], len(needs))[:len(needs)]
 	j.pieces = make([]*piece, len(needs))
@@ -220,6 +219,9 @@ func (j *Job) finish() (again bool) {
 		}
 		j.mu.Unlock()
 	}
+	if j.work.kind != Repairs { // Those go out with the end of their round.
+		j.outbox.news.Raise()
+	}
 	j.counts.rebuilds.Add(uint64(len(redo)))
 	j.pieces = redo
 	j.plan()
@@ -267,18 +269,16 @@ func (j *Job) keep(p *piece, r extent) {
 	case p.failure != nil && tb.class == learned:
 		j.close(tb, fmt.Sprintf("evaluating it fails: %.200s", p.failure))
 	case p.err == errTooWide:
-		tb.groups, j.tooWide = max(4*tb.groups, 4*p.fresh.Groups(), 4*mostStates/p.grid.Len()), append(j.tooWide, p.need)
+		tb.groups = max(4*tb.groups, 4*p.fresh.Groups(), 4*mostStates/p.grid.Len())
+		j.work.needs = append(j.work.needs, p.need) // It comes again in shorter pieces.
 	case p.err == errCostly:
 		tb.plainCost, j.schedule.unshared = plainCost(&p.need), true
 		tb.cost.Store(int64(p.probe.least * float64(tb.plainCost)))
+	case errors.Is(p.err, roster.ErrExpired): // The next job has a later position.
 	case p.err != nil:
 		tb.restUntil = j.clock() + restAfterError
-	case r.Data == nil:
-	case !j.discard && (p.stale == nil || improves(tb.extents, r)): // A read may have repaired them further meanwhile.
-		j.store(tb, r)
-		fallthrough
-	default:
-		j.results = append(j.results, r)
+	case r.Data != nil:
+		j.write(tb, r, j.work.kind)
 	}
 	if r.Data != nil && !p.repairing {
 		tb.groups, tb.plainCost = p.fresh.Groups(), plainCost(&p.need)

@@ -5,10 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
-	"vouch/internal/sched/turns"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 )
@@ -17,12 +15,8 @@ import (
 const (
 	// A step waits this long at most for the shard's slowest few producers, so that its tables are computed together.
 	gatherFor = 4000
-	// recent is how far back steps are repaired along with each new one.
-	recent = 5 * 60_000
-	// A table that a read has repaired is left to its readers for so long. They will be back before the job has ended.
-	leaveToReads = 3000
-	// copyFor is how long a step that is due is left to the replica that should compute it.
-	copyFor = 8000
+	// newFor is how long a step that a table has yet to get counts as new. After that it is history.
+	newFor = 16 * 60_000
 	// A table whose next step is older than backlogAfter is waiting for its producers' backlogs.
 	backlogAfter   = 30_000
 	restAfterError = 5000
@@ -32,13 +26,6 @@ const (
 	idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
 )
 
-// mostChanges bounds the repairs that go with a step, counted by table and producer. However late the
-// fleet is, new steps then still come out on time. The other repairs wait for the next step, or for a read.
-const mostChanges = 30_000
-
-// mostLearnedHistory is a few seconds of work in each shard.
-const mostLearnedHistory = 150_000_000
-
 type schedule struct {
 	cores    float64 // for new steps; 0 sets no limit
 	reviewAt int64
@@ -46,7 +33,6 @@ type schedule struct {
 	unfilled int  // tables
 	shed     int
 
-	late            []int64 // for sealedEnough
 	pending         []*table
 	nextDue, scanAt int64 // of the tables that are not pending
 	historyAt       int64 // when to look at their history again, unless some have yet to be filled
@@ -56,12 +42,12 @@ type schedule struct {
 type tableSchedule struct {
 	due       int64     // its newest step that is worth computing
 	waiting   bool      // it lacks that step
-	dueAt     int64     // since when
 	heldBy    *producer // it is late for the next step; it belongs to the goroutine that calls NewSteps
 	tidyAt    int64
 	restUntil int64
 	askAfter  int64 // for its history
 	behind    bool  // it lacks history, or some is out of date
+	missed    bool  // the writer may have repaired it while this replica was not listening
 	unfilled  bool  // it has never had all the history that the plan asks for
 	shed      bool  // there is no time to keep it up to date
 }
@@ -81,6 +67,12 @@ func (tb *table) idle(clock int64) bool {
 // eager reports whether the table's new steps are computed before anybody asks.
 func (tb *table) eager(clock int64) bool { return !tb.shed && tb.class != unplanned && !tb.idle(clock) }
 
+// newborn reports whether a table is waiting for its first steps. History finds its feeders and binds them, so that no other table waits for that.
+func (tb *table) newborn() bool { return tb.unfilled && len(tb.extents) == 0 }
+
+// fallBehind has History look at the table.
+func (tb *table) fallBehind() { tb.behind = tb.class != unplanned && !tb.closed }
+
 func (t *Tables) markUnfilled(tb *table) {
 	if !tb.unfilled && !tb.closed {
 		tb.unfilled, tb.behind = true, true
@@ -92,106 +84,95 @@ func (t *Tables) markFilled(tb *table) {
 	if tb.unfilled {
 		t.schedule.unfilled--
 	}
-	tb.unfilled, tb.behind = false, false
+	tb.unfilled, tb.behind, tb.missed = false, false, false
 }
 
-// Tend says that the caller will keep asking for NewSteps, so that a read may leave those to it. If
-// copying, another replica computes them. Else they may take so many cores, or any number if that is 0.
+// Tend says that the caller will keep asking for work. If copying, another replica is the writer.
+// Else new steps may take so many cores, or any number if that is 0.
 func (t *Tables) Tend(copying bool, cores float64) {
 	t.tended.Store(true)
-	t.copying.Store(copying)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.schedule.cores = cores
+	if t.copying.Swap(copying) == copying {
+		return
+	}
+	for _, tb := range t.tables {
+		tb.due, tb.waiting = batch.Never, false
+	}
+	t.schedule.scanAt = 0
+	t.rounds.unindexed = true
+	t.wake(NewSteps)
+	t.wake(Repairs)
 }
 
+// Copying reports whether another replica is the writer.
+func (t *Tables) Copying() bool { return t.copying.Load() }
+
 // Resuming says whether the shard is making up for an outage of all its replicas. Every table then lacks the same steps,
-// and the background fills them at a fraction of what it would cost each read, and each replica, to compute its own.
-// So if there are manyTables, reads leave that to it, and the replicas that copy wait for the one that computes.
+// and the writer fills them together. If there are many tables, that takes too long for a reader to wait.
 func (t *Tables) Resuming(so bool) {
+	const manyTables = 1000
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	t.resuming.Store(so && len(t.tables) > manyTables)
 }
 
-// Work is what some tables need, as of one position. It is for one goroutine.
-type Work struct {
-	t       *Tables
-	now     *publication
-	purpose purpose
-	tables  []*table
-	needs   []need
-	// peerBusy means that the replica which was asked has yet to finish its own history.
-	peerBusy  bool
-	confirmed bool    // its tables' extents were brought to a position a moment ago
-	reader    *reader // if it is for one
-}
-
-type purpose byte
-
-const (
-	forHistory purpose = iota
-	forNewSteps
-	forRead
-)
-
-// Empty reports whether there is nothing to do.
-func (w *Work) Empty() bool { return len(w.needs) == 0 }
-
-// Split takes the work's needs away, in parts that may be started side by side.
-func (w *Work) Split(most int) (parts []*Work) {
-	for needs := range slices.Chunk(w.needs, len(w.needs)/most+1) {
-		parts = append(parts, &Work{t: w.t, now: w.now, purpose: w.purpose, needs: needs})
-	}
-	w.needs = nil
-	return parts
-}
-
-// Start returns a job for as much of the work as one should take. The rest stays in the work, and comes up again if it is dropped.
-func (w *Work) Start() *Job {
-	w.t.mu.RLock()
-	some, rest := takeNeeds(slices.DeleteFunc(w.needs, func(n need) bool { return w.purpose != forRead && n.table.shed && n.table.costly() })) // A probe may just have found that.
-	w.needs = rest
-	w.t.mu.RUnlock()
-	var queue *turns.Queue // History goes by the cores that are spare, and must not hold a turn while it rests.
-	if w.purpose == forNewSteps {
-		queue = w.t.queue()
-	}
-	j := w.t.newJob(w.now.position, some, queue.Background())
-	w.t.mu.RLock()
-	defer w.t.mu.RUnlock()
-	for _, p := range j.pieces {
-		if w.purpose != forRead && w.t.schedule.cores > 0 && p.table.class != forRule && p.table.cost.Load() == 0 && !p.repairing {
-			p.probe.left = probed
-		}
-	}
-	return j
-}
-
-// NewSteps returns the steps that have become due, and the recent ones that late samples have changed.
+// NewSteps returns the steps that have become due, or none if another replica is the writer.
 // It also does the tables' housekeeping. One goroutine at a time may call it.
-func (t *Tables) NewSteps() *Work {
-	w := &Work{t: t, now: t.now.Load(), purpose: forNewSteps}
-	t.review(w.now.clock)
-	if t.nothingDue(w.now.clock) {
-		return w
+func (t *Tables) NewSteps() *Work { return t.newWork(NewSteps, t.findNewSteps) }
+
+func (t *Tables) findNewSteps(w *Work, s *validator) {
+	clock := w.now.clock
+	t.review(clock)
+	if t.nothingDue(clock) {
+		return
 	}
-	limit, sealed := t.gathered(w.now.clock)
-	candidates, untidy := t.scan(limit, w.now.clock)
-	s, joiner := w.validate(), new(block.Joiner)
+	seals := t.gathered(clock)
+	candidates, untidy := t.scan(seals.limit, clock)
+	var joiner block.Joiner
 	for _, tb := range untidy {
-		s.tidy(tb, w.now.clock, joiner)
+		s.tidy(tb, clock, &joiner)
 	}
 	for _, tb := range candidates {
-		if t.advanceDue(tb, limit, sealed, w.now.clock) {
-			w.tables = append(w.tables, tb)
+		if due, ok := t.advanceDue(tb, &seals, clock); ok {
+			w.look(s, due, func(needs []need) []need { return tb.keepNew(needs, due.to, clock) })
 		}
 	}
-	w.refresh(s)
-	if !slices.ContainsFunc(w.needs, func(n need) bool { return n.stale == nil }) {
-		t.summarized.Store(limit)
+	if w.Empty() && !t.Copying() {
+		t.noteSummarized(seals.limit)
 	}
-	return w
+}
+
+// keepNew leaves to History all but the newest of too many steps. The caller holds the lock.
+func (tb *table) keepNew(needs []need, due, clock int64) []need {
+	needs = slices.DeleteFunc(needs, func(n need) bool { return n.stale != nil || n.grid.End != due })
+	for i := range needs {
+		if !tb.isNew(needs[i], clock) {
+			tb.behind = true
+			needs[i].grid.Start = due
+		}
+	}
+	tb.waiting = len(needs) > 0
+	return needs
+}
+
+// mostNew is how many steps any table gets at once, without waiting for its turn in History.
+const mostNew = 8
+
+// isNew reports whether a need is for the steps after the table's last, and those are few enough. The caller holds the lock.
+func (tb *table) isNew(n need, clock int64) bool {
+	fellBehind := tb.class < learned && len(tb.extents) > 0 && n.grid.Start >= clock-newFor
+	return n.stale == nil && n.grid.Start > tb.newest() && (n.grid.Len() <= mostNew || fellBehind)
+}
+
+func (t *Tables) noteSummarized(through int64) {
+	step := plan.BaseStep.Milliseconds()
+	if before := t.summarized.Swap(through); before/step != through/step {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.announce()
+	}
 }
 
 // nothingDue spares most calls a look at every producer.
@@ -217,9 +198,14 @@ func (t *Tables) scan(limit, clock int64) (candidates, untidy []*table) {
 		if tb.closed && tb.class != unplanned || tb.restUntil > clock {
 			continue
 		}
-		if next := tb.due + tb.step(); tb.waiting || next <= limit && (tb.eager(clock) || tb.behind) {
+		if tb.newborn() {
+			continue
+		}
+		switch next := tb.due + tb.step(); {
+		case t.Copying():
+		case tb.waiting || next <= limit && tb.eager(clock):
 			candidates = append(candidates, tb)
-		} else if next > limit {
+		case next > limit:
 			s.nextDue = min(s.nextDue, next)
 		}
 		if tb.tidyAt <= clock {
@@ -230,9 +216,14 @@ func (t *Tables) scan(limit, clock int64) (candidates, untidy []*table) {
 	return candidates, untidy
 }
 
-// gathered returns the time up to which nearly all of the shard's producers are complete, or have had long enough,
-// and that up to which all are.
-func (t *Tables) gathered(clock int64) (limit, sealed int64) {
+// seals is how far the shard's producers have come.
+type seals struct {
+	limit  int64   // up to which nearly all are complete, or have had long enough
+	sealed int64   // up to which all are
+	late   []int64 // memory for dueStep
+}
+
+func (t *Tables) gathered(clock int64) seals {
 	all, _, _ := t.roster.since(-1)
 	var late []int64
 	for _, p := range all {
@@ -240,7 +231,7 @@ func (t *Tables) gathered(clock int64) (limit, sealed int64) {
 			late = append(late, p.seal.Load())
 		}
 	}
-	return max(clock-gatherFor, sealedBut(late, len(all)/32, clock)), sealedBut(late, 0, clock)
+	return seals{max(clock-gatherFor, sealedBut(late, len(all)/32, clock)), sealedBut(late, 0, clock), late}
 }
 
 // sealedBut returns the time up to which all but so many producers are complete, given the seals before a limit.
@@ -252,46 +243,48 @@ func sealedBut(late []int64, spared int, limit int64) int64 {
 	return late[spared]
 }
 
-// advanceDue reports whether a table has a step to compute. A few of its feeders may still be missing
-// from it, since putting those in afterwards is cheaper than reading all the others a second time.
-func (t *Tables) advanceDue(tb *table, limit, sealed, clock int64) bool {
-	due := partial.Floor(limit, tb.step())
-	if due > sealed && due > tb.due {
-		if tb.heldBy != nil && tb.heldBy.seal.Load() < tb.due+tb.step() && !tb.waiting {
-			return false
-		}
-		due = partial.Floor(t.sealedEnough(tb, due), tb.step())
+// advanceDue returns the steps that a table has to compute, if any.
+func (t *Tables) advanceDue(tb *table, seals *seals, clock int64) (_ span, ok bool) {
+	t.mu.RLock()
+	due, waiting := tb.due, tb.waiting
+	t.mu.RUnlock()
+	// When the whole fleet is late, every table waits, and each look must cost it no more than the seal of one producer.
+	held := tb.heldBy != nil && tb.heldBy.seal.Load() < due+tb.step()
+	if held && !waiting {
+		return span{}, false
+	} else if !held && due+tb.step() <= seals.limit {
+		due, tb.heldBy = t.dueStep(tb, seals)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if due = max(due, tb.oldest(clock)-tb.step()); due > tb.due {
-		if !tb.waiting {
-			tb.dueAt = clock
-		}
 		tb.due, tb.waiting = due, true
 	}
-	tb.waiting = tb.waiting && tb.eager(clock) && !tb.closed
-	return tb.waiting
+	tb.waiting = tb.waiting && tb.eager(clock) && !tb.closed && tb.newest() < tb.due && !t.Copying()
+	return span{tb, tb.newest() + 1, tb.due}, tb.waiting
 }
 
-// sealedEnough returns the time, up to a step, through which all but an eighth of a table's feeders are complete.
-// When the whole fleet is late, every table waits, and each look must cost it no more than the seal of one producer.
-func (t *Tables) sealedEnough(tb *table, step int64) int64 {
+// dueStep returns the newest through which all but an eighth of a table's feeders are complete, and who holds back the next.
+// Putting those few in afterwards is cheaper than reading all the others a second time.
+func (t *Tables) dueStep(tb *table, seals *seals) (due int64, heldBy *producer) {
+	due = partial.Floor(seals.limit, tb.step())
+	if due <= seals.sealed {
+		return due, nil
+	}
 	feeders, _ := t.feedersOf(tb) // The validator meets the same error.
-	late := t.schedule.late[:0]
+	seals.late = seals.late[:0]
 	for _, f := range feeders {
-		if seal := f.seal.Load(); seal < step {
-			late = append(late, seal)
+		if seal := f.seal.Load(); seal < due {
+			seals.late = append(seals.late, seal)
 		}
 	}
-	t.schedule.late, tb.heldBy = late, nil
-	sealed := sealedBut(late, len(feeders)/8, step)
-	for i := 0; sealed < step && i < len(feeders) && tb.heldBy == nil; i++ {
+	sealed := sealedBut(seals.late, len(feeders)/8, due)
+	for i := 0; sealed < due && i < len(feeders) && heldBy == nil; i++ {
 		if feeders[i].seal.Load() == sealed {
-			tb.heldBy = feeders[i].producer
+			heldBy = feeders[i].producer
 		}
 	}
-	return sealed
+	return partial.Floor(sealed, tb.step()), heldBy
 }
 
 // inOrder returns the tables with the most valuable first, and next to each other those that read the same
@@ -308,163 +301,4 @@ func inPriority(a, b *table) int {
 		return cmp.Compare(a.class, b.class)
 	}
 	return cmp.Compare(a.rank, b.rank)
-}
-
-func (w *Work) validate() *validator {
-	return &validator{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}, turns: w.t.queue().Background()}
-}
-
-// refresh works out what the tables need, and notes which of them need nothing.
-func (w *Work) refresh(s *validator) {
-	defer s.turns.Stop()
-	if w.purpose == forRead {
-		w.reader.validate(s.published)
-		w.needs = w.reader.worthAsking()
-		return
-	}
-	w.needs = w.needs[:0]
-	var sound []extent
-	changes := 0
-	for _, tb := range w.tables {
-		w.t.mu.RLock()
-		extents, from, due, closed := tb.extents, tb.oldest(w.now.clock), tb.due, tb.closed
-		w.t.mu.RUnlock()
-		if w.purpose == forNewSteps {
-			from = max(from, due-recent)
-			if (changes > mostChanges || w.now.clock < tb.repairedAt.Load()+leaveToReads) && len(extents) > 0 {
-				from = max(from, extents[len(extents)-1].Grid.End+1)
-			}
-		}
-		first := len(w.needs)
-		var err error
-		sound = sound[:0]
-		if !closed {
-			sound, w.needs, err = s.sort(tb, extents, from, min(due, w.now.clock), sound, w.needs)
-		}
-		for _, n := range w.needs[first:] {
-			changes += len(n.changes)
-		}
-		w.t.mu.Lock()
-		if err != nil {
-			w.needs, tb.restUntil = w.needs[:first], w.now.clock+restAfterError
-		} else {
-			if !w.confirmed {
-				tb.confirm(extents, sound)
-			}
-			w.needs = append(w.needs[:first], w.narrow(tb, due, w.needs[first:])...)
-		}
-		w.t.mu.Unlock()
-	}
-	w.confirmed = w.purpose == forNewSteps
-}
-
-// narrow keeps the needs that belong to this kind of work. The caller holds the lock.
-func (w *Work) narrow(tb *table, due int64, needs []need) []need {
-	const mostNew = 8
-	isNew := func(n need) bool { return n.stale == nil && n.grid.End == due && n.grid.Len() <= mostNew }
-	if w.purpose == forHistory {
-		if tb.shed && tb.costly() { // Its history would take hours, and be out of date at once.
-			needs = nil
-		} else if tb.eager(w.now.clock) { // Its new steps and their repairs are seen to anyway.
-			needs = slices.DeleteFunc(needs, func(n need) bool {
-				return isNew(n) && len(tb.extents) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
-			})
-		}
-		if tb.class >= learned && tb.history > plan.MostLearnedSteps*tb.step() {
-			needs = lastAsked(tb, needs)
-		}
-		if tb.history > tb.declared && workOf(needs) > mostLearnedHistory {
-			if !w.t.shorten(tb) {
-				w.t.close(tb, "filling its history would take too long for a query that nobody has declared")
-			}
-			return nil
-		} else if len(needs) == 0 && (!w.t.resuming.Load() || due+tb.step() > w.now.clock-backlogAfter) {
-			w.t.markFilled(tb)
-		}
-		return needs
-	}
-	tb.waiting = false
-	if tb.class >= learned && tb.unfilled && len(tb.extents) == 0 { // Its history comes first, which may show that it costs too much.
-		return nil
-	}
-	kept := needs[:0]
-	for _, n := range needs {
-		if n.stale == nil && !isNew(n) {
-			tb.behind, n.grid = true, engine.Grid{Start: max(n.grid.Start, due), End: n.grid.End, Step: n.grid.Step}
-		}
-		if n.grid.Start <= n.grid.End {
-			kept, tb.waiting = append(kept, n), tb.waiting || n.stale == nil
-		}
-	}
-	return kept
-}
-
-// lastAsked narrows some needs to the steps that a read has last found missing.
-func lastAsked(tb *table, needs []need) (kept []need) {
-	asked := tb.asked.Load()
-	for i := 0; asked != nil && i < len(needs); i++ {
-		n := needs[i]
-		n.grid, n.stale = tb.steps(max(n.grid.Start, asked.Start), min(n.grid.End, asked.End)), nil
-		if n.grid.Start <= n.grid.End {
-			kept = append(kept, n)
-		}
-	}
-	return kept
-}
-
-// History returns what the most valuable tables lack of their older steps. One goroutine at a time may call it.
-func (t *Tables) History() *Work {
-	w, mostTables := &Work{t: t, now: t.now.Load(), purpose: forHistory}, 512
-	if t.resuming.Load() && !t.copying.Load() {
-		mostTables *= 4 // The work is split, and the tables of each part share their reads.
-	}
-	var tables []*table
-	t.mu.Lock()
-	if s := &t.schedule; s.unfilled > 0 || w.now.clock >= s.historyAt || !t.tended.Load() {
-		for _, tb := range t.inOrder() {
-			if tb.behind && tb.due != batch.Never && max(tb.restUntil, tb.askAfter) <= w.now.clock && len(tb.busy) == 0 {
-				tables = append(tables, tb)
-			}
-		}
-		if tables == nil {
-			s.historyAt = w.now.clock + scanEvery
-		}
-	}
-	t.mu.Unlock()
-	popular := slices.DeleteFunc(slices.Clone(tables), func(tb *table) bool { return !tb.popular() })
-	for _, w.tables = range slices.AppendSeq([][]*table{popular}, slices.Chunk(tables, mostTables)) {
-		w.refresh(w.validate())
-		if !w.Empty() {
-			break
-		}
-	}
-	return w
-}
-
-// Overdue keeps only what should not be left any longer to the replica that computes for the shard.
-func (w *Work) Overdue() {
-	w.t.mu.Lock()
-	defer w.t.mu.Unlock()
-	w.needs = slices.DeleteFunc(w.needs, func(n need) bool {
-		if w.purpose == forNewSteps {
-			return n.stale != nil || n.table.shed || n.table.costly() && n.table.class != forRule || w.now.clock < n.table.dueAt+copyFor || w.t.resuming.Load()
-		} else if !w.peerBusy || n.table.popular() && !w.t.resuming.Load() { // The replica that computes may not know that it is.
-			return false
-		}
-		n.table.askAfter = w.now.clock + 300
-		return true
-	})
-}
-
-// CatchUp does all the work that is due, here and now.
-func (t *Tables) CatchUp() (err error) {
-	for _, next := range []func() *Work{t.NewSteps, t.History} {
-		for w := next(); !w.Empty() && err == nil; w = next() {
-			j := w.Start()
-			for j.Step() {
-			}
-			err = j.Err()
-		}
-	}
-	return err
 }

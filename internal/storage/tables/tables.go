@@ -19,6 +19,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
 	"vouch/internal/sched/meter"
+	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
@@ -66,11 +67,18 @@ type Tables struct {
 	version    atomic.Uint64 // of the plan
 	lineages   atomic.Uint64
 	summarized atomic.Int64 // see Status
-	copying    atomic.Bool  // another replica computes the new steps
+	copying    atomic.Bool  // another replica is the writer
 	tended     atomic.Bool  // somebody is calling NewSteps
 	resuming   atomic.Bool  // see Resuming
 	help       atomic.Pointer[Help]
 	counts     counts
+
+	served      atomic.Uint64
+	servedMoved pause.Signal
+	woken       [kinds]chan struct{}
+	wants       wants
+	fed         fedIndex
+	doingAll    sync.Mutex
 
 	mu       sync.RWMutex // guards the rest, and each table
 	plan     *plan.Plan
@@ -81,6 +89,10 @@ type Tables struct {
 	budget   Budget
 	bytes    int64
 	schedule schedule
+	rounds   rounds
+	versions versionQueue
+	outbox   outbox
+	inUse    []plan.ID // that the writer is yet to be told of
 }
 
 // A publication is a published position, and the log's time there.
@@ -91,24 +103,24 @@ type publication struct {
 
 // A table is one view's summaries in this shard.
 type table struct {
-	view       *plan.View
-	input      *input
-	every      int64                       // its view's step
-	rank       uint64                      // a hash of its first selector's metric, and then of its ID
-	busy       chan struct{}               // held by a query that repairs it, so that others use the result
-	supplying  atomic.Bool                 // that query is computing, so other replicas had better wait too
-	asked      atomic.Pointer[engine.Grid] // by the last read that found steps missing
-	used       atomic.Int64                // when it was last read
-	repairedAt atomic.Int64                // when a read last repaired it
-	reads      atomic.Int32                // since the last review of the budget
-	cost       atomic.Int64                // of one step, in nanoseconds
+	view    *plan.View
+	input   *input
+	every   int64                       // its view's step
+	rank    uint64                      // a hash of its first selector's metric, and then of its ID
+	busy    chan struct{}               // held by a query that supplies it, so that others use the result
+	asked   atomic.Pointer[engine.Grid] // by the last read that found steps missing
+	used    atomic.Int64                // when it was last read
+	reads   atomic.Int32                // since the last review of the budget
+	cost    atomic.Int64                // of one step, in nanoseconds
+	indexed indexedFeeders
 
 	// The rest is guarded by Tables.mu.
 	history    int64
 	declared   int64 // the part of that which declared queries need
 	shortUntil int64 // it keeps no more than that, as the rest did not fit
 	class      class
-	extents    []extent // in order, and apart; appended to or replaced, and never changed
+	extents    []extent  // in order, and apart; appended to or replaced, and never changed
+	versions   []version // the oldest first; likewise
 	edits      uint64
 	bytes      int64
 	groups     int   // in its newest extent
@@ -151,6 +163,11 @@ func New(cfg Config, position uint64, clock int64) *Tables {
 	t := &Tables{stopwatch: elapsed, auditDraw: rand.ExpFloat64, cfg: cfg, opened: clock, budget: DefaultBudget(),
 		tables: map[plan.ID]*table{}, inputs: map[plan.ID]*input{}, loaded: map[plan.ID][]extent{}}
 	t.changeLog.start, t.roster.horizon = position, batch.Forever
+	t.wants.listed = map[span]bool{}
+	t.outbox.incarnation = rand.Uint64()
+	for kind := range t.woken {
+		t.woken[kind] = make(chan struct{}, 1)
+	}
 	t.Publish(position, clock)
 	return t
 }
@@ -199,6 +216,7 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 	}
 	t.plan, t.loaded = p, nil
 	t.version.Store(p.Version)
+	t.wake(History)
 }
 
 // horizonMargin lets jobs that are under way read from a little before what the tables need now.
@@ -220,23 +238,6 @@ func (t *Tables) reachBack(tb *table, clock int64) {
 	}
 }
 
-// Propose makes room for a view that is not in the plan, for as long as it is read. So the work of
-// answering a new query is not lost if the query comes again. It reports whether the shard has the view.
-func (t *Tables) Propose(e plan.Entry) bool {
-	const most = 4096
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	tb := t.tables[e.ID]
-	if tb == nil && t.plan != nil && len(t.tables) < len(t.plan.Entries)+most && t.bytes < t.budget.ShardBytes/2 {
-		tb = t.create(e.View)
-	}
-	if tb != nil && tb.class == unplanned {
-		tb.history = max(tb.history, e.History)
-		t.reachBack(tb, t.clock())
-	}
-	return tb != nil && !tb.closed
-}
-
 func (t *Tables) create(view *plan.View) *table {
 	in := t.inputs[view.Input]
 	if in == nil {
@@ -254,6 +255,7 @@ func (t *Tables) create(view *plan.View) *table {
 		t.ordered = slices.Concat(t.ordered[:at], []*table{tb}, t.ordered[at:])
 	}
 	t.setExtents(tb, slices.DeleteFunc(t.loaded[view.ID], func(r extent) bool { return !tb.onGrid(r.Grid) }))
+	t.rounds.newestStep = max(t.rounds.newestStep, tb.newest())
 	return tb
 }
 
@@ -272,6 +274,7 @@ func (t *Tables) close(tb *table, why string) {
 	if !tb.closed {
 		t.setExtents(tb, nil)
 		t.markFilled(tb)
+		t.fed.remove(tb)
 		tb.closed, tb.closedAt, tb.why = true, t.clock(), why
 	}
 }
@@ -293,18 +296,21 @@ func (t *Tables) cutOff(tb *table, g engine.Grid) bool {
 }
 
 func (t *Tables) setExtents(tb *table, extents []extent) {
-	var bytes int64
-	for _, r := range extents {
-		bytes += runBytes + int64(r.Size())
-	}
+	bytes := sizeOf(extents)
 	t.bytes += bytes - tb.bytes
 	tb.extents, tb.bytes = extents, bytes
 	tb.edits++
 }
 
-const runBytes = 64
+func sizeOf(extents []extent) (bytes int64) {
+	const extentBytes = 64
+	for _, r := range extents {
+		bytes += extentBytes + int64(r.Size())
+	}
+	return bytes
+}
 
-// store puts an extent in the place of whatever the table has for its steps. The caller holds the lock.
+// store puts an extent in the place of whatever the table has for its steps from an earlier position. The caller holds the lock.
 func (t *Tables) store(tb *table, r extent) {
 	if t.cutOff(tb, r.Grid) {
 		r.Block = r.Within(tb.oldest(t.clock()), batch.Forever)
@@ -315,8 +321,9 @@ func (t *Tables) store(tb *table, r extent) {
 	if n := len(tb.extents); n > 0 && tb.extents[n-1].Grid.End < r.Grid.Start {
 		t.setExtents(tb, append(tb.extents, r)) // Those who hold the old list do not look beyond its end.
 	} else {
-		t.setExtents(tb, replace(tb.extents, r))
+		t.overwrite(tb, r)
 	}
+	t.rounds.newestStep = max(t.rounds.newestStep, r.Grid.End)
 	t.enforceBudget(tb)
 }
 
@@ -351,6 +358,14 @@ func (tb *table) step() int64 { return tb.every }
 
 // oldest is the first step that the table should have at a time.
 func (tb *table) oldest(clock int64) int64 { return partial.Floor(clock-tb.history, tb.step()) }
+
+// newest is the last step that it has, or batch.Never.
+func (tb *table) newest() int64 {
+	if len(tb.extents) == 0 {
+		return batch.Never
+	}
+	return tb.extents[len(tb.extents)-1].Grid.End
+}
 
 // steps returns the table's from one time to another.
 func (tb *table) steps(from, to int64) engine.Grid { return partial.Steps(from-1, to, tb.step()) }

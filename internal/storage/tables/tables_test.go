@@ -94,14 +94,15 @@ func TestALateSampleCostsOnlyItsProducer(t *testing.T) {
 	f := newFleet(t, panel(`sum(x)`), panel(`max(x)`), panel(`sum(x{instance="h2"})`))
 	f.Push(querytest.Series(t, f.Now()-3*step-1000, time.Second, `x{instance="h9",n="9"} 0`)...)
 	// Its producer is taken out and put in, once for all three steps that read it. It lowers what was the maximum, which cannot be taken back.
-	for expr, want := range map[string]int{`sum(x)`: 2, `max(x)`: 2 + 10, `sum(x{instance="h2"})`: 0} {
-		if got := f.expectRight(expr); got != want {
+	// The first query has no late producer, and so does not wait for the round. The second does, and the third finds it done.
+	for i, expr := range []string{`sum(x{instance="h2"})`, `sum(x)`, `max(x)`} {
+		if got, want := f.expectRight(expr), []int{0, 2 + 2 + 10, 0}[i]; got != want {
 			t.Errorf("%s took %d evaluations, want %d", expr, got, want)
 		}
 	}
 }
 
-func TestWithoutTimeRulesAreKeptUpAndTheRestIsComputedWhenRead(t *testing.T) {
+func TestWithoutTimeOnlyLearnedViewsAreShed(t *testing.T) {
 	rule, learned := panel(`sum(x)`), panel(`count(x)`)
 	rule.Urgent, learned.Learned = true, true
 	f := newFleet(t, rule, panel(`avg by (n) (x)`), learned)
@@ -110,11 +111,11 @@ func TestWithoutTimeRulesAreKeptUpAndTheRestIsComputedWhenRead(t *testing.T) {
 		f.scrape()
 		f.Backfill()
 	}
-	if shed := f.tables().Status().Shed; shed != 2 {
-		t.Errorf("%d views are shed, want 2", shed)
+	if shed := f.tables().Status().Shed; shed != 1 {
+		t.Errorf("%d views are shed, want 1", shed)
 	}
-	if f.expectRight(rule.Expr) != 0 || f.expectRight(learned.Expr) == 0 {
-		t.Error("only the rule should have been ready")
+	if f.expectRight(rule.Expr)+f.expectRight(`avg by (n) (x)`) != 0 || f.expectRight(learned.Expr) == 0 {
+		t.Error("only the rule and the declared view should have been ready")
 	}
 	f.tables().Tend(false, 1)
 	for range 3 {
@@ -126,17 +127,15 @@ func TestWithoutTimeRulesAreKeptUpAndTheRestIsComputedWhenRead(t *testing.T) {
 	}
 }
 
-func TestWhatAReadComputesIsInsideItsBudget(t *testing.T) {
+func TestWhatAQuerySuppliesIsInsideItsBudget(t *testing.T) {
 	f := newFleet(t, panel(`sum(x)`))
 	f.scrape()
 	f.scrape()
 	ctx := &meter.Context{Context: t.Context(), Meter: meter.Meter{Limit: meter.Cost{Bytes: 1000, Work: 1 << 40}}}
 	view := plan.Build(1, []plan.Query{panel(`sum(x)`)}, querytest.Label, nil).Entries[0].ID
-	req := tables.ReadRequest{View: view, Grid: engine.Grid{Start: f.Now() - step, End: f.Now() - step, Step: step}, MayWork: tables.SmallWork, MayDefer: f.Now()}
-	var x tables.ReadResponse
-	x.Reset()
-	if err := f.tables().Read(ctx, &req, f.Shards[0].Position(), &x); !errors.Is(err, meter.ErrLimit) {
-		t.Errorf("got %v, and %+v", err, x)
+	req := tables.ReadRequest{View: view, Grid: engine.Grid{Start: f.Now() - step, End: f.Now() - step, Step: step}, MayDefer: f.Now()}
+	if err := f.tables().Supply(ctx, &req, f.Shards[0].Position()); !errors.Is(err, meter.ErrLimit) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -10,16 +10,19 @@ import (
 // hold there. The last keeps each extent within the change log, and the part of it that a read searches short.
 func (s *validator) tidy(tb *table, clock int64, joiner *block.Joiner) {
 	s.mu.RLock()
-	extents, edits, oldest, due := tb.extents, tb.edits, tb.oldest(clock), tb.due
+	extents, edits, oldest, newest := tb.extents, tb.edits, tb.oldest(clock), tb.newest()
 	s.mu.RUnlock()
 	sound, needs, err := s.sort(tb, extents, oldest, clock, s.sound[:0], nil)
-	s.sound, extents = sound, join(sound, clock, joiner)
+	_, _ = s.feedersOf(tb) // A replica that copies has them ready for when it takes over.
+	s.sound = sound
+	extents = withStale(join(sound, clock, joiner), needs)
 	behind := false
 	for _, n := range needs {
-		for _, r := range n.stale {
-			extents = replace(extents, r)
+		if n.stale != nil {
+			behind = behind || n.grid.Start < clock-repairedFor
+		} else {
+			behind = behind || n.grid.End < newest || n.grid.Start < clock-max(idleCatchUp, 4*tb.step())
 		}
-		behind = behind || n.grid.End <= due-recent || n.grid.Start < clock-max(idleCatchUp, 4*tb.step())
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -61,4 +64,14 @@ func join(extents []extent, clock int64, joiner *block.Joiner) []extent {
 		extents = extents[len(blocks):]
 	}
 	return slices.Clone(joined)
+}
+
+// withStale puts back, among sound extents, those that the needs are to repair.
+func withStale(extents []extent, needs []need) []extent {
+	for _, n := range needs {
+		for _, r := range n.stale {
+			extents = replace(extents, r)
+		}
+	}
+	return extents
 }

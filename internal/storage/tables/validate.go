@@ -28,11 +28,9 @@ type need struct {
 type validator struct {
 	*Tables
 	position uint64
-	// published is the newest position in the change log. A peer's extent may be from a later one.
-	published uint64
 	// Most tables were computed together, and so ask the change log the same.
 	asked map[question][]change
-	sound []extent    // memory for tidy
+	sound []extent    // memory for its callers
 	turns *turns.Task // nil unless it is for many tables
 }
 
@@ -43,8 +41,8 @@ type question struct {
 
 // changesSince returns at least the changes of the feeders. known is false if the change log does not have them all.
 func (s *validator) changesSince(position uint64, through int64, feeders func() []*feeder) (changes []change, known bool) {
-	const few = 4 * pageEntries // are read sooner than a table's feeders are brought up to date
-	if position == s.position || position > s.published {
+	const few = 4 * pageEntries                                     // are read sooner than a table's feeders are brought up to date
+	if position == s.position || position > s.now.Load().position { // An extent from a file may be ahead of the change log.
 		return nil, position == s.position
 	}
 	q := search{min(position, s.position), max(position, s.position), through}
@@ -180,7 +178,7 @@ func changesOf(feeders []*feeder, changes []change) iter.Seq[change] {
 		for i := range min(len(feeders), len(changes)) {
 			found := false
 			if len(feeders) < len(changes) {
-				i, found = slices.BinarySearchFunc(changes, feeders[i].index, func(c change, index int32) int { return cmp.Compare(c.producer, index) })
+				i, found = findChange(changes, feeders[i].index)
 			} else {
 				_, found = find(feeders, changes[i].producer)
 			}
@@ -191,11 +189,18 @@ func changesOf(feeders []*feeder, changes []change) iter.Seq[change] {
 	}
 }
 
+func findChange(changes []change, producer int32) (at int, found bool) {
+	return slices.BinarySearchFunc(changes, producer, func(c change, index int32) int { return cmp.Compare(c.producer, index) })
+}
+
 // stepsReading returns the steps of g that read samples from one time to another.
 func stepsReading(tb *table, g engine.Grid, first, last int64) engine.Grid {
 	def := tb.view.Def
 	return tb.steps(max(g.Start, first+def.Lag), min(g.End, last+def.Reach-1))
 }
+
+// after reports whether the table has the steps as of a later position than one.
+func (n *need) after(position uint64) bool { return n.stale != nil && n.stale[0].position > position }
 
 // repairable reports whether it is right, and worth while, to evaluate only the producers that have changed.
 func (n *need) repairable() bool { return n.stale != nil && 2*len(n.changes) < len(n.feeders) }

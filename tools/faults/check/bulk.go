@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -20,6 +21,7 @@ type bulkWrite struct {
 	write
 	depot labels.Labels
 	over  map[string]float64 // by function
+	shard uint64             // of a late sample
 }
 
 // folds merge the values of the functions that arithmetic can check. Others are only compared with the exact answer.
@@ -37,7 +39,7 @@ func newBulkWrite(p workload.BulkProducer, t int64, values ...float64) *bulkWrit
 	}
 	return &bulkWrite{write{t: t}, labels.FromStrings("depot", p.Depot()), map[string]float64{
 		"sum_over_time": sum, "count_over_time": float64(len(values)), "max_over_time": slices.Max(values), "min_over_time": slices.Min(values),
-	}}
+	}, 0}
 }
 
 type bulkFleet struct {
@@ -66,6 +68,7 @@ func (c *checker) bulkPushes() *bulkFleet {
 		if push.T != 0 {
 			if len(f.late) == 0 || f.late[len(f.late)-1].t != push.T {
 				f.late = append(f.late, newBulkWrite(push.Producer, push.T, push.V))
+				f.late[len(f.late)-1].shard = xxhash.Sum64String(push.Producer.ID()) % uint64(max(1, c.Header.Shards))
 			}
 			f.late[len(f.late)-1].note(push.Exchange)
 		}
@@ -117,7 +120,7 @@ func (c *checker) bulk() {
 }
 
 // explains is nil if the answer has the scrapes that it vouches for, and every late sample that was acknowledged
-// before it. It may have the first few of those that were in flight.
+// before it. It may have the first few of each shard's that were in flight.
 func (f *bulkFleet) explains(a *answer) error {
 	call := a.expr.(*parser.AggregateExpr).Expr.(*parser.Call)
 	want := &totals{a.grid, call.Func.Name, call.Args[0].(*parser.MatrixSelector).Range.Milliseconds(), oracle.Result{}}
@@ -133,16 +136,47 @@ func (f *bulkFleet) explains(a *answer) error {
 		want.add(w)
 	}
 	err = a.compare(want.Result)
-	for _, w := range f.late[sure:] {
-		if err == nil || w.sent.After(a.returned) {
-			break
-		}
-		want.add(w)
-		if a.compare(want.Result) == nil {
+	inFlight := f.late[sure:]
+	if end := slices.IndexFunc(inFlight, func(w *bulkWrite) bool { return w.sent.After(a.returned) }); end >= 0 {
+		inFlight = inFlight[:end]
+	}
+	for _, spread := range []int{0, mostOvertaking / 4, mostOvertaking} {
+		if err == nil || want.fitsWithSomeOf(a, inFlight, nil, spread) {
 			return nil
 		}
 	}
 	return err
+}
+
+// mostOvertaking is how many late samples are written in the 2 s that a query may wait for a shard's repairs.
+const mostOvertaking = 20
+
+// fitsWithSomeOf tries the first few writes of each shard that is not closed. A query that waits cuts that shard later than
+// the others. So after the first write that it lacks, it may have other shards' among the next spread.
+func (s *totals) fitsWithSomeOf(a *answer, writes []*bulkWrite, closed []uint64, spread int) bool {
+	s = s.clone()
+	for i, w := range writes {
+		if slices.Contains(closed, w.shard) {
+			continue
+		}
+		next := writes[i+1 : min(len(writes), i+1+spread)]
+		if len(next) > 0 && s.fitsWithSomeOf(a, next, append(slices.Clip(closed), w.shard), spread) {
+			return true
+		}
+		s.add(w)
+		if a.compare(s.Result) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *totals) clone() *totals {
+	clone := &totals{s.grid, s.function, s.window, oracle.Result{}}
+	for _, series := range s.Result {
+		maps.Copy(clone.At(series.Labels), series.Points)
+	}
+	return clone
 }
 
 // vouchedFor returns the scrapes after a time that an answer says it has: all up to the watermark, or to a producer's through.

@@ -26,6 +26,7 @@ type Record struct {
 // A Header says who took part, and what is demanded besides right answers.
 type Header struct {
 	Servers []string
+	Shards  int
 	Fleet   []workload.Producer
 	Demands Demands
 }

@@ -43,6 +43,8 @@ func (m *Mirror) At(position uint64, through int64) storage.Queryable {
 
 func (m *Mirror) Budget() tables.Budget { return m.owner().Budget() }
 
+func (m *Mirror) Served() uint64 { return m.owner().Served() }
+
 func (m *Mirror) Latest() storage.Queryable { return m.owner().Latest() }
 
 func (m *Mirror) Evaluate(ctx context.Context, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {

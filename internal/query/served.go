@@ -1,0 +1,162 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+// A query never computes a planned view, and never reads raw samples because one is late: either would take the cores
+// from the shard's writer, which is the only one that can end the delay. It waits for that writer instead, briefly.
+const (
+	servedWait = 2 * time.Second
+	// freshWait is the part of that for which a query holds out for the newest step, if the plan is so small that a step takes no time.
+	freshWait = 200 * time.Millisecond
+	// firstRetry is the pause before a second attempt. Each further one doubles the time that has been waited.
+	firstRetry = 4 * time.Millisecond
+)
+
+// A waitState is how a request waits for summaries. It goes from one of its attempts to the next. The zero value does not wait.
+type waitState struct {
+	left time.Duration
+	// arrived is what the cut must cover, if the cut is not to be the newest. It is then at the served positions, where those are later.
+	arrived []uint64
+	// stopBefore, if not 0, is a step that the views behind some recording rule are about to have.
+	stopBefore int64
+	// fixed means that no other cut is to be had, so raw samples may stand in for summaries that do not hold at this one.
+	fixed bool
+}
+
+// A lateError ends an attempt whose summaries lack a step that they will soon have.
+type lateError struct{ step int64 }
+
+var errLate = refusal.New(refusal.Overloaded, "the summaries are still taking in late samples, or have fallen behind; retry shortly, or ask with source=exact")
+
+func (lateError) Error() string { return errLate.Message }
+func (lateError) Unwrap() error { return errLate }
+
+// attemptUntilServed returns the last attempt at a request.
+func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt, error) {
+	wait := waitState{left: servedWait, fixed: req.Cut != ""}
+	for {
+		a := e.newAttempt(req)
+		a.doubt = doubtOf(ctx)
+		a.wait = wait
+		err := a.run(ctx)
+		late, isLate := errors.AsType[lateError](err)
+		if !isLate || a.wait.left <= 0 {
+			return a, err
+		}
+		if a.wait.arrived == nil {
+			a.wait.arrived = a.cut.positions
+		}
+		stopsShort := a.query.rules != nil && !a.req.pins && late.step >= a.mayDefer(plan.BaseStep.Milliseconds()) && late.step <= a.grid.End
+		if stopsShort {
+			a.wait.stopBefore = late.step
+		} else if err := a.pause(ctx, nil, a.retryAfter()); err != nil {
+			return a, err
+		}
+		wait = a.wait
+	}
+}
+
+func (a *attempt) retryAfter() time.Duration {
+	least := firstRetry
+	if len(a.plan.Entries) >= manyViews {
+		least *= 8
+	}
+	return max(least, servedWait-a.wait.left)
+}
+
+// pause waits for a signal, which may be nil, for no longer than a limit and the time that the request has left.
+func (a *attempt) pause(ctx context.Context, signal <-chan struct{}, limit time.Duration) error {
+	if a.cfg.Summarize != nil {
+		a.cfg.Summarize()
+		a.wait.left -= firstRetry
+		return nil
+	}
+	began := time.Now()
+	pause.Until(ctx, signal, min(limit, a.wait.left))
+	a.wait.left -= time.Since(began)
+	return ctx.Err()
+}
+
+// awaitServed waits for each shard in which the query's producers have a revision that no round has repaired yet.
+// It comes before any lock, so that all the viewers of a panel wait for the same round, and then share its cut.
+func (a *attempt) awaitServed(ctx context.Context) error {
+	a.wait.fixed = a.wait.fixed || a.doubt.reason() != ""
+	if a.wait.fixed || a.req.Source == certificate.Exact || !slices.ContainsFunc(a.shards, hasUnserved) || !a.mayReadViews() {
+		return nil
+	}
+	if a.wait.arrived == nil {
+		a.wait.arrived = a.positions()
+	}
+	for i, scope := range a.query.awaitedScopes(len(a.shards)) {
+		s := a.shards[i]
+		if err := scope.Fill(ctx, s.Roster()); err != nil {
+			return err
+		}
+		for hasUnserved(s) {
+			moved, served := s.NextServed(), s.Served()
+			if served >= a.wait.arrived[i] || s.Roster().FirstAdded(scope, served) > a.reads(a.req.Grid).To {
+				break
+			} else if a.req.prefetch && s.Roster().Keeps(served) { // It answers nobody, so any cut will do.
+				a.wait.arrived[i] = served
+			} else if a.wait.left <= 0 {
+				return errLate
+			} else if err := a.pause(ctx, moved, servedWait); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func hasUnserved(s shard.Reader) bool { return s.Roster().LastRevision() > s.Served() }
+
+func (a *attempt) mayReadViews() bool {
+	return a.query.rules != nil || a.query.split != nil && a.planned(a.variants(make([]*variant, 0, 4))[0])
+}
+
+// newCut returns the positions for a request that has named none.
+func (a *attempt) newCut() []uint64 {
+	positions := a.positions()
+	for i, least := range a.wait.arrived {
+		served := max(least, a.shards[i].Served())
+		if served < positions[i] && a.shards[i].Roster().Keeps(served) {
+			positions[i] = served
+		}
+	}
+	return positions
+}
+
+// mayDefer returns the first step that the answer may stop short of, if instants are aligned to a grain.
+func (a *attempt) mayDefer(grain int64) int64 {
+	holdsOut := len(a.plan.Entries) < manyViews && a.wait.left > servedWait-freshWait
+	if a.req.Cut != "" || a.wait.fixed || holdsOut {
+		return batch.Forever
+	}
+	return a.evidence.Asked - a.evidence.MaxStaleness.Milliseconds() + grain
+}
+
+// worthWaiting reports whether the attempt should end, rather than fail its checks and go on to raw samples.
+func (a *attempt) worthWaiting(delay tables.Delay) bool {
+	switch delay {
+	case tables.Coming:
+		return a.wait.left > 0
+	case tables.Late:
+		return a.wait.left > 0 || !a.wait.fixed
+	case tables.Superseded:
+		return !a.wait.fixed
+	}
+	return false
+}

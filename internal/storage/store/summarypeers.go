@@ -1,0 +1,169 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/tables"
+)
+
+// A shard's replicas agree, from their inventories, on one that is its writer. No answer depends on that agreement: if two
+// take themselves for the writer, work is done twice, and if none does, each soon finds the other silent.
+
+const (
+	// streamWait is how long the writer keeps a request for news when it has none.
+	streamWait = time.Second
+	// silentAfter is how long a replica goes on waiting for a writer that sends inventories, but whose stream it cannot get.
+	// One that is only slow still replies.
+	silentAfter = 4 * time.Second
+	copyTimeout = 3 * time.Second
+)
+
+// order lists this replica and the others that are in touch, with the writer first. Each shard starts at another server.
+// One that follows the log goes before one that does not, and likewise one that has its history.
+func (s *summarizer) order() []string {
+	replicas := s.store.directory.inTouch(s.handle.index)
+	names := append(slices.Collect(maps.Keys(replicas)), s.store.cfg.Name)
+	slices.Sort(names)
+	names = slices.Compact(names)
+	first := s.handle.index % len(names)
+	names = slices.Concat(names[first:], names[:first])
+	slices.SortStableFunc(names, func(a, b string) int {
+		return cmp.Or(trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled))
+	})
+	return names
+}
+
+func (s *summarizer) setWriting(so bool) {
+	s.computing.Store(so)
+	s.tables.Tend(!so, s.store.coresForShard())
+}
+
+// followWriter takes the writer's stream, and has this replica write whenever it is the first, or the first is silent.
+func (s *summarizer) followWriter(ctx context.Context) {
+	subscription := s.tables.Subscribe()
+	var writer string
+	var heard time.Duration
+	for ctx.Err() == nil {
+		if first := s.order()[0]; first != writer {
+			writer = first
+			heard = now()
+		}
+		own := writer == s.store.cfg.Name
+		s.setWriting(own || now()-heard >= silentAfter)
+		if own {
+			pause.Beat(ctx, roundEvery)
+		} else if err := s.takeNews(ctx, writer, subscription); err == nil {
+			heard = now()
+		} else {
+			s.logger.Debug("cannot follow the summaries' writer", "peer", writer, "err", err)
+			pause.For(ctx, lookEvery)
+		}
+	}
+}
+
+func (s *summarizer) takeNews(ctx context.Context, writer string, subscription *tables.Subscription) error {
+	reply, err := s.post(ctx, writer, "stream", subscription.Request(), silentAfter)
+	if err != nil {
+		return err
+	}
+	return subscription.Take(reply, func(position uint64) { s.reach(ctx, position) })
+}
+
+func (s *summarizer) post(ctx context.Context, name, path string, request []byte, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.store.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/%s", s.handle.index, path), request)
+}
+
+func (s *summarizer) reach(ctx context.Context, position uint64) {
+	awaitPosition(ctx, s.core, &s.advanced, position, streamWait)
+}
+
+// askWriter takes what the writer has of the work, and leaves to it what it is going to compute.
+func (s *summarizer) askWriter(ctx context.Context, work *tables.Work) {
+	if writer := s.order()[0]; writer != s.store.cfg.Name {
+		s.adopt(ctx, writer, "extents", work.Request(), work)
+		work.LeaveToWriter()
+	}
+}
+
+// askOthers is for a writer. They may have computed these steps for a query, or have kept them while this replica was away.
+func (s *summarizer) askOthers(ctx context.Context, work *tables.Work) {
+	for _, name := range s.order() {
+		if name != s.store.cfg.Name && !work.Empty() {
+			s.adopt(ctx, name, "extents", work.Request(), work)
+		}
+	}
+}
+
+func (s *summarizer) delegate(ctx context.Context, work *tables.Work, message []byte) {
+	if writer := s.order()[0]; writer != s.store.cfg.Name {
+		s.adopt(ctx, writer, "compute", append(message, work.Request()...), work)
+	}
+}
+
+// adopt leaves the work as it was if it fails.
+func (s *summarizer) adopt(ctx context.Context, name, path string, request []byte, work *tables.Work) {
+	reply, err := s.post(ctx, name, path, request, copyTimeout)
+	if err == nil {
+		err = work.Adopt(reply, func(position uint64) { s.reach(ctx, position) })
+	}
+	if err != nil {
+		s.logger.Debug("cannot copy summaries", "peer", name, "err", err)
+	}
+}
+
+var replies = sync.Pool{New: func() any { return new([]byte) }}
+
+// serveTables has reply append to a buffer that is used again.
+func serveTables(w http.ResponseWriter, req *http.Request, r *replica, reply func(t *tables.Tables, dst, request []byte) ([]byte, error)) {
+	buffer := replies.Get().(*[]byte)
+	defer replies.Put(buffer)
+	exchanges(func(_ context.Context, request []byte) (_ []byte, err error) {
+		core := r.core.Load()
+		if core == nil {
+			return nil, errNotHere
+		}
+		*buffer, err = reply(core.Tables(), (*buffer)[:0], request)
+		return *buffer, err
+	})(w, req)
+}
+
+func serveExtents(w http.ResponseWriter, req *http.Request, r *replica) {
+	serveTables(w, req, r, (*tables.Tables).Reply)
+}
+
+func serveStream(w http.ResponseWriter, req *http.Request, r *replica) {
+	serveTables(w, req, r, func(t *tables.Tables, dst, request []byte) ([]byte, error) {
+		if !r.computing.Load() {
+			return nil, errors.New("this replica does not compute the shard's summaries")
+		}
+		return t.Stream(dst, request, func(news <-chan struct{}) { pause.Until(req.Context(), news, streamWait) })
+	})
+}
+
+// serveCompute works for another server's query. Each job holds memory, so only a few begin at once.
+func serveCompute(w http.ResponseWriter, req *http.Request, r *replica) {
+	serveTables(w, req, r, func(t *tables.Tables, dst, message []byte) ([]byte, error) {
+		select {
+		case r.store.delegated <- struct{}{}:
+			defer func() { <-r.store.delegated }()
+		case <-req.Context().Done():
+			return nil, req.Context().Err()
+		}
+		request, err := t.Compute(req.Context(), message)
+		if err != nil {
+			return nil, err
+		}
+		return t.Reply(dst, request)
+	})
+}
