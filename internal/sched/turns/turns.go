@@ -43,7 +43,7 @@ type Queue struct {
 	waiting []*Task // in the order in which they came
 }
 
-// New returns a queue for so many cores. New steps that are late may have up to most.
+// New returns a queue for so many cores. While new steps are late, it has most.
 func New(cores, most int) *Queue { return &Queue{cores: cores, most: most} }
 
 // Cores is how many tasks usually run at once.
@@ -124,12 +124,17 @@ func (q *Queue) release(t *Task) {
 // next returns the place of the waiting task that may run now, or -1. A shard has only a few tasks, so the list is short.
 func (q *Queue) next() int {
 	running := q.running[NewSteps] + q.running[Repairs] + q.running[NewViews]
-	best := -1
+	best, room := -1, q.cores
 	for i, t := range q.waiting {
-		hasRoom := running < q.cores || running < q.most && t.class == NewSteps && time.Since(t.began) >= lateAfter
-		if hasRoom && (best < 0 || q.rank(t) < q.rank(q.waiting[best])) {
+		if t.class == NewSteps && time.Since(t.began) >= lateAfter {
+			room = q.most
+		}
+		if best < 0 || q.rank(t) < q.rank(q.waiting[best]) {
 			best = i
 		}
+	}
+	if running >= room {
+		return -1
 	}
 	return best
 }

@@ -60,4 +60,5 @@ func TestABriefTaskOvertakesAll(t *testing.T) {
 
 func TestLateStepsTakeMoreCores(t *testing.T) {
 	near(t, "they", play(t, 4, 0, nil)[turns.NewSteps], 4000)
+	near(t, "a repair beside them", play(t, 4, 2500*time.Millisecond, map[turns.Class]int{turns.Repairs: 100})[turns.Repairs], 100)
 }

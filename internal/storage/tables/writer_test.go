@@ -1,0 +1,126 @@
+package tables_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+func (f fleet) pushLate(host int, age int64) {
+	f.Push(querytest.Series(f.t, f.Now()-age, time.Second, fmt.Sprintf(`x{instance="h%d",n="1"} 1e6`, host))...)
+}
+
+func read(t *testing.T, from *tables.Tables, expr string, at int64, position uint64) (x tables.ReadResponse) {
+	t.Helper()
+	view := plan.Build(1, []plan.Query{panel(expr)}, querytest.Label, nil).Entries[0].ID
+	x.Reset()
+	err := from.Read(&tables.ReadRequest{View: view, Grid: engine.Grid{Start: at, End: at, Step: step}, MayDefer: batch.Forever}, position, &x)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return x
+}
+
+func TestARoundCostsTheSameForAnyNumberOfBatchesAndReads(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`), panel(`sum by (n) (x)`), panel(`sum(x{instance="h2"})`))
+	before := f.tables().Counts().Evaluated
+	for i := range int64(50) {
+		f.pushLate(1, 3*step+1000-i)
+		if x := read(t, f.tables(), `sum(x)`, f.Now()-3*step, f.Shards[0].Position()); x.Delay != tables.Late || x.Whole() {
+			t.Fatalf("before the round, a read got %+v", x)
+		}
+	}
+	f.ServeReaders()
+	if n := f.tables().Counts().Evaluated - before; n != 4 || f.tables().Served() != f.Shards[0].Position() {
+		t.Errorf("after %d evaluations, want 4, position %d of %d is served", n, f.tables().Served(), f.Shards[0].Position())
+	}
+	if f.expectRight(`sum(x)`)+f.expectRight(`sum by (n) (x)`) != 0 {
+		t.Error("the round has left a view out")
+	}
+}
+
+func TestARoundRepairsWhatWasStoredBehindTheLastAndWhatANewSeriesFeeds(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`))
+	f.scrape()
+	steps := f.tables().NewSteps()
+	f.pushLate(1, step+1000)
+	if err := errors.Join(f.tables().Round().Do(), steps.Do()); err != nil {
+		t.Fatal(err)
+	}
+	for _, late := range []string{"an old host", "a new one"} {
+		err := f.tables().Round().Do()
+		if x := read(t, f.tables(), `sum(x)`, f.Now()-step, f.Shards[0].Position()); err != nil || !x.Whole() {
+			t.Fatalf("after the late sample of %s: %v, %+v", late, err, x)
+		}
+		f.pushLate(77, step+1000)
+	}
+}
+
+func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`), panel(`sum(x{instance="h2"})`))
+	f.pushLate(1, 3*step+1000)
+	before := f.tables().Counts()
+	planned := plan.Build(1, []plan.Query{panel(`sum(x)`), panel(`sum(x{instance="h2"})`)}, querytest.Label, nil)
+	f.Engine = query.New(query.Config{ProducerLabel: querytest.Label, Budget: f.Budget, Saw: func(string, plan.Query) {},
+		Plan:   func() *plan.Plan { return planned },
+		Shards: func(context.Context) ([]shard.Reader, error) { return f.Readers(), nil },
+		Now:    func() time.Time { return time.UnixMilli(f.Now()) }})
+	f.expectRight(`sum(x{instance="h2"})`)
+	a, err := f.Ask(`sum(x)`, querytest.At(f.Now()-3*step))
+	if a.Certificate.Refused != refusal.Overloaded || f.tables().Counts() != before {
+		t.Fatalf("without a writer it got %v, and took the counts from %+v to %+v", err, before, f.tables().Counts())
+	}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		time.Sleep(50 * time.Millisecond)
+		f.ServeReaders()
+	})
+	f.expectRight(`sum(x)`)
+}
+
+func TestAReplicaThatCopiesComputesNothingEvenAfterAGapInTheStream(t *testing.T) {
+	writer := newFleet(t, panel(`sum(x)`))
+	other := fleet{querytest.New(t, 1, epoch), t} // It gets the same log.
+	other.tables().Tend(true, 0)
+	other.SetPlan(panel(`sum(x)`))
+	for range 8 {
+		other.scrape()
+	}
+	subscription := other.tables().Subscribe()
+	follow := func() {
+		t.Helper()
+		writer.Backfill()
+		news, err := writer.tables().Stream(nil, subscription.Request(), nil)
+		if err = errors.Join(err, subscription.Take(news, nil), other.tables().NewSteps().Do()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	follow()
+	history := other.tables().History()
+	reply, err := writer.tables().Reply(nil, history.Request())
+	if history.Empty() || errors.Join(err, history.Adopt(reply, nil)) != nil {
+		t.Fatal("it should have asked for what the stream no longer has")
+	}
+	for _, f := range []fleet{writer, other} {
+		f.scrape()
+		f.pushLate(1, 3*step+1000)
+	}
+	follow()
+	other.expectRight(`sum(x)`)
+	if c := other.tables().Counts(); c.Evaluated != 0 || other.tables().Served() != writer.Shards[0].Position() {
+		t.Errorf("it has served %d, with %+v", other.tables().Served(), c)
+	}
+}
