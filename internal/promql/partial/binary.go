@@ -39,43 +39,6 @@ func (k *scalarKernel) eval(f *Frame, t int64) []cell {
 	return cells
 }
 
-// joinKernel is an operator between vectors in which each left series has at most one partner.
-type joinKernel struct {
-	left, right kernel
-	op          *parser.BinaryExpr
-	pairs       [][2]int32
-}
-
-func (k *joinKernel) width() int { return len(k.pairs) }
-
-func (k *joinKernel) labels(i int, series []labels.Labels) labels.Labels {
-	left, m := k.left.labels(int(k.pairs[i][0]), series), k.op.VectorMatching
-	b := labels.NewBuilder(resultName(k.op, left))
-	if m.Card == parser.CardOneToOne && m.On {
-		b.Keep(m.MatchingLabels...)
-	} else if m.Card == parser.CardOneToOne {
-		b.Del(m.MatchingLabels...)
-	}
-	if len(m.Include) > 0 {
-		right := k.right.labels(int(k.pairs[i][1]), series) // Once, or nested joins would take labels to the power of their depth.
-		for _, name := range m.Include {
-			b.Set(name, right.Get(name))
-		}
-	}
-	return b.Labels()
-}
-
-func (k *joinKernel) eval(f *Frame, t int64) []cell {
-	left, right := k.left.eval(f, t), k.right.eval(f, t)
-	out := f.take(len(k.pairs))
-	for i, pair := range k.pairs {
-		if l, r := left[pair[0]], right[pair[1]]; l.ok && r.ok {
-			out[i] = apply(k.op, l.v, r.v, l.v)
-		}
-	}
-	return out
-}
-
 // setKernel is and, unless or or. Series that match each other are in one class. Its outputs are
 // those of the left, and for or, then those of the right whose labels are not among them.
 type setKernel struct {

@@ -207,25 +207,13 @@ func (c *compiler) binary(b *parser.BinaryExpr) kernel {
 		}
 	}
 	left, right := c.compile(b.LHS), c.compile(b.RHS)
-	if left == nil || right == nil || b.VectorMatching.Card == parser.CardOneToMany {
+	if left == nil || right == nil {
 		return nil
+	} else if !b.Op.IsSetOperator() {
+		return c.join(b, left, right)
 	}
 	m := b.VectorMatching
-	signature := func(l labels.Labels) string { return Key(l.MatchLabels(m.On, m.MatchingLabels...)) }
-	if b.Op.IsSetOperator() {
-		return c.set(b.Op, left, right, signature)
-	}
-	partners := c.keys(right, signature)
-	if len(partners) < right.width() || m.Card == parser.CardOneToOne && len(c.keys(left, signature)) < left.width() {
-		return nil
-	}
-	k := &joinKernel{left: left, right: right, op: b}
-	for i := range left.width() {
-		if j, ok := partners[signature(left.labels(i, c.all))]; ok {
-			k.pairs = append(k.pairs, [2]int32{int32(i), j})
-		}
-	}
-	return k
+	return c.set(b.Op, left, right, func(l labels.Labels) string { return Key(l.MatchLabels(m.On, m.MatchingLabels...)) })
 }
 
 func (c *compiler) set(op parser.ItemType, left, right kernel, signature func(labels.Labels) string) kernel {

@@ -70,6 +70,35 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 	}
 }
 
+func TestAJoinKeepsItsKernelWhenAPartnerIsReplaced(t *testing.T) {
+	const epoch = querytest.Epoch
+	series := querytest.Series(t, epoch, 15*time.Second, `
+		x{instance="h1",queue="a"} 1+1x8
+		x{instance="h1",queue="b"} 5+2x8
+		build{instance="h1",version="1"} 2 2 2 stale _ _ _ 2 2
+		build{instance="h1",version="2"} _ _ _ 3 3 3 3 3 3`)
+	var names []labels.Labels
+	for _, s := range series {
+		names = append(names, s.Metric)
+	}
+	var kernels, stock partial.Frame
+	kernels.Load(shape.Of(names...), series)
+	stock.Load(shape.Of(names...), series)
+	for _, expr := range []string{`sum by (version) (x * on (instance) group_left (version) build)`, `x > on (instance) group_left () build`,
+		`build < on (instance) group_right (version) x`, `build - on (instance) x{queue="a"}`, `x{queue="b"} / on (instance) build`} {
+		task := bind(plan.Build(1, []plan.Query{{Expr: expr}}, querytest.Label, nil).Index().Match(names)[0], names)
+		plain, hadKernel := partial.WithoutKernel(task)
+		g := partial.Steps(epoch, epoch+6*15_000, 15_000)
+		got, want := states(task.View, kernels.Evaluate(&task, g), g), states(task.View, stock.Evaluate(&plain, g), g)
+		if !hadKernel || len(want[5]) == 0 || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: having a kernel is %t, and it gives %x, want %x", expr, hadKernel, got, want)
+		}
+		if kernels.Evaluate(&task, partial.Steps(epoch+7*15_000, epoch+8*15_000, 15_000)).Err == nil {
+			t.Errorf("%s does not fail with both partners at once", expr)
+		}
+	}
+}
+
 func TestABindingFitsAnotherHostOnlyIfCompilingWouldGiveTheSame(t *testing.T) {
 	fitted := map[bool]int{}
 	for seed := range uint64(20) {

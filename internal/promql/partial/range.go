@@ -65,9 +65,10 @@ func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 }
 
 func (k *rangeKernel) values(f *Frame, t int64) []cell {
-	if function := window.Functions[k.call.Func.Name]; f.far.in && function != nil {
-		return f.fromRawStore(k, function, t)
-	} else if f.far.in {
+	if f.far.in {
+		if function := window.Functions[k.call.Func.Name]; function != nil {
+			return f.fromRawStore(k, function, t)
+		}
 		return f.fromRawSamples(k, t)
 	}
 	out, g := f.take(len(k.series)), f.grid
