@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -44,7 +46,7 @@ type Entry struct {
 // A Plan is a numbered set of views. It never changes.
 type Plan struct {
 	Version uint64
-	Entries []Entry
+	Entries []Entry // in the order of their IDs
 
 	producerLabel string
 	definitions   map[ID]*Definition
@@ -65,19 +67,16 @@ type need struct {
 // previous, which may be nil, the work already done for the others.
 func Build(version uint64, queries []Query, producerLabel string, previous *Plan) *Plan {
 	p := &Plan{Version: version, producerLabel: producerLabel, definitions: map[ID]*Definition{},
-		shapes: map[ID]bool{}, byPart: map[ID][]Entry{}, needs: make(map[Query][]need, len(queries)), texts: make(map[string]bool, len(queries))}
+		shapes: map[ID]bool{}, needs: make(map[Query][]need, len(queries)), texts: make(map[string]bool, len(queries))}
 	if previous == nil {
 		previous = &Plan{}
 	}
-	shared := map[ID]*Definition{}
-	maps.Copy(shared, previous.definitions)
-	for _, q := range queries {
-		learned := q.Learned
-		q.Learned = false // It is the same query either way.
-		needs, ok := previous.needs[q]
-		if !ok {
-			needs = needsOf(q, producerLabel, shared)
-		}
+	p.byPart = make(map[ID][]Entry, len(previous.byPart))
+	p.Entries = make([]Entry, 0, len(previous.Entries)+len(previous.Entries)/64)
+	all := previous.needsOfAll(queries, producerLabel)
+	for i, q := range queries {
+		needs, learned := all[i], q.Learned
+		q.Learned = false
 		p.needs[q], p.texts[q.Expr] = needs, p.texts[q.Expr] || len(needs) > 0
 		for _, n := range needs {
 			n.Learned = learned
@@ -96,7 +95,7 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 		slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Def.Step, b.Def.Step) })
 		p.Entries = append(p.Entries, entries...)
 	}
-	slices.SortFunc(p.Entries, func(a, b Entry) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	sortByID(p.Entries)
 	p.index = sync.OnceValue(func() *Index {
 		ix := NewIndex()
 		for _, e := range p.Entries {
@@ -107,6 +106,95 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 		return ix
 	})
 	return p
+}
+
+// needsOfAll returns each query's needs. Those that the plan lacks are parsed on half of the cores.
+func (p *Plan) needsOfAll(queries []Query, producerLabel string) [][]need {
+	const leastShare = 256
+	all := make([][]need, len(queries))
+	var unknown []int
+	for i, q := range queries {
+		q.Learned = false // It is the same query either way.
+		if needs, known := p.needs[q]; known {
+			all[i] = needs
+		} else {
+			unknown = append(unknown, i)
+		}
+	}
+	parse := func(some []int) {
+		own := map[ID]*Definition{}
+		for _, i := range some {
+			all[i] = needsOf(queries[i], producerLabel, own)
+		}
+	}
+	share := max(leastShare, 2*len(unknown)/runtime.GOMAXPROCS(0)+1)
+	mine := min(share, len(unknown))
+	var others sync.WaitGroup
+	for some := range slices.Chunk(unknown[mine:], share) {
+		others.Go(func() { parse(some) })
+	}
+	parse(unknown[:mine])
+	others.Wait()
+
+	shared := map[ID]*Definition{}
+	maps.Copy(shared, p.definitions)
+	for _, i := range unknown {
+		for _, n := range all[i] {
+			n.Def = cmp.Or(shared[n.Def.ID], n.Def)
+			shared[n.Def.ID] = n.Def
+		}
+	}
+	return all
+}
+
+// sortByID copies the IDs first, as comparing them in place would follow two pointers each time.
+func sortByID(entries []Entry) {
+	type keyed struct {
+		id ID
+		Entry
+	}
+	all := make([]keyed, len(entries))
+	for i, e := range entries {
+		all[i] = keyed{e.ID, e}
+	}
+	slices.SortFunc(all, func(a, b keyed) int { return bytes.Compare(a.id[:], b.id[:]) })
+	for i, k := range all {
+		entries[i] = k.Entry
+	}
+}
+
+// Since returns the entries that are new or have changed since an older plan, which may be nil, and the views that have gone.
+func (p *Plan) Since(older *Plan) (changed []Entry, gone []ID) {
+	var old []Entry
+	if older != nil {
+		old = older.Entries
+	}
+	for _, e := range p.Entries {
+		for len(old) > 0 && old[0] != e && bytes.Compare(old[0].ID[:], e.ID[:]) <= 0 {
+			if old[0].ID != e.ID {
+				gone = append(gone, old[0].ID)
+			}
+			old = old[1:]
+		}
+		if len(old) > 0 && old[0] == e {
+			old = old[1:]
+		} else {
+			changed = append(changed, e)
+		}
+	}
+	for _, e := range old {
+		gone = append(gone, e.ID)
+	}
+	return changed, gone
+}
+
+// Find returns the entry of a view.
+func (p *Plan) Find(view ID) (_ Entry, found bool) {
+	i, found := slices.BinarySearchFunc(p.Entries, view, func(e Entry, id ID) int { return bytes.Compare(e.ID[:], id[:]) })
+	if !found {
+		return Entry{}, false
+	}
+	return p.Entries[i], true
 }
 
 // Has reports whether the plan keeps summaries for a query with exactly this text. It parses nothing.
