@@ -151,3 +151,17 @@ func labelled(work string, do func()) (spent time.Duration) {
 	pprof.Do(context.Background(), pprof.Labels("work", work), func(context.Context) { spent = cpuOf(do) })
 	return spent
 }
+
+// BenchmarkLearn has a shard go between the whole fleet's plan and one with a query less, and look for its next steps.
+func BenchmarkLearn(b *testing.B) {
+	queries := append(queriesOf(world.NewFleet(1, 1)), plan.Query{Expr: "sum(learned)"})
+	with := plan.Build(1, queries, "instance", nil)
+	plans := []*plan.Plan{plan.Build(2, queries[:len(queries)-1], "instance", with), with}
+	tables := (&race{B: b, label: "instance"}).open(new(side)).Tables()
+	tables.SetPlan(with)
+	tables.NewSteps()
+	for i := 0; b.Loop(); i++ {
+		tables.SetPlan(plans[i%2])
+		tables.NewSteps()
+	}
+}

@@ -170,15 +170,16 @@ func (p *Plan) Since(older *Plan) (changed []Entry, gone []ID) {
 		old = older.Entries
 	}
 	for _, e := range p.Entries {
-		for len(old) > 0 && old[0] != e && bytes.Compare(old[0].ID[:], e.ID[:]) <= 0 {
-			if old[0].ID != e.ID {
-				gone = append(gone, old[0].ID)
-			}
+		for len(old) > 0 && old[0].View != e.View && bytes.Compare(old[0].ID[:], e.ID[:]) < 0 {
+			gone = append(gone, old[0].ID)
 			old = old[1:]
 		}
-		if len(old) > 0 && old[0] == e {
-			old = old[1:]
-		} else {
+		var was Entry
+		if len(old) > 0 && (old[0].View == e.View || old[0].ID == e.ID) {
+			was, old = old[0], old[1:]
+			was.View = e.View // Each query has its own copy of a view that several need.
+		}
+		if was != e {
 			changed = append(changed, e)
 		}
 	}

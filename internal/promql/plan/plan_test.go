@@ -109,3 +109,33 @@ func TestAnInstantPanelIsKeptBackToItsOwnLastStep(t *testing.T) {
 		t.Errorf("it is kept for %d ms, every %d", e.History, e.Def.Step)
 	}
 }
+
+func TestTheDifferencesOfTwoPlansLeadFromOneToTheOther(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	held := map[plan.ID]plan.Entry{}
+	var older *plan.Plan
+	for version := range uint64(50) {
+		var queries []plan.Query
+		for range rng.IntN(30) {
+			queries = append(queries, plan.Query{Expr: fmt.Sprintf("sum(x%d)", rng.IntN(12)), Urgent: rng.IntN(8) == 0})
+		}
+		p := plan.Build(version, queries, "instance", older)
+		changed, gone := p.Since(older)
+		for _, e := range changed {
+			held[e.ID] = e
+		}
+		for _, id := range gone {
+			delete(held, id)
+		}
+		for id, e := range held {
+			if found, ok := p.Find(id); !ok || found.Urgent != e.Urgent {
+				t.Fatalf("plan %d has %+v for %s, and the differences give %+v", version, found, e.Text, e)
+			}
+		}
+		changed, gone = plan.Build(version, queries, "instance", p).Since(p)
+		if len(held) != len(p.Entries) || len(changed)+len(gone) > 0 {
+			t.Fatalf("plan %d has %d views of %d, and differs from itself in %d", version, len(held), len(p.Entries), len(changed)+len(gone))
+		}
+		older = p
+	}
+}

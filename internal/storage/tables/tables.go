@@ -183,37 +183,9 @@ func (t *Tables) Version() uint64 { return t.version.Load() }
 
 // SetPlan starts to keep the plan's views, and drops all others. Those that it already keeps are not disturbed.
 func (t *Tables) SetPlan(p *plan.Plan) {
-	clock, planned := t.clock(), make(map[plan.ID]bool, len(p.Entries))
-	for _, e := range p.Entries {
-		planned[e.ID] = true
-	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.ordered = nil
-	for _, e := range p.Entries {
-		tb := t.tables[e.ID]
-		if tb != nil && tb.closed && (clock > tb.closedAt+retryClosed || tb.class >= learned && classOf(e) < learned) {
-			t.remove(tb)
-			tb = nil
-		}
-		if tb == nil {
-			tb = t.create(e.View)
-		}
-		if !e.Learned && clock < tb.shortUntil {
-			e.History = e.Declared
-		}
-		tb.behind = tb.behind || e.History > tb.history && !tb.closed
-		if e.Learned && e.History > tb.history || e.Declared > tb.declared || classOf(e) < tb.class {
-			t.markUnfilled(tb)
-		}
-		tb.history, tb.declared, tb.class = e.History, e.Declared, classOf(e)
-		t.reachBack(tb, clock)
-	}
-	for id, tb := range t.tables {
-		if !planned[id] && tb.class != unplanned {
-			t.remove(tb)
-		}
-	}
+	t.changePlan(p)
 	t.plan, t.loaded = p, nil
 	t.version.Store(p.Version)
 	t.wake(History)
