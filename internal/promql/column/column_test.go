@@ -2,6 +2,7 @@ package column_test
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/column"
+	"vouch/internal/promql/summary"
 	"vouch/internal/promql/window"
 )
 
@@ -74,7 +76,7 @@ func FuzzAStoreHasWhatItsSourceHas(f *testing.F) {
 		for now := int64(epoch); now < epoch+50*minute; now += rng.Int64N(8) * 5000 {
 			if i := rng.IntN(8 * len(all)); i < len(all) {
 				reaches[i] = max(reaches[i], 1+rng.Int64N(10*minute))
-				for _, use := range []column.Use{column.Newest, column.Rising, column.Whole} {
+				for _, use := range []column.Use{column.Newest, column.Rising, column.Whole, column.Extremes, column.Summed} {
 					store.Want(all[i:i+1], use, reaches[i])
 				}
 			}
@@ -109,6 +111,11 @@ func compare(t *testing.T, r *column.Reader, series int32, all []promql.FPoint, 
 	check("Samples", samePoints(r.Samples(series, after, through), samples))
 	check("AppendLastTwo", samePoints(r.AppendLastTwo(nil, series, after, through), floats[max(0, len(floats)-2):]))
 
+	for kind, use := range map[summary.Kind]column.Use{summary.Sum: column.Summed, summary.Min: column.Extremes, summary.Max: column.Extremes} {
+		folded, count := r.AppendFolded(nil, use, series, after, through)
+		check("AppendFolded", count == len(floats) && resultOf(kind, folded) == resultOf(kind, floats))
+	}
+
 	latest, ok := r.Latest(series, after, through)
 	alive := len(samples) > 0 && !value.IsStaleNaN(samples[len(samples)-1].F)
 	check("Latest", ok == alive && (!ok || same(latest, floats[len(floats)-1].F)))
@@ -126,6 +133,15 @@ func compare(t *testing.T, r *column.Reader, series int32, all []promql.FPoint, 
 		want := rise * window.Extrapolation(floats[0], last.T, len(floats), rise, after, through, 1)
 		check("Increase", same(increase, want) || math.IsNaN(increase) && math.IsNaN(want))
 	}
+}
+
+func resultOf(kind summary.Kind, points []promql.FPoint) string {
+	var state summary.State
+	state.Reset(kind)
+	for _, p := range points {
+		state.Add(p.F + 0) // Which zero is the extreme depends on their order.
+	}
+	return fmt.Sprint(state.Sum(), state.Extreme())
 }
 
 func TestALongRateReadsEachSampleTwiceAndKeepsFew(t *testing.T) {

@@ -19,6 +19,7 @@
 // Every page has the samples' times, which the series of one scrape share. Only the pages in use have values, packed so that any
 // one can be read by itself. When a window's start comes to a page without values, those are read from the raw store once more.
 // Counter resets and stale markers are noted as samples arrive, so a rate takes the same few steps whatever its window.
+// For sums and extremes, two floats stand for each page in the middle. Other functions, such as predict_linear, keep all values.
 //
 // A [Store] is a producer's bands. A [Reader] brings it up to date and reads it.
 //

@@ -192,6 +192,7 @@ func (r *Reader) addColumn(column int32, start int64, points, more []promql.FPoi
 func (r *Reader) keepPage(b *band, at int) {
 	p := &b.pages[at]
 	p.timetable = r.times.shared(b.pages[max(0, at-1)].timetable, r.lastTimes)
+	p.folds = nil
 	r.lastTimes = p.timetable
 	if p.values != nil {
 		p.values.set(&r.values)

@@ -17,6 +17,7 @@ const pageSpan = 90_000
 type page struct {
 	*timetable
 	values *values // nil while nobody reads them
+	folds  *[]fold // by column, once they have been asked for
 }
 
 // A timetable has the times of a page's samples. Pages whose tables are equal share one, so it never changes once it is in a band.

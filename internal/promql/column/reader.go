@@ -35,9 +35,9 @@ type Reader struct {
 	store     *Store
 	source    Source
 	err       error
-	located   [uses][16]location // by a hash of their times
-	free      []*values          // that pages have given up
-	preloaded byte               // keeps the compiler from dropping the loads
+	located   [uses][8]location // by a hash of their times
+	free      []*values         // that pages have given up
+	preloaded byte              // keeps the compiler from dropping the loads
 
 	after          []int64
 	samples, spare []promql.Series
@@ -123,7 +123,7 @@ func (r *Reader) find(use Use, series int32, after, through int64) (int32, *loca
 }
 
 func (r *Reader) slot(use Use, minutes uint8, after, through int64) *location {
-	return &r.located[use][(uint64(through-after)+uint64(minutes))*0x9e3779b97f4a7c15>>60]
+	return &r.located[use][(uint64(through-after)+uint64(minutes))*0x9e3779b97f4a7c15>>61]
 }
 
 func (w *location) holds(minutes uint8, column int32, after, through int64) bool {
@@ -249,18 +249,26 @@ func (r *Reader) AppendFloats(dst []promql.FPoint, series int32, after, through 
 		return dst
 	}
 	for at := w.first.page; at <= w.last.page; at++ {
-		p := w.band.pages[at]
-		offsets, _, _ := p.find(column)
-		row := 0
-		if at == w.last.page {
-			offsets = offsets[:w.last.row+1]
-		}
-		if at == w.first.page {
-			row = w.first.row
-		}
-		dst = p.values.appendRows(dst, column, row, w.band.startOf(at), offsets[row:])
+		dst = r.appendPage(dst, w, column, at)
 	}
 	return dst
+}
+
+// appendPage appends those of a location's floats that are in one page.
+func (r *Reader) appendPage(dst []promql.FPoint, w *location, column int32, at int) []promql.FPoint {
+	v := r.valuesOf(w.band, at)
+	if v == nil {
+		return dst
+	}
+	offsets, _, _ := w.band.pages[at].find(column)
+	row := 0
+	if at == w.last.page {
+		offsets = offsets[:w.last.row+1]
+	}
+	if at == w.first.page {
+		row = w.first.row
+	}
+	return v.appendRows(dst, column, row, w.band.startOf(at), offsets[row:])
 }
 
 // Samples is AppendFloats with the stale markers, into new memory.

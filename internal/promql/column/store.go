@@ -10,9 +10,11 @@ import (
 type Use uint8
 
 const (
-	Newest Use = iota // The last sample or two.
-	Rising            // The first and last samples, their count, and the resets between.
-	Whole             // Every sample.
+	Newest   Use = iota // The last sample or two.
+	Rising              // The first and last samples, their count, and the resets between.
+	Whole               // Every sample.
+	Extremes            // The least and the greatest.
+	Summed              // Their count and exact sum.
 	uses
 )
 
@@ -187,6 +189,9 @@ func (b *band) bytes() int {
 	for i, p := range b.pages {
 		if i == 0 || p.timetable != b.pages[i-1].timetable {
 			bytes += overhead + 12*cap(p.runs) + 4*cap(p.offsets)
+		}
+		if p.folds != nil {
+			bytes += overhead + 16*len(*p.folds)
 		}
 		if p.values != nil {
 			bytes += overhead + 4*cap(p.values.starts) + cap(p.values.data)

@@ -5,6 +5,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
+	"vouch/internal/promql/summary"
 )
 
 // A read is what one of a kernel's selectors takes from its series.
@@ -36,12 +37,23 @@ func (f *Frame) LoadColumns(names shape.List, columns *column.Reader, rawStore R
 	f.columns = columns
 }
 
+// leastFolded is the window, in milliseconds, from which folding its middle saves more than reading its start again costs.
+const leastFolded = 10 * 60_000
+
 func (k *rangeKernel) useOfColumns() column.Use {
 	switch k.call.Func.Name {
 	case "rate", "increase":
 		return column.Rising
 	case "irate", "idelta", "last_over_time", "present_over_time":
 		return column.Newest
+	case "min_over_time", "max_over_time":
+		if k.span >= leastFolded {
+			return column.Extremes
+		}
+	case "sum_over_time", "avg_over_time":
+		if k.span >= leastFolded {
+			return column.Summed
+		}
 	}
 	return column.Whole
 }
@@ -54,13 +66,33 @@ func (k *rangeKernel) overColumns(dst []cell, f *Frame, series int32, g engine.G
 	}
 	for t := g.Start; t <= g.End; t += g.Step {
 		from, to := t-k.offset-k.span, t-k.offset
-		if k.use == column.Newest {
-			f.unpacked = f.columns.AppendLastTwo(f.unpacked[:0], series, from, to)
-			dst = k.calls(dst, f, series, f.unpacked, engine.Grid{Start: t, End: t, Step: g.Step})
-		} else {
+		step := engine.Grid{Start: t, End: t, Step: g.Step}
+		switch k.use {
+		case column.Rising:
 			v, ok := f.columns.Increase(series, from, to, k.per)
 			dst = append(dst, cell{v, ok})
+		case column.Summed:
+			dst = append(dst, k.summed(f, series, from, to))
+		case column.Extremes:
+			f.unpacked, _ = f.columns.AppendFolded(f.unpacked[:0], k.use, series, from, to)
+			dst = k.calls(dst, f, series, f.unpacked, step)
+		default:
+			f.unpacked = f.columns.AppendLastTwo(f.unpacked[:0], series, from, to)
+			dst = k.calls(dst, f, series, f.unpacked, step)
 		}
 	}
 	return dst
+}
+
+func (k *rangeKernel) summed(f *Frame, series int32, from, to int64) cell {
+	terms, samples := f.columns.AppendFolded(f.unpacked[:0], column.Summed, series, from, to)
+	f.unpacked = terms
+	var sum summary.State
+	for _, p := range terms {
+		sum.Add(p.F)
+	}
+	if k.call.Func.Name == "avg_over_time" && samples > 0 {
+		return cell{sum.SumOver(uint64(samples)), true}
+	}
+	return cell{sum.Sum(), samples > 0}
 }

@@ -34,7 +34,7 @@ type Aggregate struct {
 func (a *Aggregate) Append(b *Aggregate) {
 	a.Resets, a.Changes = a.Resets+b.Resets, a.Changes+b.Changes
 	a.step(a.Last.F, b.First.F)
-	a.widen(b.Min, b.Max)
+	a.Widen(b.Min, b.Max)
 	a.Last, a.Count = b.Last, a.Count+b.Count
 }
 
@@ -47,8 +47,8 @@ func (a *Aggregate) step(from, to float64) {
 	}
 }
 
-// widen keeps the first of equals, and a NaN only for want of a number, as Prometheus does.
-func (a *Aggregate) widen(least, greatest float64) {
+// Widen keeps the first of equals, and a NaN only for want of a number, as Prometheus does.
+func (a *Aggregate) Widen(least, greatest float64) {
 	if least < a.Min || math.IsNaN(a.Min) {
 		a.Min = least
 	}
@@ -246,7 +246,7 @@ func (s *Series) addRun(points []promql.FPoint, through int64) int {
 	a := Aggregate{First: points[0], Last: points[n-1], Min: points[0].F, Max: points[0].F, Count: int32(n)}
 	for i := 1; i < n && s.Needs&(Steps|Extremes) != 0; i++ {
 		a.step(points[i-1].F, points[i].F)
-		a.widen(points[i].F, points[i].F)
+		a.Widen(points[i].F, points[i].F)
 	}
 	s.Add(&a)
 	if s.Needs&Sum != 0 {

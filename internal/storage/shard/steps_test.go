@@ -86,7 +86,8 @@ func (s *stepping) addChurn(end int64) {
 
 func (s *stepping) growPlan() {
 	exprs := []string{`sum by (code) (rate(requests_total[3m]))`, `sum by (code) (rate(requests_total{depot="d1"}[3m]))`,
-		`sum by (code) (rate(requests_total{code="500"}[3m]))`, `increase(odd[3m])`, `max(max_over_time(load[3m]))`, `sum by (pod) (queue)`}
+		`sum by (code) (rate(requests_total{code="500"}[3m]))`, `increase(odd[3m])`, `max(max_over_time(load[3m]))`, `sum by (pod) (queue)`,
+		`avg_over_time(load[11m])`, `sum_over_time(odd[11m])`, `min_over_time(odd[11m])`, `max_over_time(queue[11m])`}
 	for range 25 {
 		exprs = append(exprs, querytest.RandomExpr(s.rng, s.rng.IntN(3)))
 	}
