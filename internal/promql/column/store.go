@@ -24,8 +24,9 @@ const (
 	LongestReach = 65 * minute
 	// slack is how much older than the last steps the next ones may be. Views that wait for a late producer lag the others.
 	slack = 30_000
-	// coldAfter is how long a page keeps values that are not read.
-	coldAfter = 15_000
+	// coldAfter is how long a page keeps values that are not read. It is two steps, since a step may be several jobs, and the
+	// first must not drop what the second will read.
+	coldAfter = 30_000
 )
 
 // A Store is the kept samples of one producer, whose series it knows by their numbers. It is for one goroutine at a time.
