@@ -121,7 +121,7 @@ func (r *Roster) sentBy(p *Producer, from *sender) lookUp {
 			}
 			column := first + int32(i)
 			hidden.add(i, p.storedName(column, from.Name), 0, t)
-			its := p.splice.Schedule().Of(p.name(column))
+			its := p.splice.Owners(column)
 			for name := range its.During(batch.Span{From: t, To: through}) {
 				if name == from.Name {
 					published.add(i, p.name(column), p.columns[column].ref, t)

@@ -101,7 +101,7 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 		return nil
 	}
 	var shown []batch.Span
-	owners := p.splice.Schedule().Of(p.name(column))
+	owners := p.splice.Owners(column)
 	for name, owned := range owners.During(batch.Span{From: max(holes[0].From, p.columns[column].first-1), To: batch.Forever}) {
 		more := shownBy(name, owned, column, claims)
 		shown = append(shown, more...)

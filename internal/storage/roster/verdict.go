@@ -195,7 +195,7 @@ func liveFrom(column int32, others []claim) int64 {
 
 // shownAfter returns a lane's cover, or, if a stale marker was published at a time, the parts of it in which the lane is published.
 func (c claim) shownAfter(marker int64, column int32, cover spans) spans {
-	owners := c.splice.Schedule().Of(c.Labels.At(int(column)))
+	owners := c.splice.Owners(column)
 	wasThere := cover[0].From < marker-c.Wait && c.Sender.Kind != evidence.Import // A lane that is alone publishes its markers itself.
 	if owners.At(marker) != "" && wasThere {
 		return cover

@@ -37,6 +37,7 @@ type story struct {
 	grows   bool // it gains half as many series again
 	metrics int  // if not four
 	behind  bool // the scrapes are a backlog
+	stalls  bool // half of the first replica's queues do
 	retried bool // each piece comes twice
 }
 
@@ -58,6 +59,13 @@ func TestAPieceCostsNothingForItsProducersOtherSeries(t *testing.T) {
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	t.Run("the other replica supplies half of a scrape", func(t *testing.T) {
+		t.Parallel()
+		w := countWork(t, binary, "stall", 2, 2)
+		if each := w.statements / (giantSeries * playedScrapes); each > giantSeries {
+			t.Errorf("a sample takes %d statements; most are in\n%s", each, w.busiest())
+		}
+	})
 	for senders := 1; senders <= 2; senders++ {
 		for name := range stories {
 			t.Run(fmt.Sprintf("%s/senders=%d", name, senders), func(t *testing.T) {
@@ -127,6 +135,7 @@ func TestAGiantIsAdmitted(t *testing.T) {
 	defer db.Close()
 	g := giant{t: t, shard: shard.New(label, db), now: start, senders: senders}
 	played := stories[name]
+	played.stalls = name == "stall"
 	if played.behind && senders > 1 { // There, a new series or a marker still takes a pass over its own metric.
 		played.metrics = 400
 	}
@@ -183,6 +192,9 @@ func (g *giant) scrape(n, pieces int) {
 		for i := range all {
 			all[i].Producer = "giant"
 			all[i].HAReplica = batch.HAReplica((g.senders - 1) * (sender + 1))
+			if g.stalls && sender == 0 && i%2 == 0 {
+				continue
+			}
 			g.record(2000/int64(pieces), &all[i])
 			if g.retried {
 				g.record(0, &all[i])

@@ -80,7 +80,7 @@ func (r *round) nameConflict(q queued, interval int64) {
 
 // changesOfHands returns the times, within reach of a value, at which its series passes between its lane and another.
 func (r *round) changesOfHands(q queued, other Lane, reach int64) (times []int64) {
-	owners := r.schedule.Of(r.source.Labels(q.column))
+	owners := r.Owners(q.column)
 	previous := ""
 	for _, s := range valuesOf(r.published(q.column, around(q.t, reach))) {
 		sender := owners.At(s.T)

@@ -44,10 +44,12 @@ type Owners struct {
 func Only(sender string) Owners { return Owners{first: sender} }
 
 // Of returns the owners of the samples that a series has so far.
-func (s *Schedule) Of(series labels.Labels) Owners {
+func (s *Schedule) Of(series labels.Labels) Owners { return s.of(labels.StableHash(series)) }
+
+func (s *Schedule) of(key uint64) Owners {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return Owners{s.first, s.newest(labels.StableHash(series))}
+	return Owners{s.first, s.newest(key)}
 }
 
 func (s *Schedule) newest(key uint64) *change {

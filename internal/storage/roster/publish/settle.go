@@ -31,6 +31,7 @@ type round struct {
 	lacked  map[laneTurn][]int32 // see lackedBy
 
 	searched  map[viewSearch][]laneTurn // see otherViews
+	agreed    map[viewQuestion]bool     // see lacksView
 	searchers uint64                    // the lanes of those, a bit each
 
 	targets     map[int32]int32        // see targetOf

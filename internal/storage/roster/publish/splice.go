@@ -3,6 +3,8 @@ package publish
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/wire/batch"
 )
 
@@ -25,6 +27,7 @@ type Splice struct {
 // A column is what is known of one published series.
 type column struct {
 	group   *group // nil until a lane has sent it
+	key     uint64 // in the schedule, or 0 until it is needed
 	tracks  []track
 	waiting []wait // by time
 	breaks  []batch.Span
@@ -251,6 +254,18 @@ func (s *Splice) claim(lane Lane, i int32, from, until int64) {
 
 // Schedule says who has published what.
 func (s *Splice) Schedule() *Schedule { return s.schedule }
+
+// Owners is Schedule.Of for a column. It spares putting the labels together each time.
+func (s *Splice) Owners(i int32) Owners {
+	if int(i) >= len(s.columns) {
+		return s.schedule.Of(s.source.Labels(i))
+	}
+	c := &s.columns[i]
+	if c.key == 0 {
+		c.key = labels.StableHash(s.source.Labels(i))
+	}
+	return s.schedule.of(c.key)
+}
 
 // Newest describes the newest sample of a published series. Its time is batch.Never if there is none.
 func (s *Splice) Newest(i int32) (t int64, lane Lane, marker bool) {

@@ -194,6 +194,11 @@ func (r *round) lacksView(q queued, interval int64) (lacks bool, due int64) {
 		return false, decided
 	}
 	common := r.isCommon(q, scrape.From)
+	question, usual := r.viewQuestionOf(q, scrape, common)
+	if usual && r.agreed[question] {
+		return false, decided
+	}
+	defer func() { r.noteAgreed(question, usual && !lacks) }()
 	for i := range r.competing(q, q.lane) {
 		if common && r.carriesOn(q.lane, i, q.t) && r.coexist(q.column, i) { // A quick way to the usual case, which reads no samples.
 			continue

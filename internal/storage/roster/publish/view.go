@@ -104,7 +104,7 @@ func (r *round) overlay(i int32, s Sample) {
 func (s *Splice) name(lane Lane) string { return s.source.Sender(lane).Name }
 
 // publisher returns the name of the sender that has published a column's sample.
-func (s *Splice) publisher(i int32, t int64) string { return s.schedule.Of(s.source.Labels(i)).At(t) }
+func (s *Splice) publisher(i int32, t int64) string { return s.Owners(i).At(t) }
 
 // isRivals reports whether a column's published sample is from a rival of a lane. A sender whose lane is gone counts as one.
 func (s *Splice) isRivals(lane Lane, i int32, t int64) bool {
@@ -125,7 +125,7 @@ func (s *Splice) Sent(lane Lane, i int32, span batch.Span) []Sample {
 func (s *Splice) sentBy(sender string, i int32, span batch.Span, read func(int32, string, batch.Span) []Sample) []Sample {
 	sent := slices.Clip(read(i, sender, span))
 	hidden := len(sent)
-	for owner, part := range s.schedule.Of(s.source.Labels(i)).During(span) {
+	for owner, part := range s.Owners(i).During(span) {
 		if owner == sender {
 			sent = append(sent, read(i, "", part)...)
 		}
