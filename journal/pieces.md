@@ -61,6 +61,7 @@ To record nothing for a piece beyond the seal was tempting, and wrong: summaries
 
 The short way was expected to give most, and gave least. It saves instructions, and a piece's time was some fifty misses that each depend on the last: producer, lane, list, series, bundle, row.
 A miss takes 270 ns in that virtual machine. So fewer pieces had to go that way, and now a scrape goes once. A gathered piece misses about nine times.
+The first version overlooked remote read, which keeps to no watermark, and lacked such pieces for up to 6 s. It now puts a record in each log that admits them.
 
 With huge pages a miss takes 140 ns. `MADV_HUGEPAGE` would have the kernel fill in what Go has given back, against `--memory`. `MADV_COLLAPSE` on pages that are all resident takes nothing. About a quarter of each server was huge in that run.
 

@@ -46,6 +46,11 @@ func remoteRead(ctx context.Context, c *call, b *Backend) error {
 	if types := request.AcceptedResponseTypes; len(types) > 0 && !slices.Contains(types, prompb.ReadRequest_SAMPLES) {
 		return badRequest("Vouch does not stream chunks; accept the response type SAMPLES")
 	}
+	var through int64
+	for _, q := range request.Queries {
+		through = max(through, q.EndTimestampMs)
+	}
+	b.Store.AdmitGathered(ctx, through)
 	var reply prompb.ReadResponse
 	for _, q := range request.Queries {
 		result, err := readSelector(ctx, b, q)

@@ -27,6 +27,8 @@ const (
 	longestGathering = 6000
 	// oldestGathered is the age of the oldest piece that is gathered.
 	oldestGathered = 60_000
+	// GatheredWithin is more than the age of any sample that is acknowledged, and not yet in the store.
+	GatheredWithin = 2 * oldestGathered
 	// spareBuffers bounds the memory, in samples, that is kept for the next scrapes.
 	spareBuffers = 1 << 18
 )

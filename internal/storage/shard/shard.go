@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -177,12 +176,20 @@ func (s *Shard) apply(e evidence.Effect) {
 	}
 }
 
+// AdmitGathered stores the pieces that wait for the rest of their scrapes, as the current record.
+func (s *Shard) AdmitGathered() error {
+	if s.err == nil {
+		s.roster.AdmitGathered()
+		s.err = s.roster.Err()
+	}
+	return s.err
+}
+
 // Delete removes the matching series' samples in a span, as the current record. Who the producers are, and what
 // they are expected to send, stays as it is.
 func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
-	if s.err == nil {
-		s.roster.AdmitGathered()
-		s.err = cmp.Or(s.roster.Err(), s.raw.flush())
+	if s.AdmitGathered() == nil {
+		s.err = s.raw.flush()
 	}
 	if s.err == nil {
 		// This must not depend on what the raw store finds, as replicas apply the retention at different times.

@@ -182,6 +182,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if r.has(isDeletion) {
 		return applyDeletion(f.core, r.deletion)
 	}
+	if r.has(endsGathering) {
+		return f.core.AdmitGathered()
+	}
 	if r.has(isExpiry) {
 		f.core.Expire(r.floor, r.wholeFrom)
 		return nil

@@ -43,10 +43,11 @@ const (
 	hasOverQuota             // some of the batches are beyond their producers' usual shares
 	fromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
 	isDeletion
-	isLoss       // a collector has shown that acknowledged samples are gone
-	isDistrust   // an audit has found a collector's partial wrong
-	isConversion // see convert.go
-	isExpiry     // the retention hides the samples before a time
+	isLoss        // a collector has shown that acknowledged samples are gone
+	isDistrust    // an audit has found a collector's partial wrong
+	isConversion  // see convert.go
+	isExpiry      // the retention hides the samples before a time
+	endsGathering // see AdmitGathered
 )
 
 const (
