@@ -1,18 +1,34 @@
 package query
 
+import (
+	"context"
+	"sync"
+
+	"vouch/internal/sched/admission"
+)
+
 // ScatterFrom sets the cost from which exact queries are scattered over the shards.
 func (e *Engine) ScatterFrom(samples int64) { e.scatterCost = samples }
 
-// HoldFirstLoads takes every turn that they have.
+// AddGate gives the engine the gate of a server with one core.
+func (e *Engine) AddGate() *admission.Gate {
+	e.cfg.Gate = admission.NewGate(1)
+	return e.cfg.Gate
+}
+
+// HoldFirstLoads has as many wait for other servers as may.
 func (e *Engine) HoldFirstLoads() (release func()) {
-	for range cap(e.firstLoads) {
-		e.firstLoads <- struct{}{}
+	gate, asked, released := e.AddGate(), make(chan struct{}), make(chan struct{})
+	var loads sync.WaitGroup
+	for range 4 {
+		loads.Go(func() {
+			pass, _ := gate.Enter(context.Background(), admission.FirstLoad, 0)
+			defer pass.Leave()
+			_ = pass.Aside(func() error { asked <- struct{}{}; <-released; return nil })
+		})
+		<-asked
 	}
-	return func() {
-		for range cap(e.firstLoads) {
-			<-e.firstLoads
-		}
-	}
+	return func() { close(released); loads.Wait() }
 }
 
 // PiecesRead counts the pieces that shards have evaluated for their complete producers, for an answer and its further readings.

@@ -129,8 +129,8 @@ func (a *attempt) placed(note string) string {
 	return note
 }
 
-// alignInstant holds the watermark back to the newest complete step, if the time asked for lies
-// between that and the next. The answer then says that it is for that step. A grid that is coarser than that of
+// alignInstant holds the watermark back to the last step before the time asked for, if the client
+// follows the present. The answer then says that it is for that step. A grid that is coarser than that of
 // instant queries is some panel's, and must not make others' answers old: they are off that grid, and go elsewhere.
 func (a *attempt) alignInstant() (step int64) {
 	t, step := a.grid.End, int64(1)
@@ -142,20 +142,15 @@ func (a *attempt) alignInstant() (step int64) {
 		on := max(0, slices.IndexFunc(entries, func(e plan.Entry) bool { return t%e.Def.Step == 0 }))
 		step = step / gcd(step, entries[on].Def.Step) * entries[on].Def.Step
 	}
-	if newest := partial.Floor(a.evidence.Watermark, step); t > newest && millis(step) <= plan.BaseStep && a.mayMoveBack() {
-		a.setWatermark(newest)
+	last := partial.Floor(t, step)
+	if last == t || millis(step) > plan.BaseStep {
+		return step
+	}
+	// mayMoveTo comes first, since it has to see each refresh.
+	if isNewest := a.evidence.Watermark < last+step; a.mayMoveTo(last) || isNewest && a.mayMoveBack() {
+		a.setWatermark(last)
 	}
 	return step
-}
-
-// present is how old a time may be, in milliseconds, and still be a client's "now".
-const present = 2000
-
-// mayMoveBack reports whether an instant query asks for the newest answer, rather than for a time that is complete.
-// A client's "now" is rounded, and has had to travel, so it is often complete on arrival. A rule means its step.
-func (a *attempt) mayMoveBack() bool {
-	asked := a.req.Grid.End
-	return a.grid.End < asked || !a.inReading() && (asked >= a.cut.taken-present || a.req.Source == certificate.Summary)
 }
 
 func (a *attempt) offGrid() bool {

@@ -67,6 +67,8 @@ type prepared struct {
 	marked    atomic.Pointer[marked]    // nil until a reading needs it
 	emptyLook atomic.Pointer[emptyLook] // the last, if it is a selector
 
+	open         openness
+	lags         lags
 	uses, usedAt atomic.Int64
 	ownBytes     int64
 	cached       bool

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/reading"
+	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
 	"vouch/internal/sched/meter"
@@ -56,6 +57,8 @@ type Config struct {
 	// OnBug, if not nil, hears of each query that has panicked.
 	OnBug  func(expr string, _ *Bug)
 	Budget *exact.Budget
+	// Gate, if not nil, bounds the work on clients' queries outside that budget.
+	Gate *admission.Gate
 	// IsHome, if not nil, says whether gateways send an expression to this server.
 	IsHome func(expr string) bool
 	// Memory is the server's. If it is zero, requests and the cache get the most that they ever do.
@@ -80,7 +83,7 @@ type Engine struct {
 	fallbacks    exact.FallbackTracker
 	replacements fleetReplacements
 	prefetcher   prefetcher
-	firstLoads   chan struct{} // holds one for each that is under way
+	lookedBehind atomic.Int64 // see noteIfBehind
 
 	scatterCost int64
 	room        share.Room // for the memory of requests
@@ -92,7 +95,7 @@ func New(cfg Config) *Engine {
 		cfg.Now = time.Now
 	}
 	size := cmp.Or(cfg.Memory, math.MaxInt64)
-	e := &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost, firstLoads: make(chan struct{}, 4*runtime.GOMAXPROCS(0)),
+	e := &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost,
 		cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}
 	e.tiles.init(size.Tiles())
 	return e
@@ -165,6 +168,7 @@ type attempt struct {
 	now       int64
 	answer    *Answer
 	metered   meter.Context
+	pass      admission.Pass
 	query     *prepared
 	plan      *plan.Plan
 	doubt     *Doubt   // nil unless the answer may be unconfirmed
@@ -263,7 +267,15 @@ func (a *attempt) evaluateQuery(ctx context.Context) error {
 
 func (a *attempt) fromBestSource(ctx context.Context) error {
 	if a.query.rules != nil {
+		if err := a.waitInLine(ctx); err != nil {
+			return err
+		}
 		return a.fromRules(ctx)
+	}
+	if a.isSurelyExact() && (a.firstTime() || a.cfg.Gate.Overloaded()) { // Otherwise it goes on, to be learned.
+		if err := a.foreseeExact(); err != nil {
+			return err
+		}
 	}
 	defer a.countScopes()
 	if a.req.Source != certificate.Exact {

@@ -26,6 +26,11 @@ func (a *attempt) fromRaw(ctx context.Context) error {
 	c := &a.answer.Certificate
 	failed := slices.DeleteFunc(c.Checks, func(c certificate.Check) bool { return c.OK })
 	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
+	if err := a.enterToEstimate(ctx); err != nil {
+		c.Checks = failed
+		return err
+	}
+	defer a.pass.Leave()
 	if err := a.look(ctx, certificate.Exact); err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ const resultsShare = 16
 // request, and is left out while copying. Of an instant query it keeps the newest value.
 type resultsCache struct {
 	failures atomic.Int64 // of requests that held the lock
+	open     openness
 
 	mu        sync.Mutex
 	positions []uint64                     // the cut at which its points were last known to hold; nil if they are not to be kept

@@ -4,23 +4,18 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/refusal"
 )
 
 // errCheck means that the evidence now holds a reason not to use summaries.
 var errCheck = errors.New("a check failed")
-
-// firstLoadWait is short, since those that wait hold connections that refreshes need. Each first load that ends makes the next round cheaper.
-const firstLoadWait = 1500 * time.Millisecond
 
 // fromSummaries answers, or returns the check that failed.
 func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, err error) {
@@ -43,7 +38,7 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, er
 
 // try is fromSummaries in one variant.
 func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
-	m := a.resultsCache()
+	m, entered := a.resultsCache(), false
 	if m != nil && a.lock(m) { // Before the cut is fixed, so that a results cache's cuts only move forward.
 		held := m
 		defer func() {
@@ -51,21 +46,17 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 				err = newBug(value)
 				a.empty(held)
 			}
-			held.unlock(failure != nil || err != nil && !a.evidence.Blank)
+			failed := failure != nil || err != nil && !a.evidence.Blank
+			held.unlock(entered && failed) // One viewer's refusal at the gate must not make the others load the whole graph.
 		}()
 	} else {
 		m = nil
 	}
-	if a.isFirstLoad(m) {
-		select {
-		case a.firstLoads <- struct{}{}:
-			defer func() { <-a.firstLoads }()
-		case <-time.After(firstLoadWait):
-			return nil, refusal.New(refusal.Overloaded, "too many graphs are being loaded for the first time; retry shortly")
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	if err := a.enter(ctx, m); err != nil {
+		return nil, err
 	}
+	entered = true
+	defer a.pass.Leave()
 	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
 	if err := a.look(ctx, certificate.Summary); err != nil {
 		return nil, err
@@ -88,14 +79,6 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 		a.noteRecurrence(m)
 	}
 	return failure, nil
-}
-
-// isFirstLoad reports whether a whole graph has to be fetched from other servers. That costs them all many times what a
-// refresh does. So few run at once: thousands would starve the feeds and the log, and then no answer would be fresh.
-func (a *attempt) isFirstLoad(m *resultsCache) bool {
-	const fewSteps = 16
-	return (m == nil || m.grid.Len() <= 1) && a.req.Grid.Len() > fewSteps && a.variant != nil && slices.ContainsFunc(a.shards, elsewhere) &&
-		slices.ContainsFunc(a.variant.Placeholders, func(h *plan.Placeholder) bool { return len(a.plan.Lookup(h.Part)) > 0 })
 }
 
 func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {

@@ -120,7 +120,7 @@ func (a *attempt) ask(ctx context.Context, requests []tables.ReadRequest, respon
 	if len(distant) == 0 {
 		return nil
 	}
-	return a.cfg.Distant(ctx, distant, requests, responses)
+	return a.pass.Aside(func() error { return a.cfg.Distant(ctx, distant, requests, responses) })
 }
 
 // anyElsewhere reports whether the query needs a shard that this server has no copy of.

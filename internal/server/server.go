@@ -214,8 +214,10 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	})
 	// Where a server has every shard, a recurring query makes its own summaries, and need not give way to the backfill.
 	cfg.Exact.Backfilling = func() bool { return cores.Wanted() && len(s.members.all()) > placement.Replicas }
+	gate := s.newGate()
 	cfg.Exact.FirstTimers = max(1, runtime.GOMAXPROCS(0)-1)
-	cfg.Exact.Busy = cores.Busy
+	cfg.Exact.Busy = func() bool { return cores.Busy() || gate.Overloaded() }
+	cfg.Exact.Overloaded = gate.Overloaded
 	cfg.Exact.Idle = cores.Idle
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
@@ -237,7 +239,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, b.Store.Close()) }()
 
 	b.Control = control.New(control.Config{
-		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Clock: s.clock, Logger: s.log,
+		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Overloaded: gate.Overloaded, Clock: s.clock, Logger: s.log,
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
 	checker := canary.New(s.registry, s.log)
@@ -253,7 +255,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
 		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
-		IsHome: s.isHome, Budget: budget, Memory: cfg.Memory, Now: s.clock.Now,
+		IsHome: s.isHome, Budget: budget, Gate: gate, Memory: cfg.Memory, Now: s.clock.Now,
 	})
 	promauto.With(s.registry).NewCounterFunc(prometheus.CounterOpts{Name: "vouch_query_prefetches_total", Help: "Times that a query's new steps were fetched before a client asked for them."},
 		func() float64 { return float64(b.Engine.Prefetched()) })

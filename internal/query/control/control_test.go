@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,11 +43,14 @@ func openLog(t *testing.T) *shardlog.Log {
 }
 
 // startNode returns a ready node, and checks the versions that it announces.
-func startNode(t *testing.T, log statelog.Log) *Control {
+func startNode(t *testing.T, log statelog.Log) *Control { return startLoadedNode(t, log, nil) }
+
+func startLoadedNode(t *testing.T, log statelog.Log, overloaded func() bool) *Control {
 	var last *plan.Plan
 	c := New(Config{
 		OverBudget: func(context.Context) (func(plan.ID) string, error) { return func(plan.ID) string { return "" }, nil },
 		Log:        log, ProducerLabel: "instance", Logger: slog.New(slog.DiscardHandler),
+		Overloaded: overloaded,
 		OnPlan: func(p *plan.Plan) {
 			if last != nil && p.Version <= last.Version {
 				t.Errorf("version %d was announced after %d", p.Version, last.Version)
@@ -328,5 +332,35 @@ func TestAnEditThatWasGivenUpDoesNotUndoTheNext(t *testing.T) {
 	}
 	if _, err := slow.Put(access.WithBasis(t.Context(), slow.Basis()), "b", []plan.Query{sum(3)}); err != nil {
 		t.Errorf("with a current basis: %v", err)
+	}
+}
+
+func TestNothingIsLearnedUntilAnOverloadHasEnded(t *testing.T) {
+	var ended atomic.Bool
+	var looks atomic.Int32
+	c := startLoadedNode(t, openLog(t), func() bool { looks.Add(1); return !ended.Load() })
+	eventually(t, "the query has recurred, and a round has passed", func() bool { c.Saw("key", sum(1)); return looks.Load() >= 2 })
+	if c.Plan().Covers(sum(1)) {
+		t.Fatal("it was learned during the overload")
+	}
+	ended.Store(true)
+	eventually(t, "it is learned", func() bool { c.Saw("key", sum(1)); return c.Plan().Covers(sum(1)) })
+}
+
+func TestAPlanIsBuiltOnceForTheProposalsOfAllServers(t *testing.T) {
+	c := startNode(t, openLog(t))
+	queries := make([]plan.Query, 2*smallPlan)
+	for i := range queries {
+		queries[i] = sum(i)
+	}
+	must(c.Put(t.Context(), "set", queries))
+	began, plans := time.Now(), map[*plan.Plan]bool{}
+	for i := range 24 {
+		must(c.append(t.Context(), add(keyID(i), sum(-1-i))))
+		eventually(t, "it is applied", func() bool { return c.Confirm(t.Context()) == nil })
+		plans[c.Plan()] = true
+	}
+	if took := time.Since(began); len(plans) > 2+int(took/upkeepEvery) {
+		t.Errorf("there were %d plans in %s", len(plans), took)
 	}
 }

@@ -14,6 +14,9 @@ import (
 // of that once manyLearned have gathered. What an operator changes counts as atOnce, and does not wait.
 const restPerQuery, manyLearned, atOnce = 500 * time.Microsecond, 64, 1 << 20
 
+// Every server proposes once in upkeepEvery. A plan of more than smallPlan queries is built once for them all.
+const smallPlan = 200
+
 // follow applies the stream. It is the only writer of c.state, and so reads it without the lock.
 func (c *Control) follow(ctx context.Context) {
 	position := func() uint64 { return c.state.Position }
@@ -96,8 +99,11 @@ func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, versio
 	if c.waiting >= manyLearned {
 		rest /= 8
 	}
+	if len(s.owners) > smallPlan {
+		rest = max(rest, upkeepEvery)
+	}
 	// All servers go by the same periods, and so change their plans together.
-	resting := wasReady && changed && c.waiting < atOnce && rest > upkeepEvery && c.cfg.Clock.Now().Truncate(rest.Round(time.Second)).Before(c.builtAt)
+	resting := wasReady && changed && c.waiting < atOnce && rest >= upkeepEvery && c.cfg.Clock.Now().Truncate(rest.Round(time.Second)).Before(c.builtAt)
 	if s.Position < c.barrier.Load() || wasReady && s.Position == c.published.Load() || resting {
 		return 0, 0, nil, false
 	}

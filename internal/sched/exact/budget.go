@@ -68,6 +68,8 @@ type Config struct {
 	Busy func() bool
 	// Idle, if not nil, counts the cores that nothing uses. While no query waits, those that run may borrow all but one.
 	Idle func() int
+	// Overloaded, if not nil, reports whether more urgent work is short of cores. People's queries then run for a third of the time.
+	Overloaded func() bool
 }
 
 // A Budget decides when exact queries run. It is safe for concurrent use.
@@ -107,9 +109,13 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 
 	b.mu.Lock()
 	s.arrive(t)
+	wait := s.Wait
+	if deadline, ok := ctx.Deadline(); ok { // After a later start, all its work would be thrown away.
+		wait = min(wait, deadline.Sub(arrived)-s.timeFor(t.cost))
+	}
 	b.mu.Unlock()
 
-	timeout := time.NewTimer(s.Wait)
+	timeout := time.NewTimer(wait)
 	defer timeout.Stop()
 	select {
 	case <-t.decided:
@@ -123,9 +129,7 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 		b.floodedAt = time.Now()
 	}
 	if t.refusedOnArrival {
-		return nil, refusal.New(refusal.Overloaded,
-			"too many queries are reading raw samples (%d running, %d waiting) for this one to get a turn soon; "+
-				"retry shortly, narrow it, or declare it in a plan set so that summaries answer it", s.running, s.waiting())
+		return nil, s.noTurnSoon()
 	} else if !t.started {
 		s.withdraw(t)
 		return nil, refusal.New(refusal.Overloaded,
@@ -136,16 +140,44 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 	began := time.Now()
 	return sync.OnceFunc(func() {
 		giveWay := t.lane == recurring && s.Backfilling != nil && s.Backfilling()
+		overloaded := t.lane != alerts && s.Overloaded != nil && s.Overloaded()
+		took := time.Since(began)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if giveWay && len(s.lanes[recurring]) > shortQueue {
-			b.rest(recurring, min(restFactor*time.Since(began), longestRest))
-		} else if t.lane == firstTimers && b.screenedUntil.After(began) { // Refusing the rest of such a flood takes a core too.
-			b.rest(firstTimers, min(time.Since(began), longestRest))
+		switch {
+		case overloaded:
+			rest := min(2*took, longestRest)
+			b.rest(recurring, rest)
+			b.rest(firstTimers, rest)
+			took += rest // Those who would wait too long for that are then refused as they arrive.
+		case giveWay && len(s.lanes[recurring]) > shortQueue:
+			b.rest(recurring, min(restFactor*took, longestRest))
+		case t.lane == firstTimers && b.screenedUntil.After(began): // Refusing the rest of such a flood takes a core too.
+			b.rest(firstTimers, min(took, longestRest))
 		}
-		s.measured(t, time.Since(began))
+		s.measured(t, took)
 		s.finish(t)
 	}), nil
+}
+
+func (s *scheduler) noTurnSoon() error {
+	return refusal.New(refusal.Overloaded,
+		"too many queries are reading raw samples (%d running, %d waiting) for this one to get a turn soon; "+
+			"retry shortly, narrow it, or declare it in a plan set so that summaries answer it", s.running, s.waiting())
+}
+
+// Foresee returns the refusal that Acquire would give even to the cheapest query of a person, if it would.
+func (b *Budget) Foresee(firstTime bool) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s, now := &b.scheduler, time.Now()
+	if s.waiting() == 0 || !s.hasNoHope(newWaiter(Person, firstTime, 0, now, s.Wait)) {
+		return nil
+	}
+	if firstTime {
+		b.floodedAt = now
+	}
+	return s.noTurnSoon()
 }
 
 // Screen comes before a person's query that has never been seen is parsed. It takes a fraction of a millisecond to find

@@ -292,3 +292,33 @@ func TestAPileOfRecurringQueriesGivesWayToBackfill(t *testing.T) {
 		})
 	}
 }
+
+func TestPeopleGiveWayToAnOverloadAndAlertsDoNot(t *testing.T) {
+	for class, want := range map[Class]time.Duration{Person: 840 * time.Millisecond, Alert: 300 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			r, began := newRig(Config{Slots: 1, Overloaded: func() bool { return true }}), time.Now()
+			for range 10 {
+				r.send(t, request{class: class, samples: small})
+			}
+			r.wg.Wait()
+			if time.Since(began) != want {
+				t.Errorf("ten queries of class %d took %s, want %s", class, time.Since(began), want)
+			}
+		})
+	}
+}
+
+func TestAQueryIsNotStartedTooLateToFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Config{Slots: 2})
+		for range 6 { // The budget learns that each takes 3 s.
+			r.wg.Wait()
+			r.send(t, request{samples: costly})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		_, err := r.Acquire(ctx, Person, false, costly)
+		checkRefusal(t, err, false)
+		r.wg.Wait()
+	})
+}

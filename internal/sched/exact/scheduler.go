@@ -98,7 +98,19 @@ func (s *scheduler) waitFor(t *waiter) time.Duration {
 	} else if t.cheapAndNew() {
 		slots = min(slots, cmp.Or(s.FirstTimers, slots))
 	}
-	return time.Duration(s.pace * float64(ahead) * float64(sampleTime) / float64(slots))
+	return s.timeFor(ahead) / time.Duration(slots)
+}
+
+// timeFor estimates how long one slot takes for some samples.
+func (s *scheduler) timeFor(samples int64) time.Duration {
+	return time.Duration(s.pace * float64(samples) * float64(sampleTime))
+}
+
+// hasNoHope reports whether arrive would turn a waiter away.
+func (s *scheduler) hasNoHope(t *waiter) bool {
+	queue := s.lanes[t.lane]
+	isLastOfFullLane := len(queue) >= s.Queue && !queue[len(queue)-1].due.After(t.due) && s.running >= s.Slots
+	return isLastOfFullLane || s.waitFor(t) > s.Wait/2
 }
 
 // measured takes the time that a query has run. Each counts by its cost.

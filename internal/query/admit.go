@@ -1,0 +1,118 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"vouch/internal/certificate"
+	"vouch/internal/sched/admission"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
+)
+
+// These are in milliseconds.
+const (
+	// A server is behind if a log, which has a tick every second, or its summaries are older than this.
+	logBehind, summariesBehind = 3000, 20_000
+	lookBehindEvery            = 250
+	// closedAfter is the pause after which a panel counts as opened anew.
+	closedAfter = 6 * 60_000
+	// afterAllPlanned is added to the rank of a query that summaries cannot answer. When a server dies, its open panels come
+	// to the others as first loads, and must not wait behind such queries.
+	afterAllPlanned = 1 << 50
+)
+
+// An openness says since when clients have kept asking for something. It is safe for concurrent use.
+type openness struct{ since, last atomic.Int64 }
+
+func (o *openness) ask(now int64) (since int64) {
+	if now-o.last.Swap(now) > closedAfter {
+		o.since.Store(now)
+	}
+	return o.since.Load()
+}
+
+// isClients is false for rules, and for the queries that the server asks itself.
+func (a *attempt) isClients() bool { return !a.req.Quiet && a.req.Class == exact.Person }
+
+// enter waits for the attempt's pass. m is its results cache, or nil.
+func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
+	const fewSteps = 16
+	if !a.isClients() {
+		return nil
+	}
+	open, kind := &a.query.own().open, admission.Refresh
+	if m != nil { // Others may have opened the same expression with another range.
+		open = &m.open
+	}
+	needsWholeGraph := (m == nil || m.grid.Len() <= 1) && a.req.Grid.Len() > fewSteps
+	if needsWholeGraph || a.firstTime() {
+		kind = admission.FirstLoad
+	}
+	rank := open.ask(a.now)
+	if kind == admission.FirstLoad && (a.variant == nil || !a.planned(a.variant)) {
+		rank += afterAllPlanned
+	}
+	return a.enterAs(ctx, kind, rank)
+}
+
+// waitInLine is for a query on recording rules. It keeps no pass, since it mostly waits for steps that it shares with others.
+func (a *attempt) waitInLine(ctx context.Context) error {
+	if !a.isClients() {
+		return nil
+	}
+	defer a.pass.Leave()
+	return a.enterAs(ctx, admission.Refresh, a.query.own().open.ask(a.now))
+}
+
+// enterToEstimate waits for the pass with which the exact path finds out what to ask of its budget.
+func (a *attempt) enterToEstimate(ctx context.Context) error {
+	if !a.isClients() || a.query.rules != nil {
+		return nil
+	}
+	if err := a.foreseeExact(); err != nil {
+		return err
+	}
+	return a.enterAs(ctx, admission.FirstLoad, afterAllPlanned+a.query.own().open.ask(a.now))
+}
+
+func (a *attempt) enterAs(ctx context.Context, kind admission.Kind, rank int64) (err error) {
+	a.noteIfBehind()
+	a.pass, err = a.cfg.Gate.Enter(ctx, kind, rank)
+	return err
+}
+
+// noteIfBehind looks at the shards now and then. Queries do that, so that an idle server need not.
+func (a *attempt) noteIfBehind() {
+	if period := a.now / lookBehindEvery; a.cfg.Gate == nil || a.lookedBehind.Swap(period) == period {
+		return
+	}
+	if slices.ContainsFunc(a.shards, a.isBehind) {
+		a.cfg.Gate.NoteBehind()
+	}
+}
+
+func (a *attempt) isBehind(s shard.Reader) bool {
+	if s == shard.Omitted {
+		return false
+	}
+	summarized := s.Status().Summarized
+	return s.Roster().Time() < a.now-logBehind || summarized > 0 && summarized < a.now-summariesBehind
+}
+
+// foreseeExact refuses a client's query that would get no turn at the raw samples, before its producers are found or its cost is estimated.
+func (a *attempt) foreseeExact() error {
+	if !a.isClients() {
+		return nil
+	}
+	return a.cfg.Budget.Foresee(a.firstTime())
+}
+
+// isSurelyExact reports whether the request, or the plan alone, rules summaries out.
+func (a *attempt) isSurelyExact() bool {
+	if a.req.Source != certificate.Auto || a.plan.Has(a.req.Expr) {
+		return a.req.Source == certificate.Exact
+	}
+	return a.query.split == nil || !a.planned(a.variants(make([]*variant, 0, 4))[0])
+}

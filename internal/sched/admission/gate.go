@@ -1,0 +1,261 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"vouch/internal/wire/refusal"
+)
+
+// A Kind of query has a line of its own.
+type Kind int
+
+// The kinds.
+const (
+	Refresh Kind = iota
+	FirstLoad
+	kinds
+)
+
+const (
+	// A query that waits holds a connection, of which a gateway has 1,024. So a crowd waits only briefly.
+	crowd       = 256
+	crowdedWait = 2 * time.Second
+	longestWait = 10 * time.Second
+	// A line for which no pass has come free for so long takes the holders to be waiting for something.
+	stalledAfter = 100 * time.Millisecond
+	// lately is how long a refusal, or word that the server is behind, is taken to hold.
+	lately = 2 * time.Second
+)
+
+// A Gate hands out passes. A nil one lets everybody in. It is safe for concurrent use.
+type Gate struct {
+	mu       sync.Mutex // guards the rest
+	lines    [kinds]line
+	behindAt time.Time
+}
+
+type line struct {
+	passes, passesIfBehind int
+	mostAside              int
+
+	running, aside int
+	waiting        []*waiter // by rank
+
+	granted int  // how many passes have gone to waiters
+	watched bool // a timer is about to see whether that has changed
+	stalls  int  // the passes from before the last are counted as aside
+
+	refusedAt   time.Time
+	refusedRank int64 // of the query that was
+}
+
+type waiter struct {
+	rank    int64
+	granted chan struct{}
+	pass    Pass // once that is closed
+}
+
+// NewGate returns one for a server with so many cores.
+func NewGate(cores int) *Gate {
+	return &Gate{lines: [kinds]line{
+		Refresh:   {passes: max(2, cores*3/4), passesIfBehind: max(2, cores/4), mostAside: 256 * cores},
+		FirstLoad: {passes: max(2, cores/2), passesIfBehind: max(1, cores/8), mostAside: 4 * cores},
+	}}
+}
+
+// Enter waits for a pass. The lowest rank goes first: it is usually the time since which the query has been asked.
+// The error is a *refusal.Error, or the context's.
+func (g *Gate) Enter(ctx context.Context, kind Kind, rank int64) (Pass, error) {
+	if g == nil {
+		return Pass{}, nil
+	}
+	l := &g.lines[kind]
+	pass, w, err := g.arrive(l, rank)
+	if w == nil {
+		return pass, err
+	}
+	g.await(ctx, l, w)
+	if err := g.settle(ctx, l, w); err != nil {
+		return Pass{}, err
+	}
+	return w.pass, nil
+}
+
+// arrive returns a pass, a place in the line or a refusal.
+func (g *Gate) arrive(l *line, rank int64) (Pass, *waiter, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.dispatch() // The server may have caught up.
+	if g.hasRoom(l) {
+		return g.issue(l), nil, nil
+	}
+	if len(l.waiting) > crowd && rank >= l.refusedRank && l.isRefusing() {
+		return Pass{}, nil, overloaded()
+	}
+	w := &waiter{rank: rank, granted: make(chan struct{})}
+	place := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].rank > rank })
+	l.waiting = slices.Insert(l.waiting, place, w)
+	g.watch(l)
+	return Pass{}, w, nil
+}
+
+func (g *Gate) issue(l *line) Pass {
+	l.running++
+	return Pass{g, l, l.stalls}
+}
+
+// watch keeps a few holders that wait for a lock or a disk from shutting a line. The caller holds the lock.
+func (g *Gate) watch(l *line) {
+	if l.watched || len(l.waiting) == 0 {
+		return
+	}
+	l.watched = true
+	granted := l.granted
+	time.AfterFunc(stalledAfter, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if l.granted == granted && len(l.waiting) > 0 {
+			l.aside += l.running
+			l.running = 0
+			l.stalls++
+			g.dispatch()
+		}
+		l.watched = false
+		g.watch(l)
+	})
+}
+
+func (g *Gate) await(ctx context.Context, l *line, w *waiter) {
+	for range longestWait / crowdedWait {
+		select {
+		case <-w.granted:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(crowdedWait):
+		}
+		if g.isCrowded(l) {
+			return
+		}
+	}
+}
+
+func (g *Gate) isCrowded(l *line) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(l.waiting) > crowd
+}
+
+// settle takes a waiter out of its line, unless it has been given a pass.
+func (g *Gate) settle(ctx context.Context, l *line, w *waiter) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	select {
+	case <-w.granted:
+		return nil
+	default:
+	}
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *waiter) bool { return other == w })
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	l.refusedAt = time.Now()
+	l.refusedRank = w.rank
+	return overloaded()
+}
+
+func overloaded() error {
+	return refusal.New(refusal.Overloaded, "this server has too many queries to answer, and those of the dashboards that have been open for longer go first; retry shortly")
+}
+
+// dispatch gives out the passes that are free. The caller holds the lock.
+func (g *Gate) dispatch() {
+	for kind := range kinds {
+		for l := &g.lines[kind]; len(l.waiting) > 0 && g.hasRoom(l); {
+			l.waiting[0].pass = g.issue(l)
+			close(l.waiting[0].granted)
+			l.waiting = l.waiting[1:]
+			l.granted++
+		}
+	}
+}
+
+func (g *Gate) hasRoom(l *line) bool {
+	if refreshes := &g.lines[Refresh]; l != refreshes && len(refreshes.waiting) > 0 {
+		return false
+	}
+	if l.aside >= l.mostAside {
+		return false
+	}
+	return l.running < l.passesIfBehind || l.running < l.passes && !g.isBehind()
+}
+
+func (g *Gate) isBehind() bool { return time.Since(g.behindAt) < lately }
+
+func (l *line) isRefusing() bool { return time.Since(l.refusedAt) < lately }
+
+// NoteBehind says that the logs or the summaries are not keeping up. It must be repeated for as long as that lasts.
+func (g *Gate) NoteBehind() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.behindAt = time.Now()
+}
+
+// Overloaded reports whether the server has lately been behind, or has refused a refresh. Work that can wait should then.
+func (g *Gate) Overloaded() bool {
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.isBehind() || g.lines[Refresh].isRefusing()
+}
+
+// A Pass lets one goroutine compute. The zero value is no pass, and its methods do nothing.
+type Pass struct {
+	gate   *Gate
+	line   *line
+	stalls int // of the line, when it was issued
+}
+
+// Leave gives the pass back.
+func (p *Pass) Leave() {
+	if p.gate != nil {
+		p.giveBack(0)
+		*p = Pass{}
+	}
+}
+
+// Aside lets others compute while the holder waits for another server. Those that wait are bounded too, since each costs that server work.
+func (p *Pass) Aside(wait func() error) error {
+	if p.gate != nil {
+		p.giveBack(1)
+		defer p.comeBack()
+	}
+	return wait()
+}
+
+func (p *Pass) giveBack(aside int) {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if p.stalls == p.line.stalls {
+		p.line.running--
+	} else {
+		p.line.aside--
+	}
+	p.line.aside += aside
+	p.gate.dispatch()
+}
+
+func (p *Pass) comeBack() {
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p.line.aside--
+	*p = g.issue(p.line)
+	g.dispatch()
+}
