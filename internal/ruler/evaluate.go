@@ -22,7 +22,6 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
-	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/decide"
@@ -245,17 +244,35 @@ func (e *evaluator) review(ctx context.Context, r *rule.Rule, s *alert.State, fr
 	patient := *e
 	patient.options.Class = exact.Person // The present comes first.
 	answer, seen, err := patient.see(ctx, r, s, g, certificate.Auto)
-	var disputed []coverage.Withheld
+	if err == nil && answer.Certificate.Watermark < certificate.Seconds(g.End) {
+		return nil, errNotYet
+	}
+	var found []alert.Correction
 	if err == nil {
-		disputed, err = seen.disputed(ctx)
+		found, err = seen.corrections(ctx, s)
 	}
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && refused.Reason != refusal.Incomplete {
 		return nil, err
 	} else if err != nil {
 		return nil, nil // There is no answer to compare with.
 	}
-	if answer.Certificate.Watermark < certificate.Seconds(g.End) {
-		return nil, errNotYet
+	return found, nil
+}
+
+// corrections compares the sight with what was decided. The second reading, which takes raw samples, can only
+// take a correction back. So it is left out for the steps at which the first agrees with the decision.
+func (v *sight) corrections(ctx context.Context, s *alert.State) ([]alert.Correction, error) {
+	results := engine.ToMatrix(v.gone.Value)
+	unknown := slices.Concat(v.gone.Withheld, v.gone.Unknown, v.gone.Undecided)
+	suspected := s.Review(v.rule, v.grid, results, unknown)
+	if len(suspected) == 0 {
+		return nil, nil
 	}
-	return s.Review(r, g, engine.ToMatrix(answer.Value), slices.Concat(answer.Withheld, answer.Unknown, answer.Undecided, disputed)), nil
+	steps := engine.Grid{Start: v.grid.End, End: v.grid.Start, Step: v.grid.Step}
+	for _, c := range suspected {
+		steps.Start = min(steps.Start, c.From)
+		steps.End = max(steps.End, c.To)
+	}
+	disputed, err := v.disputed(ctx, steps)
+	return s.Review(v.rule, v.grid, results, append(unknown, disputed...)), err
 }

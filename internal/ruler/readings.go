@@ -118,14 +118,14 @@ func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([
 	return viewsOf(answer, g), nil
 }
 
-// disputed returns the results that only one of the two readings has. They prove no decision wrong.
-func (v *sight) disputed(ctx context.Context) (found []coverage.Withheld, _ error) {
+// disputed returns the results that only one of the two readings has, on some of the steps. They prove no decision wrong.
+func (v *sight) disputed(ctx context.Context, g engine.Grid) (found []coverage.Withheld, _ error) {
 	if v.gone.Settled || v.takesOneReading(v.rule) {
 		return nil, nil
 	}
-	carriedOn, err := v.reread(ctx, reading.Reading{Kind: reading.CarriedOn}, v.grid)
+	carriedOn, err := v.reread(ctx, reading.Reading{Kind: reading.CarriedOn}, g)
 	for i := range carriedOn {
-		for _, s := range decide.Disputed(&v.views[i], &carriedOn[i]) {
+		for _, s := range decide.Disputed(&v.views[positionOf(g.At(i), v.grid)], &carriedOn[i]) {
 			w := coverage.Withheld{From: s.T, To: s.T, Bare: s.Metric.IsEmpty()}
 			s.Metric.Range(func(l labels.Label) { w.Pattern = append(w.Pattern, l) })
 			found = append(found, w)

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	recheckEvery = 5 * time.Second
+	recheckEvery       = 5 * time.Second
+	longestRecheckRest = 20 * time.Second
 	// roundCorrections bounds one round's record. The rest wait for the next.
 	roundCorrections = 1000
 	settled          = batch.Forever
@@ -27,13 +28,23 @@ type rechecker struct {
 
 func (r *Ruler) recheck(ctx context.Context) {
 	c := rechecker{Ruler: r}
-	for r.awaitAlerting(ctx) && pause.For(ctx, recheckEvery) {
+	for rest := recheckEvery; r.awaitAlerting(ctx) && pause.For(ctx, rest); {
 		if shards, err := r.cfg.Engine.ShardsAtHand(ctx); err == nil {
 			// In this order, a decision that was on its way when a revision came has landed by its review.
+			began := time.Now()
 			c.review(ctx)
 			c.note(shards)
+			rest = restAfter(time.Since(began))
 		}
 	}
+}
+
+// restAfter lets revisions gather after a long round, since a rule costs the same for one as for many. A round that ran out of time goes on soon.
+func restAfter(round time.Duration) time.Duration {
+	if round >= evalTimeout {
+		return recheckEvery
+	}
+	return min(max(recheckEvery, 8*round), longestRecheckRest)
 }
 
 func (c *rechecker) note(shards []shard.Reader) {

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -149,8 +150,10 @@ func (s *patchedSet) At() storage.Series {
 		return series
 	}
 	return &storage.SeriesEntry{Lset: p.series, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
-		it := series.Iterator(nil)
-		samples := drain(it)
+		it, buffer := series.Iterator(nil), sampleBuffers.Get().(*[]promql.Sample)
+		defer sampleBuffers.Put(buffer)
+		samples := drain((*buffer)[:0], it)
+		*buffer = samples
 		if it.Err() != nil {
 			return it
 		}
@@ -162,8 +165,10 @@ func (s *patchedSet) At() storage.Series {
 	}}
 }
 
-func drain(it chunkenc.Iterator) []promql.Sample {
-	all := make([]promql.Sample, 0, 24) // A lookback at the usual interval, and a marker.
+// sampleBuffers hold a series' saved samples while it is patched. Carrying it on needs 20 minutes of them.
+var sampleBuffers = sync.Pool{New: func() any { return new([]promql.Sample) }}
+
+func drain(all []promql.Sample, it chunkenc.Iterator) []promql.Sample {
 	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 		var s promql.Sample
 		if kind == chunkenc.ValFloat {
