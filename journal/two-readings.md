@@ -132,3 +132,9 @@ We had expected readings to be the first minute's cost. A profile gave them abou
 The 19 incidents passed in two runs, before and after the roster got its lanes, with no false page. "Half go dark, and traffic drops" now pages after 57 s, where it was held.
 In the deploy of a bad version, the page for latency came after 51 and 49 s, where the one earlier run had 38. That is chance. `TestABadDeployPagesAsSoonAsOnOneReading` begins the deploy at each second between two steps: the page comes after 36 to 51 s, and always in the second in which a rule with one reading sends it. A later run of all 19 had it after 33 s.
 A run in between started all 19 at once, and ran out of ports. Twelve failed: eight never started, and four began minutes after their scripts. One of those four had a false page for dropped traffic, which we put down to windows that had not filled.
+
+## Rechecks
+
+`BenchmarkRules/dark` has no late samples. In the judge's `bad-day.yaml` one region is dark while another limps, and second readings took 34% of the servers. Two thirds of that was for rechecks:
+each late sample had its rules evaluated again over all the steps since, in both readings. But the second can only take a correction back. It is now taken only for the steps at which the first contradicts a decision.
+After a long round, revisions also gather for up to 20 s in place of 5, and patching a series uses its buffer again.

@@ -25,7 +25,7 @@ func TestARecheckThatAgreesTakesNoSecondReading(t *testing.T) {
 	cancel()
 	for _, contradicted := range []bool{false, true} {
 		r, s := d.named("High")
-		_, seen, err := d.see(t.Context(), r, s, engine.Grid{Start: epoch + 60_000, End: s.Last, Step: 15_000}, certificate.Auto)
+		_, seen, err := d.evaluator.see(t.Context(), r, s, engine.Grid{Start: epoch + 60_000, End: s.Last, Step: 15_000}, certificate.Auto)
 		if err != nil || seen.gone.Settled {
 			t.Fatalf("the first reading has failed, or misses nobody: %v", err)
 		}
