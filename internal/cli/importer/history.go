@@ -18,11 +18,21 @@ type history struct {
 	samples  batch.Samples
 	ups      batch.Samples  // those of them that are a target's up
 	failed   map[int64]bool // the times at which the up of any target turned to 0, imported or not
+	size     int            // as by sizeOf
+	encoded  []byte         // of all the samples, once that is known to be one batch
+}
+
+// whole returns one batch with all the samples, or nil if they should be divided.
+func (h *history) whole() []byte {
+	if h.encoded == nil {
+		h.encoded = h.encode(h.samples)
+	}
+	return h.encoded
 }
 
 // inBatches visits the batches in the order in which to send them, with how many samples each counts for.
 func (h *history) inBatches(visit func(encoded []byte, samples int) error) error {
-	if encoded := h.encode(h.samples); encoded != nil {
+	if encoded := h.whole(); encoded != nil {
 		return visit(encoded, len(h.samples.Times))
 	}
 	if len(h.ups.Times) > 0 {

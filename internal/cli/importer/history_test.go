@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,6 +39,11 @@ func imported(t *testing.T, all []promql.Series, pushedAfter int64, matchers ...
 }
 
 func moved(t *testing.T, all, pushed []promql.Series, matchers ...*labels.Matcher) move {
+	return movedInSlices(t, 0, all, pushed, matchers...)
+}
+
+// movedInSlices leaves their length to the reader if it is 0.
+func movedInSlices(t *testing.T, length int64, all, pushed []promql.Series, matchers ...*labels.Matcher) move {
 	p := newPrometheus(t)
 	defer p.Close()
 	appender, end := p.Appender(t.Context()), int64(0)
@@ -57,10 +63,10 @@ func moved(t *testing.T, all, pushed []promql.Series, matchers ...*labels.Matche
 	m := move{querytest.New(t, 1, end+1000), t, end}
 	m.Push(pushed...)
 	r := newReader(p, Job{Matchers: matchers}, querytest.Label)
-	for start := int64(began); start <= end; start += slice {
-		producers, err := r.read(t.Context(), start, start+slice-1)
-		check(t, err)
-		for _, h := range producers {
+	r.length = cmp.Or(length, r.length)
+	check(t, r.each(t.Context(), began, end, func(s *slice) error {
+		r.length = cmp.Or(length, r.length)
+		for _, h := range s.producers {
 			check(t, h.inBatches(func(encoded []byte, _ int) error {
 				var b batch.Batch
 				check(t, b.Decode(encoded))
@@ -70,7 +76,8 @@ func moved(t *testing.T, all, pushed []promql.Series, matchers ...*labels.Matche
 				return nil
 			}))
 		}
-	}
+		return nil
+	}))
 	return m
 }
 

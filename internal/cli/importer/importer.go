@@ -1,6 +1,6 @@
 // Package importer copies a Prometheus's history into a cluster.
 //
-// It goes through time in short slices, and sends each producer's samples of a slice as a push that may be as
+// It goes through time in slices, and sends each producer's samples of a slice as a push that may be as
 // old as the retention. A slice may have one sample of a slow series, so the importer, which can look ahead, tells the
 // shard each series' interval. Sending a sample again changes nothing, so any slice may be repeated.
 package importer
@@ -26,12 +26,9 @@ import (
 )
 
 const (
-	// slice is in milliseconds. It is less than the 5 minutes by which a series may lag its producer's others
-	// before it ends, as it would when a large producer's slice takes several batches.
-	slice = 4 * 60_000
 	// batchSamples is a few milliseconds of a shard's time.
 	batchSamples    = 50_000
-	producersAtOnce = 32
+	producersAtOnce = 128
 	// maxFailing is how many times of failures a shard takes from one batch.
 	maxFailing = 64
 	// timeout outlasts an election, or a restart.
@@ -62,25 +59,38 @@ type Progress struct {
 
 // Run does what is left of a job after some progress, and reports each further slice. The link must be connected.
 func Run(ctx context.Context, from storage.Queryable, link *uplink.Uplink, job Job, p Progress, report func(Progress)) (Progress, error) {
-	r := newReader(from, job, link.ProducerLabel())
-	for start := max(job.From, p.Through+1); start <= job.To; start += slice {
-		end := min(start+slice-1, job.To)
-		producers, err := r.read(ctx, start, end)
+	group, ctx := errgroup.WithContext(ctx)
+	read := make(chan *slice) // So the next is read while one is sent.
+	start := max(job.From, p.Through+1)
+	group.Go(func() error {
+		defer close(read)
+		err := newReader(from, job, link.ProducerLabel()).each(ctx, start, job.To, func(s *slice) error {
+			select {
+			case read <- s:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
 		if err != nil {
-			return p, fmt.Errorf("cannot read Prometheus's samples: %w", err)
+			return fmt.Errorf("cannot read Prometheus's samples: %w", err)
 		}
-		for _, h := range producers {
-			h.job = batch.Import{From: job.From, Cut: job.Cut}
+		return nil
+	})
+	group.Go(func() error {
+		for s := range read {
+			next, err := deliver(ctx, link, s.producers, p)
+			if err != nil {
+				return err
+			}
+			next.Through = s.end
+			p = next
+			report(p)
 		}
-		next, err := deliver(ctx, link, producers, p)
-		if err != nil {
-			return p, err
-		}
-		next.Through = end
-		p = next
-		report(p)
-	}
-	return p, nil
+		return nil
+	})
+	err := group.Wait()
+	return p, err
 }
 
 func (j Job) withLabels(series labels.Labels) labels.Labels {

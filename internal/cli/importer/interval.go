@@ -7,7 +7,7 @@ const (
 	provingGaps = 10
 	// tellingGaps is how many show a first interval, or a shorter one. A mistake there names too much, and never too little.
 	tellingGaps = 3
-	// maxNotes bounds the changes of one series' interval in a slice, so that a batch has room for them.
+	// maxNotes bounds the changes of one series' interval in each shortestSlice, so that a batch has room for them.
 	maxNotes = 16
 )
 

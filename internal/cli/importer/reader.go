@@ -30,6 +30,9 @@ type reader struct {
 	job           Job
 	producerLabel string
 
+	length int64   // of the next slice
+	growth float64 // how many times as long the one after may be
+
 	paces map[uint64]pace // by the hash of a series' labels
 	down  map[uint64]bool // likewise: the ups whose last sample was 0
 	far   storage.Querier // of all that follows the slice; nil until needed
@@ -39,7 +42,8 @@ type reader struct {
 type pace struct{ last, interval int64 }
 
 func newReader(from storage.Queryable, job Job, producerLabel string) *reader {
-	return &reader{from: from, job: job, producerLabel: producerLabel, paces: map[uint64]pace{}, down: map[uint64]bool{}}
+	return &reader{from: from, job: job, producerLabel: producerLabel, length: shortestSlice, growth: mostGrowth,
+		paces: map[uint64]pace{}, down: map[uint64]bool{}}
 }
 
 // selectIn may give samples from outside the times. The library panics if it trims both ends of a chunk that has a later tombstone.
@@ -47,8 +51,8 @@ func selectIn(ctx context.Context, q storage.Querier, from, to int64, matchers .
 	return q.Select(ctx, true, &storage.SelectHints{Start: from, End: to, DisableTrimming: true}, matchers...)
 }
 
-// read returns the samples of a slice, by producer.
-func (r *reader) read(ctx context.Context, start, end int64) (_ map[string]*history, err error) {
+// read stops with errTooLong as soon as it has too much, unless the slice is as short as can be.
+func (r *reader) read(ctx context.Context, start, end int64) (_ *slice, err error) {
 	querier, err := r.from.Querier(start, end+peek)
 	if err != nil {
 		return nil, err
@@ -60,9 +64,9 @@ func (r *reader) read(ctx context.Context, start, end int64) (_ map[string]*hist
 		return nil, err
 	}
 	var (
-		it        chunkenc.Iterator
-		one       batch.Samples
-		producers = map[string]*history{}
+		it  chunkenc.Iterator
+		one batch.Samples
+		s   = &slice{end: end, producers: map[string]*history{}}
 	)
 	set := selectIn(ctx, querier, start, end+peek, append(slices.Clone(r.job.Matchers), everySeries, notAlerts)...)
 	for set.Next() {
@@ -81,15 +85,24 @@ func (r *reader) read(ctx context.Context, start, end int64) (_ map[string]*hist
 		}
 		name := r.job.withLabels(set.At().Labels())
 		producer := name.Get(r.producerLabel)
-		if producers[producer] == nil {
-			producers[producer] = &history{producer: producer, failed: failed}
+		h := s.producers[producer]
+		if h == nil {
+			h = &history{producer: producer, job: batch.Import{From: r.job.From, Cut: r.job.Cut}, failed: failed}
+			s.producers[producer] = h
 		}
-		addSeries(&producers[producer].samples, name, &one, n, notes)
+		addSeries(&h.samples, name, &one, n, notes)
 		if name.Get(model.MetricNameLabel) == "up" {
-			addSeries(&producers[producer].ups, name, &one, n, notes)
+			addSeries(&h.ups, name, &one, n, notes)
+		}
+		size := sizeOf(&one, n)
+		h.size += size
+		s.size += size
+		s.largest = max(s.largest, h.size)
+		if s.fullness() > 1 && !isShortest(start, end) {
+			return nil, errTooLong
 		}
 	}
-	return producers, set.Err()
+	return s, set.Err()
 }
 
 func (r *reader) endSlice(end int64) {
@@ -169,7 +182,7 @@ func (r *reader) notes(ctx context.Context, name labels.Labels, one *batch.Sampl
 			}
 			return one.Times[i+k+1] - one.Times[i+k]
 		})
-		if interval != 0 && (interval != before || i == 0) && len(notes) < maxNotes || i > 0 && isMarker(one, i-1) {
+		if interval != 0 && (interval != before || i == 0) && len(notes) < maxNotes*int(1+(t-one.Times[0])/shortestSlice) || i > 0 && isMarker(one, i-1) {
 			notes = append(notes, batch.Note{T: t, Interval: uint32(interval), Kind: batch.Scraped})
 		}
 	}

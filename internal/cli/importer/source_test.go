@@ -61,14 +61,12 @@ func (p prometheus) expectClosed(want []int64) {
 	source, err := Open(p.Dir())
 	check(p.t, err)
 	var got []int64
-	r := newReader(source, Job{}, "instance")
-	for start := source.First; start <= source.Last; start += slice {
-		producers, err := r.read(p.t.Context(), start, start+slice-1)
-		check(p.t, err)
-		if h := producers["h"]; h != nil {
+	check(p.t, newReader(source, Job{}, "instance").each(p.t.Context(), source.First, source.Last, func(s *slice) error {
+		if h := s.producers["h"]; h != nil {
 			got = append(got, h.samples.Times...)
 		}
-	}
+		return nil
+	}))
 	check(p.t, source.Close())
 	slices.Sort(want)
 	if !slices.Equal(got, want) {
