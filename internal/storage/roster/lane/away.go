@@ -48,9 +48,16 @@ func (in *Intake) noteReturn(sample *Sample) {
 	if in.Shared && sample.IsMarker() && !s.has(stale) && s.status == ended { // It only confirms what a scrape has shown.
 		return
 	}
+	last := s.last
+	if in.batch.Imported && !s.has(stale) { // It may only have given way to live samples until its next slice came.
+		if sample.T-last <= s.interval()*3/2 {
+			return
+		}
+		last = shortOf(last, s.interval())
+	}
 	inferred := in.batch.Kind == batch.Push && !in.batch.Imported
 	if inferred || in.Shared || s.status == failing {
-		in.noteAway(sample.Series, s.last, sample.T, s.scrapeInterval())
+		in.noteAway(sample.Series, last, sample.T, s.scrapeInterval())
 	}
 }
 

@@ -65,6 +65,9 @@ func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (str
 		}
 	}
 	c.extend(lane, t, marker, interval)
+	if endsHistory := marker && t < c.last && gap > 0; endsHistory {
+		c.beginBreak(t, c.firstOfOthers(lane))
+	}
 	if len(c.waiting) > 0 {
 		s.dropCovered(i, interval)
 	}
@@ -88,12 +91,7 @@ func (s *Splice) continues(lane Lane, c *column, t int64, marker bool) bool {
 // claimAlone gives a lane the time of a sample that is long before anything of another lane, as history that is imported.
 func (s *Splice) claimAlone(own *track, i int32, t int64) bool {
 	c := &s.columns[i]
-	others := min(c.former, s.rivalTurns(c.group, own.lane).From)
-	for _, other := range c.tracks {
-		if other.lane != own.lane {
-			others = min(others, other.first)
-		}
-	}
+	others := min(c.firstOfOthers(own.lane), s.rivalTurns(c.group, own.lane).From)
 	if t > others-apart {
 		return false
 	}
@@ -102,6 +100,17 @@ func (s *Splice) claimAlone(own *track, i int32, t int64) bool {
 		s.claim(own.lane, i, t, others)
 	}
 	return true
+}
+
+// firstOfOthers is the time of the oldest sample that is not one lane's, or batch.Forever.
+func (c *column) firstOfOthers(lane Lane) int64 {
+	first := c.former
+	for _, other := range c.tracks {
+		if other.lane != lane {
+			first = min(first, other.first)
+		}
+	}
+	return first
 }
 
 // interval is the shortest that a writer has shown, or 0.
