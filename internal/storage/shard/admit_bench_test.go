@@ -127,7 +127,7 @@ func benchmarkUpset(b *testing.B, dies bool) {
 			s.Begin(s.Roster().Position()+1, now)
 			for i := range all {
 				q := &all[i]
-				if q.next > now || now >= upset && now < q.free {
+				if q.next > now || now >= upset+int64(i%3)*250 && now < q.free { // Some get one more scrape through.
 					continue
 				}
 				for n := range q.pieces {
