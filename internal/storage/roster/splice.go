@@ -34,9 +34,13 @@ func (s spliceSource) Group(column int32) uint64 {
 	return hash + s.producer.Members.Key(l)
 }
 
+func (s spliceSource) Metric(column int32) string {
+	return s.producer.Labels.Shapes()[column].Get(model.MetricNameLabel)
+}
+
 func (s spliceSource) Type(column int32) model.MetricType {
 	kind := model.MetricTypeUnknown
-	for _, m := range s.roster.metadata[s.producer.Labels.Shapes()[column].Get(model.MetricNameLabel)] {
+	for _, m := range s.roster.metadata[s.Metric(column)] {
 		if kind != model.MetricTypeCounter {
 			kind = model.MetricType(m.Type)
 		}

@@ -11,7 +11,9 @@ type Set []uint64
 func (s Set) Has(i int32) bool { return int(i/64) < len(s) && s[i/64]>>(i%64)&1 != 0 }
 
 func (s *Set) Add(i int32) {
-	*s = append(*s, make(Set, max(0, int(i/64)+1-len(*s)))...)
+	for int(i/64) >= len(*s) {
+		*s = append(*s, 0)
+	}
 	(*s)[i/64] |= 1 << (i % 64)
 }
 

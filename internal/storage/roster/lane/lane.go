@@ -206,7 +206,7 @@ func (l *Lane) name(column int32) labels.Labels { return l.Labels.At(int(column)
 
 // Enroll adds a series of which the sender is about to have its first sample. It is waited for once it is on time.
 func (l *Lane) Enroll(column int32) {
-	l.add(series{column: column, first: batch.Forever, last: batch.Never, added: uint32(l.Position), flags: flagsOf(l.name(column)), status: overdue})
+	l.add(series{column: column, first: batch.Forever, last: batch.Never, added: uint32(l.Position), flags: flagsOf(l.Labels.Shapes()[column]), status: overdue})
 }
 
 func (l *Lane) add(s series) {

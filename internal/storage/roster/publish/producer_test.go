@@ -78,6 +78,8 @@ func (p *producer) Target(i int32) int32         { return i }
 func (p *producer) Group(i int32) uint64 {
 	return xxhash.Sum64String(p.names[i].Get(model.MetricNameLabel))
 }
+func (p *producer) Metric(i int32) string { return p.Labels(i).Get(model.MetricNameLabel) }
+
 func (p *producer) Type(int32) model.MetricType             { return p.kind }
 func (p *producer) Sender(lane publish.Lane) publish.Sender { return p.senders[lane] }
 

@@ -98,7 +98,7 @@ func (r *round) actsLikeCounter(i int32, old, next reading, reach int64) bool {
 
 // KindOf says whether a column, of which s is a value, is a counter, a gauge or of unknown type.
 func KindOf(source Source, i int32, s Sample) model.MetricType {
-	name := source.Labels(i).Get(model.MetricNameLabel)
+	name := source.Metric(i)
 	declared := source.Type(i)
 	cumulative := declared == model.MetricTypeHistogram || declared == model.MetricTypeSummary
 	switch {

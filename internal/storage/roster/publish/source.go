@@ -63,6 +63,7 @@ type Source interface {
 	Group(column int32) uint64
 	// Target returns the up that a series surely belongs to, or else the series itself.
 	Target(column int32) int32
+	Metric(column int32) string
 	Type(column int32) model.MetricType
 	Sender(Lane) Sender
 	Standing(lane Lane, column int32) Standing
