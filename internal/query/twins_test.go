@@ -45,7 +45,7 @@ func arrivals(t *testing.T, history []stint) (all []arrival) {
 			}
 			at := cmp.Or(s.moved[turn], turn)
 			b := s.as
-			b.Producer = "a"
+			b.Producer = cmp.Or(b.Producer, "a")
 			for _, series := range querytest.Series(t, epoch+at, 0, cmp.Or(s.series, paced)) {
 				b.Samples.Add(series.Metric, series.Floats, nil)
 			}

@@ -422,7 +422,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
 - [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [A kubelet's lost sample can be clean among other faults (open)](a-dated-loss-among-other-faults.md)
-- [A Pushgateway that is not bound yet fails cleanly until its up comes (open)](a-pushgateway-that-is-not-bound-yet.md)
+- [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)

@@ -14,6 +14,6 @@ At first that took two timestamps and a count. Now one timestamp binds, since tw
 Neither one timestamp nor a target without a count binds on whole seconds, where unrelated pushers met in a test. That test also showed that a turn relayed to a retired producer dated its retirement back, which made its outage clean.
 To hold every marker without an `up` for 10 s was tried, and undone: each ending of such a sender held up the watermark, and three tests showed it.
 
-**What is left.** If no `up` of the target has come, the series' sender looks like one that has none. And a new Pushgateway that is scraped more often than every 7.5 s is unbound at its second scrape, while the rest of its first may still be on its way. The one target in a thousand whose turns are on whole seconds is bound as before.
+**What is left.** If no `up` of the target has come, the series' sender looks like one that has none. Short intervals and whole seconds [took a second fix](a-pushgateway-that-is-not-bound-yet.md), and whole seconds without a count are a limit.
 
 **Test.** `TestAFailureIsNamedBeforeAnothersUpHasCome` and `TestAPushgatewaysFailureIsNotCleanFromItsFirstScrapeOn`. `TestAPushgatewayWhoseUpHasNeverComeEndsLikeASenderWithoutOne` has the twins.

@@ -17,7 +17,7 @@ func TestSeriesThatKeepEndingAndResumingExpireCutsRatherThanFillTheMemory(t *tes
 	for i := range 10_000 {
 		series = append(series, labels.FromStrings("__name__", "x", "instance", "a", "n", fmt.Sprint(i)))
 	}
-	for second := range uint64(280) {
+	for second := range uint64(296) {
 		r.Begin(second+1, rostertest.Start+1000*int64(second))
 		rostertest.Push(r, r.Clock(), series, func(labels.Labels) float64 { return math.Float64frombits(second % 2 * value.StaleNaN) })
 		r.Publish()

@@ -76,8 +76,12 @@ func (l *Lane) showFormerTurns(up int32) {
 
 // showShortOpening is for a first scrape that has not met its count in time. Other producers may have the rest.
 func (v *review) showShortOpening(at int64) {
+	statesCount := v.reports > v.ups.Len()
+	if !v.isRelayed() || !statesCount && !scrapes.IsDistinct(at) {
+		return
+	}
 	for _, up := range v.scrapes.UpsAt(at) {
-		if v.isRelayed() && v.judged.IsShort(up, at) {
+		if v.judged.IsShort(up, at) {
 			v.turns = append(v.turns, batch.Turn{Target: v.feedOf(up), At: at, Outcome: scrapes.OK, Binds: true})
 		}
 	}
@@ -156,18 +160,40 @@ func (in *Intake) offerTimes() {
 	if !in.speaksOfOthers() || len(in.Samples) == 0 {
 		return
 	}
-	sample := &in.Samples[len(in.Samples)-1]
+	samples := in.Samples
+	if n := len(samples); n > 1 && samples[n-1].IsMarker() && samples[n-2].Series == samples[n-1].Series {
+		samples = samples[:n-1]
+	}
+	sample := &samples[len(samples)-1]
 	s := in.at(sample.Series)
 	steady := s.has(regular) && sample.T/bindEvery == s.last/bindEvery
-	vague := s.last == batch.Never && !scrapes.IsDistinct(sample.T)
-	if steady || vague || s.has(isUp) || sample.Doubtful || sample.IsMarker() || len(in.upsOf(sample.Series)) > 0 {
+	if steady || s.has(isUp) || sample.Doubtful || sample.IsMarker() || len(in.upsOf(sample.Series)) > 0 {
 		return
 	}
 	in.offered = via.Pair{Follows: s.last, At: sample.T}
-	if n := len(in.Samples); n > 1 && in.Samples[n-2].Series == sample.Series {
-		in.offered.Follows = in.Samples[n-2].T
+	if n := len(samples); n > 1 && samples[n-2].Series == sample.Series {
+		in.offered.Follows = samples[n-2].T
 	}
 	in.listens = true
+}
+
+// awaitBinding is for a stale marker that no up speaks for. It reports whether the lane is so new that it may yet be bound,
+// since a target shows its first scrape only once that has had time to come whole.
+func (v *review) awaitBinding(s *series) bool {
+	if !s.has(stale) || !s.remoteWritten() || !v.isRelayed() || v.scrapes.IsBound() {
+		return false
+	}
+	cameWithItsValue := s.added == uint32(v.Position) && s.first < s.last
+	if v.state != Live && !cameWithItsValue {
+		return false
+	}
+	_, due := v.expect(s)
+	due = min(due, v.oldest+s.delay.millis()+v.overdue/2)
+	if v.now > due+v.overdue {
+		return false
+	}
+	v.next = min(v.next, due)
+	return true
 }
 
 // TakeListener returns nil unless there is something new to show.

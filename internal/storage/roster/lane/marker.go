@@ -58,6 +58,8 @@ func (v *review) readMarker(i int32) bool {
 	case verdict.State != scrapes.Ended:
 		v.followCollector(v.collector())
 		v.setStatus(s, failing)
+	case verdict.Recovered == 0 && verdict.Bare && v.awaitBinding(s):
+		return true
 	case verdict.Recovered == 0:
 		v.setStatus(s, ended)
 	case v.now <= due+v.overdue && v.collector() == nil: // Its target is back, and its sample may be in another of the sender's queues.

@@ -199,6 +199,9 @@ func (l *Listener) binding(f feed) []batch.Turn {
 			heard++
 		}
 	}
+	if heard == 0 && len(f) == 1 && f[0].Binds && f[0].At == l.Values.Follows { // Its first scrape was shown only after its second.
+		return f
+	}
 	switch i, found := f.search(l.Values.At); {
 	case heard >= 2 || !found || !f[i].Binds:
 	case l.Values.Follows == batch.Never:
