@@ -48,9 +48,12 @@ The samples differ from row to row, and each row includes those above it.
 A Prometheus marks the old series up to two intervals after it has begun the new. The seal waits for that only at intervals up to 30 s, so at a minute both were counted in clean answers.
 `lane/relabel.go` now names a target from the first scrape of another with its job, until it is scraped again or overdue. That does not count against coverage, since a second target of the same job and instance looks the same.
 
+That left the seconds in which new series had come and their `up` had not. `lane/forerunner.go` takes a series for the same sign if it begins between a target's turns, and the target's series of that metric have its scrapes' timestamps.
+Without the second condition every new container of a kubelet would name its host, so a metric that its target dates is still named only once the `up` or any other metric has come. `TestNewLabelsThatComeBeforeTheirUpAreNotCountedTwice` failed in 6 of 13 cases.
+
 ## What is left
 
 - The comparison is sure of the last 15 minutes. Older backfill has only the splice's own naming and `unshown.go`.
 - Two scrapers that never shared a series, and give one label different values, are two targets.
-- At intervals over 30 s, new series that come before their `up` count twice until it has come. If the first scrape under new labels fails, both `up`s are shown until the old one's marker, as in that Prometheus.
+- If the first scrape under new labels fails, both `up`s are shown until the old one's marker, as in that Prometheus.
 - [A healthy pair is sometimes named](bugs/a-healthy-pair-is-named.md), as it was before.

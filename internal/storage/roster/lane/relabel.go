@@ -25,9 +25,16 @@ type succession struct {
 	since int64
 }
 
-// successions follow from the ups, and are not kept.
-func (l *Lane) successions() (all []succession) {
-	if l.collector() != nil || l.ups.Len() < 2 {
+// successions follow from the series, and are not kept.
+func (l *Lane) successions() []succession {
+	if l.collector() != nil {
+		return nil
+	}
+	return append(l.successionsByUps(), l.successionsByForerunners()...)
+}
+
+func (l *Lane) successionsByUps() (all []succession) {
+	if l.ups.Len() < 2 {
 		return nil
 	}
 	longestAgo := batch.Forever

@@ -225,7 +225,7 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 		_, onTurn := turns.at(life.Last)
 		onTurn = onTurn || life.Last > turns.last() && life.isInStepWith(s.at) // Its up's next sample is in another queue.
 		had := onTurn && life.Last >= s.at || life.Heard >= s.at
-		if life.First > s.at || !had || life.Marked && life.Last == s.at || j.lane.pausedAt(c, s.at) {
+		if life.First > s.at || !had || life.Marked && life.Last == s.at || j.lane.PausedAt(c, s.at) {
 			continue
 		}
 		if j.isOf(s.place, c) && !j.fitsOtherBetter(s.place, c, life) && !IsReport(j.src.Labels(c).Get(model.MetricNameLabel)) {
@@ -248,7 +248,8 @@ func (j *Judge) fitsOtherBetter(place int32, c Column, life Life) bool {
 	return own.n > 0 && !slices.Contains(own.all(), place)
 }
 
-func (l *Lane) pausedAt(c Column, at int64) bool {
+// PausedAt reports whether a series was in a break at a time.
+func (l *Lane) PausedAt(c Column, at int64) bool {
 	return slices.ContainsFunc(l.pauses[c], func(p pause) bool { return p.At <= at && at < p.Next })
 }
 
