@@ -3,6 +3,8 @@ package query_test
 import (
 	"fmt"
 	"testing"
+
+	"vouch/internal/query/querytest"
 )
 
 // A script pushes a host's series now and then, with an up. Its pauses are no interval, so they make good nothing that the collector lacks.
@@ -26,4 +28,33 @@ func TestAPusherWithNoScheduleHidesNoDeathOfACollector(t *testing.T) {
 			s.wantNamed(`sum(count_over_time(x[30s]))`, 210, true)
 		})
 	}
+}
+
+// A new pusher may take a minute over its second sample. But a collector has shown how often these series are due.
+func TestOnePushedScrapeCompletesASilentCollectorsHostForOneInterval(t *testing.T) {
+	s, series := newScene(t, `sum(x)`), "up{instance='a',job='j'} 1\nx{instance='a',job='j'} 1"
+	s.senders["c"] = &sender{series: series, every: 15, scrapes: true, stream: 1}
+	s.senders["b"] = &sender{series: "x{instance='b'} 1", every: 5}
+	s.until(106)
+	delete(s.senders, "c")
+	s.until(161)
+	s.send(&sender{}, 138, "y{instance='a',job='j'} 1")
+	s.send(&sender{}, 153, series)
+	s.until(195)
+	if a, err := s.Ask(`sum(x)`, querytest.At(fromStart(180)), querytest.MinCoverage(1)); err == nil && len(a.Certificate.Withheld) == 0 {
+		t.Errorf("two intervals after the push, %v is shown", a.Value)
+	}
+}
+
+func TestAPushDoesNotMakeGoodTheSilenceAfterACollectorsFirstScrape(t *testing.T) {
+	s, series := newScene(t, `sum(x)`), "up{instance='a',job='j'} 1\nx{instance='a',job='j'} 1"
+	s.senders["b"] = &sender{series: "x{instance='b'} 1", every: 5}
+	s.until(101)
+	s.senders["c"] = &sender{series: series, every: 5, scrapes: true, stream: 1}
+	s.until(106)
+	delete(s.senders, "c")
+	s.until(149)
+	s.send(&sender{}, 148, series)
+	s.until(152)
+	s.wantNamed(`sum(x)`, 135, true)
 }

@@ -169,7 +169,8 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	for _, span := range rest {
 		part := e
 		part.Span = span
-		if part.Span != e.Span && isSeam(part, own.Times) && !own.outlasts(others, column, span) {
+		seam := part.Span != e.Span && isSeam(part, own.Times)
+		if seam && !own.outlasts(others, column, span) && !own.mayHaveSpooled(others, column, part) {
 			continue
 		}
 		if part.Cause == Overdue && part.To < goesOn { // The series has not ended there, so later steps' windows lack that time too.
@@ -228,6 +229,15 @@ func isSeam(part absence.Extent, t times) bool {
 func (c claim) outlasts(others []claim, column int32, span batch.Span) bool {
 	marked := slices.ContainsFunc(others, func(other claim) bool { return other.marksAt(column, span.From+1) })
 	return marked && c.lives(column).within(batch.Span{From: span.To, To: span.To + 1}) == nil
+}
+
+// mayHaveSpooled reports whether a collector that fell silent after a series' first scrape may have had more of it in a part of
+// that silence. A pusher may only be slow, but a collector would have gone on sealing. Only another's interval can rule it out.
+func (c claim) mayHaveSpooled(others []claim, column int32, part absence.Extent) bool {
+	if c.Sender.Kind != evidence.Collector || part.Cause != Overdue || !part.Untimed {
+		return false
+	}
+	return !slices.ContainsFunc(others, func(other claim) bool { return part.To-part.From <= other.Standing(column).Interval*3/2 })
 }
 
 // lives returns the steps for which a series had not ended for the lane.

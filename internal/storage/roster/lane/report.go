@@ -88,6 +88,13 @@ func (l *Lane) Timed(column int32) bool {
 	return l.Has(column) && l.at(column).last != batch.Never && l.at(column).timed()
 }
 
+// isTimedByAnother reports whether a live sender that still owes a series has shown its interval.
+func (l *Lane) isTimedByAnother(column int32) bool {
+	return slices.ContainsFunc(l.Lanes, func(other *Lane) bool {
+		return other != l && other.Sender.Kind != evidence.Import && other.Timed(column)
+	})
+}
+
 // Life returns the steps from the sender's first sample of a series until the series ended for it.
 func (l *Lane) Life(column int32) batch.Span {
 	if !l.Has(column) || l.at(column).last == batch.Never || l.at(column).has(stray) {

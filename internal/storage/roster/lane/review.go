@@ -276,7 +276,7 @@ func (v *review) seal(accompanied bool) {
 		}
 		v.hold(s, mark, due)
 		l.young = l.young && s.gaps[1] == 0
-		l.untimed = l.untimed && s.gaps[0] == 0 && l.collector() == nil
+		l.untimed = l.untimed && s.gaps[0] == 0 && l.collector() == nil && !l.isTimedByAnother(i)
 	}
 	if v.complete != batch.Forever && v.complete > v.now+maxAhead { // Summaries would be made that far in advance.
 		v.complete = v.now + maxAhead
