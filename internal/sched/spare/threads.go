@@ -2,6 +2,7 @@ package spare
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"time"
 
@@ -14,7 +15,28 @@ import (
 // threads, an acknowledgement waits 10 ms at each of its hops. Given a thread of its own, it is the kernel that
 // chooses, which runs at once whoever has slept. No budget grows with the threads, so no more work is done.
 // They are not there always, because a collection takes every thread that it finds idle.
-func AddThreads(ctx context.Context, longWork func() bool) {
+//
+// Under a CPU quota there are never more threads than that has cores. They would spend it early, and the kernel
+// would then stop the whole process for the rest of each tenth of a second.
+func AddThreads(ctx context.Context, longWork func() bool) { addThreads(ctx, longWork, quotaCores) }
+
+// quotaCores is read before anything else can look at the number of threads.
+var quotaCores = readQuota()
+
+// readQuota returns the CPU quota of the process's control group, as Go has found it, or a number above any.
+func readQuota() (cores int) {
+	given := runtime.GOMAXPROCS(0)
+	runtime.SetDefaultGOMAXPROCS()
+	if cores = runtime.GOMAXPROCS(0); cores != given { // The environment names another number.
+		runtime.GOMAXPROCS(given)
+	}
+	if cores == runtime.NumCPU() {
+		return math.MaxInt
+	}
+	return cores
+}
+
+func addThreads(ctx context.Context, longWork func() bool, quota int) {
 	const lookEvery, keepFor = 100 * time.Millisecond, 30 * time.Second
 	usual, until := runtime.GOMAXPROCS(0), time.Time{}
 	set := func(threads int) {
@@ -26,7 +48,7 @@ func AddThreads(ctx context.Context, longWork func() bool) {
 	for pause.Beat(ctx, lookEvery) {
 		if longWork() {
 			until = time.Now().Add(keepFor)
-			set(2 * usual)
+			set(max(usual, min(2*usual, quota)))
 		} else if time.Now().After(until) {
 			set(usual)
 		}
