@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"maps"
 	"math"
@@ -24,16 +25,16 @@ import (
 const (
 	inventoryTopic = "store"
 	inventoryEvery = lease.HeartbeatEvery
-	// positionsEvery is how often it has new positions. The rest seldom changes, and a repeated inventory is not decoded.
-	positionsEvery = time.Second
 	// inventoryLife is how long a store's word on its replicas is good for. It may since have stopped, or lost its disk.
 	inventoryLife = 1500 * time.Millisecond
 )
 
 // An inventory tells every store which replicas one has. Inventories may be lost: that delays moves
 // and trimming, sends reads the long way round, and does no other harm.
+//
+// Little but the positions changes from one to the next. So those follow the JSON of the rest, which is decoded only when it is new.
 type inventory struct {
-	Store    string                `json:"-"`        // precedes the JSON of the rest, as a field
+	Store    string                `json:"-"`
 	Replicas map[int]replicaInfo   `json:"replicas"` // those that are open, by shard
 	Closed   map[int]closedReplica `json:"closed,omitempty"`
 
@@ -42,7 +43,7 @@ type inventory struct {
 }
 
 type replicaInfo struct {
-	Position   uint64         `json:"position"`
+	Position   uint64         `json:"-"`
 	Checkpoint uint64         `json:"checkpoint"`
 	Serving    bool           `json:"serving"` // it is keeping up with the log
 	Filled     bool           `json:"filled"`  // it has finished its first backfill
@@ -62,36 +63,58 @@ type directory struct {
 
 type listing struct {
 	inventory
-	encoded []byte
-	alive   context.Context // ends when the inventory is too old, which frees those who wait for its store
-	expiry  *time.Timer
+	text   []byte          // its JSON
+	alive  context.Context // ends when the inventory is too old, which frees those who wait for its store
+	expiry *time.Timer
+}
+
+func (own inventory) encode() []byte {
+	text, _ := json.Marshal(own) // Plain values cannot fail.
+	data := codec.AppendField(codec.AppendField(nil, own.Store), text)
+	for shard, c := range own.Replicas {
+		data = binary.AppendUvarint(data, uint64(shard))
+		data = binary.AppendUvarint(data, c.Position)
+	}
+	return data
 }
 
 func (s *Store) hearInventory(data []byte) {
 	d := codec.NewDecoder(data)
-	name := d.Text()
-	heard, repeated := s.directory.last(name, data)
-	if !repeated && json.Unmarshal(d.Rest(), &heard) != nil {
+	name, text := d.Text(), d.Bytes()
+	heard, repeated := s.directory.last(name, text)
+	if !repeated && json.Unmarshal(text, &heard) != nil {
 		return
 	}
-	s.directory.list(heard, data)
+	for range len(heard.Replicas) {
+		shard := d.Uvarint()
+		c := heard.Replicas[shard]
+		c.Position = d.Uvarint64()
+		heard.Replicas[shard] = c
+	}
+	if d.End() != nil {
+		return
+	}
+	s.directory.list(heard, text)
 	for shard, spans := range heard.Lost {
 		s.unsavedLosses.add(shard, spans)
 	}
 	_ = s.unsavedLosses.save() // The next inventory tries again.
 }
 
-// last returns a store's last inventory if that was encoded likewise, and otherwise an empty one.
-func (d *directory) last(name string, encoded []byte) (_ inventory, same bool) {
+// last returns a copy of a store's last inventory if that had the same JSON, and otherwise an empty one.
+func (d *directory) last(name string, text []byte) (last inventory, same bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if l := d.stores[name]; l != nil && bytes.Equal(l.encoded, encoded) {
-		return l.inventory, true
+	l := d.stores[name]
+	if l == nil || !bytes.Equal(l.text, text) {
+		return inventory{Store: name}, false
 	}
-	return inventory{Store: name}, false
+	last = l.inventory
+	last.Replicas = maps.Clone(last.Replicas)
+	return last, true
 }
 
-func (d *directory) list(heard inventory, encoded []byte) {
+func (d *directory) list(heard inventory, text []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	l := d.stores[heard.Store]
@@ -101,7 +124,7 @@ func (d *directory) list(heard inventory, encoded []byte) {
 		d.stores[heard.Store] = l
 	}
 	l.inventory = heard
-	l.encoded = encoded
+	l.text = text
 	l.expiry.Reset(inventoryLife)
 	for _, c := range heard.Replicas {
 		d.raiseHorizon(c.Status.Horizon)
@@ -217,24 +240,17 @@ func (s *Store) Replicas(shard int) []string {
 
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
-	positions := map[*shard.Shard]uint64{}
-	for running, round := true, 0; running; running = pause.Beat(ctx, inventoryEvery) {
-		round++
-		if round%int(positionsEvery/inventoryEvery) == 0 {
-			clear(positions)
-		}
+	for running := true; running; running = pause.Beat(ctx, inventoryEvery) {
 		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Closed: map[int]closedReplica{}, Retention: s.retentionFlags(), Lost: s.unsavedLosses.all()}
 		for i, t := range s.handles {
 			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
-				positions[core] = cmp.Or(positions[core], core.Position())
-				own.Replicas[i] = replicaInfo{positions[core], r.checkpointed(), r.serving(), r.filled.Load(), core.Status(), r.usage()}
+				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status(), r.usage()}
 			} else if t.kept.Load() {
 				own.Closed[i] = r.asClosed()
 			}
 		}
-		data, _ := json.Marshal(own) // Plain values cannot fail.
-		s.cfg.Log.Announce(s.topic(inventoryTopic), append(codec.AppendField(nil, own.Store), data...))
+		s.cfg.Log.Announce(s.topic(inventoryTopic), own.encode())
 		s.routes.Store(new(s.chooseRoutes()))
 	}
 }
