@@ -26,6 +26,7 @@ type members struct {
 	list    []placement.Member
 	streams []placement.Stream
 	peers   []*peer
+	named   map[string]*peer
 	removed bool // this server is no longer among them
 }
 
@@ -55,6 +56,10 @@ func (m *members) follow(in placement.Map) {
 		}
 	}
 	m.list, m.streams, m.peers, m.removed = in.Members, in.Streams, peers, in.HasRemoved(m.cfg.Name)
+	m.named = map[string]*peer{}
+	for _, p := range peers {
+		m.named[p.Name] = p
+	}
 	m.turnover.Store(int64(in.Turnover()))
 	pause.Nudge(m.changed)
 }
@@ -105,12 +110,9 @@ func (m *members) isRemoved() bool {
 
 // peer returns nil for this server, and for one that is no member.
 func (m *members) peer(name string) *peer {
-	for _, p := range m.others() {
-		if p.Name == name {
-			return p
-		}
-	}
-	return nil
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.named[name]
 }
 
 // answering ends when a member next fails a probe.

@@ -97,7 +97,7 @@ func (p *peer) isStranger(d apiv1.Directory, history string) bool {
 }
 
 func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url+"/internal/v1/cluster", nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url+"/internal/v1/cluster?"+apiv1.BriefDirectory, nil)
 	if err != nil {
 		return d, false
 	}

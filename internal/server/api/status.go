@@ -42,13 +42,10 @@ func (a *API) lostEdits(of string, doubt statelog.Doubt) []string {
 		of, until.UTC().Format(time.RFC3339))}
 }
 
-func (a *API) describe() apiv1.Directory {
-	status := a.Node.Status()
-	d, places := apiv1.Directory{Settings: status.Settings, Formats: status.Formats, Turnover: status.Turnover, Self: status.Self}, map[string]int{}
+// describe leaves out the other servers.
+func (a *API) describe(status apiv1.Status) apiv1.Directory {
+	d := apiv1.Directory{Settings: status.Settings, Formats: status.Formats, Turnover: status.Turnover, Self: status.Self}
 	for _, s := range status.Servers {
-		if !s.Joining && !s.Leaving {
-			places[s.Name], d.Servers = len(d.Servers), append(d.Servers, s.URL)
-		}
 		if s.Name == status.Self {
 			d.State = s.State
 		}
@@ -59,21 +56,39 @@ func (a *API) describe() apiv1.Directory {
 			d.Retention = apiv1.Duration(b.Store.Retention())
 		}
 		d.Owned, d.History, d.RulesEdited = b.Store.Owned(), b.Log.History().String(), b.Ruler.Edited()
-		d.Owners = make([][]int, d.Shards)
-		for shard, stream := range store.Streams(d.Shards) {
-			for _, name := range b.Log.Owners(stream) {
-				if place, ok := places[name]; ok {
-					d.Owners[shard] = append(d.Owners[shard], place)
-				}
-			}
-		}
 	}
 	d.Clock = a.Clock.Read()
 	return d
 }
 
+func (a *API) listServers(d *apiv1.Directory, status apiv1.Status) {
+	places := map[string]int{}
+	for _, s := range status.Servers {
+		if !s.Joining && !s.Leaving {
+			places[s.Name] = len(d.Servers)
+			d.Servers = append(d.Servers, s.URL)
+		}
+	}
+	b := a.Node.Backend()
+	if b == nil {
+		return
+	}
+	d.Owners = make([][]int, d.Shards)
+	for shard, stream := range store.Streams(d.Shards) {
+		for _, name := range b.Log.Owners(stream) {
+			if place, ok := places[name]; ok {
+				d.Owners[shard] = append(d.Owners[shard], place)
+			}
+		}
+	}
+}
+
 func (a *API) directory(c *call) error {
-	d := a.describe()
+	status := a.Node.Status()
+	d := a.describe(status)
+	if c.r.URL.RawQuery != apiv1.BriefDirectory {
+		a.listServers(&d, status)
+	}
 	if access.GrantOf(c.r.Context()).Has(access.Member) {
 		d.Clock.Hosts = a.Clock.OwnHosts()
 	}
@@ -92,7 +107,7 @@ func healthy(c *call) error {
 
 // ready fails a server that is backfilling. It does answer, and rightly, but at a far higher cost or through a peer.
 func (a *API) ready(c *call) error {
-	if state := a.describe().State; state != apiv1.Ready {
+	if state := a.describe(a.Node.Status()).State; state != apiv1.Ready {
 		return a.explain(refusal.New(refusal.Unavailable, "this server is %s; ask another, or see `vouch status`", state))
 	}
 	c.send(http.StatusOK, textType, []byte("ready\n"))

@@ -86,6 +86,9 @@ type Directory struct {
 	Clock clock.Reading `json:"clock"`
 }
 
+// BriefDirectory is the query that asks for a Directory without Servers and Owners, as a server does that probes another.
+const BriefDirectory = "brief"
+
 // Placement is where the replicas are, as one server sees it.
 type Placement struct {
 	Version uint64 `json:"version"`
