@@ -52,6 +52,7 @@ type Message struct {
 	kind    messageKind
 	history uint64
 	stream  int
+	repeats bool // It is not sent.
 
 	// Each kind has one of these.
 	raft          *pb.Message
@@ -82,6 +83,9 @@ func (m *Message) Bulky() bool {
 func (m *Message) Routine() bool {
 	return m.kind == reportMessage || m.raft.GetType() == pb.MsgHeartbeat || m.raft.GetType() == pb.MsgHeartbeatResp
 }
+
+// Repeats reports whether the message matters only if an earlier one was lost, so that it may wait for the next beat.
+func (m *Message) Repeats() bool { return m.repeats }
 
 // Effects are what a node wants done, but for writing: see NextWrite.
 type Effects struct {

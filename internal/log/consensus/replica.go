@@ -20,6 +20,7 @@ type replica struct {
 	role   raft.StateType
 	leader ID
 	timer  electionTimer
+	acked  Point // The last index that it has acknowledged, and in which term.
 
 	unverified bool   // Its disk may have been rolled back. See verify.
 	mustReach  *Point // The end of the log that it needs before it is verified; nil until it has heard from all.
@@ -197,11 +198,21 @@ func (r *replica) deliver(messages ...*pb.Message) {
 		if m.GetType() == pb.MsgVoteResp && r.unwitnessed != 0 {
 			m.Context = []byte{1} // Raft has no use for it here.
 		}
-		r.node.send(r.node.memberOf(m.GetTo()), Message{kind: raftMessage, stream: r.stream, raft: m})
+		r.node.send(r.node.memberOf(m.GetTo()), Message{kind: raftMessage, stream: r.stream, raft: m, repeats: r.acksAgain(m)})
 		if m.GetType() == pb.MsgSnap { // If it is lost, the next append finds that out.
 			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 		}
 	}
+}
+
+// acksAgain reports whether m acknowledges what the last one did. Raft answers so whenever the leader tells it of a commit.
+func (r *replica) acksAgain(m *pb.Message) bool {
+	if m.GetType() != pb.MsgAppResp || m.GetReject() {
+		return false
+	}
+	last := r.acked
+	r.acked = Point{Index: m.GetIndex(), Term: m.GetTerm()}
+	return r.acked == last
 }
 
 func (r *replica) apply(e *pb.Entry) {

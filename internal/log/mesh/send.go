@@ -36,7 +36,8 @@ type Class int
 const (
 	Urgent  Class = iota // It leaves at once.
 	Bulky                // It gives way to the others.
-	Routine              // It leaves with the next frame of another class, or after a few milliseconds.
+	Routine              // It leaves with the next write, or after a few milliseconds.
+	Spare                // It leaves with the next write, and causes none.
 )
 
 // A listener is a connection that frames are sent on.
@@ -46,6 +47,7 @@ type listener struct {
 
 	mu            sync.Mutex // Guards the frames that wait.
 	urgent, bulky []byte
+	routine       bool // Some of them are.
 }
 
 // Send queues the frame that encode appends, for one member, or for all who listen if to is empty.
@@ -72,7 +74,7 @@ func (m *Mesh) flush() {
 	defer m.mu.RUnlock()
 	for _, l := range m.listeners {
 		l.mu.Lock()
-		if len(l.urgent) > 0 {
+		if l.routine {
 			pause.Nudge(l.wake)
 		}
 		l.mu.Unlock()
@@ -93,8 +95,11 @@ func (l *listener) queue(class Class, encode func([]byte) []byte) {
 		*lane = encode(append(*lane, 0, 0, 0, 0))
 		binary.BigEndian.PutUint32((*lane)[start:], uint32(len(*lane)-start-4))
 	}
-	if class != Routine {
+	switch class {
+	case Urgent, Bulky:
 		pause.Nudge(l.wake)
+	case Routine:
+		l.routine = true
 	}
 }
 
@@ -177,6 +182,7 @@ func (l *listener) write(life context.Context) {
 		}
 		l.mu.Lock()
 		urgent, l.urgent = l.urgent, reuse(urgent)
+		l.routine = false
 		if len(left) == 0 {
 			bulky, l.bulky = l.bulky, reuse(bulky)
 			left = bulky

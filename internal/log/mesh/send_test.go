@@ -48,5 +48,12 @@ func TestRoutineFramesShareAWrite(t *testing.T) {
 		want(linger, Routine, Routine, Routine)
 		want(linger, Routine)
 		want(0, Routine, Urgent)
+		want(linger, Spare, Routine)
+
+		m.Send("b", Spare, func(dst []byte) []byte { return dst })
+		m.Send("c", Routine, nil)
+		if time.Sleep(time.Minute); len(conn.writes) > 0 {
+			t.Error("a spare frame has had a write to itself")
+		}
 	})
 }

@@ -32,6 +32,9 @@ func (l *Log) Tell(member, topic string, data []byte) { l.tell(member, topic, da
 // TellNow is Tell without the wait.
 func (l *Log) TellNow(member, topic string, data []byte) { l.tell(member, topic, data, mesh.Urgent) }
 
+// Remind is Tell for what the member has most likely heard already. It may wait for the next beat.
+func (l *Log) Remind(member, topic string, data []byte) { l.tell(member, topic, data, mesh.Spare) }
+
 func (l *Log) tell(member, topic string, data []byte, class mesh.Class) {
 	if l.mesh != nil {
 		l.mesh.Send(member, class, func(dst []byte) []byte {

@@ -214,6 +214,8 @@ func (l *Log) unlock() {
 
 func classOf(m *consensus.Message) mesh.Class {
 	switch {
+	case m.Repeats():
+		return mesh.Spare
 	case m.Routine():
 		return mesh.Routine
 	case m.Bulky():

@@ -148,7 +148,9 @@ func (t *handle) confirmedSince(since time.Duration) bool {
 }
 
 // report tells the shard's replicas how far r has come, and returns that.
-func (t *handle) report(r shard.Reader) uint64 {
+func (t *handle) report(r shard.Reader) uint64 { return t.reportBy(r, t.store.cfg.Log.Tell) }
+
+func (t *handle) reportBy(r shard.Reader, tell func(member, topic string, data []byte)) uint64 {
 	t.mu.Lock()
 	position, serves := r.Position(), t.serves(r)
 	t.mu.Unlock()
@@ -161,7 +163,7 @@ func (t *handle) report(r shard.Reader) uint64 {
 	}
 	topic, data := t.store.topic(t.stream), p.encode()
 	for _, name := range t.store.route(t.index) {
-		t.store.cfg.Log.Tell(name, topic, data)
+		tell(name, topic, data)
 	}
 	return position
 }

@@ -119,7 +119,7 @@ func (w *watcher) tick(ctx context.Context) {
 		}
 		if w.Position() >= position {
 			w.handle.confirm(w, sent)
-			w.handle.report(w)
+			w.handle.reportBy(w, cfg.Log.Remind) // In case that of a revision was lost.
 		}
 		if !cfg.BarrierReads {
 			pause.For(ctx, sent+barrierEvery-now())
