@@ -11,7 +11,7 @@ import (
 
 const (
 	askAgain = 50 * time.Millisecond // if too few echoes have come
-	// A round that asks more than freeAsks peers is followed by a rest of restPerAsk for each of the others. So three servers
+	// A round that asks more than freeAsks peers has restPerAsk to itself for each of the others. So three servers
 	// never rest, and one of many asks about a thousand times a second at most, however many servers and queries there are.
 	freeAsks   = 2
 	restPerAsk = time.Millisecond
@@ -61,14 +61,17 @@ func (s *Store) askRound(ctx context.Context, all bool) bool {
 	if all {
 		peers = s.cfg.Log.Placement().Names()
 	}
+	next := asked
+	if rest := time.Duration(len(peers)-freeAsks) * restPerAsk; rest > 0 {
+		next += pause.ToBeat(rest) // Busy servers then ask at the same moments, and a peer wakes once for all of them.
+	}
 	s.sendHeartbeat(true, peers...)
 	for came := c.echoes.came.next(); c.awaits(asked); came = c.echoes.came.next() {
 		if left := asked + askAgain - now(); left <= 0 || !pause.Until(ctx, came, left) {
 			return false
 		}
 	}
-	rest := time.Duration(len(peers)-freeAsks) * restPerAsk
-	return pause.For(ctx, asked+rest-now())
+	return pause.For(ctx, next-now())
 }
 
 // raiseTo sets v to a value, unless it is higher.

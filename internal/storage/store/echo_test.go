@@ -39,7 +39,7 @@ func TestQueriesShareRoundsOfEchoesAtABoundedRate(t *testing.T) {
 	}
 	clients.Wait()
 	const asked = 4 // Three make a majority with the first, and one is spare.
-	rounds := int64((now()-began)/((asked-freeAsks)*restPerAsk)) + 1
+	rounds := int64((now()-began)/((asked-freeAsks)*restPerAsk)) + 2
 	if got := asks.Load(); got == 0 || got > asked*rounds || confirmed.Load() == 0 {
 		t.Errorf("%d questions for %d confirmed queries, want up to %d", got, confirmed.Load(), asked*rounds)
 	}
