@@ -73,6 +73,11 @@ func (c *Contacts) Heartbeat(now time.Duration) Heartbeat {
 
 // Hear takes another node's heartbeat. It returns when this node sent what that echoes, or a negative time.
 func (c *Contacts) Hear(h Heartbeat, now time.Duration) (echoed time.Duration) {
+	c.hearRelayed(h.Relayed, now)
+	return c.hear(h, now)
+}
+
+func (c *Contacts) hear(h Heartbeat, now time.Duration) (echoed time.Duration) {
 	p := c.peers[h.From]
 	if p == nil {
 		p = &contact{heard: now - Silence}

@@ -15,6 +15,7 @@ type network struct {
 	nodes    []*Contacts
 	underWay []delivery
 	delay    func(from, to int) time.Duration // negative if the heartbeat is lost
+	relays   bool                             // each heartbeat carries all that its sender has heard
 }
 
 type delivery struct {
@@ -46,7 +47,11 @@ func (n *network) step() {
 				continue
 			}
 			if delay := n.delay(from, to); delay >= 0 {
-				n.underWay = append(n.underWay, delivery{node.Heartbeat(n.now), to, n.now + delay})
+				h := node.Heartbeat(n.now)
+				if n.relays {
+					h.Relayed = node.Relay(n.names)
+				}
+				n.underWay = append(n.underWay, delivery{h, to, n.now + delay})
 			}
 		}
 	}
@@ -92,8 +97,9 @@ func TestALeaseOutlastsAnotherNodeAndNotItsHolder(t *testing.T) {
 // Links lose heartbeats or hold them for seconds, one way or both, and nodes restart.
 func TestARevokedTickNeverGivesALease(t *testing.T) {
 	var leases, revocations int
-	for seed := range uint64(150) {
+	for seed := range uint64(240) {
 		n := newNetwork(seed, 2+int(seed%3))
+		n.relays = seed >= 150
 		var delays [4][4]time.Duration
 		n.delay = func(from, to int) time.Duration { return delays[from][to] }
 		revoked := map[time.Duration]bool{} // by the time of each tick of the reader's

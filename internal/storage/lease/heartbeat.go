@@ -9,8 +9,8 @@ import (
 
 // A Heartbeat may be lost, delayed or overtaken. On the wire, a field is a uvarint length and that many bytes:
 //
-//	flags   sent  from   hears  note
-//	1 byte  8     field  field  field
+//	flags   sent  from   hears  note   relayed
+//	1 byte  8     field  field  field  a field each, to the end
 type Heartbeat struct {
 	From  string
 	Sent  time.Duration
@@ -21,11 +21,16 @@ type Heartbeat struct {
 	Asks bool
 	// Note is carried for the sender, which wrote it after it had heard what it echoes.
 	Note []byte
+	// Delegates asks the receiver to get the echoes of a majority, and to pass them on. See relay.go.
+	Delegates bool
+	// Relayed has other nodes' heartbeats, encoded.
+	Relayed [][]byte
 }
 
 const (
 	youngFlag = 1 << iota
 	asksFlag
+	delegatesFlag
 )
 
 // Encode returns the heartbeat as it is sent.
@@ -37,13 +42,20 @@ func (h Heartbeat) Encode() []byte {
 	if h.Asks {
 		flags |= asksFlag
 	}
+	if h.Delegates {
+		flags |= delegatesFlag
+	}
 	const fixedBytes = 16
 	dst := make([]byte, 0, fixedBytes+len(h.From)+len(h.Hears)+len(h.Note))
 	dst = append(dst, flags)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Sent))
 	dst = codec.AppendField(dst, h.From)
 	dst = codec.AppendField(dst, h.Hears)
-	return codec.AppendField(dst, h.Note)
+	dst = codec.AppendField(dst, h.Note)
+	for _, other := range h.Relayed {
+		dst = codec.AppendField(dst, other)
+	}
+	return dst
 }
 
 // Decode keeps parts of src, which must not change afterwards.
@@ -52,10 +64,15 @@ func (h *Heartbeat) Decode(src []byte) error {
 	flags := d.Byte()
 	h.Young = flags&youngFlag != 0
 	h.Asks = flags&asksFlag != 0
+	h.Delegates = flags&delegatesFlag != 0
 	h.Sent = time.Duration(d.Le64())
 	h.From = d.Text()
 	h.Hears = d.Bytes()
 	h.Note = d.Bytes()
+	h.Relayed = nil
+	for d.Len() > 0 && d.Err() == nil {
+		h.Relayed = append(h.Relayed, d.Bytes())
+	}
 	return d.End()
 }
 

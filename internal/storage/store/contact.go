@@ -55,16 +55,26 @@ func (s *Store) Awake(ctx context.Context, term time.Duration) time.Time {
 	return started.Add(s.contacts.spans.Load().Within(term, began))
 }
 
-// sendHeartbeat sends one out of turn.
-func (s *Store) sendHeartbeat(asks bool, peers ...string) {
+// An errand is what a heartbeat that is sent out of turn is for. The zero one is an echo.
+type errand struct {
+	asks, delegates bool
+	relays          []string // the peers whose last heartbeats it carries
+}
+
+// sendHeartbeat returns when that was. No other was sent since then and before it.
+func (s *Store) sendHeartbeat(e errand, peers ...string) (sent time.Duration) {
 	s.contacts.mu.Lock()
 	defer s.contacts.mu.Unlock()
-	heartbeat := s.contacts.known.Heartbeat(now())
-	heartbeat.Asks = asks
+	sent = now()
+	heartbeat := s.contacts.known.Heartbeat(sent)
+	heartbeat.Asks = e.asks
+	heartbeat.Delegates = e.delegates
+	heartbeat.Relayed = s.contacts.known.Relay(e.relays)
 	topic, data := s.topic(heartbeatTopic), heartbeat.Encode()
 	for _, peer := range peers {
 		s.cfg.Log.TellNow(peer, topic, data)
 	}
+	return sent
 }
 
 func (s *Store) sendHeartbeats(ctx context.Context) {
@@ -116,7 +126,10 @@ func (s *Store) hearHeartbeat(data []byte) {
 	c.known.Revoked(members, now(), func(name string, through time.Duration) { revoked[name] = through })
 	c.mu.Unlock()
 	if heartbeat.Asks {
-		s.sendHeartbeat(false, heartbeat.From)
+		s.sendHeartbeat(errand{}, heartbeat.From)
+	}
+	if heartbeat.Delegates {
+		c.echoes.addClient(heartbeat.From)
 	}
 	c.changed.raise()
 	if spans.Echoed() != before.Echoed() {

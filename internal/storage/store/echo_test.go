@@ -9,26 +9,14 @@ import (
 	"vouch/internal/storage/lease"
 )
 
-func TestQueriesShareRoundsOfEchoesAtABoundedRate(t *testing.T) {
-	t.Parallel()
-	nodes := startCluster(t, 6, nil)
-	var asks atomic.Int64
-	for _, n := range nodes[1:] {
-		stop, err := n.cfg.Log.Listen(n.store.Load().topic(heartbeatTopic), func(data []byte) {
-			var h lease.Heartbeat
-			if h.Decode(data) == nil && h.Asks {
-				asks.Add(1)
-			}
-		})
-		must(t, err)
-		defer stop()
-	}
-	s, began := nodes[0].store.Load(), now()
+// awaitEchoes has clients on each node query it one time after another, and returns how many got all their echoes.
+func awaitEchoes(t *testing.T, nodes []*node, clientsEach, queries int) int64 {
 	var confirmed atomic.Int64
 	var clients sync.WaitGroup
-	for range 20 {
+	for i := range clientsEach * len(nodes) {
+		s := nodes[i%len(nodes)].store.Load()
 		clients.Go(func() {
-			for range 200 {
+			for range queries {
 				asked := now()
 				s.awaitEcho(t.Context(), asked)
 				if s.contacts.spans.Load().Echoed() >= asked {
@@ -38,10 +26,45 @@ func TestQueriesShareRoundsOfEchoesAtABoundedRate(t *testing.T) {
 		})
 	}
 	clients.Wait()
-	const asked = 4 // Three make a majority with the first, and one is spare.
-	rounds := int64((now()-began)/((asked-freeAsks)*restPerAsk)) + 2
-	if got := asks.Load(); got == 0 || got > asked*rounds || confirmed.Load() == 0 {
-		t.Errorf("%d questions for %d confirmed queries, want up to %d", got, confirmed.Load(), asked*rounds)
+	return confirmed.Load()
+}
+
+// countHeartbeats counts those that come to the nodes from now on, and are of a kind.
+func countHeartbeats(t *testing.T, nodes []*node, ofKind func(lease.Heartbeat) bool) *atomic.Int64 {
+	var count atomic.Int64
+	for _, n := range nodes {
+		stop, err := n.cfg.Log.Listen(n.store.Load().topic(heartbeatTopic), func(data []byte) {
+			var h lease.Heartbeat
+			if h.Decode(data) == nil && ofKind(h) {
+				count.Add(1)
+			}
+		})
+		must(t, err)
+		t.Cleanup(stop)
+	}
+	return &count
+}
+
+func TestManyServersShareRoundsOfEchoesAndOutlastTheirHub(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, hubFrom, nil)
+	hub, others := nodes[0], nodes[1:]
+	questions := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return h.Asks && h.From == hub.cfg.Name })
+	shared := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return h.Asks && len(h.Relayed) > 1 })
+	answers := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return !h.Asks && len(h.Relayed) == hubFrom/2 })
+	began := now()
+	confirmed := awaitEchoes(t, others, 4, 200)
+	rounds := int64((now()-began)/restPerAsk) + 1
+	if most := int64(len(others)) * rounds; questions.Load() > most {
+		t.Errorf("the hub has asked %d questions, want up to %d", questions.Load(), most)
+	}
+	if confirmed == 0 || shared.Load() == 0 || answers.Load() == 0 {
+		t.Errorf("%d queries were confirmed, by %d shared questions and %d relayed answers", confirmed, shared.Load(), answers.Load())
+	}
+
+	hub.stop()
+	if confirmed := awaitEchoes(t, others, 1, 1); confirmed != int64(len(others)) {
+		t.Errorf("of the first %d queries without the hub, %d were confirmed", len(others), confirmed)
 	}
 }
 
