@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
@@ -12,8 +13,21 @@ import (
 	"vouch/internal/sched/pause"
 )
 
+// Nearly all of a server's heap is series and summaries, which stay. Go's default would keep as much again
+// free for garbage, and we keep a quarter.
+//
+// But Go starts a collection as late as it dares. If garbage then comes faster, as it does at each step, it has
+// every goroutine that allocates help with the marking, and all queries stall until that is done. So we start each
+// collection ourselves, and leave Go a goal so far off that it is in no hurry. That goal and the memory limit still hold.
 const (
-	lookEvery   = 100 * time.Millisecond
+	spareShare     = 0.25 // of the live heap
+	leastSpareHeap = 64 << 20
+	lookEvery      = 100 * time.Millisecond
+	// While garbage comes faster than that room lasts for collectEvery, it may grow to the size of the live heap.
+	// Collecting more often would take the cores just when they are short.
+	collectEvery  = 4 * time.Second
+	mostSpareHeap = 1536 << 20
+
 	looksInStep = 6
 )
 
@@ -62,7 +76,7 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	}
 	var kept [looksInStep]int64
 	var peak requestPeak
-	pacer := pacer{percent: 100, limit: float64(debug.SetMemoryLimit(-1)), collected: time.Now()}
+	pacer := pacer{percent: 100}
 	for began := time.Now(); pause.Beat(ctx, lookEvery); {
 		h, look := readHeap(), time.Since(began)/(step/looksInStep)%looksInStep
 		k.requests.Store(peak.note(h.collections, k.Requests()))
@@ -75,18 +89,40 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	}
 }
 
-type heap struct {
-	live, used, free float64 // bytes
-	collections      float64
-	collecting       float64 // the CPU seconds of all those
-}
+type heap struct{ live, used, free, collections float64 }
 
 func readHeap() heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+		{Name: "/gc/cycles/total:gc-cycles"},
 	}
 	metrics.Read(samples)
 	value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
-	return heap{max(1, value(0)), value(1), value(2), value(3), samples[4].Value.Float64()}
+	return heap{max(1, value(0)), value(1), value(2), value(3)}
+}
+
+type pacer struct {
+	percent   int
+	collected time.Time
+}
+
+func (p *pacer) pace(h heap) {
+	spare := max(leastSpareHeap, h.live*spareShare)
+	most := max(spare, min(h.live, mostSpareHeap))
+	if percent := int(min(400, 100*(most+spare)/h.live)); percent > p.percent+10 || percent < p.percent-10 { // Setting it stops the world.
+		debug.SetGCPercent(percent)
+		p.percent = percent
+	}
+	garbage := h.used - h.live
+	if garbage < spare || garbage < most && time.Since(p.collected) < collectEvery {
+		return
+	}
+	// Left alone, the runtime takes a minute to give back what a backfill has used. But doing so keeps a core
+	// for some 100 ms without a break, and a burst would take the memory again at once.
+	if h.free > spare/2 && garbage < 1.5*spare {
+		debug.FreeOSMemory()
+	} else {
+		runtime.GC()
+	}
+	p.collected = time.Now()
 }
