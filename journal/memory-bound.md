@@ -42,6 +42,20 @@ afterwards, 723 MB of objects held 943 MB of pages. The last two rows also have 
 
 This gives up part of [what bursts won](bursts.md): a step's garbage no longer fits until the lull. **Its cost in the p99, and with collectors at full size, is not measured.** `GOGC` overrides it.
 
+### More room, tried again
+
+A later profile had collection at 17 to 28% of the servers. So we gave the three servers of one cluster a rule each, which compares them under the same load at the same moment.
+They played an eighth of the fleet, with about 750 MB live on each, on a machine at a load of 100. A profile of 20 s has only one to three collections, so the shares are rough.
+
+| a collection starts | collections in a minute | of a server's CPU | highest RSS, MB |
+| --- | --- | --- | --- |
+| **at a quarter of the live heap** | 10 | 7.0% | 1,302 |
+| once keeping the garbage has cost as much as collecting it, if a core is worth 2 GiB | 6 | 5.5% | 1,455 |
+| likewise, if it is worth 8 GiB | 3 | 2.9% | 1,778 |
+
+We had expected a fifth of the CPU to gain, but by then collection was a fourteenth. A core cost 5 GiB in the second row and 9 in the third, and the whole fleet is to have 11 cores and 18 GiB. So the quarter stays.
+The rule of the other rows is in the history, in the commit "memory: collect garbage once keeping it has cost as much as collecting it". It also took a busy machine's delays for the cost of collecting, and so gave more room than its price says.
+
 ## The bound
 
 What readers cause gets fixed shares. Series cannot, as a shard's replicas must agree on what they refuse, whatever each has in memory. So a server's ticks carry its

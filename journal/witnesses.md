@@ -12,7 +12,7 @@ A query timed its lease by the clock of the first peer to echo, which might have
 | A majority, or all who are in contact if those are fewer | Thought through. A pause and then a partition would defeat it. |
 | **A majority** | Kept. Three servers behave as before. A server that hears fewer falls back to a barrier in each log. |
 
-With twelve servers a question now goes to seven peers and waits for six, where it went to two and waited for one. All waiting queries share one question. **The effect on the p99 has not been measured.**
+With twelve servers a question now goes to seven peers and waits for six, where it went to two and waited for one. All waiting queries share one question. That proved to be their largest cost, and [they now share the questions](quiet.md#echoes).
 
 ## A rollback within a second
 
