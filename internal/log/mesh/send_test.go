@@ -52,7 +52,8 @@ func TestRoutineFramesShareAWrite(t *testing.T) {
 
 		m.Send("b", Spare, func(dst []byte) []byte { return dst })
 		m.Send("c", Routine, nil)
-		if time.Sleep(time.Minute); len(conn.writes) > 0 {
+		time.Sleep(time.Minute)
+		if len(conn.writes) > 0 {
 			t.Error("a spare frame has had a write to itself")
 		}
 	})
