@@ -72,4 +72,7 @@ The roofline is 26 ns. It has no lanes, one layout for all hosts, and whole scra
 - **The gateway kept four series lists for a producer,** and a pair with 16 queues has 32. Parsing and compressing labels was 82% of the gateway, and inflating them 13% of a server.
 - **A retry read segments.** Each list now has a fingerprint of its last batch.
 - **After a stall, the replicas of a pair took over from each other queue by queue,** at several reads a sample. One run at a load of 100 saved 24% of its samples and never recovered.
-  A late value now gives its leader as long again, up to 20 s. The next run recovered, but took 16 cores for 30 s where it usually takes 3. Replicas still take over during the stall itself, and the verdict on a pair that lacks something is slow.
+  A late value now gives its leader as long again, up to 20 s. The next run recovered, but took 16 cores for 30 s where it usually takes 3. Replicas still take over during the stall itself.
+- **The verdict on a pair that lacks something was 48% of a server,** in another run at a load of 100 that fell behind. Series that have fared alike are now judged once.
+  That took `BenchmarkAdmitStalledPair` from 15.4 to 10.3 µs a sample, which is still 25 times a calm pair. Keeping the lead with a replica that has published the same turn saved 13% of its allocations, and was left out: one stuck queue would then be slow for good.
+- **`lacksView` was quadratic** when one replica supplied a part of the other's scrape. Series with the same tracks now share its answer.

@@ -52,14 +52,20 @@ type comparison struct {
 }
 
 // compareViews calls name with the times for which a series makes answers no one sender's view.
-func (p *Producer) compareViews(all []publish.Comparison, claims []claim, name func(column int32, times spans)) {
+func (p *Producer) compareViews(all []publish.Comparison, claims []claim, kindOf func(int32) kind, name func(column int32, times spans)) {
 	if all == nil {
 		return
 	}
 	disputed := p.timesDisputed(claims)
-	for _, of := range all {
+	run := func(of publish.Comparison, name func(int32, spans)) {
 		c := comparison{Producer: p, compared: of.Columns, disputed: disputed, first: batch.Forever}
 		c.run(of.Lanes, claims, name)
+	}
+	byKind := comparer{kindOf, run, map[string]map[kind]spans{}}
+	for _, of := range all {
+		if disputed != nil || !byKind.compare(of, name) { // In a dispute, the series are counted.
+			run(of, name)
+		}
 	}
 }
 

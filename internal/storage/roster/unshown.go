@@ -27,20 +27,27 @@ const unbounded = absence.Unbounded
 func (p *Producer) unshown(claims []claim, named []*Absence) []*Absence {
 	var found absence.Builder
 	gaps := map[int32]spans{}
+	kindOf, holesOf := p.kindsOf(claims, named), map[kind]spans{}
 	plain := make([]*sender, len(p.columns))
 	for i := range int32(len(p.columns)) {
 		if plain[i] = p.plainlyShownBy(i, claims); plain[i] != nil {
 			continue
 		}
-		if holes := p.unshownOf(i, claims, named); holes != nil {
-			gaps[i] = holes
+		k := kindOf(i)
+		holes, known := holesOf[k]
+		if !known || k == 0 {
+			holes = p.unshownOf(i, claims, named)
+			holesOf[k] = holes
+		}
+		if holes != nil {
+			gaps[i] = slices.Clone(holes)
 		}
 	}
 	mayDiffer := func(columns []int32) bool {
 		return slices.ContainsFunc(columns, func(i int32) bool { return plain[i] == nil || plain[i] != plain[columns[0]] })
 	}
 	comparisons := p.splice.Comparisons(mayDiffer, missedByAny(claims), p.shownUntil-lane.MaxInterval)
-	p.compareViews(comparisons, claims, func(i int32, times spans) {
+	p.compareViews(comparisons, claims, kindOf, func(i int32, times spans) {
 		for _, span := range times {
 			if span.To > p.shownUntil {
 				gaps[i] = gaps[i].with(batch.Span{From: span.From, To: min(span.To, unbounded)})
