@@ -113,9 +113,23 @@ func (h *health) endProbe(now time.Time, ready bool) {
 	}
 }
 
+func (h *health) timeout() time.Duration { return probeWait + 2*h.roundTrip + h.allowance }
+
+// restFor is how long it is at least until the server's silence calls for a probe, or makes that late.
+func (h *health) restFor(now time.Time) time.Duration {
+	waited := min(now.Sub(h.quiet), now.Sub(h.probed))
+	switch {
+	case h.probing:
+		return h.timeout() - waited
+	case h.waiting > 0:
+		return probeAfter - waited
+	}
+	return probeEvery
+}
+
 // judge returns the server's state.
 func (h *health) judge(now time.Time) state {
-	timeout := probeWait + 2*h.roundTrip + h.allowance
+	timeout := h.timeout()
 	switch {
 	case h.owes() && !h.failedSince.IsZero() && now.Sub(h.quiet) >= goneAfter:
 		return gone

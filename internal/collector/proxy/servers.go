@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// watchEvery is the least time between two looks at the servers. Waking for one costs about half as much as a query.
 	watchEvery = 5 * time.Millisecond
 	// idleAfter is how long after its last read a gateway stops probing. Most collectors never start.
 	idleAfter = 2 * time.Minute
@@ -73,13 +74,16 @@ func (p *Proxy) Run(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for pause.Until(ctx, p.used, time.Hour) {
-		for p.watch(ctx, &probes) && pause.For(ctx, watchEvery) {
+		for reading := true; reading; {
+			var rest time.Duration
+			rest, reading = p.watch(ctx, &probes)
+			reading = reading && pause.For(ctx, rest)
 		}
 	}
 }
 
-// watch probes and judges the servers, and reports whether anybody is reading.
-func (p *Proxy) watch(ctx context.Context, probes *sync.WaitGroup) (reading bool) {
+// watch probes and judges the servers, and reports how soon to do that again, and whether anybody is reading.
+func (p *Proxy) watch(ctx context.Context, probes *sync.WaitGroup) (rest time.Duration, reading bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, changed := time.Now(), false
@@ -88,6 +92,7 @@ func (p *Proxy) watch(ctx context.Context, probes *sync.WaitGroup) (reading bool
 	}
 	markSlow(p.servers, now)
 	allowForLoad(p.servers, now)
+	rest = probeAfter // No request that begins meanwhile needs a probe sooner.
 	for _, s := range p.servers {
 		if s.startProbe(now) {
 			probes.Go(func() { p.probe(ctx, s) })
@@ -96,12 +101,13 @@ func (p *Proxy) watch(ctx context.Context, probes *sync.WaitGroup) (reading bool
 		s.state = s.judge(now)
 		changed = changed || s.state != was
 		reading = reading || s.waiting > 0
+		rest = min(rest, s.restFor(now))
 	}
 	if changed {
 		close(p.changed)
 		p.changed = make(chan struct{})
 	}
-	return reading || now.Sub(p.lastRead) < idleAfter
+	return max(rest, watchEvery), reading || now.Sub(p.lastRead) < idleAfter
 }
 
 func (p *Proxy) probe(ctx context.Context, s *server) {
