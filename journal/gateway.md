@@ -24,9 +24,8 @@ so a sender cannot aim for a collision.
 | ours, new labels | 394 µs | 2,747 |
 | ours, seen before, 20 samples a series | 261 µs | 6 |
 
-A list is remembered only if it maps one to one onto its layout: no bad series, and none repeated. **The weak spot** is a
-Prometheus server as sender. It deals series over its queues and cuts requests by size, so its lists should seldom repeat,
-and it pays the third row. A cache by series would suit it, at the price of memory for each series.
+A list is remembered only if it has no bad series, and none that is spelled in two ways. We thought that a Prometheus server's lists would seldom
+repeat, and that it would need a cache by series. That was wrong: see [pieces](#pieces).
 
 The whole process is dearer than its decoder. With 5,000 hosts it used 0.3 to 0.5 of a core and about 100 MB, on a
 machine with a load average over 100. We have not profiled the difference.
@@ -65,3 +64,62 @@ At the yardstick's 833 pushes a second, a quarter of a gateway's profile was dec
 most of the rest `net/http` and its system calls. Reading the usual label without a general walk, and reusing the decoder that was used last, took the
 benchmark's first row from 71 to 43 µs, and the process from 0.38 to 0.32 cores. Each is one run, on a machine with a load average of 50 to 70.
 A later run, at a load average of 110, took 0.35. With `GOMAXPROCS=2` it took 0.31, which is too little to give up the other cores for.
+
+## Pieces
+
+A Prometheus deals each scrape over its queues, and fills a request with whichever targets come next. No request repeats, but 96 to 99% of the *pieces* do: one target's part of one request.
+With 50 queues a piece has four or five samples, so what is done once for each piece counts as much as what is done for each sample.
+
+`go test ./internal/collector/receive -bench Fleet` goes from compressed requests to verdicts, through the uplink and a stand-in for the server. The cells are ns of CPU for each sample, in three alternate runs
+at a load average near 100, where inflating alone took 64 ns against 34 on a quiet core. The middle column is a cache with room for every piece, and nothing else.
+
+| traffic | 0.3 | room for every piece | now | allocations for each scrape: before, now |
+| --- | --- | --- | --- | --- |
+| one whole scrape a request | 314, 361, 443 | 345, 491, 492 | 345, 339, 399 | 45, 37 |
+| 16 queues | 3,148, 4,607, 4,445 | 395, 630, 565 | 407, 411, 408 | 91, 6 |
+| 50 queues | 5,010, 7,200, 6,851 | 755, 910, 1,002 | 492, 502, 561 | 263, 8 |
+| a pair, 16 queues | 3,606, 4,388, 3,896 | 477, 595, 517 | 390, 475, 433 | 91, 6 |
+| every piece new | 3,471, 4,471, 3,835 | 3,358, 3,910, 4,863 | 2,488, 2,374, 2,476 | 3,116, 75 |
+| native histograms | 4,737, 6,529, 5,380 | 1,718, 2,305, 1,995 | 1,837, 2,072, 2,122 | 2,206, 2,039 |
+| version 2.0, 16 queues | 5,272, 7,167, 6,100 | 2,012, 2,361, 2,189 | 456, 475, 476 | 675, 8 |
+| version 2.0, whole scrapes | 1,054, 1,387, 1,297 | 965, 1,143, 1,155 | 452, 522, 599 | 353, 49 |
+| OTLP | 2,605, 3,574, 3,623 | 2,768, 3,224, 3,266 | 2,842, 3,105, 3,552 | 3,287, 3,252 |
+
+The changes were timed together, but each has a row that the others hardly touch.
+
+- **No garbage for each piece** (50 queues). A push's producers share one string, and its batches one buffer that is used again. The uplink reads a producer in place, and looks for a route once for each shard.
+  The known lists are a flat table of 30 to 48 bytes each, where two generations of Go maps took about 100.
+- **Version 2.0 hashes each symbol once,** and writes labels out only for a new piece. Its metadata came with every series, and was compressed into every batch. It is now part of the fingerprint,
+  so it is sent when it changes, and otherwise every ten minutes. The same goes for OTLP, whose time is nearly all in Prometheus's translator and the unmarshaller.
+- **A new piece's labels go from the wire to the series list** without becoming strings. Half of what is left is zstd.
+- **A backlog has several scrapes of a piece in one request,** and those were never remembered, so each cost as much as a new piece just when cores were short. Repeats are now chained by their hashes, and the piece is looked up again. This was not timed.
+
+That is still about six times the cost of inflating, where a bare kernel takes twice. No part is over a fifth: walking the labels to find the producer, hashing them, copying samples, encoding numbers, and the quota's meter.
+Guessing a piece from its first series would spare the walk, about an eighth, for a second table. It was not built.
+
+## Held batches
+
+A verdict that waits over 200 ms for other servers' leases is `held`, so that the rest of its request can be answered. In a collapse there were 23 to 57 of those for every 100 that were saved. The uplink then sent
+**every** batch of that push again, which from a Prometheus is hundreds, and each went through the log again.
+
+Now only the held batches are sent again, and the server remembers them by their hashes for 8 to 16 s, so it only waits for the release. A ticket in place of the batch would spare its bytes too. But that needs a new request, which relays must pass on,
+and the batch is needed anyway if its server has gone.
+
+## A budget for hedges
+
+A cluster whose acks take 7 s got a copy of every request after 5 s. A plain budget would be empty just after an overload, which is when a server is likely to freeze.
+So copies are limited to one request in twenty, with ten at once, and three cases are free: the server is silent while another answers, it does not answer a probe of `/-/ready`, or the copy is answered within a second.
+Probes are sent only while the budget is empty, and half a second before a copy is due, so a frozen server is left as soon as before.
+The price: with the budget spent, a server that calls itself ready but saves nothing is left only when it gives up, after 8 s.
+
+## Backlogs that the cluster has caused
+
+[Senders catch up a few at a time](incident.md), but any failed or slow push made the gateway forget who was behind. So the line was off after every outage. The reason was that those senders are not absent, and waiting would make them so.
+
+| option | |
+| --- | --- |
+| keep the line, with its 40 turns that double every 30 s | Not built. At 50 ms a push that is 800 a second, and the whole fleet sends 6,700 when it is on time |
+| **one more turn for each such push that is saved in 0.5 s, and one fewer for each that is not** | On a fake clock, 900 hosts catch up with a prompt cluster about as fast as with no line. A slow cluster keeps its 40 turns |
+
+A sender that was on time until the trouble, and then waits in the line, is reported as [held up](own-trouble.md), so answers wait for it as they did before. Turns no longer double while nothing is being saved.
+None of this section or the two before has been timed in a real collapse.

@@ -65,3 +65,22 @@ CPU for each query, in ms, at 4,000 a second with replies of 60 KB, each pair si
 | `GOMAXPROCS=2` | 0.17 | 0.14 |
 
 We expected it to save half, and it saved a seventh. That does not pay for 150 lines in which a slip gives one client the rest of another's answer. The number of threads seems to matter more, though those runs were not side by side.
+
+### How near the floor that is
+
+The floor is a handler that only reads the body, calls `http.Transport` and writes the reply. The cells are µs of CPU for each query, with replies of 17 KB in bursts of ten, and `GOMAXPROCS=4`.
+Each proxy was a process of its own, and the four ran side by side, three times, on a busy machine.
+
+| | 200 a second | 2,000 a second |
+| --- | --- | --- |
+| the floor | 116, 134, 141 | 112, 117, 118 |
+| `httputil.ReverseProxy` | 154, 158, 170 | 134, 139, 143 |
+| ours, looking at the servers every 5 ms | 232, 239, 240 | 145, 149, 158 |
+| **ours, looking only when a probe can be due** | 182, 187, 187 | 137, 142, 147 |
+
+So a busy gateway is within a quarter of the floor, and a third of its time is system calls. More would take leaving `net/http`.
+
+## A smaller budget for second attempts
+
+It was 100 a second and a tenth of the queries, which for a gateway with 200 a second is 60%. It is now 2 a second and a twentieth, still with 256 at once.
+A query that finds it empty used to wait 5 s for a frozen server. It now moves for free after 0.7 s of silence, which is more than any probe is allowed for load.
