@@ -9,8 +9,20 @@ lifts that one limit to the retention. It took 4.7 million samples of 10,000 ser
 | remote write, with `--max-late` raised | Not built. It needs two restarts of every server, and the roster keeps ended series for as long as that limit |
 | **marked pushes** | Replays, gaps, revisions, fairness and replication are the code that was there. The roster changed by four lines |
 
-It goes in slices of four minutes, all series together. With one series at a time, each would lag its producer's others by more than the 5 minutes after which a pushed series ends.
-The price is that a chunk of half an hour is decoded about eight times.
+It goes through time in slices, all series together. With one series at a time, each would lag its producer's others by more than the 5 minutes after which a pushed series ends.
+
+At first every slice was four minutes. Each waited for the log however few samples it had, and a chunk of half an hour was decoded eight times: 25 to 75 times slower than remote write, for small and long histories.
+But series lag only if a producer's slice takes several batches. So a slice now grows, up to a week, while each producer's part is one batch and all of it is under 4 million numbers. One that proves too long is read again at a quarter of its length.
+The next slice is read while one is sent; that was not timed by itself. Three servers on a busy machine:
+
+| history | remote write | slices of four minutes | now |
+| --- | --- | --- | --- |
+| 20 series for 3 days | 0.3 s | not run again | 0.1 s |
+| 2,250 series for 4 hours | 1.1 s | 4.9, 4.8, 4.8 s | 0.9, 1.5, 1.3 s |
+
+One producer with over 2,500 series at 15 s, or 200,000 series in all, keeps the slices at four minutes. Each then has enough samples to pay for its wait, but chunks are still decoded many times. That was not timed.
+
+Comparing long slices with short ones found that history beneath live samples was named where it was whole: after a stale marker that opened no break in the published series, and where a series gave way to the live sender between two slices.
 
 We expected hosts that were gone ten days ago to go unnamed at once. They are named as down until they are retired, because their files end without stale markers, and a shard
 cannot tell that from an outage. Adding markers was rejected: one could land among samples that came another way, and hide a real value.
