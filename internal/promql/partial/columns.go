@@ -96,3 +96,12 @@ func (k *rangeKernel) summed(f *Frame, series int32, from, to int64) cell {
 	}
 	return cell{sum.Sum(), samples > 0}
 }
+
+// Preload touches the memory that evaluating the task begins with. The result means nothing.
+func (t Task) Preload() int {
+	sum := int(t.View.Filter.Op) + int(t.View.Def.Step) + len(t.Series) + len(t.groupOf)
+	if t.Groups != nil && len(t.groupOf) > 0 {
+		sum += len(t.Groups.keys[0]) + int(t.groupOf[0])
+	}
+	return sum
+}

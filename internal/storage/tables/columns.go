@@ -102,6 +102,7 @@ func (j *Job) evaluateFromColumns(units []unit) (left []unit) {
 	}
 	j.startLaps()
 	err = advance()
+	j.preload(units)
 	left = units[:0]
 	for i := range units {
 		done := false
@@ -149,6 +150,17 @@ func (j *Job) bringToPosition(c *keptColumns, f *feeder, step int64) bool {
 	}
 	c.position = j.position
 	return c.store != nil
+}
+
+// preload brings what the units begin with into the processor's cache. These loads wait for memory side by side.
+func (j *Job) preload(units []unit) {
+	for i := range units {
+		u := &units[i]
+		if binding := u.feeder.binding.Load(); binding != nil {
+			j.preloaded += partial.Task{View: u.piece.view, Binding: *binding}.Preload() + u.piece.fresh.Preload()
+		}
+	}
+	j.spread(len(units))
 }
 
 func (j *Job) want(units []unit, store *column.Store) {

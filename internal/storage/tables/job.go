@@ -73,6 +73,7 @@ type piece struct {
 type scratch struct {
 	arena      block.Arena
 	inHand     []piece
+	preloaded  int // keeps the compiler from dropping the loads
 	agenda     agenda
 	units      []unit
 	frame      partial.Frame

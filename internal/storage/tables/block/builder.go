@@ -67,6 +67,14 @@ func (a *Arena) Reuse(b *Builder, kind summary.Kind, g engine.Grid) {
 	*b = Builder{Grid: g, arena: a, kind: kind, dictionary: b.dictionary, states: b.states[:0], annos: b.annos[:0]}
 }
 
+// Preload touches the memory that adding to the builder begins with. The result means nothing.
+func (b *Builder) Preload() int {
+	if len(b.states) == 0 {
+		return 0
+	}
+	return len(b.keys[0]) + int(b.states[0][0].Count())
+}
+
 // Groups counts those that have been asked for.
 func (b *Builder) Groups() int { return len(b.states) }
 
