@@ -22,6 +22,8 @@ const (
 	plenty = 1 << 30
 )
 
+var uses = []column.Use{column.Newest, column.Rising, column.Whole, column.Extremes, column.Summed}
+
 // A source counts the samples that are read from it.
 type source struct {
 	series [][]promql.FPoint
@@ -76,7 +78,7 @@ func FuzzAStoreHasWhatItsSourceHas(f *testing.F) {
 		for now := int64(epoch); now < epoch+50*minute; now += rng.Int64N(8) * 5000 {
 			if i := rng.IntN(8 * len(all)); i < len(all) {
 				reaches[i] = max(reaches[i], 1+rng.Int64N(10*minute))
-				for _, use := range []column.Use{column.Newest, column.Rising, column.Whole, column.Extremes, column.Summed} {
+				for _, use := range uses {
 					store.Want(all[i:i+1], use, reaches[i])
 				}
 			}
@@ -200,5 +202,27 @@ func TestWhatAStoreLacksIsAnError(t *testing.T) {
 	store.Want(all, column.Whole, 60*minute)
 	if err := r.Advance(epoch, 10_000); !errors.Is(err, column.ErrFull) {
 		t.Errorf("with too little room it says %v", err)
+	}
+}
+
+func TestALargeProducerIsFilledInParts(t *testing.T) {
+	from, all := &source{series: make([][]promql.FPoint, 9000)}, make([]int32, 9000)
+	for i := range all {
+		all[i] = int32(i)
+		for at := int64(epoch - 4*minute + i/100); at < epoch+minute; at += 30_000 {
+			from.series[i] = append(from.series[i], promql.FPoint{T: at, F: float64(i) * float64(at-epoch)})
+		}
+	}
+	var r column.Reader
+	store := column.NewStore(0, epoch)
+	for _, use := range uses {
+		store.Want(all, use, 3*minute)
+	}
+	r.Open(store, from, len(all))
+	if err := errors.Join(r.Advance(epoch, plenty), r.Advance(epoch+minute, plenty)); err != nil {
+		t.Fatal(err)
+	}
+	for _, i := range all {
+		compare(t, &r, i, from.series[i], epoch-2*minute, epoch+minute)
 	}
 }

@@ -152,7 +152,7 @@ func (h *Head) Read(r *bundle.ReadBuffer) error {
 	}
 	wanted, slabs := c.slots&r.During(h.span), h.slabs
 	for _, run := range c.runs {
-		if run.slots&wanted != 0 && (run.interval != 0 || span.Has(run.t)) {
+		if run.slots&wanted != 0 && span.Overlaps(run.span()) {
 			runs = append(runs, run)
 		}
 	}

@@ -108,3 +108,7 @@ func (r *run) read(into *bundle.ReadBuffer, wanted bundle.Slots, floats []float6
 		}
 	}
 }
+
+func (r *run) span() bundle.Span {
+	return bundle.Span{First: r.t, Last: r.t + int64(r.interval)*int64(r.room-1)}
+}
