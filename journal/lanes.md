@@ -63,7 +63,7 @@ A Prometheus with 50 queues sends one scrape in 50 pieces. Each cost a review of
 
 - The cache is bounded by the series in its lists, and no longer by their number.
 - The seal cannot move until every series that holds it has had a sample. So an uneventful piece is followed by a review only once that many samples have come, and a quarter as many as the lane has series.
-  A piece that brings a new series or a marker is still reviewed at once.
+  A piece that brings a new series or a marker was still reviewed at once; see [pieces.md](pieces.md).
 
 Counted buckets of equal seals would have avoided even that review. They were not built, since they need every change of a series' state to keep them right, and this needs two counters.
 

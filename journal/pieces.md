@@ -65,7 +65,7 @@ The first version overlooked remote read, which keeps to no watermark, and lacke
 
 With huge pages a miss takes 140 ns. `MADV_HUGEPAGE` would have the kernel fill in what Go has given back, against `--memory`. `MADV_COLLAPSE` on pages that are all resident takes nothing. About a quarter of each server was huge in that run.
 
-The roofline is 26 ns. It has no lanes, one layout for all hosts, and whole scrapes.
+In `BenchmarkAdmit`, 225 series take 250 ns a sample whole, and 380 in 50 pieces. The roofline is 26 ns. It has no lanes, one layout for all hosts, and whole scrapes.
 
 ## Overload that sustains itself
 

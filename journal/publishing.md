@@ -59,4 +59,4 @@ share one lane, and only the times of `up` show them. While those keep no single
 
 ## Not done
 
-A splice is kept after its producer is back to one sender. A piece that comes after its rival's reads the stored samples around it, and two lanes whose series differ are compared series by series.
+A splice goes only once the other senders have been gone for as long as a sample may be late, a day by default. A piece that comes after its rival's reads the stored samples around it, and two lanes whose series differ are compared series by series.

@@ -17,12 +17,16 @@ import (
 // runBytes bounds what a reader of a recent position has to decode.
 const runBytes = 1024
 
+// loggedPerSeries bounds the lists that a log keeps alive, for a sender whose pieces never repeat. The rest go by late.go, which has a bound of its own.
+const loggedPerSeries = 64
+
 // A pieceLog lists a producer's pieces that did not raise its Through. None of a piece's series had a sample from its time on.
 type pieceLog struct {
 	mu      sync.Mutex  // guards the next two. The roster's lock would hold up every reader of the shard
 	runs    []*pieceRun // by their first positions
 	dropped uint64      // the last position of any that has expired
 
+	listed int           // the columns in all runs' lists; only for the roster's goroutine
 	count  atomic.Uint64 // of all pieces that were ever added
 	newest atomic.Uint64 // the position of the last
 }
@@ -59,7 +63,7 @@ func (r *Roster) notePiece(in *intake, hiddenBy *sender) bool {
 		*noted = true
 		return true
 	}
-	if in.list == nil || in.at <= p.Forgotten {
+	if in.list == nil || in.at <= p.Forgotten || p.late.pieces.listed > loggedPerSeries*len(p.columns) {
 		return false
 	}
 	for _, column := range in.list.columns {
@@ -83,6 +87,7 @@ func (l *pieceLog) add(p *Producer, sender string, one piece, lent bool) {
 		if lent {
 			one.columns = slices.Clone(one.columns)
 		}
+		l.listed += len(one.columns)
 		place = len(run.lists)
 		run.lists = append(run.lists, one.columns)
 	}
@@ -119,6 +124,9 @@ func (l *pieceLog) expire(oldest uint64) {
 	l.runs = slices.DeleteFunc(l.runs, func(run *pieceRun) bool {
 		if run.position <= oldest {
 			l.dropped = max(l.dropped, run.position)
+			for _, list := range run.lists {
+				l.listed -= len(list)
+			}
 		}
 		return run.position <= oldest
 	})
