@@ -2,7 +2,7 @@
 
 Twelve idle servers took 2.1 cores, and 48 filled a machine of eight. Under an eighth of the fleet, the same work took 2.6 cores on three servers and 7.2 on twelve.
 No rule of the log or the leases has changed. Routine messages now leave together, go only where they are read, and are cheap to read.
-Twelve idle servers take 0.55 cores, where they took 1.3 to 1.5 on the machine of these runs.
+Twelve idle servers take 0.4 to 0.6 cores, where they took 1.3 to 1.5 on the machine of these runs.
 
 **How we measured.** `vouch up --nodes 12 --shards 24`, with four threads a server, on a 32-core machine that other work kept at a load of 20 to 140. Figures are for all processes, from `/proc`, over 10 s.
 CPU time follows that load by a tenth or so, and the counts of wakeups and writes hardly do. **No latency here is a quiet machine's.**
@@ -67,6 +67,21 @@ The hub only carries the others' heartbeats, so a lease rests on the same echoes
 It costs a second round trip. A server whose hub takes over 50 ms asks for itself, for the next 1.5 s. So the gain is lost on servers that are saturated, and a hub that dies costs each server one wait of 50 ms.
 
 On paper, a relayed heartbeat was at first taken like any other. That is safe. But one from a hub that was frozen for ten seconds looks like a pause of the receiver's clock, and would have ended every server's leases at once.
+
+## Under load, and with 48
+
+Twelve servers played 3% of the fleet through a gateway, for a minute. All 50 answers that were checked in each run were right.
+
+| build | confined to four cores | the machine's load | cores | dashboard p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| before | no | 29 | 3.54 | 6.5; 24 |
+| before | yes | up to 390 | 2.87 | 43; 335 |
+| without the hub and the idle table's last two rows | no | 118 | 1.98 | 16; 56 |
+| all of it, and [one writer](one-writer.md) and other work of the same days | yes | 67 | 1.69 | 14; 59 |
+
+These latencies follow the machine's load, and do not show whether a dashboard has become slower. The table of echoes suggests about 2.5 ms.
+
+With the limit of 16 members lifted, the third row's build ran 48 idle servers and 48 shards on 5.6 cores, at a load of 140. Late heartbeats then doubled its probes.
 
 ## Who is alive
 
