@@ -22,7 +22,7 @@ type Notes interface {
 // contacts gives lease.Contacts its clock and its network.
 type contacts struct {
 	spans   atomic.Pointer[lease.Spans]
-	changed signal
+	changed pause.Signal
 	echoes  echoes
 
 	mu    sync.Mutex // guards known, and orders the readings of the clock that it is given, and the heartbeats that are sent
@@ -131,9 +131,9 @@ func (s *Store) hearHeartbeat(data []byte) {
 	if heartbeat.Delegates {
 		c.echoes.addClient(heartbeat.From)
 	}
-	c.changed.raise()
+	c.changed.Raise()
 	if spans.Echoed() != before.Echoed() {
-		c.echoes.came.raise()
+		c.echoes.came.Raise()
 	}
 	if len(heartbeat.Note) > 0 && s.cfg.Notes != nil {
 		s.cfg.Notes.HearNote(heartbeat.From, heartbeat.Note, s.timeOf(echoed))

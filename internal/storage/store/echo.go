@@ -25,7 +25,7 @@ const (
 type echoes struct {
 	newest atomic.Int64  // when the last query began that has had to wait
 	wanted chan struct{} // that has moved, or a client has come
-	came   signal        // a round is complete
+	came   pause.Signal  // a round is complete
 
 	mu      sync.Mutex // guards the next
 	clients []string   // the peers that wait for the next round
@@ -50,7 +50,7 @@ func (e *echoes) takeClients() (clients []string) {
 // awaitEcho returns once enough peers have echoed for a query that began at a time, or are not going to, or ctx has ended.
 func (s *Store) awaitEcho(ctx context.Context, began time.Duration) {
 	e := &s.contacts.echoes
-	for came := e.came.next(); ctx.Err() == nil && s.contacts.awaits(began); came = e.came.next() {
+	for came := e.came.Next(); ctx.Err() == nil && s.contacts.awaits(began); came = e.came.Next() {
 		raiseTo(&e.newest, int64(began))
 		pause.Nudge(e.wanted)
 		pause.Until(ctx, came, lease.HeartbeatEvery)
@@ -135,8 +135,8 @@ func (a *asker) ask(ctx context.Context, clients []string) {
 }
 
 // awaitAnswer reports whether a question is answered within askAgain. It looks whenever there is news.
-func awaitAnswer(ctx context.Context, news *signal, asked time.Duration, answered func() bool) bool {
-	for came := news.next(); !answered(); came = news.next() {
+func awaitAnswer(ctx context.Context, news *pause.Signal, asked time.Duration, answered func() bool) bool {
+	for came := news.Next(); !answered(); came = news.Next() {
 		if left := asked + askAgain - now(); left <= 0 || !pause.Until(ctx, came, left) {
 			return false
 		}

@@ -134,9 +134,9 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if err := f.core.Publish(); err != nil {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
-	f.advanced.raise()
+	f.advanced.Raise()
 	if f.core.Roster().LastRevision() >= entries[0].Position {
-		f.revised.raise()
+		f.revised.Raise()
 	}
 	if f.reportDue {
 		f.reported, f.reportDue = f.handle.report(f.core), false

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/sched/pause"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -28,7 +29,7 @@ type handle struct {
 
 	// confirmed is when we sent the newest tick or barrier that the reader has published.
 	confirmed    atomic.Int64
-	confirmation signal
+	confirmation pause.Signal
 
 	mu      sync.Mutex // guards the rest
 	reader  shard.Reader
@@ -82,7 +83,7 @@ func (t *handle) vacate(r shard.Reader) {
 		if t.confirmed.Swap(int64(never)) != int64(never) { // Otherwise it has given out no cut.
 			t.keepFormer()
 		}
-		t.confirmation.raise()
+		t.confirmation.Raise()
 		t.floor = max(t.floor, r.Position())
 		t.setReader(nil)
 	}
@@ -139,7 +140,7 @@ func (t *handle) confirm(r shard.Reader, sent time.Duration) {
 	defer t.mu.Unlock()
 	if t.serves(r) && r.Position() >= t.floor {
 		t.confirmed.Store(max(t.confirmed.Load(), int64(sent)))
-		t.confirmation.raise()
+		t.confirmation.Raise()
 	}
 }
 

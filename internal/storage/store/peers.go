@@ -41,7 +41,7 @@ func (r *replica) hear(data []byte) {
 
 // peers is what a replica knows of the other nodes' progress in its shard.
 type peers struct {
-	reported signal
+	reported pause.Signal
 
 	mu       sync.Mutex // guards the rest
 	leases   lease.Holders
@@ -54,7 +54,7 @@ type heardReplica struct {
 }
 
 func (p *peers) heard(news progress) {
-	defer p.reported.raise()
+	defer p.reported.Raise()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leases.Published(news.Store, news.Published)
@@ -76,7 +76,7 @@ func (p *peers) revoke(name string, through time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.leases.Revoke(name, through) {
-		p.reported.raise()
+		p.reported.Raise()
 	}
 }
 
@@ -89,7 +89,7 @@ func (p *peers) hold() lease.Hold {
 // awaitRelease reports whether, before ctx ended, everyone in hold published position or lost their lease.
 func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint64) bool {
 	for {
-		reported := p.reported.next()
+		reported := p.reported.Next()
 		p.mu.Lock()
 		wait := p.leases.ReleaseTime(hold, position) - now()
 		p.mu.Unlock()

@@ -115,13 +115,13 @@ func (s *Store) awaitConfirmed(ctx context.Context, began time.Duration, need sh
 			need.Includes(t.index, len(s.handles)) && !need.Unconfirmed && !t.lacksMajority())
 	}
 	for timeout := time.After(readWait); ; {
-		heartbeat := s.contacts.changed.next()
+		heartbeat := s.contacts.changed.Next()
 		since = min(since, s.confirmAfter(began, need))
 		i := slices.IndexFunc(s.handles, awaited)
 		if i < 0 {
 			return since, nil
 		}
-		changed := s.handles[i].confirmation.next()
+		changed := s.handles[i].confirmation.Next()
 		if s.handles[i].confirmedSince(since) {
 			continue
 		}

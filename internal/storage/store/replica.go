@@ -55,7 +55,7 @@ type replica struct {
 	ticked    atomic.Int64 // when we sent the newest tick or barrier that the open core has published
 	computing atomic.Bool  // the shard's summaries, which the other replicas copy
 
-	advanced, revised signal
+	advanced, revised pause.Signal
 
 	scrubbed, repaired atomic.Uint64 // bytes and segments, for operators
 	samples, refused   atomic.Uint64 // for operators
@@ -203,7 +203,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 	r.setState(apiv1.ShardCatchingUp, nil)
 	r.writer.start(core.Position())
 
-	summarizing := startTask(ctx, (&summarizer{r, core, core.Tables()}).run)
+	summarizing := startTask(ctx, (&summarizer{replica: r, core: core, tables: core.Tables()}).run)
 	err = newFollower(r, db, core).run(ctx)
 	summarizing.stop()
 	r.computing.Store(false)

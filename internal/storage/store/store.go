@@ -263,27 +263,3 @@ var started = time.Now()
 
 // now reads the monotonic clock, in a form that fits an atomic.
 func now() time.Duration { return time.Since(started) }
-
-// A signal wakes any number of waiters. Each takes next before it looks at what it waits for.
-type signal struct {
-	mu sync.Mutex
-	c  chan struct{}
-}
-
-func (s *signal) next() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.c == nil {
-		s.c = make(chan struct{})
-	}
-	return s.c
-}
-
-func (s *signal) raise() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.c != nil {
-		close(s.c)
-		s.c = nil
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -25,8 +26,9 @@ const (
 // On the shard's writer it computes them, with a goroutine for each kind of work. Elsewhere it copies them.
 type summarizer struct {
 	*replica
-	core   *shard.Shard
-	tables *tables.Tables
+	core      *shard.Shard
+	tables    *tables.Tables
+	refusedBy atomic.Pointer[refusedConnection]
 }
 
 // newSummaryTurns leaves half of the cores to answering and saving, since every shard's steps fall due at the same moment.
@@ -85,7 +87,7 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 			pause.Until(ctx, s.tables.Woken(tables.Repairs), time.Minute)
 			continue
 		}
-		revised, began := s.revised.next(), now()
+		revised, began := s.revised.Next(), now()
 		s.do(ctx, s.tables.Round())
 		pause.For(ctx, min(max(shortestRest, now()-began), roundEvery))
 		select {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -27,6 +28,12 @@ const (
 	copyTimeout = 3 * time.Second
 )
 
+// A refusedConnection shows that a writer has died, sooner than its inventory expires.
+type refusedConnection struct {
+	name string
+	at   time.Duration
+}
+
 // order lists this replica and the others that are in touch, with the writer first. Each shard starts at another server.
 // One that follows the log goes before one that does not, and likewise one that has its history.
 func (s *summarizer) order() []string {
@@ -36,8 +43,12 @@ func (s *summarizer) order() []string {
 	names = slices.Compact(names)
 	first := s.handle.index % len(names)
 	names = slices.Concat(names[first:], names[:first])
+	var dead string
+	if last := s.refusedBy.Load(); last != nil && now()-last.at < silentAfter {
+		dead = last.name
+	}
 	slices.SortStableFunc(names, func(a, b string) int {
-		return cmp.Or(trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled))
+		return cmp.Or(trueFirst(a != dead, b != dead), trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled))
 	})
 	return names
 }
@@ -65,7 +76,10 @@ func (s *summarizer) followWriter(ctx context.Context) {
 			heard = now()
 		} else {
 			s.logger.Debug("cannot follow the summaries' writer", "peer", writer, "err", err)
-			pause.For(ctx, lookEvery)
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				s.refusedBy.Store(&refusedConnection{writer, now()})
+			}
+			pause.For(ctx, lookEvery/2)
 		}
 	}
 }

@@ -29,7 +29,7 @@ type watcher struct {
 	*mirror.Shard
 	handle   *handle
 	mayServe atomic.Bool
-	advanced signal
+	advanced pause.Signal
 	abandon  atomic.Pointer[context.CancelCauseFunc] // ends the present feed
 	reported uint64                                  // belongs to the goroutine that follows
 }
@@ -87,7 +87,7 @@ func (w *watcher) applied() {
 	if w.handle.has(w) && w.Roster().LastRevision() > w.reported {
 		w.reported = w.handle.report(w)
 	}
-	w.advanced.raise()
+	w.advanced.Raise()
 }
 
 // tick sends the next one only after the last has come back: each holds up everyone's revisions.
@@ -129,14 +129,14 @@ func (w *watcher) tick(ctx context.Context) {
 }
 
 // awaitPosition reports whether r reaches a position in time. advanced is raised whenever it moves.
-func awaitPosition(ctx context.Context, r interface{ Position() uint64 }, advanced *signal, position uint64, limit time.Duration) bool {
+func awaitPosition(ctx context.Context, r interface{ Position() uint64 }, advanced *pause.Signal, position uint64, limit time.Duration) bool {
 	if r.Position() >= position {
 		return true
 	}
 	timer := time.NewTimer(limit)
 	defer timer.Stop()
 	for {
-		moved := advanced.next()
+		moved := advanced.Next()
 		if r.Position() >= position {
 			return true
 		}
