@@ -9,6 +9,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
@@ -19,7 +20,8 @@ import (
 // from the shard's writer, which is the only one that can end the delay. It waits for that writer instead, briefly.
 const (
 	servedWait = 2 * time.Second
-	// freshWait is the part of that for which a query holds out for the newest step, if the plan is so small that a step takes no time.
+	// freshWait is the part of that for which a query holds out for steps that its max_staleness could do without.
+	// It does so for repairs, and for a new step if the plan is so small that one takes no time.
 	freshWait = 200 * time.Millisecond
 	// firstRetry is the pause before a second attempt. Each further one doubles the time that has been waited.
 	firstRetry = 4 * time.Millisecond
@@ -47,7 +49,7 @@ func (lateError) Unwrap() error { return errLate }
 // attemptUntilServed returns the last attempt at a request.
 func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt, error) {
 	wait := waitState{left: servedWait, fixed: req.Cut != ""}
-	for {
+	for began := time.Now(); ; {
 		a := e.newAttempt(req)
 		a.doubt = doubtOf(ctx)
 		a.wait = wait
@@ -55,6 +57,9 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 		late, isLate := errors.AsType[lateError](err)
 		if !isLate || a.wait.left <= 0 {
 			return a, err
+		}
+		if e.cfg.Summarize == nil {
+			a.wait.left = servedWait - time.Since(began)
 		}
 		if a.wait.arrived == nil {
 			a.wait.arrived = a.cut.positions
@@ -101,21 +106,40 @@ func (a *attempt) awaitServed(ctx context.Context) error {
 		a.wait.arrived = a.positions()
 	}
 	for i, scope := range a.query.awaitedScopes(len(a.shards)) {
-		s := a.shards[i]
-		if err := scope.Fill(ctx, s.Roster()); err != nil {
+		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
 			return err
 		}
-		for hasUnserved(s) {
-			moved, served := s.NextServed(), s.Served()
-			if served >= a.wait.arrived[i] || s.Roster().FirstAdded(scope, served) > a.reads(a.req.Grid).To {
-				break
-			} else if a.req.prefetch && s.Roster().Keeps(served) { // It answers nobody, so any cut will do.
-				a.wait.arrived[i] = served
-			} else if a.wait.left <= 0 {
-				return errLate
-			} else if err := a.pause(ctx, moved, servedWait); err != nil {
-				return err
-			}
+		if err := a.awaitShard(ctx, i, scope); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *attempt) awaitShard(ctx context.Context, i int, scope *roster.Scope) error {
+	for s := a.shards[i]; hasUnserved(s); {
+		moved, served := s.NextServed(), s.Served()
+		if served >= a.wait.arrived[i] {
+			return nil
+		}
+		revised, limit := s.Roster().FirstAdded(scope, served), a.wait.left
+		mayStopShort := revised >= min(a.req.Grid.End, a.now)-(a.req.MaxStaleness-plan.BaseStep).Milliseconds() && revised > a.now-recent.Milliseconds()
+		if mayStopShort {
+			limit -= servedWait - freshWait
+		}
+		switch {
+		case revised > a.reads(a.req.Grid).To:
+			return nil
+		case a.req.prefetch && s.Roster().Keeps(served): // It answers nobody, so any cut will do.
+			a.wait.arrived[i] = served
+			return nil
+		case limit <= 0 && mayStopShort: // The answer ends before the revised steps.
+			return nil
+		case limit <= 0:
+			return errLate
+		}
+		if err := a.pause(ctx, moved, limit); err != nil {
+			return err
 		}
 	}
 	return nil

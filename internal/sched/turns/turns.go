@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	slice = time.Millisecond
+	// A task runs for as long as it has just had to stand back, within these. Otherwise the goroutines that never yield would starve it.
+	shortestSlice, longestSlice = time.Millisecond, 10 * time.Millisecond
 	// brief is how long a task runs before its class counts.
 	brief = 5 * time.Millisecond
 	// lateAfter is the age from which new steps may also take the cores that are otherwise left to others.
@@ -56,6 +57,7 @@ type Task struct {
 	began   time.Time
 	ran     time.Duration
 	since   time.Time // zero unless it is running
+	slice   time.Duration
 	held    bool
 	granted chan struct{}
 }
@@ -67,9 +69,10 @@ func (q *Queue) Task(class Class) *Task { return &Task{queue: q, class: class, b
 func (t *Task) Yield() {
 	if t.since.IsZero() {
 		t.wait()
-	} else if ran := time.Since(t.since); ran >= slice {
+	} else if ran := time.Since(t.since); ran >= max(shortestSlice, t.slice) {
 		t.ran += ran
 		runtime.Gosched()
+		t.slice = min(time.Since(t.since)-ran, longestSlice)
 		t.wait()
 	} else {
 		return

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
@@ -78,7 +79,12 @@ func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
 		Shards: func(context.Context) ([]shard.Reader, error) { return f.Readers(), nil },
 		Now:    func() time.Time { return time.UnixMilli(f.Now()) }})
 	f.expectRight(`sum(x{instance="h2"})`)
-	a, err := f.Ask(`sum(x)`, querytest.At(f.Now()-3*step))
+	a, err := f.Ask(`sum(x)`, querytest.At(f.Now()-step))
+	if err != nil || a.Certificate.Watermark >= certificate.Seconds(f.Now()-3*step) {
+		t.Fatalf("it should have stopped short of the revised steps, and got %v, %+v", err, a.Certificate)
+	}
+	f.pushLate(1, 6*step+1000)
+	a, err = f.Ask(`sum(x)`, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step})
 	if a.Certificate.Refused != refusal.Overloaded || f.tables().Counts() != before {
 		t.Fatalf("without a writer it got %v, and took the counts from %+v to %+v", err, before, f.tables().Counts())
 	}
@@ -88,7 +94,9 @@ func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		f.ServeReaders()
 	})
-	f.expectRight(`sum(x)`)
+	if _, err := f.Ask(`sum(x)`, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAReplicaThatCopiesComputesNothingEvenAfterAGapInTheStream(t *testing.T) {
