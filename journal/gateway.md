@@ -94,7 +94,13 @@ The changes were timed together, but each has a row that the others hardly touch
 - **A new piece's labels go from the wire to the series list** without becoming strings. Half of what is left is zstd.
 - **A backlog has several scrapes of a piece in one request,** and those were never remembered, so each cost as much as a new piece just when cores were short. Repeats are now chained by their hashes, and the piece is looked up again. This was not timed.
 
-That is still about six times the cost of inflating, where a bare kernel takes twice. No part is over a fifth: walking the labels to find the producer, hashing them, copying samples, encoding numbers, and the quota's meter.
+Two small changes came after that table, and were timed by the fastest of some hundred short runs. Passing over a label by its first byte as well as its length gave 4%, since `__name__` is as long as `instance`.
+A short way for a series with one sample, which is also filled in where it lies, gave 10% in three comparisons of four, and nothing in the fourth.
+
+**A real process gained less.** With a twentieth of the judge's fleet and `--senders 1000`, which is 16 queues, decoding went from 610 to 530 ns a sample before those two, of which inflating was 130 and 90.
+The whole gateway, with 268 queries a second, went from 0.126 to 0.115 cores. Each is one profile of 20 s on an overloaded machine.
+
+That is still five or six times the cost of inflating, where a bare kernel takes twice. No part is over a fifth: walking the labels to find the producer, hashing them, copying samples, encoding numbers, and the quota's meter.
 Guessing a piece from its first series would spare the walk, about an eighth, for a second table. It was not built.
 
 ## Held batches

@@ -267,9 +267,8 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 	}
 	replica := p.ReplicaLabels.valueIn(set)
 	meta := options.Metadata
-	s := p.otlp.newSeries(wire, scope, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: help})
-	s.from = int32(from)
-	if err := p.addSeries([]byte(set.Get(p.label)), replica, s, isUp(wire)); err != nil {
+	hash, about := p.otlp.identify(wire, scope, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: help})
+	if err := p.addSeries(p.pieceOf([]byte(set.Get(p.label)), replica), wire, hash, from, about, isUp(wire)); err != nil {
 		return 0, err
 	}
 	if len(options.Exemplars) > 0 {

@@ -122,12 +122,12 @@ type otlpDescription struct {
 	metadata batch.Metadata
 }
 
-func (d *otlpDialect) newSeries(labels []byte, scope string, metadata batch.Metadata) series {
+func (d *otlpDialect) identify(labels []byte, scope string, metadata batch.Metadata) (hash uint64, about int32) {
 	if m := (otlpDescription{scope, metadata}); len(d.metrics) == 0 || d.metrics[len(d.metrics)-1] != m {
 		d.metrics = append(d.metrics, m)
 		d.lastHash = maphash.Comparable(seed, m)
 	}
-	return series{wire: labels, hash: fold(d.lastHash, maphash.Bytes(seed, labels)), about: int32(len(d.metrics) - 1)}
+	return fold(d.lastHash, maphash.Bytes(seed, labels)), int32(len(d.metrics) - 1)
 }
 
 func (*otlpDialect) labelsOf(s *series) []byte { return s.wire }

@@ -32,6 +32,12 @@ func (m *message) next() bool {
 		m.tag, m.bytes, m.rest = uint64(b[0]), b[2:end], b[end:]
 		return true
 	}
+	if len(b) >= 3 && b[0]&0x87 == byte(nested) && b[1] >= 0x80 && b[2] < 0x80 { // Most of the rest are series, with a length of two bytes.
+		if end := 3 + int(b[1]&0x7f) + int(b[2])<<7; end <= len(b) {
+			m.tag, m.bytes, m.rest = uint64(b[0]), b[3:end], b[end:]
+			return true
+		}
+	}
 	number, kind, n := protowire.ConsumeTag(b)
 	if n > 0 {
 		m.tag, b = protowire.EncodeTag(number, kind), b[n:]

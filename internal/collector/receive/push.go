@@ -34,12 +34,12 @@ const (
 type push struct {
 	label string
 	Settings
-	replicaLengths uint64
-	origin         origin
-	dialect        dialect
-	inflated       []byte // the request, which series may alias
-	arena          []byte // the labels of protocols other than remote write 1.0
-	refusals       refusals
+	wanted   nameFilter // the producer label and the replica labels
+	origin   origin
+	dialect  dialect
+	inflated []byte // the request, which series may alias
+	arena    []byte // the labels of protocols other than remote write 1.0
+	refusals refusals
 
 	samples batch.Samples // the columns only
 	amounts
@@ -75,7 +75,9 @@ func newPush() *push { return &push{} }
 func (p *push) reset(label string, settings Settings) {
 	p.label = label
 	p.Settings = settings
-	p.replicaLengths = settings.ReplicaLabels.lengths()
+	p.wanted = nameFilter{}
+	p.wanted.add(label)
+	p.wanted.add(settings.ReplicaLabels...)
 	p.parser.drop = settings.ReplicaLabels
 	p.arena = p.arena[:0]
 	p.refusals = refusals{}
@@ -129,20 +131,21 @@ func (p *push) addHistogram(owner []byte, t int64, h *histogram.Histogram, fh *h
 	return nil
 }
 
-// addSeries gives a series the samples that were added from its index on.
-func (p *push) addSeries(producer, replica []byte, s series, isUp bool) error {
-	s.to = int32(len(p.samples.Times))
-	if s.to == s.from {
-		return nil
-	}
+// addSeries gives a series the samples that were added from an index on. It takes the fields one by one, since copying a new series stalls the processor.
+func (p *push) addSeries(g *piece, wire []byte, hash uint64, from int, about int32, isUp bool) error {
 	if p.series++; p.series > maxSeries || len(p.pieces) > maxProducers {
 		return errTooLarge
 	}
-	g := p.pieceOf(producer, replica)
-	g.series = append(g.series, s)
-	g.fingerprint = fold(g.fingerprint, s.hash)
+	g.series = append(g.series, series{})
+	s := &g.series[len(g.series)-1]
+	s.wire = wire
+	s.hash = hash
+	s.from = int32(from)
+	s.to = int32(len(p.samples.Times))
+	s.about = about
+	g.fingerprint = fold(g.fingerprint, hash)
 	if isUp {
-		p.ups = append(p.ups, upSeries{s, g.replica})
+		p.ups = append(p.ups, upSeries{*s, g.replica})
 	}
 	return nil
 }

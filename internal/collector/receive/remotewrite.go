@@ -92,6 +92,12 @@ func (p *push) decodeSeries1(wire []byte) error {
 	producer, replica, skipped := p.skipLabels(wire)
 	labels := wire[:skipped] // It reaches to the end of the last label, which samples normally follow.
 	from := len(p.samples.Times)
+	if rest := wire[skipped:]; isOneSample(rest) {
+		if err := p.decodeSample(rest[2:]); err != nil {
+			return err
+		}
+		return p.addSeries1(producer, replica, labels, from)
+	}
 	var exemplars []exemplar.Exemplar
 	m := message{rest: wire[skipped:]}
 	for m.next() {
@@ -121,26 +127,55 @@ func (p *push) decodeSeries1(wire []byte) error {
 		return m.err
 	}
 	p.addExemplars(replica, labels, exemplars)
-	return p.addSeries(producer, replica, series{wire: labels, hash: maphash.Bytes(seed, labels), from: int32(from)}, isUp(labels))
+	return p.addSeries1(producer, replica, labels, from)
+}
+
+// isOneSample holds for what follows the labels of nearly every series.
+func isOneSample(fields []byte) bool {
+	return len(fields) >= 2 && fields[0] == byte(seriesSample) && fields[1] < 0x80 && int(fields[1]) == len(fields)-2
+}
+
+func (p *push) addSeries1(producer, replica, labels []byte, from int) error {
+	if from == len(p.samples.Times) {
+		return nil
+	}
+	return p.addSeries(p.pieceOf(producer, replica), labels, maphash.Bytes(seed, labels), from, 0, isUp(labels))
 }
 
 // skipLabels passes over the labels at the start of a series that have a short name and then a short value.
 // Nearly all do, and there are a million a second.
 func (p *push) skipLabels(wire []byte) (producer, replica []byte, length int) {
-	for rest := wire; len(rest) > 4 && rest[0] == byte(seriesLabel) && rest[2] == byte(labelName); rest = wire[length:] {
-		end, nameEnd := 2+int(rest[1]), 4+int(rest[3])
-		if rest[1] >= 0x80 || end > len(rest) || nameEnd+2 >= end || rest[nameEnd] != byte(labelValue) || nameEnd+2+int(rest[nameEnd+1]) != end {
+	const tags, tagsMask = uint32(seriesLabel | labelName<<16), 0x00_ff_80_ff // The mask also has the bit of a long length.
+	for length+4 < len(wire) {
+		head := binary.LittleEndian.Uint32(wire[length : length+4])
+		end, nameEnd := length+2+int(head>>8&0xff), length+4+int(head>>24)
+		if head&tagsMask != tags || end > len(wire) || nameEnd+2 >= end || wire[nameEnd] != byte(labelValue) || nameEnd+2+int(wire[nameEnd+1]) != end {
 			break
 		}
-		if name := rest[4:nameEnd]; string(name) == p.label {
-			producer = rest[nameEnd+2 : end]
-		} else if p.replicaLengths>>(len(name)&63)&1 != 0 && p.ReplicaLabels.has(name) {
-			replica = rest[nameEnd+2 : end]
+		if p.wanted.mayHave(wire[length+4], int(head>>24)) {
+			if name := wire[length+4 : nameEnd]; string(name) == p.label {
+				producer = wire[nameEnd+2 : end]
+			} else if p.ReplicaLabels.has(name) {
+				replica = wire[nameEnd+2 : end]
+			}
 		}
-		length += end
+		length = end
 	}
 	return producer, replica, length
 }
+
+// A nameFilter passes over nearly every label that is not wanted, by its first byte and its length.
+type nameFilter [32]uint64
+
+func (f *nameFilter) add(names ...string) {
+	for _, name := range names {
+		if name != "" {
+			f[name[0]%32] |= 1 << (len(name) & 63)
+		}
+	}
+}
+
+func (f *nameFilter) mayHave(first byte, length int) bool { return f[first%32]>>(length&63)&1 != 0 }
 
 func (p *push) decodeSample(wire []byte) error {
 	if len(wire) > 10 && wire[0] == byte(sampleValue) && wire[9] == byte(sampleTime) { // Nearly always.

@@ -143,11 +143,12 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	if err := d.unpack(packed); err != nil {
 		return err
 	}
-	s := series{wire: packed, from: int32(len(p.samples.Times))}
+	from := len(p.samples.Times)
+	var hash uint64
 	var producer, replica, metric string
 	for i := 0; i < len(d.refs); i += 2 {
 		name, value := d.refs[i], d.refs[i+1]
-		s.hash = fold(s.hash, fold(d.traits[name].hash, d.traits[value].hash))
+		hash = fold(hash, fold(d.traits[name].hash, d.traits[value].hash))
 		d.labelBytes += leastLabelBytes + len(d.symbols[name]) + len(d.symbols[value])
 		role, text := d.traits[name].role, d.symbols[value]
 		if role == 0 || text == "" {
@@ -186,15 +187,15 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	if len(exemplars) > 0 {
 		p.addExemplars([]byte(replica), d.writeOut(packed), exemplars)
 	}
-	if m.err != nil || len(p.samples.Times) == int(s.from) {
+	if m.err != nil || len(p.samples.Times) == from {
 		return m.err
 	}
 	if int(max(meta.HelpRef, meta.UnitRef)) >= len(d.symbols) {
 		return errBadSymbol
 	}
-	s.about = d.number(metadataRefs{meta.Type, meta.HelpRef, meta.UnitRef})
-	s.hash = fold(fold(s.hash+uint64(meta.Type), d.traits[meta.HelpRef].hash), d.traits[meta.UnitRef].hash)
-	return p.addSeries([]byte(producer), []byte(replica), s, metric == "up")
+	about := d.number(metadataRefs{meta.Type, meta.HelpRef, meta.UnitRef})
+	hash = fold(fold(hash+uint64(meta.Type), d.traits[meta.HelpRef].hash), d.traits[meta.UnitRef].hash)
+	return p.addSeries(p.pieceOf([]byte(producer), []byte(replica)), packed, hash, from, about, metric == "up")
 }
 
 type metadataRefs struct {

@@ -29,14 +29,6 @@ func (r ReplicaLabels) has(name []byte) bool {
 	return slices.ContainsFunc(r, func(label string) bool { return label == string(name) })
 }
 
-// lengths has a bit for the length of each, by which nearly every other label is passed over at once.
-func (r ReplicaLabels) lengths() (bits uint64) {
-	for _, name := range r {
-		bits |= 1 << (len(name) & 63)
-	}
-	return bits
-}
-
 // valueIn returns that of the last replica label in a set, as the decoders of remote write do.
 func (r ReplicaLabels) valueIn(set labels.Labels) (value []byte) {
 	set.Range(func(l labels.Label) {
