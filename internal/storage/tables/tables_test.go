@@ -106,6 +106,8 @@ func TestWithoutTimeOnlyLearnedViewsAreShed(t *testing.T) {
 	rule, learned := panel(`sum(x)`), panel(`count(x)`)
 	rule.Urgent, learned.Learned = true, true
 	f := newFleet(t, rule, panel(`avg by (n) (x)`), learned)
+	f.tables().LetWorkTake(time.Microsecond)
+	f.tables().ReviewAsIf(10 * time.Microsecond)
 	f.tables().Tend(false, 1e-12)
 	for range 3 {
 		f.scrape()
