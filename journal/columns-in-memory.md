@@ -29,7 +29,13 @@ already says which summaries a late sample spoils also says which pages to drop.
 The plain plan went from 625 to 366 µs, and the wide one from 877 to 722, the second pair of runs under more load. The wide plan keeps 68 KB a host, since
 functions such as `avg_over_time` and `predict_linear` need every sample.
 
-## A wrong turn
+## Wrong turns
 
 The first version never noted which column a series had been given. Every read failed, the job fell back on the raw store as it should, and the fuzz test
 passed with no columns at all. The test now also demands that some are kept.
+
+A page first lost its values as soon as one job had not read it. But a large plan's step is several jobs, and the first would drop what the second was about to read.
+Waiting two steps, with the folded pages of [the-cost-of-a-step](the-cost-of-a-step.md), took the plain plan from 32 to 38 KB a host. That is 1.5 GB for the whole fleet.
+
+We expected pages of 60 s to take less memory than pages of 90 s. They took the same (38.0 KB against 37.7, and 74 against 72 in the wide plan), since there are more of them.
+The times, side by side, were 230 µs against 239, and 542 against 481.

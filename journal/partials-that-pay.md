@@ -127,3 +127,9 @@ With partials, three fifths or more of the CPU for summaries is not computing at
 
 `/metrics` counts, for each shard, `vouch_shard_partials_taken_total`, `vouch_shard_partials_rejected_total` and `vouch_shard_partials_repaired_total`.
 Partials that lack their view list are only counted as repaired.
+
+## Since the servers keep columns in memory
+
+[Columns](columns-in-memory.md) took away most of what partials saved. In one run of the benchmark, computing took 129 µs with partials and 224 without, applying took 25 µs more,
+and the batches were 1.96 times as large. So partials save about 70 µs a host and step, or 0.2 cores for 40,000 hosts, and the 38 KB a host that columns take. The collector spends 500 µs.
+They pay where the servers are short of memory or cores, and not where the network or the log's disk is the limit.

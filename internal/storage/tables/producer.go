@@ -270,6 +270,10 @@ func (t *Tables) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 	if s.lineage == nil {
 		t.found(s, false)
 	}
+	if old != nil && old.lineage != s.lineage && old.lineage.mu.TryLock() { // If it is in use, the sweep frees them.
+		t.dropColumns(&old.lineage.columns, batch.Forever)
+		old.lineage.mu.Unlock()
+	}
 	s.lineage.latest.Store(s)
 	p.series = s
 	return s, nil
