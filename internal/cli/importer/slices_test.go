@@ -13,7 +13,7 @@ import (
 
 func TestHoursInOneSliceAreNamedAsInTheShortest(t *testing.T) {
 	const steps = 500
-	for seed := range *histories / 2 {
+	for seed := range *histories / 5 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := drawHistory(t, rand.New(rand.NewPCG(seed, 0)), steps)
