@@ -25,6 +25,9 @@ func TestAHeldBatchIsAcknowledgedWithoutASecondTripThroughTheLog(t *testing.T) {
 		return err == nil && verdicts[0].Outcome == batch.Held
 	})
 	nodes[1].stop()
+	for _, n := range nodes[1:] { // A member of the log outlives its store.
+		n.cfg.Log.Close()
+	}
 	if verdicts, err := nodes[0].store.Load().Submit(t.Context(), encoded); err != nil || verdicts[0].Outcome != batch.Saved {
 		t.Errorf("sent again, it gets %+v, %v", verdicts, err)
 	}
