@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A splitTarget has 100 series, which come in ten pieces.
@@ -123,7 +122,9 @@ func TestAPairWhoseFirstScrapeStallsLosesNoValue(t *testing.T) {
 }
 
 func TestAValueThatBothReplicasSendLateBesideANewSeriesIsShown(t *testing.T) {
-	testkit.KnownIssue(t, "a-stalled-queue-passes-for-new-labels", valuesLostByPair(t, 261, 1100))
+	if err := errors.Join(valuesLostByPair(t, 261, 1100), valuesLostByPair(t, 743, 100)); err != nil {
+		t.Error(err)
+	}
 }
 
 func valuesLostByPair(t *testing.T, seed uint64, series int) (symptom error) {

@@ -33,7 +33,7 @@ func (r *round) decideMarker(q queued) (due int64) {
 	if own == none || own == silent { // It may be in another piece of the lane's scrape.
 		due = q.arrived + turnWait
 	}
-	if own == none && r.mayBeInFirstScrape(q) {
+	if own == none && r.mayBeInFirstScrape(q) || r.mayBeStalled(q, own) {
 		due = max(due, q.t+guessedInterval)
 	}
 	if r.source.Sender(q.lane).Claimed {
@@ -70,6 +70,19 @@ func (r *round) mayBeInFirstScrape(q queued) bool {
 	own := r.group.writer(q.lane)
 	replaced := func(other track) bool { return other.first < q.t && r.showsMore(q, other.lane) }
 	return r.source.Sender(q.lane).Replica && (own == nil || own.first >= q.t) && !slices.ContainsFunc(r.columns[q.column].tracks, replaced)
+}
+
+// mayBeStalled reports whether a series that a replica has not ended is overdue in that one, or else in all others that have had it.
+// A queue has then as likely stalled as its labels changed, and a marker would keep its value out for good.
+func (r *round) mayBeStalled(q queued, own state) bool {
+	if !r.source.Sender(q.lane).Replica {
+		return false
+	}
+	isHeard := func(other track) bool {
+		state, _ := r.stateAt(other.lane, q.column, q.t)
+		return other.lane != q.lane && (state != silent || !r.source.Sender(other.lane).Replica)
+	}
+	return own == silent || own == none && !slices.ContainsFunc(r.columns[q.column].tracks, isHeard)
 }
 
 // isTakenOver reports whether a rival has had its first value of a series between a marker and a time.
