@@ -177,7 +177,11 @@ func (s *queuedShard) checkUnshown(t *testing.T, p *published, sample *queuedSam
 // TestQueuesThatStall holds every position to the promises, for senders that split each scrape and lose nothing. A second
 // replica of the shard restarts now and then, takes no shortcut for steady series, and must publish the same bytes.
 func TestQueuesThatStall(t *testing.T) {
+	seeds := []uint64{261, 1069} // They once failed.
 	for seed := range uint64(*queueSeeds) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 0))

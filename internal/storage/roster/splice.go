@@ -205,7 +205,7 @@ func (r *Roster) offer(in *intake, refuse func(*Sample, error)) {
 	r.kept = kept
 	p.Changed = p.Changed || p.namesUnsealed()
 	for i := 0; i < len(kept) && !p.Changed; i++ {
-		p.Changed = p.splice.Unsealed(kept[i].Series) != batch.Forever
+		p.Changed = p.splice.MayBeUnsealed(kept[i].Series)
 	}
 }
 

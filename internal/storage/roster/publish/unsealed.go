@@ -38,3 +38,11 @@ func (s *Splice) Unsealed(i int32) int64 {
 	}
 	return batch.Forever
 }
+
+// MayBeUnsealed reports whether Unsealed has a time for a column, or may once the lanes have taken what was offered.
+// A waiting value may be the very one that shows its lane's interval.
+func (s *Splice) MayBeUnsealed(i int32) bool {
+	isUntimed := func(w wait) bool { return !w.marker && !w.holds && s.source.Standing(w.lane, i).Interval == 0 }
+	c := &s.columns[i]
+	return s.Unsealed(i) != batch.Forever || c.group.interval() == 0 && slices.ContainsFunc(c.waiting, isUntimed)
+}
