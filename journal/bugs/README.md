@@ -423,6 +423,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [A kubelet's lost sample can be clean among other faults (open)](a-dated-loss-among-other-faults.md)
 - [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
+- [A relabelled target's dated series count twice until its up comes (open)](relabelled-dated-series-before-their-up.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)

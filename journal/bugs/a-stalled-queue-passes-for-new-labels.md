@@ -7,7 +7,12 @@ The late value is then missing from the default view for good. Its time is named
 
 **Cause.** The splice takes the new series for the old one under new labels, and publishes a stale marker at the time of that scrape. A published sample is never replaced.
 
-**Fix.** A series that a replica's first scrape lacks, with nothing in its place, is now waited for a minute, and named meanwhile. That mended the eight. The ninth is open.
+**Fix.** A series that a replica's first scrape lacks, with nothing in its place, is now waited for a minute, and named meanwhile. That mended the eight. The ninth took the same wait for a series that is overdue in the replica, or that it has never sent and that is overdue in all the others. A stall of over a minute is open.
 Writing no marker if the target's `up` had that scrape mended none of the nine. Dating the marker a millisecond sooner let the value in, but left it unnamed while it waited, which is worse.
 
-**Test.** `TestAValueThatBothReplicasSendLateBesideANewSeriesIsShown`, which is expected to fail.
+**Test.** `TestAValueThatBothReplicasSendLateBesideANewSeriesIsShown`. None has a longer stall.
+
+**What more seeds found.** Two of 1,600 then failed.
+
+- In 1069 clean answers lacked a replica's second value, which came late and waited for the other replica. That value is what shows the interval, so it passed for no turn when it was offered, and the verdict was not worked out again. It now is.
+- In 743 a new series of the pair's second scrape is still waiting when both replicas have had it acknowledged. The producer is named as absent then, and the value is published later. That is left.
