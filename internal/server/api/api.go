@@ -7,7 +7,6 @@ import (
 	"context"
 	"net/http"
 	"net/http/pprof"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,7 +17,6 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
-	"vouch/internal/sched/admission"
 	"vouch/internal/server/web"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/remoteraw"
@@ -74,7 +72,6 @@ type Config struct {
 type API struct {
 	Config
 	http.Handler
-	ramp         *admission.Ramp
 	metrics      metrics
 	scrapeErrors scrapeErrors
 	peers        http.RoundTripper
@@ -84,7 +81,7 @@ type API struct {
 func New(cfg Config) *API {
 	outgoing.resize(int(min(cmp.Or(cfg.ReplyBytes, outboxBytes), outboxBytes)))
 	mux := http.NewServeMux()
-	a := &API{Config: cfg, ramp: admission.NewRamp(runtime.GOMAXPROCS(0)), metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
+	a := &API{Config: cfg, metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
 	a.Handler = guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), mux, a.forOwnCluster(mux))
 	for path, h := range map[string]http.HandlerFunc{
 		"query":               a.queries(instantGrid),

@@ -10,7 +10,6 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
-	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -22,9 +21,6 @@ var replies = sync.Pool{New: func() any { return new([]byte) }}
 func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		began, c := time.Now(), &call{w: w, r: r}
-		if access.IsFirstQuery(r) {
-			defer a.ramp.Enter(r.Context())()
-		}
 		early := !a.Node.Ready()
 		req, timeout, err := a.readQuery(c, grid)
 		if err != nil {

@@ -51,7 +51,6 @@ type connection struct {
 	// parsing is set from the arrival of an anonymous connection's bytes until more are asked for.
 	parsing atomic.Bool
 	writing atomic.Bool // during a write, which lasts as long as the client likes
-	queried atomic.Bool // see IsFirstQuery
 	head    head
 
 	place    *list.Element // in anonymous or idle, or nil

@@ -16,12 +16,6 @@ const drain = 3 * time.Second
 
 type connectionKey struct{}
 
-// IsFirstQuery notes that a request is a query, and reports whether its connection has had none before.
-func IsFirstQuery(r *http.Request) bool {
-	c, _ := r.Context().Value(connectionKey{}).(*connection)
-	return c != nil && !c.queried.Swap(true)
-}
-
 // Serve answers on a listener from Listen until ctx ends. Clients that then get no reply ask again.
 // The handler must come from Guard, or every connection stays anonymous.
 func (p Port) Serve(ctx context.Context, handler http.Handler, listener net.Listener, log *slog.Logger) error {
