@@ -64,6 +64,9 @@ After an outage, and under an overload, thousands of senders are neither silent 
    An absence of all of a producer's series needs no matching either.
 3. **A cut that trails has a shared scope of its own.** Any read before the last turn used to count every member from nothing. That was rare until queries began to cut where repairs have got to. It was not measured alone.
 
+A refresh's first viewer still pays for each change among its hosts, and for reading the revised steps again. With the 2,000 slow hosts that went from 19,920 µs to 8,420, against 92 in calm and 149 with them dark.
+With 2,000 that send a backlog it stayed as it was, at 26,080 and 28,660 µs. Those are single runs on a busy machine, and include repairs, which readers then still made.
+
 We did not share the counts of coverage between aggregations. The whole fleet has about ten million pairs of an aggregation and a host. With a third of the hosts changing every 15 s, following them takes a third of a core, which is reckoned and not measured.
 Repairing the summaries of the same pairs takes several times that.
 

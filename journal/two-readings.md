@@ -138,3 +138,5 @@ A run in between started all 19 at once, and ran out of ports. Twelve failed: ei
 `BenchmarkRules/dark` has no late samples. In the judge's `bad-day.yaml` one region is dark while another limps, and second readings took 34% of the servers. Two thirds of that was for rechecks:
 each late sample had its rules evaluated again over all the steps since, in both readings. But the second can only take a correction back. It is now taken only for the steps at which the first contradicts a decision.
 After a long round, revisions also gather for up to 20 s in place of 5, and patching a series uses its buffer again.
+Rechecks then took under 1% in three runs of a saturated cluster, against 12% in one without this. Another without it had 1.2%, since [a server that is behind](admission.md) slows them too.
+The second readings of the decisions themselves still take 11 to 20% while a region is dark: each step reads 20 minutes of every missing series again.

@@ -51,7 +51,7 @@ func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 		kind = admission.FirstLoad
 	}
 	rank := open.ask(a.now)
-	if kind == admission.FirstLoad && (a.variant == nil || !a.planned(a.variant)) {
+	if kind == admission.FirstLoad && (a.variant == nil || a.adHoc || !a.planned(a.variant)) {
 		rank += afterAllPlanned
 	}
 	return a.enterAs(ctx, kind, rank)

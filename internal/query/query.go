@@ -122,6 +122,9 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	a, err := e.attemptUntilServed(ctx, req)
 	c := &a.answer.Certificate
+	if errors.Is(err, errLate) { // Repairs need the cores more than exact queries do.
+		e.cfg.Gate.NoteBehind()
+	}
 	if refused, ok := errors.AsType[*refusal.Error](err); ok {
 		c.Refused = refused.Reason
 		if advice := c.Advice(); advice != "" && refused.Reason == refusal.Incomplete {

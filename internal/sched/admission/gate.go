@@ -200,6 +200,9 @@ func (l *line) isRefusing() bool { return time.Since(l.refusedAt) < lately }
 
 // NoteBehind says that the logs or the summaries are not keeping up. It must be repeated for as long as that lasts.
 func (g *Gate) NoteBehind() {
+	if g == nil {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.behindAt = time.Now()

@@ -106,6 +106,9 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 	}
 	arrived := time.Now()
 	t := newWaiter(class, firstTime, samples, arrived, s.Wait)
+	if t.lane == firstTimers && t.costly() && s.isOverloaded() { // Once it ran, nothing could make it give way.
+		return nil, refusal.New(refusal.Overloaded, "this server is behind, and this new query would read about %d raw samples; retry shortly, or narrow it", samples)
+	}
 
 	b.mu.Lock()
 	s.arrive(t)
@@ -140,7 +143,7 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 	began := time.Now()
 	return sync.OnceFunc(func() {
 		giveWay := t.lane == recurring && s.Backfilling != nil && s.Backfilling()
-		overloaded := t.lane != alerts && s.Overloaded != nil && s.Overloaded()
+		overloaded := t.lane != alerts && s.isOverloaded()
 		took := time.Since(began)
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -159,6 +162,8 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 		s.finish(t)
 	}), nil
 }
+
+func (c *Config) isOverloaded() bool { return c.Overloaded != nil && c.Overloaded() }
 
 func (s *scheduler) noTurnSoon() error {
 	return refusal.New(refusal.Overloaded,

@@ -322,3 +322,16 @@ func TestAQueryIsNotStartedTooLateToFinish(t *testing.T) {
 		r.wg.Wait()
 	})
 }
+
+func TestAnOverloadRefusesOnlyTheCostlyAndNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Config{Overloaded: func() bool { return true }})
+		for _, q := range []request{{"costly and new", Person, true, costly}, {"new", Person, true, small}, {"costly", Person, false, costly}, {"alert", Alert, true, costly}} {
+			r.send(t, q)
+			r.wg.Wait()
+		}
+		if len(r.refused) != 1 || r.refused["costly and new"] != 1 {
+			t.Errorf("these were refused: %v", r.refused)
+		}
+	})
+}
