@@ -76,3 +76,19 @@ In `BenchmarkAdmit`, 225 series take 250 ns a sample whole, and 380 in 50 pieces
 - **The verdict on a pair that lacks something was 48% of a server,** in another run at a load of 100 that fell behind. Series that have fared alike are now judged once.
   That took `BenchmarkAdmitStalledPair` from 15.4 to 10.3 µs a sample, which is still 25 times a calm pair. Keeping the lead with a replica that has published the same turn saved 13% of its allocations, and was left out: one stuck queue would then be slow for good.
 - **`lacksView` was quadratic** when one replica supplied a part of the other's scrape. Series with the same tracks now share its answer.
+
+## The judge's verdicts
+
+These are all the runs of `fleet.yaml --scale 0.05 --declare --senders 1000 --pairs --ruler`, in order. The build changed between them, and has others' work too. "Frozen" is with the gateway stopped for 20 s.
+
+| run | outcome |
+| --- | --- |
+| before | One wrong answer. 4.73 cores and 5,033 MiB. |
+| frozen, at a load of 100 | It collapsed: 24% saved, 81 pages lost, nothing wrong. |
+| frozen, at 9e3a78ea | It passed. |
+| one more | The machine's disk filled. |
+| at a load of 100, with `GOMAXPROCS=4` | It fell behind, and was stopped. |
+| at 72280170 | It passed. 1.85 cores and 3,815 MiB. |
+| frozen, at 557d71b5 | It passed, but 60 dashboards failed while it caught up. 3.98 cores, 16 for about 20 s, and 7,110 MiB. |
+
+So pairs need several times their usual cores to get over a stall. That they do so without spare cores has not been shown.
