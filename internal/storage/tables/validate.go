@@ -90,7 +90,7 @@ func (s *validator) sort(tb *table, extents []extent, from, to int64, sound []ex
 	next := from
 	for extents := range stretches(overlapping(extents, from, to)) {
 		g := tb.steps(max(from, extents[0].Grid.Start), min(to, extents[len(extents)-1].Grid.End))
-		changes, known := s.changesSince(extents[0].position, g.End, fedBy)
+		changes, known := s.changesSince(extents[0].position, g.End-tb.view.Def.Lag, fedBy)
 		if !known || g.Start > g.End || s.deleted(tb, g, min(extents[0].position, s.position)) {
 			continue
 		}

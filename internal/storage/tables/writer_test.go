@@ -132,3 +132,14 @@ func TestAReplicaThatCopiesComputesNothingEvenAfterAGapInTheStream(t *testing.T)
 		t.Errorf("it has served %d, with %+v", other.tables().Served(), c)
 	}
 }
+
+// A replica that copies has no rounds to bring its extents past such samples, and the writer has no repair to send it.
+func TestSamplesOnBothSidesOfAnOffsetWindowLeaveItsStepAlone(t *testing.T) {
+	const expr = `sum(sum_over_time(x[15s] offset 45s))`
+	f := newFleet(t, panel(expr))
+	f.pushLate(1, 7*step+1000)
+	f.pushLate(1, 2*step+1000)
+	if x := read(t, f.tables(), expr, f.Now()-step, f.Shards[0].Position()); !x.Whole() {
+		t.Errorf("the read got %+v", x)
+	}
+}
