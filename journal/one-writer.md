@@ -66,6 +66,8 @@ So the next gain is in having a host's backlog arrive within one round. For a ba
 
 - A strict order of classes would have made a calm round wait behind every new step. Brief tasks go first, and repairs keep one core. At first the cores that late steps borrowed counted against that one.
 - Go shares a busy core by turns of 10 ms, so a task that yields every millisecond gets a tenth of what one gets that never does. A turn now lasts as long as the task had to stand back. We have not measured that by itself.
+- Once readers stopped computing, two old imprecisions became stalls. A replica that had just fetched a checkpoint was sent extents from before it, and stayed unready until the writer next tidied them.
+  And samples on both sides of an offset window made its step look stale on the replicas that copy, while the writer had nothing to repair.
 - The 2 s first counted only the pauses, and on saturated servers some dashboards took 14 s.
 - The simulation drew its summaries' schedule from the same random numbers as its faults, so any change here made every seed another story. They are now apart, and `tools/sim/testdata/skips.zip` keeps the old stories.
   That file is needed because 6 of 300 fresh seeds failed before this change too, on who is named or withheld. Once they pass, only the seeds that tests name need it.

@@ -104,10 +104,17 @@ func (t *Tables) Reply(dst, request []byte) ([]byte, error) {
 func (t *Tables) answer(asked want, kind Kind) (tableState, []extent) {
 	tb, clock := asked.table, t.clock()
 	t.mu.RLock()
-	extents := appendWithin(nil, overlapping(tb.extents, asked.from, asked.to), asked.from, asked.to)
+	extents := tb.extents
 	unable := tb.restUntil > clock || t.cutOff(tb, tb.steps(asked.from, asked.to))
 	state, filled := tableState(bit(tb.shed)), !tb.behind
 	t.mu.RUnlock()
+	// They go as of the newest position, since the other replica's change log may begin after the one that they have.
+	s := validator{Tables: t, position: t.now.Load().position}
+	sound, needs, err := s.sort(tb, extents, asked.from, asked.to, nil, nil)
+	if err != nil {
+		return refused, nil
+	}
+	extents = withStale(sound, needs)
 	switch {
 	case t.Copying():
 	case unable || filled && t.unfed(tb):
