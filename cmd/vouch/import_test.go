@@ -19,7 +19,7 @@ import (
 )
 
 func TestAnImportBeginsAgainIfItsBookmarkWouldLeaveSamplesOut(t *testing.T) {
-	const samples = 60
+	const samples = 600 // They take several requests.
 	dir := t.TempDir()
 	db, err := tsdb.Open(dir, nil, nil, tsdb.DefaultOptions(), nil)
 	if err != nil {
@@ -71,6 +71,6 @@ func TestAnImportBeginsAgainIfItsBookmarkWouldLeaveSamplesOut(t *testing.T) {
 			}
 		})
 	}
-	f("the retention is raised", `"retention": "100m"`, `"retention": "1d"`, false)
+	f("the retention is raised", `"retention": "1000m"`, `"retention": "1d"`, false)
 	f("the cluster is another", `"history": "a"`, `"history": "b"`, true)
 }
