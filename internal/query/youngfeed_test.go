@@ -120,3 +120,21 @@ func TestAPushgatewayWhoseUpHasNeverComeEndsLikeASenderWithoutOne(t *testing.T) 
 	s := twins(t, []stint{other, values, marker, reached, failed}, []stint{other, values, marker})
 	s.wantNamed(`sum(x)`, 62, false)
 }
+
+func TestAJobThatReportsAndEndsAtOnceHoldsUpNoAnswer(t *testing.T) {
+	s := newScene(t)
+	s.senders["b"] = &sender{series: "x{instance='b'} 1", every: 1}
+	s.until(30)
+	b := batch.Batch{Producer: "job", Kind: batch.Push}
+	for _, series := range querytest.Series(t, fromStart(30)-137, 1, "x{instance='job'} 1 stale") {
+		b.Samples.Add(series.Metric, series.Floats, nil)
+	}
+	s.Send(&b)
+	s.until(33)
+	a, err := s.Ask(`sum(count_over_time(x[1m]))`, querytest.At(s.Now()))
+	if err != nil {
+		t.Fatal(err)
+	} else if behind := s.Now() - int64(a.Certificate.Watermark*1000); behind > 2000 {
+		t.Errorf("the answer is %d ms behind", behind)
+	}
+}

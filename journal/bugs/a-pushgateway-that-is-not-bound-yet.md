@@ -7,6 +7,7 @@
 **Not tried.** Binding as soon as a first scrape is short of its count. Every new target is that for a moment, so each would show its turns to all servers.
 
 **Fix.** A lane's stale markers also wait while it may yet be bound: in its first 15 s, and each for no longer than a sample may be overdue. One timestamp binds on whole seconds too, if the target states a count.
+A marker within 100 ms of its series' first sample does not wait. At first it did, and jobs that report once and end kept every answer 10 s behind.
 A value that comes in one request with its marker is offered for binding, and so is a first scrape that is shown only after the second.
 
 The wait first began whenever the lane became live. A sender whose series all keep ending and resuming then never ended any.

@@ -183,6 +183,10 @@ func (v *review) awaitBinding(s *series) bool {
 	if !s.has(stale) || !s.remoteWritten() || !v.isRelayed() || v.scrapes.IsBound() {
 		return false
 	}
+	const shortestInterval = 100
+	if s.first < s.last && s.last-s.first < shortestInterval { // No scraper is so quick, so a job has ended its own report.
+		return false
+	}
 	cameWithItsValue := s.added == uint32(v.Position) && s.first < s.last
 	if v.state != Live && !cameWithItsValue {
 		return false
