@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
@@ -126,7 +127,7 @@ func TestAJobThatReportsAndEndsAtOnceHoldsUpNoAnswer(t *testing.T) {
 	s.senders["b"] = &sender{series: "x{instance='b'} 1", every: 1}
 	s.until(30)
 	b := batch.Batch{Producer: "job", Kind: batch.Push}
-	for _, series := range querytest.Series(t, fromStart(30)-137, 1, "x{instance='job'} 1 stale") {
+	for _, series := range querytest.Series(t, fromStart(30)-137, time.Millisecond, "x{instance='job'} 1 stale") {
 		b.Samples.Add(series.Metric, series.Floats, nil)
 	}
 	s.Send(&b)
