@@ -1,6 +1,6 @@
 # A second reading of the checks and limits that changed as the last known wrong answers were closed
 
-A fault test may be replaced only by one as strict, and a limit needs two worlds that send the same bytes. Somebody who wrote none of the changes read those from `4a27b312` to `02048c1c` for both.
+A fault test may be replaced only by one as strict, and a limit needs two worlds that send the same bytes. Somebody who wrote none of the changes read those from `4a27b312` to `59c39393` for both.
 A finding comes from reading unless it says that something was run. No test had to be restored.
 
 ## A limit that its twin did not cover
@@ -18,7 +18,7 @@ The same samples were already a conflict under the name `localhost`, so a clean 
 | [targets that date their samples](bugs/a-pushed-target-with-its-own-timestamps-is-named.md) | The twins hold. Run with clocks up to 45 s behind, no sample came after a clean answer. But a healthy kubelet that is 20 s behind was named in 86% to 100% of answers, at intervals of 30 and 60 s, which the limit does not say. |
 | [a host behind a refused push](bugs/many-senders-pause-absence.md) | The twin holds. The half about a server that takes nobody's samples has only an argument. |
 | [an edge that looks like a copy](bugs/an-edge-that-looks-like-a-copy.md) | The twin holds. Its default loses a true page to avoid a false one, though answers warn. |
-| [a Pushgateway's failure before its `up`](bugs/pushgateway-failure-before-its-up.md) | The twin has none of the Pushgateway's own series. Where only `up` is dropped, the others have arrived, and nothing proves the limit. |
+| [a Pushgateway's failure before its `up`](bugs/pushgateway-failure-before-its-up.md) | The twin has none of the Pushgateway's own series. The limit spoke only of `up`, and now says what the twin shows. |
 | a Pushgateway on whole seconds with no count | The twin holds, until the `up` arrives. |
 | a pair's own `topk`; pushers without `up` at irregular times; hosts that 0.2 imported | No twin. |
 
@@ -37,18 +37,19 @@ Each was pointed out by its author.
 | the kubelet's model | A sample that is lost before its container's first arrival does not count. | A series that was never seen is not promised. |
 | `plan_rollout.txt` | It asks a step later. | The answer just after the rollout is no longer pinned. |
 
-The replacements in `store`, `uplink`, `receive`, `scraper`, `ruler`, `query`, `tables` and the upgrade's scenarios are as strict, or follow a change of design and assert the new behaviour. One of those now lets a push wait 0.3 s after an outage, where none could wait.
+The replacements in `store`, `uplink`, `receive`, `proxy`, `scraper`, `roster`, `ruler`, `query`, `tables` and the upgrade's scenarios are as strict, or follow a change of design and assert the new behaviour. One of those now lets a push wait 0.3 s after an outage, where none could wait.
 
 ## A seeded bug that had become harmless
 
 `shared-cut-too-old` was moved to the lines of [the one writer](one-writer.md). Run once, it was not caught, which could have been the looser oracle's fault.
-It was the patch's: a new cut is never behind the served position, and that made up for it. With that line patched too, the same oracle found 3,309 wrong answers. The other seeded bugs were not run.
+It was the patch's: a new cut is never behind the served position, and that made up for it. With that line patched too, the same oracle found 3,309 wrong answers. `copy-taken-as-current` and `stale-cached-point`, which had also moved, were caught. The other seeded bugs were not run.
 
 ## New samples of the enumeration
 
 On `66988bdc`, the seeds 9401 and 9402 played 13,860 worlds, some of them twice. One had a wrong answer, and five named too much.
 Its simplest form was `replica:ooo,lag=25 replica:ddl,phase=3`, which showed an outdated value. That world passes on `10fd04a5`.
+On `59c39393`, seed 9403 played 12,600. None had a wrong answer, and four named too much. One of those, `pusher:fer beside=3`, names a series that has gone.
 
 ## Not read
 
-The rewritten tests of `sched/turns`, the file of old draws in `tools/sim/testdata`, most of the importer's tests, the changes to the judge and to benchmarks, and the tests that were only added.
+The rewritten tests of `sched/turns` and `sched/spare`, the file of old draws in `tools/sim/testdata`, most of the importer's tests, the changes to the judge and to benchmarks, and the tests that were only added.

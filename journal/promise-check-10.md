@@ -1,9 +1,9 @@
 # The tenth independent check of the promises, as serving was replaced
 
 Somebody who wrote none of the product's code ran the recorder and a second workload, while gathered pieces, columns in memory, a quieter log and [one writer for each summary](one-writer.md) arrived.
-The builds kept changing, so **this check must be repeated after the last fixes.** Other work shared the machine, whose load was mostly between 40 and 160 on 32 cores, so no time here is a benchmark.
+The last runs were on `59c39393` and, after one more small fix, on `aef1d448`. **The check must be repeated after any later fix.** Other work shared the machine, whose load was mostly between 40 and 160 on 32 cores, so no time here is a benchmark.
 
-No run found a wrong value or a lost sample. One fault is new: [a query with an offset waits](#a-query-with-an-offset-waits).
+No run found a wrong value or a lost sample. One fault was new, and is fixed: [a query with an offset waits](#a-query-with-an-offset-waits).
 
 ## The recorder's change
 
@@ -30,6 +30,15 @@ Unless the table says otherwise, there were three founders and three minutes of 
 | 9419 | `32ff19d9` | | 46 | 57,448 | none |
 | 9420 | `557d71b5` | six founders | 36 | 54,877 | none |
 | 9421 | `7afeb859` | a short retention, 320 s | 64 | 48,469 | none |
+| 9422 | `f0bd319e` | a restore | 45 | 109,294 | 2 |
+| 9423 | `6f184c99` | six founders | 36 | 55,569 | none |
+| 9424 | `59c39393` | a restore | 48 | 96,997 | none |
+| 9425 | `59c39393` | a short retention, 320 s | 86 | 47,558 | none |
+| 9426 | `59c39393` | | 55 | 56,007 | none |
+| 9427 | `59c39393` | six founders | 34 | 56,320 | none |
+| 9428 | `59c39393` | four founders | 56 | 55,719 | none |
+| 9429 | `aef1d448` | five founders, 1,100 more declared queries | 36 | 54,199 | none |
+| 9430 | `aef1d448` | | 59 | 54,216 | none |
 
 1. **Still a breach of P86 as it is written:** three times, the earlier of [two episodes in one outage](bugs/two-episodes-in-one-catch-up.md) did not page by itself.
 2. **A limit:** [pushed series whose markers a restore had lost](bugs/a-restore-loses-a-pushed-marker.md) stayed absent (P57).
@@ -60,6 +69,9 @@ With `repair-counts-twice` and `stale-cached-instant` seeded, it reported over 3
 | `bc0ff35f` | 6 | 7 | 3,577 | 1,781 | 0 |
 | `10fd04a5` | 3 | 7 | 2,113 | 2,204 | 0 |
 | `f0bd319e` | 6 | 8 | 2,894 | 1,548 | 0 |
+| `59c39393` | 6 | 5 | 3,223 | 1,884 | 0 |
+| `59c39393` | 3 | 7 | 1,150 | 1,183 | 0 |
+| `aef1d448` | 6 | 4 | 3,208 | 1,694 | 0 |
 
 With the one writer, about half of the repeated cuts are answered from raw samples, where under a tenth were.
 One join failed for a duplicate series. A new pod's sample may have overtaken the old one's marker in another queue, but that was not traced.
@@ -68,4 +80,4 @@ One join failed for a duplicate series. A new pod's sample may have overtaken th
 
 Two runs had one 429 each with no fault near, and both were for `sum(g offset 2m)`. So the viewers were given only that and `sum by (depot) (g)`, both declared, on `524bd518`.
 In 30 s, 18 of about 700 questions with the offset took from 0.3 to 2 s, and none without it did. Without the late samples, which were of another metric, none was slow. No value was wrong.
-The cause was not found.
+Samples after the offset window made its step look out of date, which `3c8eff5a` fixed. On `59c39393`, none of about 1,150 such questions took 0.3 s.
