@@ -39,6 +39,25 @@ Each was pointed out by its author.
 
 The replacements in `store`, `uplink`, `receive`, `proxy`, `scraper`, `roster`, `ruler`, `query`, `tables` and the upgrade's scenarios are as strict, or follow a change of design and assert the new behaviour. One of those now lets a push wait 0.3 s after an outage, where none could wait.
 
+## The simulation's oracle of senders
+
+`tools/sim/oracle/senders.go` became both stricter and looser between `61af7893` and `d8b5a065`. Somebody who had not written it took three of the loosenings out again, and played 700 seeds from 40000000 on. The others were read.
+
+| what had come to pass | verdict |
+| --- | --- |
+| A hidden sample a whole interval after the last shown one, with none shown after it, if the answer ended within 1.55 intervals | **Too loose:** that is a scrape which a clean answer lacks. It is refused again, and no seed needed it. |
+| A hole of 93 s around a hidden sample, while no sender had had two samples of the series | **Too loose,** for the same reason. The oracle goes by the real interval again, and no seed needed it. |
+| A spool's sample is no news if a pushed copy of a later scrape is there | Kept: seed 40000203 needs it. It moves when a silent host may be named or retired, and no check of a value. |
+| A conflict may be named where pushes interleave | Only caution: such an answer is not clean, and its values are checked. |
+| Pushes carry a collector's series on | Sound. Debts and hidden samples are still looked for in each clean answer. |
+
+Twelve of the 700 fail alike before and after. None of them loses an acknowledged sample or has a wrong value.
+Nine name, count or withhold otherwise than the oracle wants. In three (28, 292, 354) a shard marks a series stale at the first turn that it missed, four minutes later, and the oracle knows no cause for that.
+With that marker allowed, two pass. In the third, a sample from a clock that is five minutes behind falls on the marker, and is refused.
+
+Seed 1398 was the oracle's fault. A pushed value 1.2 s before the step supplied that turn, and the host was named. The oracle now lets a pusher that has sent an `up` complete just the steps whose turn it supplies.
+The seed has meant other events since `127be6da`. So it was played on the commit before, where it fails without that change and passes with it.
+
 ## A seeded bug that had become harmless
 
 `shared-cut-too-old` was moved to the lines of [the one writer](one-writer.md). Run once, it was not caught, which could have been the looser oracle's fault.

@@ -74,7 +74,9 @@ With `repair-counts-twice` and `stale-cached-instant` seeded, it reported over 3
 | `aef1d448` | 6 | 4 | 3,208 | 1,694 | 0 |
 
 With the one writer, about half of the repeated cuts are answered from raw samples, where under a tenth were.
-One join failed for a duplicate series. A new pod's sample may have overtaken the old one's marker in another queue, but that was not traced.
+One join failed for a duplicate series. Its reply was not kept, but the workload joins on `instance` with pods that churn, in five queues.
+A new pod's sample that overtakes the old one's marker gives just that error, as in Prometheus: `TestAJoinFailsOnlyWhileANewPodHasOvertakenTheOldOnesMarker`.
+Reading found no path that yields one series twice. A store joins its catalogs by labels, shards share no producer, a reading splits producers by a matcher and its inverse, and summaries fail a check if a series has two values.
 
 ## A query with an offset waits
 

@@ -47,7 +47,7 @@ Two of them show a group that the oracle wants withheld. They were traced, and s
 | seed | what it is |
 | --- | --- |
 | 1551 | Wrong. One pushed scrape made the host untimed, so it counted as complete for a minute, though its collector had shown an interval of 15 s. A series is no longer untimed while another live sender has timed it. `TestOnePushedScrapeCompletesASilentCollectorsHostForOneInterval` has it. |
-| 1398 | The oracle's fault, which is not mended. The one step that is shown has a pushed value 1.2 s old, at an interval of 5 s, and the steps on both sides are withheld. The pusher had sent an `up` with timestamps of its own, so it is a scraper for the cluster and not for the oracle. |
+| 1398 | The oracle's fault, [since mended](changed-checks-8.md#the-simulations-oracle-of-senders). The one step that is shown has a pushed value 1.2 s old, at an interval of 5 s, and the steps on both sides are withheld. The pusher had sent an `up` with timestamps of its own, so it is a scraper for the cluster and not for the oracle. |
 | 92, without its skips | Wrong, and clean. A collector was cut off after its first scrape, and somebody pushed 45 s later. Any time under a minute after a first sample passed for the step between two senders. A collector's silence now does so only if another's interval allows it. `TestAPushDoesNotMakeGoodTheSilenceAfterACollectorsFirstScrape` has it. The seed now stops later, at 5 s that stay named as a conflict once the spool has come. |
 
 The five seeds that had been dropped are back. One passes. The other four end at a limit, and each must end with just that symptom.

@@ -127,6 +127,16 @@ func wantTwins(t *testing.T, a, b *agentWorld) {
 	}
 }
 
+// wantTwinsUntilAPage demands that two worlds have sent the same so far, and that only the second pages in the next minute.
+func wantTwinsUntilAPage(t *testing.T, healthy, death *agentWorld, page string) {
+	t.Helper()
+	wantTwins(t, healthy, death)
+	healthy.pass(60)
+	death.pass(60)
+	healthy.wantPages(t)
+	death.wantPages(t, page)
+}
+
 // wantPages gives a ruler what the world has sent so far.
 func (w *agentWorld) wantPages(t *testing.T, want ...string) {
 	sent, until := w.sent, w.second
@@ -187,12 +197,7 @@ func TestAnAgentThatDiesSendsWhatOneThatRemovesItsTargetDoesUntilTheMarkers(t *t
 	death.pass(230)
 	dying.powered = false
 	death.pass(76)
-	wantTwins(t, &removal, &death)
-
-	removal.pass(60)
-	death.pass(60)
-	removal.wantPages(t)
-	death.wantPages(t, "firing Down h at 320")
+	wantTwinsUntilAPage(t, &removal, &death, "firing Down h at 320")
 }
 
 func TestAnAgentThatDiesAfterOneScrapeSendsWhatASlowOneDoes(t *testing.T) {
@@ -205,12 +210,7 @@ func TestAnAgentThatDiesAfterOneScrapeSendsWhatASlowOneDoes(t *testing.T) {
 	death.pass(10)
 	dying.powered = false
 	death.pass(290)
-	wantTwins(t, &slow, &death)
-
-	slow.pass(60)
-	death.pass(60)
-	slow.wantPages(t)
-	death.wantPages(t, "firing Down h at 315")
+	wantTwinsUntilAPage(t, &slow, &death, "firing Down h at 315")
 }
 
 // One agent forwards the pushes of another, in order.

@@ -332,7 +332,8 @@ func (v *view) standing(t int64, group labels.Labels, away bool) (complete, miss
 	if slices.ContainsFunc(v.within(group), series.untimed) {
 		rhythm = max(rhythm, firstRhythm+v.limits.Overdue)
 	}
-	return t <= max(v.sealed, v.newest()+rhythm, v.allPushedTo(group)), missing || t > v.surelyComplete()
+	complete = t <= max(v.sealed, v.newest()+rhythm, v.allPushedTo(group)) || v.pushedTurn(group, t)
+	return complete, missing || t > v.surelyComplete()
 }
 
 // surelyComplete is a time up to which the producer has sealed or pushed every series.

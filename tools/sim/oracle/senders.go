@@ -194,7 +194,7 @@ func (c *check) checkShown(v *view) error {
 			}
 			i, shown := search(s.shown, x.t)
 			isScrape := !x.pushed || v.pushesUp()
-			if shown && s.shown[i].unsent || !shown && !(isScrape && s.standsIn(i, x, v.shownInterval(s), c.lastStep())) {
+			if shown && s.shown[i].unsent || !shown && !(isScrape && s.standsIn(i, x, v.interval, c.lastStep())) {
 				return fmt.Errorf("%s at %d is kept, and neither shown nor named", s.labels, x.t)
 			}
 		}
@@ -219,22 +219,11 @@ func (s series) standsIn(i int, x sample, interval, until int64) bool {
 		return next < x.t+interval && !s.shown[i].marker()
 	}
 	before := s.shown[i-1].t
+	if x.t-before >= interval && next-x.t >= interval { // It is a scrape of its own, however soon the answer ends.
+		return false
+	}
 	sameTurn := x.t-before <= interval/2 || next-x.t <= interval/2 && !s.shown[i].marker()
 	return sameTurn || min(next, until)-before <= max(interval*155/100, s.stepBefore(x, interval))
-}
-
-// shownInterval is that of a producer's scrapes, once some sender has had two of a series.
-func (v *view) shownInterval(s series) int64 {
-	var heard []sample
-	for _, x := range s.kept {
-		if x.position > v.position() {
-			continue
-		} else if slices.ContainsFunc(heard, x.sameSender) {
-			return v.interval
-		}
-		heard = append(heard, x)
-	}
-	return firstRhythm
 }
 
 // stepBefore returns the gap before a sample if its sender's clock or turn has moved in that, and no scrape is missing. Otherwise it is 0.

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A sample that is pushed into a collector's series is a stray, which promises nothing. This file has the three exceptions.
+// A sample that is pushed into a collector's series is a stray, which promises nothing. This file has the exceptions.
 
 // pushedTo is how far pushes make a series complete beyond its collector's newest sample, or batch.Never.
 func (v *view) pushedTo(s series) int64 {
@@ -63,6 +63,14 @@ func (v *view) allPushedTo(group labels.Labels) int64 {
 		return batch.Never
 	}
 	return to
+}
+
+// pushedTurn reports whether a pusher that has sent an up supplies the turn before a step, for all of a producer's series in a group.
+// Nothing is missing at that step. That says nothing of the steps before it.
+func (v *view) pushedTurn(group labels.Labels, step int64) bool {
+	supplies := func(x sample) bool { return x.pushed && !x.marker() && step-v.interval < x.t && x.t <= step }
+	lacks := func(s series) bool { return !slices.ContainsFunc(s.shown, supplies) }
+	return v.pushesUp() && !slices.ContainsFunc(v.within(group), lacks)
 }
 
 // awaitsPush reports whether pushes have carried one of a collector's series so far on that it is not overdue.
