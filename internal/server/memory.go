@@ -1,13 +1,33 @@
 package server
 
 import (
+	"context"
+
 	"vouch/internal/log/placement"
 	"vouch/internal/promql/partial"
+	"vouch/internal/server/api"
+	"vouch/internal/server/capacity"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables"
 )
 
-// pressure is what this server's ticks tell its shards.
+// pressureOnShards is what this server's ticks tell its shards. While it has a reserve, only its quotas refuse series.
+func (s *server) pressureOnShards() roster.Pressure {
+	if s.capacity.HasReserve() {
+		return min(s.pressure(), roster.PressureHigh)
+	}
+	return s.pressure()
+}
+
+func (s *server) keepCapacity(ctx context.Context, b *api.Backend) {
+	const reserveShare = 12 // of the hard limit
+	s.capacity.Run(ctx, capacity.Config{
+		Rosters: b.Store.Rosters,
+		Full:    func() bool { return s.pressure() == roster.PressureCritical },
+		Reserve: s.cfg.Memory.HardLimit() / reserveShare,
+	})
+}
+
 func (s *server) pressure() roster.Pressure {
 	switch kept := s.memory.Pressing(); {
 	case kept > s.cfg.Memory.HardLimit():

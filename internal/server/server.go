@@ -40,6 +40,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/spare"
 	"vouch/internal/server/api"
+	"vouch/internal/server/capacity"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/store"
@@ -53,6 +54,7 @@ type server struct {
 	members  *members
 	clock    *clock.Clock
 	memory   memory.HeapMonitor
+	capacity capacity.Keeper
 	registry *prometheus.Registry
 	archives *filestore.Store
 	restore  *backup.Backup    // nil without --restore, like the next
@@ -225,7 +227,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Peers: s.members.urls, Answering: s.members.answering, Notes: s, Isolated: s.isolated, HoldUps: &b.HoldUps,
 		LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Rival: b.Log.Rival, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
-		Budget: cfg.planBudget(len(s.members.all())), Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
+		Budget: cfg.planBudget(len(s.members.all())), Pressure: s.pressureOnShards, Quotas: s.capacity.Quotas, RemoteBytes: cfg.Memory.Replies(),
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
 		WindowBytes:   cfg.Memory.Windows() / int64(cfg.shardsHeld(len(s.members.all()))),
 		RetentionFrom: cfg.originOf("retention"), RetentionBytesFrom: cfg.originOf("retention-bytes"), Joined: cfg.Joined != nil,
@@ -287,6 +289,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx, cores) })
 	running.Go(func() { s.memory.Run(ctx, plan.BaseStep) })
+	running.Go(func() { s.keepCapacity(ctx, b) })
 	running.Go(func() { memory.JoinPages(ctx) })
 	running.Go(func() {
 		const largeView = 16 << 20 // bytes at work

@@ -43,6 +43,14 @@ func TestAFloodOfNewSeriesStopsShortOfTheMemoryFlag(t *testing.T) {
 		harness.Must(t, known(2))
 		return lacks(askRaw(t, c.Query[0], "query", "query", "known"), `"2"]`)
 	})
+	harness.Must(t, lacks(refused.Error(), `{__name__="flood"} has grown most`))
+	harness.Eventually(t, func() error {
+		err := writeNew(t, c, "other")
+		if err != nil && strings.Contains(err.Error(), "HTTP 400") {
+			t.Fatalf("one flood keeps another's new series out: %v", err)
+		}
+		return err
+	})
 	info, _ := debug.ReadBuildInfo()
 	if slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return // The detector takes memory of its own, so CI runs this test once more without it.
@@ -57,4 +65,17 @@ func TestAFloodOfNewSeriesStopsShortOfTheMemoryFlag(t *testing.T) {
 		t.Errorf("the server took %d MiB", peakKiB>>10)
 	}
 	t.Logf("the peak was %d MiB", peakKiB>>10)
+
+	harness.Eventually(t, func() error {
+		reply, err := harness.Do(t.Context(), "POST", c.Query[0]+"/api/v1/admin/tsdb/delete_series?match[]=flood", nil)
+		if err == nil && reply.StatusCode != 204 {
+			err = fmt.Errorf("the deletion got %+v", reply)
+		}
+		return err
+	})
+	harness.Eventually(t, func() error { return writeNew(t, c, "flood") })
+}
+
+func writeNew(t *testing.T, c *harness.Cluster, metric string) error {
+	return harness.Write(t.Context(), c.Push[0], harness.Sample{Labels: labels.FromStrings("__name__", metric, "instance", "new"), T: time.Now().UnixMilli()})
 }

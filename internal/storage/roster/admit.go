@@ -51,7 +51,7 @@ func (r *Roster) producerFor(b *batch.Batch) (*Producer, batch.Verdict) {
 		return nil, batch.Verdict{Outcome: batch.Gap}
 	case len(b.Producer) > batch.MaxProducerBytes:
 		return nil, batch.Verdict{Outcome: batch.Invalid, Detail: batch.CheckProducer(b.Producer).Error()}
-	case r.noRoomFor(b.Producer) == "":
+	case r.noRoomFor(b) == "":
 		p = r.add(b.Producer, r.indexFor(b.Producer))
 		p.heard = r.clock
 		p.Arrived = r.clock

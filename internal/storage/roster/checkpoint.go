@@ -62,6 +62,7 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarint64(r.doubtFloor)
 	e.PutUvarintStr(string(r.limits.Members))
 	e.PutUvarintStr(string(r.limits.Hosts))
+	e.PutUvarintBytes(r.quotas.Checkpoint())
 	r.encodeMetadata(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
@@ -122,6 +123,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	if format == checkpointFormat {
 		limits.Members = member.Labels(d.Text())
 		limits.Hosts = member.Labels(d.Text())
+		d.Require(r.quotas.Restore(d.Bytes()) == nil)
 	}
 	r.setLimits(limits)
 	r.decodeMetadata(&d.Decoder, sinceFormat5)

@@ -121,11 +121,11 @@ func (r *Roster) decodeHosts(d *codec.Decoder) {
 }
 
 // noRoomFor says why a new producer cannot be added, or returns "".
-func (r *Roster) noRoomFor(producer string) string {
+func (r *Roster) noRoomFor(b *batch.Batch) string {
 	switch {
-	case r.under(PressureCritical) && r.total.unsaved >= maxUnsavedWhenFull:
+	case r.total.unsaved >= maxUnsavedWhenFull && r.lacksMemoryForProducer(b):
 		return memoryIsFull
-	case r.hostOf(producer).unsaved >= maxUnsavedOfHost:
+	case r.hostOf(b.Producer).unsaved >= maxUnsavedOfHost:
 		return fmt.Sprintf("its host already has %d producers that have had no sample saved, the limit; see why those were refused", maxUnsavedOfHost)
 	}
 	return ""

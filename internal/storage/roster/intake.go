@@ -76,6 +76,8 @@ func (r *Roster) sift(in *intake) {
 			}
 			why, limited, harmless := "", false, false
 			switch {
+			case r.isDropped(in, i, s.T):
+				continue
 			case s.T < oldest:
 				harmless = s.IsEmpty() && in.isOldStart(i, next, oldest)
 				why, limited = fmt.Sprintf("more than %s old", late), !harmless
@@ -149,7 +151,7 @@ func (in *intake) labelsOf(place int) labels.Labels {
 func (r *Roster) enrollInLane(in *intake, place int) (why string) {
 	p := in.producer
 	if p.ID != in.batch.Producer {
-		return cmp.Or(r.noRoomFor(in.batch.Producer), "there was no room for its producer")
+		return cmp.Or(r.noRoomFor(in.batch), "there was no room for its producer")
 	}
 	if in.sender == nil && !in.crowded {
 		in.sender = r.join(p, in.batch)
@@ -161,7 +163,7 @@ func (r *Roster) enrollInLane(in *intake, place int) (why string) {
 		in.columns[place], why = r.enroll(in, in.names[place])
 	} else if p.laneBytes() > r.limits.MaxLabelBytes && !in.sender.Has(in.columns[place]) {
 		why = fmt.Sprintf("its producer's senders already take %d KiB, the limit; give each sender one value of the replica label", r.limits.MaxLabelBytes>>10)
-	} else if r.under(PressureCritical) && p.isFurtherReplica(in.sender, in.columns[place]) {
+	} else if r.lacksMemoryFor(p, in.columns[place]) && p.isFurtherReplica(in.sender, in.columns[place]) {
 		why = memoryIsFull
 	}
 	if why == "" && !in.sender.Has(in.columns[place]) {
@@ -186,6 +188,9 @@ func (r *Roster) enroll(in *intake, l labels.Labels) (_ int32, why string) {
 		in.ending = in.countEnding()
 	}
 	if why := r.overLimit(p, l, max(0, in.ending)); why != "" {
+		return -1, why
+	}
+	if why := r.quotas.Take(l, r.clock); why != "" {
 		return -1, why
 	}
 	defer r.account(p)

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/member"
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
@@ -53,6 +54,7 @@ type Limits struct {
 	Pressure  Pressure    `json:",omitempty"` // on the server that ticks
 	FullHosts FullHosts   `json:",omitzero"`  // likewise
 	HeldUp    holdup.List `json:",omitempty"` // by that server, or by the word of its gateways
+	Quotas    quota.List  `json:",omitempty"` // of that server
 }
 
 // Pressure is how short of memory a server is. The worst of a shard's owners counts.
@@ -62,7 +64,7 @@ type Pressure uint8
 const (
 	PressureNone     Pressure = iota
 	PressureHigh              // ended series are forgotten early
-	PressureCritical          // and new ones are refused
+	PressureCritical          // and everybody's new ones are refused
 )
 
 // pressureLife is how long one tick's pressure lasts.

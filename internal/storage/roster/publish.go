@@ -199,6 +199,7 @@ func (r *Roster) show(b *update) {
 		}
 	}
 	r.boundUndos(b.clock)
+	r.releaseEmptied(b.clock)
 	r.listRevisions(b.revisions)
 	r.publications[len(r.publications)-1].transitions = r.transitions.end()
 	r.changes.trim(len(r.published))

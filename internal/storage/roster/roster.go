@@ -15,6 +15,7 @@ import (
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/roster/sources"
 	"vouch/internal/storage/roster/via"
 	"vouch/internal/wire/batch"
@@ -86,6 +87,8 @@ type Roster struct {
 
 	hosts     map[string]usage
 	fullUntil map[uint64]int64 // by the hashes in FullHosts
+	quotas    quota.Set
+	emptiedAt int64 // see releaseEmptied
 	total     usage
 	standIn   *Producer // or nil; see standInFor
 
@@ -198,6 +201,8 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 	}
 	r.noteFullHosts(limits.FullHosts)
 	r.noteHoldUps(limits.HeldUp)
+	r.hearQuotas(limits.Quotas)
+	limits.Quotas = ""
 	limits.HeldUp = ""
 	limits.Pressure = PressureNone
 	limits.FullHosts = FullHosts{}

@@ -180,6 +180,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		return nil
 	}
 	if r.has(isDeletion) {
+		f.checkpointer.due = 0 // The raw store lets go of the labels at a checkpoint.
 		return applyDeletion(f.core, r.deletion)
 	}
 	if r.has(endsGathering) {

@@ -31,6 +31,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
@@ -49,6 +50,7 @@ type Config struct {
 	Spare         *spare.Cores  // for backfill; nil if the store need not share them
 
 	Pressure      func() roster.Pressure // on this server's memory; may be nil
+	Quotas        func() quota.List      // this server's; may be nil
 	ExemplarBytes int                    // in each shard
 	WindowBytes   int64                  // that long windows may keep from step to step, in each shard; zero for the default
 	RemoteBytes   int64                  // of other servers' raw samples that queries may hold; zero for the default

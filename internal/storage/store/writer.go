@@ -210,10 +210,13 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	}
 	p = &recordInFlight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.cfg.Clock.Now().UnixMilli(), writer: w.cfg.Name, limits: w.cfg.Limits}}
 	ticks := t >= w.nextTick() && !w.tickInFlight()
+	if ticks && t >= w.nextList && w.cfg.Quotas != nil {
+		p.header.limits.Quotas = w.cfg.Quotas()
+	}
 	if ticks {
 		p.header.limits.HeldUp = w.heldUp(t)
 	}
-	if w.sendable(t) && len(w.writeQueue.queue.First().encoded)+len(p.header.limits.HeldUp) <= maxBatchBytes {
+	if w.sendable(t) && len(w.writeQueue.queue.First().encoded)+len(p.header.limits.HeldUp)+len(p.header.limits.Quotas) <= maxBatchBytes {
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t
 		w.groupCommit.begin(t)

@@ -1,0 +1,107 @@
+package capacity
+
+import (
+	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster"
+)
+
+// A series is taken to need seriesBytes, and labelCopies times the labels that it does not share with the rest of its producer.
+const seriesBytes, labelCopies = 300, 2
+
+// A counter follows the rosters' catalogs. A pass costs one comparison for each producer, and a look at each new series.
+type counter struct {
+	bytes    map[owner]int64
+	shards   [][]counted // by producer
+	catalogs []*roster.Catalog
+}
+
+// counted is one producer, as of a catalog.
+type counted struct {
+	catalog *roster.Catalog
+	bytes   []ownerBytes
+}
+
+type ownerBytes struct {
+	owner owner
+	bytes int64
+}
+
+// update keeps the last count of a shard whose roster is nil.
+func (c *counter) update(rosters []*roster.Roster) {
+	if c.shards == nil {
+		c.bytes = map[owner]int64{}
+		c.shards = make([][]counted, len(rosters))
+	}
+	for i, r := range rosters {
+		if r == nil {
+			continue
+		}
+		c.catalogs = r.AppendCatalogs(c.catalogs[:0])
+		for len(c.shards[i]) < len(c.catalogs) {
+			c.shards[i] = append(c.shards[i], counted{})
+		}
+		for len(c.catalogs) < len(c.shards[i]) { // The shard has been reopened at an earlier position.
+			c.catalogs = append(c.catalogs, nil)
+		}
+		for place, catalog := range c.catalogs {
+			if producer := &c.shards[i][place]; producer.catalog != catalog {
+				c.recount(producer, catalog)
+			}
+		}
+		clear(c.catalogs)
+	}
+}
+
+func namesOf(catalog *roster.Catalog) shape.List {
+	if catalog == nil {
+		return shape.List{}
+	}
+	return catalog.Names()
+}
+
+func (c *counter) recount(p *counted, catalog *roster.Catalog) {
+	before, names := namesOf(p.catalog), namesOf(catalog)
+	c.add(p, -1)
+	known := before.Len()
+	if !names.Extends(before) {
+		*p = counted{}
+		known = 0
+	}
+	p.catalog = catalog
+	p.weigh(names.Slice(known, names.Len()))
+	c.add(p, +1)
+}
+
+func (c *counter) add(p *counted, sign int) {
+	for _, part := range p.bytes {
+		c.bytes[part.owner] += int64(sign) * part.bytes
+		if c.bytes[part.owner] == 0 {
+			delete(c.bytes, part.owner)
+		}
+	}
+}
+
+// weigh adds some series to their owners.
+func (p *counted) weigh(added shape.List) {
+	if added.Len() == 0 {
+		return
+	}
+	bytes := map[owner]int64{}
+	for _, part := range p.bytes {
+		bytes[part.owner] = part.bytes
+	}
+	common := owner{}.with(added.Common())
+	run := ownerBytes{owner: common.with(added.Shapes()[0])} // Most series have the owner of the one before.
+	for _, series := range added.Shapes() {
+		if next := common.with(series); next != run.owner {
+			bytes[run.owner] += run.bytes
+			run = ownerBytes{owner: next}
+		}
+		run.bytes += seriesBytes + labelCopies*int64(series.ByteSize())
+	}
+	bytes[run.owner] += run.bytes
+	p.bytes = make([]ownerBytes, 0, len(bytes))
+	for o, n := range bytes {
+		p.bytes = append(p.bytes, ownerBytes{o, n})
+	}
+}

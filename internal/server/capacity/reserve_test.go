@@ -1,0 +1,77 @@
+package capacity
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A story is a server with a reserve of 400 bytes.
+type story struct {
+	*testing.T
+	reserve
+	bytes map[owner]int64
+}
+
+func newStory(t *testing.T, atStart int64) *story {
+	s := &story{t, reserve{size: 400}, map[owner]int64{{jobPlace: "old"}: atStart}}
+	s.observe(s.bytes)
+	return s
+}
+
+func (s *story) grow(job string, by int64) {
+	for range 10 {
+		s.bytes[owner{jobPlace: job}] += by / 10
+		s.observe(s.bytes)
+	}
+}
+
+func (s *story) whenFullRefuses(want string) {
+	s.Helper()
+	refused, exhausted := s.decide(true)
+	var jobs []string
+	for _, o := range refused {
+		jobs = append(jobs, o[jobPlace])
+	}
+	if exhausted {
+		jobs = []string{"everybody"}
+	}
+	slices.Sort(jobs)
+	if got := strings.Join(jobs, " "); got != want {
+		s.Errorf("it refuses %q, want %q", got, want)
+	}
+}
+
+func TestWhoeverHasGrownLatelyIsRefusedAndNotTheLargest(t *testing.T) {
+	s := newStory(t, 9000)
+	s.grow("node", 7000)
+	s.grow("leaky", 1000)
+	s.whenFullRefuses("leaky")
+	s.grow("node", 50)
+	s.grow("new", 50)
+	s.whenFullRefuses("leaky")
+	s.grow("leaky", -1000)
+	s.whenFullRefuses("")
+	s.grow("leaky", 100)
+	s.whenFullRefuses("leaky")
+	if refused, exhausted := s.decide(false); refused != nil || exhausted {
+		t.Error("it refuses with room to spare")
+	}
+}
+
+func TestASecondLeakTakesOnlyItsShare(t *testing.T) {
+	s := newStory(t, 9000)
+	s.whenFullRefuses("") // A server that starts full knows of no growth.
+	s.grow("first", 900)
+	s.grow("second", 900)
+	s.whenFullRefuses("first second")
+}
+
+func TestALeakOfOwnersEndsWithTheReserve(t *testing.T) {
+	s := newStory(t, 9000)
+	for i := range 40 {
+		s.whenFullRefuses("")
+		s.grow(strings.Repeat("j", i+1), 10)
+	}
+	s.whenFullRefuses("everybody")
+}

@@ -1,0 +1,24 @@
+package lane
+
+import "vouch/internal/storage/roster/absence"
+
+// Dismiss ends some series now, on an administrator's word, and asks for their stale markers if marked is set.
+// What they have missed so far stays missing. A silent lane that is left with nothing is retired.
+func (l *Lane) Dismiss(series absence.Set, marked bool) {
+	left := false
+	for i, s := range l.all {
+		if s.status == ended || !series.Has(i) {
+			left = left || s.status != ended
+			continue
+		}
+		l.end(i, l.Clock)
+		if marked && !s.has(stale) {
+			l.endings = append(l.endings, Ending{i, max(l.Clock, s.last+1)})
+		}
+	}
+	l.derive()
+	l.record()
+	if !left && l.state == Absent {
+		l.Retire(l.Clock)
+	}
+}

@@ -1,0 +1,134 @@
+package quota
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+)
+
+// These are in milliseconds of the log's time.
+const (
+	// life is how long a quota outlasts the last list that had it. Of a shard's owners, perhaps only one is full.
+	life = 5000
+	// countingLag is how long a server may take to learn of a new series. Until then its lists offer that room again.
+	countingLag = 3000
+)
+
+// A Set is the quotas that are in force in a shard. The zero value has none.
+type Set struct {
+	entries []entry
+	drops   bool
+}
+
+type entry struct {
+	Quota
+	Heard    int64 // when a list last had it
+	Refilled int64 // when its room last could rise
+	matchers []*labels.Matcher
+}
+
+// Hear takes in a server's list, and returns the selectors of the drops that are new.
+// What cannot be read is passed over, as it is by every replica.
+func (s *Set) Hear(list List, now int64) (dropped [][]*labels.Matcher) {
+	var quotas []Quota
+	if list == "" || json.Unmarshal([]byte(list), &quotas) != nil {
+		return nil
+	}
+	for _, q := range quotas {
+		same := func(e entry) bool { return e.Kind == q.Kind && e.Selector == q.Selector }
+		if i := slices.IndexFunc(s.entries, same); i >= 0 {
+			s.entries[i].renew(q, now)
+			continue
+		}
+		matchers, err := engine.ParseSelector(q.Selector)
+		if err != nil {
+			continue
+		}
+		s.entries = append(s.entries, entry{Quota: q, Heard: now, Refilled: now, matchers: matchers})
+		if q.Kind == Drop {
+			dropped = append(dropped, matchers)
+		}
+	}
+	s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return e.Heard+life <= now })
+	s.drops = s.Has(Drop)
+	return dropped
+}
+
+func (e *entry) renew(q Quota, now int64) {
+	if now < e.Refilled+countingLag {
+		q.Room = min(q.Room, e.Room)
+	} else {
+		e.Refilled = now
+	}
+	e.Quota = q
+	e.Heard = now
+}
+
+// Has reports whether any quota is of a kind.
+func (s *Set) Has(kind Kind) bool {
+	return slices.ContainsFunc(s.entries, func(e entry) bool { return e.Kind == kind })
+}
+
+// HasDrops is Has(Drop), at the cost of one load.
+func (s *Set) HasDrops() bool { return s.drops }
+
+// Find returns the first quota of a kind that covers a series, or nil.
+func (s *Set) Find(kind Kind, series labels.Labels) *Quota {
+	for i := range s.entries {
+		if e := &s.entries[i]; e.Kind == kind && engine.Matches(e.matchers, series) {
+			return &e.Quota
+		}
+	}
+	return nil
+}
+
+// Take counts a new series against every quota that covers it. If one has no room, it counts nothing, and says why.
+func (s *Set) Take(series labels.Labels, now int64) (why string) {
+	covering := make([]*entry, 0, 4)
+	for i := range s.entries {
+		e := &s.entries[i]
+		if e.Kind == Drop || !engine.Matches(e.matchers, series) {
+			continue
+		}
+		if e.Room <= 0 {
+			return e.Why
+		}
+		covering = append(covering, e)
+	}
+	for _, e := range covering {
+		e.Room--
+		if e.Room == 0 { // The next lists were made before it was used up.
+			e.Refilled = now
+		}
+	}
+	return ""
+}
+
+// Checkpoint encodes the set.
+func (s *Set) Checkpoint() []byte {
+	if len(s.entries) == 0 {
+		return nil
+	}
+	text, _ := json.Marshal(s.entries) // Strings and numbers cannot fail.
+	return text
+}
+
+// Restore reads what Checkpoint gave into an empty set.
+func (s *Set) Restore(checkpoint []byte) (err error) {
+	if len(checkpoint) == 0 {
+		return nil
+	}
+	if err = json.Unmarshal(checkpoint, &s.entries); err != nil {
+		return err
+	}
+	for i := range s.entries {
+		if s.entries[i].matchers, err = engine.ParseSelector(s.entries[i].Selector); err != nil {
+			return err
+		}
+	}
+	s.drops = s.Has(Drop)
+	return nil
+}

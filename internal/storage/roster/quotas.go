@@ -1,0 +1,138 @@
+package roster
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/quota"
+	"vouch/internal/wire/batch"
+)
+
+// This file is all that the roster does for package quota, but for asking it about each new series.
+
+// hearQuotas ends the series that are dropped from now on, so that nobody misses them.
+func (r *Roster) hearQuotas(list quota.List) {
+	for _, matchers := range r.quotas.Hear(list, r.clock) {
+		for _, p := range r.producers {
+			if series := p.matching(matchers); len(series) > 0 {
+				r.admitGathered(p)
+				r.dismiss(p, series, true)
+			}
+		}
+	}
+}
+
+// isDropped takes a place in the batch's list, and the time of a sample. A series that is awaited is not dropped, or it would have ended.
+func (r *Roster) isDropped(in *intake, place int, t int64) bool {
+	if !r.quotas.HasDrops() || in.awaits(place) || r.quotas.Find(quota.Drop, in.labelsOf(place)) == nil {
+		return false
+	}
+	if in.batch.Kind == batch.Sequenced { // The collector's partials include it.
+		in.producer.Foreign = max(in.producer.Foreign, min(t, batch.Forever))
+	}
+	return true
+}
+
+// lacksMemoryFor reports whether a full server would refuse a known series if it were new.
+func (r *Roster) lacksMemoryFor(p *Producer, column int32) bool {
+	return r.under(PressureCritical) || r.quotas.Has(quota.Memory) && r.quotas.Find(quota.Memory, p.name(column)) != nil
+}
+
+// lacksMemoryForProducer reports whether a full server refuses the first series of a batch.
+func (r *Roster) lacksMemoryForProducer(b *batch.Batch) bool {
+	if r.under(PressureCritical) || !r.quotas.Has(quota.Memory) {
+		return r.under(PressureCritical)
+	}
+	names, err := b.Samples.SeriesList.Decode()
+	return err == nil && len(names) > 0 && r.quotas.Find(quota.Memory, names[0]) != nil
+}
+
+// ForgetDeleted follows a deletion, and frees the room of the series that it has left without a sample, where room is
+// short: in a server's memory, or within a team's limit. Any other series is still expected.
+func (r *Roster) ForgetDeleted(matchers []*labels.Matcher, deleted batch.Span) {
+	lowMemory := r.under(PressureHigh)
+	if !lowMemory && !r.quotas.Has(quota.Team) {
+		return
+	}
+	for _, p := range r.producers {
+		var emptied absence.Set
+		for i := range p.matching(matchers).All {
+			if p.isEmptiedBy(deleted, i) && (lowMemory || r.quotas.Find(quota.Team, p.name(i)) != nil) {
+				emptied.Add(i)
+			}
+		}
+		if len(emptied) == 0 {
+			continue
+		}
+		r.dismiss(p, emptied, false)
+		forgotten := p.Forgotten
+		r.dropColumns(p, emptied)
+		p.Forgotten = forgotten // They leave no samples for readers to look for.
+		r.account(p)
+		r.conclude(p)
+		if lowMemory {
+			r.emptiedAt = r.clock
+		}
+	}
+}
+
+func (p *Producer) isEmptiedBy(deleted batch.Span, column int32) bool {
+	saved := batch.Span{From: p.columns[column].first - 1, To: p.columns[column].last}
+	if p.Shared { // Its senders may have samples beside the published ones.
+		saved = p.Saved()
+	}
+	waits := p.splice != nil && p.splice.Waits(column)
+	return deleted.From <= saved.From && saved.To <= deleted.To && !waits
+}
+
+// releaseEmptied gives up the cuts from before ForgetDeleted, whose catalogs hold the labels. The caller holds the lock.
+func (r *Roster) releaseEmptied(clock int64) {
+	if r.emptiedAt == 0 || clock < r.emptiedAt+leastCutLife {
+		return
+	}
+	r.expirePublications(r.emptiedAt + 1)
+	r.emptiedAt = 0
+	for i := range r.published {
+		r.published[i].producer.expire(r.oldest)
+	}
+}
+
+// dismiss ends some series in every lane, with or without a stale marker.
+func (r *Roster) dismiss(p *Producer, series absence.Set, marked bool) {
+	for s := range p.lanes {
+		s.Dismiss(series, marked)
+		r.review(p, s, false)
+	}
+	p.Changed = true
+	p.recatalog = true
+	p.Foreign = max(p.Foreign, r.clock)
+	r.conclude(p)
+	r.revise(p, unrevised)
+}
+
+func (p *Producer) matching(matchers []*labels.Matcher) (series absence.Set) {
+	open, possible := p.Labels.Open(nil, matchers)
+	if !possible {
+		return nil
+	}
+	for i, shape := range p.Labels.Shapes() {
+		if engine.Matches(open, shape) {
+			series.Add(int32(i))
+		}
+	}
+	return series
+}
+
+// AppendCatalogs appends the newest published catalog of every producer, by Producer.Index. Any goroutine may call it.
+func (r *Roster) AppendCatalogs(all []*Catalog) []*Catalog {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i := range r.published {
+		all = append(all, r.published[i].catalog)
+	}
+	return all
+}
+
+// IsActive reports whether the series at a place in Names has not ended.
+func (c *Catalog) IsActive(series int) bool { return c.entries[series].active() }
