@@ -52,6 +52,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 
 ## Keeping them
 
+- [full-servers](full-servers.md): whose new series a full server refuses, and how a deletion frees room
 - [old-snapshots](old-snapshots.md): a volume that was rolled back, and which of two promises had to give way
 - [raft](raft.md): the log on etcd's Raft: a new identity for a doubtful disk, recovery, and both logs measured
 - [log](log.md): the first log, on JetStream, and its guard
