@@ -1,6 +1,3 @@
-// Package placement says who the log's members are, which of them own each
-// stream, and which replica should move next. It only decides: it has no clock,
-// disk or network. journal/membership.md has the reasons.
 package placement
 
 import (
@@ -24,6 +21,7 @@ var ErrRefused = errors.New("cannot change the members")
 type Member struct {
 	Name    string `json:"name"`              // Its identity in Raft: it must never change.
 	Addr    string `json:"addr"`              // The host:port at which the others reach its log.
+	Zone    string `json:"zone,omitempty"`    // Members of one zone may all fail at once.
 	Joining bool   `json:"joining,omitempty"` // It has no vote yet, and is given nothing.
 	Leaving bool   `json:"leaving,omitempty"` // Its replicas move off, and then it is removed.
 	Late    bool   `json:"late,omitempty"`    // It is no founder.
@@ -41,7 +39,7 @@ type Stream struct {
 
 // Map is one version of the cluster. Those who share one must Clone it to change it.
 type Map struct {
-	Version uint64   `json:"version"` // 0 is the first, which every founder works out by itself.
+	Version uint64   `json:"version"` // 0 is the founders'.
 	Members []Member `json:"members"` // By name.
 	Streams []Stream `json:"streams"`
 	Removed []string `json:"removed,omitempty"` // Names that can never be used again.
@@ -49,24 +47,30 @@ type Map struct {
 	RemovedFounders []Member `json:"removed_founders,omitempty"`
 }
 
-// First deals the streams out three members at a time, round and round. So a
-// number of members that three divides falls into disjoint triples. A cluster
-// that has never changed works this out at every start, so it must stay as it is.
+// First is the placement that founders begin with, before they know each other's zones: see Zoned.
 func First(members []Member, streams, light []string) Map {
 	l := Map{Members: slices.SortedFunc(slices.Values(members), byName)}
+	for _, name := range streams {
+		l.Streams = append(l.Streams, Stream{Name: name, Light: slices.Contains(light, name)})
+	}
+	l.deal(l.Members)
+	return l
+}
+
+// deal gives the streams out three members at a time, round and round. So a number of members that three divides falls into disjoint triples.
+func (l *Map) deal(members []Member) {
 	n, replicas := len(members), min(Replicas, len(members))
-	for i, name := range streams {
+	for i := range l.Streams {
 		turn := 0
 		if n%replicas == 0 {
 			turn = i * replicas / n // The same members meet again, so they take turns to come first.
 		}
-		s := Stream{Name: name, Light: slices.Contains(light, name)}
-		for k := range replicas {
-			s.Owners = append(s.Owners, l.Members[(i*replicas+(k+turn)%replicas)%n].Name)
+		owners := make([]string, replicas)
+		for k := range owners {
+			owners[k] = members[(i*replicas+(k+turn)%replicas)%n].Name
 		}
-		l.Streams = append(l.Streams, s)
+		l.Streams[i].Owners = owners
 	}
-	return l
 }
 
 func byName(a, b Member) int { return strings.Compare(a.Name, b.Name) }
@@ -146,6 +150,8 @@ func (l Map) Uses(name string) bool {
 // Moving says whether a replica is on its way.
 func (s Stream) Moving() bool { return s.To != "" }
 
+func (s *Stream) endMove() { s.From, s.To = "", "" }
+
 // Group lists the members that may have a replica: the owners, and the one that a replica is leaving.
 func (s Stream) Group() []string {
 	if s.Moving() {
@@ -155,7 +161,7 @@ func (s Stream) Group() []string {
 }
 
 // Join adds a member. It does nothing for one that is there already.
-func (l *Map) Join(name, addr string) error {
+func (l *Map) Join(name, addr, zone string) error {
 	switch known := l.Member(name); {
 	case known != nil && known.Addr == addr:
 		return nil
@@ -167,13 +173,15 @@ func (l *Map) Join(name, addr string) error {
 		return refuse("a cluster that began with fewer than %d servers cannot grow", Replicas)
 	case len(l.Members) >= MaxMembers && !slices.ContainsFunc(l.Members, isLeaving):
 		return refuse("a cluster has at most %d servers; drain or remove one first", MaxMembers)
+	case zone == "" && len(l.Zones()) > 1: // It could be given a second replica in its zone.
+		return refuse("the servers are in the zones %s; give the new one its --zone too", strings.Join(l.Zones(), ", "))
 	}
 	for _, m := range l.Members {
 		if m.Addr == addr {
 			return refuse("%s has that address; start the server under that name, even with an empty folder, or give it another address", m.Name)
 		}
 	}
-	l.Members = append(l.Members, Member{Name: name, Addr: addr, Joining: true, Late: true})
+	l.Members = append(l.Members, Member{Name: name, Addr: addr, Zone: zone, Joining: true, Late: true})
 	slices.SortFunc(l.Members, byName)
 	return nil
 }
@@ -205,6 +213,9 @@ func (l *Map) Remove(name string) {
 		l.Removed = append(l.Removed, name)
 	}
 }
+
+// isEmptying says whether its replicas should all move off.
+func (m Member) isEmptying() bool { return m.Leaving }
 
 func isLeaving(m Member) bool { return m.Leaving }
 

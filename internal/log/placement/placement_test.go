@@ -43,11 +43,11 @@ func owners(s Stream) []string { return s.Owners }
 func leader(s Stream) []string { return s.Owners[:1] }
 
 func (l Map) triples() int {
-	sets := map[string]bool{}
+	sets := map[ownerSet]bool{}
 	for _, s := range l.Streams {
 		sets[setOf(s.Owners)] = !s.Light || sets[setOf(s.Owners)]
 	}
-	maps.DeleteFunc(sets, func(_ string, heavy bool) bool { return !heavy })
+	maps.DeleteFunc(sets, func(_ ownerSet, heavy bool) bool { return !heavy })
 	return len(sets)
 }
 
@@ -84,7 +84,7 @@ func TestANewMemberGetsItsShareAndNothingElseMoves(t *testing.T) {
 	l := founded(3, 24)
 	for n := 4; n <= 12; n++ {
 		name := fmt.Sprint("m", n)
-		if err := l.Join(name, name); err != nil {
+		if err := l.Join(name, name, ""); err != nil {
 			t.Fatal(err)
 		}
 		if moves := l.settle(); moves != 72/n || l.spread(owners) > 1 {
@@ -102,11 +102,11 @@ func TestRefusedChanges(t *testing.T) {
 	secondLeaver := shrunk.Leave("m2")
 	shrunk.settle()
 	for what, err := range map[string]error{
-		"a name in use":       three.Join("m0", "new"),
-		"an address in use":   three.Join("new", "0"),
-		"a removed name":      shrunk.Join("m3", "3"),
-		"one too many":        full.Join("new", "new"),
-		"a third of two":      two.Join("new", "new"),
+		"a name in use":       three.Join("m0", "new", ""),
+		"an address in use":   three.Join("new", "0", ""),
+		"a removed name":      shrunk.Join("m3", "3", ""),
+		"one too many":        full.Join("new", "new", ""),
+		"a third of two":      two.Join("new", "new", ""),
 		"shrinking to two":    three.Leave("m0"),
 		"two leaving of four": secondLeaver,
 		"a stranger leaving":  three.Leave("new"),
@@ -115,7 +115,7 @@ func TestRefusedChanges(t *testing.T) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
-	if err := errors.Join(three.Join("m0", "0"), shrunk.Leave("m3"), shrunk.Join("new", "3")); err != nil {
+	if err := errors.Join(three.Join("m0", "0", ""), shrunk.Leave("m3"), shrunk.Join("new", "3", "")); err != nil {
 		t.Error(err)
 	}
 }
@@ -177,7 +177,7 @@ func FuzzMovesAreSafeAndEndInBalance(f *testing.F) {
 		for step := range 60 {
 			switch name := l.Members[rng.IntN(len(l.Members))].Name; rng.IntN(8) {
 			case 0:
-				_ = l.Join(fmt.Sprint("new", step), fmt.Sprint("new", step)) // It may be full.
+				_ = l.Join(fmt.Sprint("new", step), fmt.Sprint("new", step), "") // It may be full.
 			case 1:
 				_ = l.Leave(name) // It may be too small.
 			default:
@@ -227,7 +227,7 @@ func FuzzMovesAreSafeAndEndInBalance(f *testing.F) {
 func TestFoundersAreCalledOnceNoneIsAMember(t *testing.T) {
 	p := First([]Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}, []string{"x"}, nil)
 	for _, name := range []string{"d", "e"} {
-		if err := p.Join(name, name); err != nil {
+		if err := p.Join(name, name, ""); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -241,13 +241,13 @@ func TestFoundersAreCalledOnceNoneIsAMember(t *testing.T) {
 
 func TestTheOnlyHeirOfALeavingMemberCannotLeave(t *testing.T) {
 	l := founded(3, 8)
-	if err := errors.Join(l.Join("heir", "3"), l.Leave("m2")); err != nil {
+	if err := errors.Join(l.Join("heir", "3", ""), l.Leave("m2")); err != nil {
 		t.Fatal(err)
 	}
 	if err := l.Leave("heir"); !errors.Is(err, ErrRefused) {
 		t.Fatalf("m2 has nowhere to go, and the error is %v", err)
 	}
-	if err := errors.Join(l.Join("another", "4"), l.Leave("heir")); err != nil {
+	if err := errors.Join(l.Join("another", "4", ""), l.Leave("heir")); err != nil {
 		t.Fatal(err)
 	}
 }

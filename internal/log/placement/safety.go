@@ -8,9 +8,8 @@ import (
 // Risk says what speaks against stopping a member now, or "" if nothing does:
 // every Raft group that it is in must keep a whole majority without it.
 func (l Map) Risk(name string, h Health) string {
-	others := slices.DeleteFunc(l.Voters(), func(other string) bool { return other == name || !slices.Contains(h.Up, other) })
-	if voters := len(l.Voters()); len(others) <= voters/2 {
-		return fmt.Sprintf("%d of %d servers would be left, which is no majority", len(others), voters)
+	if minority := l.minority(func(other string) bool { return other == name }, h); minority != "" {
+		return minority
 	}
 	for _, s := range l.Streams {
 		if !slices.Contains(s.Group(), name) {
@@ -26,6 +25,47 @@ func (l Map) Risk(name string, h Health) string {
 	return ""
 }
 
+// ZoneRisk says why the cluster would not go on if it lost a zone now, or "" if it would.
+func (l Map) ZoneRisk(zone string, h Health) string {
+	if name := l.zoneless(); name != "" {
+		return name + " has no --zone, and may be in it"
+	}
+	inZone := func(name string) bool { return l.Member(name).Zone == zone }
+	if minority := l.minority(inZone, h); minority != "" {
+		return minority
+	}
+	for _, s := range l.Streams {
+		if left := s.replicasLeft(inZone, h); left <= len(s.Owners)/2 {
+			return fmt.Sprintf("%s would have %d of its %d replicas left", s.Name, left, len(s.Owners))
+		}
+	}
+	return ""
+}
+
+// replicasLeft counts the whole replicas that would outlast some members. One that is moving needs both its ends, as either may have the vote.
+func (s Stream) replicasLeft(gone func(name string) bool, h Health) (left int) {
+	whole := func(name string) bool { return h.isWhole(s, name) }
+	for _, name := range s.Owners {
+		ends := []string{name}
+		if name == s.To {
+			ends = append(ends, s.From)
+		}
+		if slices.ContainsFunc(ends, whole) && !slices.ContainsFunc(ends, gone) {
+			left++
+		}
+	}
+	return left
+}
+
+// minority says so if most servers would be away without some members. An answer needs the word of a majority of all.
+func (l Map) minority(gone func(name string) bool, h Health) string {
+	left := slices.DeleteFunc(l.Voters(), func(name string) bool { return gone(name) || !h.isUp(name) })
+	if voters := len(l.Voters()); len(left) <= voters/2 {
+		return fmt.Sprintf("%d of %d servers would be left, which is no majority", len(left), voters)
+	}
+	return ""
+}
+
 // Unsettled names something that the cluster has yet to do or to mend, or "" if there is nothing.
 func (l Map) Unsettled(h Health) string {
 	for _, m := range l.Members {
@@ -34,7 +74,7 @@ func (l Map) Unsettled(h Health) string {
 			return m.Name + " is leaving"
 		case m.Joining:
 			return m.Name + " is joining"
-		case !slices.Contains(h.Up, m.Name):
+		case !h.isUp(m.Name):
 			return m.Name + " is out of touch"
 		}
 	}
@@ -49,10 +89,10 @@ func (l Map) Unsettled(h Health) string {
 	return ""
 }
 
-// lack names a owner, other than the one excused, whose replica is not whole.
+// lack names an owner, other than the one excused, whose replica is not whole.
 func (s Stream) lack(h Health, excused string) string {
 	for _, name := range s.Owners {
-		if name != excused && !slices.Contains(h.Whole[s.Name], name) {
+		if name != excused && !h.isWhole(s, name) {
 			return fmt.Sprintf("%s has no whole replica of %s", name, s.Name)
 		}
 	}
@@ -60,13 +100,19 @@ func (s Stream) lack(h Health, excused string) string {
 }
 
 // Due counts the replicas that have yet to arrive, those under way included.
-func (l Map) Due() (moves int) {
-	for l = l.Clone(); ; {
+func (l Map) Due() int {
+	l = l.Clone()
+	return l.finishMoves()
+}
+
+// finishMoves plans until nothing is due, as if every move ended well at once, and counts them.
+func (l *Map) finishMoves() (moves int) {
+	for {
 		l.Plan(l.allWell())
 		before := moves
 		for i, s := range l.Streams {
 			if s.Moving() {
-				l.Streams[i].From, l.Streams[i].To = "", ""
+				l.Streams[i].endMove()
 				moves++
 			}
 		}
