@@ -20,7 +20,7 @@ const restoreUsage = "`folder` of a backup with which a new cluster begins; for 
 func serverCommand() *cobra.Command {
 	cfg := server.Config{Tuning: server.Defaults()}
 	var members, join []string
-	var advertise string
+	var advertise, node string
 	tuning := tuningFlags(&cfg.Tuning)
 	var cores int
 	var logs *logging
@@ -29,7 +29,7 @@ func serverCommand() *cobra.Command {
 		Short: "Run one server: its part of the log, its store and the query API",
 		Long: `A server answers queries and takes collectors' batches on one HTTP port. With --members it also
 replicates the log, on the port 200 above that one. It listens beyond loopback only with
---credentials or --open. Give all servers the same flags but for --name, --dir, --listen and --credentials.
+--credentials or --open. Give all servers the same flags but for --name, --zone, --dir, --listen and --credentials.
 A server that joins a running cluster takes the other flags from it, and then its share of the shards.`,
 		Example: `  vouch server --dir /var/lib/vouch
   vouch server --dir /var/lib/vouch --name a --credentials certs/servers/a --members a=10.0.0.1:9090,b=10.0.0.2:9090,c=10.0.0.3:9090
@@ -44,6 +44,11 @@ A server that joins a running cluster takes the other flags from it, and then it
 			}
 			cfg.Reload = hangups() // Joining can take a minute, in which a reload must not end the process.
 			cfg.Own, cfg.Flags = given(tuning), given(tuning)
+			if node != "" {
+				if cfg.Zone, err = cfg.ZoneOfNode(cmd.Context(), node, logs.logger(cmd)); err != nil {
+					return err
+				}
+			}
 			if len(join) > 0 {
 				if cfg, err = joinCluster(cmd, cfg, join, cmp.Or(advertise, cfg.Listen), logs.logger(cmd)); err != nil {
 					return err
@@ -61,6 +66,8 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for this server's data (required)")
 	f.StringVar(&cfg.Name, "name", "server-0", "this server's `name` among the members")
+	f.StringVar(&cfg.Zone, "zone", "", "the `name` of this server's availability zone, or of whatever else fails as one. With three or more, no shard has two replicas in one (default: the zone that it last had)")
+	f.StringVar(&node, "zone-of-node", "", "take --zone from the label topology.kubernetes.io/zone of the Kubernetes node of this `name`")
 	f.StringSliceVar(&members, "members", nil, "every founding server, as `name=host:port`; none for a single server with one replica. With --join: only servers whose address has changed")
 	f.StringSliceVar(&join, "join", nil, "`host:port` of one or more servers of a running cluster, to become a member of it")
 	f.StringVar(&advertise, "advertise", "", "with --join: the `host:port` at which the others reach this server (default: --listen)")
@@ -85,6 +92,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 	logs = newLogging(cmd)
 	cmd.MarkFlagRequired("dir")
 	cmd.MarkFlagsMutuallyExclusive("restore", "join")
+	cmd.MarkFlagsMutuallyExclusive("zone", "zone-of-node")
 	f.AddFlagSet(tuning)
 	return cmd
 }

@@ -36,6 +36,7 @@ them all, and up on the same DIR resumes with its data.`,
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for the cluster's data and logs (required)")
 	f.IntVar(&cfg.Nodes, "nodes", 3, "servers; an existing DIR keeps its number")
+	f.IntVar(&cfg.Zones, "zones", 1, "zones to divide the servers among, in their order; an existing DIR keeps its number unless this is given")
 	f.IntVar(&cfg.Gateways, "gateways", 1, "collectors that take remote write and OTLP")
 	f.IntVar(&cfg.Hosts, "hosts", 0, "simulated hosts of Tallowmere Logistics")
 	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 above")
@@ -59,6 +60,9 @@ them all, and up on the same DIR resumes with its data.`,
 		}
 		if n := cluster.Nodes(cfg.Dir); n > 0 && !f.Changed("nodes") {
 			cfg.Nodes = n
+		}
+		if n := cluster.Zones(cfg.Dir); n > 0 && !f.Changed("zones") {
+			cfg.Zones = n
 		}
 		if !f.Changed("secure") {
 			cfg.Secure = cluster.IsSecure(cfg.Dir)

@@ -34,6 +34,7 @@ const (
 // Config describes one server.
 type Config struct {
 	Name    string
+	Zone    string // empty if it is not given
 	Dir     string
 	Listen  string   // host:port; by default this member's address
 	Members []Member // all servers, this one included; none if it is alone
@@ -211,5 +212,5 @@ func (c Config) complete() (Config, error) {
 		host = "" // No other server has to reach it, and it may listen on every address.
 	}
 	// The log's port is on the same host, so this check covers it too.
-	return c, cmp.Or(c.Check(), c.Alerting.Check(), c.Port.Credentials.CheckMember(host), c.Port.Check(c.Listen))
+	return c, cmp.Or(placement.CheckZone(c.Zone), c.Check(), c.Alerting.Check(), c.Port.Credentials.CheckMember(host), c.Port.Check(c.Listen))
 }

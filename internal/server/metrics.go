@@ -38,6 +38,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	r.clock(g.clock)
 	if b := g.Backend(); b != nil {
 		r.shards(b)
+		r.zones(b)
 		r.plan(b)
 		r.exact(b)
 	}
@@ -78,6 +79,13 @@ func (r reading) shards(b *api.Backend) {
 	}
 	for outcome, n := range b.Store.Verdicts() {
 		r.counter("vouch_batches_total", "Batches that collectors sent to this server, by verdict. saved is an acknowledgement.", n, "outcome", outcome)
+	}
+}
+
+func (r reading) zones(b *api.Backend) {
+	in, health := b.Log.Placement(), b.Log.Health(b.Keepers)
+	for _, zone := range in.Zones() {
+		r.gauge("vouch_zone_safe_to_lose", "1 if the cluster would go on without the zone.", bit(in.ZoneRisk(zone, health) == ""), "server_zone", zone)
 	}
 }
 

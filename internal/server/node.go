@@ -119,7 +119,7 @@ func (s *server) Status() apiv1.Status {
 		state, itsFormat := s.stateOf(m.Name)
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: state, Joining: m.Joining, Leaving: m.Leaving,
-			NewestFormat: itsFormat,
+			Zone: m.Zone, NewestFormat: itsFormat,
 		})
 	}
 	if slices.ContainsFunc(status.Servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }) {

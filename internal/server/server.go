@@ -336,6 +336,7 @@ func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 		cfg.Cluster, _, _ = strings.Cut(s.restore.History, "/")
 	}
 	if s.cfg.alone() {
+		cfg.Members = []shardlog.Member{{Name: s.cfg.Name, Zone: s.cfg.Zone}}
 		return shardlog.Open(ctx, cfg)
 	}
 	if cfg.Listen, err = logAddr(s.cfg.Listen); err != nil {
@@ -346,7 +347,11 @@ func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 		if err != nil {
 			return nil, err
 		}
-		cfg.Members = append(cfg.Members, shardlog.Member{Name: m.Name, Addr: addr})
+		member := shardlog.Member{Name: m.Name, Addr: addr}
+		if m.Name == s.cfg.Name {
+			member.Zone = s.cfg.Zone
+		}
+		cfg.Members = append(cfg.Members, member)
 	}
 	return shardlog.Open(ctx, cfg)
 }

@@ -14,11 +14,17 @@ import (
 const (
 	manifestFile = "cluster.json"
 	serversFile  = "servers"
+	zonesFile    = "zones"
 )
 
 // Nodes says how many servers the cluster in dir has, or 0 if there is none.
-func Nodes(dir string) int {
-	text, _ := os.ReadFile(filepath.Join(dir, serversFile))
+func Nodes(dir string) int { return readCount(filepath.Join(dir, serversFile)) }
+
+// Zones says how many zones it was last started with, or 0 if that is not known.
+func Zones(dir string) int { return readCount(filepath.Join(dir, zonesFile)) }
+
+func readCount(path string) int {
+	text, _ := os.ReadFile(path)
 	n, _ := strconv.Atoi(strings.TrimSpace(string(text)))
 	return n
 }
@@ -39,6 +45,9 @@ func (c Config) claim() error {
 		return fmt.Errorf("%s holds a cluster of %d servers; resume it with --nodes %d, or choose another --dir", c.Dir, n, n)
 	}
 	if err := os.Remove(filepath.Join(c.Dir, manifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(c.Dir, zonesFile), fmt.Appendln(nil, c.Zones), 0o644); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(c.Dir, serversFile), fmt.Appendln(nil, c.Nodes), 0o644)

@@ -4,6 +4,7 @@
 //
 //	cluster.json   the Manifest, written once the cluster answers
 //	servers        how many servers share the data
+//	zones          how many zones they are in
 //	credentials/   of a secure cluster, as `vouch certs` makes them
 //	NAME/          one process's state, and nothing else: it may be emptied
 //	NAME.log       that process's output
@@ -42,6 +43,7 @@ type Config struct {
 	Binary     string // vouch; simulated hosts are the vouch-host beside it
 	Dir        string
 	Nodes      int
+	Zones      int
 	Gateways   int
 	Hosts      int
 	Port       int      // the first server's; all others are counted up from it
@@ -65,6 +67,7 @@ const leastCores = 4
 type Process struct {
 	Name string   `json:"name"`
 	Role string   `json:"role"`
+	Zone string   `json:"zone,omitempty"` // a server's
 	Pid  int      `json:"pid"`
 	Dir  string   `json:"dir"`
 	Argv []string `json:"argv"`
@@ -74,6 +77,8 @@ func (c Config) check() error {
 	switch {
 	case c.Nodes < 1 || c.Nodes > maxNodes:
 		return fmt.Errorf("--nodes must be from 1 to %d", maxNodes)
+	case c.Zones < 1 || c.Zones > c.Nodes:
+		return fmt.Errorf("--zones must be from 1 to the number of servers, %d", c.Nodes)
 	case c.Gateways < 0 || c.Gateways > maxGateways:
 		return fmt.Errorf("--gateways must be from 0 to %d", maxGateways)
 	case c.Hosts < 0:
@@ -128,7 +133,8 @@ func (c Config) manifest() Manifest {
 		m.Query = append(m.Query, scheme+loopback(c.Port+i))
 	}
 	for i := range c.Nodes {
-		argv := []string{c.Binary, "server", "--name", nameOf(Server, i), "--members", strings.Join(members, ",")}
+		zone := nameOf("zone", i*c.Zones/c.Nodes)
+		argv := []string{c.Binary, "server", "--name", nameOf(Server, i), "--members", strings.Join(members, ","), "--zone", zone}
 		if share := max(leastCores, runtime.NumCPU()/len(members)); share < runtime.NumCPU() {
 			// A garbage collection takes every core that it may, which would stall the other servers.
 			argv = append(argv, "--cores", strconv.Itoa(share))
@@ -137,6 +143,7 @@ func (c Config) manifest() Manifest {
 			argv = append(argv, "--memory", max(memory.Least, memory.Available()/memory.Size(len(members))>>20<<20).String())
 		}
 		add(Server, i, append(argv, c.ServerArgs...)...)
+		m.Processes[i].Zone = zone
 	}
 	servers := strings.Join(m.Query, ",")
 	for i := range c.Gateways {

@@ -28,6 +28,7 @@ func Status(w io.Writer, s apiv1.Status) {
 	servers(w, s)
 	if s.Placement != nil {
 		moves(w, *s.Placement)
+		zones(w, s)
 	}
 	t := newTable(w)
 	defer t.Flush()

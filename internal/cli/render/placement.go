@@ -78,6 +78,43 @@ func moves(w io.Writer, p apiv1.Placement) {
 	}
 }
 
+// zones writes whether the loss of any one would be survived.
+func zones(w io.Writer, s apiv1.Status) {
+	all := s.Placement.Zones
+	if len(all) < 2 {
+		if len(s.Servers) > 1 {
+			fmt.Fprintln(w, "To survive the loss of a zone, run servers in three and give each its --zone.")
+		}
+		return
+	}
+	t := newTable(w)
+	defer t.Flush()
+	t.row("\nZONE\tSAFE TO LOSE\tSERVERS")
+	var fatal []string
+	for _, zone := range all {
+		safe := "yes"
+		if !zone.SafeToLose {
+			safe = "no: " + zone.Risk
+			fatal = append(fatal, zone.Name)
+		}
+		t.row("%s\t%s\t%s", zone.Name, safe, strings.Join(serversIn(zone.Name, s.Servers), " "))
+	}
+	if len(fatal) == 0 {
+		t.row("\nThe loss of any one zone would be survived.")
+	} else {
+		t.row("\nThe loss of %s would not be survived.", strings.Join(fatal, " or "))
+	}
+}
+
+func serversIn(zone string, servers []apiv1.ServerStatus) (names []string) {
+	for _, server := range slices.SortedFunc(slices.Values(servers), byNumberedName) {
+		if server.Zone == zone {
+			names = append(names, server.Name)
+		}
+	}
+	return names
+}
+
 // Losses shows what a recovery gives up.
 func Losses(w io.Writer, losses []apiv1.Loss) {
 	t := newTable(w)

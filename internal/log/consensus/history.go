@@ -377,12 +377,22 @@ func (n *Node) found() {
 			c.Cluster, c.Bases = p.clusterMetadata.Cluster, p.clusterMetadata.Bases
 		}
 	}
+	c.Placement = c.Placement.Zoned(n.foundersZones())
 	c.Cluster = cmp.Or(c.Cluster, format.ClusterName(n.cfg.Rand()))
 	n.setClusterMetadata(c)
 	for stream, name := range n.streams {
 		n.newReplica(stream, State{ID: n.newID()}).seed(c.Bases[name])
 	}
 	n.restateAndQuiet()
+}
+
+// foundersZones asks each peer's own first placement, as a founder is told no zone but its own.
+func (n *Node) foundersZones() map[string]string {
+	zoneOf := map[string]string{}
+	for _, m := range n.Placement().Members[1:] {
+		zoneOf[m.Name] = n.peer(m.Name).clusterMetadata.Placement.Member(m.Name).Zone
+	}
+	return zoneOf
 }
 
 // adopt takes another history, with the replicas that still hold in it.

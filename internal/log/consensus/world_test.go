@@ -231,7 +231,7 @@ func (w *world) insist(through *member, what string, edit func(*placement.Map) e
 
 func (w *world) join(through *member) *member {
 	name := fmt.Sprint("new", len(w.Members))
-	w.insist(through, name+" joins", func(p *placement.Map) error { return p.Join(name, name) }, func(p placement.Map) bool { return p.Knows(name) })
+	w.insist(through, name+" joins", func(p *placement.Map) error { return p.Join(name, name, "") }, func(p placement.Map) bool { return p.Knows(name) })
 	m := w.Add(name, through.Node.Placement())
 	w.start(m)
 	return m

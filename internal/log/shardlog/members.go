@@ -82,10 +82,10 @@ func (l *Log) callBack() {
 
 // Join adds a member, which must then be opened with the result as its Config.Joined. It may be called again for the same one.
 func (l *Log) Join(ctx context.Context, m Member) (placement.Map, error) {
-	if err := checkMember(m, l.Members()); err != nil {
+	if err := errors.Join(checkMember(m, l.Members()), placement.CheckZone(m.Zone)); err != nil {
 		return placement.Map{}, fmt.Errorf("%w: %w", placement.ErrRefused, err)
 	}
-	return l.change(ctx, func(next *placement.Map) error { return next.Join(m.Name, m.Addr) })
+	return l.change(ctx, func(next *placement.Map) error { return next.Join(m.Name, m.Addr, m.Zone) })
 }
 
 // Leave has Balance move a member's replicas to others, and then remove it. The member need not be running.
@@ -132,10 +132,11 @@ type StateMachines interface {
 
 // Balance moves replicas to new members and off leaving ones, and removes those that are empty, until ctx ends.
 // Every member runs it, and the leader of the placement's stream acts. It only changes the placement, which each stream's leader follows.
-// Any member may correct an address.
+// Any member may correct an address, and its own zone.
 func (l *Log) Balance(ctx context.Context, stateMachines StateMachines) {
 	for !l.cfg.alone() && l.pause(ctx, pause.ToBeat(balanceEvery)) == nil {
 		l.correctAddresses(ctx)
+		l.correctZone(ctx)
 		if l.Stream(consensus.PlacementStream).Leader != l.cfg.Name {
 			continue
 		}
@@ -183,6 +184,25 @@ func (l *Log) correctAddresses(ctx context.Context) {
 		if err == nil {
 			l.cfg.Logger.Info("the cluster now has a server's new address", "server", given.Name, "log", given.Addr)
 		}
+	}
+}
+
+// correctZone tells the cluster that this member has been given another zone. One that is given none keeps its last.
+func (l *Log) correctZone(ctx context.Context) {
+	self := l.cfg.self()
+	if m := l.Placement().Member(self.Name); m == nil || self.Zone == "" || m.Zone == self.Zone {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, balanceTimeout)
+	defer cancel()
+	_, err := l.change(ctx, func(next *placement.Map) error {
+		if m := next.Member(self.Name); m != nil {
+			m.Zone = self.Zone
+		}
+		return nil
+	})
+	if err == nil {
+		l.cfg.Logger.Info("the cluster now has this server's zone", "zone", self.Zone)
 	}
 }
 

@@ -19,6 +19,7 @@ type Joiner struct {
 	Format  int    `json:"format"` // the newest that it knows
 	Name    string `json:"name"`
 	LogAddr string `json:"log_addr"`
+	Zone    string `json:"zone,omitempty"`
 }
 
 // A JoinReply is all that a new server needs to know of its cluster.
@@ -54,6 +55,10 @@ func placementOf(b *Backend, status apiv1.Status) *apiv1.Placement {
 		}
 		p.Servers = append(p.Servers, server)
 	}
+	for _, zone := range in.Zones() {
+		risk := in.ZoneRisk(zone, health)
+		p.Zones = append(p.Zones, apiv1.Zone{Name: zone, SafeToLose: risk == "", Risk: risk})
+	}
 	for _, s := range in.Streams {
 		if s.Moving() {
 			p.Moves = append(p.Moves, apiv1.Move{Stream: s.Name, From: s.From, To: s.To, Log: b.Log.Progress(s.Name, s.To), StoreReady: b.Keepers.Ready(s.Name, s.To)})
@@ -83,7 +88,7 @@ func (a *API) join(ctx context.Context, c *call, b *Backend) error {
 	if j.Format != format.Current {
 		return badRequest("the cluster has format %d, and the new server %d; run the same version of Vouch on all servers", format.Current, j.Format)
 	}
-	joined, err := b.Log.Join(ctx, placement.Member{Name: j.Name, Addr: j.LogAddr})
+	joined, err := b.Log.Join(ctx, placement.Member{Name: j.Name, Addr: j.LogAddr, Zone: j.Zone})
 	if err != nil {
 		return membersFailure(err)
 	}

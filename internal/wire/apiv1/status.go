@@ -57,6 +57,7 @@ type ServerStatus struct {
 	Name  string `json:"name"`
 	URL   string `json:"url"`
 	State State  `json:"state"`
+	Zone  string `json:"zone,omitempty"`
 
 	NewestFormat int `json:"newest_format,omitempty"` // if it can be reached
 
@@ -96,6 +97,7 @@ type Placement struct {
 	Settled   bool              `json:"settled"`
 	Unsettled string            `json:"unsettled,omitempty"` // why not
 	Servers   []ServerPlacement `json:"servers"`
+	Zones     []Zone            `json:"zones,omitempty"`
 	Moves     []Move            `json:"moves"`     // under way
 	MovesDue  int               `json:"moves_due"` // those included
 }
@@ -106,6 +108,13 @@ type ServerPlacement struct {
 	Streams    []string `json:"streams"` // that it should hold
 	SafeToStop bool     `json:"safe_to_stop"`
 	Risk       string   `json:"risk,omitempty"` // why not
+}
+
+// A Zone is servers that may all fail at once.
+type Zone struct {
+	Name       string `json:"name"`
+	SafeToLose bool   `json:"safe_to_lose"`   // the rest would go on saving and answering
+	Risk       string `json:"risk,omitempty"` // why not
 }
 
 // A Move is a replica on its way. The log's part of it goes first, and the store's finishes it.

@@ -1,0 +1,54 @@
+# Replicas go to three zones
+
+Shards were dealt out to servers in the order of their names. With servers called `a-1`, `a-2`, `b-1` and so on, the loss of zone `a` took the majority of half the shards, and over 95% of dashboards failed.
+Names that happened to alternate did well until the first `remove` and join. Of 1,000 placements on twelve servers, 41 survived the loss of any zone.
+Each server now has a zone in the placement, and no move puts two replicas into one while another is free.
+
+## One rule
+
+A stream's *crowding* is the number of its owners that share a zone with another, as far as zones are left for them. A replica may go only where crowding becomes the least that its two fellow owners allow.
+A stream that is more crowded than that moves by itself. Drains, removals, joins and balancing all pass through that one test, and the logs of the plan, the rules and the placement are streams like any other.
+
+| case | what follows | what we did not do |
+| --- | --- | --- |
+| one zone, or none | the placement of before | |
+| two zones | two replicas and one. Neither zone can be lost, but both have all the data | Ignoring zones below three leaves shards wholly in one |
+| uneven zones | a small zone's servers carry more | Even load would put two replicas in the large zone |
+| a drain, while the rest of that zone is down | it waits | Going elsewhere would break the promise silently, and move everything twice |
+| a server without a zone | It shares a zone with nobody. Nothing is spread until all have one, and it cannot join a cluster that has several | Our first thought was one zone for all such servers. On paper, the first server to be restarted with `--zone` then gets a replica of every shard |
+
+Spreading shards is not enough. An answer needs [the word of most servers](witnesses.md), so zones of 2, 1 and 1 do not survive the loss of the first, though every shard keeps two replicas. `vouch status` checks both.
+
+## Triples and leaders
+
+Founders know only their own zone. The one that founds the cluster has heard from all of them by then, so it deals the shards out anew, a server from each zone in turn. Three equal zones make disjoint triples, and nothing moves.
+Founding as before and then moving would have worked too, but would have copied a restored backup once more.
+
+An existing cluster with 24 shards, whose servers' names sort by zone, as the planner moves it:
+
+| zones of | moves | the fewest that would spread it | triples afterwards | if founded so |
+| --- | --- | --- | --- | --- |
+| 2, 2, 2 | 25 | 25 | 2 | 2 |
+| 3, 3, 3 | 51 | 50 | 5 | 3 |
+| 4, 4, 4 | 39 | 38 | 13 | 4 |
+
+Fewer triples only break ties. No replica moves for their sake alone, since a move copies a shard's whole history.
+
+Each stream's first owner leads it. When nothing is moving, leads are now passed along chains of owners until no server could hand one to a server with two fewer. That copies nothing.
+
+## Kubernetes
+
+| how a pod learns its zone | |
+| --- | --- |
+| the downward API | Only 1.35 and later copy the node's zone to the pod by default. On 1.34 the zone would be empty, without a word |
+| a StatefulSet for each zone | Users must list their zones, and an existing release cannot rename its servers |
+| an init container with `kubectl` | A second image to trust |
+| **the server gets its node** | Chosen. The client library is linked already, for discovery. A server that has run before starts without an answer |
+
+On a real API server and scheduler (1.34.3, no kubelets) with 5, 3 and 3 nodes in three zones, six servers were placed two to a zone, and all 19 pods were admitted under `restricted`. A server read its zone with the token of the chart's service account.
+
+`restricted` forbids the `hostPath` in which collectors kept their spools. A new release now uses an `emptyDir`, which loses unsent samples if the pod is deleted during an outage. None of them was acknowledged, and answers name the gap.
+An upgrade keeps the `hostPath` if the release has one.
+
+One ConfigMap held about 2,400 rules. Files now spill into 32 more by a hash of their names. Filling them in order would be tighter, but files would then move, and a kubelet may see one ConfigMap change before another.
+20,000 rules in 8.8 MB installed. They were copies of one file, and compressed to half of the 1 MiB that Helm can keep, so as many different ones would not fit in a release.

@@ -1,0 +1,44 @@
+package e2e_test
+
+import (
+	"syscall"
+	"testing"
+
+	"vouch/tools/harness"
+)
+
+const anyZone = "The loss of any one zone would be survived"
+
+func TestAClusterThatIsGivenZonesMovesThereAndSurvivesTheLossOfOne(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes=5", "--shards=2")
+	tr := newTraffic(t, c)
+	stop := tr.run(t)
+	tr.awaitMore(t)
+	stop()
+	succeeds(t, c, []string{"status"}, "give each its --zone")
+
+	c.Up.Stop(syscall.SIGINT)
+	c.ResumeWith("--zones=3", "--shards=2")
+	awaitSettledWith(t, c, anyZone, "server-0 server-1\n")
+	output, _ := harness.Run(t, joinArgv(t, c, 5)...)
+	harness.Must(t, lacks(output, "give the new one its --zone"))
+
+	for _, p := range c.Processes {
+		if p.Zone == "zone-0" {
+			c.Kill(p.Name)
+			c.Use(c.Query[1:])
+		}
+	}
+	if len(c.Query) != 3 {
+		t.Fatalf("cluster.json has %+v", c.Processes)
+	}
+	stop = tr.run(t)
+	tr.awaitMore(t)
+	stop()
+	tr.auditAll(t)
+	harness.Eventually(t, func() error {
+		output, _ := c.Vouch("status")
+		return lacks(output, "The loss of zone-1 or zone-2 would not be survived")
+	})
+}
