@@ -2,13 +2,16 @@
 package helm_test
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/adler32"
 	"maps"
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"text/template"
@@ -44,9 +47,19 @@ func orDefault(fallback, v any) any {
 	return v
 }
 
-// renderRules returns the files of the rules' ConfigMap, given the user's values and the files that are installed.
-// Helm is no dependency of ours, so the few functions of it that this document calls are played here.
+// renderRules returns the files of the rules' first ConfigMap, given the user's values and the files that are installed in it.
 func renderRules(t *testing.T, values string, installed dict) (dict, error) {
+	t.Helper()
+	all, err := renderConfigMaps(t, values, installed)
+	if err == nil && (len(all) != 1 || all[rulesName] == nil) {
+		t.Fatalf("the chart installs %q, and not %q", slices.Collect(maps.Keys(all)), rulesName)
+	}
+	return all[rulesName], err
+}
+
+// renderConfigMaps returns the files of each, by its name.
+// Helm is no dependency of ours, so the few functions of it that these documents call are played here.
+func renderConfigMaps(t *testing.T, values string, installed dict) (map[string]dict, error) {
 	t.Helper()
 	must := func(err error) {
 		t.Helper()
@@ -65,15 +78,22 @@ func renderRules(t *testing.T, values string, installed dict) (dict, error) {
 	document, _, _ = strings.Cut(document, "{{- range $set")
 
 	chart, err := template.New("").Funcs(template.FuncMap{
-		"lookup":  lookupIn(installed),
-		"fail":    func(why string) (string, error) { return "", errors.New(why) },
-		"kindIs":  func(kind string, v any) bool { return reflect.ValueOf(v).Kind().String() == kind },
-		"ternary": func(yes, no any, which bool) any { return map[bool]any{true: yes, false: no}[which] },
-		"default": orDefault,
-		"toYaml":  func(v any) (string, error) { b, err := yaml.Marshal(v); return strings.TrimSpace(string(b)), err },
-		"toJson":  func(v any) (string, error) { b, err := json.Marshal(v); return string(b), err },
-		"set":     func(d dict, key string, v any) dict { d[key] = v; return d },
-		"omit":    func(d dict, key string) dict { d = maps.Clone(d); delete(d, key); return d },
+		"lookup":     lookupIn(installed),
+		"fail":       func(why string) (string, error) { return "", errors.New(why) },
+		"kindIs":     func(kind string, v any) bool { return reflect.ValueOf(v).Kind().String() == kind },
+		"ternary":    func(yes, no any, which bool) any { return map[bool]any{true: yes, false: no}[which] },
+		"default":    orDefault,
+		"toYaml":     func(v any) (string, error) { b, err := yaml.Marshal(v); return strings.TrimSpace(string(b)), err },
+		"toJson":     func(v any) (string, error) { b, err := json.Marshal(v); return string(b), err },
+		"set":        func(d dict, key string, v any) dict { d[key] = v; return d },
+		"omit":       func(d dict, key string) dict { d = maps.Clone(d); delete(d, key); return d },
+		"hasKey":     func(d dict, key string) bool { return d[key] != nil },
+		"add":        func(a, b int) int { return a + b },
+		"sub":        func(a, b int) int { return a - b },
+		"mod":        func(a, b int) int { return a % b },
+		"atoi":       strconv.Atoi,
+		"sha256sum":  func(s string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(s))) },
+		"adler32sum": func(s string) string { return fmt.Sprint(adler32.Checksum([]byte(s))) },
 		"dict": func(pairs ...any) dict {
 			d := dict{}
 			for pair := range slices.Chunk(pairs, 2) {
@@ -87,15 +107,55 @@ func renderRules(t *testing.T, values string, installed dict) (dict, error) {
 	if err := chart.Option("missingkey=zero").Execute(&text, dict{"Values": merged, "Release": dict{"Name": release, "Namespace": namespace}}); err != nil {
 		return nil, err
 	}
-	var configMap struct {
-		Metadata struct{ Name string }
-		Data     dict
+	all := map[string]dict{}
+	for document := range strings.SplitSeq(text.String(), "\n---\n") {
+		var configMap struct {
+			Metadata struct{ Name string }
+			Data     dict
+		}
+		must(yaml.Unmarshal([]byte(document), &configMap))
+		all[configMap.Metadata.Name] = configMap.Data
 	}
-	must(yaml.Unmarshal([]byte(text.String()), &configMap))
-	if configMap.Metadata.Name != rulesName {
-		t.Fatalf("the chart installs %q, and not %q", configMap.Metadata.Name, rulesName)
+	return all, nil
+}
+
+func TestManyRulesFillSeveralConfigMapsAndNoFileMoves(t *testing.T) {
+	values, homes := "rules:\n", map[string]string{}
+	var installed dict
+	for _, files := range []int{5, 30, 90} {
+		for i := len(homes); i < files; i++ {
+			values += fmt.Sprintf("  team-%d.yml: %s\n", i, strings.Repeat("x", 100_000))
+		}
+		all, err := renderConfigMaps(t, values, installed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		installed = all[rulesName]
+		found := 0
+		for home, data := range all {
+			size := 0
+			for name, text := range data {
+				size += len(text.(string))
+				if !strings.HasPrefix(name, "team-") {
+					continue
+				}
+				if was, known := homes[name]; known && was != home {
+					t.Errorf("%s has moved from %s to %s", name, was, home)
+				}
+				homes[name] = home
+				found++
+			}
+			if size > 1<<20 {
+				t.Errorf("%s has %d bytes", home, size)
+			}
+		}
+		if found != files {
+			t.Fatalf("%d files of %d are installed", found, files)
+		}
 	}
-	return configMap.Data, nil
+	if _, err := renderRules(t, "", installed); err == nil {
+		t.Error("an upgrade may forget them all")
+	}
 }
 
 func TestAnUpgradeRemovesRulesOnlyWhenAskedTo(t *testing.T) {

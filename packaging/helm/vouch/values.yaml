@@ -1,6 +1,8 @@
 image:
   repository: vouch # where you have pushed it
   tag: "" # by default the chart's
+  pullPolicy: IfNotPresent
+imagePullSecrets: [] # such as {name: registry}
 
 # Without TLS and tokens, for whoever can reach the pods. Otherwise the Secrets RELEASE-server,
 # RELEASE-gateway and RELEASE-collector must exist: see docs/kubernetes.md.
@@ -8,6 +10,7 @@ image:
 # could then write, delete and change rules. Turn it on only if you trust them all: journal/access.md.
 open: false
 
+# Each of servers, gateways and collectors takes the usual values that are listed under servers.
 servers:
   founders: 3 # fixed at the first install
   added: 0 # that join later. Drain the last of them before you lower this
@@ -15,6 +18,23 @@ servers:
   storageClass: ""
   resources: {requests: {cpu: "1", memory: 4Gi}, limits: {memory: 4Gi}} # Its budgets follow the limit.
   flags: [] # such as --retention=30d or --alertmanager=http://alertmanager-0.alertmanager:9093, once for each pod
+  # Each server reads its zone from its node's label, for which it is allowed to get nodes.
+  zoneFromNode: true
+  # By default, pods are spread over zones as evenly as the nodes allow. A list takes the place of that.
+  topologySpreadConstraints:
+  affinity: {} # added to the rule that no two servers share a node
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+  podLabels: {}
+  podAnnotations: {}
+  podSecurityContext: {} # laid over the defaults, which pass the restricted Pod Security standard
+  securityContext: {} # likewise, for the container
+  serviceAccount: {annotations: {}}
+  extraEnv: []
+  extraEnvFrom: []
+  extraVolumes: [] # such as a backup to restore
+  extraVolumeMounts: []
 
 # Prometheus rule files, by name. Servers reload them when they change. An upgrade that leaves
 # this out while there are rules is refused: give {} to remove them all.
@@ -22,11 +42,16 @@ rules:
 
 gateways:
   replicas: 2
+  service: {type: ClusterIP, annotations: {}}
   resources: {requests: {cpu: 250m, memory: 512Mi}}
   flags: []
 
 collectors:
   enabled: true
+  # With true, samples that wait for the servers are kept in a folder of the node, and outlast the collector's pod. It is off
+  # because that takes root and a hostPath, which only the privileged Pod Security standard allows. Turn it on where the
+  # namespace allows them: journal/zones.md. Left empty, an upgrade keeps what the release has.
+  spoolOnNode:
   resources: {requests: {cpu: 10m, memory: 64Mi}}
   tolerations: [{operator: Exists}]
   flags: []

@@ -27,7 +27,56 @@
 {name: credentials, {{ if (first .).Values.open }}emptyDir: {}{{ else }}secret: {secretName: {{ (first .).Release.Name }}-{{ last . }}}{{ end }}}
 {{- end }}
 
+{{- define "vouch.serviceAccount" -}}
+{{- $own := index (first .).Values (print (last .) "s") -}}
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: {{ (first .).Release.Name }}-{{ last . }}
+  labels: {{ include "vouch.labels" . }}
+  annotations: {{ dig "serviceAccount" "annotations" dict $own | toJson }}
+{{- end }}
+
+{{/* The fields that the specs of all pods have. */}}
+{{- define "vouch.pod" -}}
+{{- $own := index (first .).Values (print (last .) "s") -}}
+{{- $restricted := dict "runAsNonRoot" true "runAsUser" 65532 "runAsGroup" 65532 "fsGroup" 65532 "fsGroupChangePolicy" "OnRootMismatch" "seccompProfile" (dict "type" "RuntimeDefault") -}}
+serviceAccountName: {{ (first .).Release.Name }}-{{ last . }}
+securityContext: {{ mergeOverwrite $restricted ($own.podSecurityContext | default dict) | toJson }}
+{{- with (first .).Values.imagePullSecrets }}
+imagePullSecrets: {{ toJson . }}
+{{- end }}
+{{- range $field := list "nodeSelector" "tolerations" "priorityClassName" }}
+{{- with index $own $field }}
+{{ $field }}: {{ toJson . }}
+{{- end }}
+{{- end }}
+{{- if kindIs "slice" $own.topologySpreadConstraints }}
+topologySpreadConstraints: {{ toJson $own.topologySpreadConstraints }}
+{{- else if ne (last .) "collector" }}
+{{- /* DoNotSchedule would leave every pod pending on nodes that have no zones. */}}
+topologySpreadConstraints:
+  - {maxSkew: 1, topologyKey: topology.kubernetes.io/zone, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: {{ include "vouch.labels" . }}}}
+{{- end }}
+{{- end }}
+
+{{/* The fields that all containers have. */}}
 {{- define "vouch.container" -}}
-image: {{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
-securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+{{- $root := first . -}}
+{{- $own := index $root.Values (print (last .) "s") -}}
+{{- $restricted := dict "allowPrivilegeEscalation" false "readOnlyRootFilesystem" true "capabilities" (dict "drop" (list "ALL")) -}}
+image: {{ $root.Values.image.repository }}:{{ $root.Values.image.tag | default $root.Chart.AppVersion }}
+imagePullPolicy: {{ $root.Values.image.pullPolicy }}
+securityContext: {{ mergeOverwrite $restricted ($own.securityContext | default dict) | toJson }}
+resources: {{ toJson $own.resources }}
+{{- with $own.extraEnvFrom }}
+envFrom: {{ toJson . }}
+{{- end }}
+{{- end }}
+
+{{/* Further items of a list, one a line. */}}
+{{- define "vouch.items" }}
+{{- range . }}
+- {{ toJson . }}
+{{- end }}
 {{- end }}

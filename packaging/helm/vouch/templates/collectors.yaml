@@ -2,9 +2,19 @@
 {{- $labels := include "vouch.labels" (list . "collector") }}
 {{- $name := print .Release.Name "-collector" }}
 {{- $role := print .Release.Namespace "-" $name }}
-apiVersion: v1
-kind: ServiceAccount
-metadata: {name: {{ $name }}, labels: {{ $labels }}}
+{{- /* An upgrade that took the spool off the node would leave the samples in it behind. */}}
+{{- $onNode := .Values.collectors.spoolOnNode }}
+{{- if not (kindIs "bool" $onNode) }}
+{{- range lookup "apps/v1" "DaemonSet" .Release.Namespace $name | dig "spec" "template" "spec" "volumes" list }}
+{{- $onNode = or $onNode (and (eq .name "data") (hasKey . "hostPath")) }}
+{{- end }}
+{{- end }}
+{{- if $onNode }}
+{{- /* The node's folder is root's. */}}
+{{- $asRoot := dict "runAsNonRoot" false "runAsUser" 0 }}
+{{- $_ := set .Values.collectors "podSecurityContext" (mergeOverwrite $asRoot (.Values.collectors.podSecurityContext | default dict)) }}
+{{- end }}
+{{ include "vouch.serviceAccount" (list . "collector") }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
@@ -32,16 +42,17 @@ spec:
   selector: {matchLabels: {{ $labels }}}
   template:
     metadata:
-      labels: {{ $labels }}
-      annotations: {checksum/config: {{ toYaml .Values.collectors.config | sha256sum | quote }}}
+      labels: {{ merge (fromYaml $labels) (.Values.collectors.podLabels | default dict) | toJson }}
+      annotations: {{ merge (dict "checksum/config" (toYaml .Values.collectors.config | sha256sum)) (.Values.collectors.podAnnotations | default dict) | toJson }}
     spec:
-      serviceAccountName: {{ $name }}
-      tolerations: {{ toJson .Values.collectors.tolerations }}
-      securityContext: {runAsUser: 0} # The spool must outlast the pod, and the node's folder for it is root's.
+      {{- include "vouch.pod" (list . "collector") | nindent 6 }}
+      affinity: {{ .Values.collectors.affinity | default dict | toJson }}
       containers:
         - name: collector
-          {{- include "vouch.container" . | nindent 10 }}
-          env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+          {{- include "vouch.container" (list . "collector") | nindent 10 }}
+          env:
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            {{- include "vouch.items" .Values.collectors.extraEnv | indent 12 }}
           args:
             - collector
             - --dir=/data
@@ -56,13 +67,18 @@ spec:
             {{- end }}
           ports: [{name: status, containerPort: 9191}]
           readinessProbe: {httpGet: {path: /-/ready, port: status}}
-          resources: {{ toJson .Values.collectors.resources }}
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /etc/vouch/credentials}
             - {name: config, mountPath: /etc/vouch/config}
+            {{- include "vouch.items" .Values.collectors.extraVolumeMounts | indent 12 }}
       volumes:
+        {{- include "vouch.items" .Values.collectors.extraVolumes | indent 8 }}
+        {{- if $onNode }}
         - {name: data, hostPath: {path: /var/lib/{{ $role }}, type: DirectoryOrCreate}}
+        {{- else }}
+        - {name: data, emptyDir: {}}
+        {{- end }}
         - {{ include "vouch.credentials" (list . "collector") }}
         - {name: config, configMap: {name: {{ $name }}}}
 {{- end }}

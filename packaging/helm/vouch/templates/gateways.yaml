@@ -1,8 +1,11 @@
 {{- $labels := include "vouch.labels" (list . "gateway") }}
+{{ include "vouch.serviceAccount" (list . "gateway") }}
+---
 apiVersion: v1
 kind: Service
-metadata: {name: {{ .Release.Name }}-gateway, labels: {{ $labels }}}
+metadata: {name: {{ .Release.Name }}-gateway, labels: {{ $labels }}, annotations: {{ dig "service" "annotations" dict .Values.gateways | toJson }}}
 spec:
+  type: {{ dig "service" "type" "ClusterIP" .Values.gateways }}
   selector: {{ $labels }}
   ports: [{name: http, port: 9190}]
 ---
@@ -13,13 +16,17 @@ spec:
   replicas: {{ .Values.gateways.replicas }}
   selector: {matchLabels: {{ $labels }}}
   template:
-    metadata: {labels: {{ $labels }}}
+    metadata:
+      labels: {{ merge (fromYaml $labels) (.Values.gateways.podLabels | default dict) | toJson }}
+      annotations: {{ .Values.gateways.podAnnotations | default dict | toJson }}
     spec:
+      {{- include "vouch.pod" (list . "gateway") | nindent 6 }}
       automountServiceAccountToken: false
-      securityContext: {runAsNonRoot: true}
+      affinity: {{ .Values.gateways.affinity | default dict | toJson }}
       containers:
         - name: gateway
-          {{- include "vouch.container" . | nindent 10 }}
+          {{- include "vouch.container" (list . "gateway") | nindent 10 }}
+          env: {{ .Values.gateways.extraEnv | default list | toJson }}
           args:
             - collector
             - --listen=:9190
@@ -31,7 +38,9 @@ spec:
             {{- end }}
           ports: [{name: http, containerPort: 9190}]
           readinessProbe: {httpGet: {path: /-/ready, port: http, scheme: {{ include "vouch.scheme" . }}}}
-          resources: {{ toJson .Values.gateways.resources }}
-          volumeMounts: [{name: credentials, mountPath: /etc/vouch/credentials}]
+          volumeMounts:
+            - {name: credentials, mountPath: /etc/vouch/credentials}
+            {{- include "vouch.items" .Values.gateways.extraVolumeMounts | indent 12 }}
       volumes:
+        {{- include "vouch.items" .Values.gateways.extraVolumes | indent 8 }}
         - {{ include "vouch.credentials" (list . "gateway") }}

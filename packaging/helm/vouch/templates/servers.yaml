@@ -1,4 +1,20 @@
 {{- $labels := include "vouch.labels" (list . "server") }}
+{{ include "vouch.serviceAccount" (list . "server") }}
+{{- if .Values.servers.zoneFromNode }}
+{{- $role := printf "%s-%s-server" .Release.Namespace .Release.Name }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: {{ $role }}, labels: {{ $labels }}}
+rules: [{apiGroups: [""], resources: [nodes], verbs: [get]}]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: {{ $role }}, labels: {{ $labels }}}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: {{ $role }}}
+subjects: [{kind: ServiceAccount, name: {{ .Release.Name }}-server, namespace: {{ .Release.Namespace }}}]
+{{- end }}
+---
 apiVersion: v1
 kind: Service
 metadata: {name: {{ .Release.Name }}-server, labels: {{ $labels }}}
@@ -28,7 +44,32 @@ metadata: {name: {{ .Release.Name }}-rules, labels: {{ $labels }}}
 {{- if and (not (kindIs "map" .Values.rules)) (omit $before "vouch-empty.yml") }}
 {{- fail "this upgrade would remove every rule; give the same values as before, or --set-json 'rules={}' if that is what you want" }}
 {{- end }}
+{{- /* A ConfigMap holds 1 MiB. Beyond that, files go to others by a hash of their names. A file that moved could
+be missing for a moment, which would end its alerts, so one that is in the first ConfigMap stays while it fits. */}}
+{{- $room := 1000000 }}
+{{- $overflows := 32 }}
+{{- $others := dict }}
+{{- if gt (len (toJson $files)) $room }}
+{{- $first := dict "vouch-more.yml" "groups: []" }}
+{{- range $name, $text := $files }}
+{{- if and (hasKey $before $name) (lt (len $text) $room) }}
+{{- $room = sub $room (add (len $name) (len $text)) }}
+{{- $_ := set $first $name $text }}
+{{- else }}
+{{- $other := print (mod (atoi (adler32sum (sha256sum $name))) $overflows) }}
+{{- $_ := set $others $other (set (index $others $other | default dict) $name $text) }}
+{{- end }}
+{{- end }}
+{{- $files = $first }}
+{{- end }}
 data: {{ toJson $files }}
+{{- range $other, $its := $others }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: {{ $.Release.Name }}-rules-{{ $other }}, labels: {{ $labels }}}
+data: {{ toJson $its }}
+{{- end }}
 {{- range $set, $count := dict "server" .Values.servers.founders "added" .Values.servers.added }}
 {{- $own := merge (dict "vouch/set" $set) (fromYaml $labels) | toJson }}
 {{- with $ }}
@@ -44,22 +85,31 @@ spec:
   updateStrategy: {type: OnDelete}
   selector: {matchLabels: {{ $own }}}
   template:
-    metadata: {labels: {{ $own }}}
+    metadata:
+      labels: {{ merge (fromJson $own) (.Values.servers.podLabels | default dict) | toJson }}
+      annotations: {{ toJson .Values.servers.podAnnotations }}
     spec:
-      automountServiceAccountToken: false
+      {{- include "vouch.pod" (list . "server") | nindent 6 }}
+      automountServiceAccountToken: {{ .Values.servers.zoneFromNode | default false }}
       terminationGracePeriodSeconds: 120
-      securityContext: {runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
-      affinity:
-        podAntiAffinity: # Two replicas on one node would fail together.
-          requiredDuringSchedulingIgnoredDuringExecution: [{topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {{ $labels }}}}]
+      {{- /* Two replicas on one node would fail together. */}}
+      {{- $apart := dict "topologyKey" "kubernetes.io/hostname" "labelSelector" (dict "matchLabels" (fromYaml $labels)) }}
+      {{- $affinity := dict "podAntiAffinity" (dict "requiredDuringSchedulingIgnoredDuringExecution" (list $apart)) }}
+      affinity: {{ mergeOverwrite $affinity (.Values.servers.affinity | default dict) | toJson }}
       containers:
         - name: server
-          {{- include "vouch.container" . | nindent 10 }}
-          env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
+          {{- include "vouch.container" (list . "server") | nindent 10 }}
+          env:
+            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            {{- include "vouch.items" .Values.servers.extraEnv | indent 12 }}
           args:
             - server
             - --dir=/data/vouch
             - --name=$(POD)
+            {{- if .Values.servers.zoneFromNode }}
+            - --zone-of-node=$(NODE)
+            {{- end }}
             - --listen=0.0.0.0:9090
             - {{ include "vouch.access" . }}
             {{- if eq $set "server" }}
@@ -74,14 +124,21 @@ spec:
             {{- end }}
           ports: [{name: http, containerPort: 9090}, {name: log, containerPort: 9290}]
           readinessProbe: {httpGet: {path: /-/ready, port: http, scheme: {{ include "vouch.scheme" . }}}}
-          resources: {{ toJson .Values.servers.resources }}
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /etc/vouch/credentials}
             - {name: rules, mountPath: /etc/vouch/rules}
+            {{- include "vouch.items" .Values.servers.extraVolumeMounts | indent 12 }}
       volumes:
+        {{- include "vouch.items" .Values.servers.extraVolumes | indent 8 }}
         - {{ include "vouch.credentials" (list . "server") }}
-        - {name: rules, configMap: {name: {{ .Release.Name }}-rules}}
+        - name: rules
+          projected:
+            sources:
+              - configMap: {name: {{ .Release.Name }}-rules}
+              {{- range until $overflows }}
+              - configMap: {name: {{ $.Release.Name }}-rules-{{ . }}, optional: true}
+              {{- end }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
