@@ -2,12 +2,19 @@ package e2e_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -59,6 +66,66 @@ func resultOf(t *testing.T, base, path string, params url.Values) (result []any)
 	return result
 }
 
+// A stallingFront stands before a server, and keeps an import from ending: a whole one is over in a tenth of a second.
+// The first request after the import has written its bookmark is saved, but neither that nor any later one is answered.
+type stallingFront struct {
+	url, bookmark     string
+	server            *httputil.ReverseProxy
+	stalling, stalled atomic.Bool
+	released          atomic.Bool // it names the real servers, so the next import goes to those
+}
+
+func startStallingFront(t *testing.T, server, bookmark string) *stallingFront {
+	target, err := url.Parse(server)
+	harness.Must(t, err)
+	f := &stallingFront{bookmark: bookmark, server: httputil.NewSingleHostReverseProxy(target)}
+	listener := httptest.NewUnstartedServer(f)
+	f.url = "http://" + listener.Listener.Addr().String()
+	listener.Start()
+	t.Cleanup(listener.Close)
+	return f
+}
+
+func (f *stallingFront) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	_, noBookmark := os.Stat(f.bookmark)
+	switch {
+	case r.URL.Path == "/internal/v1/cluster" && !f.released.Load():
+		f.describeAsOnlyServer(w, r)
+	case r.URL.Path == "/internal/v1/batches" && noBookmark == nil:
+		if f.stalling.CompareAndSwap(false, true) {
+			f.server.ServeHTTP(httptest.NewRecorder(), r)
+			f.stalled.Store(true)
+		}
+		_, _ = io.Copy(io.Discard, r.Body) // Only then is the client's end noticed.
+		<-r.Context().Done()
+	default:
+		f.server.ServeHTTP(w, r)
+	}
+}
+
+func (f *stallingFront) describeAsOnlyServer(w http.ResponseWriter, r *http.Request) {
+	reply := httptest.NewRecorder()
+	r.Header.Del("Accept-Encoding")
+	f.server.ServeHTTP(reply, r)
+	var description map[string]any
+	if err := json.Unmarshal(reply.Body.Bytes(), &description); err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	description["servers"] = []string{f.url}
+	delete(description, "owners")
+	maps.Copy(w.Header(), reply.Header())
+	w.Header().Del("Content-Length")
+	_ = json.NewEncoder(w).Encode(description) // It fails only if the client has gone.
+}
+
+func (f *stallingFront) hasStalled() error {
+	if !f.stalled.Load() {
+		return errors.New("the import has sent nothing since it wrote a bookmark")
+	}
+	return nil
+}
+
 func TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead(t *testing.T) {
 	t.Parallel()
 	began := time.Now().Add(-10 * 24 * time.Hour).Truncate(time.Hour)
@@ -79,10 +146,17 @@ func TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead(t *testing.T) {
 	// Each shard is on only three of four servers, so every server has to read some from others.
 	c, bookmark := harness.Up(t, "--nodes", "4", "--shards", "4"), filepath.Join(t.TempDir(), "bookmark")
 	command := []string{"import", dir, "--bookmark", bookmark}
-	interrupted := harness.Start(t, append([]string{harness.Vouch(), "--server", c.Query[0]}, command...)...)
-	harness.Eventually(t, func() error { return lacks(interrupted.Output(), "0%: ") })
-	interrupted.Stop(syscall.SIGKILL)
-	succeeds(t, c, command, "Carrying on from", "Imported")
+	front := startStallingFront(t, c.Query[0], bookmark)
+	throughFront := append([]string{harness.Vouch(), "--server", front.url}, command...)
+	interrupted := harness.Start(t, throughFront...)
+	harness.Eventually(t, front.hasStalled)
+	if code := interrupted.Stop(syscall.SIGKILL); code != -1 {
+		t.Fatalf("the import ended by itself, with status %d", code)
+	}
+	harness.Must(t, lacks(interrupted.Output(), "0%: "))
+	front.released.Store(true)
+	output, err := harness.Run(t, throughFront...)
+	harness.Must(t, errors.Join(err, lacks(output, "Carrying on from", "Imported")))
 	if _, err := os.Stat(bookmark); err == nil {
 		t.Error("the bookmark is still there")
 	}
