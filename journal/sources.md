@@ -23,9 +23,10 @@ The state is for each `up`, and not for each series. Without an `up`, a batch's 
 | The same with even gaps, from a new address's first scrape on | 6 intervals |
 | Uneven gaps repeat to within 25 ms | 4 intervals, or 3 under a loopback name |
 | Under a loopback name, two lanes are from different hosts | at once |
+| Under a loopback name, two requests' times interleave, or one time has two values | at once |
 | The largest counter is really several | 3 or 4 intervals under a loopback name, and otherwise up to 8 |
 
-Each names the time since the doubt began. Until then a counter's falls are named, now also if only its history shows it to be one.
+Each names the time since the doubt began, and [holds until one sender has been heard alone](bugs/a-conflict-lapsed-between-requests.md). Until then a counter's falls are named, now also if only its history shows it to be one.
 A pair on two hosts that each scrape their own `localhost:9090` is a conflict too. Those are two processes, and a failover used to splice their counters.
 
 Wrong guesses:

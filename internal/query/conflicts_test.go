@@ -144,11 +144,14 @@ func TestTwoSourcesOfOneSeriesAreAConflictForAsLongAsBothSend(t *testing.T) {
 			t.Run(name+"/"+instance, func(t *testing.T) {
 				a := agent{exporter: upFor(1), from: 10_000, to: 330_000, every: 10_000, addresses: byWayOf("a")}
 				b := agent{exporter: upFor(9), from: 63_300, to: 230_000, every: 10_000, addresses: byWayOf("b")}
+				if instance == localhost { // The second host may only be stalled, and counts for as long as any dead one.
+					a.to += 300_000
+				}
 				change(&a, &b)
 				s := newScene(t, `sum(load)`).play(pushesOf(instance, a, b))
 				s.wantConflict(`sum(load)`, 66, 226, true)
 				s.wantConflict(`rate(requests[3m])`, 320, 320, true)
-				s.want(`sum(load)`, 330, "10")
+				s.want(`sum(load)`, int(a.to/1000), "10")
 			})
 		}
 	}

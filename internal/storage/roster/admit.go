@@ -185,6 +185,7 @@ func (r *Roster) passToLane(in *intake) {
 	in.samples = learner.Samples
 	r.rejudgeYoung(in)
 	outcome := learner.Finish()
+	r.holdConflicts(in)
 	if outcome.News {
 		r.change.revises = r.change.revises || p.state != Live
 		if p.Arrived == p.heard {

@@ -34,6 +34,7 @@ func (r *Roster) compareCounters(in *intake) {
 	sent := r.sentIn(in, column, lately)
 	nameFrom := func(t int64) {
 		r.nameWitnessed(in, source.Target(column), batch.Span{From: t - 1 - unseen*interval, To: largest.T + (3+unseen)*interval})
+		r.proveConflict(in, column, largest.T, interval)
 	}
 	if mixed := sources.Interleaved(sent); mixed != nil {
 		nameFrom(mixed[0].T)

@@ -101,6 +101,7 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 		s.Renumber(places, names)
 		s.hidden = nil
 		s.witnesses = s.witnesses.Renumbered(places)
+		s.contested = s.witnesses.AnyHeld()
 	}
 	if p.splice != nil {
 		p.splice.Renumber(places, names.At)

@@ -37,5 +37,6 @@ func (r *Roster) nameSecondValue(in *intake, s *Sample) {
 		interval := cmp.Or(in.sender.Standing(s.Series).Interval, lane.FirstInterval)
 		r.noted.Add(conflictIn(batch.Span{From: s.T - 1, To: s.T + 2*interval}), s.Series)
 		in.producer.revisedAt = r.position
+		r.proveConflict(in, s.Series, s.T, interval)
 	}
 }

@@ -27,6 +27,7 @@ type sender struct {
 	spare      bool   // it is a slow standby, and answers do not wait for it; see isSpare
 
 	witnesses sources.Witnesses // see unlabelled.go
+	contested bool              // some of those hold a conflict
 	machine   batch.Machine     // that it means by the producer's name, or 0
 
 	hidden []storage.SeriesRef // by column, of its own series in the raw store

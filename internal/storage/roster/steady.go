@@ -35,7 +35,7 @@ func (r *Roster) mayBeSteady(in *intake) bool {
 		return false
 	}
 	plain := b.Samples.Histograms == nil && b.Machine == 0 && !in.list.repeats
-	settled := in.sender.mixedUntil == 0 && in.at > p.Forgotten && (p.past == nil || in.at > p.past.through)
+	settled := in.sender.mixedUntil == 0 && !in.sender.contested && in.at > p.Forgotten && (p.past == nil || in.at > p.past.through)
 	return plain && settled && in.sender.HasSteadyScrapes()
 }
 

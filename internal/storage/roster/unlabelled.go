@@ -82,12 +82,56 @@ func (r *Roster) judgeSchedules(in *intake) {
 		column, span := samples[0].Series, lane.SpanOf(samples)
 		if w := from.witnesses.Of(column, span.To, is); w != nil && w.Minds(span.To, is) {
 			timesIn := func(span batch.Span) []int64 { return publish.TimesOf(r.sentIn(in, column, span)) }
-			r.heed(in, w, w.Judge(span, from.LastTwoGaps(column), timesIn, is))
+			r.heed(in, w, w.Judge(span, len(samples), from.LastTwoGaps(column), timesIn, is))
 		}
 	}
 	r.compareCounters(in)
 	if from.mixedUntil != 0 {
 		r.nameDoubtfulFalls(in)
+	}
+}
+
+// holdConflicts carries a lane's conflicts on over a batch, which may be from the sender that is ahead of the others. The lane has learned from it.
+func (r *Roster) holdConflicts(in *intake) {
+	from := in.sender
+	if !from.contested || !in.isLivePush() {
+		return
+	}
+	is, own := in.traits(), in.firstWitness()
+	for i := range from.witnesses {
+		w := &from.witnesses[i]
+		speaksForBatch := is.Scraped || is.Exported || w.Column == own
+		if !w.IsHeld() || !speaksForBatch {
+			continue
+		}
+		grown := w.Hold(r.clock, from.Progress().Newest, from.Standing(w.Column).Interval)
+		if grown || len(r.change.born) > 0 {
+			r.nameWitnessed(in, w.Column, w.Conflict())
+		}
+	}
+	from.contested = from.witnesses.AnyHeld()
+}
+
+// firstWitness returns -1 for a batch that has none.
+func (in *intake) firstWitness() int32 {
+	for samples := range in.witnessed {
+		return samples[0].Series
+	}
+	return -1
+}
+
+// proveConflict tells the witness of a series that the values at a time have shown several senders.
+func (r *Roster) proveConflict(in *intake, column int32, t, period int64) {
+	is := in.traits()
+	witness := spliceSource{r, in.producer}.Target(column)
+	if !is.Scraped {
+		witness = in.firstWitness()
+	}
+	if witness < 0 || is.Scraped && !in.sender.IsUp(witness) {
+		return
+	}
+	if w := in.sender.witnesses.Of(witness, t, is); w != nil {
+		r.heed(in, w, w.Prove(t, t, period, is))
 	}
 }
 
@@ -102,6 +146,7 @@ func (r *Roster) sentIn(in *intake, column int32, span batch.Span) []publish.Sam
 
 func (r *Roster) heed(in *intake, w *sources.Witness, conflictHasGrown bool) {
 	in.sender.mixedUntil = max(in.sender.mixedUntil, w.DoubtedUntil(in.traits()))
+	in.sender.contested = in.sender.contested || w.IsHeld()
 	if conflictHasGrown {
 		r.nameWitnessed(in, w.Column, w.Conflict())
 	}

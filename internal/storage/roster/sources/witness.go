@@ -24,6 +24,8 @@ type Witness struct {
 	doubt      batch.Span // the latest time in which it has kept no single schedule
 	conflict   batch.Span // the latest in which it has surely had several senders,
 	period     int64      // and their interval
+	hold       int64      // for how much longer one sender must be heard alone to end that; see hold.go
+	heldAt     int64      // the log's time when that was last lowered
 }
 
 // An address is what has come from one batch.Batch.Origin.
@@ -59,7 +61,7 @@ func (w *Witness) Hear(t int64, origin uint32, is Traits) bool {
 	}
 	suspect := is.Loopback || t <= w.doubt.To || own.turns == sureTurns
 	if is.Scraped && suspect || t <= w.conflict.To {
-		return w.prove(max(own.since, w.addresses[other].since), t, own.gap)
+		return w.Prove(max(own.since, w.addresses[other].since), t, own.gap, is)
 	}
 	return false
 }
@@ -102,18 +104,25 @@ func (w *Witness) Minds(t int64, is Traits) bool {
 	return is.Scraped || is.Exported || is.Loopback || t <= w.alternated+Reach
 }
 
-// Judge follows some samples that are out of turn. near is about the time that the series takes for two, and timesIn returns
+// Judge follows count samples of one batch that are out of turn. near is about the time that the series takes for two, and timesIn returns
 // those that its lane has sent. It reports whether Conflict has grown.
-func (w *Witness) Judge(samples batch.Span, near int64, timesIn func(batch.Span) []int64, is Traits) bool {
+func (w *Witness) Judge(samples batch.Span, count int, near int64, timesIn func(batch.Span) []int64, is Traits) bool {
 	t := samples.To
 	if w.conflict.From < t && samples.From < w.conflict.To {
-		return w.prove(samples.From+1, t, w.period)
+		around := timesIn(batch.Span{From: samples.From - w.period*5/4, To: t + w.period*5/4})
+		if isCrowded(around, w.period) {
+			return w.Prove(samples.From+1, t, w.period, is)
+		}
+	}
+	// A queue keeps a series in order, so no other request of its sender has a time between two of this one's.
+	if is.Loopback && is.Scraped && count > 1 && len(timesIn(samples)) >= 2*count-1 {
+		return w.Prove(samples.From+1, t, min((t-samples.From)/int64(count-1), Reach), is)
 	}
 	if is.Scraped {
 		if times := timesIn(batch.Span{From: samples.From - 2*near, To: t + 2*near}); !KeepsOneSchedule(times) {
 			w.doubtUntil(samples.From-near, times[len(times)-1]+near)
 			if w.alternated == t {
-				return w.prove(t, t, w.longestGap())
+				return w.Prove(t, t, w.longestGap(), is)
 			}
 		}
 	}
@@ -122,7 +131,7 @@ func (w *Witness) Judge(samples batch.Span, near int64, timesIn func(batch.Span)
 		repeats = 2
 	}
 	period := sharedPeriod(timesIn(batch.Span{From: t - Reach, To: t}), repeats)
-	return period != 0 && w.prove(t-int64(repeats+1)*period, t, period)
+	return period != 0 && w.Prove(t-int64(repeats+1)*period, t, period, is)
 }
 
 func (w *Witness) longestGap() (gap int64) {
@@ -139,8 +148,10 @@ func (w *Witness) doubtUntil(from, until int64) {
 	w.doubt.To = max(w.doubt.To, until)
 }
 
-// prove takes a time in which there were several senders. The conflict reaches beyond their next samples, and grows about twice a period.
-func (w *Witness) prove(from, t, period int64) (grown bool) {
+// Prove takes a time in which there were several senders. The conflict reaches beyond their next samples, and grows about twice a period.
+func (w *Witness) Prove(from, t, period int64, is Traits) (grown bool) {
+	held := w.IsHeld()
+	w.renewHold(period, is)
 	proven := batch.Span{From: from - 1, To: t + 2*period}
 	if w.doubt.From <= t && from <= w.doubt.To {
 		proven.From = min(proven.From, w.doubt.From)
@@ -148,7 +159,7 @@ func (w *Witness) prove(from, t, period int64) (grown bool) {
 	if w.conflict.From <= proven.From && proven.To <= w.conflict.To+period/2 {
 		return false
 	}
-	if proven.From <= w.conflict.To && w.conflict.From <= proven.To {
+	if held || proven.From <= w.conflict.To && w.conflict.From <= proven.To {
 		proven = batch.Span{From: min(proven.From, w.conflict.From), To: max(proven.To, w.conflict.To)}
 	}
 	w.conflict = proven

@@ -32,6 +32,11 @@ func (all *Witnesses) Of(column int32, t int64, is Traits) *Witness {
 	return nil
 }
 
+// AnyHeld reports whether some conflict goes on.
+func (all Witnesses) AnyHeld() bool {
+	return slices.ContainsFunc(all, func(w Witness) bool { return w.IsHeld() })
+}
+
 // Renumbered moves each column to its new place, and leaves it out if that is negative.
 func (all Witnesses) Renumbered(places []int32) (kept Witnesses) {
 	for _, w := range all {
