@@ -47,8 +47,8 @@ If one request in 30 is lost, 123 of a server's 304 lost samples were clean, and
 
 ## What is still weak
 
-These name too much, or take several faults at once.
+These name too much.
 
 - If an agent scrapes more often than every 30 s, and two containers end within 30 s, the stated count cannot tell when each went. One may keep a short gap.
 - A pair is sometimes named for a moment in a target's first three scrapes, or as a container begins. Each change of hands can add one sample to a series.
-- With one request in ten lost among stalls, resends and failed scrapes, [a few lost samples are clean](bugs/a-dated-loss-among-other-faults.md).
+- A request that is known to be lost [names all of its kubelet's containers](bugs/a-dated-loss-among-other-faults.md), also those of other queues.

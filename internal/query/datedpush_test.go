@@ -11,7 +11,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // eachInterval runs a scenario at the usual scrape intervals.
@@ -73,11 +72,32 @@ func TestALossBesideAnotherFaultIsNamed(t *testing.T) {
 }
 
 func TestEveryLossAmongOtherFaultsIsNamed(t *testing.T) {
-	var symptom error
-	if o := everyFault(15, false).run(t, 5004); o.lostClean > 0 {
-		symptom = fmt.Errorf("%v", o)
+	onlyDated := func(every int) kubeletPush {
+		k := everyFault(every, false)
+		k.defaults = false
+		k.operator = false
+		return k
 	}
-	testkit.KnownIssue(t, "a-dated-loss-among-other-faults", symptom)
+	for name, c := range map[string]struct {
+		world kubeletPush
+		seed  uint64
+	}{
+		"its up is late, and two samples pass for earlier turns": {everyFault(15, false), 5004},
+		"a first sample is in a backlog with a later up":         {everyFault(15, false), 5014},
+		"a container comes after its loss has shown":             {everyFault(15, true), 5008},
+		"a second sample is lost at the end of a backlog":        {onlyDated(15), 5005},
+		"its up is lost with it after a long backlog":            {onlyDated(60), 5004},
+		"its count is not trusted yet":                           {onlyDated(30), 9020},
+		"a part of its queue's last scrape is sent again":        {onlyDated(15), 9024},
+		"its up is held up until it is given up":                 {onlyDated(60), 9040},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if o := c.world.run(t, c.seed); o.lost == 0 || o.lostClean > 0 {
+				t.Error(o)
+			}
+		})
+	}
 }
 
 func TestAKubeletThatIsPushedIsJudgedAlikeAfterACheckpoint(t *testing.T) {

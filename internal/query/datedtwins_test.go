@@ -119,6 +119,39 @@ func TestALossJustAfterASmallRequestIsSentAgainIsCleanLikeARepeat(t *testing.T) 
 	s.wantNamed(`sum(count_over_time(x[30s]))`, 320, false)
 }
 
+// To name both would name the scrape before every container's first.
+func TestAContainersLostFirstSampleIsCleanLikeALaterStartIfNothingElseIsLost(t *testing.T) {
+	old := housekept(295, 307, 322)[0]
+	old.queue = 0
+	early := targetSeries{series: "y", queue: 1, from: 285, measured: []int{280, 293, 308, 324}}
+	late := early
+	late.from = 300
+	unwanted := targetSeries{series: "unwanted", dropped: true, from: 285, to: 285}
+	s := scrapingTwins(t,
+		scraping{every: 15, until: 330, series: []targetSeries{old, early}, lost: lostAt(285)},
+		scraping{every: 15, until: 330, series: []targetSeries{old, late, unwanted}})
+	s.wantNamed(`sum(count_over_time(y[1m]))`, 320, false)
+}
+
+func TestAContainersLostFirstSampleIsNamedIfItsRequestIsMissed(t *testing.T) {
+	begun := targetSeries{series: "y", queue: 1, from: 285, measured: []int{280, 293, 308, 324}}
+	p := scraping{every: 15, until: 330, series: append(housekept(295, 307, 322), begun), lost: lostAt(285)}
+	sendAll(t, p.arrivals(t)).wantNamed(`sum(count_over_time(y[5s]))`, 282, true)
+}
+
+func TestALossThatOutlastsItsSeriesIsNamedToItsEnd(t *testing.T) {
+	x := targetSeries{series: "x"}
+	for turn := 30; turn <= 900; turn += 30 {
+		x.measured = append(x.measured, turn-2-turn%7)
+	}
+	other := x
+	other.series = "y"
+	other.queue = 1
+	lost := func(queue, turn int) bool { return queue == 0 && 300 < turn && turn < 810 }
+	p := scraping{every: 30, until: 900, series: []targetSeries{x, other}, lost: lost}
+	sendAll(t, p.arrivals(t)).wantNamed(`sum(count_over_time(x[30s]))`, 780, true)
+}
+
 func TestAnAgentsFirstDroppedRepeatIsNamedLikeALoss(t *testing.T) {
 	s := scrapingTwins(t,
 		scraping{every: 15, until: 90, agent: true, series: housekept()},

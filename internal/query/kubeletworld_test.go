@@ -346,16 +346,20 @@ func (w *kubeletWorld) countLosses() {
 			}
 		}
 	}
-	first := map[int]int64{} // Nobody knows of a series before that.
+	seen := map[int]bool{}
 	for m := range w.arrived {
-		first[m.id] = min(cmp.Or(first[m.id], m.t), m.t)
+		seen[m.id] = true
 	}
 	for m := range w.scrapers[0].scraped {
-		if m.t > fromStart(w.end) || m.t < first[m.id] || first[m.id] == 0 || !isLost(m) {
+		if m.t > fromStart(w.end) || !isLost(m) {
 			continue
 		}
 		w.outcome.lost++
-		if !w.isNamed(fmt.Sprintf(`sum(count_over_time(x{id="%d"}[1s]))`, m.id), m.t) {
+		selector := "x" // Nobody knows the labels of a container that has never come.
+		if seen[m.id] {
+			selector = fmt.Sprintf(`x{id="%d"}`, m.id)
+		}
+		if !w.isNamed(`sum(count_over_time(`+selector+`[1s]))`, m.t) {
 			w.outcome.lostClean++
 		}
 	}

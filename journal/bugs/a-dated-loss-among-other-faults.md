@@ -1,4 +1,4 @@
-# A kubelet's lost sample can be clean among other faults (open)
+# A kubelet's lost sample can be clean among other faults
 
 **How it showed.** A simulated Prometheus lost one request in ten, sent one in six again, stalled one in twenty, and replaced containers meanwhile. In 180 runs, 17 of 14,031 lost samples were in no gap.
 
@@ -15,6 +15,27 @@
 
 Going by the first sample's age alone named a healthy kubelet in 77 of 180 answers, since a container can be measured two intervals before it is first scraped.
 
-**What is left.** Before the last fix, 180 new runs had 5 clean losses of 13,654. After it, another 180 had none of 13,904. One older case that was traced had a request that was sent again beside a loss, which [a healthy repeat looks just like](a-pushed-target-with-its-own-timestamps-is-named.md). The rest were not traced.
+After those, about one in 5,000 was left. The simulation had also stopped counting a container's losses from before its first arrival, which were 2% of all.
 
-**Test.** `TestALossBesideAnotherFaultIsNamed`. `TestEveryLossAmongOtherFaultsIsNamed` is expected to fail.
+**What closed it.** Each fix above had made the count cleverer, and each new seed misled it another way. But a lost request nearly always shows in some other series. So that now overrules the count, as it already did for an agent.
+
+| cause | fix |
+| --- | --- |
+| A backlog or a late `up` made the count fit. | A hole in any series that the scrape dates names all of that target's dated series. |
+| Several samples in a row passed for the turn before theirs. | If the last one's turn was in doubt, the gap begins five minutes earlier. |
+| A container's first or second sample was lost, or it came after the loss had shown. | A lane remembers 16 losses, and names the series that begin near one. |
+| Part of a scrape was sent again, and stood in for the next. | A repeat vouches for nothing where another count shows a loss. |
+| The count was not trusted yet, and the timestamps began the gap an interval too late. | Such a count names an uneven gap too. |
+| The `up` was held up for over five minutes and given up, which stopped the count. | The count goes on until the `up` has a stale marker. |
+| The series was given up during a loss of over five minutes. | The hole in its `up` names it to the end, for up to 15 minutes. |
+
+The first three together took 663 clean losses of 31,896 to 6, all of containers that never arrived. Those cannot be asked for by their labels, and a query of the metric names the host.
+With all, 1,400 runs from 10 to 60 s had 5 clean of 120,968. Half of those runs had no series that a scrape dates, and the rest had no clean loss.
+
+**What it costs.** Without losses, nothing: with churn alone, the same 276 of 27,156 answers name a server, an agent or a pair, and with stalls or resent requests under 0.1% more do.
+If one request in 30 is lost, a server is named in 18% of answers where it was in 16%, and for more of its containers. A pair with one such replica is named in 15% where it was in 11%, though the other lacks nothing.
+
+**What is left** are two limits. The five above were one small request that was sent again before a loss, which [a healthy repeat looks just like](a-pushed-target-with-its-own-timestamps-is-named.md).
+And one run on other seeds lost a request of two samples, one of them a new container's first, that no series showed to be missing. A container that begins a scrape later sends the same.
+
+**Test.** `TestALossBesideAnotherFaultIsNamed`, `TestEveryLossAmongOtherFaultsIsNamed`, `TestALossThatOutlastsItsSeriesIsNamedToItsEnd`, and the twins of `TestAContainersLostFirstSampleIsCleanLikeALaterStartIfNothingElseIsLost`.

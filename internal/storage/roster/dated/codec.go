@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
@@ -60,13 +61,8 @@ func DecodeOldCount(d *codec.Decoder, through int64) Count {
 
 // Encode writes habits.
 func (b *Habits) Encode(e *encoding.Encbuf) {
-	for _, known := range [...]bool{b.irregular, b.seldom} {
-		if known {
-			e.PutByte(1)
-		} else {
-			e.PutByte(0)
-		}
-	}
+	putBool(e, b.irregular)
+	putBool(e, b.seldom)
 	e.PutVarint64(b.repeatedAt)
 	e.PutVarint64(b.skippedAt)
 	e.B = append(e.B, b.loneRepeats, b.skips)
@@ -75,4 +71,31 @@ func (b *Habits) Encode(e *encoding.Encbuf) {
 // DecodeHabits leaves any error in d.
 func DecodeHabits(d *codec.Decoder) Habits {
 	return Habits{irregular: d.Byte() != 0, seldom: d.Byte() != 0, repeatedAt: d.Varint64(), skippedAt: d.Varint64(), loneRepeats: d.Byte(), skips: d.Byte()}
+}
+
+// Encode writes losses.
+func (all *Losses) Encode(e *encoding.Encbuf) {
+	e.PutUvarint(len(*all))
+	for _, l := range *all {
+		e.PutVarint64(l.Reach.From)
+		e.PutVarint64(l.Reach.To)
+		putBool(e, l.Doubts)
+	}
+}
+
+// DecodeLosses leaves any error in d.
+func DecodeLosses(d *codec.Decoder) (all Losses) {
+	for range d.UpTo(mostLosses) {
+		reach := batch.Span{From: d.Varint64(), To: d.Varint64()}
+		all = append(all, Loss{Reach: reach, Doubts: d.Byte() != 0})
+	}
+	return all
+}
+
+func putBool(e *encoding.Encbuf, b bool) {
+	if b {
+		e.PutByte(1)
+	} else {
+		e.PutByte(0)
+	}
 }

@@ -12,6 +12,8 @@ const (
 	longestHold = 45_000
 	// standstill is for how much longer than its usual delay a sample may be repeated. Then its target has stopped measuring.
 	standstill = 90_000
+	// longestSlip is for how long a series' samples may all pass for those of the turn before theirs.
+	longestSlip = 5 * 60_000
 
 	// A count gains trust by each uneven gap that fits it, and loses some by each loss or even gap. It speaks from trustedAfter on.
 	trustedAfter, firstTrust, mostTrust = 2, 6, 10
@@ -84,6 +86,9 @@ func (h *Hearing) isTimed() bool {
 	return len(h.Fresh) > 0 && h.Previous != batch.Never && (h.Fresh[0]-h.Previous)%1000 == 0
 }
 
+// keepsPace reports whether the gap up to its newest sample is much like the one before.
+func (h *Hearing) keepsPace() bool { return 4*distance(h.newest()-h.Previous, h.LastGap) < h.LastGap }
+
 // mayOnlySkipRepeats reports whether each scrape between its samples came while the earlier one could still be the latest.
 func (h *Hearing) mayOnlySkipRepeats() bool {
 	before, now := h.Previous, h.now()
@@ -100,6 +105,8 @@ func (h *Hearing) mayOnlySkipRepeats() bool {
 type Finding struct {
 	Judged    bool       // the series' timestamps have no say on the gaps before its new samples
 	Gap       batch.Span // to be named, unless it is empty
+	Final     bool       // that gap is no backlog
+	Unsure    batch.Span // scrapes that only a request without news has vouched for. It may have been sent again
 	Withdrawn batch.Span // one that was named while the series was behind
 }
 
@@ -187,6 +194,9 @@ func (c *Count) Take(h *Hearing, habits *Habits) (f Finding) {
 	if c.behind > 0 {
 		f.Withdrawn = c.gap
 	}
+	if c.unsure > 0 {
+		f.Unsure = batch.Span{From: c.turn - int64(c.unsure)*h.Interval, To: c.turn}
+	}
 	behind = c.discountUnsure(h, behind, habits)
 	switch {
 	case behind < 0 && !h.Older && c.trust > firstTrust: // Its turn has moved, or a backlog was taken for a loss.
@@ -207,11 +217,12 @@ func (c *Count) Take(h *Hearing, habits *Habits) (f Finding) {
 		c.learn(h)
 		c.level(h)
 	default:
-		names := c.trust >= trustedAfter && habits.irregular
-		f.Judged = names && c.strays == 0
+		names := habits.irregular && (c.trust >= trustedAfter || !h.isTimed() && !h.keepsPace())
+		f.Judged = names && c.Speaks()
 		c.fallBehind(h, behind, habits)
 		if names {
 			f.Gap = c.gap
+			f.Final = c.behind == 0
 		} else {
 			f.Withdrawn = batch.Span{}
 		}
@@ -260,7 +271,7 @@ func (c *Count) learn(h *Hearing) {
 func (c *Count) fallBehind(h *Hearing, behind int64, habits *Habits) {
 	now := h.now()
 	if c.behind == 0 {
-		c.gap.From = h.floor(c.lastSure(h))
+		c.gap.From = h.floor(c.LastSure(h.oldest()))
 	}
 	c.gap.To = max(h.newest(), h.ceiling(h.newest())-h.jitter()) - 1
 	c.stuck++
@@ -280,18 +291,19 @@ func (c *Count) fallBehind(h *Hearing, behind int64, habits *Habits) {
 		c.learn(h)
 	case !habits.irregular:
 		c.trust = 0
-	case 4*distance(h.newest()-h.Previous, h.LastGap) < h.LastGap: // It may keep a slower schedule of its own.
+	case h.keepsPace(): // It may keep a slower schedule of its own.
 		c.trust -= min(c.trust, 1)
 	}
 }
 
-// lastSure is the newest sample before which nothing is missing. One that is dated after its turn was taken to be
-// from a clock that is ahead, but may be of the next turn.
-func (c *Count) lastSure(h *Hearing) int64 {
-	if h.Previous > c.turn {
-		return h.Previous - h.LastGap
+// LastSure is for a series that has fallen behind. It returns a time up to which nothing is missing, given the last sample that was level.
+// That may only have seemed so, and be of a later turn: if it was put down to a clock that is ahead, or to a sender that is late.
+func (c *Count) LastSure(newest int64) int64 {
+	mayBeOfLaterTurn := newest > c.turn || int64(c.delay) >= c.Interval()
+	if !mayBeOfLaterTurn {
+		return newest
 	}
-	return h.oldest()
+	return max(newest-longestSlip, min(newest, c.first-Oldest))
 }
 
 // Interval is that of the series' scrapes.

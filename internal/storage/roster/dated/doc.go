@@ -19,6 +19,12 @@
 // A Prometheus in agent mode drops repeats, which its Habits show. A scrape that brings nothing is then taken for a repeat if
 // a kubelet could still have had the last sample, unless something else of that scrape is known to be lost.
 //
+// # A count can be misled
+//
+// Nothing says which scrape had a sample. So a backlog, a late up or a request that is sent again can make a count fit though a scrape is lost.
+// A Loss that any other series shows therefore overrules it. If that series has the scrapes' own timestamps, all of the target's dated series
+// are named. If it is counted too, those are named that are new, or that only a repeat has vouched for.
+//
 // # What must hold
 //
 //  1. A series is complete only up to its newest sample, unless waiting for the next would make answers stale; see Count.Complete.

@@ -1,9 +1,6 @@
 package dated
 
-import (
-	"vouch/internal/storage/roster/absence"
-	"vouch/internal/wire/batch"
-)
+import "vouch/internal/storage/roster/absence"
 
 // Turns are the times of a target's scrapes, past and to come.
 type Turns struct {
@@ -45,8 +42,3 @@ func (u Turns) between(from, to int64) int64 { return (to - from + u.Interval/2)
 func (u Turns) jitter() int64 { return absence.Jitter(u.Interval) }
 
 func distance(a, b int64) int64 { return max(a-b, b-a) }
-
-// Reach returns the steps that may lack a measurement, if the scrapes in a span are lost. The span begins at the turn before them.
-func Reach(scrapes batch.Span) batch.Span {
-	return batch.Span{From: scrapes.From - clockSlack, To: scrapes.To + Oldest}
-}

@@ -113,9 +113,9 @@ type Lane struct {
 	arrears arrears
 
 	// See scrapecount.go.
-	counts      []dated.Count // by place; nil until a pushed series has had timestamps of its own
-	habits      dated.Habits
-	lostScrapes batch.Span // the last for which all counted series were named
+	counts []dated.Count // by place; nil until a pushed series has had timestamps of its own
+	habits dated.Habits
+	losses dated.Losses
 
 	// See review.go.
 	reviewed   int64 // the log time of its last review

@@ -190,6 +190,10 @@ func (l *Lane) noteMissedBefore(i int32, lacked int64) {
 	}
 	missedTurn := l.countOf(i) != nil && !l.habits.DropsRepeats()
 	if missedTurn || lacked-s.lastScrape() > s.usual(cmp.Or(l.firstPace(s), FirstInterval))*3/2+s.slack() {
-		l.noted.Add(l.missingOf(i, absence.Gap, lacked-1), i)
+		gap := l.missingOf(i, absence.Gap, lacked-1)
+		if missedTurn {
+			gap.From = min(gap.From, l.countOf(i).LastSure(s.last))
+		}
+		l.noted.Add(gap, i)
 	}
 }

@@ -16,6 +16,9 @@ import (
 // Package dated judges the pushed series that have their targets' own timestamps. This file finds those, gives that package
 // their hearings, and takes its findings. Where a count says nothing, the series' timestamps judge it, so it goes on learning those.
 
+// longestLoss is how long an up may be given up, and still have lost its scrapes when it is back. After that, its target was away.
+const longestLoss = 3 * endAfter
+
 // A hearing is what a batch has of one series.
 type hearing struct {
 	series int32
@@ -67,7 +70,7 @@ func (in *Intake) countHearings() {
 	habits := in.habits
 	in.previewHearings()
 	in.Changed = in.Changed || in.habits.DropsRepeats() != habits.DropsRepeats()
-	var gaps absence.Builder
+	var gaps, unsure absence.Builder
 	withdrawn := map[int32]batch.Span{}
 	for n := range in.hearings {
 		h := &in.hearings[n]
@@ -79,6 +82,10 @@ func (in *Intake) countHearings() {
 		found := c.Take(in.inFull(h), &in.habits)
 		h.judged = found.Judged
 		gaps.Add(absence.Extent{Cause: absence.Gap, Span: found.Gap}, h.series)
+		unsure.Add(absence.Extent{Cause: absence.Gap, Span: found.Unsure}, h.series)
+		if found.Final {
+			in.noteShortCount(found.Gap)
+		}
 		if found.Withdrawn != (batch.Span{}) {
 			withdrawn[h.series] = found.Withdrawn
 		}
@@ -93,11 +100,16 @@ func (in *Intake) countHearings() {
 			return e
 		})
 	}
+	for _, gap := range unsure {
+		if in.losses.Touch(gap.Span) {
+			gap.Span = dated.LossOf(gap.Span, &in.habits).Reach
+			gaps = append(gaps, gap)
+		}
+	}
 	for _, gap := range gaps {
 		for i := range gap.Series.All {
 			in.noted.Add(gap.Extent, i)
 		}
-		in.noteLostRequest(gap.Span)
 	}
 }
 
@@ -171,7 +183,8 @@ func (in *Intake) pacemaker(h *hearing) int32 {
 	}
 	up := in.at(column)
 	turns := up.turns()
-	if !up.goesOn() || turns.Interval < 2*oneRound || turns.Interval > MaxInterval {
+	mayBeHeldUp := !up.has(stale) && in.countOf(h.series) != nil // For so long that it has been given up.
+	if !up.goesOn() && !mayBeHeldUp || turns.Interval < 2*oneRound || turns.Interval > MaxInterval {
 		return -1
 	}
 	onTurn := turns.MayHave(h.newest)
@@ -192,52 +205,102 @@ func (in *Intake) pacemaker(h *hearing) int32 {
 	return column
 }
 
-// noteMissedScrapes is for a sender that drops repeats. It finds what a batch shows to have been lost or to have failed,
-// and comes before any of its samples extend their series.
+// noteMissedScrapes finds what a batch's other series show to have been lost or to have failed, since a count can be misled.
+// It comes before any of the batch's samples extend their series.
 func (in *Intake) noteMissedScrapes() {
-	if !in.habits.DropsRepeats() {
+	if !in.habits.Irregular() {
 		return
 	}
 	for samples := range BySeries(in.Samples) {
 		i := samples[0].Series
 		s := in.at(i)
+		if s.last == batch.Never && !s.has(isUp) {
+			in.inheritLosses(i, samples[0].T)
+		}
 		before, interval := s.last, s.scrapeInterval()
-		if interval == 0 || s.has(stale) || s.status > overdue || in.countOf(i) != nil {
+		wasAway := s.status > overdue && (!s.has(isUp) || samples[0].T-before > longestLoss)
+		if interval == 0 || s.has(stale) || wasAway || in.countOf(i) != nil {
 			continue
 		}
 		for _, sample := range samples {
-			if hasRoom(sample.T-before, interval) && s.keepsTime(sample.T-before) {
-				in.noteLostRequest(batch.Span{From: before, To: sample.T - interval})
+			skips := hasRoom(sample.T-before, interval) && s.keepsTime(sample.T-before)
+			if skips {
+				in.noteSkipped(i, batch.Span{From: before, To: sample.T - interval})
 			}
-			if s.has(isUp) && sample.IsZero() {
-				in.nameCounted(batch.Span{From: sample.T - interval, To: sample.T}, i)
+			if s.has(isUp) && sample.IsZero() && in.habits.DropsRepeats() {
+				in.nameCounted(dated.LossOf(batch.Span{From: sample.T - interval, To: sample.T}, &in.habits), i)
 			}
 			before = max(before, sample.T)
 		}
 	}
 }
 
-// noteLostRequest takes scrapes of which something is lost. If their sender drops repeats, that may have been any dated series.
-func (in *Intake) noteLostRequest(scrapes batch.Span) {
-	known := in.lostScrapes.From <= scrapes.From && scrapes.To <= in.lostScrapes.To
-	if in.habits.DropsRepeats() && !known {
-		in.lostScrapes = scrapes
-		in.nameCounted(scrapes, -1)
+// noteSkipped takes the turns that a series with even timestamps lacks. Only an agent has no rules, whose series can skip a turn by themselves.
+func (in *Intake) noteSkipped(i int32, turns batch.Span) {
+	loss := dated.LossOf(turns, &in.habits)
+	if in.habits.DropsRepeats() {
+		in.noteLoss(loss, -1)
+		return
+	}
+	j := in.judge()
+	if up, found := j.NearestUp(i); found && in.at(up).scrapeInterval() > 0 && in.at(up).turns().MayHave(turns.From) {
+		in.noteLoss(loss, up)
 	}
 }
 
-// nameCounted names the counted series of an up, or of all if that is negative, for what some scrapes may have had of them.
-func (in *Intake) nameCounted(scrapes batch.Span, up int32) {
+// noteShortCount takes the scrapes for which a count has fallen behind for good. The other counts speak for themselves, unless their sender drops repeats.
+func (in *Intake) noteShortCount(scrapes batch.Span) {
+	loss := dated.LossOf(scrapes, &in.habits)
+	loss.Doubts = in.habits.DropsRepeats()
+	in.noteLoss(loss, -1)
+}
+
+func (in *Intake) noteLoss(loss dated.Loss, up int32) {
+	if in.losses.Add(loss) {
+		in.nameCounted(loss, up)
+	}
+}
+
+// inheritLosses names a new series for the lost requests that may have had it.
+func (in *Intake) inheritLosses(i int32, first int64) {
+	for _, loss := range in.losses {
+		if loss.MayPrecede(first) || loss.Doubts && first <= loss.Reach.To {
+			in.noted.Add(absence.Extent{Cause: absence.Gap, Span: loss.Reach}, i)
+		}
+	}
+}
+
+// nameCounted names the series that a loss concerns, among the dated ones of an up, or of all if that is negative.
+func (in *Intake) nameCounted(loss dated.Loss, up int32) {
 	j := in.judge()
 	for i, s := range in.all {
-		mayBeDated := in.countOf(i) != nil || s.last != batch.Never && s.last == s.first && !s.has(isUp) // One sample can be on a turn by chance.
-		if s.status > overdue || !mayBeDated {
+		first := s.first
+		if s.last == batch.Never {
+			fresh := in.between(i, batch.Never, batch.Forever)
+			if len(fresh) == 0 {
+				continue
+			}
+			first = fresh[0].T
+		}
+		concerned := loss.Doubts || loss.MayPrecede(first)
+		hadEnded := s.status > overdue && (s.has(stale) || s.last < loss.Reach.From-dated.Oldest)
+		if !concerned || hadEnded || !in.mayBeDated(i) {
 			continue
 		}
 		if own, _ := j.NearestUp(i); up < 0 || own == up {
-			in.noted.Add(absence.Extent{Cause: absence.Gap, Span: dated.Reach(scrapes)}, i)
+			in.noted.Add(absence.Extent{Cause: absence.Gap, Span: loss.Reach}, i)
 		}
 	}
+}
+
+// mayBeDated reports whether a series' timestamps would not show a loss. A single sample can be on a turn by chance.
+func (l *Lane) mayBeDated(i int32) bool {
+	s := l.at(i)
+	if s.has(isUp) {
+		return false
+	}
+	isNew := s.last == batch.Never || s.last == s.first
+	return isNew || l.countOf(i) != nil || l.isCounted(i) && !s.has(regular)
 }
 
 // isSettled reports whether a series' count has judged the gap before its next sample. It knows nothing of what a marker means.
@@ -346,8 +409,7 @@ func (l *Lane) encodeCounts(e *encoding.Encbuf) {
 		l.counts[i].Encode(e)
 	}
 	l.habits.Encode(e)
-	e.PutVarint64(l.lostScrapes.From)
-	e.PutVarint64(l.lostScrapes.To)
+	l.losses.Encode(e)
 }
 
 func (l *Lane) decodeCounts(d *codec.Decoder) {
@@ -355,7 +417,7 @@ func (l *Lane) decodeCounts(d *codec.Decoder) {
 		l.counts = append(l.counts, dated.DecodeCount(d))
 	}
 	l.habits = dated.DecodeHabits(d)
-	l.lostScrapes = batch.Span{From: d.Varint64(), To: d.Varint64()}
+	l.losses = dated.DecodeLosses(d)
 }
 
 func (l *Lane) decodeOldCounts(d *codec.Decoder) {
