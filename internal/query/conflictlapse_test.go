@@ -71,7 +71,7 @@ func TestAConflictDoesNotLapseWhileOneAgentsRequestIsAheadOfTheOthers(t *testing
 	for n, offsets := range turns {
 		startedWithin := []int64{300, sendDeadline}[n%2]
 		t.Run(fmt.Sprint(offsets), func(t *testing.T) {
-			s := newScene(t)
+			s, rng := newScene(t), rand.New(rand.NewPCG(uint64(n), 0))
 			var requests []arrival
 			for _, offset := range offsets {
 				a := agent{exporter: upFor(1), from: 1000 + offset, to: 50_000, every: 2000, addresses: byWayOf("nat")}

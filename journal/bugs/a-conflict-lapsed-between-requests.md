@@ -13,6 +13,6 @@ Under a loopback name, two requests whose times interleave are now a proof too. 
 
 Five minutes for every name would withhold a whole fleet for that long whenever an old and a new Prometheus overlap.
 
-**Tests.** `internal/query/conflictlapse_test.go`. Without the fix 13 of its cases lapse. With it none does, nor any of 3,000 further triples of agents.
+**Tests.** `internal/query/conflictlapse_test.go`. Without the fix about a dozen of its cases lapse. With it none does, nor did any of 3,000 further triples of agents. The test with real agents passed 12 times in a row.
 
 **Cost.** A conflict outlasts its second sender by those times. One that stalls for longer sends what one that was stopped does, which is a limit.
