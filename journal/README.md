@@ -69,6 +69,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [checkpoints](checkpoints.md): trimming the log, and how checkpoints were made with the TSDB
 - [deletion](deletion.md): deleting series, when every cache assumes that samples are only added
 - [backup](backup.md): backup and restore
+- [incremental-backups](incremental-backups.md): backups in a bucket, which share their segments and run on a schedule
 - [histories](histories.md): telling apart two uses of the same log positions
 - [lost-majority](lost-majority.md): what is still answered, and what is said, when most of a shard's servers are gone
 

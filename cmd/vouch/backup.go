@@ -2,173 +2,199 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/cli/render"
-	"vouch/internal/query/control"
-	"vouch/internal/ruler"
-	"vouch/internal/sched/pause"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
 )
 
-const (
-	piecesAtOnce = 2
-	// A piece is asked for again for long enough to outlast an election, and from every server.
-	pieceRetries = 10
-	piecePause   = time.Second
-)
+// discardWait is how long a backup that failed, or was interrupted, tries to delete its files.
+const discardWait = 20 * time.Second
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "backup DIR", Args: arguments(1, 1),
-		Short: "Copy a running cluster's samples, plan, rules and alerts into a new folder",
+		Short: "Copy a running cluster's samples, plan, rules and alerts into a folder or an S3 bucket",
 		Long: `The backup has every sample that was acknowledged before the command began, and each of them once,
 however many replicas the cluster keeps. To restore it, start any number of servers on empty folders,
-each with --restore DIR.`,
+each with --restore DIR.
+
+DIR is a folder or s3://BUCKET/PATH. A bucket's credentials, region and endpoint come from where AWS's
+tools find them, such as AWS_ACCESS_KEY_ID, AWS_REGION and AWS_ENDPOINT_URL.`,
 		Example: `  vouch backup /backups/monday --server https://10.0.0.1:9090 --credentials certs/admin
   vouch backup /backups/monday --check
-  vouch up --dir new --restore /backups/monday`,
+  vouch up --dir new --restore /backups/monday
+  vouch backup s3://backups/vouch --keep 24 --every 1h --status :9290`,
 	}
 	r := newRemote(cmd)
+	f := cmd.Flags()
 	// This finds a damaged backup before it is needed. It is off because it then makes none. Use it on a backup that has been copied or has lain
 	// for long. Nothing was measured: journal/bugs/damaged-backup-called-whole.md.
-	check := cmd.Flags().Bool("check", false, "make no backup, but read the one in DIR and fail unless it is whole")
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		var m backup.Manifest
-		if *check {
-			m, err = checkBackup(cmd, args[0])
-		} else {
-			m, err = takeBackup(cmd, r, args[0])
+	check := f.Bool("check", false, "make no backup, but read the one in DIR, or the newest there, and fail unless it is whole")
+	// A series copies only what is new. It is off because it deletes old backups, and because none of its backups can be moved by itself.
+	// Turn it on for any backup that you repeat: journal/incremental-backups.md.
+	keep := f.Int("keep", 0, "add an incremental backup to the series in DIR, and then delete all but this `many` of this cluster's")
+	// The next two take the place of cron, and let an alert tell that backups fail. They are off because the command then never ends.
+	// Turn them on in a service: journal/incremental-backups.md.
+	var schedule backupSchedule
+	durationVar(f, &schedule.every, "every", "with --keep: keep running, and take a backup this often")
+	f.StringVar(&schedule.status, "status", "", "with --every: `host:port` at which anybody may read /metrics, for the alert VouchBackupOverdue")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		job := backupJob{cmd, r, args[0]}
+		switch {
+		case *check && (f.Changed("keep") || f.Changed("every")):
+			return errors.New("--check makes no backup, so it takes neither --keep nor --every")
+		case *keep < 1 && (f.Changed("keep") || f.Changed("every")):
+			return errors.New("say how many backups to keep, as in --keep 24")
+		case schedule.every == 0 && (f.Changed("every") || f.Changed("status")):
+			return errors.New("say how often to take a backup, as in --every 1h")
+		case *check:
+			return job.check()
+		case schedule.every > 0:
+			return schedule.run(cmd, job.newestBegan(), func() error { return job.addToSeries(*keep) })
+		case *keep > 0:
+			return job.addToSeries(*keep)
 		}
-		if err != nil {
-			return err
-		}
-		except, err := knownLosses(args[0])
-		if err != nil {
-			return err
-		}
-		return show(cmd, r, m, func(w io.Writer, m backup.Manifest) {
-			fmt.Fprintf(w, "The backup in %s is whole: %s, with all that was acknowledged before %s%s.\n",
-				args[0], render.Bytes(m.Bytes()), m.Began.Format(time.RFC3339), except)
-		})
+		return job.takeSingle()
 	}
 	return cmd
 }
 
-// knownLosses ends the sentence that says what a backup has.
-func knownLosses(dir string) (string, error) {
-	b, err := backup.Open(dir)
+// A backupJob is a command with the place that it was given.
+type backupJob struct {
+	cmd    *cobra.Command
+	remote *remote
+	dir    string
+}
+
+func (j backupJob) clusterStatus() (apiv1.Status, error) {
+	status, err := j.remote.Status(j.cmd.Context())
+	if err == nil && status.History == "" {
+		err = fmt.Errorf("%s is still starting; retry shortly, or ask another server", status.Self)
+	}
+	return status, err
+}
+
+func (j backupJob) takeSingle() error {
+	began := time.Now()
+	status, err := j.clusterStatus()
 	if err != nil {
-		return "", err
+		return err
 	}
-	spans, err := store.LostSpans(b)
-	if spans == 0 {
-		return "", err
-	}
-	return fmt.Sprintf(", except for %s of samples that the cluster had already lost; see VouchDataLost in the runbook", render.Count(spans, "span")), err
-}
-
-func takeBackup(cmd *cobra.Command, r *remote, dir string) (m backup.Manifest, err error) {
-	began := time.Now().UTC().Truncate(time.Second)
-	status, err := r.Status(cmd.Context())
+	w, err := backup.Create(j.cmd.Context(), j.dir)
 	if err != nil {
-		return m, err
+		return err
 	}
-	if status.History == "" {
-		return m, fmt.Errorf("%s is still starting; retry shortly, or ask another server", status.Self)
-	}
-	w, err := backup.Create(dir)
+	b, sent, err := copyCluster(j.cmd, j.remote, status, began, w)
 	if err != nil {
-		return m, err
+		return fmt.Errorf("%w; %s is not a backup, so delete it", err, j.dir)
 	}
-	// The alerts come first, so that the backup has the samples behind each of their decisions.
-	streams := append([]string{ruler.Stream, control.Stream}, store.Streams(status.Shards)...)
-	m = backup.Manifest{Format: status.Format, History: status.History, Began: began, Shards: status.Shards, ProducerLabel: status.ProducerLabel, Pieces: make([]backup.Piece, len(streams))}
-	meter := startProgress(cmd, "Copied", len(streams))
-	defer meter.stop()
-
-	copying, ctx := errgroup.WithContext(cmd.Context())
-	copying.SetLimit(piecesAtOnce)
-	from := newSources(r, status)
-	for i, stream := range streams {
-		done := make(chan struct{})
-		copying.Go(func() (err error) {
-			defer close(done)
-			m.Pieces[i], err = from.fetch(ctx, w, stream, meter)
-			return err
-		})
-		if stream == ruler.Stream {
-			<-done
-		}
-	}
-	if err := copying.Wait(); err != nil {
-		return m, fmt.Errorf("%w; %s is not a backup, so delete it", err, dir)
-	}
-	return w.Finish(m)
+	return j.report(b, sent)
 }
 
-// sources are the servers to ask. Any of them can give any piece, so one is used until it fails.
-type sources struct {
-	*remote
-	history  string
-	urls     []string
-	failures atomic.Int64
-}
-
-func newSources(r *remote, status apiv1.Status) *sources {
-	s := &sources{remote: r, history: status.History, urls: []string{r.URL}}
-	for _, server := range status.Servers {
-		if server.Name != status.Self && server.State == apiv1.Ready {
-			s.urls = append(s.urls, server.URL)
-		}
-	}
-	return s
-}
-
-func (s *sources) fetch(ctx context.Context, w backup.Writer, stream string, meter *progress) (backup.Piece, error) {
-	for retries := pieceRetries; ; retries-- {
-		server, failures := s.Client, s.failures.Load()
-		server.URL = s.urls[int(failures)%len(s.urls)]
-		piece, err := w.Add(stream, func(file io.Writer) (uint64, error) {
-			return server.Backup(ctx, s.history, stream, io.MultiWriter(file, meter))
-		})
-		if err == nil {
-			meter.done.Add(1)
-			return piece, nil
-		}
-		if retries == 0 || !pause.For(ctx, piecePause) {
-			return piece, fmt.Errorf("cannot copy %s: %w", stream, err)
-		}
-		meter.say("Trying %s again: %v", stream, err)
-		s.failures.CompareAndSwap(failures, failures+1)
-	}
-}
-
-func checkBackup(cmd *cobra.Command, dir string) (backup.Manifest, error) {
-	b, err := backup.Open(dir)
+func (j backupJob) addToSeries(keep int) error {
+	began := time.Now()
+	status, err := j.clusterStatus()
 	if err != nil {
-		return backup.Manifest{}, err
+		return err
 	}
-	meter := startProgress(cmd, "Checked", len(b.Pieces))
+	series, err := backup.OpenSeries(j.cmd.Context(), j.dir)
+	if err != nil {
+		return err
+	}
+	w, err := series.Begin(status.History, began)
+	if err != nil {
+		return err
+	}
+	b, sent, err := copyCluster(j.cmd, j.remote, status, began, w)
+	if err != nil {
+		j.discard(w)
+		return fmt.Errorf("%w; the earlier backups in %s are as they were", err, j.dir)
+	}
+	if err := j.report(b, sent); err != nil {
+		return err
+	}
+	if err := series.Prune(b, keep, time.Now()); err != nil {
+		return fmt.Errorf("the backup was made, but older ones could not be deleted: %w", err)
+	}
+	return nil
+}
+
+// discard may fail, since a later backup deletes what is left.
+func (j backupJob) discard(w *backup.Writer) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(j.cmd.Context()), discardWait)
+	defer cancel()
+	if series, err := backup.OpenSeries(ctx, j.dir); err == nil {
+		_ = series.Discard(w)
+	}
+}
+
+func (j backupJob) newest() (*backup.Backup, error) {
+	series, err := backup.OpenSeries(j.cmd.Context(), j.dir)
+	if err != nil {
+		return nil, err
+	}
+	return series.Newest()
+}
+
+// newestBegan is the zero time if no backup can be opened.
+func (j backupJob) newestBegan() time.Time {
+	b, err := j.newest()
+	if err != nil {
+		return time.Time{}
+	}
+	return b.Began
+}
+
+func (j backupJob) check() error {
+	b, err := j.newest()
+	if err != nil {
+		return err
+	}
+	if err := j.readThrough(b); err != nil {
+		return err
+	}
+	return j.report(b, b.Bytes())
+}
+
+func (j backupJob) readThrough(b *backup.Backup) error {
+	meter := startProgress(j.cmd, "Checked", len(b.Pieces))
 	defer meter.stop()
 	for _, piece := range b.Pieces {
 		if err := b.Read(piece, func(r io.Reader) error { _, err := io.Copy(meter, r); return err }); err != nil {
-			return b.Manifest, err
+			return err
 		}
 		meter.done.Add(1)
 	}
 	for _, stream := range store.Streams(b.Shards) {
 		if err := store.CheckPosition(b, b.Piece(stream)); err != nil {
-			return b.Manifest, err
+			return err
 		}
 	}
-	return b.Manifest, nil
+	return nil
+}
+
+// report says what a backup has. Checked is how many of its bytes this command has seen.
+func (j backupJob) report(b *backup.Backup, checked int64) error {
+	lost, err := store.LostSpans(b)
+	if err != nil {
+		return err
+	}
+	return show(j.cmd, j.remote, b.Manifest, func(w io.Writer, m backup.Manifest) {
+		fmt.Fprintf(w, "The backup in %s is whole: %s, with all that was acknowledged before %s", b.Location(), render.Bytes(m.Bytes()), m.Began.Format(time.RFC3339))
+		if lost > 0 {
+			fmt.Fprintf(w, ", except for %s of samples that the cluster had already lost; see VouchDataLost in the runbook", render.Count(lost, "span"))
+		}
+		fmt.Fprintln(w, ".")
+		if checked < m.Bytes() {
+			fmt.Fprintf(w, "%s is new. The rest is in files of earlier backups, of which only the sizes were checked; --check reads them.\n", render.Bytes(checked))
+		}
+	})
 }

@@ -15,7 +15,7 @@ import (
 	"vouch/internal/server"
 )
 
-const restoreUsage = "`folder` of a backup with which a new cluster begins; for all its servers, until it is ready"
+const restoreUsage = "`folder` or s3:// URL of a backup with which a new cluster begins; for all its servers, until it is ready"
 
 func serverCommand() *cobra.Command {
 	cfg := server.Config{Tuning: server.Defaults()}

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/cli/demo"
 	"vouch/internal/cli/render"
 	"vouch/internal/server"
+	"vouch/internal/storage/backup/place"
 	"vouch/internal/wire/access"
 )
 
@@ -70,7 +71,9 @@ them all, and up on the same DIR resumes with its data.`,
 		for _, flag := range given(passedOn) {
 			cfg.ServerArgs = append(cfg.ServerArgs, "--"+flag)
 		}
-		if *restore != "" {
+		if place.IsURL(*restore) {
+			cfg.ServerArgs = append(cfg.ServerArgs, "--restore", *restore)
+		} else if *restore != "" {
 			folder, err := filepath.Abs(*restore)
 			if err != nil {
 				return err

@@ -106,3 +106,12 @@ groups:
         annotations:
           summary: "Some samples of shard {{ $labels.shard }} are damaged on every replica, and queries that need them are refused. Only a backup has them."
           runbook_url: "{{ $externalURL }}/runbook/VouchDataLost"
+
+      # This needs a collector to scrape the --status address of `vouch backup --every`, as the job "vouch-backup".
+      - alert: VouchBackupOverdue
+        expr: time() - vouch_backup_last_success_timestamp_seconds > 1.5 * vouch_backup_interval_seconds or up{job="vouch-backup"} == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not finished the backup that is due, or is down. Its log says why."
+          runbook_url: "{{ $externalURL }}/runbook/VouchBackupOverdue"

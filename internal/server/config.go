@@ -45,7 +45,7 @@ type Config struct {
 	Port   access.Port
 	// Reload has the rule files read again.
 	Reload <-chan os.Signal
-	// Restore is the folder of the backup that a new cluster begins with.
+	// Restore is the folder or URL of the backup that a new cluster begins with.
 	Restore string
 	// ForceJoin is this server's consent to a recovery, in place of an operator's command.
 	ForceJoin bool

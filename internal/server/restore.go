@@ -23,11 +23,11 @@ func (c Config) streams() []string {
 }
 
 // openBackup returns the backup to restore and each stream's position in it, or nothing.
-func (c Config) openBackup() (*backup.Backup, map[string]uint64, error) {
+func (c Config) openBackup(ctx context.Context) (*backup.Backup, map[string]uint64, error) {
 	if c.Restore == "" {
 		return nil, nil, nil
 	}
-	b, err := backup.Open(c.Restore)
+	b, err := backup.Open(ctx, c.Restore)
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot --restore: %w; a cluster that has been restored needs the flag no more", err)
 	}

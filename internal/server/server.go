@@ -103,7 +103,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	s.cfg, s.members, s.clock, s.registry = cfg, newMembers(cfg), cfg.openClock(), prometheus.NewRegistry()
 	s.archives = &filestore.Store{Dir: filepath.Join(cfg.Dir, "archives"), Peers: s.members.otherURLs, Client: cfg.Port.Credentials.Client()}
 	s.memory.Size, s.memory.Requests, s.memory.Caches = cfg.Memory, s.requestBytes, s.cacheBytes
-	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
+	if s.restore, s.bases, err = cfg.openBackup(ctx); err != nil {
 		return err
 	}
 	if err := s.meetPeers(ctx, folderFormat); err != nil || ctx.Err() != nil {

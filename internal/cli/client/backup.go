@@ -15,14 +15,24 @@ import (
 // backupStall is how long a piece may make no progress. It outlasts the server's wait for a checkpoint.
 const backupStall = 150 * time.Second
 
+// A PieceWriter takes one stream's piece of a backup.
+type PieceWriter interface {
+	io.Writer
+	// Has lists the segments that need not be sent.
+	Has() []uint64
+	// Segment is as in [rawstore.SplitSnapshot].
+	Segment(id uint64, receive func(io.Writer) error) error
+}
+
 // Backup writes one stream's piece of a backup to w, checks that it is whole, and returns its position in the history.
-func (c Client) Backup(ctx context.Context, history, stream string, w io.Writer) (position uint64, err error) {
+// Meter gets a copy of all that arrives.
+func (c Client) Backup(ctx context.Context, history, stream string, w PieceWriter, meter io.Writer) (position uint64, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(backupStall, func() { cancel(fmt.Errorf("nothing came for %s", backupStall)) })
 	defer watchdog.Stop()
 
-	resp, err := c.open(ctx, http.MethodGet, "backup/"+stream+"?history="+history, "", nil)
+	resp, err := c.open(ctx, http.MethodGet, "backup/"+stream+"?history="+history+"&has="+apiv1.FormatSegments(w.Has()), "", nil)
 	if err != nil {
 		return 0, err
 	}
@@ -31,12 +41,12 @@ func (c Client) Backup(ctx context.Context, history, stream string, w io.Writer)
 		body, _ := io.ReadAll(resp.Body)
 		return 0, c.failure(resp.StatusCode, body)
 	}
-	w = watchedWriter{w, watchdog}
+	piece := io.TeeReader(resp.Body, watchedWriter{meter, watchdog})
 	text := resp.Header.Get(apiv1.PositionHeader)
 	if text == "" {
-		return rawstore.CheckSnapshot(io.TeeReader(resp.Body, w))
+		return rawstore.SplitSnapshot(piece, w, w.Segment)
 	}
-	if _, err := io.Copy(w, resp.Body); err != nil {
+	if _, err := io.Copy(w, piece); err != nil {
 		return 0, err
 	}
 	return strconv.ParseUint(text, 10, 64)

@@ -29,8 +29,12 @@ func (a *API) backup(c *call) error {
 	case ruler.Stream:
 		return sendRules(c, b.Ruler)
 	default:
+		has, err := apiv1.ParseSegments(c.r.URL.Query().Get("has"))
+		if err != nil {
+			return badRequest("has: %v", err)
+		}
 		c.w.Header()["Content-Type"] = binaryType
-		if err := b.Store.Backup(c.r.Context(), stream, c.w); err != nil {
+		if err := b.Store.Backup(c.r.Context(), stream, c.w, has...); err != nil {
 			return refusal.New(refusal.Unavailable, "no server can give a snapshot of %s: %v; see `vouch status`, and take the backup again", stream, err)
 		}
 		return nil

@@ -1,71 +1,107 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
+	"maps"
+	"slices"
 
-	"github.com/prometheus/prometheus/tsdb/fileutil"
-
-	"vouch/internal/durable"
+	"vouch/internal/storage/backup/place"
 )
 
 // A Writer makes a backup.
-type Writer struct{ dir string }
+type Writer struct {
+	at place.Place
 
-// Create starts a backup in a folder that is new or empty, so that it can spoil no other.
-func Create(dir string) (Writer, error) {
-	if err := checkFolder(dir); err != nil {
-		return Writer{}, err
-	}
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
-		return Writer{}, err
-	}
-	found, err := os.ReadDir(dir)
-	if err == nil && len(found) > 0 {
-		err = fmt.Errorf("%s is not empty; choose another folder, or delete it", dir)
-	}
-	return Writer{dir}, err
+	// These are set for a backup of a series.
+	name     string
+	segments place.Place
+	reusable map[string]map[uint64]Segment // by stream and ID
 }
+
+// Create starts a backup that stands alone, in a folder that is new or empty, so that it can spoil no other.
+func Create(ctx context.Context, location string) (*Writer, error) {
+	at, err := place.Of(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	found, err := at.List()
+	if err == nil && len(found) > 0 {
+		err = fmt.Errorf("%s is not empty; choose another folder, or delete it", at)
+	}
+	return &Writer{at: at}, err
+}
+
+// Location is where the backup goes.
+func (w *Writer) Location() string { return w.at.String() }
 
 // Add saves what fill writes as a stream's piece, in place of any earlier attempt. Fill returns the
 // piece's position. Different streams may be added at once.
-func (w Writer) Add(stream string, fill func(io.Writer) (uint64, error)) (Piece, error) {
-	p, sum := Piece{Stream: stream}, sha256.New()
-	err := w.write(stream, func(f *os.File) (err error) {
-		if p.Position, err = fill(io.MultiWriter(f, sum)); err == nil {
-			p.Bytes, err = f.Seek(0, io.SeekCurrent)
-		}
+func (w *Writer) Add(stream string, fill func(*PieceWriter) (uint64, error)) (Piece, error) {
+	p := &Piece{Stream: stream}
+	var err error
+	p.Bytes, p.SHA256, err = put(w.at, stream, func(file io.Writer) (err error) {
+		p.Position, err = fill(&PieceWriter{file, w, p})
 		return err
 	})
-	p.SHA256 = hex.EncodeToString(sum.Sum(nil))
-	return p, err
+	return *p, err
+}
+
+// A PieceWriter takes a piece: first what is written to it, and then its segments.
+type PieceWriter struct {
+	io.Writer
+	backup *Writer
+	piece  *Piece
+}
+
+// Has lists the segments that an earlier backup has saved.
+func (w *PieceWriter) Has() []uint64 {
+	return slices.Sorted(maps.Keys(w.backup.reusable[w.piece.Stream]))
+}
+
+// Segment adds the piece's next segment. It calls receive for the contents, unless Has lists the segment.
+func (w *PieceWriter) Segment(id uint64, receive func(io.Writer) error) (err error) {
+	if w.backup.segments == nil {
+		return receive(w.Writer)
+	}
+	s, saved := w.backup.reusable[w.piece.Stream][id]
+	if !saved {
+		s = Segment{ID: id, Name: fmt.Sprintf("%s-%s-%016x", w.backup.name, w.piece.Stream, id)}
+		s.Bytes, s.SHA256, err = put(w.backup.segments, s.Name, receive)
+	}
+	w.piece.Segments = append(w.piece.Segments, s)
+	return err
 }
 
 // Finish makes the folder a backup, durably.
-func (w Writer) Finish(m Manifest) (Manifest, error) {
+func (w *Writer) Finish(m Manifest) (*Backup, error) {
 	m.Version = version
 	m.SHA256 = m.checksum()
-	return m, w.write(manifestFile, func(f *os.File) error {
+	b := &Backup{m, w.at}
+	if err := b.checkSizes(); err != nil {
+		return nil, err
+	}
+	return b, w.at.Put(manifestFile, func(f io.Writer) error {
 		out := json.NewEncoder(f)
 		out.SetIndent("", "  ")
 		return out.Encode(m)
 	})
 }
 
-func (w Writer) write(name string, fill func(*os.File) error) error {
-	path := filepath.Join(w.dir, name)
-	f, err := os.Create(path + ".part")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(fill(f), f.Sync(), f.Close()); err != nil {
-		return errors.Join(err, os.Remove(f.Name()))
-	}
-	return fileutil.Rename(f.Name(), path)
+func put(at place.Place, name string, fill func(io.Writer) error) (bytes int64, checksum string, err error) {
+	sum := sha256.New()
+	var size counter
+	err = at.Put(name, func(f io.Writer) error { return fill(io.MultiWriter(f, sum, &size)) })
+	return int64(size), hex.EncodeToString(sum.Sum(nil)), err
+}
+
+type counter int64
+
+func (c *counter) Write(p []byte) (int, error) {
+	*c += counter(len(p))
+	return len(p), nil
 }

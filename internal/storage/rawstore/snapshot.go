@@ -75,6 +75,11 @@ func (f file) usable(dir string) bool {
 	return err == nil && info.Size() == f.Size && (!f.Names || f.copy(io.Discard, opened) == nil)
 }
 
+// HasAny reports whether one of the segments is in the snapshot.
+func (m *Snapshot) HasAny(segments []uint64) bool {
+	return slices.ContainsFunc(m.files, func(f file) bool { return slices.Contains(segments, f.ID) })
+}
+
 // Send writes the snapshot to w, once. It leaves out the Segments that the receiver has.
 func (m *Snapshot) Send(w io.Writer, has ...uint64) error {
 	if _, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(m.manifest))), m.manifest...)); err != nil {
@@ -119,14 +124,15 @@ func Install(dir string, snapshot io.Reader, has ...uint64) error {
 	return err
 }
 
-// CheckSnapshot reads a snapshot to its end, and returns its position if it is whole and sound.
-func CheckSnapshot(snapshot io.Reader) (position uint64, err error) {
-	m, _, err := receiveManifest(snapshot)
+// SplitSnapshot copies a snapshot's start to head, calls segment for each of its files in turn, and returns its position.
+// Segment must call receive, which checks and copies the file, unless the file is one that Send was told to leave out.
+func SplitSnapshot(snapshot io.Reader, head io.Writer, segment func(id uint64, receive func(io.Writer) error) error) (position uint64, err error) {
+	m, _, err := receiveManifest(io.TeeReader(snapshot, head))
 	if err != nil {
 		return 0, err
 	}
 	for _, f := range m.Files {
-		if err := f.copy(io.Discard, snapshot); err != nil {
+		if err := segment(f.ID, func(w io.Writer) error { return f.copy(w, snapshot) }); err != nil {
 			return 0, fmt.Errorf("cannot receive %s: %w", f.in(""), err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
@@ -21,37 +22,53 @@ const (
 	checkpointPoll = 20 * time.Millisecond
 )
 
-// Backup sends a snapshot of a shard with all that was acknowledged before the call. It comes from the
-// replica that has dropped least, or else from any, so another call may do better. After an error nothing has been sent; a
-// snapshot that breaks off is no error, as its receiver can tell.
-func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter) error {
+// A backupRequest says what of a snapshot is wanted.
+type backupRequest struct {
+	has []uint64 // segments to leave out
+	// related makes a replica refuse unless it has one of those. Each replica writes segments of its own, so any other would send everything.
+	related bool
+}
+
+var errUnrelated = errors.New("it has no segment of the last backup")
+
+// Backup sends a snapshot of a shard with all that was acknowledged before the call, but for the segments that the caller has. It
+// comes from a replica that has some of those, or else from the one that has dropped least, or else from any, so another call
+// may do better. After an error nothing has been sent; a snapshot that breaks off is no error, as its receiver can tell.
+func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter, has ...uint64) error {
 	index := slices.Index(Streams(len(s.handles)), stream)
 	if index < 0 {
 		return errors.New("there is no such shard")
 	}
-	owners, errs := slices.Clone(s.cfg.Log.Owners(stream)), []error{}
+	owners := slices.Clone(s.cfg.Log.Owners(stream))
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
 	s.directory.keepingMostFirst(owners, index)
-	for _, name := range owners {
-		err := s.backupFrom(ctx, name, index, w)
-		if err == nil {
-			return nil
+	fromAny := func(want backupRequest) (failures error) {
+		for _, name := range owners {
+			err := s.backupFrom(ctx, name, index, want, w)
+			if err == nil {
+				return nil
+			}
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
 		}
-		errs = append(errs, fmt.Errorf("%s: %w", name, err))
+		return failures
 	}
-	return errors.Join(errs...)
+	if len(has) > 0 && fromAny(backupRequest{has: has, related: true}) == nil {
+		return nil
+	}
+	return fromAny(backupRequest{has: has})
 }
 
-func (s *Store) backupFrom(ctx context.Context, name string, index int, w http.ResponseWriter) error {
+func (s *Store) backupFrom(ctx context.Context, name string, index int, want backupRequest, w http.ResponseWriter) error {
 	if name == s.cfg.Name {
-		return s.handles[index].replica.backup(ctx, w)
+		return s.handles[index].replica.backup(ctx, want, w)
 	}
 	if c, fresh := s.directory.replicaOf(name, index); !fresh || !c.Serving {
 		return errNotHere
 	}
 	ctx, cancel := s.directory.whileAlive(ctx, name)
 	defer cancel()
-	snapshot, err := s.open(ctx, name, http.MethodGet, fmt.Sprintf("shards/%d/backup", index), nil)
+	path := fmt.Sprintf("shards/%d/backup?related=%t&has=%s", index, want.related, apiv1.FormatSegments(want.has))
+	snapshot, err := s.open(ctx, name, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}
@@ -61,18 +78,25 @@ func (s *Store) backupFrom(ctx context.Context, name string, index int, w http.R
 }
 
 func serveBackup(w http.ResponseWriter, req *http.Request, r *replica) {
-	if err := r.backup(req.Context(), w); err != nil {
+	has, err := apiv1.ParseSegments(req.FormValue("has"))
+	if err == nil {
+		err = r.backup(req.Context(), backupRequest{has, req.FormValue("related") == "true"}, w)
+	}
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}
 }
 
-func (r *replica) backup(ctx context.Context, w http.ResponseWriter) error {
+func (r *replica) backup(ctx context.Context, want backupRequest, w http.ResponseWriter) error {
 	snapshot, err := r.freshSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	_ = r.send(snapshot, w)
+	if want.related && !snapshot.HasAny(want.has) {
+		return errUnrelated
+	}
+	_ = r.send(snapshot, w, want.has...)
 	return nil
 }
 

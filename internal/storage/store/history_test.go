@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"io"
 	"log/slog"
 	"net/http/httptest"
 	"os"
@@ -216,16 +215,16 @@ func TestABackupWhosePieceIsAtAnotherPositionIsRefused(t *testing.T) {
 
 func backupOf(t *testing.T, snapshot []byte, position uint64) *backup.Backup {
 	dir := t.TempDir()
-	w, err := backup.Create(dir)
+	w, err := backup.Create(t.Context(), dir)
 	must(t, err)
-	piece, err := w.Add("shard-0", func(to io.Writer) (uint64, error) {
+	piece, err := w.Add("shard-0", func(to *backup.PieceWriter) (uint64, error) {
 		_, err := to.Write(snapshot)
 		return position, err
 	})
 	must(t, err)
 	_, err = w.Finish(backup.Manifest{Pieces: []backup.Piece{piece}})
 	must(t, err)
-	b, err := backup.Open(dir)
+	b, err := backup.Open(t.Context(), dir)
 	must(t, err)
 	return b
 }

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/query/control"
+	"vouch/internal/ruler"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/backup"
+	"vouch/internal/storage/store"
+	"vouch/internal/wire/apiv1"
+)
+
+const (
+	piecesAtOnce = 2
+	// A piece is asked for again for long enough to outlast an election, and from every server.
+	pieceRetries = 10
+	piecePause   = time.Second
+)
+
+// copyCluster fills and finishes a backup. It also returns how many bytes the servers sent.
+func copyCluster(cmd *cobra.Command, r *remote, status apiv1.Status, began time.Time, w *backup.Writer) (_ *backup.Backup, sent int64, _ error) {
+	// The alerts come first, so that the backup has the samples behind each of their decisions.
+	streams := append([]string{ruler.Stream, control.Stream}, store.Streams(status.Shards)...)
+	m := backup.Manifest{Format: status.Format, History: status.History, Began: began.UTC().Truncate(time.Second),
+		Shards: status.Shards, ProducerLabel: status.ProducerLabel, Pieces: make([]backup.Piece, len(streams))}
+	meter := startProgress(cmd, "Copied", len(streams))
+	defer meter.stop()
+
+	copying, ctx := errgroup.WithContext(cmd.Context())
+	copying.SetLimit(piecesAtOnce)
+	from := newSources(r, status)
+	for i, stream := range streams {
+		done := make(chan struct{})
+		copying.Go(func() (err error) {
+			defer close(done)
+			m.Pieces[i], err = from.fetch(ctx, w, stream, meter)
+			return err
+		})
+		if stream == ruler.Stream {
+			<-done
+		}
+	}
+	if err := copying.Wait(); err != nil {
+		return nil, 0, err
+	}
+	b, err := w.Finish(m)
+	return b, meter.bytes.Load(), err
+}
+
+// sources are the servers to ask. Any of them can give any piece, so one is used until it fails.
+type sources struct {
+	*remote
+	history  string
+	urls     []string
+	failures atomic.Int64
+}
+
+func newSources(r *remote, status apiv1.Status) *sources {
+	s := &sources{remote: r, history: status.History, urls: []string{r.URL}}
+	for _, server := range status.Servers {
+		if server.Name != status.Self && server.State == apiv1.Ready {
+			s.urls = append(s.urls, server.URL)
+		}
+	}
+	return s
+}
+
+func (s *sources) fetch(ctx context.Context, w *backup.Writer, stream string, meter *progress) (backup.Piece, error) {
+	for retries := pieceRetries; ; retries-- {
+		server, failures := s.Client, s.failures.Load()
+		server.URL = s.urls[int(failures)%len(s.urls)]
+		piece, err := w.Add(stream, func(piece *backup.PieceWriter) (uint64, error) {
+			return server.Backup(ctx, s.history, stream, piece, meter)
+		})
+		if err == nil {
+			meter.done.Add(1)
+			return piece, nil
+		}
+		if retries == 0 || !pause.For(ctx, piecePause) {
+			return piece, fmt.Errorf("cannot copy %s: %w", stream, err)
+		}
+		meter.say("Trying %s again: %v", stream, err)
+		s.failures.CompareAndSwap(failures, failures+1)
+	}
+}

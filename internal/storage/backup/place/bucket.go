@@ -1,0 +1,145 @@
+package place
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+)
+
+const (
+	bucketScheme = "s3://"
+	// silence is how long a bucket may send nothing before a request fails.
+	silence = 5 * time.Minute
+	// partBytes allows for a file of 160 GB, in S3's 10,000 parts.
+	partBytes = 16 << 20
+	// abortWait is how long an upload that was interrupted may take to discard its parts.
+	abortWait = 5 * time.Second
+
+	credentialsAdvice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give this machine a role"
+)
+
+type bucket struct {
+	ctx    context.Context
+	client *s3.Client
+	name   string
+	dir    string // clean, and begins with a slash
+}
+
+// openBucket takes its credentials, region and endpoint from where AWS's own tools do.
+func openBucket(ctx context.Context, location string) (Place, error) {
+	name, dir, _ := strings.Cut(location, "/")
+	if name == "" {
+		return nil, fmt.Errorf("%s%s names no bucket; write s3://BUCKET/PATH", bucketScheme, location)
+	}
+	cfg, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion("us-east-1"),
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithReadTimeout(silence)))
+	if err == nil {
+		_, err = cfg.Credentials.Retrieve(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("there are no credentials for %s%s: %w; %s", bucketScheme, name, err, credentialsAdvice)
+	}
+	client := s3.NewFromConfig(cfg, func(o *s3.Options) {
+		o.UsePathStyle = o.BaseEndpoint != nil // A server of one's own seldom has a DNS name for each bucket.
+		o.DisableLogOutputChecksumValidationSkipped = true
+	})
+	return bucket{ctx, client, name, path.Join("/", dir)}, nil
+}
+
+func (b bucket) String() string { return bucketScheme + path.Join(b.name, b.dir) }
+
+func (b bucket) At(relative string) Place {
+	b.dir = path.Join(b.dir, relative)
+	return b
+}
+
+func (b bucket) key(name string) *string { return new(path.Join(b.dir, name)[1:]) }
+
+func (b bucket) Put(name string, fill func(io.Writer) error) error {
+	uploader := transfermanager.New(b.client, func(o *transfermanager.Options) {
+		o.PartSizeBytes = partBytes
+		o.FailTimeout = abortWait
+		o.RequestChecksumCalculation = b.client.Options().RequestChecksumCalculation
+	})
+	body, w := io.Pipe()
+	uploaded := make(chan error, 1)
+	go func() {
+		_, err := uploader.UploadObject(b.ctx, &transfermanager.UploadObjectInput{Bucket: &b.name, Key: b.key(name), Body: body})
+		err = b.explain(err)
+		body.CloseWithError(err)
+		uploaded <- err
+	}()
+	err := fill(w)
+	if err != nil {
+		w.CloseWithError(errors.New("the file broke off")) // Not err itself: io.EOF would pass for the file's end.
+	}
+	w.Close()
+	return cmp.Or(err, <-uploaded)
+}
+
+func (b bucket) Open(name string) (io.ReadCloser, error) {
+	object, err := b.client.GetObject(b.ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name)})
+	if err != nil {
+		return nil, b.explain(err)
+	}
+	return object.Body, nil
+}
+
+func (b bucket) List() (map[string]int64, error) {
+	sizes := map[string]int64{}
+	prefix := strings.TrimLeft(b.dir+"/", "/")
+	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(b.ctx)
+		if err != nil {
+			return nil, b.explain(err)
+		}
+		for _, object := range page.Contents {
+			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") { // A console makes such a key for an empty folder.
+				sizes[strings.TrimPrefix(key, prefix)] = aws.ToInt64(object.Size)
+			}
+		}
+	}
+	return sizes, nil
+}
+
+func (b bucket) Remove(name string) error {
+	_, err := b.client.DeleteObject(b.ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.key(name)})
+	return unlessMissing(b.explain(err))
+}
+
+// explain says what a failed request means for the user.
+func (b bucket) explain(err error) error {
+	if err == nil || b.ctx.Err() != nil {
+		return err
+	}
+	reply, _ := errors.AsType[*awshttp.ResponseError](err)
+	refusal, refused := errors.AsType[smithy.APIError](err)
+	switch {
+	case !refused || reply == nil:
+		return fmt.Errorf("cannot reach %s: %w; if the bucket is not at AWS, set AWS_ENDPOINT_URL", b, err)
+	case refusal.ErrorCode() == "NoSuchKey":
+		return fs.ErrNotExist
+	case refusal.ErrorCode() == "NoSuchBucket":
+		return fmt.Errorf("there is no bucket called %s; make it first", b.name)
+	case reply.HTTPStatusCode() == http.StatusForbidden || reply.HTTPStatusCode() == http.StatusUnauthorized:
+		return fmt.Errorf("%s refuses these credentials (%s: %s); %s", b, refusal.ErrorCode(), refusal.ErrorMessage(), credentialsAdvice)
+	case reply.HTTPStatusCode() == http.StatusMovedPermanently:
+		return fmt.Errorf("the bucket %s is not in %s; set AWS_REGION", b.name, b.client.Options().Region)
+	}
+	return fmt.Errorf("%s: %w", b, err)
+}

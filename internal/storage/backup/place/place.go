@@ -1,0 +1,43 @@
+// Package place is where backups lie: a folder, or a prefix of an S3 bucket. It offers only what both
+// can do, so a file is written whole or not at all, and is never changed or renamed.
+package place
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+)
+
+// A Place holds files, whose names may have slashes. A missing file's error is [io/fs.ErrNotExist].
+type Place interface {
+	// Put durably saves what fill writes. If fill or the saving fails, any earlier file of that name stays.
+	Put(name string, fill func(io.Writer) error) error
+	Open(name string) (io.ReadCloser, error)
+	// List gives the size of every file, at any depth.
+	List() (map[string]int64, error)
+	// Remove deletes a file, if it is there.
+	Remove(name string) error
+	// At returns the place at a relative path, which may be "..".
+	At(path string) Place
+	// String is the place as a user would give it.
+	String() string
+}
+
+// urlStart also matches a URL whose two slashes have been cleaned to one.
+var urlStart = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]+:/`)
+
+// IsURL reports whether a location is something other than a folder.
+func IsURL(location string) bool { return urlStart.MatchString(location) }
+
+// Of returns a folder, or the place s3://BUCKET/PREFIX. The end of ctx ends all requests to a bucket.
+func Of(ctx context.Context, location string) (Place, error) {
+	if path, ok := strings.CutPrefix(location, bucketScheme); ok {
+		return openBucket(ctx, path)
+	}
+	if IsURL(location) { // The file system would take it for a folder called "gs:" or the like.
+		return nil, fmt.Errorf("%s is a URL, and the only kind that holds backups is s3://BUCKET/PATH; use that, or a folder", location)
+	}
+	return folder(location), nil
+}
