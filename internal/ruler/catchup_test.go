@@ -14,6 +14,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/evaluate"
 )
 
 const outageRules = `
@@ -75,7 +76,7 @@ func TestQuietStepsAreCaughtUpInFewRecords(t *testing.T) {
 	d := newDesk(t, epoch)
 	d.load("f", "groups: [{name: g, rules: [{alert: Never, expr: x > 100}]}]")
 	d.live(9*60, func() {})
-	if records := d.catchUp(); records > 9*60*4/firstStride {
+	if records := d.catchUp(); records > 9*60*4/evaluate.FirstStride {
 		t.Errorf("it took %d records", records)
 	}
 }

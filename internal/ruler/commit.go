@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/evaluate"
 	"vouch/internal/sched/pause"
 )
 
@@ -14,10 +15,6 @@ const (
 	recordEvery   = 50 * time.Millisecond
 	commitTimeout = 10 * time.Second
 	leaveTimeout  = time.Second
-	// maxRecord bounds the decisions and instances of a record, but for its last rule's.
-	maxRecord = 10_000
-	// maxRecordBytes bounds their bytes likewise.
-	maxRecordBytes = 2 << 20
 )
 
 // commit appends the decisions that have gathered while its last record was on its way. Every record
@@ -82,7 +79,7 @@ func (r *Ruler) settle(batch []*slot, committed bool) {
 // gather waits for a decision, or until a heartbeat is due.
 func (r *Ruler) gather(ctx context.Context, batch []*slot) []*slot {
 	heartbeat := time.After(heartbeatEvery)
-	for size, bytes := 0, 0; size < maxRecord && bytes < maxRecordBytes && (size == 0 || len(r.decided) > 0); {
+	for size, bytes := 0, 0; size < evaluate.MaxRecord && bytes < evaluate.MaxRecordBytes && (size == 0 || len(r.decided) > 0); {
 		select {
 		case s := <-r.decided:
 			batch = append(batch, s)

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
@@ -37,7 +38,7 @@ func BenchmarkRoster(b *testing.B) {
 				s := &alert.State{Last: d.Now() - r.Group.Interval}
 				for b.Loop() {
 					d.watch(r).Complete(d.readers(), d.Now())
-					must(d.evaluator.decide(b.Context(), r, s, certificate.Auto))
+					must(d.evaluator.Decide(b.Context(), r, s, certificate.Auto))
 				}
 			})
 		}
@@ -100,9 +101,56 @@ func BenchmarkReadings(b *testing.B) {
 			b.Run(r.Name+"/"+state, func(b *testing.B) {
 				s := &alert.State{Last: d.Now() - r.Group.Interval}
 				for b.Loop() {
-					must(d.evaluator.decide(b.Context(), r, s, certificate.Auto))
+					must(d.evaluator.Decide(b.Context(), r, s, certificate.Auto))
 				}
 			})
 		}
 	}
+}
+
+// sloRules are those that Sloth generates for one service, with shorter windows.
+func sloRules(service int) rule.File {
+	var rules []string
+	record := func(name, expr string) {
+		rules = append(rules, fmt.Sprintf(`{record: %s, expr: '%s', labels: {slo: JOB}}`, name, expr))
+	}
+	for minutes := 1; minutes <= 7; minutes++ {
+		record(fmt.Sprint("errors", minutes), fmt.Sprintf(`sum(rate(x_total{job="JOB",code=~"(5..|429)"}[%dm])) / sum(rate(x_total{job="JOB"}[%[1]dm]))`, minutes))
+	}
+	record("period", `sum_over_time(errors5{slo="JOB"}[10m]) / count_over_time(errors5{slo="JOB"}[10m])`)
+	record("allowed", `vector(0.001)`)
+	record("burnt", `period{slo="JOB"} / on (slo) group_left allowed{slo="JOB"}`)
+	record("budget", `1 - burnt{slo="JOB"}`)
+	text := "groups: [{name: g, rules: [" + strings.Join(rules, ",") + "]}]"
+	return must(rule.Parse([]byte(strings.ReplaceAll(text, "JOB", fmt.Sprint("s", service)))))
+}
+
+// BenchmarkOneMoreSLO is the first read of 1,000 error budgets after each edit, and a later one.
+func BenchmarkOneMoreSLO(b *testing.B) {
+	const slos, spare = 1000, 100
+	d, files := newDesk(b, epoch+1200_000), map[string]rule.File{}
+	for i := range slos + spare {
+		d.Push(querytest.Series(b, epoch, time.Minute, fmt.Sprintf("x_total{instance='h%d',job='s%[1]d',code='200'} 0+99x20\nx_total{instance='h%[1]d',job='s%[1]d',code='500'} 0+1x20", i))...)
+		if i < slos {
+			files[fmt.Sprint(i)] = sloRules(i)
+		}
+	}
+	read := func() {
+		must(d.Engine.Query(b.Context(), query.Request{Expr: "budget", Grid: querytest.At(d.Now()), Options: query.Defaults(), Encode: []byte{}}))
+	}
+	d.record(alert.Record{Edit: &alert.Edit{Put: files}})
+	read()
+	b.Run("first", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			b.StopTimer()
+			d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: map[string]rule.File{fmt.Sprint(slos + i): sloRules(slos + i)}}})
+			b.StartTimer()
+			read()
+		}
+	})
+	b.Run("later", func(b *testing.B) {
+		for b.Loop() {
+			read()
+		}
+	})
 }

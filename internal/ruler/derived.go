@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/ruler/builtin"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -109,31 +107,31 @@ func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
-	slices.SortFunc(all, func(a, b timeline) int { return labels.Compare(a.labels, b.labels) })
-	return &timelineSet{querier: q, rest: all}
+	return builtin.SeriesSet(all, q.mint, q.maxt)
 }
 
-type timelineSet struct {
-	querier builtinQuerier
-	at      timeline
-	rest    []timeline
-}
-
-func (s *timelineSet) Next() bool {
-	if len(s.rest) == 0 {
-		return false
+// timelines returns the selected series of one of the cluster's own metrics, as far as they matter from mint on.
+func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []builtin.Timeline, _ error) {
+	switch engine.MetricName(matchers) {
+	case query.Alerts:
+		all = builtin.Alerts(r.Ledger(), mint)
+	case query.ProducerIncomplete:
+		rosters, err := r.cfg.Engine.Rosters(ctx)
+		if err != nil {
+			return nil, err
+		}
+		all = builtin.Incomplete(rosters, mint)
+	case query.ServerUp:
+		members := r.cfg.Members()
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		all = builtin.Servers(r.ledger, members)
+	default:
+		rosters, err := r.cfg.Engine.Rosters(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return builtin.Presence(rosters, r.cfg.Overdue, matchers, mint, hints), nil
 	}
-	s.at, s.rest = s.rest[0], s.rest[1:]
-	return true
+	return slices.DeleteFunc(all, func(t builtin.Timeline) bool { return !engine.Matches(matchers, t.Labels) }), nil
 }
-
-// At makes a series' samples only when the engine comes to it.
-func (s *timelineSet) At() storage.Series {
-	t, q := s.at, s.querier
-	return &storage.SeriesEntry{Lset: t.labels, SampleIteratorFn: func(it chunkenc.Iterator) chunkenc.Iterator {
-		return promql.NewStorageSeries(promql.Series{Floats: t.points(q.mint, q.maxt)}).Iterator(it)
-	}}
-}
-
-func (*timelineSet) Err() error                        { return nil }
-func (*timelineSet) Warnings() annotations.Annotations { return nil }

@@ -25,6 +25,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/shard"
@@ -38,6 +39,14 @@ func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
 	}
+	return v
+}
+
+func vectorOf(answer *query.Answer) promql.Vector {
+	if s, ok := answer.Value.(promql.Scalar); ok {
+		return promql.Vector{{T: s.T, F: s.V}}
+	}
+	v, _ := answer.Value.(promql.Vector)
 	return v
 }
 
@@ -55,15 +64,16 @@ func alone(t testing.TB) *filestore.Store {
 	return &filestore.Store{Dir: t.TempDir(), Peers: func() []string { return nil }}
 }
 
-func newDesk(t testing.TB, start int64) *desk {
-	rig := querytest.New(t, 2, start)
+func newDesk(t testing.TB, start int64) *desk { return deskOn(t, querytest.New(t, 2, start)) }
+
+func deskOn(t testing.TB, rig *querytest.Rig) *desk {
 	r := &Ruler{
 		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t)},
 		ledger: alert.NewLedger(), applied: make(chan struct{}),
 	}
 	r.metrics = newMetrics(r)
 	r.notifier = r.newNotifier()
-	r.evaluator = newEvaluator(r.cfg, labels.EmptyLabels())
+	r.evaluator = evaluate.New(rig.Engine, r.cfg.Options, "")
 	rig.Engine.Derive(r)
 	d := &desk{Rig: rig, Ruler: r, t: t, slots: map[rule.ID]*slot{}}
 	d.record(alert.Record{})
@@ -111,10 +121,10 @@ func (d *desk) watch(r *rule.Rule) *query.Watch { return d.slot(r).watch.Load() 
 func (d *desk) catchUp() (records int) {
 	for _, r := range d.rules.Load().Rules {
 		for ; !r.Records && d.complete(d.slot(r), d.state(r.ID), d.readers()); records++ {
-			decisions, err := d.evaluator.advance(d.t.Context(), d.slot(r), d.state(r.ID), certificate.Summary, d.Now())
-			if errors.Is(err, errNeedsExact) {
+			decisions, err := d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), certificate.Summary, d.Now())
+			if errors.Is(err, evaluate.ErrNeedsExact) {
 				d.exact++
-				decisions, err = d.evaluator.advance(d.t.Context(), d.slot(r), d.state(r.ID), certificate.Auto, d.Now())
+				decisions, err = d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), certificate.Auto, d.Now())
 			}
 			if err != nil {
 				d.t.Fatalf("%s is complete after %d, but: %v", r.Name, d.state(r.ID).Last, err)

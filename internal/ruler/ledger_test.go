@@ -18,6 +18,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/decide"
+	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
 )
 
@@ -43,7 +44,7 @@ func TestAnEditDuringACatchUpLosesNoEvidence(t *testing.T) {
 	d.Advance(3 * time.Minute)
 	d.Push(querytest.Series(t, epoch, 15*time.Second, `x{instance="h"} 0 1 0x10`)...)
 	r, s := d.named("A")
-	decisions := must(d.evaluator.advance(t.Context(), d.slot(r), s, certificate.Auto, d.Now()))
+	decisions := must(d.evaluator.Advance(t.Context(), &d.slot(r).task, s, certificate.Auto, d.Now()))
 	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: x > 0, keep_firing_for: 10m}]}]`)
 	d.record(alert.Record{Decisions: decisions})
 	if _, s := d.named("A"); len(s.Alerts) != 1 || s.Alerts[0].Evidence == nil {
@@ -89,11 +90,11 @@ func TestAlertsTooLargeForTheLogFailTheirRule(t *testing.T) {
 			return fmt.Sprintf("%x", b)
 		},
 	} {
-		at := observation{certificate: &certificate.Certificate{}}
+		at := evaluate.Observation{Certificate: &certificate.Certificate{}}
 		for i := range 1400 {
 			at.True = append(at.True, decide.Result{Sample: promql.Sample{Metric: labels.FromStrings("junk", junk(), "n", fmt.Sprint(i))}})
 		}
-		if err := d.evaluator.observe(t.Context(), r, s, at, &alert.Decision{}); err != errTooLarge {
+		if err := d.evaluator.Observe(t.Context(), r, s, at, &alert.Decision{}); err != evaluate.ErrTooLarge {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -193,10 +194,6 @@ func TestTemplatesNeitherResolveAnAlertNorFailItsRule(t *testing.T) {
 		d.catchUp()
 	}
 	wantTold(t, d.told, "firing A h")
-	r, s := d.named("A")
-	if list := d.evaluator.instance(t.Context(), r, s, promql.Sample{}, d.Now(), 100).Annotations.Get("list"); len(list) > 200 {
-		t.Errorf("with room for 100 bytes, an annotation has %d", len(list))
-	}
 }
 
 // lastsAfterAnOutage has the rules catch up on an alert that was true for some steps, and go on until it has ended. It returns how
@@ -247,11 +244,11 @@ func TestALateAlertResolvesAtOnceIfItsRuleIsRemoved(t *testing.T) {
 // decideOn decides the next step of a rule as if it had some results.
 func (d *desk) decideOn(name string, results []labels.Labels) *alert.State {
 	r, s := d.named(name)
-	at, decision := observation{certificate: &certificate.Certificate{}}, alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
+	at, decision := evaluate.Observation{Certificate: &certificate.Certificate{}}, alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
 	for _, l := range results {
 		at.True = append(at.True, decide.Result{Sample: promql.Sample{Metric: l}})
 	}
-	if err := d.evaluator.observe(d.t.Context(), r, s, at, &decision); err != nil {
+	if err := d.evaluator.Observe(d.t.Context(), r, s, at, &decision); err != nil {
 		decision.Refuse(err)
 	}
 	d.ledger.Apply(d.ledger.Position+1, d.Now(), &alert.Record{Decisions: []alert.Decision{decision}})
@@ -267,7 +264,7 @@ func seriesOf(host string, first, count int, junk string) (all []labels.Labels) 
 
 func TestAHostThatFloodsARuleFailsItForNobodyElse(t *testing.T) {
 	t.Parallel()
-	for _, flood := range [][]labels.Labels{seriesOf("flood", 0, maxInstances+1, "x"), seriesOf("flood", 0, 400, strings.Repeat("<", 15_000))} {
+	for _, flood := range [][]labels.Labels{seriesOf("flood", 0, evaluate.MaxInstances+1, "x"), seriesOf("flood", 0, 400, strings.Repeat("<", 15_000))} {
 		d := newDesk(t, epoch)
 		d.load("r", `groups: [{name: g, rules: [{alert: Down, expr: up == 0}]}]`)
 		d.decideOn("Down", append(seriesOf("back", 0, 1, "x"), flood[0]))

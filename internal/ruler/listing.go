@@ -61,8 +61,8 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 func (r *Ruler) listBuiltin(ctx context.Context, matchers []*labels.Matcher, start, end int64, add func(labels.Labels)) error {
 	all, err := r.timelines(ctx, matchers, start, nil)
 	for _, t := range all {
-		if slices.ContainsFunc(t.valueSpans, func(s valueSpan) bool { return s.from <= end && s.until > start }) {
-			add(t.labels)
+		if t.Overlaps(start, end) {
+			add(t.Labels)
 		}
 	}
 	return err

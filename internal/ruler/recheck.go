@@ -85,7 +85,7 @@ func (c *rechecker) review(ctx context.Context) {
 			continue
 		}
 		if state := c.state(s.rule.ID); state != nil {
-			if more, err := c.evaluator.review(round, s.rule, state, from); err == nil && round.Err() == nil {
+			if more, err := c.evaluator.Review(round, s.rule, state, from); err == nil && round.Err() == nil {
 				if s.watch.Load().ReadsUp() { // That a silent target was running after all is no mistake.
 					more = slices.DeleteFunc(more, func(c alert.Correction) bool { return c.Was == alert.True })
 				}

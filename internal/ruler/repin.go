@@ -153,7 +153,8 @@ func (p *pinning) countSamples(ctx context.Context, matchers []*labels.Matcher, 
 		req := query.Request{Expr: fmt.Sprintf(expr, rulebook.Selector(matchers), through-after), Grid: engine.Grid{Start: through, End: through}, Options: query.Defaults(), Quiet: true}
 		req.MinCoverage = 0
 		answer, err := p.cfg.Engine.Query(ctx, req)
-		return vectorOf(answer), err
+		results, _ := answer.Value.(promql.Vector) // There are none beside an error.
+		return results, err
 	}
 	metrics := [][]*labels.Matcher{matchers}
 	if engine.MetricName(matchers) == "" {

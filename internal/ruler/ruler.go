@@ -16,6 +16,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/notify"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/filestore"
@@ -72,7 +73,7 @@ type Ruler struct {
 	stream    statelog.Stream
 	breaks    []uint64 // the stream's
 	notifier  *notify.Notifier
-	evaluator evaluator
+	evaluator *evaluate.Evaluator
 	metrics   metrics
 	opened    time.Time
 	barrier   atomic.Uint64 // the ruler is ready once it has applied this position
@@ -113,7 +114,7 @@ func New(cfg Config) (*Ruler, error) {
 	r := &Ruler{
 		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream},
 		opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
-		evaluator: newEvaluator(cfg, alerting.GlobalConfig.ExternalLabels),
+		evaluator: evaluate.New(cfg.Engine, cfg.Options, cfg.ExternalURL),
 		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), late: make(chan *slot, maxAlerting),
 		slowOnUp: make(chan *slot, maxAlerting), standInFast: make(chan *slot, maxAlerting), standInSlow: make(chan *slot, maxAlerting),
 		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1),
@@ -125,6 +126,7 @@ func New(cfg Config) (*Ruler, error) {
 	r.metrics = newMetrics(r)
 	r.notifier = r.newNotifier()
 	r.notifier.Configure(alerting)
+	r.evaluator.SetExternalLabels(alerting.GlobalConfig.ExternalLabels)
 	r.takeDefaults(alerting)
 	r.barrier.Store(math.MaxUint64)
 	cfg.Engine.Derive(r)

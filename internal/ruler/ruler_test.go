@@ -22,6 +22,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/builtin"
 	"vouch/internal/ruler/rule"
 	"vouch/tools/testkit"
 )
@@ -64,6 +65,11 @@ func firedAt(r *Ruler) int64 {
 	return 0
 }
 
+func isUpAt(server builtin.Timeline, at int64) bool {
+	points := server.Points(at-15_000, at)
+	return points[len(points)-1].F == 1
+}
+
 func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 	log, ctx := openLog(t), t.Context()
 	a, stop := start(t, log, "a")
@@ -79,9 +85,9 @@ func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 	if l := b.Ledger(); firedAt(b) != firedAt(a) || len(l.Ended) > 0 || !reflect.DeepEqual(l.Files, a.Ledger().Files) {
 		t.Errorf("it fired at %d, and now the ledger is %+v", firedAt(a), l)
 	}
-	up := serverTimelines(b.Ledger(), b.cfg.Members())
+	up := builtin.Servers(b.Ledger(), b.cfg.Members())
 	graceOver := b.Ledger().Began + alert.Silence + 1 // Until then, every member counts as up.
-	if at := b.Ledger().Now + 1; up[0].points(max(at, graceOver), max(at, graceOver)+presenceEvery)[0].F != 0 || !slices.ContainsFunc(up[1].valueSpans, func(s valueSpan) bool { return s.value == 1 && s.until > at }) {
+	if at := b.Ledger().Now + 1; up[0].Points(max(at, graceOver), max(at, graceOver)+15_000)[0].F != 0 || !isUpAt(up[1], at) {
 		t.Errorf("servers: %+v", up)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
@@ -47,7 +48,7 @@ type slot struct {
 	last       int64     // the rule's last step, as this server last saw or decided it
 	excused    time.Time // when a stand-in last saw a reason not to take the next
 	incomplete int64     // the last time at which its step was seen not to be complete
-	stride     int64     // while it catches up
+	task       evaluate.Task
 	dispatched time.Time // when it was last found ready
 	decisions  []alert.Decision
 	before     map[rule.ID]progress // of the rules that it has waited for; see inTurn
@@ -188,8 +189,8 @@ func (r *Ruler) inTurn(s *slot, step int64) bool {
 			s.before[other.ID] = progress{state.Last, now}
 		}
 		// One that is catching up is waited for. One that waits for late producers, or is stalled, must not keep the others waiting for as long.
-		catchingUp := state.StalenessBound == 0 && now-s.before[other.ID].seen < behindAfter
-		if catchingUp || now-step-s.rule.Group.Offset < behindAfter {
+		catchingUp := state.StalenessBound == 0 && now-s.before[other.ID].seen < evaluate.BehindAfter
+		if catchingUp || now-step-s.rule.Group.Offset < evaluate.BehindAfter {
 			return false
 		}
 	}
@@ -262,7 +263,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 		return
 	}
 	now := r.now()
-	late := behind(s.rule, state, now)
+	late := evaluate.Behind(s.rule, state, now)
 	if source == certificate.Summary {
 		ctx = lease.AskedAt(ctx, s.dispatched) // Thousands are ready at once, and a few workers cannot wait for an echo for each.
 	}
@@ -270,18 +271,18 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 		source = certificate.Auto // It reads no raw samples.
 	}
 	var err error
-	s.decisions, err = r.evaluator.advance(ctx, s, state, source, now)
+	s.decisions, err = r.evaluator.Advance(ctx, &s.task, state, source, now)
 	switch {
 	case err == nil:
 		r.hand(r.decided, s)
-	case errors.Is(err, errNeedsExact) && s.rank > 0:
+	case errors.Is(err, evaluate.ErrNeedsExact) && s.rank > 0:
 		r.hand(r.standInSlow, s)
-	case errors.Is(err, errNeedsExact) && late:
+	case errors.Is(err, evaluate.ErrNeedsExact) && late:
 		r.hand(r.late, s)
-	case errors.Is(err, errNeedsExact) && watch.ReadsOnlyUp(): // A dead host changes many rules, and its own page must not wait for them.
+	case errors.Is(err, evaluate.ErrNeedsExact) && watch.ReadsOnlyUp(): // A dead host changes many rules, and its own page must not wait for them.
 		r.metrics.exact.Inc()
 		r.hand(r.slowOnUp, s)
-	case errors.Is(err, errNeedsExact):
+	case errors.Is(err, evaluate.ErrNeedsExact):
 		r.metrics.exact.Inc()
 		r.hand(r.slow, s)
 	case s.rank > 0: // What stops a stand-in has most likely stopped the owner too, which goes on trying.
@@ -302,6 +303,7 @@ func (r *Ruler) prepare(ctx context.Context, s *slot) {
 		r.release(s, retryAfter)
 		return
 	}
+	s.task = evaluate.Task{Rule: s.rule, Watch: watch}
 	s.watch.Store(watch)
 	r.release(s, 0)
 }

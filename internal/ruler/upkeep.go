@@ -155,5 +155,3 @@ func (r *Ruler) compact(ctx context.Context) error {
 }
 
 func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
-
-func timeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

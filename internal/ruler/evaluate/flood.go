@@ -1,4 +1,4 @@
-package ruler
+package evaluate
 
 import (
 	"context"
@@ -16,20 +16,20 @@ import (
 
 const (
 	// A producer floods a rule if it has more results than this, or more bytes of labels in its results and alerts.
-	floodResults, floodBytes = maxInstances / 10, 1 << 20
+	floodResults, floodBytes = MaxInstances / 10, 1 << 20
 	// maxStateBytes bounds a rule's alerts together with those that are no longer true, and keep firing.
 	maxStateBytes = 2 * maxDecisionBytes
 )
 
-// observe fills in a decision.
-func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, at observation, d *alert.Decision) error {
+// Observe fills in a decision.
+func (e *Evaluator) Observe(ctx context.Context, r *rule.Rule, s *alert.State, at Observation, d *alert.Decision) error {
 	blank, bytes := *d, 0
 	for i := range s.Alerts {
 		bytes += s.Alerts[i].Size()
 	}
 	at.full = bytes > maxStateBytes
 	err := e.observeAll(ctx, r, s, at, d)
-	if !errors.Is(err, errTooLarge) && len(at.True) <= maxInstances && bytes <= maxDecisionBytes {
+	if !errors.Is(err, ErrTooLarge) && len(at.True) <= MaxInstances && bytes <= maxDecisionBytes {
 		return err
 	}
 	floods := e.floods(s, at.True)
@@ -54,7 +54,7 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 }
 
 // floods returns the producers that flood a rule.
-func (e *evaluator) floods(s *alert.State, results []decide.Result) map[string]bool {
+func (e *Evaluator) floods(s *alert.State, results []decide.Result) map[string]bool {
 	label, count, bytes := e.engine.ProducerLabel(), map[string]int{}, map[string]uint64{}
 	for _, result := range results {
 		count[result.Metric.Get(label)]++

@@ -1,4 +1,4 @@
-package ruler
+package evaluate
 
 import (
 	"cmp"
@@ -18,41 +18,42 @@ import (
 )
 
 const (
-	// behindAfter is the age of its next step at which a rule is catching up, and no longer live.
-	behindAfter = 60_000
+	// BehindAfter is the age of its next step at which a rule is catching up, and no longer live.
+	BehindAfter = 60_000
 	// A stride is the steps that one query catches up. It grows beyond the first only while queries
 	// are quick, since a live rule may be waiting for the same slot of the exact path.
-	firstStride, maxStride = 16, 512
+	FirstStride, maxStride = 16, 512
 	quickStride            = time.Second
 )
 
 var errTooFar = errors.New("the steps cannot be decided together")
 
-func behind(r *rule.Rule, s *alert.State, now int64) bool {
-	return now-r.Group.Offset-s.StalenessBound-r.Next(s.Last) > behindAfter
+// Behind reports whether a rule is catching up.
+func Behind(r *rule.Rule, s *alert.State, now int64) bool {
+	return now-r.Group.Offset-s.StalenessBound-r.Next(s.Last) > BehindAfter
 }
 
-// advance decides a rule's next step or, if it is behind, as many as it can. Its errors are those of decide.
-func (e *evaluator) advance(ctx context.Context, slot *slot, s *alert.State, source certificate.Source, now int64) ([]alert.Decision, error) {
-	if d, ok := e.forgotten(ctx, slot, s); ok {
+// Advance decides a rule's next step or, if it is behind, as many as it can. Its errors are those of decide.
+func (e *Evaluator) Advance(ctx context.Context, task *Task, s *alert.State, source certificate.Source, now int64) ([]alert.Decision, error) {
+	if d, ok := e.forgotten(ctx, task, s); ok {
 		return []alert.Decision{d}, nil
 	}
-	if behind(slot.rule, s, now) {
-		if found, err := e.catchUp(ctx, slot, s, source, now); !errors.Is(err, errTooFar) {
+	if Behind(task.Rule, s, now) {
+		if found, err := e.catchUp(ctx, task, s, source, now); !errors.Is(err, errTooFar) {
 			return found, err
 		}
 	}
-	d, err := e.decide(ctx, slot.rule, s, source)
+	d, err := e.Decide(ctx, task.Rule, s, source)
 	return []alert.Decision{d}, err
 }
 
 // forgotten makes unknown the steps of a rule on presence that lie before what this server remembers.
 // It would see only the hosts that are still absent, and take their depots for dark.
-func (e *evaluator) forgotten(ctx context.Context, slot *slot, s *alert.State) (_ alert.Decision, ok bool) {
-	if !slot.watch.Load().Reads(query.ProducerUp) && !slot.watch.Load().Reads(query.ProducerAbsent) {
+func (e *Evaluator) forgotten(ctx context.Context, task *Task, s *alert.State) (_ alert.Decision, ok bool) {
+	if !task.Watch.Reads(query.ProducerUp) && !task.Watch.Reads(query.ProducerAbsent) {
 		return alert.Decision{}, false
 	}
-	r, since := slot.rule, s.Last
+	r, since := task.Rule, s.Last
 	shards, _ := e.engine.Shards(ctx) // The query meets the same refusal.
 	for _, shard := range shards {
 		since = max(since, shard.Roster().Remembers())
@@ -64,8 +65,8 @@ func (e *evaluator) forgotten(ctx context.Context, slot *slot, s *alert.State) (
 }
 
 // catchUp shortens its stride until the query works. What fails at a single step is left to decide.
-func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, source certificate.Source, now int64) ([]alert.Decision, error) {
-	r := slot.rule
+func (e *Evaluator) catchUp(ctx context.Context, task *Task, s *alert.State, source certificate.Source, now int64) ([]alert.Decision, error) {
+	r := task.Rule
 	expr, err := engine.Parse(r.Expr)
 	if err != nil {
 		return nil, errTooFar
@@ -76,30 +77,30 @@ func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, sou
 	if engine.DependsOnGrid(expr) {
 		return nil, errTooFar // `@ end()` and the like mean something else in a range.
 	}
-	if slot.watch.Load().Reads(query.Alerts) {
+	if task.Watch.Reads(query.Alerts) {
 		return nil, errTooFar // Each step must see what was made of the one before.
 	}
-	for slot.stride = cmp.Or(slot.stride, firstStride); slot.stride > 1; slot.stride = max(1, slot.stride/4) {
+	for task.stride = cmp.Or(task.stride, FirstStride); task.stride > 1; task.stride = max(1, task.stride/4) {
 		began := time.Now()
 		g := engine.Grid{Start: r.Next(s.Last), Step: r.Group.Interval}
-		g.End = min(g.Start+(slot.stride-1)*g.Step, now-r.Group.Offset)
+		g.End = min(g.Start+(task.stride-1)*g.Step, now-r.Group.Offset)
 		found, err := e.decideRange(ctx, r, s, g, source)
-		if err == nil && (slot.stride < firstStride || time.Since(began) < quickStride) {
-			slot.stride = min(2*slot.stride, maxStride)
+		if err == nil && (task.stride < FirstStride || time.Since(began) < quickStride) {
+			task.stride = min(2*task.stride, maxStride)
 		}
 		if !errors.Is(err, errTooFar) {
 			return found, err
 		} else if ctx.Err() != nil {
-			slot.stride = max(1, slot.stride/4)
-			return nil, errNotYet
+			task.stride = max(1, task.stride/4)
+			return nil, ErrNotYet
 		}
 	}
-	slot.stride = 2
+	task.stride = 2
 	return nil, errTooFar
 }
 
 // lost passes over the steps that would read samples which retention has dropped.
-func (e *evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s *alert.State, now int64) (_ alert.Decision, ok bool) {
+func (e *Evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s *alert.State, now int64) (_ alert.Decision, ok bool) {
 	var horizon int64
 	shards, _ := e.engine.ShardsAtHand(ctx) // The query meets the same refusal.
 	for _, shard := range shards {
@@ -119,7 +120,7 @@ func (e *evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s 
 }
 
 // decideRange decides g's steps from one answer, as far as its watermark and as fit in a record.
-func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (found []alert.Decision, _ error) {
+func (e *Evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (found []alert.Decision, _ error) {
 	began := time.Now()
 	answer, seen, err := e.see(ctx, r, s, g, source)
 	if err != nil {
@@ -128,7 +129,7 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 	took := time.Since(began).Microseconds() / int64(g.Len())
 	size, bytes := 0, 0
 	for i := range g.Len() {
-		if certificate.Seconds(g.At(i)) > answer.Certificate.Watermark || size >= maxRecord || bytes >= maxRecordBytes {
+		if certificate.Seconds(g.At(i)) > answer.Certificate.Watermark || size >= MaxRecord || bytes >= MaxRecordBytes {
 			break
 		}
 		at, err := seen.observation(ctx, i, s)
@@ -138,7 +139,7 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 			break
 		}
 		d := alert.Decision{Rule: r.ID, After: s.Last, Step: g.At(i), Took: took, StalenessBound: e.stalenessBound(answer)}
-		if err := e.observe(ctx, r, s, at, &d); err != nil {
+		if err := e.Observe(ctx, r, s, at, &d); err != nil {
 			d.Refuse(err)
 		}
 		s, size, bytes = s.After(r, &d), size+len(d.True), bytes+d.Size()
@@ -151,7 +152,7 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 	if found == nil && e.stalenessBound(answer) != s.StalenessBound {
 		return nil, errTooFar
 	} else if found == nil {
-		return nil, errNotYet
+		return nil, ErrNotYet
 	}
 	return found, nil
 }
@@ -159,13 +160,15 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 func rangeFailure(err error, source certificate.Source) error {
 	switch refused, isRefusal := errors.AsType[*refusal.Error](err); {
 	case errors.Is(err, context.Canceled):
-		return errNotYet
+		return ErrNotYet
 	case !isRefusal, refused.Reason == refusal.Stale, refused.Reason == refusal.Incomplete:
 		return errTooFar
 	case source == certificate.Summary:
-		return errNeedsExact
+		return ErrNeedsExact
 	case refused.Final:
 		return errTooFar
 	}
-	return errNotYet
+	return ErrNotYet
 }
+
+func timeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -1,4 +1,4 @@
-package ruler
+package evaluate
 
 import (
 	"fmt"
@@ -10,15 +10,18 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/template"
 
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/tools/testkit"
 )
 
+const epoch = querytest.Epoch
+
 func expanded(t *testing.T, text string) string {
 	r := &rule.Rule{Spec: &rule.Spec{Name: "A", Annotations: labels.FromStrings("a", text)}}
-	e := newEvaluator(Config{}, labels.EmptyLabels())
+	e := New(nil, query.Options{}, "")
 	return e.instance(t.Context(), r, new(alert.State), promql.Sample{Metric: labels.FromStrings("x", "1", "y", "2")}, epoch, 1<<14).Annotations.Get("a")
 }
 
@@ -98,13 +101,13 @@ func TestCountingItsRoundsChangesNoTemplate(t *testing.T) {
 }
 
 func TestATemplateMayGoThroughWhatItsQueriesReturn(t *testing.T) {
-	d := newDesk(t, epoch)
+	d := querytest.New(t, 2, epoch)
 	var owners strings.Builder
 	for i := range 3000 {
 		fmt.Fprintf(&owners, "owner{instance=\"cmdb\",host=\"h%04d\",team=\"t%d\"} 1\n", i, i)
 	}
 	d.Push(querytest.Series(t, epoch, 0, strings.TrimSpace(owners.String()))...)
-	e := newEvaluator(d.cfg, labels.EmptyLabels())
+	e := New(d.Engine, query.Defaults(), "")
 	f := func(text, want string) {
 		t.Helper()
 		r := &rule.Rule{Spec: &rule.Spec{Name: "A", Labels: labels.FromStrings("team", text)}}
@@ -118,4 +121,12 @@ func TestATemplateMayGoThroughWhatItsQueriesReturn(t *testing.T) {
 	f(lookUp+"/"+lookUp, "t2999/t2999")
 	f(`{{$all := query "owner"}}{{range $all}}{{range $all}}{{end}}{{end}}`, "…")
 	f(`{{range 1000000}}{{range query "owner"}}{{end}}{{end}}`, "…")
+}
+
+func TestAnAnnotationIsCutToItsRoom(t *testing.T) {
+	r := &rule.Rule{Spec: &rule.Spec{Name: "A", Annotations: labels.FromStrings("list", "{{ range 1000 }}host {{ end }}")}}
+	e := New(nil, query.Options{}, "")
+	if list := e.instance(t.Context(), r, new(alert.State), promql.Sample{}, epoch, 100).Annotations.Get("list"); len(list) > 200 {
+		t.Errorf("with room for 100 bytes, an annotation has %d", len(list))
+	}
 }

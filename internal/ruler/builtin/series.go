@@ -1,15 +1,13 @@
-package ruler
+package builtin
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
@@ -24,72 +22,10 @@ const (
 	ongoing       = math.MaxInt64
 )
 
-// A timeline is a series whose samples are made up when they are read.
-type timeline struct {
-	labels     labels.Labels
-	valueSpans []valueSpan // in order, and not overlapping
-}
-
-// A valueSpan is one value from a time until before another, sampled at its start and at multiples of every.
-type valueSpan struct {
-	from, until, every int64
-	value              float64
-}
-
-// points returns the samples from mint to maxt, with a stale marker wherever the series stops.
-func (t timeline) points(mint, maxt int64) (points []promql.FPoint) {
-	for i, s := range t.valueSpans {
-		for at := max(s.from, (mint+s.every-1)/s.every*s.every); at < s.until && at <= maxt; at += s.every - at%s.every {
-			if at >= mint {
-				points = append(points, promql.FPoint{T: at, F: s.value})
-			}
-		}
-		if stops := i+1 == len(t.valueSpans) || t.valueSpans[i+1].from > s.until; stops && mint <= s.until && s.until <= maxt {
-			points = append(points, promql.FPoint{T: s.until, F: math.Float64frombits(value.StaleNaN)})
-		}
-	}
-	return points
-}
-
-// add drops what an earlier span already covers, such as a twin rule's alert.
-func (t *timeline) add(s valueSpan) {
-	if len(t.valueSpans) > 0 {
-		s.from = max(s.from, t.valueSpans[len(t.valueSpans)-1].until)
-	}
-	if s.from < s.until {
-		t.valueSpans = append(t.valueSpans, s)
-	}
-}
-
-// timelines returns the selected series of one of the cluster's own metrics, as far as they matter from mint on.
-func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []timeline, _ error) {
-	switch engine.MetricName(matchers) {
-	case query.Alerts:
-		all = alertTimelines(r.Ledger(), mint)
-	case query.ProducerIncomplete:
-		rosters, err := r.cfg.Engine.Rosters(ctx)
-		if err != nil {
-			return nil, err
-		}
-		all = incompleteTimelines(rosters, mint)
-	case query.ServerUp:
-		members := r.cfg.Members()
-		r.mu.RLock()
-		defer r.mu.RUnlock()
-		all = serverTimelines(r.ledger, members)
-	default:
-		return r.presenceTimelines(ctx, matchers, mint, hints)
-	}
-	return slices.DeleteFunc(all, func(t timeline) bool { return !engine.Matches(matchers, t.labels) }), nil
-}
-
-// presenceTimelines lets one live host stand for its group under `max by`, which is how a rule asks
+// Presence returns the selected series of vouch_producer_up or vouch_producer_absent.
+// It lets one live host stand for its group under `max by`, which is how a rule asks
 // whether a depot is dark. The engine is then spared a series for each host of the fleet.
-func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []timeline, _ error) {
-	rosters, err := r.cfg.Engine.Rosters(ctx)
-	if err != nil {
-		return nil, err
-	}
+func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []Timeline) {
 	name, underMax := engine.MetricName(matchers), hints != nil && hints.Func == "max" && hints.By
 	var by []string
 	if underMax {
@@ -113,7 +49,7 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 		if len(t.valueSpans) == 0 {
 			return
 		}
-		if t.labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels(); !engine.Matches(matchers, t.labels) {
+		if t.Labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels(); !engine.Matches(matchers, t.Labels) {
 			return
 		}
 		all = append(all, t)
@@ -122,9 +58,9 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 		}
 	}
 	for i, s := range rosters.Shards {
-		s.Roster().Presence(rosters.Positions[i], mint, r.cfg.Overdue.Milliseconds(), name == query.ProducerAbsent, visit)
+		s.Roster().Presence(rosters.Positions[i], mint, overdue.Milliseconds(), name == query.ProducerAbsent, visit)
 	}
-	return all, nil
+	return all
 }
 
 // untilReplaced ends the last absence of a producer that has a successor. Nobody is to be paged for it.
@@ -136,7 +72,7 @@ func untilReplaced(changes []roster.Change, at int64) []roster.Change {
 	return append(slices.Clip(changes), roster.Change{At: max(at, last.At), State: roster.Retired})
 }
 
-func presenceTimeline(name string, changes []roster.Change) (t timeline) {
+func presenceTimeline(name string, changes []roster.Change) (t Timeline) {
 	for i, c := range changes {
 		s := valueSpan{from: c.At, until: ongoing, every: presenceEvery}
 		if i+1 < len(changes) {
@@ -152,12 +88,13 @@ func presenceTimeline(name string, changes []roster.Change) (t timeline) {
 	return t
 }
 
-func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
+// Servers returns the series of vouch_server_up.
+func Servers(l *alert.Ledger, members []string) (all []Timeline) {
 	if len(l.States) == 0 {
 		return nil // There are no heartbeats.
 	}
 	for _, name := range members {
-		t := timeline{labels: labels.FromStrings(model.MetricNameLabel, query.ServerUp, "server", name)}
+		t := Timeline{Labels: labels.FromStrings(model.MetricNameLabel, query.ServerUp, "server", name)}
 		s, heard := l.Servers[name]
 		began := l.Began
 		if s.First > began+alert.Silence {
@@ -180,7 +117,8 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 	return all
 }
 
-func alertTimelines(l *alert.Ledger, mint int64) []timeline {
+// Alerts returns the series of ALERTS, as far as they matter from mint on.
+func Alerts(l *alert.Ledger, mint int64) []Timeline {
 	var phases []phase
 	add := func(e *alert.Occurrence, name string, from, until int64) {
 		b := labels.NewBuilder(e.Labels).Set(model.MetricNameLabel, query.Alerts).Set("alertstate", name)
@@ -213,8 +151,8 @@ var states = map[roster.Cause]string{
 	roster.Overdue: "absent", roster.Delayed: "late", roster.Failing: "failing", roster.Limited: "limited", roster.Gap: "gap",
 }
 
-// incompleteTimelines has the times at which a producer lacks some of its series, by their state.
-func incompleteTimelines(rosters *query.Rosters, mint int64) []timeline {
+// Incomplete has the times at which a producer lacks some of its series, by their state.
+func Incomplete(rosters *query.Rosters, mint int64) []Timeline {
 	var phases []phase
 	for i, s := range rosters.Shards {
 		s.Roster().Absences(rosters.Positions[i], mint, func(c *roster.Catalog, a *roster.Absence) {
@@ -227,18 +165,18 @@ func incompleteTimelines(rosters *query.Rosters, mint int64) []timeline {
 
 // A phase is a span of some series.
 type phase struct {
-	labels labels.Labels
+	Labels labels.Labels
 	valueSpan
 }
 
-func timelinesOf(phases []phase) []timeline {
+func timelinesOf(phases []phase) []Timeline {
 	slices.SortFunc(phases, func(a, b phase) int {
-		return cmp.Or(labels.Compare(a.labels, b.labels), cmp.Compare(a.from, b.from))
+		return cmp.Or(labels.Compare(a.Labels, b.Labels), cmp.Compare(a.from, b.from))
 	})
-	var all []timeline
+	var all []Timeline
 	for _, p := range phases {
-		if len(all) == 0 || !labels.Equal(all[len(all)-1].labels, p.labels) {
-			all = append(all, timeline{labels: p.labels})
+		if len(all) == 0 || !labels.Equal(all[len(all)-1].Labels, p.Labels) {
+			all = append(all, Timeline{Labels: p.Labels})
 		}
 		all[len(all)-1].add(p.valueSpan)
 	}

@@ -1,4 +1,4 @@
-package ruler
+package evaluate
 
 import (
 	"context"
@@ -37,7 +37,7 @@ type rounds struct {
 }
 
 // query runs a template's query, and adds the rounds that it takes to look something up in the result.
-func (r *rounds) query(e *evaluator) promtemplate.QueryFunc {
+func (r *rounds) query(e *Evaluator) promtemplate.QueryFunc {
 	return func(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
 		result, err := e.templateQuery(ctx, expr, at)
 		if r.left >= 0 && len(result) > r.largest {

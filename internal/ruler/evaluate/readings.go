@@ -1,4 +1,4 @@
-package ruler
+package evaluate
 
 import (
 	"context"
@@ -22,12 +22,12 @@ import (
 // longestDelay is how much later than others a rule's producers may all be, and still be waited for.
 const longestDelay = 5 * time.Minute
 
-// An observation is what a rule sees at one step.
-type observation struct {
+// An Observation is what a rule sees at one step.
+type Observation struct {
 	decide.Outcome
 	short       bool // some group lacks too many producers, or samples that no reading can supply
 	missing     string
-	certificate *certificate.Certificate
+	Certificate *certificate.Certificate
 	// recovering says that the step is in time that was lost, or soon after. Most rules then hold something back
 	// until their windows have filled again, and nobody can do anything about that.
 	recovering bool
@@ -36,7 +36,7 @@ type observation struct {
 
 // A sight is a rule's answers on some steps, at one cut.
 type sight struct {
-	*evaluator
+	*Evaluator
 	rule      *rule.Rule
 	grid      engine.Grid
 	gone      *query.Answer
@@ -45,21 +45,21 @@ type sight struct {
 }
 
 // see evaluates a rule on the steps of g, with the missing hosts gone. The answer has its certificate even beside an error.
-func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, *sight, error) {
+func (e *Evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, *sight, error) {
 	answer, err := e.askPatiently(ctx, r, s, g, source)
 	if err != nil {
 		return answer, nil, err
 	}
-	return answer, &sight{evaluator: e, rule: r, grid: g, gone: answer, views: viewsOf(answer, g)}, nil
+	return answer, &sight{Evaluator: e, rule: r, grid: g, gone: answer, views: viewsOf(answer, g)}, nil
 }
 
 // takesOneReading reports whether a rule is to decide on the samples that there are, as Prometheus does.
-func (e *evaluator) takesOneReading(r *rule.Rule) bool {
+func (e *Evaluator) takesOneReading(r *rule.Rule) bool {
 	return r.WhenPartial() == rule.Fire || e.options.MinCoverage == 0
 }
 
 // observation decides the step at a position in the grid, which follows a state.
-func (v *sight) observation(ctx context.Context, i int, s *alert.State) (observation, error) {
+func (v *sight) observation(ctx context.Context, i int, s *alert.State) (Observation, error) {
 	gone, step := &v.views[i], v.grid.At(i)
 	if v.takesOneReading(v.rule) {
 		gone.Settled = true
@@ -72,11 +72,11 @@ func (v *sight) observation(ctx context.Context, i int, s *alert.State) (observa
 		ProducerLabel: v.engine.ProducerLabel(),
 		Read:          func(r reading.Reading, at int64) (*decide.View, error) { return v.read(ctx, r, at) },
 	}, gone)
-	return observation{
+	return Observation{
 		Outcome:     outcome,
 		short:       gone.Short.Len()+gone.Unknown.Len() > 0 && v.rule.WhenPartial() != rule.Fire,
 		missing:     v.missing(),
-		certificate: &v.gone.Certificate,
+		Certificate: &v.gone.Certificate,
 		recovering:  step < v.gone.LostUntil+alert.UnknownAfter,
 	}, err
 }
@@ -149,7 +149,7 @@ func (v *sight) missing() string {
 }
 
 // askPatiently raises the bound on staleness for a rule that would otherwise wait for nobody, if that lets it see somebody.
-func (e *evaluator) askPatiently(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
+func (e *Evaluator) askPatiently(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
 	if bound := r.MaxStaleness(); bound > 0 {
 		return e.ask(ctx, r, g, source, bound)
 	}

@@ -1,4 +1,4 @@
-package ruler
+package evaluate
 
 import (
 	"context"
@@ -8,24 +8,36 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 )
 
 func TestARecheckThatAgreesTakesNoSecondReading(t *testing.T) {
-	d := newDesk(t, epoch)
-	d.load("rules", "groups: [{name: g, rules: [{alert: High, expr: sum(x) > 100}]}]")
+	d := querytest.New(t, 2, epoch)
+	r := &rule.Rule{Spec: &rule.Spec{Name: "High", Expr: "sum(x) > 100"}, Group: &rule.Group{Interval: 15_000}}
+	d.Declare(plan.Query{Expr: r.Expr, Step: 15 * time.Second, Range: time.Hour})
+	e := New(d.Engine, query.Defaults(), "")
+	s := &alert.State{Last: epoch, Since: epoch}
 	for step := range 12 {
 		d.Advance(15 * time.Second)
 		for host := step / 6; host < 20; host++ { // The first goes dark halfway.
 			d.Push(querytest.Series(t, d.Now()-5000, 0, fmt.Sprintf(`x{instance="%d"} 1`, host))...)
 		}
-		d.catchUp()
+		for {
+			decision, err := e.Decide(t.Context(), r, s, certificate.Auto)
+			if err != nil {
+				break
+			}
+			s = s.After(r, &decision)
+		}
 	}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, contradicted := range []bool{false, true} {
-		r, s := d.named("High")
-		_, seen, err := d.evaluator.see(t.Context(), r, s, engine.Grid{Start: epoch + 60_000, End: s.Last, Step: 15_000}, certificate.Auto)
+		_, seen, err := e.see(t.Context(), r, s, engine.Grid{Start: epoch + 60_000, End: s.Last, Step: 15_000}, certificate.Auto)
 		if err != nil || seen.gone.Settled {
 			t.Fatalf("the first reading has failed, or misses nobody: %v", err)
 		}

@@ -1,0 +1,70 @@
+package evaluate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/template"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+)
+
+// variables are those that Prometheus gives a rule's templates.
+const variables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
+
+// instance gives the annotations so many bytes together, since a template that lists the dead hosts for each of them must not fail its rule.
+func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, result promql.Sample, step int64, room int) alert.Instance {
+	failed := false
+	expand := func(text string) string {
+		if !strings.Contains(text, "{{") {
+			return text
+		}
+		data := template.AlertTemplateData(result.Metric.Map(), *e.externalLabels.Load(), e.externalURL.String(), result)
+		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}
+		expander := template.NewTemplateExpander(ctx, countRounds(variables+text), r.Name, data, model.Time(step), rounds.query(e), e.externalURL, nil)
+		expander.Funcs(rounds.funcs())
+		expander.Funcs(boundedTexts)
+		text, err := expander.Expand()
+		if rounds.left < 0 {
+			failed, text = true, text+"…"
+		}
+		if err != nil {
+			failed = true
+			return fmt.Sprintf("<error expanding template: %s>", err)
+		}
+		return strings.ToValidUTF8(text, "\uFFFD") // As the record's JSON would, and the key must not change on the way.
+	}
+	names, notes := labels.NewBuilder(result.Metric).Del(model.MetricNameLabel), labels.NewScratchBuilder(r.Annotations.Len())
+	r.Labels.Range(func(l labels.Label) { names.Set(l.Name, expand(l.Value)) })
+	if failed { // A query in a template may be refused for a moment. Other labels would resolve the alert, and raise another.
+		if i := slices.IndexFunc(s.Alerts, func(a alert.Alert) bool { return labels.Equal(a.Series, result.Metric) }); i >= 0 {
+			names.Reset(s.Alerts[i].Labels)
+		}
+	}
+	r.Annotations.Range(func(l labels.Label) {
+		text := expand(l.Value)
+		if most := len(l.Value) + room/r.Annotations.Len(); len(text) > most {
+			text = strings.ToValidUTF8(text[:most], "") + "…"
+		}
+		notes.Add(l.Name, text)
+	})
+	return alert.Instance{
+		Series: result.Metric, Labels: names.Set(labels.AlertName, r.Name).Labels(), Annotations: notes.Labels(),
+		Value: strconv.FormatFloat(result.F, 'e', -1, 64),
+	}
+}
+
+func (e *Evaluator) templateQuery(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
+	answer, err := e.engine.Query(ctx, query.Request{Expr: expr, Grid: engine.Grid{Start: at.UnixMilli(), End: at.UnixMilli()}, Options: e.options, Quiet: true})
+	return vectorOf(answer), err
+}
