@@ -124,6 +124,7 @@ func (l *Log) followHistory() {
 		if n.Joined() || n.Err() != nil {
 			l.history.Store(new(n.History()))
 			l.adoptions = n.Adoptions()
+			l.setPlacement(n.Placement()) // The founders' has their zones, and the same version as the one that it began with.
 			close(l.joined)
 		}
 		return
