@@ -10,6 +10,7 @@ import (
 	"vouch/internal/collector"
 	"vouch/internal/collector/receive"
 	"vouch/internal/sched/memory"
+	"vouch/internal/server/web"
 )
 
 func collectorCommand() *cobra.Command {
@@ -30,6 +31,7 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 			}
 			cfg.Logger, cfg.SpoolLimit = logs.logger(cmd), spoolMiB<<20
 			cfg.Reload = hangups()
+			cfg.Pages = web.Routes()
 			if cfg.ConfigFile == "" {
 				go memory.SpaceCollections(cmd.Context()) // It ends with the process.
 			} else { // A host's collector must stay small.

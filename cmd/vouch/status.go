@@ -54,7 +54,7 @@ func statusCommand() *cobra.Command {
 		if err == nil {
 			o.Plan = &rollout
 			var fleet apiv1.Fleet
-			if fleet, err = r.Fleet(cmd.Context(), *limit, "absent", "down"); err == nil {
+			if fleet, err = r.Fleet(cmd.Context(), *limit, "absent", "down", "incomplete"); err == nil {
 				o.Fleet = &fleet
 			}
 		}

@@ -158,12 +158,12 @@ func TestSentences(t *testing.T) {
 		for i := range listed {
 			c.Producers.Absent = append(c.Producers.Absent, Absent{ID: fmt.Sprint("h", i), State: "absent"})
 		}
-		return c.Warning()
+		return c.Warning(nil)
 	}
 	f(warning(0, 0, 0), "")
 	f(warning(1, 1, 0), "Vouch: 1 producer is absent (h0); the certificate says which samples are missing.")
-	f(warning(0, 0, 1), "Vouch: 1 group is withheld for lack of coverage; the certificate says which, and min_coverage=0 shows what there is.")
-	f(warning(30, 20, 2), "Vouch: 30 producers are absent (h0, h1, h2, h3, h4, ...), and 2 groups are withheld for lack of coverage; the certificate says which, and min_coverage=0 shows what there is.")
+	f(warning(0, 0, 1), "Vouch: 1 group is withheld for lack of coverage; the certificate says which, and the comment `# min_coverage=0` shows what there is.")
+	f(warning(30, 20, 2), "Vouch: 30 producers are absent (h0, h1, h2, h3, h4, ...), and 2 groups are withheld for lack of coverage; the certificate says which, and the comment `# min_coverage=0` shows what there is.")
 
 	c := Certificate{Source: Summary, Watermark: Seconds(3_599_000), Error: NoError}
 	f(c.Info(), "Vouch: answered from summaries, complete up to the watermark 1970-01-01T00:59:59Z.")

@@ -4,23 +4,51 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // namedInWarning is as many producers as fit in a Grafana tooltip.
 const namedInWarning = 5
 
-// Warning says in one sentence who is absent and what is withheld, or is "" if nothing is.
-func (c *Certificate) Warning() string {
+// A Group is most of the producers that an answer names, and the label that tells them from the complete ones.
+type Group struct {
+	labels.Label
+	Count  int
+	State  string // "missing" if theirs differ
+	Since  int64  // when the last of them went, in Unix milliseconds; 0 if that is not known
+	All    bool   // it is certain that no complete producer has the label
+	Others bool   // there are complete producers
+}
+
+// Matcher compares with the group's label, in PromQL.
+func (g *Group) Matcher(how labels.MatchType) string {
+	return (&labels.Matcher{Type: how, Name: g.Name, Value: g.Value}).String()
+}
+
+// Names lists the first few absent producers.
+func (c *Certificate) Names() string {
+	var names []string
+	for _, a := range c.Producers.Absent[:min(len(c.Producers.Absent), namedInWarning)] {
+		names = append(names, a.Name())
+	}
+	if c.Producers.AbsentCount > len(names) {
+		names = append(names, "...")
+	}
+	return strings.Join(names, ", ")
+}
+
+// Warning says in one sentence who is absent and what is withheld, or is "" if nothing is. The group may be nil.
+func (c *Certificate) Warning(g *Group) string {
 	var parts []string
-	if p := c.Producers; p.AbsentCount > 0 {
-		var names []string
-		for _, a := range p.Absent[:min(len(p.Absent), namedInWarning)] {
-			names = append(names, a.Name())
+	if absent := c.Producers.AbsentCount; absent > 0 {
+		shared := ""
+		if g != nil && g.Count == absent {
+			shared = ", all with " + g.Matcher(labels.MatchEqual)
+		} else if g != nil {
+			shared = fmt.Sprintf(", %d of them with %s", g.Count, g.Matcher(labels.MatchEqual))
 		}
-		if p.AbsentCount > len(names) {
-			names = append(names, "...")
-		}
-		parts = append(parts, fmt.Sprintf("%s absent (%s%s)", count(p.AbsentCount, "producer"), strings.Join(names, ", "), c.Advice()))
+		parts = append(parts, fmt.Sprintf("%s absent%s (%s%s)", count(absent, "producer"), shared, c.Names(), c.Advice()))
 	}
 	if c.WithheldCount > 0 {
 		parts = append(parts, count(c.WithheldCount, "group")+" withheld for lack of coverage")
@@ -30,7 +58,7 @@ func (c *Certificate) Warning() string {
 	}
 	advice := "; the certificate says which samples are missing."
 	if c.WithheldCount > 0 {
-		advice = "; the certificate says which, and min_coverage=0 shows what there is."
+		advice = "; the certificate says which, and the comment `# min_coverage=0` shows what there is."
 	}
 	return "Vouch: " + strings.Join(parts, ", and ") + advice
 }

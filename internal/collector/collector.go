@@ -40,6 +40,8 @@ type Config struct {
 	Client     *http.Client // for reaching the servers; nil means one with the port's credentials
 	Logger     *slog.Logger
 
+	Pages map[string]http.Handler // by pattern, for anyone who reaches Listen
+
 	ConfigVars map[string]string // for each ${name} in ConfigFile
 	Reload     <-chan os.Signal  // has ConfigFile read again
 
@@ -95,11 +97,11 @@ func Run(ctx context.Context, cfg Config) error {
 		api := proxy.New(link.Servers, cfg.Port.Credentials, status.registry)
 		wg.Go(func() { api.Run(linkCtx) })
 		group.Go(func() error {
-			return listen(ctx, cfg, cfg.Listen, withAPI(cfg, toOwnCluster(link, api), status.routes(pushes)))
+			return listen(ctx, cfg, cfg.Listen, withAPI(cfg, toOwnCluster(link, api), status.routes(pushes, cfg.Pages)))
 		})
 	}
 	if cfg.Status != "" {
-		group.Go(func() error { return listen(ctx, cfg, cfg.Status, status.routes(http.NotFoundHandler())) })
+		group.Go(func() error { return listen(ctx, cfg, cfg.Status, status.routes(http.NotFoundHandler(), nil)) })
 	}
 	if cfg.ConfigFile != "" {
 		wg.Go(func() { status.targets.reportErrors(ctx, link) })

@@ -75,8 +75,11 @@ func (s *status) spoolBytes() float64 {
 }
 
 // routes leaves the paths of pushes to a handler, and counts its replies.
-func (s *status) routes(pushes http.Handler) http.Handler {
+func (s *status) routes(pushes http.Handler, pages map[string]http.Handler) http.Handler {
 	mux := http.NewServeMux()
+	for pattern, page := range pages {
+		mux.Handle(pattern, page)
+	}
 	for _, path := range []string{receive.RemoteWritePath, receive.OTLPPath} {
 		mux.Handle(path, promhttp.InstrumentHandlerCounter(s.pushes, pushes))
 	}
@@ -149,6 +152,8 @@ func guard(cfg Config, handler http.Handler) http.Handler {
 	needs := func(r *http.Request) access.Role {
 		switch path := r.URL.Path; {
 		case r.Method == http.MethodGet && (path == "/-/ready" || path == "/-/healthy"):
+			return access.Anyone
+		case path == "/" || strings.HasPrefix(path, "/ui/") || strings.HasPrefix(path, "/runbook/"):
 			return access.Anyone
 		case cfg.passesOn(r) && proxy.IsRead(r): // The server checks the same token again.
 			return access.Read

@@ -113,7 +113,7 @@ func (s *scene) conflictAt(expr string, second int) string {
 		s.t.Fatalf("%s at %d: %v", expr, second, err)
 	}
 	for _, named := range a.Certificate.Producers.Absent {
-		if named.Advice != "" && strings.Contains(a.Certificate.Warning(), named.Advice) {
+		if named.Advice != "" && strings.Contains(a.Certificate.Warning(nil), named.Advice) {
 			return named.Advice
 		}
 	}

@@ -257,6 +257,7 @@ func (a *attempt) certify() *refusal.Error {
 	c.WithheldCount, c.Withheld = len(a.withheld), a.withheld[:a.listed(len(a.withheld))].forCertificate()
 	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, 7))
 	c.Checks = checks
+	a.describeMissing(failure)
 	return failure
 }
 

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/wording"
 	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
@@ -85,6 +86,8 @@ type Engine struct {
 	prefetcher   prefetcher
 	lookedBehind atomic.Int64 // see noteIfBehind
 
+	wordingBudget wording.Budget
+
 	scatterCost int64
 	room        share.Room // for the memory of requests
 }
@@ -153,7 +156,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	if !a.inReading() {
 		a.answer.Withheld = a.withheld
 	}
-	if warning := c.Warning(); warning != "" {
+	if warning := c.Warning(a.missingGroup); warning != "" {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
 	a.answer.Infos = append(a.answer.Infos, c.Info())
@@ -182,6 +185,9 @@ type attempt struct {
 	variant        *variant   // the one being tried; nil if the query has none
 	inaccurate     []*variant // those that failed the accuracy check
 	listsFallShort bool
+
+	missingGroup *certificate.Group // or nil
+	quoted       string             // the values that are all withheld
 
 	cutState
 	ruleState

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/wording"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 )
@@ -20,6 +21,7 @@ type selectorState struct {
 	selectors []roster.Selector
 	scopes    atomic.Pointer[[]*roster.Scope] // by shard
 	coverage  coverage.Cache
+	wording   wording.Memory
 }
 
 func (a *selectorState) scopesFor(shards int) []*roster.Scope {

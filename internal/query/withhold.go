@@ -12,6 +12,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/wording"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/promjson"
 )
@@ -101,6 +102,9 @@ func (a *attempt) withhold(value parser.Value) (_ parser.Value, empty bool) {
 // finish withholds from a value, and delivers what is left unless that is a refusal.
 func (a *attempt) finish(value parser.Value) {
 	blank := a.decideCoverage()
+	if blank && a.isClients() {
+		a.quoted = wording.Quote(value)
+	}
 	value, empty := a.withhold(value)
 	if a.evidence.Blank = empty && blank || value == nil; !a.evidence.Blank {
 		a.deliver(value)

@@ -161,7 +161,9 @@ func TestASpikePagesAndRoutineTroubleDoesNot(t *testing.T) {
 		p.Annotations["vouch_source"] == "" || p.Annotations["vouch_watermark"] == "" || p.Annotations["vouch_absent"] != "none" {
 		t.Errorf("pending since %s, it paged as %#v", pending.ActiveAt, p)
 	}
-	for _, link := range []string{p.GeneratorURL, p.Annotations["vouch_answer"]} {
+	server, view, _ := strings.Cut(p.GeneratorURL, "/#/query?") // The page asks for this.
+	source := server + "/api/v1/query?" + strings.NewReplacer("end=", "time=", "expr=", "query=").Replace(view)
+	for _, link := range []string{source, p.Annotations["vouch_answer"]} {
 		if reply, err := harness.Do(ctx, "GET", link, nil); err != nil || !strings.Contains(reply.Text, `"result":[{"metric":{"depot":"c"}`) {
 			t.Errorf("%s: %v, %s", link, err, reply.Text)
 		}

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -74,11 +75,14 @@ func Fleet(w io.Writer, f apiv1.Fleet) {
 		counts = []string{"none yet"}
 	}
 	t.row("Producers: %s.", strings.Join(counts, ", "))
+	if f.Incomplete > 0 {
+		t.row("Warning: samples of %s are missing now, so answers may be withheld.", Count(f.Incomplete, "producer"))
+	}
 	if len(f.Producers) > 0 {
 		t.row("\nPRODUCER\tSTATE\tLAST SAMPLE\tLABELS")
 	}
 	for _, p := range f.Producers {
-		t.row("%s\t%s\t%s\t%s", p.ID, p.State, moment(p.Through), p.Labels)
+		t.row("%s\t%s\t%s\t%s", p.ID, cmp.Or(p.Lacking, p.State), moment(p.Through), p.Labels)
 	}
 }
 

@@ -36,13 +36,18 @@ func (c *Config) body(m *message, now int64) notifier.Alert {
 	e := m.episode
 	// The ledger of an earlier release may have lost an alert's evidence.
 	evidence := cmp.Or(e.Evidence, &alert.Evidence{Step: e.FiredAt})
-	ask := url.Values{"query": {e.Expr}, "time": {strconv.FormatFloat(certificate.Seconds(evidence.Step), 'f', -1, 64)}}
-	a := notifier.Alert{Labels: e.Labels, StartsAt: time.UnixMilli(e.FiredAt), GeneratorURL: c.link("query?" + ask.Encode())}
+	step := strconv.FormatFloat(certificate.Seconds(evidence.Step), 'f', -1, 64)
+	view := url.Values{"expr": {e.Expr}, "end": {step}, "view": {"table"}}
+	if e.Partial != nil {
+		view.Set("min_coverage", "0")
+	}
+	a := notifier.Alert{Labels: e.Labels, StartsAt: time.UnixMilli(e.FiredAt), GeneratorURL: c.link("query?" + view.Encode())}
 	if c.Plain {
 		a.Annotations = e.Annotations
 		a.EndsAt = time.UnixMilli(cmp.Or(m.endsAt, now+max(plainValidFor, 4*e.Interval)))
 	} else {
-		a.Annotations = withEvidence(e, evidence, a.GeneratorURL)
+		ask := url.Values{"query": {e.Expr}, "time": {step}}
+		a.Annotations = withEvidence(e, evidence, c.ExternalURL+"/api/v1/query?"+ask.Encode())
 		a.EndsAt = time.UnixMilli(cmp.Or(m.endsAt, now+validFor))
 	}
 	return a
@@ -75,6 +80,7 @@ func withEvidence(e *alert.Occurrence, v *alert.Evidence, query string) labels.L
 	return notes.Labels()
 }
 
-func (c *Config) link(path string) string { return c.ExternalURL + "/api/v1/" + path }
+// link is to a view of the web page.
+func (c *Config) link(view string) string { return c.ExternalURL + "/#/" + view }
 
 func timeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

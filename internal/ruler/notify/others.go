@@ -120,8 +120,9 @@ type heldAlert struct {
 // decided returns how far the alert's rule had got, or zero if it is none of ours. A plain notification says so only in its link.
 func (a heldAlert) decided() time.Time {
 	t, err := time.Parse(time.RFC3339, a.Annotations[watermarkNote])
-	if link, _ := url.Parse(a.GeneratorURL); err != nil && link != nil && strings.HasSuffix(link.Path, "/api/v1/query") {
-		if step, err := strconv.ParseFloat(link.Query().Get("time"), 64); err == nil {
+	if _, view, ours := strings.Cut(a.GeneratorURL, "/#/query?"); err != nil && ours {
+		params, _ := url.ParseQuery(view) // Without the time, the next call fails.
+		if step, err := strconv.ParseFloat(params.Get("end"), 64); err == nil {
 			return time.Unix(int64(step), 0)
 		}
 	}

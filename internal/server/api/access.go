@@ -22,7 +22,7 @@ import (
 // unless it is a GET under /api/v1.
 func roleFor(pattern string) access.Role {
 	switch pattern {
-	case "GET /-/healthy", "GET /-/ready", "GET /runbook/{entry}", web.HomeRoute, web.FilesRoute:
+	case "GET /-/healthy", "GET /-/ready", web.RunbookRoute, web.HomeRoute, web.FilesRoute:
 		return access.Anyone
 	case "POST /internal/v1/batches", "GET /internal/v1/plan", "GET /internal/v1/cluster", "POST " + apiv1.ScrapeErrorsPath:
 		return access.Host

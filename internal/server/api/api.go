@@ -139,8 +139,9 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/status/servers", handle(a.serverStatuses))
 	mux.Handle("GET /api/v1/status/fallbacks", a.here(a.ownFallbacks))
 
-	mux.Handle(web.HomeRoute, web.Handler())
-	mux.Handle(web.FilesRoute, web.Handler())
+	for pattern, page := range web.Routes() {
+		mux.Handle(pattern, page)
+	}
 
 	mux.Handle("POST /api/v1/servers/{name}/drain", a.once(a.drain))
 	mux.Handle("DELETE /api/v1/servers/{name}", a.once(a.remove))
@@ -154,7 +155,6 @@ func New(cfg Config) *API {
 	mux.Handle("GET /internal/v1/plan", handle(a.producerPlan))
 	mux.Handle("GET /internal/v1/cluster", handle(a.directory))
 
-	mux.Handle("GET /runbook/{entry}", handle(runbook))
 	mux.Handle("GET /-/healthy", handle(healthy))
 	mux.Handle("GET /-/ready", handle(a.ready))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(cfg.Registry, promhttp.HandlerOpts{}))

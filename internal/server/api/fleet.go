@@ -13,7 +13,7 @@ import (
 )
 
 func describeProducer(m *roster.Member, state string) apiv1.Producer {
-	return apiv1.Producer{ID: m.ID, Labels: m.Labels, State: state, Seal: certificate.Seconds(max(m.Seal, 0)), Through: certificate.Seconds(max(m.Through, 0)), Series: m.Series}
+	return apiv1.Producer{ID: m.ID, Labels: m.Labels, State: state, Seal: certificate.Seconds(max(m.Seal, 0)), Through: certificate.Seconds(max(m.Through, 0)), Series: m.Series, Lacking: m.Lacking}
 }
 
 // fleet lists producers: at most `limit` of them, in any of the given `state`s.
@@ -34,7 +34,12 @@ func fleet(ctx context.Context, c *call, b *Backend) error {
 	for _, m := range members {
 		state := m.State.String()
 		f.States[state]++
-		if (len(states) == 0 || slices.Contains(states, state)) && (limit == 0 || len(f.Producers) < limit) {
+		wanted := len(states) == 0 || slices.Contains(states, state)
+		if m.Lacking != "" {
+			f.Incomplete++
+			wanted = wanted || slices.Contains(states, fleetStateNames[incomplete])
+		}
+		if wanted && (limit == 0 || len(f.Producers) < limit) {
 			f.Producers = append(f.Producers, describeProducer(&m, state))
 		}
 	}

@@ -25,18 +25,19 @@ const (
 	namedLaggards = 5
 )
 
-// A fleetState is a roster's state, with the late told from the live. The gravest is the lowest.
+// A fleetState is a roster's state, with the incomplete and the late told from the live. The gravest is the lowest.
 type fleetState uint8
 
 const (
 	absent fleetState = iota
+	incomplete
 	late
 	down
 	live
 	retired
 )
 
-var fleetStateNames = [...]string{absent: "absent", late: "late", down: "down", live: "live", retired: "retired"}
+var fleetStateNames = [...]string{absent: "absent", incomplete: "incomplete", late: "late", down: "down", live: "live", retired: "retired"}
 
 func fleetStateOf(m *roster.Member, now int64) fleetState {
 	switch {
@@ -44,6 +45,8 @@ func fleetStateOf(m *roster.Member, now int64) fleetState {
 		return absent
 	case m.State == roster.Down:
 		return down
+	case m.Lacking != "":
+		return incomplete
 	case m.State == roster.Retired:
 		return retired
 	case now-m.Seal > lateAfter.Milliseconds():
@@ -78,10 +81,12 @@ type FleetGroup struct {
 type fleetCounts struct {
 	counts    [len(fleetStateNames)]int
 	watermark int64
+	waits     bool // for some producer
 }
 
 func (t *fleetCounts) add(m *roster.Member, s fleetState) {
-	if m.State == roster.Live && (t.counts[live]+t.counts[late] == 0 || m.Seal < t.watermark) {
+	if m.State == roster.Live && m.Series > 0 && (!t.waits || m.Seal < t.watermark) {
+		t.waits = true
 		t.watermark = m.Seal
 	}
 	t.counts[s]++

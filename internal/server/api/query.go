@@ -82,6 +82,7 @@ func (a *API) readQuery(c *call, grid func(*params) engine.Grid) (query.Request,
 func (a *API) parseQuery(c *call, grid func(*params) engine.Grid) (query.Request, time.Duration, error) {
 	p := c.params()
 	p.require("query")
+	p.takeCoverageComment()
 	c.parsed = time.Now()
 	c.now = a.Clock.Now()
 	p.now = c.now.UnixMilli()

@@ -149,18 +149,20 @@ type Member struct {
 	State         State
 	Seal, Through int64
 	Series        int
+	Lacking       string // see published.lacking
 }
 
-// Members appends the newest published state of every producer that has a series.
+// Members appends the newest published state of every producer that has a series, or is being refused some.
 func (r *Roster) Members(dst []Member) []Member {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, p := range r.published {
-		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, p.catalog.names.Len()}
-		if now := r.publications[len(r.publications)-1]; m.State == Absent && now.clock > m.Through+p.catalog.times.Down.Milliseconds() {
+		now := r.publications[len(r.publications)-1]
+		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, p.catalog.names.Len(), p.lacking(now.clock)}
+		if m.State == Absent && now.clock > m.Through+p.catalog.times.Down.Milliseconds() {
 			m.State = Down
 		}
-		if m.Series > 0 {
+		if m.Series > 0 || m.Lacking != "" {
 			dst = append(dst, m)
 		}
 	}

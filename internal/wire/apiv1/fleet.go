@@ -6,6 +6,9 @@ import "github.com/prometheus/prometheus/model/labels"
 type Fleet struct {
 	States    map[string]int `json:"states"`    // how many producers are in each, whatever the filter
 	Producers []Producer     `json:"producers"` // the furthest behind first
+
+	// Incomplete counts those that are not absent, but whose series count against coverage now.
+	Incomplete int `json:"incomplete"`
 }
 
 // A Producer is one member of the fleet. Its times are Unix seconds, or 0 for never.
@@ -16,4 +19,5 @@ type Producer struct {
 	Seal    float64       `json:"seal"`
 	Through float64       `json:"through"`
 	Series  int           `json:"series"`
+	Lacking string        `json:"lacking,omitempty"` // if it is incomplete, its state in certificates
 }

@@ -8,6 +8,7 @@ import { badge, card, choices, empty, field, headline, labelChips, live, meter, 
 const states = {
   live: { tone: 'good', about: 'On time' },
   late: { tone: 'warn', about: 'Answers wait for them' },
+  incomplete: { tone: 'bad', about: 'Scrapes fail, or samples are refused' },
   absent: { tone: 'bad', about: 'Answers go on, and name them' },
   down: { tone: 'unknown', about: 'Long silent, no longer expected' },
   retired: { tone: '', about: 'Gone for good' },
@@ -37,7 +38,7 @@ export function fleetPage(route, signal) {
   return [trouble, top, failingTargets(route, signal), toolbar, lists];
 }
 
-// A producer whose scrapes fail is on time all the same, since it sends `up`. So targets have a card of their own.
+// A producer may have several targets, and each has an error of its own.
 function failingTargets(route, signal) {
   const { trouble, regions, refresh } = live({
     signal,
@@ -55,14 +56,14 @@ function failingTargets(route, signal) {
   return [trouble, regions];
 }
 
-const total = counts => counts.live + counts.late + counts.absent + counts.down;
+const total = counts => counts.live + counts.late + counts.incomplete + counts.absent + counts.down;
 
 function summary({ states: counts, watermark, laggards, now }, { match, search }) {
   const all = total(counts);
   const these = count(all, match || search ? 'matching producer' : 'producer');
-  const missing = counts.absent + counts.down;
+  const missing = counts.incomplete + counts.absent + counts.down;
   if (all === 0) return headline('', match || search ? 'No producer matches' : 'No producer is reporting');
-  const title = missing ? `${whole(missing)} of ${these} ${missing === 1 ? 'is' : 'are'} missing`
+  const title = missing ? `${whole(missing)} of ${these} ${missing === 1 ? 'is' : 'are'} missing${counts.incomplete ? ' samples' : ''}`
     : counts.late ? `${whole(counts.late)} of ${these} ${counts.late === 1 ? 'is' : 'are'} late`
       : `${all === 1 ? `${these} is` : `All ${these} are`} on time`;
   const names = laggards.map((p, i) => [i > 0 && ', ', h('b', p.id)]);
@@ -78,9 +79,9 @@ function groups({ groups, group_count: size, now }, route, refresh) {
   const counted = state => [state, g => (g.states[state] ? h(`b.${states[state].tone}.tinted`, whole(g.states[state])) : h('span.muted', '–')), 'number'];
   return card(`By ${by}`, null, table([
     ['Group', ({ value = '' }) => h('a', { href: route.with({ match: within(value), by: '', offset: 0, group_offset: 0 }) }, value || '(none)')],
-    ['live', g => whole(g.states.live), 'number'], counted('late'), counted('absent'), counted('down'),
+    ['live', g => whole(g.states.live), 'number'], counted('late'), counted('incomplete'), counted('absent'), counted('down'),
     ['Watermark', g => (g.watermark ? `${age(now - g.watermark)} ago` : h('span.muted', 'none')), 'number'],
-    ['', g => meter(['live', 'late', 'absent', 'down'].map(state => [states[state].tone, g.states[state]]), total(g.states)), 'wide'],
+    ['', g => meter(['live', 'late', 'incomplete', 'absent', 'down'].map(state => [states[state].tone, g.states[state]]), total(g.states)), 'wide'],
   ], groups), pager(route, 'group_offset', size, refresh));
 }
 
@@ -98,7 +99,7 @@ function producers({ producers, producer_count: size, labels, now }, route, refr
   return card(state ? `Producers that are ${state}` : 'Producers', null,
     size === 0 ? empty('None', 'Choose another state, or clear the filters.') : table([
       ['Name', p => h('a', { href: history(p) }, p.id || '(unnamed)')],
-      ['State', p => producerBadge(p.state)],
+      ['State', p => producerBadge(p.state, p.lacking)],
       ['Labels', p => labelChips(others(p)), 'wide'],
       ['Complete to', p => ago(p.seal), 'number'],
       ['Last sample', p => ago(p.through), 'number'],
