@@ -173,8 +173,10 @@ func startOldSite(t *testing.T) *oldSite {
 	s.write("etc/prometheus.yml", fmt.Sprintf(oldConfig, s.interval, s.pager.address))
 	s.write("day.txt", s.pastDay())
 	s.run("promtool tsdb create-blocks-from openmetrics --max-block-duration 18h day.txt data")
+	// --storage.remote.flush-deadline must stay long: when Prometheus adds queues, it drops what the old ones do not send in that time.
 	s.prometheus = harness.Start(t, "prometheus", "--config.file", "etc/prometheus.yml", "--storage.tsdb.path", "data",
-		"--web.listen-address", "10.0.0.8:9090", "--web.enable-admin-api", "--web.enable-lifecycle", "--storage.remote.flush-deadline", "5s")
+		"--web.listen-address", "10.0.0.8:9090", "--web.enable-admin-api", "--web.enable-lifecycle")
+	t.Cleanup(func() { s.prometheus.Stop(syscall.SIGKILL) }) // After a failure, it would wait that long for a gateway that is gone.
 	return s
 }
 
@@ -431,6 +433,11 @@ func (s *oldSite) compare(questions []question) {
 	same := func(a, b model.SamplePair) bool {
 		return a.Timestamp == b.Timestamp && math.Abs(float64(a.Value-b.Value)) <= 1e-12*math.Abs(float64(b.Value))
 	}
+	defer func() {
+		if s.t.Failed() {
+			s.traceScrapes()
+		}
+	}()
 	for _, q := range questions {
 		harness.Eventually(s.t, func() error {
 			got, err := s.ask(gateway, q.form)
@@ -440,4 +447,35 @@ func (s *oldSite) compare(questions []question) {
 			return err
 		})
 	}
+}
+
+// traceScrapes says which of Prometheus's scrapes Vouch lacks, and where they went missing.
+func (s *oldSite) traceScrapes() {
+	const series = `node_cpu_seconds_total{mode="idle",cpu="0",instance=%q%s}[1h]`
+	samples := func(base, node, matcher string) ([]model.SamplePair, client.Reply) {
+		reply, err := s.query(base, url.Values{"query": {fmt.Sprintf(series, node, matcher)}, "min_coverage": {"0"}})
+		if err != nil {
+			s.t.Log(err)
+		}
+		var all []model.SamplePair
+		for _, one := range reply.Data.Series {
+			all = append(all, one.Values...)
+		}
+		return all, reply
+	}
+	for _, node := range nodes {
+		scraped, _ := samples(oldPrometheus, node, "")
+		published, reply := samples(gateway, node, "")
+		received, _ := samples(gateway, node, `,__sender__=~".*"`)
+		certificate, _ := json.Marshal(reply.Certificate)
+		s.t.Logf("Prometheus has %d scrapes of %s, and Vouch shows %d, with the certificate %s", len(scraped), node, len(published), certificate)
+		for _, sample := range scraped {
+			if !slices.Contains(published, sample) {
+				s.t.Logf("Vouch does not show %v. Saved under __sender__: %t", sample, slices.Contains(received, sample))
+			}
+		}
+	}
+	metrics, _ := harness.Do(s.t.Context(), "GET", oldPrometheus+"/metrics", nil)
+	unsent := regexp.MustCompile(`(?m)^prometheus_remote_storage_samples_(failed|dropped|pending).*|.*component=remote.*`)
+	s.t.Logf("Prometheus says of its sending:\n%s", strings.Join(unsent.FindAllString(metrics.Text+s.prometheus.Output(), -1), "\n"))
 }

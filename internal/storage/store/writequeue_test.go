@@ -104,7 +104,8 @@ func TestTicksListAHostThatAloneIsRefusedAlsoOnceItIsAbsent(t *testing.T) {
 			time.Sleep(tickEvery)
 			p, _ := w.next()
 			listed = settle(w, p).header.limits.HeldUp
-			if second < 60 && !lists(listed, "a") {
+			listsItAlone := lists(listed, "a") && len(slices.Collect(listed.All)) == 1
+			if second < 60 && !listsItAlone {
 				t.Fatalf("after %d s a tick lists %v", second, listed)
 			}
 		}

@@ -102,6 +102,21 @@ func TestALateSampleCostsOnlyItsProducer(t *testing.T) {
 	}
 }
 
+func TestALateSampleCostsEachViewOnlyItsProducer(t *testing.T) {
+	for expr, want := range map[string]int{`sum(x)`: 2, `max(x)`: 2 + 10, `sum(x{instance="h2"})`: 0} {
+		t.Run(expr, func(t *testing.T) {
+			f := newFleet(t, panel(expr))
+			before := f.tables().Counts().Evaluated
+			f.Push(querytest.Series(t, f.Now()-3*step-1000, time.Second, `x{instance="h9",n="9"} 0`)...)
+			f.ServeReaders()
+			f.expectRight(expr)
+			if got := int(f.tables().Counts().Evaluated - before); got != want {
+				t.Errorf("it took %d evaluations, want %d", got, want)
+			}
+		})
+	}
+}
+
 func TestWithoutTimeOnlyLearnedViewsAreShed(t *testing.T) {
 	rule, learned := panel(`sum(x)`), panel(`count(x)`)
 	rule.Urgent, learned.Learned = true, true
