@@ -157,6 +157,7 @@ func TestALargeBackfillIsNotWaitedForButALargeRepairIs(t *testing.T) {
 	r.Backfill()
 	ask(certificate.Summary, cut, "sequence", "")
 	ask(certificate.Auto, cut, "sequence", certificate.Exact)
+	ask(certificate.Summary, "", "", certificate.Summary) // The earlier cut has not replaced what was kept.
 }
 
 func TestCompleteCheck(t *testing.T) {

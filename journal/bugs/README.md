@@ -425,7 +425,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A kubelet's lost sample can be clean among other faults](a-dated-loss-among-other-faults.md)
 - [Three pushed scrapes were missing during an import](a-scrape-was-missing-during-an-import.md)
 - [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
-- [A relabelled target's dated series count twice until its up comes (open)](relabelled-dated-series-before-their-up.md)
+- [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)

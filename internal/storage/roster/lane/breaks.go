@@ -345,7 +345,8 @@ func (l *Lane) endReplaced(replaced []Ending) {
 		}
 	}
 	for _, e := range replaced {
-		l.scrapes.Stop(e.Column, scrapes.Break{Follows: batch.Never, At: e.T, Next: batch.Forever, Proven: true})
+		later, _ := l.scrapes.BreakAfter(e.Column, e.T)
+		l.scrapes.Stop(e.Column, scrapes.Break{Follows: later.Follows, At: e.T, Next: batch.Forever, Proven: true})
 	}
 	l.endings = append(l.endings, replaced...)
 }

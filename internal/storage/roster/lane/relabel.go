@@ -98,7 +98,7 @@ func (l *Lane) areSiblings(a, b int32) bool {
 
 // noteSuccessions follows a review, and has the verdict worked out again while there are any, and once more.
 func (l *Lane) noteSuccessions() {
-	found := l.successions() != nil
+	found := l.noteOverlaps() || l.successions() != nil || l.replacementsByDatedForerunners() != nil
 	l.Changed = l.Changed || found || l.succeeded
 	l.succeeded = found
 }
@@ -106,6 +106,17 @@ func (l *Lane) noteSuccessions() {
 // addSuccessions names the series of the targets that may have been replaced. They do not count against coverage.
 func (l *Lane) addSuccessions(open *absence.Builder) {
 	all := l.successions()
+	replaced := l.stoppedReplacements()
+	if l.succeeded { // A review follows each new series.
+		replaced = append(replaced, l.replacementsByDatedForerunners()...)
+	}
+	for _, old := range all {
+		replaced = append(replaced, replacement{up: old.up, lastScrape: l.at(old.up).last})
+	}
+	for _, old := range replaced {
+		dated, _ := l.overlapsOf(old)
+		dated.addTo(open)
+	}
 	if all == nil {
 		return
 	}
@@ -118,7 +129,7 @@ func (l *Lane) addSuccessions(open *absence.Builder) {
 			ups = l.upsOf(i)
 		}
 		for _, old := range all {
-			if s.last < old.since && slices.Contains(ups, old.up) {
+			if s.last < old.since && (slices.Contains(ups, old.up) || ups == nil && l.mayBeOf(old.up, i)) {
 				open.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: old.since - 1, To: absence.Unbounded}, Untimed: true}, i)
 			}
 		}
