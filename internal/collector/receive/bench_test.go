@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -39,9 +41,53 @@ type traffic struct {
 
 const seriesOfHost = 225
 
+// A family is a metric of which every host has the same series.
+type family struct {
+	name     string
+	labels   []string
+	series   int
+	size     float64 // of a usual value
+	decimals float64
+}
+
+// families have seriesOfHost series in all. Their names, labels and values are as uneven as a real host's, so that a processor cannot learn them.
+var families = []family{
+	{"node_cpu_seconds_total", []string{"cpu", "mode"}, 24, 1e4, 2},
+	{"node_memory_bytes", []string{"state"}, 5, 2e9, 0},
+	{"node_load1", nil, 1, 1, 2},
+	{"node_filesystem_used_ratio", []string{"device", "fstype", "mountpoint"}, 4, 0.5, 3},
+	{"node_network_bytes_total", []string{"device", "direction"}, 14, 1e11, 0},
+	{"node_vmstat_events_total", []string{"event"}, 40, 1e3, 0},
+	{"node_kernel_setting", []string{"setting"}, 38, 1, 0},
+	{"up", nil, 1, 1, 0},
+	{"http_requests_total", []string{"code", "handler"}, 24, 1e5, 0},
+	{"http_request_duration_seconds_bucket", []string{"le", "method"}, 48, 1e5, 0},
+	{"http_request_duration_seconds_sum", []string{"method"}, 4, 1e4, 11},
+	{"parcels_scanned_total", []string{"lane", "result"}, 16, 1e4, 0},
+	{"container_cpu_seconds_total", []string{"container", "pod"}, 6, 1e3, 3},
+}
+
+func familyAt(i int) (_ family, place int) {
+	for _, f := range families {
+		if i < f.series {
+			return f, i
+		}
+		i -= f.series
+	}
+	panic("a host has fewer series")
+}
+
 func (tr traffic) series(host, i int, replica string) prompb.TimeSeries {
-	s := sample(1_800_000_000_000+int64(host), float64((host+1)*(i+1)*101)/4, "__name__", fmt.Sprint("parcel_scans_", i/15),
-		"depot", fmt.Sprint("d", host%40), "instance", fmt.Sprint("host-", host), "job", "scanner", "route", fmt.Sprint("/route/", i%15))
+	f, place := familyAt(i)
+	random := rand.New(rand.NewPCG(uint64(host), uint64(i)))
+	unit := math.Pow(10, f.decimals)
+	value := math.Round(f.size*math.Exp(2*random.NormFloat64())*unit) / unit
+	s := sample(1_800_000_000_000+int64(7*host), value, "__name__", f.name, "depot", fmt.Sprint("depot-", host*7%400), "instance", fmt.Sprint("host-", host*37),
+		"job", "scanner", "region", "region-3", "service", fmt.Sprint("service-", host*11%160))
+	for n, name := range f.labels {
+		s.Labels = append(s.Labels, prompb.Label{Name: name, Value: fmt.Sprint(name[:1+n], place/(1+3*n))})
+	}
+	slices.SortFunc(s.Labels, func(a, b prompb.Label) int { return strings.Compare(a.Name, b.Name) })
 	if replica != "" {
 		s.Labels = slices.Insert(s.Labels, 1, prompb.Label{Name: "__replica__", Value: replica})
 	}
@@ -99,20 +145,25 @@ func asOTLP(all []prompb.TimeSeries) []byte {
 	export := pmetric.NewMetrics()
 	resource := export.ResourceMetrics().AppendEmpty()
 	resource.Resource().Attributes().PutStr("service.name", "scanner")
-	resource.Resource().Attributes().PutStr("service.instance.id", all[0].Labels[2].Value)
 	scope := resource.ScopeMetrics().AppendEmpty()
 	scope.Scope().SetName("example.com/scanner")
-	for family := range slices.Chunk(all, 15) {
-		m := scope.Metrics().AppendEmpty()
-		m.SetName(family[0].Labels[0].Value)
-		m.SetDescription(helpOfScans)
-		points := m.SetEmptyGauge().DataPoints()
-		for _, s := range family {
-			point := points.AppendEmpty()
-			point.SetTimestamp(pcommon.Timestamp(s.Samples[0].Timestamp * 1e6))
-			point.SetDoubleValue(s.Samples[0].Value)
-			point.Attributes().PutStr("depot", s.Labels[1].Value)
-			point.Attributes().PutStr("route", s.Labels[4].Value)
+	var points pmetric.NumberDataPointSlice
+	for i, s := range all {
+		if f, place := familyAt(i); place == 0 {
+			m := scope.Metrics().AppendEmpty()
+			m.SetName(f.name)
+			m.SetDescription(helpOfScans)
+			points = m.SetEmptyGauge().DataPoints()
+		}
+		point := points.AppendEmpty()
+		point.SetTimestamp(pcommon.Timestamp(s.Samples[0].Timestamp * 1e6))
+		point.SetDoubleValue(s.Samples[0].Value)
+		for _, l := range s.Labels[1:] {
+			if l.Name == "instance" {
+				resource.Resource().Attributes().PutStr("service.instance.id", l.Value)
+			} else if l.Name != "job" {
+				point.Attributes().PutStr(l.Name, l.Value)
+			}
 		}
 	}
 	body, _ := (&pmetric.ProtoMarshaler{}).MarshalMetrics(export)
