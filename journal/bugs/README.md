@@ -243,6 +243,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [History that an import left out for the retention was a clean zero](an-import-cut-by-the-retention-was-clean.md)
 - [An import into a cluster in format 4 was misjudged for good](an-import-during-the-upgrade-lost-its-notes.md)
 - [An import that does not fit in `--retention-bytes` pushes newer samples out](an-import-pushes-newer-samples-out.md)
+- [An import could end before its test killed it](an-import-ended-before-its-test-killed-it.md)
 - [An archive missed an import if all servers crashed within a second of it, and could not replay it in time](an-import-that-no-archive-saw.md)
 - [History that an import left out for the retention is clean, if no sample marks the cut](an-import-whose-cut-cannot-be-seen.md)
 - [A target whose collector stops before its first scrape is not named for long, though its history is imported](an-imported-target-that-was-never-scraped.md)
