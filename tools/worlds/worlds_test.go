@@ -29,7 +29,7 @@ var (
 )
 
 // By default, quickSample worlds are played of every family.
-const quickSample = 20
+const quickSample = 25
 
 // In a few worlds of these families a gap is named although one sender had every scrape. The default run lets only that pass.
 var overCautious = []string{"stalls", "neighbours", "intervals", "unequal", "trio"}
