@@ -81,7 +81,7 @@ func TestEveryTestThatIsNamedExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, pattern := range []string{"../*.md", "*.md", "../journal/bugs/*.md"} {
+	for _, pattern := range []string{"../*.md", "*.md", "../tools/faults/*.md", "../journal/bugs/*.md"} {
 		pages, _ := filepath.Glob(pattern)
 		for _, page := range pages {
 			for _, test := range name.FindAllString(read(t, page), -1) {

@@ -137,3 +137,13 @@ Since then, a backfill skips the producers that cannot feed it.
 | HTTP and its system calls | 0.12 |
 | garbage collection | 0.08 |
 | scheduling, and the rest | 0.09 |
+
+## Floods and attacks, before 0.4
+
+**The floods of queries keep that limit on a quiet machine.** On `9db10ea0`, with ten cores each and a load average under 12, `query-flood` passed ten runs of ten, with a p99 of 14 to 47 ms, and so did `alerts-flood`, with 12 to 39.
+On a busy machine they have little margin: `52cfaad` had up to 103 ms there, and failed one run of twenty, [for a cause that is fixed](bugs/copying-a-large-result-stalled-the-others.md).
+
+`rollout` once failed, with 107 to 326 ms, because every read waited for a first turn behind each new heavy read. Reads of up to 10,000 samples now take no turn, and it had 20 ms on each of three machines.
+
+**An attack slows others a little.** Under `tools/hostile`, no honest request failed, but the p99 of acks rose from 6 ms to 50, and that of a dashboard from 6 to 68. [Later runs](request-budget.md#the-runs-for-030) missed the limit for acks twice on an overloaded machine, and the last, on a calmer one, passed.
+[The journal](request-budget.md#keeping-acks-fast-under-attack) has the earlier runs.

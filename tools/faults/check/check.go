@@ -14,7 +14,7 @@ import (
 	"vouch/tools/faults/workload"
 )
 
-// A Check is one way in which a promise can be seen broken. docs/guarantees.md has the same names.
+// A Check is one way in which a promise can be seen broken. tools/faults/README.md has the same names.
 type Check string
 
 // The checks.
