@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
@@ -15,11 +16,10 @@ import (
 )
 
 // An Annotation is one of the engine's annotations.
-type Annotation string
+type Annotation = cells.Annotation
 
-// Unusual stands for every annotation but the everyday ones, on a counter's name and on buckets out
-// of order. The others mean that samples were dropped or misread, which only the exact path can tell in full.
-const Unusual Annotation = ""
+// Unusual is as in package cells.
+const Unusual = cells.Unusual
 
 var bucketsOutOfOrder = []Annotation{Annotation(annotations.HistogramQuantileForcedMonotonicityInfo.Error())}
 
@@ -137,9 +137,7 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 }
 
 // Steps returns the multiples of step in (after, through].
-func Steps(after, through, step int64) engine.Grid {
-	return engine.Grid{Start: Floor(after, step) + step, End: Floor(through, step), Step: step}
-}
+func Steps(after, through, step int64) engine.Grid { return cells.Steps(after, through, step) }
 
 // Floor rounds t down to a multiple of step.
-func Floor(t, step int64) int64 { return t - (t%step+step)%step }
+func Floor(t, step int64) int64 { return cells.Floor(t, step) }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
 	"vouch/internal/sched/share"
@@ -51,7 +52,7 @@ var Panics atomic.Uint64
 
 // ErrOverrun is in the error of an evaluation that passed a limit. Whoever gets it must drop the view,
 // since the next step would cost as much.
-var ErrOverrun = errors.New("evaluating it for one producer was given up")
+var ErrOverrun = cells.ErrOverrun
 
 // ErrRawStore is in the error of an evaluation whose raw store could not be read. It says nothing of the view.
 var ErrRawStore = errors.New("the samples cannot be read")

@@ -9,10 +9,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/summary"
-	"vouch/internal/wire/batch"
 )
 
 // A Task is a view bound to the series of one producer that feed it.
@@ -47,24 +47,10 @@ type Groups struct {
 }
 
 // Key encodes a group's labels. Groups are told apart by their keys.
-func Key(group labels.Labels) string {
-	if group.IsEmpty() {
-		return ""
-	}
-	return string(batch.SeriesList(make([]byte, 0, max(128, group.ByteSize()+32))).Append(group))
-}
+func Key(group labels.Labels) string { return cells.Key(group) }
 
 // LabelsOf decodes a key. It reports false for labels that no series could have.
-func LabelsOf(key string) (labels.Labels, bool) {
-	if key == "" {
-		return labels.EmptyLabels(), true
-	}
-	sets, err := batch.SeriesList(key).Decode()
-	if err != nil || len(sets) != 1 {
-		return labels.EmptyLabels(), false
-	}
-	return sets[0], true
-}
+func LabelsOf(key string) (labels.Labels, bool) { return cells.LabelsOf(key) }
 
 // A Binder makes bindings, and has equal ones share their memory. The zero value is ready, and any
 // goroutine may use it.
