@@ -11,13 +11,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"vouch/internal/team"
 	"vouch/internal/wire/access"
 )
 
 func certsCommand() *cobra.Command {
 	var dir string
 	var asJSON bool
-	var servers, gateways, hosts, renew, revoke []string
+	var servers, gateways, hosts, teams, renew, revoke []string
 	life := access.DefaultLife
 	cmd := &cobra.Command{
 		Use: "certs --dir DIR", GroupID: "run", Args: arguments(0, 0),
@@ -43,6 +44,12 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 			for _, producer := range hosts {
 				holders = append(holders, access.ForHost(producer))
 			}
+			for _, name := range teams {
+				if err := team.CheckName(name); err != nil {
+					return err
+				}
+				holders = append(holders, access.ForTeam(name, access.Read), access.ForTeam(name, access.Write), access.ForTeam(name, access.Admin))
+			}
 			made, err := changeCredentials(dir, life, revoke, renew, append(members, holders...))
 			if asJSON {
 				return errors.Join(err, printJSON(cmd, append([]string{}, made...)))
@@ -62,6 +69,7 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 	f.StringSliceVar(&servers, "servers", nil, "servers, as `name=host`, with the host of --members; repeat a name to give it more")
 	f.StringSliceVar(&gateways, "gateways", nil, "gateways, as `name=host`, likewise")
 	f.StringSliceVar(&hosts, "hosts", nil, "values of the producer label, each to get a token that writes only that `producer`, with or without a port")
+	f.StringSliceVar(&teams, "teams", nil, "`names` of teams, each to get a read, a write and an admin token for its own series and rules")
 	f.StringSliceVar(&renew, "renew", nil, "holders to give new credentials, as `patterns` of their folders, such as read or hosts/*")
 	f.StringSliceVar(&revoke, "revoke", nil, "`files` with a token each, to be listed as revoked in every server's and gateway's folder")
 	durationVar(f, &life, "valid-for", "how long the new certificates and tokens last")

@@ -156,9 +156,11 @@ func guard(cfg Config, handler http.Handler) http.Handler {
 		case path == "/" || strings.HasPrefix(path, "/ui/") || strings.HasPrefix(path, "/runbook/"):
 			return access.Anyone
 		case cfg.passesOn(r) && proxy.IsRead(r): // The server checks the same token again.
-			return access.Read
+			return access.TeamRead
 		case cfg.passesOn(r):
-			return access.Admin
+			return access.TeamAdmin
+		case receive.IsPush(r):
+			return access.TeamWrite
 		case (path == "/metrics" || path == targetsPath) && port.Secure(): // On any other port, whoever may push may read them.
 			return access.Read
 		case strings.HasPrefix(path, "/debug/"), path == reloadPath && port.Secure():

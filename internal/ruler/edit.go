@@ -22,6 +22,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
+	"vouch/internal/team"
 	"vouch/internal/wire/access"
 )
 
@@ -45,32 +46,31 @@ func (r *Ruler) Put(ctx context.Context, name string, content []byte) error {
 	return r.PutAll(ctx, map[string][]byte{name: content})
 }
 
-// PutAll is Put for several files, by their names: all or none. They must be one edit, since a rule may read what another
-// file records. Between two edits that name could be missing, and an empty result would resolve alerts or be archived.
-func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte) error {
+// ParseAll returns the files that PutAll would load.
+func (r *Ruler) ParseAll(ctx context.Context, contents map[string][]byte) (map[string]rule.File, error) {
 	files, size := map[string]rule.File{}, 0
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
 		if name == "" || len(name) > maxFileName || !utf8.ValidString(name) {
-			return Invalid{fmt.Errorf("a rule file's name must be 1 to %d bytes of UTF-8", maxFileName)}
+			return nil, Invalid{fmt.Errorf("a rule file's name must be 1 to %d bytes of UTF-8", maxFileName)}
 		} else if err := ctx.Err(); err != nil {
-			return fmt.Errorf("the rules were not changed; send the change again: %w", err)
+			return nil, fmt.Errorf("the rules were not changed; send the change again: %w", err)
 		}
-		file, err := r.Defaults().Parse(contents[name])
+		file, err := r.Defaults().ParseFor(team.Of(ctx), contents[name])
 		if err != nil {
 			if errs = append(errs, inFile(name, err)); len(errs) == maxBadFiles {
 				break
 			}
 		} else if size += file.TextBytes(); size > maxPutBytes {
-			return Invalid{fmt.Errorf("the rules take more than %d MiB once they are read; split the change", maxPutBytes>>20)}
+			return nil, Invalid{fmt.Errorf("the rules take more than %d MiB once they are read; split the change", maxPutBytes>>20)}
 		} else {
 			files[name] = file
 		}
 	}
 	if errs != nil {
-		return Invalid{errors.Join(errs...)}
+		return nil, Invalid{errors.Join(errs...)}
 	}
-	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: files} })
+	return files, nil
 }
 
 // Delete removes a rule file, if there is one, and resolves its alerts. It returns as Put does.

@@ -9,6 +9,7 @@ import (
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables"
+	"vouch/internal/team"
 )
 
 // pressureOnShards is what this server's ticks tell its shards. While it has a reserve, only its quotas refuse series.
@@ -23,6 +24,12 @@ func (s *server) keepCapacity(ctx context.Context, b *api.Backend) {
 	const reserveShare = 12 // of the hard limit
 	s.capacity.Run(ctx, capacity.Config{
 		Rosters: b.Store.Rosters,
+		Policy: func() *team.Policy {
+			if !b.Control.Ready() {
+				return nil
+			}
+			return b.Control.Policy()
+		},
 		Full:    func() bool { return s.pressure() == roster.PressureCritical },
 		Reserve: s.cfg.Memory.HardLimit() / reserveShare,
 	})

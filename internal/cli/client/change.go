@@ -11,7 +11,10 @@ import (
 
 // change sends an edit of the plan or of the rules with its basis. Then a request that the caller gives up cannot undo a later one.
 func change[Reply any](ctx context.Context, c Client, method, path, contentType string, body []byte) (reply Reply, err error) {
-	subject, _, _ := strings.Cut(path, "/")
+	subject := "plan" // Teams and drops are in its stream.
+	if strings.HasPrefix(path, "rules/") {
+		subject = "rules"
+	}
 	for {
 		current, err := call[apiv1.Basis](ctx, c, http.MethodGet, subject+"/basis", nil)
 		if err != nil {

@@ -27,7 +27,7 @@ type Client struct {
 
 // New returns a client that shows the credentials, unless they are nil.
 func New(url string, credentials *access.Credentials) Client {
-	return Client{url, credentials.Scheme(), credentials.Client()}
+	return Client{url, credentials.Scheme(), credentials.APIClient()}
 }
 
 // Status asks the server how it sees the cluster.

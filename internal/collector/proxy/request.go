@@ -21,7 +21,7 @@ import (
 
 // Only these headers are passed on, so a client cannot pose as a server that forwards.
 var (
-	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader}
+	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, apiv1.TeamHeader}
 	replyHeaders   = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate"}
 )
 

@@ -94,6 +94,10 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if label == "" {
 		return nil, errNotReady
 	}
+	sender, err := r.admitTeam(ctx, only != nil)
+	if err != nil {
+		return nil, err
+	}
 	p, err := r.decoders.acquire(ctx, len(body))
 	if err != nil {
 		return nil, err
@@ -106,7 +110,11 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		}
 		return nil, err
 	}
-	p.confine(access.GrantOf(ctx))
+	if sender != nil {
+		p.confineToTeam(sender, only != nil)
+	} else {
+		p.confine(access.GrantOf(ctx))
+	}
 	p.origin = originOf(ctx)
 	out := outgoings.Get().(*outgoing)
 	out.intervals = &r.intervals

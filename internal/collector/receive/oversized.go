@@ -24,7 +24,9 @@ func (oversizedError) Unwrap() error { return errTooLarge }
 // nameOversized has answers name a push that is refused for its size, and which its sender will drop.
 // Until the cluster has noted that, the sender is told to try again.
 func (r *receiver) nameOversized(ctx context.Context, producers []string) error {
-	if grant := access.GrantOf(ctx); !grant.Has(access.Write) {
+	if grant := access.GrantOf(ctx); grant.Team() != "" { // The note would be in every team's answers. Its known series fall silent, and are named for that.
+		return errTooLarge
+	} else if !grant.Has(access.Write) {
 		producers = slices.DeleteFunc(producers, func(p string) bool { return grant.MayWrite(p) != nil })
 		if len(producers) == 0 {
 			producers = []string{grant.Producer}

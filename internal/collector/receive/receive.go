@@ -60,6 +60,7 @@ type receiver struct {
 	intervals   jobIntervals
 	seriesLists *seriesLists
 	backlogs    backlogs
+	teams       knownTeams
 	waiting     waitingPushes
 	crowd       share.Crowd // of the hosts that push with tokens of their own
 	tooBusyFor  share.Crowd // of the hosts in the write token's pushes that the cluster was too busy for

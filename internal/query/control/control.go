@@ -1,5 +1,5 @@
 // Package control decides what the plan holds: the queries of declared sets, and queries that are
-// seen to recur.
+// seen to recur. It also keeps the cluster's teams and drops.
 //
 // Every change is a record in one stream of the log. Each node follows that stream through the same
 // state machine, so all of them give the same version to the same content, and none is in charge.
@@ -17,6 +17,7 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
+	"vouch/internal/team"
 )
 
 // Stream is the name of the log's stream that this package keeps to itself.
@@ -45,6 +46,7 @@ type Control struct {
 	barrier   atomic.Uint64 // the node is ready once it has applied this position
 	ready     chan struct{}
 	plan      atomic.Pointer[plan.Plan]
+	policy    atomic.Pointer[team.Policy] // the state's
 	watcher   watcher
 	postponed bool                             // some queries have recurred during an overload; only upkeep uses it
 	dropped   atomic.Pointer[map[keyID]string] // why
@@ -72,6 +74,7 @@ func New(cfg Config) *Control {
 		state: newState(), waiters: map[uint64]chan<- outcome{},
 	}
 	c.plan.Store(plan.Build(0, nil, cfg.ProducerLabel, nil))
+	c.policy.Store(c.state.Policy)
 	c.barrier.Store(math.MaxUint64)
 	return c
 }

@@ -99,7 +99,7 @@ func (c *Control) checkRoom(name string, queries []plan.Query) error {
 }
 
 func (c *Control) edit(ctx context.Context, e edit) (version uint64, err error) {
-	if e.Set == "" || len(e.Set) > maxSetName || !utf8.ValidString(e.Set) {
+	if e.Policy == nil && (e.Set == "" || len(e.Set) > maxSetName || !utf8.ValidString(e.Set)) {
 		return 0, invalid("a set's name must be 1 to %d bytes of UTF-8", maxSetName)
 	}
 	select {
@@ -108,6 +108,9 @@ func (c *Control) edit(ctx context.Context, e edit) (version uint64, err error) 
 		return 0, fmt.Errorf("this server has not caught up with the control stream yet: %w", ctx.Err())
 	}
 	for {
+		if err := c.checkPolicy(e); err != nil {
+			return 0, err
+		}
 		began := c.Basis()
 		// If the first copy of an attempt was void, so is every other: trying again is safe.
 		if o := c.attempt(ctx, e); o.applied || o.err != nil {

@@ -41,6 +41,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 		c.mu.Lock()
 		c.state.Doubt.Note(entry.Data, r.Time)
 		edited := c.state.apply(entry.Position, r.Time, r)
+		c.policy.Store(c.state.Policy)
 		c.backlog.note(r, len(entry.Data))
 		if r.Edit != nil && c.waiters[r.Edit.ID] != nil {
 			answers[c.waiters[r.Edit.ID]] = outcome{applied: edited, version: c.state.Version}

@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
+	"vouch/internal/team"
 )
 
 // A record is an entry of the control stream. It has at most one of Edit, Learn and Part.
@@ -16,12 +17,13 @@ type record struct {
 	Part  *statelog.Part `json:",omitempty"`
 }
 
-// An edit puts or deletes a set.
+// An edit puts or deletes a set, or changes the policy.
 type edit struct {
 	ID      uint64 // lets the writer recognize it
 	Set     string
 	Delete  bool
 	Queries []plan.Query
+	Policy  *team.Change `json:",omitempty"` // in place of those three
 
 	// Basis is the last position that the writer had applied. The edit is void if the set has been
 	// written since, so a copy that turns up late cannot undo a later edit.

@@ -65,6 +65,7 @@ func (c *Control) load(snapshot []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state = s
+	c.policy.Store(s.Policy)
 	for id, waiter := range c.waiters {
 		waiter <- outcome{err: errOvertaken}
 		delete(c.waiters, id)

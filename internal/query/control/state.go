@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
+	"vouch/internal/team"
 )
 
 // state is a pure function of the control stream. Its exported fields are a snapshot.
@@ -20,6 +21,9 @@ type state struct {
 	Deleted uint64 // the position of the last delete, which counts as a write to every set not in Sets
 	Learned map[keyID]learned
 
+	Policy        *team.Policy
+	PolicyWritten uint64 // the position of its last change
+
 	// The plan's content is the keys of wanted. The values count the sets and keys that want each.
 	owners       map[plan.Query]int
 	learnedBytes int
@@ -32,7 +36,7 @@ type set struct {
 }
 
 func newState() *state {
-	return &state{Sets: map[string]set{}, Learned: map[keyID]learned{}, owners: map[plan.Query]int{}}
+	return &state{Policy: new(team.Policy), Sets: map[string]set{}, Learned: map[keyID]learned{}, owners: map[plan.Query]int{}}
 }
 
 // restore rebuilds a state from its encoding.
@@ -59,7 +63,7 @@ func restore(snapshot []byte) (*state, error) {
 func (s *state) clone() *state {
 	return &state{
 		Position: s.Position, Now: s.Now, Swept: s.Swept, Version: s.Version, Doubt: s.Doubt,
-		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned),
+		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned), Policy: s.Policy, PolicyWritten: s.PolicyWritten,
 	}
 }
 
@@ -68,6 +72,8 @@ func (s *state) apply(position uint64, logTime int64, r record) (edited bool) {
 	s.Position, s.Now = position, max(s.Now, logTime)
 	s.before = map[plan.Query]bool{}
 	switch {
+	case r.Edit != nil && r.Edit.Policy != nil:
+		edited = s.changePolicy(r.Edit)
 	case r.Edit != nil:
 		edited = s.edit(r.Edit)
 	case r.Learn != nil:

@@ -31,7 +31,7 @@ func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		}
 		data := template.AlertTemplateData(result.Metric.Map(), *e.externalLabels.Load(), e.externalURL.String(), result)
 		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}
-		expander := template.NewTemplateExpander(ctx, countRounds(variables+text), r.Name, data, model.Time(step), rounds.query(e), e.externalURL, nil)
+		expander := template.NewTemplateExpander(ctx, countRounds(variables+text), r.Name, data, model.Time(step), rounds.query(e, r.Within), e.externalURL, nil)
 		expander.Funcs(rounds.funcs())
 		expander.Funcs(boundedTexts)
 		text, err := expander.Expand()

@@ -12,6 +12,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	promtemplate "github.com/prometheus/prometheus/template"
+
+	"vouch/internal/team"
 )
 
 // Nothing can interrupt a Go template, and one that lists the dead hosts for each dead host would hold up its rule's page.
@@ -37,8 +39,12 @@ type rounds struct {
 }
 
 // query runs a template's query, and adds the rounds that it takes to look something up in the result.
-func (r *rounds) query(e *Evaluator) promtemplate.QueryFunc {
+func (r *rounds) query(e *Evaluator, within string) promtemplate.QueryFunc {
 	return func(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
+		expr, err := team.ConfineTo(within, expr)
+		if err != nil {
+			return nil, err
+		}
 		result, err := e.templateQuery(ctx, expr, at)
 		if r.left >= 0 && len(result) > r.largest {
 			r.left, r.largest = r.left+passes*(len(result)-r.largest), len(result)

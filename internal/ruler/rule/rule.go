@@ -26,10 +26,14 @@ type File struct {
 	Groups []Group
 	// Local is set if it came from a server's disk, and goes when it is no longer there.
 	Local bool `json:",omitempty"`
+	// Team, unless empty, has loaded it. Its Source is then kept, to be read again if the team's selector changes.
+	Team   string `json:",omitempty"`
+	Source []byte `json:",omitempty"`
 }
 
 // TextBytes is the length of its rules' texts, with each alias and each label of a group written out.
 func (f File) TextBytes() (n int) {
+	n = len(f.Source)
 	for _, g := range f.Groups {
 		n += len(g.Name)
 		for _, r := range g.Rules {
@@ -59,6 +63,7 @@ type Spec struct {
 	Retention     int64         `json:",omitempty"` // of a recording rule that outlives the raw samples
 	Labels        labels.Labels `json:",omitzero"`
 	Annotations   labels.Labels `json:",omitzero"`
+	Within        string        `json:",omitempty"` // the selector of its team, which holds for its templates' queries too
 }
 
 // add takes the groups of the first document in content. root is that document in its place in the file.

@@ -92,9 +92,8 @@ func NewBudget(c Config) *Budget {
 	return &Budget{scheduler: scheduler{Config: c}}
 }
 
-// Acquire waits until a query that reads about this many samples may run. The caller calls release
-// when it has ended. Any error is a *refusal.Error.
-func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, samples int64) (release func(), err error) {
+// acquire is Acquire, once the work is paid for.
+func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, samples int64) (release func(), err error) {
 	s := &b.scheduler
 	if limit := min(s.Samples, largestCost); samples > limit {
 		return nil, refusal.New(refusal.Overloaded,

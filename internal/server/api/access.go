@@ -26,7 +26,7 @@ func roleFor(pattern string) access.Role {
 		return access.Anyone
 	case "POST /internal/v1/batches", "GET /internal/v1/plan", "GET /internal/v1/cluster", "POST " + apiv1.ScrapeErrorsPath:
 		return access.Host
-	case "POST " + holdup.Path:
+	case "POST " + holdup.Path, "GET " + apiv1.TeamsPath:
 		return access.Write
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone
@@ -46,13 +46,13 @@ func roleFor(pattern string) access.Role {
 
 // guard goes by the route that the mux will take, so no spelling of a path can get around it.
 // A request is forwarded under the forwarding server's own certificate, after it has passed here.
-func guard(port access.Port, room int64, mux *http.ServeMux, next http.Handler) http.Handler {
+func guard(port access.Port, room int64, routes *router, next http.Handler) http.Handler {
 	needs := func(r *http.Request) access.Role {
 		if r.Header.Get(forwardedHeader) != "" {
 			return access.Member
 		}
-		_, pattern := mux.Handler(r)
-		return roleFor(pattern)
+		_, pattern := routes.mux.Handler(r)
+		return routes.roleFor(pattern)
 	}
 	return port.Guard(holdBodies(room, next), needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
 		if status == http.StatusTooManyRequests {

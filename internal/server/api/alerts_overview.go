@@ -65,11 +65,11 @@ func alertsOverview(ctx context.Context, c *call, b *Backend) error {
 		return err
 	}
 	now, o := b.Clock.Now().UnixMilli(), AlertsOverview{Builtin: []apiv1.Alert{}, States: map[string]int{}, Rules: []RuleOverview{}}
-	for _, a := range b.Ruler.BuiltinAlerts(l) {
+	for _, a := range c.builtinAlerts(b, l) {
 		o.Builtin = append(o.Builtin, describeAlert(a))
 	}
 	byRank := make([][]*rule.Rule, len(ruleStates))
-	for _, r := range l.Rules().Rules {
+	for _, r := range c.rules(l) {
 		if r.Records || !strings.Contains(strings.ToLower(r.Name), search) {
 			continue
 		}

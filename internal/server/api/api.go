@@ -21,6 +21,7 @@ import (
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/store"
+	"vouch/internal/team"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/holdup"
@@ -62,16 +63,19 @@ type Config struct {
 	Registry   *prometheus.Registry
 	Files      *filestore.Store
 	Port       access.Port
-	ReplyBytes int64    // that clients have yet to read; zero for the most
-	BodyBytes  int64    // of one role's requests; likewise
-	Flags      []string // the tuning that servers take over when they join
-	Founder    bool     // this server did not join
+	ReplyBytes int64                 // that clients have yet to read; zero for the most
+	BodyBytes  int64                 // of one role's requests; likewise
+	Flags      []string              // the tuning that servers take over when they join
+	SeriesOf   func(team string) int // that have not ended
+	Founder    bool                  // this server did not join
 }
 
 // An API is an http.Handler.
 type API struct {
 	Config
 	http.Handler
+	router       *router
+	teamLimiter  team.Limiter
 	metrics      metrics
 	scrapeErrors scrapeErrors
 	peers        http.RoundTripper
@@ -80,8 +84,8 @@ type API struct {
 // New routes every endpoint.
 func New(cfg Config) *API {
 	outgoing.resize(int(min(cmp.Or(cfg.ReplyBytes, outboxBytes), outboxBytes)))
-	mux := http.NewServeMux()
-	a := &API{Config: cfg, metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
+	mux := &router{forTeams: map[string]bool{}}
+	a := &API{Config: cfg, router: mux, metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
 	a.Handler = guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), mux, a.forOwnCluster(mux))
 	for path, h := range map[string]http.HandlerFunc{
 		"query":               a.queries(instantGrid),
@@ -92,13 +96,13 @@ func New(cfg Config) *API {
 		"format_query":        a.anywhere(formatQuery),
 		"query_exemplars":     a.anywhere(queryExemplars),
 	} {
-		mux.Handle("GET /api/v1/"+path, h)
-		mux.Handle("POST /api/v1/"+path, h)
+		a.handleForTeams("GET /api/v1/"+path, h)
+		a.handleForTeams("POST /api/v1/"+path, h)
 	}
-	mux.Handle("POST /api/v1/read", a.anywhere(remoteRead))
-	mux.Handle("GET /api/v1/status/cardinality", a.anywhere(a.cardinality))
-	mux.Handle("GET /api/v1/metadata", a.anywhere(metadata))
-	mux.Handle("GET /api/v1/status/buildinfo", handle(buildInfo))
+	a.handleForTeams("POST /api/v1/read", a.anywhere(remoteRead))
+	a.handleForTeams("GET /api/v1/status/cardinality", a.anywhere(a.cardinality))
+	a.handleForTeams("GET /api/v1/metadata", a.anywhere(metadata))
+	a.handleForTeams("GET /api/v1/status/buildinfo", handle(buildInfo))
 	for _, method := range []string{"POST", "PUT"} {
 		mux.Handle(method+" /api/v1/admin/tsdb/delete_series", a.once(a.deleteSeries))
 		mux.Handle(method+" /api/v1/admin/tsdb/clean_tombstones", handle(func(*call) error {
@@ -106,34 +110,39 @@ func New(cfg Config) *API {
 		}))
 	}
 
-	mux.Handle("GET /api/v1/plan", a.anywhere(rollout))
-	mux.Handle("POST /api/v1/plan/explain", a.anywhere(explain))
+	a.handleForTeams("GET /api/v1/plan", a.anywhere(rollout))
+	a.handleForTeams("POST /api/v1/plan/explain", a.anywhere(explain))
 	mux.Handle("GET /api/v1/plan/definitions", a.anywhere(costliest))
 	mux.Handle("GET /api/v1/plan/fallbacks", a.here(a.fallbacks))
 	mux.Handle("GET /api/v1/plan/learned", a.anywhere(listLearned))
 	mux.Handle("DELETE /api/v1/plan/learned/{id}", a.once(dropLearned))
-	mux.Handle("GET /api/v1/plan/basis", a.anywhere(planBasis))
-	mux.Handle("GET /api/v1/plan/sets", a.anywhere(listSets))
-	mux.Handle("GET /api/v1/plan/sets/{name}", a.anywhere(getSet))
-	mux.Handle("PUT /api/v1/plan/sets/{name}", a.once(putSet))
-	mux.Handle("DELETE /api/v1/plan/sets/{name}", a.once(deleteSet))
+	a.handleForTeams("GET /api/v1/plan/basis", a.anywhere(planBasis))
+	a.handleForTeams("GET /api/v1/plan/sets", a.anywhere(listSets))
+	a.handleForTeams("GET /api/v1/plan/sets/{name}", a.anywhere(getSet))
+	a.handleForTeams("PUT /api/v1/plan/sets/{name}", a.once(putSet))
+	a.handleForTeams("DELETE /api/v1/plan/sets/{name}", a.once(deleteSet))
 
-	mux.Handle("GET /api/v1/rules", a.anywhere(listRules))
-	mux.Handle("GET /api/v1/alerts", a.anywhere(listAlerts))
-	mux.Handle("GET /api/v1/alerts/overview", a.anywhere(alertsOverview))
+	a.handleForTeams("GET /api/v1/rules", a.anywhere(listRules))
+	a.handleForTeams("GET /api/v1/alerts", a.anywhere(listAlerts))
+	a.handleForTeams("GET /api/v1/alerts/overview", a.anywhere(alertsOverview))
 	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))
-	mux.Handle("GET /api/v1/rules/basis", a.anywhere(withLedger(rulesBasis)))
-	mux.Handle("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
-	mux.Handle("POST /api/v1/rules/files", a.once(putRuleFiles))
-	mux.Handle("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))
-	mux.Handle("DELETE /api/v1/rules/files/{name}", a.once(deleteRuleFile))
+	a.handleForTeams("GET /api/v1/rules/basis", a.anywhere(withLedger(rulesBasis)))
+	a.handleForTeams("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
+	a.handleForTeams("POST /api/v1/rules/files", a.once(putRuleFiles))
+	a.handleForTeams("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))
+	a.handleForTeams("DELETE /api/v1/rules/files/{name}", a.once(deleteRuleFile))
 	mux.Handle("POST /-/reload", handle(a.reloadRules))
 
-	mux.Handle("GET /api/v1/targets", a.anywhere(a.targets))
+	a.handleForTeams("GET /api/v1/teams", a.anywhere(a.listTeams))
+	mux.Handle("PUT /api/v1/teams/{name}", a.once(putTeam))
+	mux.Handle("DELETE /api/v1/teams/{name}", a.once(deleteTeam))
+	mux.Handle("GET "+apiv1.TeamsPath, handle(a.teamsForGateway))
+
+	a.handleForTeams("GET /api/v1/targets", a.anywhere(a.targets))
 	mux.Handle("GET "+ownScrapeErrorsPath, a.here(a.ownScrapeErrors))
 	mux.Handle("POST "+apiv1.ScrapeErrorsPath, handle(a.hearScrapeErrors))
-	mux.Handle("GET /api/v1/fleet", a.anywhere(fleet))
-	mux.Handle("GET /api/v1/fleet/overview", a.anywhere(fleetOverview))
+	a.handleForTeams("GET /api/v1/fleet", a.anywhere(fleet))
+	a.handleForTeams("GET /api/v1/fleet/overview", a.anywhere(fleetOverview))
 	mux.Handle("POST /api/v1/producers/retire", a.once(retire))
 	mux.Handle("GET /api/v1/status/cluster", handle(a.status))
 	mux.Handle("GET /api/v1/status/servers", handle(a.serverStatuses))

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"strconv"
 
 	"vouch/internal/ruler/alert"
@@ -32,3 +33,6 @@ func (c *call) withBasis(ctx context.Context) (context.Context, error) {
 	}
 	return access.WithBasis(ctx, basis), nil
 }
+
+// withoutBasis is for a change to the rules that follows from one to the plan's stream, whose basis means nothing there.
+func withoutBasis(ctx context.Context) context.Context { return access.WithBasis(ctx, math.MaxUint64) }

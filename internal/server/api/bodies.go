@@ -30,7 +30,7 @@ var errNoRoom = refusal.New(refusal.Overloaded, "this server holds too many larg
 // that readers cannot keep out writers, nor either of them administration.
 func holdBodies(room int64, next http.Handler) http.Handler {
 	rooms := map[access.Role]*share.Uploads{}
-	for _, role := range []access.Role{access.Anyone, access.Read, access.Write, access.Host, access.Admin, access.Member} {
+	for _, role := range append([]access.Role{access.Anyone, access.Read, access.Write, access.Host, access.Admin, access.Member}, access.TeamRoles...) {
 		rooms[role] = &share.Uploads{Room: share.Room{Bytes: room}}
 	}
 	forPeers := &share.Uploads{Room: share.Room{Bytes: bodyRoom}}

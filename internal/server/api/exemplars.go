@@ -42,7 +42,7 @@ func queryExemplars(ctx context.Context, c *call, b *Backend) error {
 		return p.err
 	}
 	for _, matchers := range parser.ExtractSelectors(expr) {
-		of.Selectors = append(of.Selectors, (&parser.VectorSelector{LabelMatchers: matchers}).String())
+		of.Selectors = append(of.Selectors, (&parser.VectorSelector{LabelMatchers: c.team().Narrow(matchers)}).String())
 	}
 	if err := meter.Of(ctx).Admit(ctx, exemplarsWork*int64(len(of.Selectors))); err != nil {
 		return err

@@ -23,7 +23,7 @@ func fleet(ctx context.Context, c *call, b *Backend) error {
 	if p.err != nil {
 		return p.err
 	}
-	members, err := b.Engine.Fleet(ctx)
+	members, err := c.producers(ctx, b)
 	if err != nil {
 		return err
 	}

@@ -208,7 +208,7 @@ func fleetOverview(ctx context.Context, c *call, b *Backend) error {
 	if p.err != nil {
 		return p.err
 	}
-	members, err := b.Engine.Fleet(ctx)
+	members, err := c.producers(ctx, b)
 	if err != nil {
 		return err
 	}

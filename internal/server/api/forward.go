@@ -66,6 +66,9 @@ func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) 
 		return false
 	}
 	req.Header.Set(forwardedHeader, "1")
+	if t := c.team(); t != nil { // The peer sees only this server's certificate.
+		req.Header.Set(apiv1.TeamHeader, t.Name)
+	}
 	req.Header["Content-Type"] = c.r.Header["Content-Type"]
 	req.Header["Idempotency-Key"] = nil // Not sent; lets net/http replace a connection that closed while idle.
 	resp, err := a.peers.RoundTrip(req)

@@ -62,6 +62,10 @@ func readQueries(ctx context.Context, c *call, subqueryStep time.Duration) ([]pl
 		if queries[i].Step < time.Millisecond {
 			return nil, badRequest("query %d: the step must be at least 1ms", i+1)
 		}
+		var err error
+		if queries[i].Expr, err = c.team().Confine(queries[i].Expr); err != nil {
+			return nil, badRequest("query %d (%.200s): %v", i+1, d.Expr, err)
+		}
 		var valid bool
 		if queries[i].Variant, valid = variantOf(d); !valid {
 			return nil, badRequest("query %d: error_kind must be relative or rank, max_error at least 0, and min_confidence from 0 to 1", i+1)
@@ -75,7 +79,16 @@ func putSet(ctx context.Context, c *call, b *Backend) error {
 	if err = cmp.Or(checkSetName(c), err); err != nil {
 		return err
 	}
-	version, err := b.Control.Put(ctx, c.r.PathValue("name"), queries)
+	total := len(queries)
+	for name, others := range c.sets(b) {
+		if name != c.r.PathValue("name") {
+			total += len(others)
+		}
+	}
+	if err := c.team().CheckRules(total, "declared queries"); err != nil {
+		return badRequest("%v", err)
+	}
+	version, err := b.Control.Put(ctx, c.storedName(), queries)
 	if err != nil {
 		return changeFailed(err)
 	}
@@ -90,7 +103,7 @@ func deleteSet(ctx context.Context, c *call, b *Backend) error {
 	if err := checkSetName(c); err != nil {
 		return err
 	}
-	version, err := b.Control.Delete(ctx, c.r.PathValue("name"))
+	version, err := b.Control.Delete(ctx, c.storedName())
 	if err != nil {
 		return changeFailed(err)
 	}
@@ -129,7 +142,7 @@ func listSets(ctx context.Context, c *call, b *Backend) error {
 	if err := confirmPlan(ctx, b); err != nil {
 		return err
 	}
-	sets, list := b.Control.Sets(), apiv1.SetList{Sets: []apiv1.SetSize{}}
+	sets, list := c.sets(b), apiv1.SetList{Sets: []apiv1.SetSize{}}
 	for _, name := range slices.Sorted(maps.Keys(sets)) {
 		list.Sets = append(list.Sets, apiv1.SetSize{Name: name, Queries: len(sets[name])})
 	}
@@ -141,7 +154,7 @@ func getSet(ctx context.Context, c *call, b *Backend) error {
 		return err
 	}
 	name := c.r.PathValue("name")
-	queries, ok := b.Control.Sets()[name]
+	queries, ok := c.sets(b)[name]
 	if !ok {
 		return notFound("no set is named %q; GET /api/v1/plan/sets lists them", name)
 	}

@@ -107,6 +107,10 @@ func (a *API) answer(ctx context.Context, c *call, req query.Request) (*query.An
 		return &query.Answer{Certificate: blankCertificate(req.Options)}, errStarting
 	}
 	req.Expr = engine.WithSubqueryStep(req.Expr, b.Ruler.Defaults().Interval)
+	var err error
+	if req.Expr, err = c.team().Confine(req.Expr); err != nil {
+		return &query.Answer{Certificate: blankCertificate(req.Options)}, badRequest("%v", err)
+	}
 	answer, err := query.KeepingStarts(a.allowing(ctx, c), b.Engine, req)
 	if err == nil && answer.Certificate.Certified != nil {
 		answer.Warnings[0] = c.warning()

@@ -19,6 +19,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
+	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -114,6 +115,7 @@ func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error)
 	return parseMatch(ctx, "{"+strings.Join(each, ",")+"}")
 }
 
+// parseMatch adds the matchers of the context's team.
 func parseMatch(ctx context.Context, text string) ([]*labels.Matcher, error) {
 	if _, err := chargeParse(ctx, "match", text); err != nil {
 		return nil, err
@@ -122,7 +124,7 @@ func parseMatch(ctx context.Context, text string) ([]*labels.Matcher, error) {
 	if err != nil {
 		return nil, badRequest("cannot use the selector %s: %v", text, err)
 	}
-	return matchers, nil
+	return team.Of(ctx).Narrow(matchers), nil
 }
 
 func readSelector(ctx context.Context, b *Backend, q *prompb.Query) (*prompb.QueryResult, error) {

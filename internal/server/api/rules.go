@@ -40,8 +40,8 @@ func listRules(ctx context.Context, c *call, b *Backend) error {
 	wanted := func(param, v string) bool { return p.Values[param] == nil || slices.Contains(p.Values[param], v) }
 	_, servers := l.Live()
 	groups, last := []apiv1.RuleGroup{}, (*rule.Group)(nil)
-	for _, r := range l.Rules().Rules {
-		if kind != "" && r.Records != (kind == "record") || !wanted("rule_name[]", r.Name) || !wanted("rule_group[]", r.Group.Name) || !wanted("file[]", r.File) {
+	for _, r := range c.rules(l) {
+		if kind != "" && r.Records != (kind == "record") || !wanted("rule_name[]", r.Name) || !wanted("rule_group[]", r.Group.Name) || !wanted("file[]", c.shownName(r.File)) {
 			continue
 		}
 		var described apiv1.Rule
@@ -51,7 +51,7 @@ func listRules(ctx context.Context, c *call, b *Backend) error {
 			described = describeRule(r, l, servers, bare)
 		}
 		if r.Group != last {
-			groups, last = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: r.File, Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit}), r.Group
+			groups, last = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: c.shownName(r.File), Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit}), r.Group
 		}
 		g := &groups[len(groups)-1]
 		if len(g.Rules) == 0 || described.Last.Before(g.Last) {
@@ -119,10 +119,10 @@ func listAlerts(ctx context.Context, c *call, b *Backend) error {
 		return err
 	}
 	all := []apiv1.Alert{}
-	for _, a := range b.Ruler.BuiltinAlerts(l) {
+	for _, a := range c.builtinAlerts(b, l) {
 		all = append(all, describeAlert(a))
 	}
-	for _, r := range l.Rules().Rules {
+	for _, r := range c.rules(l) {
 		if !r.Records {
 			for _, a := range l.States[r.ID].Alerts {
 				all = append(all, describeAlert(a))
@@ -143,7 +143,10 @@ func listCorrections(c *call, l *alert.Ledger) error {
 func listRuleFiles(c *call, l *alert.Ledger) error {
 	all := []apiv1.RuleFile{}
 	for _, name := range slices.Sorted(maps.Keys(l.Files)) {
-		f := apiv1.RuleFile{Name: name, Local: l.Files[name].Local}
+		if !l.Files[name].IsSeenBy(c.team()) {
+			continue
+		}
+		f := apiv1.RuleFile{Name: c.shownName(name), Local: l.Files[name].Local}
 		for _, g := range l.Files[name].Groups {
 			f.Rules += len(g.Rules)
 		}
@@ -153,7 +156,7 @@ func listRuleFiles(c *call, l *alert.Ledger) error {
 }
 
 func putRuleFile(ctx context.Context, c *call, b *Backend) error {
-	return rulesChanged(c, b.Ruler.Put(ctx, c.r.PathValue("name"), c.body))
+	return rulesChanged(c, b.Ruler.Put(ctx, c.storedName(), c.body))
 }
 
 // maxRuleFiles is the most in one request.
@@ -172,16 +175,17 @@ func putRuleFiles(ctx context.Context, c *call, b *Backend) error {
 	}
 	contents := map[string][]byte{}
 	for i, f := range change.Files {
-		if _, twice := contents[f.Name]; twice || f.Content == nil { // Either could drop rules by a slip.
+		name := c.team().Prefix() + f.Name
+		if _, twice := contents[name]; twice || f.Name == "" || f.Content == nil { // Either could drop rules by a slip.
 			return badRequest("file %d needs a name of its own and a content", i+1)
 		}
-		contents[f.Name] = f.Content
+		contents[name] = f.Content
 	}
 	return rulesChanged(c, b.Ruler.PutAll(ctx, contents))
 }
 
 func deleteRuleFile(ctx context.Context, c *call, b *Backend) error {
-	return rulesChanged(c, b.Ruler.Delete(ctx, c.r.PathValue("name")))
+	return rulesChanged(c, b.Ruler.Delete(ctx, c.storedName()))
 }
 
 // reloadRules is never forwarded: it is about this server's disk.

@@ -65,6 +65,14 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	if l.selectors, err = p.selectors(ctx); err != nil {
 		return nil, err
 	}
+	if t := c.team(); t != nil {
+		if len(l.selectors) == 0 {
+			l.selectors = append(l.selectors, nil)
+		}
+		for i := range l.selectors {
+			l.selectors[i] = t.Narrow(l.selectors[i])
+		}
+	}
 	look, label := b.Engine.Lookup, c.labelName()
 	if label == model.MetricNameLabel {
 		look = b.Engine.LookupNames
@@ -228,7 +236,7 @@ func metadata(ctx context.Context, c *call, b *Backend) error {
 	if p.err != nil {
 		return p.err
 	}
-	all, err := b.Engine.Metadata(ctx)
+	all, err := c.metadata(ctx, b)
 	if err != nil {
 		return err
 	}

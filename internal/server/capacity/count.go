@@ -3,6 +3,7 @@ package capacity
 import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster"
+	"vouch/internal/team"
 )
 
 // A series is taken to need seriesBytes, and labelCopies times the labels that it does not share with the rest of its producer.
@@ -11,7 +12,9 @@ const seriesBytes, labelCopies = 300, 2
 // A counter follows the rosters' catalogs. A pass costs one comparison for each producer, and a look at each new series.
 type counter struct {
 	bytes    map[owner]int64
-	shards   [][]counted // by producer
+	teams    []*team.Team
+	series   map[string]int // active ones, by team
+	shards   [][]counted    // by producer
 	catalogs []*roster.Catalog
 }
 
@@ -19,6 +22,7 @@ type counter struct {
 type counted struct {
 	catalog *roster.Catalog
 	bytes   []ownerBytes
+	teams   []teamPart
 }
 
 type ownerBytes struct {
@@ -30,6 +34,7 @@ type ownerBytes struct {
 func (c *counter) update(rosters []*roster.Roster) {
 	if c.shards == nil {
 		c.bytes = map[owner]int64{}
+		c.series = map[string]int{}
 		c.shards = make([][]counted, len(rosters))
 	}
 	for i, r := range rosters {
@@ -69,10 +74,14 @@ func (c *counter) recount(p *counted, catalog *roster.Catalog) {
 	}
 	p.catalog = catalog
 	p.weigh(names.Slice(known, names.Len()))
+	p.sort(c.teams, names, known)
 	c.add(p, +1)
 }
 
 func (c *counter) add(p *counted, sign int) {
+	for _, part := range p.teams {
+		c.series[part.team] += sign * part.active
+	}
 	for _, part := range p.bytes {
 		c.bytes[part.owner] += int64(sign) * part.bytes
 		if c.bytes[part.owner] == 0 {

@@ -3,6 +3,7 @@ package capacity
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/quota"
+	"vouch/internal/team"
 )
 
 const countEvery = 250 * time.Millisecond
@@ -17,6 +19,7 @@ const countEvery = 250 * time.Millisecond
 // Config ties a keeper to its server.
 type Config struct {
 	Rosters func() []*roster.Roster // by shard; nil where the server has none yet
+	Policy  func() *team.Policy     // nil until the server knows it
 	Full    func() bool             // whether the server's memory is
 	Reserve int64                   // bytes that new series may take even then
 }
@@ -27,6 +30,7 @@ type Keeper struct{ latest atomic.Pointer[verdict] }
 type verdict struct {
 	quotas    quota.List
 	exhausted bool
+	series    map[string]int // by team
 }
 
 // Quotas is what the server's ticks are to tell its shards.
@@ -43,12 +47,24 @@ func (k *Keeper) HasReserve() bool {
 	return v != nil && !v.exhausted
 }
 
+// SeriesOf counts those of a team that have not ended.
+func (k *Keeper) SeriesOf(team string) int {
+	if v := k.latest.Load(); v != nil {
+		return v.series[team]
+	}
+	return 0
+}
+
 // Run counts and decides until ctx ends.
 func (k *Keeper) Run(ctx context.Context, cfg Config) {
 	var count counter
 	spare := reserve{size: cfg.Reserve}
 	for starting := true; pause.For(ctx, countEvery); {
-		rosters := cfg.Rosters()
+		policy, rosters := cfg.Policy(), cfg.Rosters()
+		if policy == nil { // A list without its limits and drops would lift them.
+			continue
+		}
+		count.setTeams(policy.Teams())
 		count.update(rosters)
 		if starting && !spare.open { // A shard that is being opened has not grown.
 			spare.owners = nil
@@ -56,11 +72,11 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 		starting = starting && slices.Contains(rosters, nil)
 		spare.observe(count.bytes)
 		refused, exhausted := spare.decide(cfg.Full())
-		var quotas []quota.Quota
+		quotas := quotasOf(policy, count.series)
 		for _, o := range refused {
 			why := fmt.Sprintf("a server's memory is full, and %.300s has grown most, so it gets no new series; drop or delete some, raise --memory or add servers", o)
 			quotas = append(quotas, quota.Quota{Kind: quota.Memory, Selector: o.selector(), Why: why})
 		}
-		k.latest.Store(&verdict{quotas: quota.Encode(quotas), exhausted: exhausted})
+		k.latest.Store(&verdict{quotas: quota.Encode(quotas), exhausted: exhausted, series: maps.Clone(count.series)})
 	}
 }

@@ -50,6 +50,11 @@ func ForHost(producer string) Holder {
 	return Holder{Folder: folder("hosts", producer), Grant: Grant{Role: Host, Producer: producer}}
 }
 
+// ForTeam is the holder of a team's token for Read, Write or Admin.
+func ForTeam(name string, role Role) Holder {
+	return Holder{Folder: filepath.Join(folder("teams", name), string(role)), Grant: Grant{Role: role.OfTeam(), Producer: name}}
+}
+
 // ForRole is the holder of the token for Read, Write or Admin.
 func ForRole(role Role) Holder { return Holder{Folder: string(role), Grant: Grant{Role: role}} }
 
@@ -175,6 +180,9 @@ func (a *Authority) holders(pattern string) (all []Holder, _ error) {
 		}
 		name, _ := url.PathUnescape(escaped)
 		h := map[string]Holder{"servers/": ForServer(name), "gateways/": ForGateway(name), "hosts/": ForHost(name), "": ForRole(Role(name))}[parent]
+		if strings.HasPrefix(parent, "teams/") && slices.Contains(TeamRoles, Role(name).OfTeam()) {
+			h = ForTeam(filepath.Base(parent), Role(name))
+		}
 		if h.Folder != folder || parent == "" && !slices.Contains([]Role{Read, Write, Admin}, h.Grant.Role) {
 			continue
 		}

@@ -219,7 +219,7 @@ func (c *connection) recognize(holder Grant, administers bool) bool {
 // shareOf is how many known connections the holders of one grant may have.
 func (cs *connections) shareOf(g Grant) int {
 	switch g.Role {
-	case Host:
+	case Host, TeamRead, TeamWrite, TeamAdmin:
 		return cs.maxKnown/8 + 1
 	case Read, Write:
 		return cs.maxKnown - cs.maxKnown/4

@@ -284,6 +284,15 @@ func (c *Credentials) Client() *http.Client {
 	return &http.Client{Transport: c.Transport(base)}
 }
 
+// APIClient is Client for the public API, which gateways serve too. Their certificates are the same authority's.
+func (c *Credentials) APIClient() *http.Client {
+	client := c.Client()
+	if h, secure := client.Transport.(*holder); secure {
+		h.TLSClientConfig.VerifyConnection = nil
+	}
+	return client
+}
+
 type holder struct {
 	*http.Transport
 	credentials *Credentials

@@ -149,6 +149,7 @@ func challenges(r *http.Request) []string {
 var credentialFor = map[Role]string{
 	Read: "a read or admin token", Write: "a write token", Host: "a write or host token",
 	Admin: "an admin token", Member: "a server's certificate",
+	TeamRead: "a read or admin token", TeamWrite: "a write or host token", TeamAdmin: "an admin token",
 }
 
 // A verifier remembers good tokens, as a signature costs more than most requests.

@@ -35,7 +35,8 @@ func verifyToken(key *ecdsa.PublicKey, token string) (c claims, _ error) {
 		return claims{}, errForeignToken
 	}
 	_, err := tokenParser.ParseWithClaims(token, &c, func(*jwt.Token) (any, error) { return key, nil })
-	if err != nil || c.ExpiresAt == nil || !slices.Contains([]Role{Read, Write, Host, Admin}, c.Role) {
+	hasRole := slices.Contains([]Role{Read, Write, Host, Admin}, c.Role) || c.grant().Team() != ""
+	if err != nil || c.ExpiresAt == nil || !hasRole {
 		return claims{}, errForeignToken
 	}
 	return c, nil

@@ -54,7 +54,8 @@ export async function request(method, path, params = {}, signal = undefined) {
   const body = parse(text);
   if (response.ok && body) return body;
   const message = body?.error ?? `the reply was HTTP ${response.status}, and not one of Vouch's`;
-  if (response.status === 401 || (response.status === 403 && path.startsWith('api/'))) denied(message);
+  const forOtherTabs = /a team-(read|admin) token/.test(message); // A team may not see the whole cluster's tabs.
+  if (response.status === 401 || (response.status === 403 && path.startsWith('api/') && !forOtherTabs)) denied(message);
   throw new Failure(message, body?.certificate);
 }
 

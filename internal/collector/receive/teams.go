@@ -1,0 +1,145 @@
+package receive
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/team"
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// teamsLife is how long the cluster's list of teams is believed.
+	teamsLife = time.Second
+	// maxCheckedPieces bounds those that are remembered for one team.
+	maxCheckedPieces = 100_000
+)
+
+// A TeamLister is a Cluster that has teams. With any other, their tokens are refused.
+type TeamLister interface {
+	Teams(context.Context) ([]apiv1.Team, error)
+}
+
+// knownTeams are the cluster's. They are fetched only while some team's token pushes.
+type knownTeams struct {
+	fetching sync.Mutex // guards fetched
+	fetched  time.Time
+	byName   sync.Map // a *pushingTeam
+}
+
+// A pushingTeam is what a gateway keeps for one.
+type pushingTeam struct {
+	*team.Team
+	samples team.Rate
+
+	mu      sync.Mutex      // guards checked
+	checked map[uint64]bool // the fingerprints of pieces that have only its series
+}
+
+// admitTeam returns the team whose token has sent a push, or nil for any other token. Its errors have the sender keep the samples.
+func (r *receiver) admitTeam(ctx context.Context, isRetry bool) (*pushingTeam, error) {
+	name := access.GrantOf(ctx).Team()
+	if name == "" {
+		return nil, nil
+	}
+	if _, known := r.teams.byName.Load(name); !known {
+		r.teams.fetching.Lock()
+		r.refreshTeams(ctx)
+	} else if r.teams.fetching.TryLock() {
+		r.refreshTeams(ctx)
+	}
+	found, known := r.teams.byName.Load(name)
+	if !known {
+		return nil, fmt.Errorf("nothing was taken: this gateway knows no team %q; an administrator makes it with `vouch teams set`", name)
+	}
+	t := found.(*pushingTeam)
+	if !isRetry && t.samples.Overdrawn(t.MaxSamples, time.Now()) {
+		return nil, errorf(http.StatusTooManyRequests, "nothing was taken: team %s has sent more than its %d samples a second; send again later, or raise its --max-samples", name, t.MaxSamples)
+	}
+	return t, nil
+}
+
+// refreshTeams unlocks fetching. It keeps the old list while the cluster is away.
+func (r *receiver) refreshTeams(ctx context.Context) {
+	k := &r.teams
+	defer k.fetching.Unlock()
+	lister, ok := r.cluster.(TeamLister)
+	if !ok || time.Since(k.fetched) < teamsLife {
+		return
+	}
+	all, err := lister.Teams(ctx)
+	k.fetched = time.Now()
+	if err != nil {
+		return
+	}
+	for _, definition := range all {
+		if old, known := k.byName.Load(definition.Name); known && old.(*pushingTeam).Team.Team == definition {
+			continue
+		}
+		if t, err := team.New(definition); err == nil {
+			k.byName.Store(t.Name, &pushingTeam{Team: t, checked: map[uint64]bool{}})
+		}
+	}
+	for name, old := range k.byName.Range {
+		if !slices.Contains(all, old.(*pushingTeam).Team.Team) {
+			k.byName.Delete(name)
+		}
+	}
+}
+
+// confineToTeam refuses the series that are not the team's. It reads the labels only of pieces that it has not seen before.
+func (p *push) confineToTeam(t *pushingTeam, isRetry bool) {
+	if !isRetry {
+		t.samples.Use(int64(len(p.samples.Times)))
+	}
+	kept := 0
+	for i := range p.pieces {
+		g := &p.pieces[i]
+		g.exemplars = slices.DeleteFunc(g.exemplars, func(e batch.Exemplar) bool { return !t.Owns(e.Series) })
+		if !t.hasChecked(g) {
+			p.refuseOthersSeries(g, t)
+		}
+		onlyDescribes := len(g.metadata) > 0 && g.producer == ""
+		if len(g.series)+len(g.exemplars) > 0 || onlyDescribes {
+			p.pieces[kept], p.pieces[i] = p.pieces[i], p.pieces[kept] // Each keeps memory of its own, to be reused.
+			kept++
+		}
+	}
+	p.pieces = p.pieces[:kept]
+}
+
+func (t *pushingTeam) hasChecked(g *piece) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.checked[g.fingerprint]
+}
+
+func (p *push) refuseOthersSeries(g *piece, t *pushingTeam) {
+	g.fingerprint = 0
+	g.series = slices.DeleteFunc(g.series, func(s series) bool {
+		set, err := p.parser.parse(p.dialect.labelsOf(&s))
+		if err == nil && t.Owns(set) {
+			g.fingerprint = fold(g.fingerprint, s.hash)
+			return false
+		}
+		if err == nil {
+			err = fmt.Errorf("this token writes only team %s's series, which match %s", t.Name, t.Selector)
+			p.refusals.forbidden = true
+		}
+		p.refusals.addMany(int(s.to-s.from), "%s: %v", seriesName{p.dialect, s.wire}, err)
+		p.incomplete[g.stream] = true
+		return true
+	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.checked) == maxCheckedPieces {
+		clear(t.checked)
+	}
+	t.checked[g.fingerprint] = true
+}

@@ -1,0 +1,46 @@
+package ruler
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/team"
+)
+
+// PutAll is Put for several files, by their names: all or none. They must be one edit, since a rule may read what another
+// file records. Between two edits that name could be missing, and an empty result would resolve alerts or be archived.
+// For the same reason it can remove files too. If the context has a team, the files are that team's.
+func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte, remove ...string) error {
+	files, err := r.ParseAll(ctx, contents)
+	if err != nil {
+		return err
+	}
+	if err := r.checkTeamsRoom(team.Of(ctx), files, remove); err != nil {
+		return Invalid{err}
+	}
+	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: files, Remove: remove} })
+}
+
+// checkTeamsRoom lets edits that race pass the limit a little.
+func (r *Ruler) checkTeamsRoom(t *team.Team, put map[string]rule.File, remove []string) error {
+	if t == nil {
+		return nil
+	}
+	files := map[string]rule.File{}
+	if l := r.Ledger(); l != nil {
+		maps.Copy(files, l.Files)
+	}
+	maps.Copy(files, put)
+	rules := 0
+	for name, f := range files {
+		for _, g := range f.Groups {
+			if f.IsSeenBy(t) && !slices.Contains(remove, name) {
+				rules += len(g.Rules)
+			}
+		}
+	}
+	return t.CheckRules(rules, "rules")
+}

@@ -1,0 +1,39 @@
+package rule
+
+import (
+	"errors"
+	"fmt"
+
+	"vouch/internal/team"
+)
+
+// ParseFor is Parse for a team's file, whose rules then read and make only that team's series. The team may be nil.
+func (d Defaults) ParseFor(t *team.Team, content []byte) (File, error) {
+	file, err := d.Parse(content)
+	if t == nil || err != nil {
+		return file, err
+	}
+	file.Team = t.Name
+	file.Source = content
+	var errs []error
+	for _, g := range file.Groups {
+		for i := range g.Rules {
+			if err := g.Rules[i].confine(t); err != nil && len(errs) < maxMistakes {
+				errs = append(errs, fmt.Errorf("%d:1: rule %q: %w", g.Rules[i].Line, g.Rules[i].Name, err))
+			}
+		}
+	}
+	return file, errors.Join(errs...)
+}
+
+func (s *Spec) confine(t *team.Team) (err error) {
+	s.Within = t.Selector
+	if s.Expr, err = t.Confine(s.Expr); err != nil {
+		return err
+	}
+	s.Labels, err = t.Stamp(s.Expr, s.Labels)
+	return err
+}
+
+// IsSeenBy reports whether a team may know of the file. A nil team may know of all.
+func (f File) IsSeenBy(t *team.Team) bool { return t == nil || f.Team == t.Name }

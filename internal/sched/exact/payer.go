@@ -1,0 +1,44 @@
+package exact
+
+import "context"
+
+// A Payer is whom a request's exact work is charged to.
+type Payer interface {
+	// Pay may wait, or refuse. Otherwise settle is called once, and told whether the samples were read after all.
+	Pay(ctx context.Context, samples int64) (settle func(read bool), err error)
+}
+
+type payerKey struct{}
+
+// WithPayer returns a context whose exact work is charged to a payer.
+func WithPayer(ctx context.Context, p Payer) context.Context {
+	return context.WithValue(ctx, payerKey{}, p)
+}
+
+// PayerOf returns the context's, or nil.
+func PayerOf(ctx context.Context) Payer {
+	p, _ := ctx.Value(payerKey{}).(Payer)
+	return p
+}
+
+// Acquire waits until a query that reads about this many samples may run. The caller calls release
+// when it has ended. Any error is a *refusal.Error.
+func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, samples int64) (release func(), err error) {
+	payer := PayerOf(ctx)
+	if payer == nil || class != Person {
+		return b.acquire(ctx, class, firstTime, samples)
+	}
+	settle, err := payer.Pay(ctx, samples)
+	if err != nil {
+		return nil, err
+	}
+	releaseSlot, err := b.acquire(ctx, class, firstTime, samples)
+	if err != nil {
+		settle(false)
+		return nil, err
+	}
+	return func() {
+		releaseSlot()
+		settle(true)
+	}, nil
+}

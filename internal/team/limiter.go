@@ -1,0 +1,117 @@
+package team
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/wire/refusal"
+)
+
+// A request waits among its team's for so long at most, and only so many do.
+const longestWait, mostWaiting = 10 * time.Second, 512
+
+// A Limiter keeps each team's queries to their share of one server. The zero value is ready.
+//
+// A team has two lines. A request starts in the first, and moves to the second if it is to read raw samples. So a team's flood
+// waits in its own lines, and not in the server's, and its slow queries do not hold up its own dashboards.
+type Limiter struct{ shares sync.Map } // a *share by name
+
+type share struct {
+	team       *Team
+	any, exact line
+	samples    Rate
+}
+
+// A line lets so many requests through at once, in order.
+type line struct {
+	places  chan struct{}
+	waiting atomic.Int64
+}
+
+func (l *Limiter) shareOf(t *Team) *share {
+	known, ok := l.shares.Load(t.Name)
+	if ok && known.(*share).team == t {
+		return known.(*share)
+	}
+	queries := cmp.Or(t.MaxQueries, max(2, runtime.GOMAXPROCS(0)/4))
+	s := &share{team: t}
+	s.any.places = make(chan struct{}, queries)
+	s.exact.places = make(chan struct{}, max(1, queries/2))
+	l.shares.Store(t.Name, s)
+	return s
+}
+
+func (l *line) enter(ctx context.Context, t *Team, kind string) error {
+	select {
+	case l.places <- struct{}{}:
+		return nil
+	default:
+	}
+	defer l.waiting.Add(-1)
+	if l.waiting.Add(1) <= mostWaiting {
+		select {
+		case l.places <- struct{}{}:
+			return nil
+		case <-time.After(longestWait):
+		case <-ctx.Done():
+		}
+	}
+	return refusal.New(refusal.Overloaded, "team %s may run %d %s at once on a server, and this one got no turn; retry shortly, or raise its --max-queries", t.Name, cap(l.places), kind)
+}
+
+func (l *line) leave() { <-l.places }
+
+// A Visit is one request's place in its team's lines. It is safe for concurrent use.
+type Visit struct {
+	*share
+	left atomic.Bool // the first line
+
+	mu      sync.Mutex // guards readers
+	readers int        // parts of the request that share its place in the second line
+}
+
+// Enter waits until one of a team's requests may start. Any error is a *refusal.Error. Otherwise the caller calls Leave.
+func (l *Limiter) Enter(ctx context.Context, t *Team) (*Visit, error) {
+	s := l.shareOf(t)
+	return &Visit{share: s}, s.any.enter(ctx, t, "queries")
+}
+
+// Leave may be called more than once.
+func (v *Visit) Leave() {
+	if !v.left.Swap(true) {
+		v.any.leave()
+	}
+}
+
+// Pay comes before the request reads so many raw samples. It implements exact.Payer.
+func (v *Visit) Pay(ctx context.Context, samples int64) (settle func(read bool), _ error) {
+	v.Leave()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.readers == 0 {
+		if err := v.exact.enter(ctx, v.team, "queries of raw samples"); err != nil {
+			return nil, err
+		}
+		if v.samples.Overdrawn(v.team.MaxExact, time.Now()) {
+			v.exact.leave()
+			return nil, refusal.New(refusal.Overloaded, "team %s has read more than its %d raw samples a second; retry later, "+
+				"declare the query so that summaries answer it, or raise the team's --max-exact-samples", v.team.Name, v.team.MaxExact)
+		}
+	}
+	v.readers++
+	return func(read bool) {
+		if read {
+			v.samples.Use(samples)
+		}
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.readers--
+		if v.readers == 0 {
+			v.exact.leave()
+		}
+	}, nil
+}

@@ -1,0 +1,95 @@
+package team
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+)
+
+// Stamp returns the labels for a rule, such that all its results are the team's. The query is from Confine.
+// Otherwise the team could not read its own rule, and could record or page in another's name.
+func (t *Team) Stamp(query string, given labels.Labels) (labels.Labels, error) {
+	expr, err := engine.Parse(query)
+	if t == nil || err != nil {
+		return given, err
+	}
+	stamped := labels.NewBuilder(given)
+	for _, m := range t.Matchers {
+		value := given.Get(m.Name)
+		isTemplate := strings.Contains(value, "{{")
+		switch {
+		case m.Type == labels.MatchEqual && (value == "" || isTemplate):
+			stamped.Set(m.Name, m.Value)
+		case value != "" && (isTemplate || !m.Matches(value)):
+			return given, fmt.Errorf("its label %s=%.100q does not match the team's %s; correct it or leave it out", m.Name, value, m)
+		case value == "" && !keeps(expr, m.Name):
+			return given, fmt.Errorf("its results would not match the team's %s; keep that label, as with `by (%s)`, or set it under labels", m, m.Name)
+		}
+	}
+	return stamped.Labels(), nil
+}
+
+// keeps reports whether it is certain that each result has a label as some selected series has it.
+func keeps(expr parser.Expr, label string) bool {
+	switch e := expr.(type) {
+	case *parser.VectorSelector, *parser.MatrixSelector:
+		return true
+	case *parser.ParenExpr:
+		return keeps(e.Expr, label)
+	case *parser.UnaryExpr:
+		return keeps(e.Expr, label)
+	case *parser.SubqueryExpr:
+		return keeps(e.Expr, label)
+	case *parser.AggregateExpr:
+		chooses := e.Op == parser.TOPK || e.Op == parser.BOTTOMK || e.Op == parser.LIMITK || e.Op == parser.LIMIT_RATIO
+		groups := slices.Contains(e.Grouping, label) != e.Without
+		return (chooses || groups) && !names(e.Param, label) && keeps(e.Expr, label)
+	case *parser.Call:
+		series := slices.IndexFunc(e.Args, isSeries)
+		writes := len(e.Args) > 1 && names(e.Args[1], label) || strings.HasPrefix(e.Func.Name, "absent")
+		return !writes && series >= 0 && keeps(e.Args[series], label)
+	case *parser.BinaryExpr:
+		return binaryKeeps(e, label)
+	}
+	return false
+}
+
+func binaryKeeps(e *parser.BinaryExpr, label string) bool {
+	left, right, m := keeps(e.LHS, label), keeps(e.RHS, label), e.VectorMatching
+	switch {
+	case !isSeries(e.LHS) || !isSeries(e.RHS):
+		return left || right
+	case e.Op == parser.LOR:
+		return left && right
+	case e.Op.IsSetOperator():
+		return left
+	}
+	matched := slices.Contains(m.MatchingLabels, label) == m.On
+	switch {
+	case m.FillValues.LHS != nil || m.FillValues.RHS != nil:
+		return left && right && matched
+	case m.Card == parser.CardOneToOne:
+		return left && matched
+	case (m.Card == parser.CardManyToOne) == slices.Contains(m.Include, label):
+		return right
+	}
+	return left
+}
+
+func isSeries(e parser.Expr) bool {
+	return e.Type() == parser.ValueTypeVector || e.Type() == parser.ValueTypeMatrix
+}
+
+// names reports whether an argument is the label's name.
+func names(argument parser.Expr, label string) bool {
+	if inner, ok := argument.(*parser.ParenExpr); ok {
+		return names(inner.Expr, label)
+	}
+	text, ok := argument.(*parser.StringLiteral)
+	return ok && text.Val == label
+}
