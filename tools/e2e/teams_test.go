@@ -60,9 +60,13 @@ func (c shared) push(t *testing.T, holder string, series ...string) string {
 	return fmt.Sprint("HTTP ", status, " ", reply)
 }
 
-// vouch runs a command through the gateway, and returns its output and its error.
+// vouch runs a command, a team's through the gateway, and returns its output and its error.
 func (c shared) vouch(t *testing.T, holder string, args ...string) string {
-	argv := slices.Concat([]string{harness.Vouch()}, args, []string{"--server", c.Push[0], "--credentials", filepath.Join(c.Credentials, holder)})
+	server := c.Push[0]
+	if holder == "admin" {
+		server = c.Query[0]
+	}
+	argv := slices.Concat([]string{harness.Vouch()}, args, []string{"--server", server, "--credentials", filepath.Join(c.Credentials, holder)})
 	output, err := harness.Run(t, argv...)
 	return fmt.Sprint(output, " error: ", err)
 }

@@ -284,10 +284,10 @@ func (c *Credentials) Client() *http.Client {
 	return &http.Client{Transport: c.Transport(base)}
 }
 
-// APIClient is Client for the public API, which gateways serve too. Their certificates are the same authority's.
+// APIClient is Client for the public API. A team's token may also be shown to a gateway, which is often all that a team can reach.
 func (c *Credentials) APIClient() *http.Client {
 	client := c.Client()
-	if h, secure := client.Transport.(*holder); secure {
+	if h, secure := client.Transport.(*holder); secure && c.Grant().Team() != "" {
 		h.TLSClientConfig.VerifyConnection = nil
 	}
 	return client

@@ -1,0 +1,34 @@
+# Teams are selectors, and not tenants
+
+There was one read token, which saw everything, and loading a rule took the token that could delete all data. Nothing could cap a team.
+
+| option | why, or why not |
+| --- | --- |
+| tenants in the storage, as in Mimir | It would touch every format. One collector scrapes many teams' pods, and one kube-state-metrics describes them all, so a sample's team is in its labels anyway |
+| a filter beneath the engine | Summaries and cached results are by a query's text. Each would need the team in its key, and one that was forgotten would leak |
+| **rewriting the query's text** | Chosen. Plans, summaries, caches and certificates know nothing of teams. It adds 0.2 µs to a panel (`BenchmarkAPanel`) |
+
+We first meant to print the parsed query. But printing loses fractions of a millisecond and some quotes, so the matchers are inserted into the text. The result is parsed again and checked, and safety rests on that check alone.
+
+## Safe by construction
+
+A further claim in a read token would have been ignored by a forgotten route, and by every older gateway. So a team's tokens have roles of their own, which nothing accepts unless it names them.
+A test takes the router's own table, and fails for a route that is open to teams and has no probe.
+
+These needed more than the rewriting:
+
+- **`info()`** reads `target_info` without a selector, and a matcher in its second argument changes which labels it adds. It is refused.
+- **A template's `query`** runs long after the rule was loaded, so each rule keeps its team's selector.
+- **A rule's results** could be in another team's name, or in nobody's after a `sum`. Equalities are stamped on. For a pattern, a small analysis proves that the label survives.
+- **Overlapping selectors** would let `{team="a"}` write into `{namespace="b"}`, and use up its limit. Teams must be provably apart, which rules out a team that spans others.
+- **A forwarded request** arrives under the server's certificate, so the team goes along in a header. That header is also useful by itself.
+
+## Limits
+
+Series are counted from the catalogs and refused in the shards, as for [a full server](full-servers.md). A ban alone would have let one push of any size through, so a tick carries the room that is left.
+Dividing that among the shards would be exact in total, but would refuse a team's large producer while the team has room.
+
+Samples are limited at the gateway, with a 503. Refusing them in the shard would cover every sender, but would lose them, and would cost each known series a check.
+The gateway checks a piece's labels once, and then knows it by its fingerprint.
+
+One line for all of a team's queries would have let two slow ones hold up its dashboards. So a query moves to a second line when it asks for raw samples.
