@@ -169,6 +169,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.Float64Var(&t.Defaults.MinConfidence, "min-confidence", t.Defaults.MinConfidence, "a query's min_confidence, unless it gives one")
 	f.Float64Var(&t.Defaults.MinCoverage, "min-coverage", t.Defaults.MinCoverage, "a query's min_coverage, unless it gives one")
 	durationVar(f, &t.QueryTimeout, "query-timeout", "the longest that a query may take")
+	durationVar(f, &t.SlowQuery, "slow-query", "log the queries that take this long; 0s for none")
 	// A barrier makes an answer safe whatever the clocks do, and with a server killed the p99 of acks was 961 ms in place of 1,631.
 	// It is off because the dashboards' p99 went from 15 ms to 109, and from 26 to 1,141 with that server killed, at 5.4 cores in place
 	// of 3.6 (one run each). Turn it on if two of four or more servers can be paused together with all their clocks, as virtual machines

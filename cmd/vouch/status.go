@@ -16,6 +16,8 @@ type overview struct {
 	Cluster apiv1.Status   `json:"cluster"`
 	Plan    *apiv1.Rollout `json:"plan,omitempty"`
 	Fleet   *apiv1.Fleet   `json:"fleet,omitempty"`
+
+	RefusedLately map[string]int `json:"refused_lately,omitempty"` // by all servers
 }
 
 func writeOverview(w io.Writer, o overview) {
@@ -26,6 +28,7 @@ func writeOverview(w io.Writer, o overview) {
 	if o.Fleet != nil {
 		render.Fleet(w, *o.Fleet)
 	}
+	render.Refusals(w, o.RefusedLately)
 }
 
 func statusCommand() *cobra.Command {
@@ -50,6 +53,9 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		o := overview{Cluster: status}
+		if queries, err := r.Queries(cmd.Context(), 1); err == nil { // An older server has no such list.
+			o.RefusedLately = queries.Data.RefusedLately
+		}
 		rollout, err := r.Rollout(cmd.Context())
 		if err == nil {
 			o.Plan = &rollout

@@ -118,3 +118,13 @@ func TestDeletedSeriesLeaveAShardThatIsShortOfRoom(t *testing.T) {
 		s.want(`sum(x)`, 295, "11")
 	})
 }
+
+func TestDroppingUpEndsNoOtherSeries(t *testing.T) {
+	eachKindOfSender(t, func(s *scene) {
+		s.Limits.Quotas = quota.Encode([]quota.Quota{{Kind: quota.Drop, Selector: "up"}})
+		s.until(500)
+		for _, at := range []int{90, 95, 120, 495} {
+			s.want(`sum(x)`, at, "11")
+		}
+	})
+}

@@ -30,9 +30,7 @@ func (r *Ruler) checkTeamsRoom(t *team.Team, put map[string]rule.File, remove []
 		return nil
 	}
 	files := map[string]rule.File{}
-	if l := r.Ledger(); l != nil {
-		maps.Copy(files, l.Files)
-	}
+	maps.Copy(files, r.Ledger().Files)
 	maps.Copy(files, put)
 	rules := 0
 	for name, f := range files {

@@ -62,6 +62,7 @@ type Tuning struct {
 	Limits         roster.Limits
 	Defaults       query.Options
 	QueryTimeout   time.Duration
+	SlowQuery      time.Duration
 	Retention      time.Duration
 	RetentionBytes int64
 	ScrubRate      int64
@@ -77,7 +78,7 @@ func Defaults() Tuning {
 	return Tuning{
 		Settings: apiv1.Settings{ProducerLabel: "instance", Shards: 8},
 		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: tables.DefaultBudget(),
-		QueryTimeout: 2 * time.Minute, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
+		QueryTimeout: 2 * time.Minute, SlowQuery: time.Second, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
 	}
 }
 

@@ -80,7 +80,7 @@ func (p *Policy) put(definition apiv1.Team) error {
 		return err
 	}
 	for _, other := range p.Teams() {
-		if other.Name != t.Name && !t.isApartFrom(other) {
+		if other.Name != t.Name && !Apart(t.Matchers, other.Matchers) {
 			return fmt.Errorf("a series could match both %s and team %s's %s; give teams different values of one label", t.Selector, other.Name, other.Selector)
 		}
 	}

@@ -108,10 +108,10 @@ func (t *Team) Prefix() string {
 	return "@" + t.Name + "/"
 }
 
-// isApartFrom reports whether it is certain that no series belongs to both teams.
-func (t *Team) isApartFrom(other *Team) bool {
-	for _, a := range t.Matchers {
-		for _, b := range other.Matchers {
+// Apart reports whether it is certain that no series matches both selectors.
+func Apart(one, other []*labels.Matcher) bool {
+	for _, a := range one {
+		for _, b := range other {
 			if a.Name == b.Name && (excludes(a, b) || excludes(b, a)) {
 				return true
 			}

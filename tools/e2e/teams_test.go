@@ -82,7 +82,7 @@ func (c shared) await(t *testing.T, holder, expr string, parts ...string) {
 }
 
 func newShared(t *testing.T) shared {
-	c := shared{secure{Cluster: harness.Up(t, "--secure", "--shards", "2")}}
+	c := shared{secure{Cluster: harness.Up(t, "--secure", "--shards", "2", "--slow-query", "1ms")}}
 	certs(t, c.Credentials, "--teams", "ours,zebra,unmade")
 	var senders sync.WaitGroup
 	t.Cleanup(senders.Wait)
@@ -114,8 +114,10 @@ func TestTeamsShareACluster(t *testing.T) {
 		c.await(t, "teams/"+team+"/read", "sum("+team+"_total)", `"source":"summary"`, `"1"]`)
 		c.await(t, "teams/"+team+"/read", `dead # min_coverage=0`, `"absent":[{"id":"`+team+`-dead"`)
 	}
+	t.Run("the log of queries", c.testQueryLog)
 	t.Run("every route", c.testEveryRoute)
 	t.Run("writing", c.testWriting)
+	t.Run("usage and drop", c.testDrop)
 	t.Run("limits", c.testLimits)
 	t.Run("a new selector", c.testNewSelector)
 }
@@ -138,6 +140,7 @@ func teamProbes() map[string][]probe {
 		"query": instants, "query_range": ranges, "query_exemplars": {{params: "query=common", shows: "ours"}}, "format_query": {{params: "query=up"}},
 		"series": {all}, "labels": {plain[0], all}, "label/{name}/values": {plain[0], all}, "read": {{body: string(snappy.Encode(nil, read)), shows: "ours"}},
 		"metadata": plain, "status/cardinality": plain, "status/buildinfo": {{}}, "targets": plain, "fleet": plain, "teams": plain,
+		"usage": plain, "queries": plain, "drops/effect": {{params: "match=common", shows: "ours_alert"}},
 		"fleet/overview": {{params: "by=team", shows: "ours"}},
 		"plan":           {{}}, "plan/basis": {{}}, "plan/sets": plain, "plan/explain": {{body: `{"queries":[{"expr":"total:common"},{"expr":"{__name__=~'.+'}"}]}`}},
 		"GET plan/sets/{name}": plain, "PUT plan/sets/{name}": {{body: `{"queries":[]}`}}, "DELETE plan/sets/{name}": {{}},

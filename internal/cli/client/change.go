@@ -15,12 +15,16 @@ func change[Reply any](ctx context.Context, c Client, method, path, contentType 
 	if strings.HasPrefix(path, "rules/") {
 		subject = "rules"
 	}
+	separator := "?"
+	if strings.Contains(path, "?") {
+		separator = "&"
+	}
 	for {
 		current, err := call[apiv1.Basis](ctx, c, http.MethodGet, subject+"/basis", nil)
 		if err != nil {
 			return reply, err
 		}
-		status, answer, err := c.send(ctx, method, fmt.Sprintf("%s?basis=%d", path, current.Basis), contentType, body)
+		status, answer, err := c.send(ctx, method, fmt.Sprintf("%s%sbasis=%d", path, separator, current.Basis), contentType, body)
 		if err != nil {
 			return reply, err
 		}

@@ -21,8 +21,9 @@ import (
 
 // Only these headers are passed on, so a client cannot pose as a server that forwards.
 var (
-	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, apiv1.TeamHeader}
-	replyHeaders   = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate"}
+	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, apiv1.TeamHeader,
+		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader}
+	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate"}
 )
 
 var errNoRoom = errors.New("this gateway holds too many large requests and replies; retry shortly, or ask a server")
@@ -62,6 +63,9 @@ type request struct {
 func newRequest(r *http.Request) *request {
 	q := &request{method: r.Method, uri: r.URL.RequestURI(), header: make(http.Header, 4), read: IsRead(r)}
 	copyHeaders(q.header, r.Header, requestHeaders)
+	if q.header[apiv1.AddressHeader] == nil { // for the servers' log of queries
+		q.header[apiv1.AddressHeader] = []string{r.RemoteAddr}
+	}
 	if q.read {
 		q.header["Idempotency-Key"] = nil // Not sent; lets net/http replace a connection that closed while idle.
 	}

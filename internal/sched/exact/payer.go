@@ -10,9 +10,18 @@ type Payer interface {
 
 type payerKey struct{}
 
-// WithPayer returns a context whose exact work is charged to a payer.
-func WithPayer(ctx context.Context, p Payer) context.Context {
-	return context.WithValue(ctx, payerKey{}, p)
+// A PayerContext is one whose exact work is charged to a payer. It can be part of a larger allocation.
+type PayerContext struct {
+	context.Context
+	Payer Payer
+}
+
+// Value implements context.Context.
+func (c *PayerContext) Value(key any) any {
+	if key == (payerKey{}) {
+		return c.Payer
+	}
+	return c.Context.Value(key)
 }
 
 // PayerOf returns the context's, or nil.

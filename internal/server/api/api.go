@@ -5,6 +5,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
+	"vouch/internal/server/querylog"
 	"vouch/internal/server/web"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/remoteraw"
@@ -60,6 +62,8 @@ type Config struct {
 	Clock      *clock.Clock
 	Defaults   query.Options
 	Timeout    time.Duration // of any read; a request may ask for less
+	SlowQuery  time.Duration // from which on a query is logged
+	Logger     *slog.Logger  // may be nil
 	Registry   *prometheus.Registry
 	Files      *filestore.Store
 	Port       access.Port
@@ -75,6 +79,7 @@ type API struct {
 	Config
 	http.Handler
 	router       *router
+	queryLog     *querylog.Log
 	teamLimiter  team.Limiter
 	metrics      metrics
 	scrapeErrors scrapeErrors
@@ -86,6 +91,7 @@ func New(cfg Config) *API {
 	outgoing.resize(int(min(cmp.Or(cfg.ReplyBytes, outboxBytes), outboxBytes)))
 	mux := &router{forTeams: map[string]bool{}}
 	a := &API{Config: cfg, router: mux, metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
+	a.queryLog = querylog.New(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cfg.SlowQuery)
 	a.Handler = guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), mux, a.forOwnCluster(mux))
 	for path, h := range map[string]http.HandlerFunc{
 		"query":               a.queries(instantGrid),
@@ -137,6 +143,14 @@ func New(cfg Config) *API {
 	mux.Handle("PUT /api/v1/teams/{name}", a.once(putTeam))
 	mux.Handle("DELETE /api/v1/teams/{name}", a.once(deleteTeam))
 	mux.Handle("GET "+apiv1.TeamsPath, handle(a.teamsForGateway))
+	a.handleForTeams("GET /api/v1/usage", a.anywhere(a.usage))
+	a.handleForTeams("GET /api/v1/drops/effect", a.anywhere(a.dropEffect))
+	mux.Handle("GET /api/v1/drops", a.anywhere(listDrops))
+	mux.Handle("PUT /api/v1/drops", a.once(putDrop))
+	mux.Handle("DELETE /api/v1/drops", a.once(deleteDrop))
+	a.handleForTeams("GET /api/v1/queries", a.here(a.listQueries))
+	mux.Handle("GET "+ownQueriesPath, handle(a.ownQueries))
+	mux.Handle("GET "+recentQueriesPath, handle(a.recentQueries))
 
 	a.handleForTeams("GET /api/v1/targets", a.anywhere(a.targets))
 	mux.Handle("GET "+ownScrapeErrorsPath, a.here(a.ownScrapeErrors))

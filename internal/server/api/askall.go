@@ -87,13 +87,12 @@ func (a *API) fallbacks(c *call) error {
 	if p.err != nil {
 		return p.err
 	}
-	var warnings []string
+	parts, warnings := fromEachServer[[]exact.Fallback](a, c, "/api/v1/status/fallbacks")
+	rules := a.ruleNames()
 	byExpr := map[string]exact.Fallback{}
-	for _, r := range askAll[[]exact.Fallback](c.r.Context(), a, "/api/v1/status/fallbacks") {
-		if r.Error != "" {
-			warnings = append(warnings, fmt.Sprintf("The queries of %s are missing: %s", r.Server, r.Error))
-		}
-		for _, f := range r.Data {
+	for _, part := range parts {
+		for _, f := range part {
+			f.Rules = rules[f.Expr]
 			if other, ok := byExpr[f.Expr]; ok {
 				f = f.Plus(other)
 			}

@@ -17,6 +17,7 @@ import (
 
 	"vouch/internal/sched/meter"
 	"vouch/internal/sched/share"
+	"vouch/internal/server/querylog"
 	"vouch/internal/wire/codec"
 
 	"github.com/klauspost/compress/gzip"
@@ -46,6 +47,8 @@ type call struct {
 	body []byte
 
 	now, parsed time.Time // when a query was parsed, by the cluster's clock and by this machine's
+
+	logged querylog.Query
 
 	cutDenied  bool            // a peer has said that it does not keep the cut either
 	metered    context.Context // has its meter, or is nil

@@ -18,6 +18,9 @@ import (
 
 // Each function here returns the part of something that the call's team may see, and all of it if the call has no team.
 
+// sees takes the name of a team, or "" for what is no team's.
+func (c *call) sees(team string) bool { return c.team() == nil || c.team().Name == team }
+
 func (c *call) producers(ctx context.Context, b *Backend) ([]roster.Member, error) {
 	all, err := b.Engine.Fleet(ctx)
 	t := c.team()

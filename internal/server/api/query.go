@@ -111,6 +111,8 @@ func (a *API) answer(ctx context.Context, c *call, req query.Request) (*query.An
 	if req.Expr, err = c.team().Confine(req.Expr); err != nil {
 		return &query.Answer{Certificate: blankCertificate(req.Options)}, badRequest("%v", err)
 	}
+	ctx = a.queryLog.Begin(ctx, &c.logged, c.r, req.Expr)
+	defer a.queryLog.End(&c.logged)
 	answer, err := query.KeepingStarts(a.allowing(ctx, c), b.Engine, req)
 	if err == nil && answer.Certificate.Certified != nil {
 		answer.Warnings[0] = c.warning()
@@ -121,6 +123,7 @@ func (a *API) answer(ctx context.Context, c *call, req query.Request) (*query.An
 func (a *API) fail(c *call, f *failure, cert certificate.Certificate) {
 	cert.Refused = f.refused
 	a.metrics.failed(f)
+	a.logFailure(c, f)
 	f.send(c, &cert)
 }
 

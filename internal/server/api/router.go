@@ -64,12 +64,14 @@ func (a *API) handleForTeams(pattern string, h http.Handler) {
 			var visit *team.Visit
 			if visit, err = a.teamLimiter.Enter(ctx, t); err == nil {
 				defer visit.Leave()
-				ctx = exact.WithPayer(ctx, visit)
+				ctx = &exact.PayerContext{Context: ctx, Payer: visit}
 				w = visitWriter{w, visit}
 			}
 		}
 		if err != nil {
-			a.fail(&call{w: w, r: r}, classify(err), certificate.Certificate{Error: certificate.NoError})
+			refused := &call{w: w, r: r.WithContext(ctx)}
+			_ = refused.readBody() // It is only for the log.
+			a.fail(refused, classify(err), certificate.Certificate{Error: certificate.NoError})
 			return
 		}
 		h.ServeHTTP(w, r.WithContext(ctx))

@@ -21,6 +21,7 @@ func (a *API) status(c *call) error {
 		status.Exact, status.MuteServers = new(b.Engine.ExactUsage()), b.Ruler.MuteServers()
 		status.LostEdits = slices.Concat(a.lostEdits("rules", b.Ruler.Doubt()), a.lostEdits("declared queries", b.Control.Doubt()))
 	}
+	status.RefusedLately = a.queryLog.RefusedLately()
 	status.WrongClocks = a.Clock.Faults()
 	if doubt := a.Clock.Doubt(); doubt != nil {
 		status.TimeUnknown = doubt.Error()

@@ -16,7 +16,7 @@ func (a *API) listTeams(ctx context.Context, c *call, b *Backend) error {
 	}
 	all := []apiv1.TeamStatus{}
 	for _, t := range b.Control.Policy().Teams() {
-		if c.team() == nil || c.team().Name == t.Name {
+		if c.sees(t.Name) {
 			all = append(all, apiv1.TeamStatus{Team: t.Team, Series: a.SeriesOf(t.Name)})
 		}
 	}
@@ -92,7 +92,11 @@ func deleteTeam(ctx context.Context, c *call, b *Backend) error {
 			}
 		}
 	}
-	if err := b.Control.ChangePolicy(ctx, team.Change{Delete: c.r.PathValue("name")}); err != nil {
+	return changePolicy(ctx, c, b, team.Change{Delete: c.r.PathValue("name")})
+}
+
+func changePolicy(ctx context.Context, c *call, b *Backend, change team.Change) error {
+	if err := b.Control.ChangePolicy(ctx, change); err != nil {
 		return changeFailed(err)
 	}
 	return c.sendData(struct{}{})

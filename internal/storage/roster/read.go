@@ -150,6 +150,8 @@ type Member struct {
 	Seal, Through int64
 	Series        int
 	Lacking       string // see published.lacking
+	Catalog       *Catalog
+	Interval      int64 // the shortest among its series, or 0
 }
 
 // Members appends the newest published state of every producer that has a series, or is being refused some.
@@ -158,7 +160,7 @@ func (r *Roster) Members(dst []Member) []Member {
 	defer r.mu.RUnlock()
 	for _, p := range r.published {
 		now := r.publications[len(r.publications)-1]
-		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, p.catalog.names.Len(), p.lacking(now.clock)}
+		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, p.catalog.names.Len(), p.lacking(now.clock), p.catalog, int64(p.interval)}
 		if m.State == Absent && now.clock > m.Through+p.catalog.times.Down.Milliseconds() {
 			m.State = Down
 		}

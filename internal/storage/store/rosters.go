@@ -16,3 +16,15 @@ func (s *Store) Rosters() []*roster.Roster {
 	}
 	return rosters
 }
+
+// EstimateDisk returns the size of one copy of all shards' raw samples, if the others are like those that this server has.
+func (s *Store) EstimateDisk() int64 {
+	var bytes, held int64
+	for _, t := range s.handles {
+		if db := t.replica.db.Load(); db != nil {
+			bytes += db.Size()
+			held++
+		}
+	}
+	return bytes * int64(len(s.handles)) / max(1, held)
+}

@@ -50,6 +50,8 @@ type Status struct {
 	Store *StoreStatus `json:"store,omitempty"`
 	Log   *LogStatus   `json:"log,omitempty"`
 	Exact *ExactUsage  `json:"exact,omitempty"`
+
+	RefusedLately map[string]int `json:"refused_lately,omitempty"` // as in Queries
 }
 
 // ServerStatus is one server's part of a Status.

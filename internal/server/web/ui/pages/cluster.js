@@ -29,7 +29,7 @@ export function clusterPage(route, signal) {
 function describeServer(server, reports, placement) {
   const { data, error } = reports.find(report => report.server === server.name) ?? {};
   return {
-    ...server, error, exact: data?.exact,
+    ...server, error, exact: data?.exact, refusals: data?.refused_lately ?? {},
     state: data?.servers.find(({ name }) => name === server.name)?.state ?? 'unreachable',
     place: placement?.servers.find(({ name }) => name === server.name),
     replicas: data?.store?.shards.filter(copy => copy.state !== 'mirrored') ?? [],
@@ -67,6 +67,11 @@ function summary({ replicas, placement, self, outages }, servers, shards) {
   if (unserved) return headline('bad', `${whole(unserved)} of ${count(shards.length, 'shard')} cannot be read`, who, `If ${self} is the one that is cut off, the others may be well. Collectors keep what they cannot send.`);
   if (unready.length) return headline('warn', `${whole(unready.length)} of ${count(servers.length, 'server')} ${unready.length === 1 ? 'is' : 'are'} not ready`, who, 'Every shard is still served.');
   if (placement?.unsettled) return headline('warn', 'The cluster is settling', `Every shard is served, but ${placement.unsettled}.`);
+  const reasons = new Set(servers.flatMap(server => Object.keys(server.refusals)));
+  if (reasons.size) {
+    return headline('warn', 'Queries were refused in the last minute', 'Every server is ready. They were refused as ',
+      [...reasons].map((reason, i) => [i > 0 && ', ', reason === 'timeout' ? reason : h('a', { href: `runbook/${reason}` }, reason)]), ', and ', h('code', 'vouch queries'), ' lists them.');
+  }
   return headline('good', servers.length === 1 ? 'The server is ready' : `All ${servers.length} servers are ready`,
     replicas === 1 ? 'It keeps one replica: losing its disk loses the data.' : `The log keeps ${replicas} replicas of every saved sample.`);
 }
