@@ -83,6 +83,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 
 ## Answering
 
+- [usage](usage.md): what a metric costs and feeds, where a drop acts, and the log of queries
 - [teams](teams.md): sharing a cluster by rewriting queries, and routes that refuse teams unless they know of them
 - [at-night](at-night.md): what refusals, the status and a page's links tell somebody who is paged
 - [control-stream](control-stream.md): plan sets and learning over one stream
