@@ -22,7 +22,7 @@ type Fallback struct {
 	Seconds float64   `json:"seconds"` // that they took in all, waiting included
 	First   time.Time `json:"first"`
 	Last    time.Time `json:"last"`
-	Rules   []string  `json:"rules,omitempty"` // the names of those that have this expression
+	Rules   string    `json:"rules,omitempty"` // the names of those that have this expression
 }
 
 // current is false for a query that has missed three of its usual turns: it is planned by now, or

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -92,7 +93,7 @@ func (a *API) fallbacks(c *call) error {
 	byExpr := map[string]exact.Fallback{}
 	for _, part := range parts {
 		for _, f := range part {
-			f.Rules = rules[f.Expr]
+			f.Rules = strings.Join(page(rules[f.Expr], 0, 5), ", ")
 			if other, ok := byExpr[f.Expr]; ok {
 				f = f.Plus(other)
 			}

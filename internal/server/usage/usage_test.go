@@ -52,12 +52,13 @@ func TestWhatADropChanges(t *testing.T) {
 	} {
 		matchers, _ := team.ParseSelector(selector)
 		effect := Effect(producers, matchers, readers())
-		got := fmt.Sprint(effect.Series, ":")
+		var got strings.Builder
+		got.WriteString(fmt.Sprint(effect.Series, ":"))
 		for _, c := range effect.Changed {
-			got += " " + strings.TrimSuffix(c.Name+"<"+c.Via, "<") + map[bool]string{true: "?"}[c.Later]
+			got.WriteString(" " + strings.TrimSuffix(c.Name+"<"+c.Via, "<") + map[bool]string{true: "?"}[c.Later])
 		}
-		if got != want {
-			t.Errorf("%s: got %q, want %q", selector, got, want)
+		if got.String() != want {
+			t.Errorf("%s: got %q, want %q", selector, got.String(), want)
 		}
 	}
 }
@@ -65,12 +66,12 @@ func TestWhatADropChanges(t *testing.T) {
 func TestEachTeamAndMetricHasItsShare(t *testing.T) {
 	a, _ := team.New(apiv1.Team{Name: "a", Selector: `{team="a"}`})
 	teams, metrics := Measure(Survey{Producers: fleet(t), DiskBytes: 4002, Teams: []*team.Team{a}, Readers: readers()})
-	got := ""
+	var got strings.Builder
 	for _, u := range append(teams, metrics...) {
-		got += fmt.Sprintf("%q %d %.1f/s %dB %v; ", u.Name, u.Series, u.Samples, u.DiskBytes, u.Readers)
+		fmt.Fprintf(&got, "%q %d %.1f/s %dB %v; ", u.Name, u.Series, u.Samples, u.DiskBytes, u.Readers)
 	}
 	const want = `"" 2 0.2/s 2001B map[]; "a" 2 0.2/s 2001B map[]; "calls" 3 0.3/s 3001B map[alert:1 dashboard:1 recording:1]; "idle" 1 0.1/s 1000B map[]; `
-	if got != want {
-		t.Errorf("got  %s\nwant %s", got, want)
+	if got.String() != want {
+		t.Errorf("got  %s\nwant %s", got.String(), want)
 	}
 }

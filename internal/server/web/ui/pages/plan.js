@@ -39,7 +39,7 @@ function stillExact({ data: { count: size, queries }, warnings = [] }) {
   return card('Recurring queries that still go exact', size > 0 && 'They keep reading raw samples. The costliest come first.',
     warnings.map(warning => notice('warn', sentence(warning))),
     size === 0 ? empty('None', 'No query has lately kept falling back to raw samples.') : table([
-      ['Query, and why', q => [q.rules && h('p', 'The rule ', h('b', q.rules.join(', '))), exprLink(q.expr), h('p.muted', whyExact(q.reason))], 'wide'],
+      ['Query, and why', q => [q.rules && h('p', 'The rule ', h('b', q.rules)), exprLink(q.expr), h('p.muted', whyExact(q.reason))], 'wide'],
       ['Runs', q => whole(q.runs), 'number'],
       ['Each', q => duration(q.seconds / q.runs), 'number'],
       ['In all', q => duration(q.seconds), 'number'],
