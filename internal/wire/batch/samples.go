@@ -60,11 +60,11 @@ func (s *Samples) appendTo(dst []byte) []byte {
 	}
 	dst = appendBlock(append(dst, digest[:]...), s.SeriesList)
 	dst = s.appendTimes(dst)
-	for i := range s.Ends {
-		from, to := s.Bounds(i)
+	var from uint32
+	for _, to := range s.Ends {
 		var previous int64
-		for _, f := range s.Floats[from:to] {
-			dst = appendNumber(dst, f, &previous)
+		for ; from < to; from++ {
+			dst = appendNumber(dst, s.Floats[from], &previous)
 		}
 	}
 	return AppendHistograms(dst, s.Histograms)
@@ -94,6 +94,9 @@ func (s *Samples) appendTimes(dst []byte) []byte {
 	var previous int64
 	for i := 0; i < len(s.Ends); {
 		times, run := s.timesOf(i), 1
+		if len(times) == 1 {
+			run = s.runOfOneTime(i)
+		}
 		for len(times) > 0 && i+run < len(s.Ends) && slices.Equal(times, s.timesOf(i+run)) {
 			run++
 		}
@@ -105,6 +108,16 @@ func (s *Samples) appendTimes(dst []byte) []byte {
 		i += run
 	}
 	return append(dst, 0)
+}
+
+// runOfOneTime counts the series in a row that have one sample, at the same time as the first's.
+func (s *Samples) runOfOneTime(first int) (run int) {
+	start := int(s.Ends[first]) - 1
+	ends, times := s.Ends[first:], s.Times[start:]
+	for run < len(ends) && int(ends[run]) == start+run+1 && times[run] == times[0] {
+		run++
+	}
+	return run
 }
 
 func (s *Samples) decodeTimes(r *codec.Decoder) {

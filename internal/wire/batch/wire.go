@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 
 	"vouch/internal/wire/codec"
 
@@ -29,19 +30,44 @@ const verbatim = 7
 var powersOfTen = [verbatim]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
 
 func appendNumber(dst []byte, v float64, previous *int64) []byte {
+	digits, places := int64(v), 0
+	if isSmallInteger := uint64(digits) < 1<<53 && math.Float64bits(float64(digits)) == math.Float64bits(v); !isSmallInteger {
+		digits, places = decimalOf(v)
+	}
+	if places == verbatim {
+		return binary.LittleEndian.AppendUint64(append(dst, verbatim), math.Float64bits(v))
+	}
+	u := zigzag(digits-*previous)<<3 | uint64(places)
+	*previous = digits
+	if u >= 1<<56 || cap(dst)-len(dst) < 8 {
+		return binary.AppendUvarint(dst, u)
+	}
+	// The same without a loop, whose length a processor would guess wrong for most values. It spreads each 7 bits to a byte.
+	last := uint(bits.Len64(u|1)-1) / 7
+	u = u&0x0000_0000_0fff_ffff | u&0x00ff_ffff_f000_0000<<4
+	u = u&0x0000_3fff_0000_3fff | u&0x0fff_c000_0fff_c000<<2
+	u = u&0x007f_007f_007f_007f | u&0x3f80_3f80_3f80_3f80<<1
+	binary.LittleEndian.PutUint64(dst[len(dst):len(dst)+8], u|0x8080_8080_8080_8080&(1<<(8*last&63)-1))
+	return dst[:len(dst)+int(last)+1]
+}
+
+// decimalOf returns the fewest decimal places that reproduce a value, or verbatim.
+func decimalOf(v float64) (digits int64, places int) {
 	for places, power := range &powersOfTen {
-		scaled := math.RoundToEven(v * power)
-		if !(math.Abs(scaled) < 1<<53) {
+		product := v * power
+		scaled := math.RoundToEven(product)
+		size := math.Abs(scaled)
+		if !(size < 1<<53) {
 			break
 		}
-		digits := int64(scaled)
-		if math.Float64bits(float64(digits)/power) == math.Float64bits(v) {
-			dst = binary.AppendUvarint(dst, zigzag(digits-*previous)<<3|uint64(places))
-			*previous = digits
-			return dst
+		if math.Abs(product-scaled) > size*0x1p-50 { // That is more than two roundings explain, and spares a division.
+			continue
+		}
+		if digits := int64(scaled); math.Float64bits(float64(digits)/power) == math.Float64bits(v) {
+			return digits, places
 		}
 	}
-	return binary.LittleEndian.AppendUint64(append(dst, verbatim), math.Float64bits(v))
+	return 0, verbatim
 }
 
 func readNumber(r *codec.Decoder, previous *int64) float64 {
