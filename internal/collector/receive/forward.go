@@ -104,6 +104,8 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	}
 	defer r.decoders.release(p)
 	p.reset(label, r.currentSettings())
+	p.origin = originOf(ctx)
+	p.lists = r.seriesLists
 	if err := proto.decode(p, body); err != nil {
 		if _, ok := errors.AsType[statusError](err); !ok {
 			err = errorf(http.StatusBadRequest, "nothing was taken: cannot decode the push: %w", err)
@@ -115,7 +117,6 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	} else {
 		p.confine(access.GrantOf(ctx))
 	}
-	p.origin = originOf(ctx)
 	out := outgoings.Get().(*outgoing)
 	out.intervals = &r.intervals
 	out.refusals = p.refusals

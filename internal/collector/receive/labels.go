@@ -138,12 +138,12 @@ func labelOf(wire []byte, wanted string) []byte {
 }
 
 // upName is the label __name__="up" as a push holds it, after its tag and length. Its first bytes begin any metric's name.
-var upName, anyName = []byte("\x0a\x08__name__\x12\x02up"), []byte("\x0a\x08__name__")
+const upName, anyName = "\x0a\x08__name__\x12\x02up", "\x0a\x08__name__"
 
 // isUp seldom has to search, since the name nearly always comes first.
 func isUp(wire []byte) bool {
-	if len(wire) > 2 && bytes.HasPrefix(wire[2:], anyName) {
-		return bytes.HasPrefix(wire[2:], upName)
+	if len(wire) >= 2+len(upName) && string(wire[2:2+len(anyName)]) == anyName {
+		return string(wire[2:2+len(upName)]) == upName
 	}
 	return string(labelOf(wire, model.MetricNameLabel)) == "up"
 }

@@ -1,17 +1,14 @@
 package receive
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"math"
 	"mime"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,6 +18,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"vouch/internal/collector/inflate"
 	"vouch/internal/wire/batch"
 )
 
@@ -66,7 +64,7 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 	p.otlp = otlpDialect{}
 	p.dialect = &p.otlp
 	if gzipped {
-		if err := p.inflateGzip(body); err != nil {
+		if err := p.inflate(inflate.Gzip, body); err != nil {
 			return err
 		}
 		body = p.inflated
@@ -77,26 +75,6 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 	err := p.decodeExport(body, measure, unmarshaler)
 	if errors.Is(err, errTooLarge) {
 		return p.tooLargeExport(body)
-	}
-	return err
-}
-
-// inflateGzip stops one byte past the limit. A bytes.Buffer would by then have taken four times as much.
-func (p *push) inflateGzip(body []byte) error {
-	inflater, err := gzip.NewReader(bytes.NewReader(body))
-	p.inflated = p.inflated[:0]
-	for err == nil && len(p.inflated) <= maxInflatedBytes {
-		used := len(p.inflated)
-		if used == cap(p.inflated) {
-			room := min(max(4*used, 64<<10), maxInflatedBytes+1)
-			p.inflated = append(make([]byte, 0, room), p.inflated...)
-		}
-		var n int
-		n, err = inflater.Read(p.inflated[used:cap(p.inflated)])
-		p.inflated = p.inflated[:used+n]
-	}
-	if errors.Is(err, io.EOF) && len(body) > 0 {
-		return nil
 	}
 	return err
 }
@@ -268,7 +246,7 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 	replica := p.ReplicaLabels.valueIn(set)
 	meta := options.Metadata
 	hash, about := p.otlp.identify(wire, scope, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: help})
-	if err := p.addSeries(p.pieceOf([]byte(set.Get(p.label)), replica), wire, hash, from, about, isUp(wire)); err != nil {
+	if err := p.addSeries(p.pieceOf([]byte(set.Get(p.label)), replica), wire, hash, from, len(p.samples.Times), about, isUp(wire)); err != nil {
 		return 0, err
 	}
 	if len(options.Exemplars) > 0 {

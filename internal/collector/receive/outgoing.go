@@ -162,8 +162,35 @@ func (p *push) newBatch(g *piece) *batch.Batch {
 	}
 	b.Interval = 0
 	b.Partial = p.incomplete[g.stream]
-	p.copySamples(&b.Samples, g)
+	if !p.aliasSamples(&b.Samples, g) {
+		p.copySamples(&p.copied, g)
+		b.Samples = p.copied
+	}
 	return b
+}
+
+// aliasSamples is copySamples without the copy, if a piece's samples are in a row in the push's columns.
+func (p *push) aliasSamples(dst *batch.Samples, g *piece) bool {
+	if len(g.series) == 0 {
+		return false
+	}
+	ends := p.copied.Ends[:0]
+	from := g.series[0].from
+	to := from
+	for i := range g.series {
+		s := &g.series[i]
+		if s.from != to || s.skipped {
+			return false
+		}
+		to = s.to
+		ends = append(ends, uint32(to-from))
+	}
+	p.copied.Ends = ends
+	*dst = batch.Samples{Ends: ends, Times: p.samples.Times[from:to:to], Floats: p.samples.Floats[from:to:to]}
+	if p.samples.Histograms != nil {
+		dst.Histograms = p.samples.Histograms[from:to:to]
+	}
+	return true
 }
 
 // copySamples replaces dst with a piece's samples, of which each chain's are one series.

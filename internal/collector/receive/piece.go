@@ -17,6 +17,7 @@ type piece struct {
 	sender      string // the value of its replica label
 	series      []series
 	fingerprint uint64 // of the series' hashes, in order
+	guessed     bool   // some of its series were skimmed, and may be others' or no series at all
 
 	digest        batch.Digest // of its series list, or zero if that is not known
 	describeAgain bool         // it is known, and due to repeat its metadata

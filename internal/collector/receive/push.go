@@ -1,12 +1,14 @@
 package receive
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"vouch/internal/collector/inflate"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
@@ -36,6 +38,7 @@ type push struct {
 	Settings
 	wanted   nameFilter // the producer label and the replica labels
 	origin   origin
+	lists    *seriesLists
 	dialect  dialect
 	inflated []byte // the request, which series may alias
 	arena    []byte // the labels of protocols other than remote write 1.0
@@ -57,6 +60,8 @@ type push struct {
 	streams    map[string]int // that each producer has asked for
 
 	// The rest is room to work in.
+	run        run
+	skimPauses skimPauses
 	version2   decoder2
 	otlp       otlpDialect
 	parser     labelParser
@@ -64,6 +69,7 @@ type push struct {
 	firsts     map[uint64]int32
 	seriesList batch.SeriesList
 	scratch    batch.Batch
+	copied     batch.Samples
 	encoded    []byte
 }
 
@@ -89,6 +95,7 @@ func (p *push) reset(label string, settings Settings) {
 	p.producers.Reset()
 	p.producers.Grow(min(namesBefore*5/4, pushOverhead/2))
 	p.current = nil
+	p.run.series = p.run.series[:0]
 	p.stream = 0
 	p.ups = p.ups[:0]
 	p.incomplete = emptied(p.incomplete)
@@ -99,6 +106,15 @@ func (p *push) reset(label string, settings Settings) {
 
 // worthKeeping keeps one huge push from pinning its memory for good.
 func (p *push) worthKeeping() bool { return cap(p.inflated)+cap(p.arena) <= 4<<20 }
+
+// inflate fills p.inflated.
+func (p *push) inflate(by func(room, body []byte, limit int) ([]byte, error), body []byte) (err error) {
+	p.inflated, err = by(p.inflated, body, maxInflatedBytes)
+	if errors.Is(err, inflate.ErrTooLarge) {
+		return errTooLarge
+	}
+	return err
+}
 
 func (p *push) addFloat(t int64, v float64) error {
 	if len(p.samples.Times) == maxSamples {
@@ -131,8 +147,8 @@ func (p *push) addHistogram(owner []byte, t int64, h *histogram.Histogram, fh *h
 	return nil
 }
 
-// addSeries gives a series the samples that were added from an index on. It takes the fields one by one, since copying a new series stalls the processor.
-func (p *push) addSeries(g *piece, wire []byte, hash uint64, from int, about int32, isUp bool) error {
+// addSeries gives a series the samples between two indexes. It takes the fields one by one, since copying a new series stalls the processor.
+func (p *push) addSeries(g *piece, wire []byte, hash uint64, from, to int, about int32, isUp bool) error {
 	if p.series++; p.series > maxSeries || len(p.pieces) > maxProducers {
 		return errTooLarge
 	}
@@ -141,7 +157,7 @@ func (p *push) addSeries(g *piece, wire []byte, hash uint64, from int, about int
 	s.wire = wire
 	s.hash = hash
 	s.from = int32(from)
-	s.to = int32(len(p.samples.Times))
+	s.to = int32(to)
 	s.about = about
 	g.fingerprint = fold(g.fingerprint, hash)
 	if isUp {

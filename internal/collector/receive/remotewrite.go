@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"math"
@@ -8,11 +9,11 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/prompb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"vouch/internal/collector/inflate"
 	"vouch/internal/wire/batch"
 )
 
@@ -41,18 +42,6 @@ func remoteWrite(header http.Header) (protocol, error) {
 	return protocol{}, errorf(http.StatusUnsupportedMediaType, "content type %q is not that of remote write 1.0 or 2.0", contentType)
 }
 
-func (p *push) inflateSnappy(body []byte) error {
-	size, err := s2.DecodedLen(body)
-	if err != nil {
-		return err
-	}
-	if size > maxInflatedBytes {
-		return errTooLarge
-	}
-	p.inflated, err = s2.Decode(p.inflated[:cap(p.inflated)], body)
-	return err
-}
-
 // The fields of remote write 1.0. Samples and histograms are the same in 2.0.
 const (
 	request1Series   = 1<<3 | nested
@@ -73,11 +62,34 @@ func (dialect1) metadataOf(*series) batch.Metadata { return batch.Metadata{} }
 
 func decodeRemoteWrite1(p *push, body []byte) error {
 	p.dialect = dialect1{}
-	if err := p.inflateSnappy(body); err != nil {
+	if err := p.inflate(inflate.Snappy, body); err != nil {
 		return err
 	}
+	pause := p.skimPauses.of(p.origin)
+	if *pause > 0 {
+		*pause--
+		return p.decodeRequest1(false)
+	}
+	if p.decodeRequest1(true) == nil && p.checkGuesses() == nil {
+		return nil
+	}
+	*pause = pushesInPause
+	p.reset(p.label, p.Settings)
+	return p.decodeRequest1(false)
+}
+
+func (p *push) decodeRequest1(skim bool) error {
 	m := message{rest: p.inflated}
 	for m.next() {
+		if skim && m.tag == request1Series {
+			skimmed, err := p.skimSeries(m.bytes)
+			if err != nil {
+				return err
+			} else if skimmed {
+				continue
+			}
+		}
+		m.fail(p.endRun())
 		switch m.tag {
 		case request1Series:
 			m.fail(p.decodeSeries1(m.bytes))
@@ -85,32 +97,24 @@ func decodeRemoteWrite1(p *push, body []byte) error {
 			m.fail(p.decodeMetadata1(m.bytes))
 		}
 	}
-	return m.err
+	return cmp.Or(m.err, p.endRun())
 }
 
 func (p *push) decodeSeries1(wire []byte) error {
-	producer, replica, skipped := p.skipLabels(wire)
+	o, skipped := p.skipLabels(wire)
 	labels := wire[:skipped] // It reaches to the end of the last label, which samples normally follow.
 	from := len(p.samples.Times)
-	if rest := wire[skipped:]; isOneSample(rest) {
-		if err := p.decodeSample(rest[2:]); err != nil {
-			return err
-		}
-		return p.addSeries1(producer, replica, labels, from)
-	}
-	var exemplars []exemplar.Exemplar
+	var (
+		exemplars []exemplar.Exemplar
+		mixed     bool // there are other fields among the labels
+	)
 	m := message{rest: wire[skipped:]}
-	for m.next() {
+	for start := skipped; m.next(); start = len(wire) - len(m.rest) {
 		switch m.tag {
 		case seriesLabel:
+			mixed = mixed || start > len(labels)
 			labels = wire[:len(wire)-len(m.rest)]
-			name, value, err := splitLabel(m.bytes)
-			if string(name) == p.label && len(value) > 0 {
-				producer = value
-			} else if p.ReplicaLabels.has(name) && len(value) > 0 {
-				replica = value
-			}
-			m.fail(err)
+			m.fail(p.readLabel(m.bytes, &o))
 		case seriesSample:
 			m.fail(p.decodeSample(m.bytes))
 		case series1Histogram:
@@ -126,25 +130,30 @@ func (p *push) decodeSeries1(wire []byte) error {
 	if m.err != nil {
 		return m.err
 	}
-	p.addExemplars(replica, labels, exemplars)
-	return p.addSeries1(producer, replica, labels, from)
-}
-
-// isOneSample holds for what follows the labels of nearly every series.
-func isOneSample(fields []byte) bool {
-	return len(fields) >= 2 && fields[0] == byte(seriesSample) && fields[1] < 0x80 && int(fields[1]) == len(fields)-2
-}
-
-func (p *push) addSeries1(producer, replica, labels []byte, from int) error {
+	p.addExemplars(o.replica, labels, exemplars)
 	if from == len(p.samples.Times) {
 		return nil
 	}
-	return p.addSeries(p.pieceOf(producer, replica), labels, maphash.Bytes(seed, labels), from, 0, isUp(labels))
+	hash := maphash.Bytes(seed, labels)
+	if mixed { // Once it was known, skimming would overlook those.
+		hash = fold(0, hash)
+	}
+	return p.addSeries(p.pieceOf(o.producer, o.replica), labels, hash, from, len(p.samples.Times), 0, isUp(labels))
+}
+
+func (p *push) readLabel(wire []byte, o *owner) error {
+	name, value, err := splitLabel(wire)
+	if string(name) == p.label && len(value) > 0 {
+		o.producer = value
+	} else if p.ReplicaLabels.has(name) && len(value) > 0 {
+		o.replica = value
+	}
+	return err
 }
 
 // skipLabels passes over the labels at the start of a series that have a short name and then a short value.
-// Nearly all do, and there are a million a second.
-func (p *push) skipLabels(wire []byte) (producer, replica []byte, length int) {
+// Nearly all do.
+func (p *push) skipLabels(wire []byte) (o owner, length int) {
 	const tags, tagsMask = uint32(seriesLabel | labelName<<16), 0x00_ff_80_ff // The mask also has the bit of a long length.
 	for length+4 < len(wire) {
 		head := binary.LittleEndian.Uint32(wire[length : length+4])
@@ -154,14 +163,14 @@ func (p *push) skipLabels(wire []byte) (producer, replica []byte, length int) {
 		}
 		if p.wanted.mayHave(wire[length+4], int(head>>24)) {
 			if name := wire[length+4 : nameEnd]; string(name) == p.label {
-				producer = wire[nameEnd+2 : end]
+				o.producer = wire[nameEnd+2 : end]
 			} else if p.ReplicaLabels.has(name) {
-				replica = wire[nameEnd+2 : end]
+				o.replica = wire[nameEnd+2 : end]
 			}
 		}
 		length = end
 	}
-	return producer, replica, length
+	return o, length
 }
 
 // A nameFilter passes over nearly every label that is not wanted, by its first byte and its length.

@@ -16,6 +16,7 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"vouch/internal/collector/inflate"
 	"vouch/internal/wire/batch"
 )
 
@@ -111,7 +112,7 @@ func doubled[T any](list []T) []T {
 }
 
 func decodeRemoteWrite2(p *push, body []byte) error {
-	if err := p.inflateSnappy(body); err != nil {
+	if err := p.inflate(inflate.Snappy, body); err != nil {
 		return err
 	}
 	d := &p.version2
@@ -195,7 +196,7 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	}
 	about := d.number(metadataRefs{meta.Type, meta.HelpRef, meta.UnitRef})
 	hash = fold(fold(hash+uint64(meta.Type), d.traits[meta.HelpRef].hash), d.traits[meta.UnitRef].hash)
-	return p.addSeries(p.pieceOf([]byte(producer), []byte(replica)), packed, hash, from, about, metric == "up")
+	return p.addSeries(p.pieceOf([]byte(producer), []byte(replica)), packed, hash, from, len(p.samples.Times), about, metric == "up")
 }
 
 type metadataRefs struct {

@@ -72,6 +72,16 @@ func (l *seriesLists) recognize(pieces []piece) {
 	}
 }
 
+// confirm notes of the pieces whose lists are known that they were guessed rightly.
+func (l *seriesLists) confirm(pieces []piece) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range pieces {
+		g := &pieces[i]
+		g.guessed = g.guessed && l.slot(g.fingerprint).key == 0
+	}
+}
+
 func (l *seriesLists) remember(fingerprint uint64, digest batch.Digest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
