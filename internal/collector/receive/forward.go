@@ -73,14 +73,14 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 		out.inLine.Store(false)
 		defer func() { done(result.decided) }()
 	}
-	if err := r.send(ctx, out, held, &result); err != nil {
+	if err := r.sendAll(ctx, out, held, &result); err != nil {
 		return result.saved, err
 	}
 	if forgotten := result.forgotten; forgotten != nil {
 		if out, err = r.prepare(ctx, proto, body, forgotten); err != nil {
 			return result.saved, err
 		}
-		if err := r.send(ctx, out, held, &result); err != nil {
+		if err := r.sendAll(ctx, out, held, &result); err != nil {
 			return result.saved, err
 		}
 	}
@@ -170,12 +170,10 @@ type result struct {
 	forgotten map[string]bool // producers whose shards asked for their series lists
 }
 
-func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, result *result) error {
-	if err := held.grow(out.bytes); err != nil {
-		return err
-	}
+// send tries some of a push's batches once. With an error, it returns those whose verdicts say to send them again.
+func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, result *result) (left shipment, _ error) {
 	began := time.Now()
-	verdicts, err := r.cluster.Send(ctx, out.encoded)
+	verdicts, err := r.cluster.Send(ctx, these.encoded)
 	defer func() {
 		r.backlogs.sent(r.cluster.Clock().Now().UnixMilli(), time.Since(began), err != nil && ctx.Err() == nil)
 		if err != nil {
@@ -183,10 +181,10 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 		}
 	}()
 	if err != nil {
-		return fmt.Errorf("cannot tell whether the push was saved; send it again: %w", err)
+		return left, fmt.Errorf("cannot tell whether the push was saved; send it again: %w", err)
 	}
 	for i, v := range verdicts {
-		switch b := out.batches[i]; {
+		switch b := these.batches[i]; {
 		case v.Outcome == batch.Saved:
 			result.countSaved(b, v)
 			if b.teaches != (batch.Digest{}) {
@@ -200,12 +198,14 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 			}
 			result.forgotten[b.producer] = true
 		case v.Outcome == batch.Busy:
+			left.add(these.encoded[i], b)
 			err = errorf(http.StatusTooManyRequests, "the cluster is busy, and producer %.200q is sending more than usual; send the push again later", b.producer)
 		default:
+			left.add(these.encoded[i], b)
 			err = fmt.Errorf("cannot tell whether the samples of producer %.200q were saved; send the push again", b.producer)
 		}
 	}
-	return err
+	return left, err
 }
 
 // othersWait reports whether the cluster's refusals hold up a sender of several hosts. It sends nothing else until

@@ -16,13 +16,23 @@ import (
 type outgoing struct {
 	intervals *jobIntervals
 	refusals
-	encoded [][]byte
-	batches []pending
-	bytes   int
-	newest  int64  // the time of its newest sample
-	room    []byte // has the latest of encoded
+	shipment
+	bytes  int
+	newest int64  // the time of its newest sample
+	room   []byte // has the latest of encoded
 
 	inLine atomic.Bool // it is part of a backlog, and waits for its turn
+}
+
+// A shipment is batches that are sent together.
+type shipment struct {
+	encoded [][]byte
+	batches []pending
+}
+
+func (s *shipment) add(encoded []byte, note pending) {
+	s.encoded = append(s.encoded, encoded)
+	s.batches = append(s.batches, note)
 }
 
 // mostReused is the size of the batches of a usual push of 2,000 samples in small pieces, with room to spare.
@@ -35,7 +45,7 @@ func (o *outgoing) release() {
 	if o.bytes <= mostReused {
 		clear(o.encoded)
 		clear(o.batches)
-		*o = outgoing{encoded: o.encoded[:0], batches: o.batches[:0], room: o.room[:0]}
+		*o = outgoing{shipment: shipment{o.encoded[:0], o.batches[:0]}, room: o.room[:0]}
 		outgoings.Put(o)
 	}
 }
@@ -144,8 +154,7 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 		o.room = make([]byte, 0, max(len(p.encoded), min(2*cap(o.room), mostReused)))
 	}
 	o.room = append(o.room, p.encoded...)
-	o.encoded = append(o.encoded, slices.Clip(o.room[len(o.room)-len(p.encoded):]))
-	o.batches = append(o.batches, note)
+	o.shipment.add(slices.Clip(o.room[len(o.room)-len(p.encoded):]), note)
 	o.bytes += len(p.encoded)
 	return true
 }

@@ -162,7 +162,7 @@ func (r *route) callRoll(ctx context.Context) bool {
 		wg.Go(func() {
 			s := &server{url: url}
 			reply, err := r.call(ctx, s, clusterPath, nil)
-			replies <- attempt{s, reply, err}
+			replies <- attempt{server: s, reply: reply, err: err}
 		})
 	}
 	clusters := map[string]string{} // by URL, of those that have answered

@@ -39,10 +39,9 @@ const (
 	maxReplyBytes = 64 << 20
 )
 
-// A request posts its body, or gets its path if there is none.
+// A request posts a body, or gets its path if there is none.
 type request struct {
 	path       string
-	body       []byte
 	hedgeDelay time.Duration // with a server that is silent
 	first      time.Duration // likewise with the first, if that is longer
 }
@@ -50,6 +49,7 @@ type request struct {
 type attempt struct {
 	server *server
 	reply  []byte
+	accept func(reply []byte) error
 	err    error
 }
 
@@ -57,6 +57,11 @@ type attempt struct {
 // A slow attempt is not abandoned for the next: the two race. After a failure, the next exchange
 // starts with the servers that this one did not get to.
 func (r *route) exchange(ctx context.Context, order []*server, req request, accept func([]byte) error) error {
+	return r.exchangeEach(ctx, order, req, func() ([]byte, func([]byte) error) { return nil, accept })
+}
+
+// exchangeEach is exchange with a body, which may be another for each attempt.
+func (r *route) exchangeEach(ctx context.Context, order []*server, req request, next func() (body []byte, accept func([]byte) error)) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
@@ -93,9 +98,10 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 		order, latest, started, running, tries = order[1:], s, time.Now(), running+1, tries-1
 		hedge.Reset(max(req.hedgeDelay, req.first))
 		req.first = 0
+		body, accept := next()
 		wg.Go(func() {
-			reply, err := r.call(ctx, s, req.path, req.body)
-			finished <- attempt{s, reply, err}
+			reply, err := r.call(ctx, s, req.path, body)
+			finished <- attempt{s, reply, accept, err}
 		})
 	}
 	for tryNext(); running > 0; {
@@ -122,7 +128,7 @@ func (r *route) exchange(ctx context.Context, order []*server, req request, acce
 		case a := <-finished:
 			running--
 			if a.err == nil {
-				a.err = accept(a.reply)
+				a.err = a.accept(a.reply)
 			}
 			if a.err == nil {
 				if paid && a.server == latest && time.Since(started) < silentAfter { // So load was not the cause.

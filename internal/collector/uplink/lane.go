@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -55,6 +54,7 @@ var (
 type order struct {
 	encoded [][]byte
 	bytes   int
+	first   int // the place of its first batch in its parcel
 
 	done     chan struct{} // closed once the rest is set
 	verdicts []batch.Verdict
@@ -130,7 +130,7 @@ func (l *lane) withdraw(o *order) bool {
 	return l.queue.Len() < before
 }
 
-type deliverFunc func(ctx context.Context, p *pendingBatch, hedgeDelay time.Duration, promptly bool) ([]batch.Verdict, error)
+type deliverFunc func(ctx context.Context, p *parcel, hedgeDelay time.Duration, promptly bool) error
 
 func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 	var wg sync.WaitGroup
@@ -149,62 +149,16 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, max(crowdedSpacing, l.spacing))
 		earliest = time.Now().Add(gap + time.Duration(len(slots)-1)*spacingPerRequest)
 		wg.Go(func() {
-			for p != nil {
-				p = p.finish(deliver(ctx, p, l.hedgeDelay, l.prompt && len(p.orders) > 1))
+			for len(p.orders) > 0 {
+				p.finish(deliver(ctx, p, l.hedgeDelay, l.prompt && len(p.orders) > 1))
 			}
 			<-slots
 		})
 	}
 }
 
-// A pendingBatch is the orders of one request.
-type pendingBatch struct {
-	orders  []*order
-	body    []byte
-	ends    []int // of each order in the body
-	batches int
-}
-
-// add is for an order whose batches have just been appended to the body.
-func (p *pendingBatch) add(o *order) {
-	p.orders, p.ends, p.batches = append(p.orders, o), append(p.ends, len(p.body)), p.batches+len(o.encoded)
-}
-
-func isUnknown(v batch.Verdict) bool { return v.Outcome == batch.Unknown }
-
-// decidesAny reports whether some order has a verdict for each of its batches.
-func (p *pendingBatch) decidesAny(verdicts []batch.Verdict) bool {
-	for _, o := range p.orders {
-		if !slices.ContainsFunc(verdicts[:len(o.encoded)], isUnknown) {
-			return true
-		}
-		verdicts = verdicts[len(o.encoded):]
-	}
-	return false
-}
-
-// finish answers the orders. If only some are decided, it returns the others to be sent again, or else nil.
-// Their shard may have lost its majority, and the rest must not wait while one server after another is tried.
-func (p *pendingBatch) finish(verdicts []batch.Verdict, err error) *pendingBatch {
-	rest, start, some := &pendingBatch{}, 0, err == nil && p.decidesAny(verdicts)
-	for i, o := range p.orders {
-		n := min(len(o.encoded), len(verdicts))
-		if some && slices.ContainsFunc(verdicts[:n], isUnknown) {
-			rest.body = append(rest.body, p.body[start:p.ends[i]]...) // Its caller may have left, and reused its batches.
-			rest.add(o)
-		} else {
-			o.finish(verdicts[:n], err)
-		}
-		verdicts, start = verdicts[n:], p.ends[i]
-	}
-	if rest.orders == nil {
-		return nil
-	}
-	return rest
-}
-
 // await waits for a request that is full, or for any once earliest has passed. It is nil if ctx ends.
-func (l *lane) await(ctx context.Context, earliest time.Time) *pendingBatch {
+func (l *lane) await(ctx context.Context, earliest time.Time) *parcel {
 	var due <-chan time.Time
 	if wait := time.Until(earliest); wait > 0 { // See pause.Until.
 		due = time.After(wait)
@@ -222,18 +176,16 @@ func (l *lane) await(ctx context.Context, earliest time.Time) *pendingBatch {
 	}
 }
 
-func (l *lane) pack(due bool) *pendingBatch {
+func (l *lane) pack(due bool) *parcel {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.queue.Len() == 0 || !due && !l.full() {
 		return nil
 	}
 	size := min(l.queue.Bytes()-l.queue.Len()*orderOverhead, l.requestBytes)
-	p := &pendingBatch{body: make([]byte, 0, size+size/32+binary.MaxVarintLen32)} // with room for the batches' lengths
+	p := &parcel{body: make([]byte, 0, size+size/32+binary.MaxVarintLen32)} // with room for the batches' lengths
 	for l.queue.Len() > 0 && (p.batches == 0 || len(p.body)+l.queue.First().bytes <= l.requestBytes) {
-		o := l.queue.Pop()
-		p.body = batch.AppendRequest(p.body, o.encoded)
-		p.add(o)
+		p.add(l.queue.Pop())
 	}
 	return p
 }

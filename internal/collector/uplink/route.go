@@ -2,11 +2,10 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/wire/batch"
 )
@@ -103,20 +102,32 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 		return legs[0].route.send(ctx, encoded)
 	}
 	verdicts := make([]batch.Verdict, len(encoded))
-	var sending errgroup.Group
-	for _, l := range legs {
-		sending.Go(func() error {
-			got, err := l.route.send(ctx, pick(encoded, l.places))
-			for i, v := range got {
-				verdicts[l.places[i]] = v
-			}
-			return err
-		})
+	failures := make([]error, len(legs))
+	var sending sync.WaitGroup
+	for n, l := range legs {
+		sending.Go(func() { failures[n] = l.send(ctx, encoded, verdicts) })
 	}
-	if err := sending.Wait(); err != nil {
-		return nil, err
+	sending.Wait()
+	if !slices.Contains(failures, nil) {
+		return nil, failures[0]
 	}
 	return verdicts, nil
+}
+
+// send fills in the leg's verdicts, even if it fails, so that the caller need not send the other legs again.
+func (l leg) send(ctx context.Context, encoded [][]byte, verdicts []batch.Verdict) error {
+	got, err := l.route.send(ctx, pick(encoded, l.places))
+	for i, place := range l.places {
+		switch {
+		case err == nil:
+			verdicts[place] = got[i]
+		case errors.Is(err, ErrOverloaded):
+			verdicts[place].Outcome = batch.Busy
+		default:
+			verdicts[place].Outcome = batch.Unknown
+		}
+	}
+	return err
 }
 
 func pick(encoded [][]byte, places []int) [][]byte {

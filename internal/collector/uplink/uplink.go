@@ -208,39 +208,27 @@ func (u *Uplink) Run(ctx context.Context) {
 	}
 }
 
-var errUndecided = errors.New("some batches got no verdict in time")
-
-func (r *route) deliver(ctx context.Context, p *pendingBatch, hedgeDelay time.Duration, promptly bool) (verdicts []batch.Verdict, err error) {
+// deliver succeeds if some server has given verdicts, though they may be batch.Unknown.
+func (r *route) deliver(ctx context.Context, p *parcel, hedgeDelay time.Duration, promptly bool) error {
 	if _, err := r.allegiance.get(); err != nil {
 		pause.Nudge(r.outdated)
-		return nil, err
+		return err
 	}
 	began, allowance := time.Now(), time.Duration(r.allowance.Load())
 	order := r.servers.holdersFirst()
 	if r.failing.Load() {
 		order = r.servers.fromPreferred()
 	}
-	err = r.exchange(ctx, order, request{batchesPath(promptly), p.body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
-		decoded, err := batch.DecodeVerdicts(reply)
-		if err != nil {
-			return err
-		}
-		if len(decoded) != p.batches {
-			return fmt.Errorf("%d verdicts came for %d batches", len(decoded), p.batches)
-		}
-		if verdicts = decoded; !p.decidesAny(verdicts) {
-			return errUndecided // The server may be cut off from the rest, so try another.
-		}
-		return nil
-	})
-	if verdicts != nil {
+	repliesBefore := p.replies
+	err := r.exchangeEach(ctx, order, request{batchesPath(promptly), hedgeDelay, silentAfter + allowance}, p.nextRequest)
+	if p.replies > repliesBefore {
 		r.allowance.Store(int64(min(maxAllowance, max(time.Since(began), allowance*3/4))))
-		return verdicts, nil
+		return nil
 	}
 	if !errors.Is(err, ErrOverloaded) && r.allegiance.inDoubt() {
 		pause.Nudge(r.outdated)
 	}
-	return nil, err
+	return err
 }
 
 // Plan returns the encoded part of the plan that can match the producer.

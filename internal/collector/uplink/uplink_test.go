@@ -54,6 +54,7 @@ type condition struct {
 	starting   bool   // it describes the cluster, but is not serving yet
 	revision   uint64 // the batch with this number waits five seconds for a lease, unless it is 0
 	receipt    string // if it is not the host's name
+	behind     uint64 // the batch with this number at once gets no verdict, unless it is 0
 	lost       uint64 // the batch with this number waits as long for a shard with no majority, and gets no verdict, unless it is 0
 }
 
@@ -149,6 +150,9 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 				outcome = batch.Held
 			} else if waits {
 				pause.For(req.Context(), 5*time.Second)
+			}
+			if b.Seq == c.behind && b.Seq > 0 {
+				outcome = batch.Unknown
 			}
 			if b.Seq == c.lost && b.Seq > 0 {
 				outcome = batch.Unknown
@@ -482,6 +486,23 @@ func TestBatchesDoNotWaitWhileEveryServerIsTriedForAnothersShard(t *testing.T) {
 	}
 }
 
+func TestTheNextServerIsSentOnlyWhatTheLastHasNotDecided(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
+		n.set(condition{behind: 2}, preferred)
+		n.batches = 0
+		ofSameProducer := (&batch.Batch{Producer: "2", Seq: 4}).AppendTo(nil)
+		got, err := u.Send(t.Context(), [][]byte{numbered(1), numbered(2), numbered(3), ofSameProducer, numbered(5)})
+		for i, v := range got {
+			if v != (batch.Verdict{Outcome: batch.Saved, Seq: uint64(i + 1)}) {
+				t.Errorf("verdict %d is %v", i+1, v)
+			}
+		}
+		if err != nil || n.batches != 5+2 {
+			t.Errorf("%d batches were sent: %v", n.batches, err)
+		}
+	})
+}
+
 func TestTwoSilentServersDoNotHideOneThatAnswers(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
 		n.set(partitioned, "a", "b", "c")
@@ -705,6 +726,16 @@ func TestAGatewaySendsEachBatchToAnOwnerOfItsShard(t *testing.T) {
 		for seq := range uint64(100) {
 			if batch.ShardOf(fmt.Sprint(seq), 4)%2 == 1 && mustSave(t, u, seq) > crowdedSpacing {
 				t.Fatalf("batch %d waited for the servers of other shards", seq)
+			}
+		}
+
+		n.set(condition{status: http.StatusTooManyRequests}, "a", "b", "c")
+		if verdicts, err = u.Send(t.Context(), encoded); err != nil {
+			t.Fatal("the verdicts of the servers that had room are lost: ", err)
+		}
+		for seq, v := range verdicts {
+			if want := []batch.Outcome{batch.Busy, batch.Saved}[batch.ShardOf(fmt.Sprint(seq), 4)%2]; v.Outcome != want {
+				t.Errorf("batch %d got %v", seq, v)
 			}
 		}
 	})
