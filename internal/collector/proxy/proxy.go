@@ -1,13 +1,11 @@
 package proxy
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"vouch/internal/certificate"
-	"vouch/internal/sched/pause"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/codec"
@@ -29,14 +26,13 @@ const (
 	maxPooled = 1 << 20
 	// clientTimeout is how long a client may take over sending its body, and over reading its reply.
 	clientTimeout = 30 * time.Second
-	// maxConnections to one server. More requests than that wait here, where they cost less.
-	maxConnections = 1024
 )
 
 // A Proxy is an http.Handler for the requests that Serves accepts. It moves on from a silent server only while Run runs.
 type Proxy struct {
 	list                   func() (urls []string, members int)
 	reads, changes, probes http.RoundTripper
+	largeReads             http.RoundTripper
 	readRoom, changeRoom   share.Uploads
 	used                   chan struct{}
 	first, hedged, retried prometheus.Counter
@@ -62,8 +58,9 @@ func New(list func() (urls []string, members int), credentials *access.Credentia
 		Name: "vouch_collector_proxied_total", Help: "API requests passed to a server: first, hedged as another was silent, or retried as another had failed.",
 	}, []string{"attempt"})
 	return &Proxy{
+		list: list, reads: newPool(credentials.AsNobody()), probes: newPool(credentials.AsNobody()), largeReads: transport(maxConnections),
 		// A change gets a new connection: on one that had died while idle, nobody could tell whether it was sent.
-		list: list, reads: transport(maxConnections), changes: transport(0), probes: transport(1),
+		changes:  transport(0),
 		readRoom: share.Uploads{Room: share.Room{Bytes: room}}, changeRoom: share.Uploads{Room: share.Room{Bytes: room}},
 		used: make(chan struct{}, 1), changed: make(chan struct{}),
 		first: attempts.WithLabelValues("first"), hedged: attempts.WithLabelValues("hedged"), retried: attempts.WithLabelValues("retried"),
@@ -114,100 +111,6 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(got.status)
 		w.Write(got.body) // It fails only if the client has gone.
 	}
-}
-
-// A routing is one request's progress among the servers.
-type routing struct {
-	*request
-	key     uint64
-	free    bool // its last attempt reached nobody, so the next adds no load
-	asked   []*server
-	pending []*server // those that have yet to reply
-	replies chan *reply
-}
-
-// pass returns the first final reply. Failing that, it returns a server's refusal, an error, or nil.
-func (p *Proxy) pass(ctx context.Context, q *request) (last *reply) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	a := &routing{request: q, key: q.key(), replies: make(chan *reply)}
-	for {
-		changed := p.advance(ctx, a)
-		if changed == nil {
-			return last
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return last
-		case got := <-a.replies:
-			a.pending = slices.DeleteFunc(a.pending, func(s *server) bool { return s == got.from })
-			a.free = neverSent(got.err)
-			done := got.final() || !q.read && !neverSent(got.err)
-			if done || last == nil || last.err != nil {
-				last, got = got, last
-			}
-			got.release()
-			if done {
-				return last
-			}
-		}
-	}
-}
-
-func neverSent(err error) bool {
-	op, ok := errors.AsType[*net.OpError](err)
-	return ok && op.Op == "dial"
-}
-
-// advance asks one more server, if the request waits for none or may do better with another.
-// It returns what to wait for beside the replies, or nil if there is no hope.
-func (p *Proxy) advance(ctx context.Context, a *routing) (changed <-chan struct{}) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	if now.Sub(p.lastRead) >= idleAfter { // What was known of the servers is out of date.
-		p.servers = slices.DeleteFunc(p.servers, func(s *server) bool { return s.waiting == 0 })
-		p.relist()
-	}
-	p.lastRead = now
-	pause.Nudge(p.used)
-
-	hope := gone
-	for _, s := range a.pending {
-		hope = min(hope, s.state)
-	}
-	next := p.best(a.key, a.asked)
-	switch {
-	case next == nil:
-	case len(a.asked) == 0:
-		p.retries.earn()
-		hope = p.start(ctx, a, next, p.first)
-	case len(a.pending) == 0 && next.state < silent && (a.free || p.retries.spend(now)):
-		hope = p.start(ctx, a, next, p.retried)
-	case len(a.pending) > 0 && a.read && next.state < min(hope, silent) && (hope >= stopped || p.retries.spend(now)):
-		hope = p.start(ctx, a, next, p.hedged)
-	}
-	if hope == gone {
-		return nil
-	}
-	return p.changed
-}
-
-// start returns the server's state. The attempt ends soon after ctx.
-func (p *Proxy) start(ctx context.Context, a *routing, s *server, count prometheus.Counter) state {
-	count.Inc()
-	s.asked(time.Now())
-	a.asked, a.pending = append(a.asked, s), append(a.pending, s)
-	go func() {
-		got := p.attempt(ctx, a.request, s)
-		select {
-		case a.replies <- got:
-		case <-ctx.Done():
-			got.release()
-		}
-	}()
-	return s.state
 }
 
 // Refuse replies as a server would. Its certificate vouches for nothing.

@@ -155,8 +155,10 @@ func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
 	}
 	req.Header = q.header
 	transport := p.changes
-	if q.read {
+	if q.read && len(q.uri)+len(q.body) <= largestPooledRequest {
 		transport = p.reads
+	} else if q.read {
+		transport = p.largeReads
 	}
 	resp, err := transport.RoundTrip(req)
 	if err != nil {
