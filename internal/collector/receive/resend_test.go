@@ -48,7 +48,8 @@ func TestShardsThatHaveRoomDoNotApplyAPushAgainForThoseThatHaveNone(t *testing.T
 		for acknowledged := 0; acknowledged < pushes; {
 			r, w := httptest.NewRequest(http.MethodPost, RemoteWritePath, bytes.NewReader(asRemoteWrite2(scrapeOfEach(hosts)))), httptest.NewRecorder()
 			r.Header.Set("Content-Type", version2Type)
-			if handler.ServeHTTP(w, r); w.Code == http.StatusServiceUnavailable {
+			handler.ServeHTTP(w, r)
+			if w.Code == http.StatusServiceUnavailable {
 				continue
 			}
 			if written := w.Header().Get("X-Prometheus-Remote-Write-Samples-Written"); w.Code != http.StatusNoContent || written != fmt.Sprint(hosts) {
