@@ -124,6 +124,7 @@ var kindNames = map[summary.Kind]string{summary.Sum: "exact sum", summary.Count:
 // A Definition is what the views of one panel or rule have in common.
 type Definition struct {
 	ID     ID
+	Shape  ID          // names what it shares with those on other grids
 	Expr   parser.Expr // to be run on the series that carry a view's values for Lifted
 	Lifted []string
 	Merge  Merge
@@ -170,7 +171,7 @@ func (p *Part) On(step int64, shared map[ID]*Definition) *View {
 	id := hash("%x %d", p.Shape, step)
 	def := shared[id]
 	if def == nil {
-		def = &Definition{ID: id, Expr: p.expr, Lifted: p.lifted, Merge: p.Merge, Step: step,
+		def = &Definition{ID: id, Shape: p.Shape, Expr: p.expr, Lifted: p.lifted, Merge: p.Merge, Step: step,
 			Selectors: parser.ExtractSelectors(p.expr)}
 		def.Reach, def.Lag = Window(p.expr)
 		def.StepWork = engine.StepWork(p.expr)

@@ -30,6 +30,9 @@ func (l List) Len() int { return len(l.shapes) }
 // Common returns labels that every series has. The shapes may agree on more.
 func (l List) Common() labels.Labels { return labels.New(l.common...) }
 
+// CommonLabels is Common as a slice, which is shared.
+func (l List) CommonLabels() []labels.Label { return slices.Clip(l.common) }
+
 // Shapes returns each series' labels without the common ones. The slice is shared.
 func (l List) Shapes() []labels.Labels { return slices.Clip(l.shapes) }
 

@@ -1,0 +1,6 @@
+//go:build race
+
+package program_test
+
+// The race detector turns off some ways of avoiding allocation.
+const underRace = true

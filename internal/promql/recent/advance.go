@@ -1,0 +1,309 @@
+package recent
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/window"
+)
+
+const (
+	// widest bounds a band, so that its rows stay in the processor's cache.
+	widest = 512
+	// fillTogether bounds the series whose whole windows are held as floats at once.
+	fillTogether = 2048
+)
+
+// ErrFull means that the wanted series take more memory than they may.
+var ErrFull = errors.New("there is no room to keep the samples in memory")
+
+// A homeless is a wanted series that is in no band.
+type homeless struct {
+	series  int32
+	class   int32 // the same only for the same uses
+	uses    []window.Use
+	scrapes uint64 // a hash of its times, once those are read
+}
+
+// Want replaces all that the store is read for. The version is not 0. Advance must follow.
+func (r *Reader) Want(w *Wants, version uint64) {
+	s := r.store
+	if s.version == 0 || w.grain%s.grain != 0 {
+		*s = Store{grain: w.grain}
+	}
+	s.version = version
+	w.classify(len(r.places))
+	for n := range s.bands {
+		c := &s.bands[n]
+		for column, i := range c.series {
+			if i != Gone && !c.isFor(w.usesOf(i)) {
+				s.dismiss(c, column)
+			}
+		}
+		if c.isSparse() {
+			continue
+		}
+		for _, i := range c.series {
+			if i != Gone {
+				w.classOf[i] = 0
+			}
+		}
+	}
+	s.dropSparse()
+	for i, class := range w.classOf {
+		if class != 0 && !s.histograms[int32(i)] {
+			r.homeless = append(r.homeless, homeless{series: int32(i), class: class, uses: w.classes[class].uses})
+		}
+	}
+	if len(s.bands) > 0 && len(r.homeless) > 0 {
+		s.noteSplit(s.bands[0].newest.t)
+	}
+}
+
+func (s *Store) dismiss(c *band, column int) {
+	c.series[column] = Gone
+	c.gone++
+	s.noteSplit(c.newest.t)
+}
+
+// isSparse reports whether so many have left a band that the rest are better read again.
+func (c *band) isSparse() bool { return 4*int(c.gone) > len(c.series) }
+
+func (s *Store) dropSparse() {
+	for i := len(s.bands) - 1; i >= 0; i-- {
+		if s.bands[i].isSparse() {
+			last := len(s.bands) - 1
+			s.bands[i] = s.bands[last]
+			s.bands = slices.Delete(s.bands, last, last+1)
+		}
+	}
+}
+
+// Advance brings the store to a step that is not before its Earliest. It gives ErrFull if the store then takes over so many bytes.
+// After any error the store is empty.
+func (r *Reader) Advance(step int64, mostBytes int) error {
+	s := r.store
+	r.decoded = nil
+	s.step = step
+	err := r.extend()
+	s.through = step
+	s.bytes = 0
+	for i := range s.bands {
+		s.bytes += s.bands[i].bytes()
+	}
+	if err == nil {
+		err = r.fill(mostBytes)
+	}
+	if err != nil {
+		s.Empty()
+		return err
+	}
+	for n := range s.bands {
+		for column, i := range s.bands[n].series {
+			if i != Gone {
+				r.places[i] = place{int32(n), int32(column)}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Reader) askNothing() {
+	for i := range r.after {
+		r.after[i] = math.MaxInt64
+	}
+}
+
+// extend adds the new samples to every band.
+func (r *Reader) extend() error {
+	s := r.store
+	if len(s.bands) == 0 || s.through == s.step {
+		return nil
+	}
+	r.preload()
+	r.askNothing()
+	for n := range s.bands {
+		for _, i := range s.bands[n].series {
+			if i != Gone {
+				r.after[i] = s.through
+			}
+		}
+	}
+	if err := r.source.Read(r.samples, r.after, s.step); err != nil {
+		return err
+	}
+	for n := range s.bands {
+		c := &s.bands[n]
+		like, unanimous := r.usualScrapes(c)
+		if !unanimous {
+			r.evict(c, like, int32(-1-n))
+		}
+		if !c.isSparse() {
+			r.rows = c.take(r.rows[:0], like, r.samples)
+			c.enqueue(r.rows, s.step, &r.table)
+		}
+	}
+	s.dropSparse()
+	return nil
+}
+
+// preload brings the store into the processor's cache. These loads wait for memory side by side, where the work
+// that follows would wait for one after another.
+func (r *Reader) preload() {
+	const floatsInLine = 8
+	sum := 0
+	bands := r.store.bands
+	for n := range bands {
+		c := &bands[n]
+		sum += int(c.series[0])
+		for i := 0; i < len(c.floats); i += floatsInLine {
+			sum += int(math.Float64bits(c.floats[i]))
+		}
+		for i := range c.sliders {
+			sum += int(c.sliders[i].use.Kind) + len(c.sliders[i].running)
+		}
+	}
+	for n := range bands {
+		c := &bands[n]
+		if len(c.queue) == 0 {
+			continue
+		}
+		last := uint(len(c.queue) - 1)
+		sum += int(c.queue[last])
+		for i := range c.sliders {
+			sum += int(c.queue[min(uint(c.sliders[i].start.next), last)])
+		}
+	}
+	r.touched = sum
+}
+
+// usualScrapes returns the new samples of a series that has the same scrapes as most of its band, if any has, and whether all have those.
+func (r *Reader) usualScrapes(c *band) (like []promql.FPoint, unanimous bool) {
+	votes, histograms := 0, 0
+	for _, i := range c.series {
+		if i == Gone {
+			continue
+		}
+		histograms += len(r.samples[i].Histograms)
+		switch own := r.samples[i].Floats; {
+		case votes == 0:
+			like = own
+			votes++
+		case sameScrapes(like, own):
+			votes++
+		default:
+			votes--
+		}
+	}
+	return like, votes == len(c.series)-int(c.gone) && histograms == 0
+}
+
+// evict makes homeless the series whose new samples are unlike some, or all if too few would be left.
+func (r *Reader) evict(c *band, like []promql.FPoint, class int32) {
+	uses := c.uses()
+	evictIf := func(goes func(*promql.Series) bool) {
+		for column, i := range c.series {
+			if i != Gone && goes(&r.samples[i]) {
+				r.homeless = append(r.homeless, homeless{series: i, class: class, uses: uses})
+				r.store.dismiss(c, column)
+			}
+		}
+	}
+	evictIf(func(s *promql.Series) bool { return len(s.Histograms) > 0 || !sameScrapes(like, s.Floats) })
+	evictIf(func(*promql.Series) bool { return c.isSparse() })
+}
+
+// fill reads the windows of the homeless series, and makes bands of them.
+func (r *Reader) fill(mostBytes int) error {
+	s := r.store
+	slices.SortStableFunc(r.homeless, func(a, b homeless) int { return cmp.Compare(a.class, b.class) })
+	for rest := r.homeless; len(rest) > 0 && s.bytes <= mostBytes; {
+		some := rest[:min(len(rest), fillTogether)]
+		rest = rest[len(some):]
+		if err := r.fillSome(some); err != nil {
+			return err
+		}
+		if len(rest) == 0 && cap(s.bands) > len(s.bands)+len(s.bands)/8 {
+			s.bands = slices.Clone(s.bands)
+		}
+	}
+	r.homeless = r.homeless[:0]
+	if s.bytes > mostBytes {
+		return ErrFull
+	}
+	return nil
+}
+
+func (r *Reader) fillSome(some []homeless) error {
+	r.askNothing()
+	for _, h := range some {
+		for _, use := range h.uses {
+			after, _ := use.At(r.store.step)
+			r.after[h.series] = min(r.after[h.series], after)
+		}
+	}
+	if err := r.source.Read(r.samples, r.after, r.store.step); err != nil {
+		return err
+	}
+	some = slices.DeleteFunc(some, r.noteHistograms)
+	for i := range some {
+		some[i].scrapes = hashOfScrapes(r.samples[some[i].series].Floats)
+	}
+	slices.SortFunc(some, func(a, b homeless) int {
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.scrapes, b.scrapes), cmp.Compare(a.series, b.series))
+	})
+	for len(some) > 0 {
+		some = some[r.found(some):]
+	}
+	return nil
+}
+
+// noteHistograms reports whether a series that has been read has any.
+func (r *Reader) noteHistograms(h homeless) bool {
+	if len(r.samples[h.series].Histograms) == 0 {
+		return false
+	}
+	if r.store.histograms == nil {
+		r.store.histograms = map[int32]bool{}
+	}
+	r.store.histograms[h.series] = true
+	r.samples[h.series].Histograms = nil
+	return true
+}
+
+func hashOfScrapes(points []promql.FPoint) (hash uint64) {
+	for _, p := range points {
+		hash = 31*hash + uint64(p.T)
+		if value.IsStaleNaN(p.F) {
+			hash = ^hash
+		}
+	}
+	return hash
+}
+
+// found makes a band of the first series and those after it that are like it, and counts them.
+func (r *Reader) found(some []homeless) int {
+	s, first := r.store, some[0]
+	like := r.samples[first.series].Floats
+	r.members = r.members[:0]
+	for _, h := range some[:min(len(some), widest)] {
+		if h.class != first.class || !sameScrapes(like, r.samples[h.series].Floats) {
+			break
+		}
+		r.members = append(r.members, h.series)
+	}
+	c := newBand(r.members, first.uses, r.after[first.series], s.grain)
+	r.rows = c.take(r.rows[:0], like, r.samples)
+	c.enqueue(r.rows, s.step, &r.table)
+	s.bands = append(s.bands, c)
+	s.bytes += c.bytes()
+	for i := 0; len(r.samples) > fillTogether && i < len(r.members); i++ { // The reader would keep every window of a large producer.
+		r.samples[r.members[i]].Floats = nil
+	}
+	return len(r.members)
+}
