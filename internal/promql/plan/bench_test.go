@@ -13,14 +13,15 @@ func BenchmarkBuild(b *testing.B) {
 	for i := range queries {
 		queries[i].Expr = fmt.Sprintf(`sum by (code) (rate(requests_%d_total{depot="depot-%d",code=~"5.."}[5m])) > 3`, i%125, i/125)
 	}
-	for _, c := range []struct {
-		name     string
-		previous *plan.Plan
-	}{{"declare", nil}, {"learn", plan.Build(1, queries[1:], "instance", nil)}} {
-		b.Run(c.name, func(b *testing.B) {
-			for b.ReportAllocs(); b.Loop(); {
-				plan.Build(2, queries, "instance", c.previous)
-			}
-		})
-	}
+	b.Run("declare", func(b *testing.B) {
+		for b.ReportAllocs(); b.Loop(); {
+			plan.Build(1, queries, "instance", nil)
+		}
+	})
+	b.Run("learn", func(b *testing.B) {
+		previous := plan.Build(1, queries[1:], "instance", nil)
+		for b.ReportAllocs(); b.Loop(); {
+			previous.Change(2, queries[:1], nil)
+		}
+	})
 }

@@ -33,7 +33,7 @@ func affordable(expr parser.Expr, limit meter.Cost) error {
 	if bytes := engine.TextBytes(expr); bytes > maxPlannedText {
 		return fmt.Errorf("its matchers and strings have %d KiB, and collectors are sent at most %d", bytes>>10, maxPlannedText>>10)
 	}
-	if states := wildcards(expr); states > maxWildcards {
+	if states := wildcards(parser.ExtractSelectors(expr)); states > maxWildcards {
 		return fmt.Errorf("its regular expressions are too costly to try on every series: they have %d wildcards and repeats, and the limit is %d", states, maxWildcards)
 	}
 	return nil
@@ -43,8 +43,8 @@ func affordable(expr parser.Expr, limit meter.Cost) error {
 // fewWildcards take about as long as evaluating the series once.
 const maxWildcards, fewWildcards = 300, 8
 
-func wildcards(expr parser.Expr) (n int) {
-	for _, matchers := range parser.ExtractSelectors(expr) {
+func wildcards(selectors [][]*labels.Matcher) (n int) {
+	for _, matchers := range selectors {
 		for _, m := range matchers {
 			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
 				n += engine.PatternSize(m.Value) - len(m.Value) + strings.Count(m.Value, "*") + strings.Count(m.Value, "+") + strings.Count(m.Value, "?")

@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"maps"
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"vouch/internal/promql/engine"
@@ -49,118 +46,12 @@ type Plan struct {
 	Entries []Entry // in the order of their IDs
 
 	producerLabel string
-	definitions   map[ID]*Definition
-	shapes        map[ID]bool
-	byPart        map[ID][]Entry // finest grid first
-	needs         map[Query][]need
-	texts         map[string]bool
+	queries       sharedMap[Query, planned] // none of the keys is Learned
+	parts         sharedMap[ID, plannedPart]
+	definitions   sharedMap[ID, sharedDefinition]
+	shapes        sharedMap[ID, int]
+	texts         sharedMap[string, int]
 	index         func() *Index
-}
-
-// A need is an entry that a query calls for.
-type need struct {
-	Entry
-	key, shape ID
-}
-
-// Build makes a plan. It passes over queries that summaries cannot answer, and takes from
-// previous, which may be nil, the work already done for the others.
-func Build(version uint64, queries []Query, producerLabel string, previous *Plan) *Plan {
-	p := &Plan{Version: version, producerLabel: producerLabel, definitions: map[ID]*Definition{},
-		shapes: map[ID]bool{}, needs: make(map[Query][]need, len(queries)), texts: make(map[string]bool, len(queries))}
-	if previous == nil {
-		previous = &Plan{}
-	}
-	p.byPart = make(map[ID][]Entry, len(previous.byPart))
-	p.Entries = make([]Entry, 0, len(previous.Entries)+len(previous.Entries)/64)
-	all := previous.needsOfAll(queries, producerLabel)
-	for i, q := range queries {
-		needs, learned := all[i], q.Learned
-		q.Learned = false
-		p.needs[q], p.texts[q.Expr] = needs, p.texts[q.Expr] || len(needs) > 0
-		for _, n := range needs {
-			n.Learned = learned
-			if !learned {
-				n.Declared = n.History
-			}
-			p.add(n)
-		}
-	}
-	for _, entries := range p.byPart {
-		for i, e := range entries {
-			if !e.Learned {
-				entries[i].History = max(e.Declared, min(e.History, MostLearnedSteps*e.Def.Step))
-			}
-		}
-		slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Def.Step, b.Def.Step) })
-		p.Entries = append(p.Entries, entries...)
-	}
-	sortByID(p.Entries)
-	p.index = sync.OnceValue(func() *Index {
-		ix := NewIndex()
-		for _, e := range p.Entries {
-			if !e.Learned || wildcards(e.Def.Expr) <= fewWildcards {
-				ix.Add(e.View)
-			}
-		}
-		return ix
-	})
-	return p
-}
-
-// needsOfAll returns each query's needs. Those that the plan lacks are parsed on half of the cores.
-func (p *Plan) needsOfAll(queries []Query, producerLabel string) [][]need {
-	const leastShare = 256
-	all := make([][]need, len(queries))
-	var unknown []int
-	for i, q := range queries {
-		q.Learned = false // It is the same query either way.
-		if needs, known := p.needs[q]; known {
-			all[i] = needs
-		} else {
-			unknown = append(unknown, i)
-		}
-	}
-	parse := func(some []int) {
-		own := map[ID]*Definition{}
-		for _, i := range some {
-			all[i] = needsOf(queries[i], producerLabel, own)
-		}
-	}
-	share := max(leastShare, 2*len(unknown)/runtime.GOMAXPROCS(0)+1)
-	mine := min(share, len(unknown))
-	var others sync.WaitGroup
-	for some := range slices.Chunk(unknown[mine:], share) {
-		others.Go(func() { parse(some) })
-	}
-	parse(unknown[:mine])
-	others.Wait()
-
-	shared := map[ID]*Definition{}
-	maps.Copy(shared, p.definitions)
-	for _, i := range unknown {
-		for _, n := range all[i] {
-			n.Def = cmp.Or(shared[n.Def.ID], n.Def)
-			shared[n.Def.ID] = n.Def
-		}
-	}
-	return all
-}
-
-// sortByID copies the IDs first, as comparing them in place would follow two pointers each time.
-func sortByID(entries []Entry) {
-	type keyed struct {
-		id ID
-		Entry
-	}
-	all := make([]keyed, len(entries))
-	for i, e := range entries {
-		all[i] = keyed{e.ID, e}
-	}
-	slices.SortFunc(all, func(a, b keyed) int { return bytes.Compare(a.id[:], b.id[:]) })
-	for i, k := range all {
-		entries[i] = k.Entry
-	}
 }
 
 // Since returns the entries that are new or have changed since an older plan, which may be nil, and the views that have gone.
@@ -174,12 +65,12 @@ func (p *Plan) Since(older *Plan) (changed []Entry, gone []ID) {
 			gone = append(gone, old[0].ID)
 			old = old[1:]
 		}
-		var was Entry
+		stays := false
 		if len(old) > 0 && (old[0].View == e.View || old[0].ID == e.ID) {
-			was, old = old[0], old[1:]
-			was.View = e.View // Each query has its own copy of a view that several need.
+			stays = old[0].isLike(e)
+			old = old[1:]
 		}
-		if was != e {
+		if !stays {
 			changed = append(changed, e)
 		}
 	}
@@ -191,7 +82,7 @@ func (p *Plan) Since(older *Plan) (changed []Entry, gone []ID) {
 
 // Find returns the entry of a view.
 func (p *Plan) Find(view ID) (_ Entry, found bool) {
-	i, found := slices.BinarySearchFunc(p.Entries, view, func(e Entry, id ID) int { return bytes.Compare(e.ID[:], id[:]) })
+	i, found := search(p.Entries, view)
 	if !found {
 		return Entry{}, false
 	}
@@ -199,18 +90,7 @@ func (p *Plan) Find(view ID) (_ Entry, found bool) {
 }
 
 // Has reports whether the plan keeps summaries for a query with exactly this text. It parses nothing.
-func (p *Plan) Has(text string) bool { return p.texts[text] }
-
-func (p *Plan) add(n need) {
-	p.definitions[n.Def.ID], p.shapes[n.shape] = n.Def, true
-	entries := p.byPart[n.key]
-	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.ID == n.ID }); i >= 0 {
-		entries[i].History, entries[i].Urgent = max(entries[i].History, n.History), entries[i].Urgent || n.Urgent
-		entries[i].Declared, entries[i].Learned = max(entries[i].Declared, n.Declared), entries[i].Learned && n.Learned
-	} else {
-		p.byPart[n.key] = append(entries, n.Entry)
-	}
-}
+func (p *Plan) Has(text string) bool { return p.texts.get(text) > 0 }
 
 func needsOf(q Query, producerLabel string, shared map[ID]*Definition) (needs []need) {
 	if len(q.Expr) > MaxLiteral {
@@ -225,7 +105,7 @@ func needsOf(q Query, producerLabel string, shared map[ID]*Definition) (needs []
 		return nil
 	}
 	for _, h := range split.Placeholders {
-		needs = append(needs, need{h.Entry(q, shared), h.Part.Key, h.Part.Shape})
+		needs = append(needs, need{h.Entry(q, shared), h.Part.Key})
 	}
 	return needs
 }
@@ -251,18 +131,18 @@ func (h *Placeholder) Entry(q Query, shared map[ID]*Definition) Entry {
 }
 
 // Lookup returns the grids that a part is planned on, finest first.
-func (p *Plan) Lookup(part *Part) []Entry { return p.byPart[part.Key] }
+func (p *Plan) Lookup(part *Part) []Entry { return p.parts.get(part.Key).entries }
 
 // Defines reports whether the plan has the part's definition, for any values of its labels.
-func (p *Plan) Defines(part *Part) bool { return p.shapes[part.Shape] }
+func (p *Plan) Defines(part *Part) bool { return p.shapes.get(part.Shape) > 0 }
 
 // Definitions counts the distinct definitions.
-func (p *Plan) Definitions() int { return len(p.definitions) }
+func (p *Plan) Definitions() int { return p.definitions.len }
 
 // QueriesSince returns, in no order, the plan's queries that an older one lacks, which may be nil.
 func (p *Plan) QueriesSince(older *Plan) (added []Query) {
-	for q, needs := range p.needs {
-		if needs != nil && (older == nil || older.needs[q] == nil) {
+	for q, planned := range p.queries.since(&cmp.Or(older, new(Plan)).queries) {
+		if planned.needs != nil {
 			added = append(added, q)
 		}
 	}
@@ -273,10 +153,20 @@ func (p *Plan) QueriesSince(older *Plan) (added []Query) {
 // out the learned ones that are slow to match: any reader can add those.
 func (p *Plan) Index() *Index { return p.index() }
 
+func (p *Plan) newIndex() *Index {
+	ix := NewIndex()
+	for _, e := range p.Entries {
+		if !e.Learned || wildcards(e.Def.Selectors) <= fewWildcards {
+			ix.Add(e.View)
+		}
+	}
+	return ix
+}
+
 // Covers reports whether the plan holds everything that q needs.
 func (p *Plan) Covers(q Query) bool {
 	for _, n := range needsOf(q, p.producerLabel, map[ID]*Definition{}) {
-		if !slices.ContainsFunc(p.byPart[n.key], func(e Entry) bool {
+		if !slices.ContainsFunc(p.parts.get(n.key).entries, func(e Entry) bool {
 			// Half of the slack is the plan's to give: a request's range is measured a little long.
 			return n.Def.Step%e.Def.Step == 0 && e.History >= n.History-n.Def.Step-slack.Milliseconds()/2
 		}) {
@@ -289,7 +179,7 @@ func (p *Plan) Covers(q Query) bool {
 // Views yields the views that one of the plan's own queries needs.
 func (p *Plan) Views(q Query) iter.Seq[ID] {
 	return func(yield func(ID) bool) {
-		for _, n := range p.needs[q] {
+		for _, n := range p.queries.get(q).needs {
 			if !yield(n.ID) {
 				return
 			}

@@ -2,6 +2,7 @@ package plan_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -137,5 +138,39 @@ func TestTheDifferencesOfTwoPlansLeadFromOneToTheOther(t *testing.T) {
 			t.Fatalf("plan %d has %d views of %d, and differs from itself in %d", version, len(held), len(p.Entries), len(changed)+len(gone))
 		}
 		older = p
+	}
+}
+
+func TestAChangedPlanIsLikeOneBuiltAfreshAndLeavesTheOlderAlone(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 0))
+	var all []plan.Query
+	for range 60 {
+		expr := fmt.Sprintf(`sum(x%d{depot="%d"}) / sum(x%d)`, rng.IntN(3), rng.IntN(3), rng.IntN(3))
+		all = append(all, plan.Query{Expr: expr, Step: time.Duration(1+rng.IntN(2)) * time.Minute, Range: time.Duration(rng.IntN(3)) * time.Hour, Urgent: rng.IntN(8) == 0})
+	}
+	describe := func(p *plan.Plan) (text string) {
+		for _, e := range p.Entries {
+			text += fmt.Sprintln(e.ID, e.History, e.Declared, e.Urgent, e.Learned)
+		}
+		for _, q := range all {
+			text += fmt.Sprintln(p.Has(q.Expr), slices.Collect(p.Views(q)))
+		}
+		return fmt.Sprintln(text, p.Definitions(), p.Covers(all[0]), len(p.QueriesSince(nil)))
+	}
+	p, held := plan.Build(0, nil, "instance", nil), map[plan.Query]plan.Query{}
+	for version := range uint64(100) {
+		key, was := all[rng.IntN(len(all))], describe(p)
+		next := p.Change(version, nil, []plan.Query{key})
+		delete(held, key)
+		if rng.IntN(3) > 0 {
+			q := key
+			q.Learned = rng.IntN(2) == 0
+			held[key] = q
+			next = p.Change(version, []plan.Query{q}, nil)
+		}
+		if describe(next) != describe(plan.Build(version, slices.Collect(maps.Values(held)), "instance", nil)) || describe(p) != was {
+			t.Fatalf("change %d, of %+v, gives another plan, or has changed the one before", version, key)
+		}
+		p = next
 	}
 }

@@ -44,7 +44,7 @@ var errOvertaken = errors.New("this server fell behind the control stream and ca
 // queries, once Plan is at least that new. After an error other than Invalid, the set may or may
 // not be put, but never over a later Put or Delete.
 func (c *Control) Put(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
-	if queries, err = validate(queries); err != nil {
+	if queries, err = validate(queries, c.Plan()); err != nil {
 		return 0, err
 	}
 	if err := c.checkRoom(set, queries); err != nil {
@@ -65,11 +65,15 @@ func (c *Control) Basis() uint64 {
 	return c.state.Position
 }
 
-// validate returns a copy of queries with the defaults filled in.
-func validate(queries []plan.Query) ([]plan.Query, error) {
+// validate returns a copy of queries with the defaults filled in. It does not parse again those that a plan has.
+func validate(queries []plan.Query, known *plan.Plan) ([]plan.Query, error) {
 	valid := make([]plan.Query, len(queries))
 	for i, q := range queries {
-		if _, err := engine.Parse(q.Expr); err != nil {
+		var err error
+		if !known.Has(q.Expr) {
+			_, err = engine.Parse(q.Expr)
+		}
+		if err != nil {
 			return nil, invalid("query %d (%.200s) is not valid PromQL: %w", i+1, q.Expr, err)
 		}
 		if q.Step < 0 || q.Range < 0 {

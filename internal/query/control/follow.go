@@ -9,7 +9,7 @@ import (
 	"vouch/internal/promql/plan"
 )
 
-// Each new plan costs every server and collector work in proportion to the whole of it, and in a large cluster some
+// Every collector fetches its part of each new plan, and in a large cluster some
 // query is learned every second. So those wait for restPerQuery for each in the plan, or an eighth
 // of that once manyLearned have gathered. What an operator changes counts as atOnce, and does not wait.
 const restPerQuery, manyLearned, atOnce = 500 * time.Microsecond, 64, 1 << 20
@@ -71,7 +71,7 @@ func (c *Control) publish(urgency int) {
 	defer c.publishing.Unlock()
 	c.waiting += urgency
 	previous, wasReady := c.Plan(), c.Ready()
-	position, version, queries, due := c.nextPlan(previous, wasReady)
+	position, version, change, due := c.nextPlan(previous, wasReady)
 	if !due {
 		return
 	}
@@ -80,19 +80,24 @@ func (c *Control) publish(urgency int) {
 	if wasReady && version == previous.Version {
 		return
 	}
-	p := plan.Build(version, queries, c.cfg.ProducerLabel, previous)
+	var p *plan.Plan
+	if change.whole {
+		p = plan.Build(version, change.has, c.cfg.ProducerLabel, previous)
+	} else {
+		p = previous.Change(version, change.has, change.lacks)
+	}
 	c.builtAt = c.cfg.Clock.Now()
 	c.plan.Store(p)
 	c.cfg.OnPlan(p)
-	c.cfg.Logger.Debug("new plan", "plan", version, "queries", len(queries))
+	c.cfg.Logger.Debug("new plan", "plan", version, "views", len(p.Entries))
 
 	if !wasReady {
 		close(c.ready)
 	}
 }
 
-// nextPlan returns the queries if they differ from those of the previous plan.
-func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, version uint64, queries []plan.Query, due bool) {
+// nextPlan returns what has changed since the previous plan.
+func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, version uint64, next change, due bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.state
@@ -106,7 +111,7 @@ func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, versio
 	// All servers go by the same periods, and so change their plans together.
 	resting := wasReady && changed && c.waiting < atOnce && rest >= upkeepEvery && c.cfg.Clock.Now().Truncate(rest.Round(time.Second)).Before(c.builtAt)
 	if s.Position < c.barrier.Load() || wasReady && s.Position == c.published.Load() || resting {
-		return 0, 0, nil, false
+		return 0, 0, change{}, false
 	}
 	known, dropped := make(map[keyID]bool, len(s.Learned)), map[keyID]string{}
 	for id, l := range s.Learned {
@@ -118,7 +123,7 @@ func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, versio
 	c.watcher.known.Store(&known)
 	c.dropped.Store(&dropped)
 	if changed {
-		queries = s.ranked()
+		next = s.changes()
 	}
-	return s.Position, s.Version, queries, true
+	return s.Position, s.Version, next, true
 }

@@ -106,7 +106,7 @@ func (s *state) store(id keyID, l learned) {
 	s.forget(id)
 	s.Learned[id], s.learnedBytes = l, s.learnedBytes+l.bytes()
 	if l.Status == Planned {
-		s.hold(+1, l.Query)
+		s.hold(owners{keys: 1}, l.Query)
 	}
 }
 
@@ -118,7 +118,7 @@ func (s *state) forget(id keyID) {
 	delete(s.Learned, id)
 	s.learnedBytes -= l.bytes()
 	if l.Status == Planned {
-		s.hold(-1, l.Query)
+		s.hold(owners{keys: -1}, l.Query)
 	}
 }
 
@@ -180,7 +180,7 @@ func (s *state) sweep() {
 		switch {
 		case s.Now-l.Used < l.lifetime():
 		case l.Status == Planned:
-			s.hold(-1, l.Query)
+			s.hold(owners{keys: -1}, l.Query)
 			l.Status, l.Keep = Idle, 0
 			s.Learned[id] = l
 		default:

@@ -2,7 +2,6 @@ package control
 
 import (
 	"maps"
-	"slices"
 
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
@@ -24,11 +23,14 @@ type state struct {
 	Policy        *team.Policy
 	PolicyWritten uint64 // the position of its last change
 
-	// The plan's content is the keys of wanted. The values count the sets and keys that want each.
-	owners       map[plan.Query]int
+	owners       map[plan.Query]owners // its keys are the plan's content
 	learnedBytes int
 	before       map[plan.Query]bool // for queries that the current record has touched: were they held?
+	touched      map[plan.Query]bool // since the last call of changes, or nil before the first
 }
+
+// owners counts the sets and the learned keys that want a query.
+type owners struct{ sets, keys int32 }
 
 type set struct {
 	Queries []plan.Query // never modified
@@ -36,7 +38,7 @@ type set struct {
 }
 
 func newState() *state {
-	return &state{Policy: new(team.Policy), Sets: map[string]set{}, Learned: map[keyID]learned{}, owners: map[plan.Query]int{}}
+	return &state{Policy: new(team.Policy), Sets: map[string]set{}, Learned: map[keyID]learned{}, owners: map[plan.Query]owners{}}
 }
 
 // restore rebuilds a state from its encoding.
@@ -46,13 +48,11 @@ func restore(snapshot []byte) (*state, error) {
 		return nil, err
 	}
 	for _, set := range s.Sets {
-		for _, q := range set.Queries {
-			s.owners[q]++
-		}
+		s.hold(owners{sets: 1}, set.Queries...)
 	}
 	for _, l := range s.Learned {
 		if l.Status == Planned {
-			s.owners[l.Query]++
+			s.hold(owners{keys: 1}, l.Query)
 		}
 		s.learnedBytes += l.bytes()
 	}
@@ -82,7 +82,7 @@ func (s *state) apply(position uint64, logTime int64, r record) (edited bool) {
 	s.sweep()
 
 	for q, held := range s.before {
-		if held != (s.owners[q] > 0) {
+		if held != (s.owners[q].rank() != unwanted) {
 			s.Version++
 			break
 		}
@@ -96,45 +96,76 @@ func (s *state) edit(e *edit) bool {
 	if exists && old.Written > e.Basis || !exists && s.Deleted > e.Basis {
 		return false
 	}
-	s.hold(-1, old.Queries...)
 	if e.Delete {
 		delete(s.Sets, e.Set)
 		s.Deleted = s.Position
 	} else {
 		s.Sets[e.Set] = set{Queries: e.Queries, Written: s.Position}
-		s.hold(+1, e.Queries...)
+		s.hold(owners{sets: 1}, e.Queries...)
 	}
+	s.hold(owners{sets: -1}, old.Queries...) // Last, so that those which stay are never without an owner.
 	return true
 }
 
-func (s *state) hold(delta int, queries ...plan.Query) {
+// hold gives some queries more owners, or fewer.
+func (s *state) hold(more owners, queries ...plan.Query) {
 	for _, q := range queries {
-		n := s.owners[q]
-		if _, touched := s.before[q]; !touched {
-			s.before[q] = n > 0
+		was, held := s.owners[q]
+		if _, touched := s.before[q]; !touched && s.before != nil {
+			s.before[q] = held
 		}
-		if n += delta; n > 0 {
-			s.owners[q] = n
-		} else {
+		now := owners{was.sets + more.sets, was.keys + more.keys}
+		if now == (owners{}) {
 			delete(s.owners, q)
+		} else {
+			s.owners[q] = now
+		}
+		if s.touched != nil && now.rank() != was.rank() {
+			s.touched[q] = true
 		}
 	}
 }
 
-// queries returns the plan's content, in the same order on every node.
-func (s *state) queries() []plan.Query {
-	return slices.SortedFunc(maps.Keys(s.owners), plan.Query.Compare)
+// A rank is what the plan makes of a query.
+type rank uint8
+
+const (
+	unwanted rank = iota
+	onlyLearned
+	declared
+)
+
+func (o owners) rank() rank {
+	switch {
+	case o.sets > 0:
+		return declared
+	case o.keys > 0:
+		return onlyLearned
+	}
+	return unwanted
 }
 
-// ranked is queries, with those that no set declares marked as learned. Declaring one of them does not
+// A change leads from one plan to the next.
+type change struct {
+	has, lacks []plan.Query
+	whole      bool // the plan has no other queries
+}
+
+// changes returns what has become of the plan's content since the last call. Declaring a learned query does not
 // make a new version, so it keeps the lower rank until the next.
-func (s *state) ranked() []plan.Query {
-	learned, queries := map[plan.Query]int{}, s.queries()
-	for _, l := range s.Learned {
-		learned[l.Query]++
+func (s *state) changes() change {
+	c, queries := change{whole: s.touched == nil}, maps.Keys(s.touched)
+	if c.whole {
+		queries = maps.Keys(s.owners)
 	}
-	for i, q := range queries {
-		queries[i].Learned = learned[q] >= s.owners[q]
+	for q := range queries {
+		if rank := s.owners[q].rank(); rank == unwanted {
+			c.lacks = append(c.lacks, q)
+		} else {
+			q.Learned = rank == onlyLearned
+			c.has = append(c.has, q)
+		}
 	}
-	return queries
+	s.touched = map[plan.Query]bool{}
+	return c
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -192,4 +193,9 @@ func FuzzVersionFollowsContent(f *testing.F) {
 			twin.expect(t, version, s.queries()...)
 		}
 	})
+}
+
+// queries returns the plan's content, in order.
+func (s *state) queries() []plan.Query {
+	return slices.SortedFunc(maps.Keys(s.owners), plan.Query.Compare)
 }
