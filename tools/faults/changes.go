@@ -36,8 +36,9 @@ func (s *stage) midMove() {
 }
 
 // join starts a new server, and has clients ask it as soon as it is a member.
-func (s *stage) join() *rig.Process {
+func (s *stage) join(flags ...string) *rig.Process {
 	p := s.AddJoiner()
+	p.AddFlags(flags...)
 	s.Start(p)
 	s.await(p.Name+" is a member", func() bool { return len(s.status(p).Placement.Servers) > 0 })
 	s.load.Enlist(p.URL)

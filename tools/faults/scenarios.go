@@ -19,6 +19,7 @@ type scenario struct {
 	cast            func([]workload.Producer) // changes the fleet beforehand
 	demands         record.Demands
 	servers, shards int      // 3 and 8, if 0
+	zones           int      // none, if 0
 	flags           []string // for the servers
 	older           bool     // all processes begin on the last release
 	short           bool
@@ -34,7 +35,7 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofUpgrades, ofCompounds, ofRecoveries, ofProducers, ofSummaries)
+var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofZones, ofUpgrades, ofCompounds, ofRecoveries, ofProducers, ofSummaries)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{

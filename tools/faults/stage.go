@@ -114,8 +114,12 @@ func (s *stage) perform(scenario scenario) error {
 		scenario.cast(s.fleet)
 	}
 	path := s.recordPath()
+	header := record.Header{Servers: s.servers, Zones: map[string]string{}, Shards: cmp.Or(scenario.shards, 8), Fleet: s.fleet, Demands: scenario.demands}
+	for i, url := range s.servers {
+		header.Zones[url] = scenario.zoneOf(i)
+	}
 	var err error
-	if s.record, err = record.Create(path, record.Header{Servers: s.servers, Shards: cmp.Or(scenario.shards, 8), Fleet: s.fleet, Demands: scenario.demands}); err != nil {
+	if s.record, err = record.Create(path, header); err != nil {
 		return err
 	}
 	s.Rig, s.load = rig.New(s.vouch, s.dir, s.isolated, s.record), load.New(s.servers, s.gateways, s.fleet, s.record)
@@ -141,6 +145,11 @@ func (s *stage) run(scenario scenario) error {
 
 	if s.port != 0 {
 		s.AddCluster(s.port, len(s.servers), cmp.Or(scenario.shards, 8), scenario.flags...)
+	}
+	for i, server := range s.Servers {
+		if zone := scenario.zoneOf(i); zone != "" {
+			server.AddFlags("--zone", zone)
+		}
 	}
 	for _, p := range s.fleet {
 		if !p.Pushes {

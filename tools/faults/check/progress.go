@@ -141,7 +141,7 @@ func (c *checker) untilServed(exchanges []record.Exchange) (spans []span) {
 	return spans
 }
 
-// everywhere requires that no two servers are silent at once for longer than an outage may last. Clients that
+// everywhere requires that no two servers are silent at once for longer than an outage may last, unless they share a zone. Clients that
 // try one server after another would hide it if one lost server took others with it.
 func (c *checker) everywhere() {
 	demands := c.Header.Demands
@@ -169,6 +169,9 @@ func (c *checker) everywhere() {
 	}
 	for server, spans := range overrun {
 		for other, others := range overrun {
+			if zone := c.Header.Zones[server]; zone != "" && zone == c.Header.Zones[other] {
+				continue
+			}
 			if i := slices.IndexFunc(spans, func(s span) bool { return server != other && within(others, s.from) }); i >= 0 {
 				c.broke(Everywhere, spans[i].from, "neither %s nor %s had answered for %v", server, other, demands.Outage)
 			}

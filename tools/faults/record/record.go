@@ -26,6 +26,7 @@ type Record struct {
 // A Header says who took part, and what is demanded besides right answers.
 type Header struct {
 	Servers []string
+	Zones   map[string]string `json:",omitempty"` // by server
 	Shards  int
 	Fleet   []workload.Producer
 	Demands Demands
@@ -36,7 +37,7 @@ type Demands struct {
 	Outage       time.Duration // the longest wait for an ack, or for a recurring query to be answered again
 	SummaryShare float64       // of recurring questions, refused ones included
 	WatermarkAge time.Duration // at p99
-	Everywhere   bool          // Outage holds for each server too, but for one at a time
+	Everywhere   bool          // Outage holds for each server too, but for one at a time, or one zone
 	Speed        time.Duration // of recurring questions under overload, at p99, beyond the bystander's
 	NobodyAbsent bool          // the producers stay healthy, whatever happens to the cluster
 }

@@ -136,3 +136,6 @@ func (r *Rig) command(input string, argv ...string) {
 		r.try(fmt.Errorf("%s: %w: %s", strings.Join(argv, " "), err, output))
 	}
 }
+
+// AddFlags gives the process further ones from its next start.
+func (p *Process) AddFlags(flags ...string) { p.args = append(p.args, flags...) }
