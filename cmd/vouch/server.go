@@ -145,6 +145,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
 	f.Var(&t.Memory, "memory", "the most memory for one server, such as 4GiB; its caches and budgets follow (default: nine tenths of its control group's, or of the machine's)")
 	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever. A cluster keeps a longer one that it has had, until every founder is given this flag")
+	durationVar(f, &t.ReplaceAfter, "replace-after", "how long a server may be away before others take its shards, if they have room; 0 for ever. A whole zone is always waited for")
 	f.Int64Var(&t.ScrubRate, "scrub-rate", t.ScrubRate, "the most bytes a second that a server reads to check its stored samples for damage")
 	// A limit keeps raw samples from filling the disk. No gain was measured. It is off because it deletes samples that are within
 	// --retention, which only an operator may ask for. Set it if the disk may not hold that much: journal/bugs/full-disks-not-freed.md.

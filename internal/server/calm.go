@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/sched/pause"
+	"vouch/internal/server/vitals"
 	"vouch/internal/storage/lease"
 	"vouch/internal/wire/codec"
 )
@@ -27,12 +28,18 @@ const (
 
 // A note is what a server says of itself in each heartbeat.
 type note struct {
-	calmAt int64   // the cluster's time in Unix milliseconds, or zero unless it is ready and its clock is right
+	calmAt int64 // the cluster's time in Unix milliseconds, or zero unless it is ready and its clock is right
+	signs  vitals.Signs
+	room   int     // for how many more shards
 	edited *uint64 // as Directory.RulesEdited
 }
 
 func (n note) encode() []byte {
 	data := binary.AppendVarint(nil, n.calmAt)
+	for _, took := range n.signs {
+		data = binary.AppendVarint(data, took.Microseconds())
+	}
+	data = binary.AppendUvarint(data, uint64(n.room))
 	if n.edited != nil {
 		data = binary.AppendUvarint(data, *n.edited)
 	}
@@ -42,6 +49,10 @@ func (n note) encode() []byte {
 func decodeNote(data []byte) (n note, _ error) {
 	d := codec.NewDecoder(data)
 	n.calmAt = d.Varint64()
+	for part := range n.signs {
+		n.signs[part] = time.Duration(d.Varint64()) * time.Microsecond
+	}
+	n.room = d.Uvarint()
 	if d.Len() > 0 {
 		n.edited = new(d.Uvarint64())
 	}
@@ -50,7 +61,8 @@ func decodeNote(data []byte) (n note, _ error) {
 
 // Note implements store.Notes.
 func (s *server) Note() []byte {
-	n := note{edited: s.Backend().Ruler.Edited()}
+	own := s.checkup.Load()
+	n := note{signs: own.signs, room: own.room, edited: s.Backend().Ruler.Edited()}
 	if s.calm.Load() {
 		n.calmAt = s.clock.Now().UnixMilli()
 	}
@@ -64,6 +76,7 @@ func (s *server) HearNote(name string, data []byte, asked time.Time) {
 	if p == nil || err != nil {
 		return
 	}
+	p.pulse.hear(n)
 	if n.edited != nil && !asked.IsZero() {
 		s.Backend().Ruler.Hear(name, *n.edited, asked)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,6 +55,8 @@ type Config struct {
 	// UnsafeNoSync is the control of power-loss tests. It loses data.
 	UnsafeNoSync bool
 	Tuning
+
+	cores int // at the start, since long queries add threads
 }
 
 // Tuning is what an operator gives all of a cluster's servers alike.
@@ -63,6 +66,7 @@ type Tuning struct {
 	Defaults       query.Options
 	QueryTimeout   time.Duration
 	SlowQuery      time.Duration
+	ReplaceAfter   time.Duration
 	Retention      time.Duration
 	RetentionBytes int64
 	ScrubRate      int64
@@ -79,6 +83,7 @@ func Defaults() Tuning {
 		Settings: apiv1.Settings{ProducerLabel: "instance", Shards: 8},
 		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: tables.DefaultBudget(),
 		QueryTimeout: 2 * time.Minute, SlowQuery: time.Second, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
+		ReplaceAfter: 30 * time.Minute,
 	}
 }
 
@@ -117,6 +122,7 @@ func (t Tuning) Check() error {
 		{t.Defaults.MaxError >= 0, "--max-error must be 0 or more"},
 		{share(t.Defaults.MinConfidence), "--min-confidence must be from 0 to 1"},
 		{share(t.Defaults.MinCoverage), "--min-coverage must be from 0 to 1"},
+		{t.ReplaceAfter >= 0, "--replace-after must be 0 or more"},
 		{t.QueryTimeout > 0, "--query-timeout must be more than 0"},
 		{t.Exact.Slots >= 0 && t.Exact.Samples >= 0 && t.Exact.Queue >= 0, "the --exact flags must be 0 or more"},
 		{min(int64(b.ProducerSeries), b.ProducerSamples, int64(b.CollectorSeries), b.ViewBytes) > 0, "the --plan flags must be more than 0"},
@@ -204,6 +210,7 @@ func (c Config) complete() (Config, error) {
 	if c.Listen == "" {
 		c.Listen = c.Members[self].Addr
 	}
+	c.cores = runtime.GOMAXPROCS(0)
 	c.Memory = cmp.Or(c.Memory, memory.Available())
 	if c.Alerting.ExternalURL == "" {
 		c.Alerting.ExternalURL = c.urlOf(c.Members[self])

@@ -61,7 +61,7 @@ func (s *server) lacksMajority(name string) bool {
 func (s *server) isolated() bool {
 	peers, unreachable := s.members.others(), 0
 	for _, p := range peers {
-		if p.seen.Load().state == apiv1.Unreachable {
+		if p.isUnreachable() {
 			unreachable++
 		}
 	}
@@ -106,6 +106,9 @@ func judgeOutage(log placement.Stream, stream consensus.Status, away func(server
 // shards go on. A server that sees no peer in the same plight may be the one that is cut off.
 func (s *server) ableForRules() bool {
 	state := s.state()
+	if state == apiv1.Ready && s.Backend().Log.Placement().IsSlow(s.cfg.Name) {
+		return !s.relieved()
+	}
 	return state == apiv1.Ready || state == apiv1.Backfilling && !s.relieved() ||
 		state == apiv1.NoMajority && len(s.peersIn(apiv1.Ready)) == 0 && len(s.peersIn(apiv1.NoMajority)) > 0
 }

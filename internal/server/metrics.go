@@ -28,7 +28,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	r := reading(out)
 	r.gauge("vouch_ready", "1 while this server answers queries itself.", bit(g.Ready()))
 	for _, p := range g.members.others() {
-		r.gauge("vouch_peer_reachable", "1 if this server's last probe of another was answered.", bit(p.seen.Load().state != apiv1.Unreachable), "peer", p.Name)
+		r.gauge("vouch_peer_reachable", "1 if this server's last probe of another was answered.", bit(!p.isUnreachable()), "peer", p.Name)
 	}
 	r.gauge("vouch_format", "The format that the cluster is in.", format.Current)
 	r.gauge("vouch_memory_limit_bytes", "This server's --memory.", float64(g.cfg.Memory))
@@ -38,7 +38,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	r.clock(g.clock)
 	if b := g.Backend(); b != nil {
 		r.shards(b)
-		r.zones(b)
+		r.members(b)
 		r.plan(b)
 		r.exact(b)
 	}
@@ -82,8 +82,11 @@ func (r reading) shards(b *api.Backend) {
 	}
 }
 
-func (r reading) zones(b *api.Backend) {
+func (r reading) members(b *api.Backend) {
 	in, health := b.Log.Placement(), b.Log.Health(b.Keepers)
+	for _, m := range in.Members {
+		r.gauge("vouch_server_slow", "1 while a server is much slower than the others, and has handed over what it leads.", bit(m.Slow != ""), "server", m.Name)
+	}
 	for _, zone := range in.Zones() {
 		r.gauge("vouch_zone_safe_to_lose", "1 if the cluster would go on without the zone.", bit(in.ZoneRisk(zone, health) == ""), "server_zone", zone)
 	}

@@ -103,7 +103,7 @@ func (s *server) isHome(expr string) bool {
 	var heaviest uint64
 	home, key := "", apiv1.Hash(expr)
 	for _, m := range s.members.all() {
-		if w := apiv1.Weight(key, apiv1.Hash(s.cfg.urlOf(s.cfg.memberOf(m)))); w >= heaviest && !m.Joining && !m.Leaving {
+		if w := apiv1.Weight(key, apiv1.Hash(s.cfg.urlOf(s.cfg.memberOf(m)))); w >= heaviest && !m.Joining && !m.Leaving && m.Slow == "" {
 			home, heaviest = m.Name, w
 		}
 	}
@@ -119,7 +119,7 @@ func (s *server) Status() apiv1.Status {
 		state, itsFormat := s.stateOf(m.Name)
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: state, Joining: m.Joining, Leaving: m.Leaving,
-			Zone: m.Zone, NewestFormat: itsFormat,
+			Zone: m.Zone, Slow: m.Slow, Dead: m.Dead, NewestFormat: itsFormat,
 		})
 	}
 	if slices.ContainsFunc(status.Servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }) {

@@ -32,6 +32,7 @@ type peer struct {
 	client *http.Client
 	seen   atomic.Pointer[probeResult]
 	pace   *probePace
+	pulse  pulse
 }
 
 // A probeResult's alive ends when the peer next fails to respond.
@@ -122,13 +123,14 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 			history = b.Log.History().String()
 		}
 		err := p.probe(ctx, s.cfg.Settings, history, s.clock)
+		p.pulse.timeProbe(time.Since(asked))
 		if edited := p.seen.Load().edited; edited != nil && b != nil {
 			b.Ruler.Hear(p.Name, *edited, asked)
 		}
 		if p.seen.Load().state != apiv1.Ready {
 			p.pace.alert()
 		}
-		if p.seen.Load().state != apiv1.Unreachable {
+		if !p.isUnreachable() {
 			if missed {
 				s.log.Info("a peer answers again", "peer", p.Name, "after", time.Since(answered))
 			}

@@ -64,6 +64,7 @@ type server struct {
 	served     atomic.Bool // it has caught up with the log at least once
 	backfilled atomic.Bool
 	calm       atomic.Bool // see note
+	checkup    atomic.Pointer[checkup]
 
 	recentOutages recentOutages
 }
@@ -101,6 +102,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	}
 	defer lock.Release()
 	s.cfg, s.members, s.clock, s.registry = cfg, newMembers(cfg), cfg.openClock(), prometheus.NewRegistry()
+	s.checkup.Store(new(checkup))
 	s.archives = &filestore.Store{Dir: filepath.Join(cfg.Dir, "archives"), Peers: s.members.otherURLs, Client: cfg.Port.Credentials.Client()}
 	s.memory.Size, s.memory.Requests, s.memory.Caches = cfg.Memory, s.requestBytes, s.cacheBytes
 	if s.restore, s.bases, err = cfg.openBackup(ctx); err != nil {
@@ -286,6 +288,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		})
 	}
 	running.Go(func() { b.Log.Balance(ctx, b.Keepers) })
+	running.Go(func() { s.watchHealth(ctx, b.Log) })
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx, cores) })
 	running.Go(func() { s.memory.Run(ctx, plan.BaseStep) })

@@ -35,7 +35,7 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofZones, ofUpgrades, ofCompounds, ofRecoveries, ofProducers, ofSummaries)
+var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofZones, ofHealing, ofUpgrades, ofCompounds, ofRecoveries, ofProducers, ofSummaries)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{

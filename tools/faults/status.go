@@ -9,13 +9,15 @@ import (
 // A status is what a server says of the cluster. Scripts use it to aim their faults, and checks never do.
 type status struct {
 	Format    int
+	Servers   []struct{ Name, Slow string }
 	Placement placement
 	Log       struct{ Streams []stream }
 }
 
 type stream struct {
-	Name  string
-	First uint64
+	Name   string
+	First  uint64
+	Leader string
 }
 
 type placement struct {

@@ -50,17 +50,18 @@ func zoneCutOff(s *stage) {
 	}
 }
 
+func (s *stage) loseForAWhile(servers ...*rig.Process) {
+	s.Kill(servers...)
+	s.wait(15)
+	s.reviveAll(servers...)
+}
+
 func zoneChanges(s *stage) {
 	zones := s.zones()
-	lose := func(zone []*rig.Process) {
-		s.Kill(zone...)
-		s.wait(15)
-		s.reviveAll(zone...)
-	}
 	s.join("--zone", "zone-2")
 	s.drain(zones[2][0], func() {
 		s.midMove()
-		lose(zones[0])
+		s.loseForAWhile(zones[0]...)
 	})
-	lose(zones[1])
+	s.loseForAWhile(zones[1]...)
 }

@@ -23,6 +23,11 @@ func servers(w io.Writer, s apiv1.Status) {
 		if server.Leaving {
 			state += ", leaving"
 		}
+		if server.Dead {
+			state += ", given up"
+		} else if server.Slow != "" {
+			state += ", slow " + server.Slow
+		}
 		if p := s.Placement; p != nil {
 			if i := slices.IndexFunc(p.Servers, func(o apiv1.ServerPlacement) bool { return o.Name == server.Name }); i >= 0 {
 				safe, shards = safety(p.Servers[i]), shardsAmong(p.Servers[i].Streams)
@@ -69,6 +74,8 @@ func moves(w io.Writer, p apiv1.Placement) {
 		t.row("%s\t%s\t%s\t%.0f%%\t%s", m.Stream, m.From, m.To, 100*m.Log, store)
 	}
 	switch {
+	case p.Cramped != "":
+		t.row("\nNot settled: %s.", p.Cramped)
 	case p.MovesDue > 0:
 		t.row("\nNot settled: %s, with %s to go.", p.Unsettled, Count(p.MovesDue, "move"))
 	case !p.Settled:

@@ -114,7 +114,8 @@ func (r *replica) balance() {
 	if theirs, _ := r.node.replicaOn(first, r.stream); !theirs.Whole || first == r.node.cfg.Name {
 		r.calm = 0
 	}
-	if r.calm >= calmReviews {
+	hurried := r.calm > 0 && r.node.Placement().IsSlow(r.node.cfg.Name) // Its ticks may be slow too.
+	if r.calm >= calmReviews || hurried {
 		r.calm = 0
 		r.handOver(func(id ID) bool { return belongsTo(id, first) })
 	}

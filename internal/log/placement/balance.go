@@ -10,8 +10,12 @@ const maxMoves = 3
 
 // Health is what is known of the members right now.
 type Health struct {
-	Up    []string            // The members that could take a replica.
-	Whole map[string][]string // By stream, the members whose replica lacks nothing.
+	Up      []string            // The members that could take a replica.
+	Whole   map[string][]string // By stream, the members whose replica lacks nothing.
+	Overdue []string            // Those that have been away for so long that they should be replaced. See Vigil.
+	// Room is how many more streams fit on each member, or nil for no limit. It holds back only the moves that replace
+	// a dead member or spread a stream: a drain is the operator's word, and evening out two members relieves the fuller.
+	Room map[string]int
 }
 
 func (h Health) isUp(name string) bool              { return slices.Contains(h.Up, name) }
@@ -29,6 +33,10 @@ func (l *Map) Advance(h Health, spare func(member string) bool) {
 			l.Remove(m.Name)
 		case m.Joining && h.isUp(m.Name):
 			l.Member(m.Name).Joining = false
+		case h.isUp(m.Name):
+			l.Member(m.Name).Dead = false
+		case slices.Contains(h.Overdue, m.Name):
+			l.Member(m.Name).Dead = true
 		}
 	}
 	for i, s := range l.Streams {
@@ -51,6 +59,7 @@ func (l *Map) Plan(h Health) {
 		}
 		l.start(slices.MinFunc(moves, byMerit).Move)
 	}
+	l.demoteSlow()
 	if !slices.ContainsFunc(l.Streams, Stream.Moving) {
 		l.evenLeaders()
 	}
@@ -109,6 +118,7 @@ type survey struct {
 	geography
 	health Health
 	load   map[string]int // The streams that each member holds, or will once their moves end.
+	coming map[string]int // Those of them that are on their way.
 	sets   map[ownerSet]int
 	busy   int // The moves under way, but for those that are stuck, which must not hold up the rest.
 	// While servers are restarted one by one with their zones, the first of a zone would be sent every stream.
@@ -116,7 +126,7 @@ type survey struct {
 }
 
 func (l Map) survey(h Health) survey {
-	v := survey{Map: l, geography: l.geography(), health: h, load: map[string]int{}, sets: map[ownerSet]int{}, allZoned: l.zoneless() == ""}
+	v := survey{Map: l, geography: l.geography(), health: h, load: map[string]int{}, coming: map[string]int{}, sets: map[ownerSet]int{}, allZoned: l.zoneless() == ""}
 	for _, s := range l.Streams {
 		if s.Light {
 			continue
@@ -127,6 +137,7 @@ func (l Map) survey(h Health) survey {
 		}
 		if s.Moving() && h.isUp(s.To) {
 			v.busy++
+			v.coming[s.To]++
 		}
 	}
 	return v
@@ -190,6 +201,9 @@ func (v survey) appendMoves(moves []candidate, s Stream, from Member, takers []M
 		if c.reason == noReason || slices.Contains(s.Owners, to.Name) {
 			continue
 		}
+		if needsRoom := c.reason > toBalance && !from.Leaving; needsRoom && !v.fits(s, to.Name) {
+			continue
+		}
 		after := replaced(s.Owners, c.Move)
 		if v.crowding(after) > least {
 			continue
@@ -201,6 +215,11 @@ func (v survey) appendMoves(moves []candidate, s Stream, from Member, takers []M
 		moves = append(moves, c)
 	}
 	return moves
+}
+
+// fits says whether a member has room for a stream. The one that it is leaving still has.
+func (v survey) fits(s Stream, name string) bool {
+	return v.health.Room == nil || s.Light || s.From == name || v.health.Room[name] > v.coming[name]
 }
 
 func replaced(owners []string, m Move) []string {

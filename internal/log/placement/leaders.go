@@ -40,7 +40,7 @@ func (l *Map) passLead(from string, takes func(name string) bool, tried map[stri
 			continue
 		}
 		for i, to := range s.Owners {
-			if tried[to] || l.Member(to).isEmptying() {
+			if tried[to] || l.Member(to).isEmptying() || l.IsSlow(to) {
 				continue
 			}
 			tried[to] = true

@@ -25,6 +25,8 @@ type Member struct {
 	Joining bool   `json:"joining,omitempty"` // It has no vote yet, and is given nothing.
 	Leaving bool   `json:"leaving,omitempty"` // Its replicas move off, and then it is removed.
 	Late    bool   `json:"late,omitempty"`    // It is no founder.
+	Slow    string `json:"slow,omitempty"`    // In what. It leads nothing meanwhile.
+	Dead    bool   `json:"dead,omitempty"`    // It has been away for so long that its replicas move off. It may come back.
 }
 
 // Stream is where one stream belongs.
@@ -39,10 +41,11 @@ type Stream struct {
 
 // Map is one version of the cluster. Those who share one must Clone it to change it.
 type Map struct {
-	Version uint64   `json:"version"` // 0 is the founders'.
-	Members []Member `json:"members"` // By name.
-	Streams []Stream `json:"streams"`
-	Removed []string `json:"removed,omitempty"` // Names that can never be used again.
+	Version   uint64   `json:"version"` // 0 is the founders'.
+	Members   []Member `json:"members"` // By name.
+	Streams   []Stream `json:"streams"`
+	Removed   []string `json:"removed,omitempty"`   // Names that can never be used again.
+	Handovers int      `json:"handovers,omitempty"` // How often a member has become slow, or well again.
 	// RemovedFounders are those of them who were there from the start. See Contacts.
 	RemovedFounders []Member `json:"removed_founders,omitempty"`
 }
@@ -75,9 +78,9 @@ func (l *Map) deal(members []Member) {
 
 func byName(a, b Member) int { return strings.Compare(a.Name, b.Name) }
 
-// Turnover grows whenever a member has joined or begins to leave, and not as replicas move.
+// Turnover grows whenever a member has joined, begins to leave, or becomes slow or well, and not as replicas move.
 func (l Map) Turnover() int {
-	n := 2 * len(l.Removed)
+	n := 2*len(l.Removed) + l.Handovers
 	for _, m := range l.Members {
 		if m.Leaving {
 			n += 2
@@ -215,7 +218,7 @@ func (l *Map) Remove(name string) {
 }
 
 // isEmptying says whether its replicas should all move off.
-func (m Member) isEmptying() bool { return m.Leaving }
+func (m Member) isEmptying() bool { return m.Leaving || m.Dead }
 
 func isLeaving(m Member) bool { return m.Leaving }
 

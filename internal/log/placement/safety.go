@@ -89,6 +89,20 @@ func (l Map) Unsettled(h Health) string {
 	return ""
 }
 
+// Cramped names a move that waits only for room, or is "" if there is none.
+func (l Map) Cramped(h Health) string {
+	if slices.ContainsFunc(l.Streams, Stream.Moving) || len(l.survey(h).candidates()) > 0 {
+		return ""
+	}
+	h.Room = nil
+	moves := l.survey(h).candidates()
+	if len(moves) == 0 {
+		return ""
+	}
+	m := slices.MinFunc(moves, byMerit)
+	return fmt.Sprintf("%s has no room in memory or on disk to take %s from %s; add a server", m.To, m.Stream, m.From)
+}
+
 // lack names an owner, other than the one excused, whose replica is not whole.
 func (s Stream) lack(h Health, excused string) string {
 	for _, name := range s.Owners {

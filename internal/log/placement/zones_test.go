@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // zonesOf gives the first members, by name, the zone z0, the next z1, and so on.
@@ -181,11 +182,12 @@ func TestZoneNames(t *testing.T) {
 	}
 }
 
-// A churn is a cluster in zones whose members join, die, return and are drained.
+// A churn is a cluster in zones whose members join, slow down, die, return and are drained.
 type churn struct {
 	Map
-	rng  *rand.Rand
-	down []string
+	rng   *rand.Rand
+	down  []string
+	vigil Vigil
 }
 
 func (c *churn) befall(step int) {
@@ -198,17 +200,24 @@ func (c *churn) befall(step int) {
 	case 2, 3:
 		_ = c.Leave(m.Name) // It may be too small.
 	case 4, 5:
-		c.down = append(c.down, m.Name)
+		c.down = slices.Compact(slices.Sorted(slices.Values(append(c.down, m.Name))))
 	case 6:
 		c.down = slices.DeleteFunc(c.Names(), func(other string) bool { return c.Member(other).Zone != m.Zone })
 	case 7, 8:
 		c.down = nil
+	case 9:
+		c.SetSlow(m.Name, []string{"", "disk"}[c.rng.IntN(2)], c.down)
 	}
 }
 
 // health has half of the moves still under way.
 func (c *churn) health() Health {
 	h := c.allWell().without(c.down...)
+	h.Overdue = c.vigil.Pass(time.Minute, 3*time.Minute, c.Map, c.down)
+	h.Room = map[string]int{}
+	for _, m := range c.Members {
+		h.Room[m.Name] = c.rng.IntN(4)
+	}
 	for _, s := range c.Streams {
 		if s.Moving() && c.rng.IntN(2) == 0 {
 			h.Whole[s.Name] = slices.DeleteFunc(h.Whole[s.Name], func(name string) bool { return name == s.To })
@@ -219,6 +228,9 @@ func (c *churn) health() Health {
 
 // wrongStep says what is wrong with one stream's change.
 func (l Map) wrongStep(was, is Stream, h Health) string {
+	if l.IsSlow(is.Owners[0]) && !(l.IsSlow(is.Owners[1]) && l.IsSlow(is.Owners[2])) {
+		return "a slow member leads it"
+	}
 	if setOf(was.Owners) == setOf(is.Owners) {
 		return ""
 	}
@@ -238,7 +250,7 @@ func FuzzStreamsStaySpreadThroughJoinsDeathsAndDrains(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		c := churn{rng: rand.New(rand.NewPCG(seed, 0))}
+		c := churn{rng: rand.New(rand.NewPCG(seed, 0)), vigil: Vigil{}}
 		sizes := make([]int, 3+c.rng.IntN(2))
 		for i := range sizes {
 			sizes[i] = 1 + c.rng.IntN(3)

@@ -45,6 +45,10 @@ func (l *Log) write() {
 func (l *Log) writeNext(sentinel bool) bool {
 	var w *consensus.Write
 	l.do(func() { w = l.node.NextWrite() })
+	if w != nil {
+		l.writeTimer.start()
+		defer l.writeTimer.stop()
+	}
 	for failing := false; w != nil; failing = true {
 		at, err := l.wal.Write(w)
 		if err == nil && sentinel { // Or a crash just now would leave files that look like a copy.

@@ -54,6 +54,8 @@ type Log struct {
 	rival     atomic.Value            // A string.
 	gossip    gossip
 
+	writeTimer stopwatch
+
 	mu        sync.Mutex // Guards the node and the rest of this group. Release it with unlock.
 	node      *consensus.Node
 	adoptions int // The node's, when Open returned.

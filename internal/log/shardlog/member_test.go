@@ -74,8 +74,9 @@ func serveOneHistory(cfg Config) error {
 // noStateMachines is for a log from which nothing is built.
 type noStateMachines struct{}
 
-func (noStateMachines) Ready(_, _ string) bool { return true }
-func (noStateMachines) Busy(string) bool       { return false }
+func (noStateMachines) Ready(_, _ string) bool  { return true }
+func (noStateMachines) Busy(string) bool        { return false }
+func (noStateMachines) Amend(*placement.Health) {}
 
 // Remote is a member's Log, as net/rpc wants it.
 type Remote struct{ log *Log }

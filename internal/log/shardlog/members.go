@@ -128,6 +128,8 @@ type StateMachines interface {
 	Ready(stream, member string) bool
 	// Busy says whether a member is running and still keeps any.
 	Busy(member string) bool
+	// Amend adds what else they know of the members to what the log knows.
+	Amend(*placement.Health)
 }
 
 // Balance moves replicas to new members and off leaving ones, and removes those that are empty, until ctx ends.
@@ -150,6 +152,11 @@ func (l *Log) Balance(ctx context.Context, stateMachines StateMachines) {
 			return nil
 		})
 		cancel()
+		for _, m := range next.Members {
+			if was := base.Member(m.Name); err == nil && m.Dead && was != nil && !was.Dead {
+				l.cfg.Logger.Warn("a server has been away for --replace-after, and others take its shards if they have room; bring it back, or run `vouch remove`", "server", m.Name)
+			}
+		}
 		for i, s := range next.Streams {
 			if err == nil && s.Moving() && s.To != base.Streams[i].To {
 				l.cfg.Logger.Info("moving a replica", "stream", s.Name, "from", s.From, "to", s.To)
@@ -216,5 +223,6 @@ func (l *Log) Health(stateMachines StateMachines) (h placement.Health) {
 			h.Whole[stream] = slices.DeleteFunc(members, func(member string) bool { return !stateMachines.Ready(stream, member) })
 		}
 	}
+	stateMachines.Amend(&h)
 	return h
 }

@@ -33,8 +33,8 @@ type JoinReply struct {
 
 func placementOf(b *Backend, status apiv1.Status) *apiv1.Placement {
 	servers := status.Servers
-	in, health := b.Log.Placement(), lessUnreachable(b.Log.Health(b.Keepers), servers)
-	p := &apiv1.Placement{Version: in.Version, Unsettled: in.Unsettled(health), Moves: []apiv1.Move{}, MovesDue: in.Due()}
+	in, health := b.Log.Placement(), b.Log.Health(b.Keepers)
+	p := &apiv1.Placement{Version: in.Version, Unsettled: in.Unsettled(health), Moves: []apiv1.Move{}, MovesDue: in.Due(), Cramped: in.Cramped(health)}
 	if i := slices.IndexFunc(servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }); i >= 0 {
 		p.Unsettled = servers[i].Name + " is " + string(servers[i].State)
 	}
@@ -65,19 +65,6 @@ func placementOf(b *Backend, status apiv1.Status) *apiv1.Placement {
 		}
 	}
 	return p
-}
-
-// lessUnreachable leaves out the servers that have just stopped. The log takes seconds to miss one, in
-// which it would seem safe to stop another.
-func lessUnreachable(h placement.Health, servers []apiv1.ServerStatus) placement.Health {
-	gone := func(name string) bool {
-		return slices.ContainsFunc(servers, func(s apiv1.ServerStatus) bool { return s.Name == name && s.State == apiv1.Unreachable })
-	}
-	h.Up = slices.DeleteFunc(h.Up, gone)
-	for stream, owners := range h.Whole {
-		h.Whole[stream] = slices.DeleteFunc(owners, gone)
-	}
-	return h
 }
 
 func (a *API) join(ctx context.Context, c *call, b *Backend) error {

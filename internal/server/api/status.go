@@ -65,7 +65,7 @@ func (a *API) describe(status apiv1.Status) apiv1.Directory {
 func (a *API) listServers(d *apiv1.Directory, status apiv1.Status) {
 	places := map[string]int{}
 	for _, s := range status.Servers {
-		if !s.Joining && !s.Leaving {
+		if !s.Joining && !s.Leaving && s.Slow == "" {
 			places[s.Name] = len(d.Servers)
 			d.Servers = append(d.Servers, s.URL)
 		}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/log/placement"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/rawstore"
@@ -276,7 +277,7 @@ func (s *Store) chooseRoutes() routes {
 		}
 		names = slices.DeleteFunc(names, func(name string) bool { return name == s.cfg.Name })
 		byHealth := func(a, b string) int {
-			return cmp.Or(trueFirst(replicas[a].whole(), replicas[b].whole()), trueFirst(replicas[a].Serving, replicas[b].Serving))
+			return cmp.Or(trueFirst(replicas[a].whole(), replicas[b].whole()), trueFirst(replicas[a].Serving, replicas[b].Serving), s.slowLast(a, b))
 		}
 		reads := slices.Sorted(slices.Values(names))
 		if len(reads) > 0 {
@@ -288,6 +289,12 @@ func (s *Store) chooseRoutes() routes {
 		r.reads, r.writes = append(r.reads, reads), append(r.writes, names)
 	}
 	return r
+}
+
+// slowLast orders stores by whether they have handed over what they lead.
+func (s *Store) slowLast(a, b string) int {
+	members := placement.Map{Members: s.cfg.Log.Members()}
+	return trueFirst(!members.IsSlow(a), !members.IsSlow(b))
 }
 
 func trueFirst(a, b bool) int {

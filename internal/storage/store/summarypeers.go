@@ -48,7 +48,7 @@ func (s *summarizer) order() []string {
 		dead = last.name
 	}
 	slices.SortStableFunc(names, func(a, b string) int {
-		return cmp.Or(trueFirst(a != dead, b != dead), trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled))
+		return cmp.Or(trueFirst(a != dead, b != dead), trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled), s.store.slowLast(a, b))
 	})
 	return names
 }

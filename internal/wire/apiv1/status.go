@@ -65,6 +65,9 @@ type ServerStatus struct {
 
 	Joining bool `json:"joining,omitempty"`
 	Leaving bool `json:"leaving,omitempty"`
+
+	Slow string `json:"slow,omitempty"` // disk, processor or link, while it has handed over what it leads
+	Dead bool   `json:"dead,omitempty"` // it has been away for so long that others take its shards
 }
 
 // A Directory tells collectors, and other servers, how the cluster is laid out.
@@ -74,7 +77,7 @@ type Directory struct {
 	Retention Duration `json:"retention,omitzero"`
 	// History is as in Status. An import must not carry on in another.
 	History  string   `json:"history,omitempty"`
-	Servers  []string `json:"servers"`          // but for those that are joining or leaving
+	Servers  []string `json:"servers"`          // but for those that are joining, leaving or slow
 	Owners   [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
 	Turnover int      `json:"turnover"`         // see batch.TurnoverHeader
 	State    State    `json:"state"`            // of the server that was asked, like the rest
@@ -102,6 +105,8 @@ type Placement struct {
 	Zones     []Zone            `json:"zones,omitempty"`
 	Moves     []Move            `json:"moves"`     // under way
 	MovesDue  int               `json:"moves_due"` // those included
+
+	Cramped string `json:"cramped,omitempty"` // a move that waits for room
 }
 
 // ServerPlacement is one server's part of a Placement.

@@ -54,7 +54,7 @@ func (p *Process) setBack(by time.Duration) error {
 // FailReads has strace give EIO for each read of the files that a server now has under some patterns, until mend. No byte changes.
 func (r *Rig) FailReads(p *Process, patterns ...string) (mend func()) {
 	r.record.Note("fail reads", p.Name, strings.Join(patterns, " "))
-	args := []string{"-f", "-qq", "-p", strconv.Itoa(p.cmd.Process.Pid), "-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"}
+	args := []string{"-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"}
 	for _, pattern := range patterns {
 		paths, _ := filepath.Glob(filepath.Join(p.dir, pattern))
 		if len(paths) == 0 { // With none at all, every socket would fail too.
@@ -65,8 +65,13 @@ func (r *Rig) FailReads(p *Process, patterns ...string) (mend func()) {
 			args = append(args, "-P", path)
 		}
 	}
+	return r.tamper(p, "reads", "INJECTED", args...)
+}
+
+// tamper has strace change some of a process's calls until mend. The trace must then have the proof that it has.
+func (r *Rig) tamper(p *Process, calls, proof string, args ...string) (mend func()) {
 	var trace strings.Builder
-	cmd := exec.Command("strace", args...)
+	cmd := exec.Command("strace", append([]string{"-f", "-qq", "-p", strconv.Itoa(p.cmd.Process.Pid)}, args...)...)
 	cmd.Stderr, cmd.SysProcAttr = &trace, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		r.try(err)
@@ -75,9 +80,9 @@ func (r *Rig) FailReads(p *Process, patterns ...string) (mend func()) {
 	return func() {
 		_ = cmd.Process.Signal(syscall.SIGTERM)
 		_ = cmd.Wait() // The trace says whether it has worked.
-		r.record.Note("mend reads", p.Name, "")
-		if !strings.Contains(trace.String(), "INJECTED") {
-			r.try(fmt.Errorf("no read of %s has failed: %.200s", p.Name, trace.String()))
+		r.record.Note("mend "+calls, p.Name, "")
+		if !strings.Contains(trace.String(), proof) {
+			r.try(fmt.Errorf("strace has changed no %s of %s: %.200s", calls, p.Name, trace.String()))
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package api
+package server
 
 import (
 	"fmt"
@@ -10,17 +10,23 @@ import (
 
 func TestAServerThatHasJustStoppedMakesItUnsafeToStopAnother(t *testing.T) {
 	for _, size := range []int{3, 5} { // Of five, the majority is safe, and only the shard is not.
-		in, servers := placement.Map{}, []apiv1.ServerStatus{}
+		var in placement.Map
 		for i := range size {
-			in.Members, servers = append(in.Members, placement.Member{Name: fmt.Sprint(i)}), append(servers, apiv1.ServerStatus{Name: fmt.Sprint(i), State: apiv1.Ready})
+			in.Members = append(in.Members, placement.Member{Name: fmt.Sprint(i)})
+		}
+		s := &server{members: newMembers(Config{Name: "2", Joined: &in})}
+		s.checkup.Store(new(checkup))
+		for _, p := range s.members.others() {
+			p.seen.Store(&probeResult{state: apiv1.Ready})
 		}
 		in.Streams = []placement.Stream{{Name: "shard-0", Owners: []string{"0", "1", "2"}}}
 		risk := func(name string) string {
 			asTheLogHasIt := placement.Health{Up: in.Names(), Whole: map[string][]string{"shard-0": {"0", "1", "2"}}}
-			return in.Risk(name, lessUnreachable(asTheLogHasIt, servers))
+			stateMachines{server: s}.Amend(&asTheLogHasIt)
+			return in.Risk(name, asTheLogHasIt)
 		}
 		before := risk("1")
-		servers[0].State = apiv1.Unreachable
+		s.members.peer("0").seen.Store(unreachable())
 		if before != "" || risk("1") == "" || risk("0") != "" {
 			t.Errorf("of %d servers, the risk of stopping 1 was %q and is %q, and that of stopping 0 is %q", size, before, risk("1"), risk("0"))
 		}
