@@ -31,16 +31,23 @@ func (c Config) openBackup(ctx context.Context) (*backup.Backup, map[string]uint
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot --restore: %w; a cluster that has been restored needs the flag no more", err)
 	}
-	whose, theirs := "the backup in "+c.Restore, apiv1.Settings{ProducerLabel: b.ProducerLabel, Shards: b.Shards}
+	whose, theirs := "the backup in "+c.Restore, apiv1.Settings{ProducerLabel: b.ProducerLabel, Shards: c.Shards}
 	if err := format.Check(b.Format, format.OldestBackup, whose); err != nil {
 		return nil, nil, err
+	}
+	if b.Shards < 1 || c.Shards%b.Shards != 0 {
+		return nil, nil, fmt.Errorf("%s has %d shards, and this server was given %d; start it with --shards %[2]d, or a multiple of that", whose, b.Shards, c.Shards)
 	}
 	if err := agree(c.Settings, theirs, whose); err != nil {
 		return nil, nil, err
 	}
 	bases := map[string]uint64{}
-	for _, stream := range c.streams() {
-		if bases[stream] = b.Piece(stream).Position; bases[stream] == 0 {
+	for i, stream := range c.streams() {
+		piece := b.Piece(stream)
+		if i < c.Shards {
+			piece = store.PieceFor(b, i)
+		}
+		if bases[stream] = piece.Position; bases[stream] == 0 {
 			return nil, nil, fmt.Errorf("the backup in %s lacks %s; use another", c.Restore, stream)
 		}
 	}

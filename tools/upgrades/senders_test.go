@@ -83,6 +83,14 @@ func TestKilledServersAndASpoolOpenWithEverySampleThoughOneIsKilledAgain(t *test
 	})
 }
 
+func TestAnOldBackupRestoresIntoMoreShards(t *testing.T) {
+	eachFixture(t, func(s *site, f facts) {
+		s.restore("--shards", "6")
+		s.vouch("status", "--wait", "1m")
+		s.awaitFixture(f, roundsInBackup, f.ScrapesInBackup)
+	})
+}
+
 func TestABackupOfEachKindOfSenderRestoresWithEverySample(t *testing.T) {
 	eachFixture(t, func(s *site, f facts) {
 		s.restore()

@@ -75,7 +75,7 @@ func (s *site) startServer(i int, flags ...string) {
 		members = append(members, fmt.Sprintf("server-%d=%s", j, testkit.Address(s.port+j)))
 	}
 	name := fmt.Sprint("server-", i)
-	s.servers[i] = s.start("server", name, append(flags, "--name", name, "--members", strings.Join(members, ","), "--shards", "2")...)
+	s.servers[i] = s.start("server", name, append([]string{"--name", name, "--members", strings.Join(members, ","), "--shards", "2"}, flags...)...)
 }
 
 func (s *site) startServers(flags ...string) {

@@ -124,17 +124,23 @@ func (r *replica) freshSnapshot(ctx context.Context) (*rawstore.Snapshot, error)
 }
 
 // restore installs the backup's snapshot, if this cluster has one and a log that starts at first follows on from it.
-func (r *replica) restore(first uint64) (restored bool, err error) {
+func (r *replica) restore(ctx context.Context, first uint64) (restored bool, err error) {
 	b := r.store.cfg.Restore
-	if b == nil || b.Piece(r.stream).Position+1 < first {
+	if b == nil || PieceFor(b, r.handle.index).Position+1 < first {
 		return false, nil
 	}
-	piece, began := b.Piece(r.stream), now()
+	piece, began := PieceFor(b, r.handle.index), now()
 	if err := CheckPosition(b, piece); err != nil {
 		return false, err
 	}
 	r.logger.Info("restoring from the backup", "bytes", piece.Bytes)
-	if err := b.Read(piece, func(snapshot io.Reader) error { return rawstore.Install(r.dir, snapshot) }); err != nil {
+	install := func(snapshot io.Reader) error { return rawstore.Install(r.dir, snapshot) }
+	if b.Shards < r.store.cfg.Shards {
+		r.store.dividing.Lock()
+		defer r.store.dividing.Unlock()
+		install = func(snapshot io.Reader) error { return r.installPart(ctx, snapshot) }
+	}
+	if err := b.Read(piece, install); err != nil {
 		return false, err
 	}
 	r.logger.Info("restored from the backup", "took", now()-began)

@@ -60,7 +60,7 @@ func (r *replica) fetchSnapshot(ctx context.Context) error {
 	// Never an older one than ours: we may have been counted as one of the two that allow a trim.
 	first = max(first, r.checkpointed()+2)
 
-	restored, err := r.restore(first)
+	restored, err := r.restore(ctx, first)
 	if restored {
 		return nil
 	}

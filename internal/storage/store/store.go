@@ -100,6 +100,8 @@ func Streams(shards int) []string {
 
 // A Store is this node's replica or mirror of every shard. It is an http.Handler for the paths under PathPrefix.
 type Store struct {
+	dividing sync.Mutex // lets the disk hold only one wider shard of a backup at a time
+
 	cfg     Config
 	history string
 	handles []*handle
