@@ -20,6 +20,8 @@ import (
 const (
 	// calmProbeEvery leaves the clock two more tries before a peer's reading is too old.
 	calmProbeEvery = time.Second
+	// Beyond manyPeers, calm probes are half as frequent. One that fails is still repeated in time, as it ends the calm.
+	manyPeers = 16
 	// alertFor is how long probes stay frequent after the last reason for that.
 	alertFor = 3 * time.Second
 	// calmSkew is how far apart clocks may be that need no watching.
@@ -111,10 +113,12 @@ func newProbePace() *probePace {
 }
 
 // await reports false if ctx has ended.
-func (p *probePace) await(ctx context.Context) bool {
+func (p *probePace) await(ctx context.Context, peers int) bool {
 	p.mu.Lock()
 	wait := probeEvery
-	if p.calm {
+	if p.calm && peers > manyPeers {
+		wait = pause.ToBeat(2 * calmProbeEvery)
+	} else if p.calm {
 		wait = pause.ToBeat(calmProbeEvery)
 	}
 	p.mu.Unlock()

@@ -17,7 +17,7 @@ func TestAPeerIsProbedSeldomOnlyWhileItsHeartbeatsReassure(t *testing.T) {
 		pace := newProbePace()
 		var probes atomic.Int64
 		go func() {
-			for pace.await(ctx) {
+			for pace.await(ctx, 2) {
 				probes.Add(1)
 			}
 		}()

@@ -127,9 +127,16 @@ func (m *members) answering(name string) context.Context {
 func (m *members) urls() map[string]string {
 	urls := map[string]string{}
 	for _, member := range m.all() {
-		urls[member.Name] = m.cfg.urlOf(m.cfg.memberOf(member))
+		urls[member.Name] = m.urlOf(member)
 	}
 	return urls
+}
+
+func (m *members) urlOf(member placement.Member) string {
+	if p := m.peer(member.Name); p != nil {
+		return p.url
+	}
+	return m.cfg.urlOf(m.cfg.memberOf(member))
 }
 
 // voters names the members that have finished joining.

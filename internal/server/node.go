@@ -103,7 +103,7 @@ func (s *server) isHome(expr string) bool {
 	var heaviest uint64
 	home, key := "", apiv1.Hash(expr)
 	for _, m := range s.members.all() {
-		if w := apiv1.Weight(key, apiv1.Hash(s.cfg.urlOf(s.cfg.memberOf(m)))); w >= heaviest && !m.Joining && !m.Leaving && m.Slow == "" {
+		if w := apiv1.Weight(key, apiv1.Hash(s.members.urlOf(m))); w >= heaviest && !m.Joining && !m.Leaving && m.Slow == "" {
 			home, heaviest = m.Name, w
 		}
 	}
@@ -115,10 +115,11 @@ func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
 	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Formats: apiv1.Formats{Format: format.Current, Newest: format.Current}, Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name}
+	status.Servers = make([]apiv1.ServerStatus, 0, len(members))
 	for _, m := range members {
 		state, itsFormat := s.stateOf(m.Name)
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
-			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: state, Joining: m.Joining, Leaving: m.Leaving,
+			Name: m.Name, URL: s.members.urlOf(m), State: state, Joining: m.Joining, Leaving: m.Leaving,
 			Zone: m.Zone, Slow: m.Slow, Dead: m.Dead, NewestFormat: itsFormat,
 		})
 	}

@@ -116,7 +116,7 @@ func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {
 func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
 	answered, missed := time.Now(), false
-	for warned := false; p.pace.await(ctx); {
+	for warned := false; p.pace.await(ctx, len(s.members.others())); {
 		var history string
 		b, asked := s.Backend(), time.Now()
 		if b != nil {

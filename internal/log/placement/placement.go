@@ -11,7 +11,7 @@ const (
 	// Replicas is how many members own a stream, if there are that many.
 	Replicas = 3
 	// MaxMembers bounds a cluster, in which every member talks to every other.
-	MaxMembers = 16
+	MaxMembers = 48
 )
 
 // ErrRefused marks a change that asking again will not bring about.
