@@ -37,14 +37,17 @@ func slow(s *stage) {
 			streams := s.status(witness).Log.Streams
 			return streams == nil || slices.ContainsFunc(streams, func(log stream) bool { return log.Leader == victim.Name })
 		}
+		calledSlow := func() bool {
+			servers := s.status(witness).Servers
+			return servers != nil && servers[i].Slow != ""
+		}
 		mend, began := harm(victim), time.Now()
-		s.await(victim.Name+" leads nothing", func() bool { return !leads() })
+		s.await(victim.Name+" is called slow, and leads nothing", func() bool { return calledSlow() && !leads() })
 		s.expect(time.Since(began) < toAdapt, "%s took %v to hand over", victim.Name, time.Since(began))
 		for range 40 {
 			s.wait(1)
-			s.expect(!leads(), "%s leads again while it is slow", victim.Name)
+			s.expect(calledSlow() && !leads(), "%s leads again while it is slow", victim.Name)
 		}
-		s.expect(s.status(witness).Servers[i].Slow != "", "the status does not call %s slow", victim.Name)
 		mend()
 		s.await(victim.Name+" leads again", leads)
 	}
