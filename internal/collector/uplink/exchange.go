@@ -80,6 +80,7 @@ func (r *route) exchangeEach(ctx context.Context, order []*server, req request, 
 		failed   []*server
 		again    <-chan time.Time
 		answers  = r.answers.Load()
+		own      = r.servers.own()
 	)
 	defer hedge.Stop()
 	defer probing.Stop()
@@ -134,7 +135,7 @@ func (r *route) exchangeEach(ctx context.Context, order []*server, req request, 
 				if paid && a.server == latest && time.Since(started) < silentAfter { // So load was not the cause.
 					r.hedges.refund()
 				}
-				r.answered(a.server)
+				r.answered(a.server, own)
 				return nil
 			}
 			failure = fmt.Errorf("server %s: %w", a.server.url, a.err)
@@ -157,10 +158,12 @@ func (r *route) exchangeEach(ctx context.Context, order []*server, req request, 
 	return failure
 }
 
-func (r *route) answered(s *server) {
+// answered prefers a server. But after an outage it is chance who answers first, and most would have to relay.
+// And if this process has got another own server since it asked, the one that answers may have handed over.
+func (r *route) answered(s, ownBefore *server) {
 	r.answers.Add(1)
-	if r.failing.Swap(false) {
-		s = r.servers.own() // After an outage it is chance who answers first, and most would have to relay.
+	if own := r.servers.own(); r.failing.Swap(false) || own != ownBefore {
+		s = own
 	}
 	r.servers.prefer(s)
 }

@@ -310,6 +310,20 @@ func TestANewServerIsKnownBeforeTheOldOnesHaveGone(t *testing.T) {
 	})
 }
 
+func TestALateReplyDoesNotBringTheUplinkBackToAServerThatHasHandedOver(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, slow string) {
+		n.set(condition{delay: 800 * time.Millisecond}, slow)
+		n.mu.Lock()
+		n.joined = []string{"http://d"}
+		n.owners = [][]int{{3}}
+		n.mu.Unlock()
+		load(t, u, 5000)
+		if hosts := n.take(); hosts[len(hosts)-1] != "d" {
+			t.Errorf("it still sends to %s", hosts[len(hosts)-1])
+		}
+	})
+}
+
 // A host's batch may come five seconds after its seal, and the host is absent after ten.
 func TestTwoFrozenServersMakeNobodyOverdue(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
