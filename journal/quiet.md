@@ -83,6 +83,15 @@ These latencies follow the machine's load, and do not show whether a dashboard h
 
 With the limit of 16 members lifted, the third row's build ran 48 idle servers and 48 shards on 5.6 cores, at a load of 140. Late heartbeats then doubled its probes.
 
+The limit is now 48. Beyond 16 peers, calm probes come every other second, and a probe's reply no longer formats every server's address. These ran in turn, with 48 shards:
+
+| 48 idle servers | cores | writes a second | the machine's load |
+| --- | --- | --- | --- |
+| before | 4.75; 5.13; 5.34 | 40,100; 46,300; 48,800 | 35; 46; 73 |
+| after | 4.70; 4.34; 4.26 | 43,700; 38,300; 37,500 | 42; 69; 72 |
+
+The second build also asked who leads the placement's log only on that log's owners, which was a sixtieth of the profile. That was wrong and has gone: after a recovery, the leader may be no owner.
+
 ## Who is alive
 
 We meant to work that out in one place, and did only part: heartbeats now decide when to probe. Three timeouts remain, because they answer different questions.

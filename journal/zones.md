@@ -52,3 +52,19 @@ An upgrade keeps the `hostPath` if the release has one.
 
 One ConfigMap held about 2,400 rules. Files now spill into 32 more by a hash of their names. Filling them in order would be tighter, but files would then move, and a kubelet may see one ConfigMap change before another.
 20,000 rules in 8.8 MB installed. They were copies of one file, and compressed to half of the 1 MiB that Helm can keep, so as many different ones would not fit in a release.
+
+## Losing a zone
+
+Six servers in three zones played 6% of the fleet with its rules, through a gateway, on a machine at a load of 40 to 60 (`tools/bench/days/zone.yaml`, one run). One zone was killed for 40 s, and later another frozen for as long.
+No dashboard failed or took a second, no page of 100 was lost or false, and no sample was lost. The worst 10 s came as the killed zone returned, with a p99 of 0.7 s.
+
+| fault scenario, one run each | longest wait for an answer | for an ack |
+| --- | --- | --- |
+| `zone-kill` | 0.6 s | 5.9 s |
+| `zone-cut-off` | 1.3 s | 6.0 s |
+| `zone-changes` | 1.4 s | 6.1 s |
+
+Nobody was named absent. The 6 s are the term of a lease, which late samples wait out: a lease ends early only if all other servers have lost touch with its holder, and two that are cut off together have not.
+
+The first runs of all these passed with a bug. The placement with zones and a founder's own first one both have version 0, so only the log took the new one. The stores kept two replicas in a zone, and their third carried them through.
+The first change of the placement then wiped the zones, and it took [an automatic replacement](slow-and-dead.md) to show that.

@@ -139,8 +139,7 @@ func (l *Log) Balance(ctx context.Context, stateMachines StateMachines) {
 	for !l.cfg.alone() && l.pause(ctx, pause.ToBeat(balanceEvery)) == nil {
 		l.correctAddresses(ctx)
 		l.correctZone(ctx)
-		mayLead := slices.Contains(l.Placement().Stream(consensus.PlacementStream).Group(), l.cfg.Name) // This is far cheaper.
-		if !mayLead || l.Stream(consensus.PlacementStream).Leader != l.cfg.Name {
+		if l.Stream(consensus.PlacementStream).Leader != l.cfg.Name {
 			continue
 		}
 		base := l.Placement()

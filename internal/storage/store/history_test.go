@@ -206,7 +206,7 @@ func TestABackupWhosePieceIsAtAnotherPositionIsRefused(t *testing.T) {
 	for _, claimed := range []uint64{position, position ^ 1<<20} {
 		b := backupOf(t, snapshot.Body.Bytes(), claimed)
 		r := newHandle(&Store{cfg: Config{Dir: t.TempDir(), Restore: b, Logger: n.cfg.Logger}}, 0, "shard-0").replica
-		restored, err := r.restore(1)
+		restored, err := r.restore(t.Context(), 1)
 		if checked := CheckPosition(b, b.Piece("shard-0")); restored != (claimed == position) || (err == nil) != restored || (checked == nil) != restored {
 			t.Errorf("a piece at %d that is said to be at %d: the check gives %v, and the restore %v", position, claimed, checked, err)
 		}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/log/placement"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/summary"
@@ -136,6 +137,8 @@ func (k stateMachines) Ready(stream, member string) bool {
 	index := slices.Index(Streams(k[0].cfg.Shards), stream)
 	return index < 0 || slices.Contains(k[0].store.Load().Replicas(index), member)
 }
+
+func (stateMachines) Amend(*placement.Health) {}
 
 func (k stateMachines) Busy(member string) bool {
 	return slices.ContainsFunc(k, func(n *node) bool { return n.cfg.Name == member && n.store.Load().Owned() > 0 })
