@@ -58,6 +58,8 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [log](log.md): the first log, on JetStream, and its guard
 - [membership](membership.md): three copies on any number of servers, and moving them
 - [zones](zones.md): replicas in three zones, and how a pod learns its own
+- [slow-and-dead](slow-and-dead.md): a slow server hands over, and a dead one is replaced
+- [more-shards](more-shards.md): restoring a backup into more shards
 - [upgrades](upgrades.md): one format for the cluster, so that two builds can run side by side
 - [format-6](format-6.md): one set of rules, entered by one restart
 - [retention-in-the-log](retention-in-the-log.md): making replicas and summaries agree on what has gone

@@ -22,6 +22,14 @@ groups:
   # These need a collector to scrape the servers' /metrics.
   - name: vouch-scraped
     rules:
+      - alert: VouchServerSlow
+        expr: max by (server) (vouch_server_slow) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.server }} is much slower than the others, which do its work. `vouch status` says in what."
+          runbook_url: "{{ $externalURL }}/runbook/VouchServerSlow"
+
       - alert: VouchMemoryHigh
         expr: vouch_memory_pressure > 0
         for: 15m
