@@ -3,7 +3,7 @@
 Summaries were [a cache](summaries-as-a-cache.md) that anybody could fill. So whatever made them late made all three replicas, and then every reader, compute them, which kept them late.
 Now one replica of a shard computes its summaries and streams them to the other two. It repairs late samples in rounds, for all views at once. A reader only waits, for at most 2 s.
 
-[The package's comment](../internal/storage/tables/doc.go) has the mechanism.
+[The package's comment](../internal/storage/slabs/doc.go) has the mechanism.
 
 ## The problem
 

@@ -6,7 +6,7 @@ In the judge's `incident.yaml`, the samples taken went from 49% to all, and the 
 
 *Since this was written, queries have stopped computing and repairing: see [one-writer.md](one-writer.md).*
 
-[The package's comment](../internal/storage/tables/doc.go) has the mechanism and a worked example, and [certifying.md](../docs/certifying.md) its place in the argument for an answer.
+[The package's comment](../internal/storage/slabs/doc.go) has the mechanism and a worked example, and [certifying.md](../docs/certifying.md) its place in the argument for an answer.
 [incident.md](incident.md) has the six further changes that it took before the design paid.
 
 ## What we weighed

@@ -13,7 +13,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/refusal"
 )
 
@@ -103,7 +103,7 @@ func TestPlanCheck(t *testing.T) {
 	lookback := func(r *query.Request) { r.Lookback = time.Minute }
 	question{r, `sum(x)`, epoch, []querytest.Option{lookback}}.failsOnly(t, "plan", refusal.Unplanned, "{} 3")
 
-	r.ShardOf("a").Tables().SetPlan(plan.Build(9, nil, querytest.Label, nil)) // One shard is ahead of the query node.
+	r.ShardOf("a").Summaries().SetPlan(plan.Build(9, nil, querytest.Label, nil)) // One shard is ahead of the query node.
 	question{r, `sum(x)`, epoch, nil}.failsOnly(t, "plan", refusal.Unplanned, "{} 3")
 }
 
@@ -154,6 +154,12 @@ func TestALargeBackfillIsNotWaitedForButALargeRepairIs(t *testing.T) {
 	ask(certificate.Auto, "", "", certificate.Summary)
 	ask(certificate.Summary, cut, "", certificate.Summary) // What the repair has replaced is kept for a while.
 	r.Advance(25 * time.Second)
+	r.Backfill()
+	ask(certificate.Summary, cut, "", certificate.Summary) // And for longer, while it is little.
+	small := slabs.DefaultBudget()
+	small.ShardBytes = 128 << 10
+	r.Shards[0].Summaries().SetBudget(small)
+	r.Advance(15 * time.Second)
 	r.Backfill()
 	ask(certificate.Summary, cut, "sequence", "")
 	ask(certificate.Auto, cut, "sequence", certificate.Exact)
@@ -238,20 +244,20 @@ func TestAccuracyCheck(t *testing.T) {
 }
 
 func TestWhatIsOverBudgetStaysExactAndExplainSaysWhy(t *testing.T) {
-	for why, change := range map[string]func(*tables.Budget){
-		"has 2 series for it":       func(b *tables.Budget) { b.ProducerSeries = 1 },
-		"samples at each step":      func(b *tables.Budget) { b.ProducerSamples = 30 },
-		"need more than the budget": func(b *tables.Budget) { b.ViewBytes = 1000 },
+	for why, change := range map[string]func(*slabs.Budget){
+		"has 2 series for it":       func(b *slabs.Budget) { b.ProducerSeries = 1 },
+		"samples at each step":      func(b *slabs.Budget) { b.ProducerSamples = 30 },
+		"need more than the budget": func(b *slabs.Budget) { b.ViewBytes = 1000 },
 	} {
 		t.Run(why, func(t *testing.T) {
 			const large = `count(max by (__name__, instance) ({__name__=~"x|y"}) or on () topk(9, {__name__=~"x|y"}))`
-			r, budget := twoHosts(t), tables.DefaultBudget()
+			r, budget := twoHosts(t), slabs.DefaultBudget()
 			if x, _ := r.Engine.Explain(t.Context(), plan.Query{Expr: large}); x.Source != "summary" || x.Producers != 2 || x.Bytes == 0 {
 				t.Errorf("within the default budget: %+v", x)
 			}
 			change(&budget)
 			for _, s := range r.Shards {
-				s.Tables().SetBudget(budget)
+				s.Summaries().SetBudget(budget)
 			}
 			queries := []plan.Query{{Expr: large, Range: 20 * time.Minute}, {Expr: `count(x)`}}
 			explain := func(when string) {

@@ -13,8 +13,8 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
-	"vouch/internal/storage/tables/block"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -40,14 +40,14 @@ type cutState struct {
 type scratch struct {
 	completeness roster.Completeness
 	matched      []bool // by shard: some producer there may have samples for the query
-	requests     []tables.ReadRequest
-	responses    []tables.ReadResponse // by placeholder
+	requests     []slabs.ReadRequest
+	responses    []slabs.ReadResponse // by placeholder
 	merger       block.Merger
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *scratch) responsesFor(placeholders int) []tables.ReadResponse {
+func (s *scratch) responsesFor(placeholders int) []slabs.ReadResponse {
 	s.responses = slices.Grow(s.responses[:0], placeholders)[:placeholders]
 	return s.responses
 }

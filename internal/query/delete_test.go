@@ -14,7 +14,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -91,7 +91,7 @@ func TestADeletionOfForgottenSeriesReachesSummariesAndEndsEarlierCuts(t *testing
 		t.Fatalf("got %s, %v", before.Data, err)
 	}
 	r.Delete(`x`, batch.Span{From: batch.Never, To: batch.Forever})
-	for host := range 6 { // The tables look up the producers' series again.
+	for host := range 6 { // The summaries look up the producers' series again.
 		r.Push(querytest.Series(t, r.Now(), time.Second, fmt.Sprintf(`y{instance="%d"} 1`, host))...)
 	}
 	for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
@@ -180,12 +180,12 @@ func TestSummariesThatAQueryIsComputingDuringADeletionAreNotGiven(t *testing.T) 
 			r.Push(querytest.Series(t, epoch, 0, fmt.Sprintf("x{instance='%d'} 1\ny{instance='%[1]d'} 1", host))...)
 		}
 		r.SetPlan()
-		summaries, cut := r.Shards[0].Tables(), r.Shards[0].Position()
+		summaries, cut := r.Shards[0].Summaries(), r.Shards[0].Position()
 		entry := plan.Build(1, []plan.Query{q}, querytest.Label, nil).Entries[0]
 		summaries.Propose(entry)
 		ctx := &interrupted{Context: t.Context(), by: func() { r.Delete(selector, batch.Span{From: batch.Never, To: batch.Forever}) }}
-		ask := tables.ReadRequest{View: entry.ID, Grid: engine.Grid{Start: epoch, End: epoch, Step: step}, MayDefer: batch.Forever}
-		var x tables.ReadResponse
+		ask := slabs.ReadRequest{View: entry.ID, Grid: engine.Grid{Start: epoch, End: epoch, Step: step}, MayDefer: batch.Forever}
+		var x slabs.ReadResponse
 		x.Reset()
 		err := errors.Join(summaries.Supply(ctx, &ask, cut), summaries.Read(&ask, cut, &x))
 		if err != nil || ctx.calls < 3 || x.Whole() != whole {
@@ -201,7 +201,7 @@ func TestSummariesThatADeletionOvertakesAreNotGiven(t *testing.T) {
 			r.Push(querytest.Series(t, epoch, 0, fmt.Sprintf("x{instance='%d'} 1\ny{instance='%[1]d'} 1", host))...)
 		}
 		r.SetPlan(q)
-		summaries, before := r.Shards[0].Tables(), r.Shards[0].Position()
+		summaries, before := r.Shards[0].Summaries(), r.Shards[0].Position()
 		job := summaries.History().Start()
 		job.Step()
 		r.Delete(selector, batch.Span{From: batch.Never, To: batch.Forever})
@@ -209,9 +209,9 @@ func TestSummariesThatADeletionOvertakesAreNotGiven(t *testing.T) {
 		for job.Step() {
 			steps++
 		}
-		ask := tables.ReadRequest{View: plan.Build(1, []plan.Query{q}, querytest.Label, nil).Entries[0].ID,
+		ask := slabs.ReadRequest{View: plan.Build(1, []plan.Query{q}, querytest.Label, nil).Entries[0].ID,
 			Grid: engine.Grid{Start: epoch, End: epoch, Step: step}, MayDefer: batch.Forever}
-		var x tables.ReadResponse
+		var x slabs.ReadResponse
 		x.Reset()
 		if err := summaries.Read(&ask, before, &x); err != nil || steps < 3 || x.Whole() != whole {
 			t.Errorf("after deleting %s at turn 2 of %d: %+v, %v", selector, steps, x, err)

@@ -14,7 +14,7 @@
 //
 //	prepare    parse the text and split it into parts, or find that done by an earlier request
 //	confirm    wait until this server may answer for every shard (package lease)
-//	served     if its producers have sent late samples, wait until the summaries have been repaired (package tables)
+//	served     if its producers have sent late samples, wait until the summaries have been repaired (package slabs)
 //	cut        note each shard's log position; all that follows is as of those, whatever arrives meanwhile
 //	roster     all hosts but h7 are complete up to 12:00:17, and h7 has been declared absent.
 //	           So the watermark is 12:00:17, the last step is 12:00:15, and h7 will be named

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 func TestRulesGoLastWhenSummariesFillTheShard(t *testing.T) {
@@ -21,9 +21,9 @@ func TestRulesGoLastWhenSummariesFillTheShard(t *testing.T) {
 
 // fillShard grows five queries that are alike, but for one being a rule's, until only one is kept.
 func fillShard(t *testing.T, rule int) {
-	rig, budget := querytest.New(t, 1, epoch), tables.DefaultBudget()
+	rig, budget := querytest.New(t, 1, epoch), slabs.DefaultBudget()
 	budget.ShardBytes = 256 << 10
-	rig.Shards[0].Tables().SetBudget(budget)
+	rig.Shards[0].Summaries().SetBudget(budget)
 	queries := make([]plan.Query, 5)
 	for i := range queries {
 		queries[i] = plan.Query{Expr: fmt.Sprintf("sum by (n) (last_over_time(x[%dm]))", i+1), Range: time.Hour, Urgent: i == rule}
@@ -66,12 +66,12 @@ func TestANewRuleTakesTheRoomOfADashboard(t *testing.T) {
 	for n := range 100 {
 		fmt.Fprintf(&series, "x{instance=\"a\", n=\"%d\"} %d.1+1x240\n", n, n)
 	}
-	rig, budget := querytest.New(t, 1, end), tables.DefaultBudget()
+	rig, budget := querytest.New(t, 1, end), slabs.DefaultBudget()
 	rig.Push(querytest.Series(t, epoch, 15*time.Second, series.String())...)
 	rig.Declare(dashboard)
 	rig.Advance(time.Second)
 	budget.ShardBytes = rig.Shards[0].Status().Bytes // Either fits, and the dashboard has stopped growing.
-	rig.Shards[0].Tables().SetBudget(budget)
+	rig.Shards[0].Summaries().SetBudget(budget)
 	rig.Declare(dashboard, rule)
 	for _, q := range []plan.Query{dashboard, rule} {
 		if _, err := rig.Ask(q.Expr, querytest.At(end), querytest.From(certificate.Summary)); (err == nil) != q.Urgent {
@@ -88,12 +88,12 @@ func TestNobodyClosesASmallDashboardByFillingTheShard(t *testing.T) {
 	for n := range 100 {
 		fmt.Fprintf(&series, "x{instance=\"a\", n=\"%d\"} %d.1+1x240\n", n, n)
 	}
-	rig, budget := querytest.New(t, 1, end), tables.DefaultBudget()
+	rig, budget := querytest.New(t, 1, end), slabs.DefaultBudget()
 	rig.Push(querytest.Series(t, epoch, 15*time.Second, series.String())...)
 	rig.Declare(large)
 	rig.Advance(time.Second)
 	budget.ShardBytes = rig.Shards[0].Status().Bytes / 8 * 7
-	rig.Shards[0].Tables().SetBudget(budget)
+	rig.Shards[0].Summaries().SetBudget(budget)
 	rig.Declare(large, small)
 	if _, err := rig.Ask(small.Expr, querytest.At(end), querytest.From(certificate.Summary)); err != nil {
 		t.Error(err)

@@ -20,7 +20,7 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -129,9 +129,9 @@ func (e *Engine) closedElsewhere(ctx context.Context, shards []shard.Reader, vie
 	if distant == nil || !slices.ContainsFunc(e.cfg.Plan().Entries, func(entry plan.Entry) bool { return entry.ID == view }) {
 		return "", nil
 	}
-	responses := make([]tables.ReadResponse, 1)
+	responses := make([]slabs.ReadResponse, 1)
 	responses[0].Reset()
-	err := e.cfg.Distant(ctx, distant, []tables.ReadRequest{{View: view, Grid: engine.Grid{Start: 1}}}, responses)
+	err := e.cfg.Distant(ctx, distant, []slabs.ReadRequest{{View: view, Grid: engine.Grid{Start: 1}}}, responses)
 	return responses[0].OverBudget, err
 }
 

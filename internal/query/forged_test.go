@@ -47,7 +47,7 @@ func expectForgeryRefused(t *testing.T, expr string) {
 		sealed = r.Now()
 	}
 	r.Advance(time.Second)
-	if r.Shards[0].Tables().Counts().Rejected == 0 {
+	if r.Shards[0].Summaries().Counts().Rejected == 0 {
 		t.Errorf("%s: no partial was refused", expr)
 	}
 	expectSourcesAgree(t, r, expr, sealed)
@@ -93,7 +93,7 @@ func TestPartialsAreReadOnlyByTheViewListThatTheyName(t *testing.T) {
 		sealed = r.Now()
 		expectSourcesAgree(t, r, `sum(x)`, partial.Floor(sealed, 15_000))
 		expectSourcesAgree(t, r, `sum(2 * x)`, partial.Floor(sealed, 15_000))
-		return r.Shards[0].Tables().Counts().Accepted
+		return r.Shards[0].Summaries().Counts().Accepted
 	}
 	send(0, true)
 	if got, want := []uint64{send(0, true), send(0, false), send(1, false), send(1, true)}, []uint64{1, 2, 2, 3}; !slices.Equal(got, want) {
@@ -180,25 +180,25 @@ func TestAHostThatBeginsToLieLaterIsCaughtAndItsPastStepsAreCorrected(t *testing
 	for range 100 {
 		step("1.0000000000000002") // Another processor may round so.
 	}
-	if disputes := shard.Tables().Disputes(); len(disputes) > 0 {
+	if disputes := shard.Summaries().Disputes(); len(disputes) > 0 {
 		t.Fatalf("an honest host is disputed: %v", disputes)
 	}
-	for len(shard.Tables().Disputes()) == 0 && seq < 1100 {
+	for len(shard.Summaries().Disputes()) == 0 && seq < 1100 {
 		step("666")
 	}
 	graph(certificate.Summary) // The results cache has the lies too.
-	for _, d := range shard.Tables().Disputes() {
+	for _, d := range shard.Summaries().Disputes() {
 		shard.Begin(shard.Position()+1, r.Now())
 		shard.Distrust(d.Producer)
 		if err := shard.Publish(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	accepted := shard.Tables().Counts().Accepted
+	accepted := shard.Summaries().Counts().Accepted
 	for range 100 {
 		step("666")
 	}
-	if got, want := graph(certificate.Summary), graph(certificate.Exact); got != want || shard.Tables().Counts().Accepted != accepted {
-		t.Errorf("summaries say %s, with the counts %+v", got, shard.Tables().Counts())
+	if got, want := graph(certificate.Summary), graph(certificate.Exact); got != want || shard.Summaries().Counts().Accepted != accepted {
+		t.Errorf("summaries say %s, with the counts %+v", got, shard.Summaries().Counts())
 	}
 }

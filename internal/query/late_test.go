@@ -71,7 +71,7 @@ func TestLateSamplesUnderACollectorsPartialsAreTakenIn(t *testing.T) {
 		r.Collect(append(sample("watched", r.Now()-2000, "7"), sample("other", r.Now()-2000, "7")...)...)
 		r.Backfill()
 	}
-	if r.Shards[0].Tables().Counts().Accepted == 0 {
+	if r.Shards[0].Summaries().Counts().Accepted == 0 {
 		t.Fatal("no partial came from the collector, so all of them can be taken back")
 	}
 	at := r.Now() - step

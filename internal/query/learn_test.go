@@ -26,7 +26,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 // A memoryLog holds the control stream, since the real log's sockets would stop simulated time.
@@ -89,7 +89,7 @@ func (l *learner) wait() {
 	l.Push(querytest.Between(l.series, before, l.Now())...)
 	if p := l.control.Plan(); p != l.applied {
 		for _, s := range l.Shards {
-			s.Tables().SetPlan(p)
+			s.Summaries().SetPlan(p)
 		}
 		l.applied = p
 	}
@@ -271,7 +271,7 @@ func TestALearnedQueryThatFailsIsDroppedAndLeavesCollectors(t *testing.T) {
 			t.Error(err)
 		}
 		for _, s := range l.Shards {
-			if _, sent := s.Tables().ViewsFor([]labels.Labels{l.series[0].Metric}); len(sent) > 0 {
+			if _, sent := s.Summaries().ViewsFor([]labels.Labels{l.series[0].Metric}); len(sent) > 0 {
 				t.Error("collectors are still told to evaluate it")
 			}
 		}
@@ -281,10 +281,10 @@ func TestALearnedQueryThatFailsIsDroppedAndLeavesCollectors(t *testing.T) {
 func TestALearnedQueryIsDroppedByItsCostOrByAnOperator(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		l, budget := newLearner(t), tables.DefaultBudget()
+		l, budget := newLearner(t), slabs.DefaultBudget()
 		budget.ProducerSamples = 1000
 		for _, s := range l.Shards {
-			s.Tables().SetBudget(budget)
+			s.Summaries().SetBudget(budget)
 		}
 		const cheap, costly = "sum(requests_total)", "sum(deriv(requests_total[30d]))"
 		ask := func(expr string) string {

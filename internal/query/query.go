@@ -24,7 +24,7 @@ import (
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -37,7 +37,7 @@ type Config struct {
 	// ShardsFor, if not nil, is Shards for a read that can do with less. If it gives a needed shard unconfirmed, doubt says why.
 	ShardsFor func(context.Context, shard.Need) (_ []shard.Reader, doubt string, _ error)
 	// Distant adds to each ask's read response the shards that Shards gave mirrors of.
-	Distant func(context.Context, []shard.Place, []tables.ReadRequest, []tables.ReadResponse) error
+	Distant func(context.Context, []shard.Place, []slabs.ReadRequest, []slabs.ReadResponse) error
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.

@@ -17,7 +17,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -123,12 +123,12 @@ func compareBeyondTheRetention(t *testing.T) {
 	r.Declare(plan.Query{Expr: expr, Step: time.Minute, Range: 4 * time.Hour})
 	r.Retain(time.Hour)
 	var saved bytes.Buffer
-	if err := r.Shards[0].Tables().Save(&saved, ""); err != nil {
+	if err := r.Shards[0].Summaries().Save(&saved, "", func() int64 { return 0 }); err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(time.Minute) // The samples go some time after the horizon has passed them.
 	r.Checkpoint()
-	r.RestartWith(func(t *tables.Tables) { _ = t.Load(saved.Bytes(), "") })
+	r.RestartWith(func(t *slabs.Summaries) { _, _ = t.Load(saved.Bytes(), "") })
 	ask := func(source certificate.Source) string {
 		a, err := r.Ask(expr, querytest.At(epoch), querytest.From(source))
 		if err != nil || !a.BeyondRetention {

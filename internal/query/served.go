@@ -11,7 +11,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -173,13 +173,13 @@ func (a *attempt) mayDefer(grain int64) int64 {
 }
 
 // worthWaiting reports whether the attempt should end, rather than fail its checks and go on to raw samples.
-func (a *attempt) worthWaiting(delay tables.Delay) bool {
+func (a *attempt) worthWaiting(delay slabs.Delay) bool {
 	switch delay {
-	case tables.Coming:
+	case slabs.Coming:
 		return a.wait.left > 0
-	case tables.Late:
+	case slabs.Late:
 		return a.wait.left > 0 || !a.wait.fixed
-	case tables.Superseded:
+	case slabs.Superseded:
 		return !a.wait.fixed
 	}
 	return false

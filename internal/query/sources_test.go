@@ -18,7 +18,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 // fromBothSources declares an expression on two shards that have some series at the epoch, and visits each source's answer.
@@ -216,9 +216,9 @@ func TestExplainKnowsOfAViewThatAnotherServerHasGivenUp(t *testing.T) {
 	for r.ShardOf(host) == r.Shards[0] { // That is the one which the rig does not mirror.
 		host += "a"
 	}
-	budget := tables.DefaultBudget()
+	budget := slabs.DefaultBudget()
 	budget.ViewBytes = 6000
-	r.ShardOf(host).Tables().SetBudget(budget)
+	r.ShardOf(host).Summaries().SetBudget(budget)
 	for i := range 20 {
 		r.Push(querytest.Series(t, epoch-240*step, millis(step), fmt.Sprintf(`x{instance=%q,i="%d"} %d+100x240`, host, i, i))...)
 	}

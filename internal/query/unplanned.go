@@ -9,7 +9,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -48,7 +48,7 @@ func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) 
 	}
 	for i, s := range a.shards {
 		for _, e := range p.Entries {
-			if a.scratch.matched[i] && !s.(*shard.Shard).Tables().Propose(e) {
+			if a.scratch.matched[i] && !s.(*shard.Shard).Summaries().Propose(e) {
 				return false, nil
 			}
 		}
@@ -127,14 +127,14 @@ func (a *attempt) supply(ctx context.Context, work int64) error {
 		}
 	}
 	type piece struct {
-		tables   *tables.Tables
-		request  *tables.ReadRequest
+		tables   *slabs.Summaries
+		request  *slabs.ReadRequest
 		position uint64
 	}
 	var own, delegated []piece
 	for i, reader := range a.shards {
 		for j := 0; a.scratch.matched[i] && j < len(a.scratch.requests); j++ {
-			p := piece{reader.(*shard.Shard).Tables(), &a.scratch.requests[j], a.cut.positions[i]}
+			p := piece{reader.(*shard.Shard).Summaries(), &a.scratch.requests[j], a.cut.positions[i]}
 			if a.looksAtWeeks() && p.tables.Copying() {
 				delegated = append(delegated, p)
 			} else {

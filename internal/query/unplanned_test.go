@@ -24,7 +24,7 @@ func TestTheScanThatAnswersANewQueryIsItsBackfill(t *testing.T) {
 	}
 	r.Push(querytest.Series(t, epoch, millis(step), text.String())...)
 	r.Advance(time.Second)
-	g, tables := engine.Grid{Start: epoch + 10*step, End: epoch + (steps-1)*step, Step: step}, r.Shards[0].Tables()
+	g, summaries := engine.Grid{Start: epoch + 10*step, End: epoch + (steps-1)*step, Step: step}, r.Shards[0].Summaries()
 	ask := func(options ...querytest.Option) *query.Answer {
 		t.Helper()
 		a, err := r.Ask(expr, g, options...)
@@ -38,7 +38,7 @@ func TestTheScanThatAnswersANewQueryIsItsBackfill(t *testing.T) {
 		got, want := ask(), ask(querytest.From(certificate.Exact))
 		if got.Certificate.Source != certificate.Summary || !maps.Equal(querytest.Flatten(got.Value), querytest.Flatten(want.Value)) {
 			t.Fatalf("%s, the answer is from %s, or differs from the exact one", when, got.Certificate.Source)
-		} else if n := tables.Counts().Evaluated; n != evaluated {
+		} else if n := summaries.Counts().Evaluated; n != evaluated {
 			t.Fatalf("%s, producers have been evaluated %d times, want %d", when, n, evaluated)
 		}
 	}

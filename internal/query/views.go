@@ -10,7 +10,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )
 
@@ -28,7 +28,7 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 		if err := a.charge(meter.Cost{Bytes: cells * cellBytes, Work: cells}); err != nil {
 			return nil, 0, err
 		}
-		s.requests = append(s.requests, tables.ReadRequest{View: candidates[i][0].ID, Grid: g, MayDefer: mayDefer})
+		s.requests = append(s.requests, slabs.ReadRequest{View: candidates[i][0].ID, Grid: g, MayDefer: mayDefer})
 	}
 	if err := a.askUntilFound(ctx, candidates); err != nil {
 		return nil, 0, err
@@ -61,7 +61,7 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 }
 
 func (a *attempt) checkDelay() error {
-	delay, first := tables.Ready, batch.Forever
+	delay, first := slabs.Ready, batch.Forever
 	for i := range a.scratch.responses {
 		x := &a.scratch.responses[i]
 		delay = max(delay, x.Delay)
@@ -82,7 +82,7 @@ func (a *attempt) askUntilFound(ctx context.Context, candidates [][]plan.Entry) 
 		}
 		again = false
 		for i := range s.responses {
-			if x := &s.responses[i]; (x.Delay == tables.Distant || x.Delay == tables.Coming && a.wait.left <= 0) && len(candidates[i]) > 1 {
+			if x := &s.responses[i]; (x.Delay == slabs.Distant || x.Delay == slabs.Coming && a.wait.left <= 0) && len(candidates[i]) > 1 {
 				candidates[i], again = candidates[i][1:], true
 				s.requests[i].View = candidates[i][0].ID
 			}
@@ -101,7 +101,7 @@ func (a *attempt) matchedShards() (n int) {
 }
 
 // ask puts the requests to every shard in which a producer can match.
-func (a *attempt) ask(ctx context.Context, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
+func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	for i := range responses {
 		responses[i].Reset()
 	}
@@ -112,7 +112,7 @@ func (a *attempt) ask(ctx context.Context, requests []tables.ReadRequest, respon
 			distant = append(distant, shard.Place{Shard: i, Position: a.cut.positions[i]})
 		}
 		for j := 0; a.scratch.matched[i] && local && j < len(requests); j++ {
-			if err := s.Tables().Read(&requests[j], a.cut.positions[i], &responses[j]); err != nil {
+			if err := s.Summaries().Read(&requests[j], a.cut.positions[i], &responses[j]); err != nil {
 				return err
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )
 
@@ -126,10 +126,10 @@ func (w *world) send(h *host, through func(...promql.Series), series []promql.Se
 
 // backfillSlowly lets late samples land in the middle of a backfill.
 func (w *world) backfillSlowly(t testing.TB) {
-	var jobs []*tables.Job
+	var jobs []*slabs.Job
 	for _, s := range w.Shards {
-		s.Tables().NewSteps()
-		if job := s.Tables().History().Start(); job.Step() {
+		s.Summaries().NewSteps()
+		if job := s.Summaries().History().Start(); job.Step() {
 			jobs = append(jobs, job)
 		}
 	}

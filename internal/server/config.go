@@ -20,8 +20,8 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/store"
-	"vouch/internal/storage/tables"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
@@ -72,7 +72,7 @@ type Tuning struct {
 	ScrubRate      int64
 	Memory         memory.Size // zero for what is available
 	Exact          exact.Config
-	PlanBudget     tables.Budget
+	PlanBudget     slabs.Budget
 	BarrierReads   bool
 	Alerting       ruler.Settings
 }
@@ -81,7 +81,7 @@ type Tuning struct {
 func Defaults() Tuning {
 	return Tuning{
 		Settings: apiv1.Settings{ProducerLabel: "instance", Shards: 8},
-		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: tables.DefaultBudget(),
+		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: slabs.DefaultBudget(),
 		QueryTimeout: 2 * time.Minute, SlowQuery: time.Second, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
 		ReplaceAfter: 30 * time.Minute,
 	}

@@ -8,7 +8,7 @@ import (
 	"vouch/internal/server/api"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/team"
 )
 
@@ -65,7 +65,7 @@ func (t Tuning) shardsHeld(servers int) int {
 }
 
 // planBudget divides the summaries' share of memory among the shards that one of so many servers holds.
-func (t Tuning) planBudget(servers int) tables.Budget {
+func (t Tuning) planBudget(servers int) slabs.Budget {
 	b := t.PlanBudget
 	b.ShardBytes = min(b.ShardBytes, t.Memory.Summaries()/int64(t.shardsHeld(servers)))
 	b.ViewBytes = min(b.ViewBytes, b.ShardBytes)

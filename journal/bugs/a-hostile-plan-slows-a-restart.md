@@ -8,6 +8,6 @@
 
 **Fix.** The first job for a view stops if each of its first three producers takes over four times what a plain view may. The cost is estimated from those, and the cores are shared out at once. A view that fits is then computed as before. A replica that copies leaves costly views alone, unless a rule needs them. In the next run the dashboard was back in 50 s, with a p99 of 11 ms.
 
-**Test.** `TestACostlyViewIsShedBeforeItHasBeenComputedInFull` in `storage/tables`, and `go test ./tools/hostile -timeout 20m -attack 10m`, whose runs are [in the journal](../request-budget.md#the-runs-for-030).
+**Test.** `TestACostlyViewIsShedBeforeItHasBeenComputedInFull` in `storage/slabs`, and `go test ./tools/hostile -timeout 20m -attack 10m`, whose runs are [in the journal](../request-budget.md#the-runs-for-030).
 
 **Cost.** A costly view that fits has three producers evaluated twice.

@@ -8,4 +8,4 @@
 
 **Fix.** A timer that is over counts no more series, and the view is closed.
 
-**Test.** `TestAMatchThatSkipsASeriesEndsAsAnOverrun` in `internal/storage/tables`.
+**Test.** `TestAMatchThatSkipsASeriesEndsAsAnOverrun` in `internal/storage/feeds`.

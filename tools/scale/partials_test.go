@@ -18,7 +18,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/tools/scale/world"
 )
@@ -47,7 +47,7 @@ func benchmarkPartials(b *testing.B, label string, producerOf func(world.Host) s
 			b.ReportMetric(spent.Seconds()*1e6/each, s.name+"-"+name+"-µs")
 		}
 		b.ReportMetric(float64(s.bytes)/each, s.name+"-bytes")
-		b.Logf("%s: %+v", s.name, s.first.Tables().Counts())
+		b.Logf("%s: %+v", s.name, s.first.Summaries().Counts())
 	}
 	b.ReportMetric(r.collecting.Seconds()*1e6/each, "collector-µs")
 	b.ReportMetric(0, "ns/op")
@@ -78,7 +78,7 @@ type racer struct {
 
 // A side has the replica that computes, and one that stands for the two that copy.
 type side struct {
-	subscription                 *tables.Subscription
+	subscription                 *slabs.Subscription
 	name                         string
 	first, second                *shard.Shard
 	stores                       []*rawstore.DB
@@ -112,12 +112,12 @@ func newRace(b *testing.B, f *world.Fleet, label string, producerOf func(world.H
 	}
 	p := planOf(f)
 	for _, s := range r.sides {
-		s.first.Tables().SetPlan(p)
-		s.second.Tables().SetPlan(p)
-		r.check(errors.Join(s.first.Tables().CatchUp(), s.second.Tables().CatchUp()))
-		s.first.Tables().Tend(false, 0)
-		s.second.Tables().Tend(true, 0)
-		s.subscription = s.second.Tables().Subscribe()
+		s.first.Summaries().SetPlan(p)
+		s.second.Summaries().SetPlan(p)
+		r.check(errors.Join(s.first.Summaries().CatchUp(), s.second.Summaries().CatchUp()))
+		s.first.Summaries().Tend(false, 0)
+		s.second.Summaries().Tend(true, 0)
+		s.subscription = s.second.Summaries().Subscribe()
 	}
 	for _, h := range r.producers {
 		_, views := r.sides[1].first.Views(h.id)
@@ -142,9 +142,9 @@ func (r *race) open(s *side) *shard.Shard {
 	r.check(err)
 	r.Cleanup(func() { db.Close() })
 	s.stores = append(s.stores, db)
-	core, budget := shard.New(r.label, db), tables.DefaultBudget()
+	core, budget := shard.New(r.label, db), slabs.DefaultBudget()
 	budget.CollectorSeries *= 100
-	core.Tables().SetBudget(budget)
+	core.Summaries().SetBudget(budget)
 	return core
 }
 
@@ -173,7 +173,7 @@ func (r *race) step() {
 }
 
 func (r *race) compute(s *side) {
-	for work := s.first.Tables().NewSteps(); !work.Empty(); work = s.first.Tables().NewSteps() {
+	for work := s.first.Summaries().NewSteps(); !work.Empty(); work = s.first.Summaries().NewSteps() {
 		job := work.Start()
 		for job.Step() {
 		}
@@ -182,9 +182,9 @@ func (r *race) compute(s *side) {
 }
 
 func (r *race) copy(s *side) {
-	for before := uint64(math.MaxUint64); before != s.second.Tables().Counts().Copied; {
-		before = s.second.Tables().Counts().Copied
-		reply, err := s.first.Tables().Stream(nil, s.subscription.Request(), nil)
+	for before := uint64(math.MaxUint64); before != s.second.Summaries().Counts().Copied; {
+		before = s.second.Summaries().Counts().Copied
+		reply, err := s.first.Summaries().Stream(nil, s.subscription.Request(), nil)
 		r.check(errors.Join(err, s.subscription.Take(reply, nil)))
 	}
 }

@@ -77,10 +77,10 @@ func benchmarkStep(b *testing.B, s *stepper, queries []plan.Query) {
 	defer runtime.UnlockOSThread()
 	p := plan.Build(1, queries, "instance", nil)
 	declaring := labelled("declare", func() {
-		s.first.Tables().SetPlan(p)
-		s.check(s.first.Tables().CatchUp())
+		s.first.Summaries().SetPlan(p)
+		s.check(s.first.Summaries().CatchUp())
 	})
-	s.first.Tables().Tend(false, 0)
+	s.first.Summaries().Tend(false, 0)
 	for range 4 {
 		s.step()
 	}
@@ -92,9 +92,9 @@ func benchmarkStep(b *testing.B, s *stepper, queries []plan.Query) {
 	b.ReportMetric(s.computing.Seconds()*1e6/hosts/float64(b.N), "step-µs")
 	b.ReportMetric(float64(s.garbage)/hosts/float64(b.N), "step-bytes")
 	b.ReportMetric(declaring.Seconds()*1e6/hosts, "declare-µs")
-	b.ReportMetric(float64(s.first.Tables().ColumnBytes())/hosts, "column-bytes")
+	b.ReportMetric(float64(s.first.Summaries().ColumnBytes())/hosts, "column-bytes")
 	b.ReportMetric(0, "ns/op")
-	b.Logf("%d hosts, %d views: %+v", len(s.producers), len(p.Entries), s.first.Tables().Counts())
+	b.Logf("%d hosts, %d views: %+v", len(s.producers), len(p.Entries), s.first.Summaries().Counts())
 }
 
 // A stepper is one replica, whose hosts send no partials.
@@ -157,11 +157,11 @@ func BenchmarkLearn(b *testing.B) {
 	queries := append(queriesOf(world.NewFleet(1, 1)), plan.Query{Expr: "sum(learned)"})
 	with := plan.Build(1, queries, "instance", nil)
 	plans := []*plan.Plan{plan.Build(2, queries[:len(queries)-1], "instance", with), with}
-	tables := (&race{B: b, label: "instance"}).open(new(side)).Tables()
-	tables.SetPlan(with)
-	tables.NewSteps()
+	summaries := (&race{B: b, label: "instance"}).open(new(side)).Summaries()
+	summaries.SetPlan(with)
+	summaries.NewSteps()
 	for i := 0; b.Loop(); i++ {
-		tables.SetPlan(plans[i%2])
-		tables.NewSteps()
+		summaries.SetPlan(plans[i%2])
+		summaries.NewSteps()
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"vouch/internal/storage/mirror/mirrortest"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -56,9 +56,9 @@ type replica struct {
 
 	plan         *plan.Plan
 	caughtUp     bool
-	opened       uint64         // the position of the checkpoint that it started from
-	jobs         [4]*tables.Job // under way, by their kind
-	subscription *tables.Subscription
+	opened       uint64        // the position of the checkpoint that it started from
+	jobs         [4]*slabs.Job // under way, by their kind
+	subscription *slabs.Subscription
 	ticked       int64 // when it sent its last tick
 	ticking      bool  // it has yet to see that tick
 	confirmed    int64 // when it sent the last one that it has seen
@@ -102,8 +102,8 @@ func (s *server) start() {
 			s.reached["restored"]++
 		}
 		r.core.OnEffect = r.noteEffect
-		r.core.Tables().AuditEvenly()
-		r.subscription = r.core.Tables().Subscribe()
+		r.core.Summaries().AuditEvenly()
+		r.subscription = r.core.Summaries().Subscribe()
 		for other := range s.setup.servers { // A tick that the checkpoint covers may have given a lease.
 			if name := fmt.Sprint("server-", other); name != s.name {
 				r.holders.Ticked(name, s.monotonic())
@@ -127,7 +127,7 @@ func (s *server) stop() {
 	for i, r := range s.replicas {
 		s.replicas[i] = nil
 		if r != nil {
-			s.count(r.core.Tables().Counts())
+			s.count(r.core.Summaries().Counts())
 			s.must(r.disk.close())
 		}
 	}

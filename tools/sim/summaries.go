@@ -6,14 +6,14 @@ import (
 	"fmt"
 
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 // summarize hands the shard its plan, and does a little of the work on its summaries between reads of the log.
 // Jobs last for many turns, so they end at a position that late samples have since passed. Some replicas
 // copy from others, which may be ahead, behind or on another plan.
 func (r *replica) summarize() {
-	s, t := r.server, r.core.Tables()
+	s, t := r.server, r.core.Summaries()
 	chance := func(p float64) bool { return s.summaryRandom.Float64() < p }
 	s.skipDraws()
 	if r.caughtUp && r.plan != s.plan {
@@ -24,11 +24,11 @@ func (r *replica) summarize() {
 		return
 	}
 	if others := r.others(); len(others) > 0 && chance(0.1) {
-		reply, err := others[s.summaryRandom.IntN(len(others))].core.Tables().Stream(nil, r.subscription.Request(), nil)
+		reply, err := others[s.summaryRandom.IntN(len(others))].core.Summaries().Stream(nil, r.subscription.Request(), nil)
 		s.must(err)
 		s.must(r.subscription.Take(reply, nil))
 	}
-	for i, next := range []func() *tables.Work{t.NewSteps, t.Round, t.Wanted, t.History} {
+	for i, next := range []func() *slabs.Work{t.NewSteps, t.Round, t.Wanted, t.History} {
 		switch {
 		case r.jobs[i] != nil:
 			for r.jobs[i] != nil && chance(0.5) {
@@ -41,8 +41,8 @@ func (r *replica) summarize() {
 			}
 		case chance(0.2):
 			work := next()
-			if others := r.others(); len(others) > 0 && tables.Kind(i) >= tables.Wanted && !work.Empty() && chance(0.5) {
-				reply, err := others[s.summaryRandom.IntN(len(others))].core.Tables().Reply(nil, work.Request())
+			if others := r.others(); len(others) > 0 && slabs.Kind(i) >= slabs.Wanted && !work.Empty() && chance(0.5) {
+				reply, err := others[s.summaryRandom.IntN(len(others))].core.Summaries().Reply(nil, work.Request())
 				s.must(err)
 				s.must(work.Adopt(reply, nil))
 			}
@@ -57,7 +57,7 @@ func (r *replica) summarize() {
 func (s *server) serveReaders() {
 	s.reached["waits for summaries"]++
 	for _, r := range s.replicas {
-		t := r.core.Tables()
+		t := r.core.Summaries()
 		if err := errors.Join(t.NewSteps().Do(), t.ServeReaders()); !errors.Is(err, roster.ErrExpired) {
 			s.must(err)
 		}
@@ -68,7 +68,7 @@ func (s *server) serveReaders() {
 // saveSummaries keeps every file, since a disk may come back with an old one.
 func (r *replica) saveSummaries() {
 	var file bytes.Buffer
-	r.server.must(r.core.Tables().Save(&file, fmt.Sprint(r.server.history)))
+	r.server.must(r.core.Summaries().Save(&file, fmt.Sprint(r.server.history), func() int64 { return 0 }))
 	if r.server.summaries == nil {
 		r.server.summaries = map[*log][][]byte{}
 	}
@@ -90,12 +90,12 @@ func (r *replica) loadSummaries() {
 	case 2:
 		file = file[:s.random.IntN(len(file))]
 	}
-	if r.core.Tables().Load(file, fmt.Sprint(s.history)) != nil {
+	if _, err := r.core.Summaries().Load(file, fmt.Sprint(s.history)); err != nil {
 		s.reached["damaged summaries"]++
 	}
 }
 
-func (s *server) count(c tables.Counts) {
+func (s *server) count(c slabs.Counts) {
 	for name, n := range map[string]uint64{"partials accepted": c.Accepted, "partials rejected": c.Rejected, "repairs": c.Repairs,
 		"rebuilds": c.Rebuilds, "steps copied": c.Copied, "steps loaded": c.Loaded} {
 		s.reached[name] += int(n)

@@ -82,7 +82,7 @@ func (c *Cluster) Wipe() {
 	raw := c.openRaw()
 	c.raw, c.shard = raw, shard.New(c.label, raw)
 	c.apply(nil)
-	c.shard.Tables().SetPlan(c.plan)
+	c.shard.Summaries().SetPlan(c.plan)
 }
 
 // SetFault applies to every request from now on.
@@ -153,7 +153,7 @@ func (c *Cluster) Declare(exprs ...string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.plan = plan.Build(c.plan.Version+1, queries, c.label, c.plan)
-	c.shard.Tables().SetPlan(c.plan)
+	c.shard.Summaries().SetPlan(c.plan)
 }
 
 // Founded is as for uplink.Uplink.
@@ -249,7 +249,7 @@ func (c *Cluster) apply(encoded [][]byte) (verdicts []batch.Verdict) {
 		verdicts, c.admitted = append(verdicts, a.Verdict), append(c.admitted, a)
 	}
 	c.check(c.shard.Publish())
-	c.check(c.shard.Tables().CatchUp())
+	c.check(c.shard.Summaries().CatchUp())
 	return verdicts
 }
 

@@ -46,11 +46,11 @@ func (p *Patch) addRow(group int32) []summary.State {
 	}
 	keys := p.View.Keys()
 	if int(group) >= len(p.rows) {
-		rows := s.rows.take(max(len(keys), 2*len(p.rows)))
+		rows := s.rows.take(max(len(keys), 2*len(p.rows)), &rowChunks)
 		copy(rows, p.rows)
 		p.rows = rows
 	}
-	p.rows[group] = emptied(s.states.take(steps), kind)
+	p.rows[group] = emptied(s.states.take(steps, &stateChunks), kind)
 	p.groups++
 	p.keyBytes += len(keys[group])
 	s.cells += steps
@@ -132,4 +132,17 @@ func (p *Patch) Include(other *Patch) {
 			p.rows[group][step].Include(&states[step])
 		}
 	}
+}
+
+// ByKey is a patch, for those that know its groups only by their keys.
+type ByKey struct{ Patch *Patch }
+
+// States returns a group's, from a step on.
+func (b ByKey) States(key string, from int64) []summary.State {
+	p := b.Patch
+	states := p.States(p.View.Group(key))
+	if from == p.Grid.Start {
+		return states
+	}
+	return states[(from-p.Grid.Start)/p.Grid.Step:]
 }

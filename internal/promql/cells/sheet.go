@@ -3,6 +3,7 @@ package cells
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/summary"
@@ -37,15 +38,18 @@ type Sheet struct {
 	leastSize int64
 }
 
-// Reset empties the sheet, and keeps its memory.
+// Reset empties the sheet. Its states go to other sheets.
 func (s *Sheet) Reset() {
 	for _, p := range s.patches {
 		s.byNumber[p.View.Number] = nil
 		*p = Patch{}
 	}
 	s.patches = s.patches[:0]
-	s.states.reset()
-	s.rows.clear()
+	s.states.release(&stateChunks)
+	for _, chunk := range s.rows.chunks {
+		clear(chunk[:])
+	}
+	s.rows.release(&rowChunks)
 	s.cells = 0
 	s.leastSize = 0
 }
@@ -126,38 +130,34 @@ func emptied(states []summary.State, kind summary.Kind) []summary.State {
 
 // An arena hands out parts of large arrays, so that what is first used together lies together.
 type arena[T any] struct {
-	chunks [][]T
-	used   int // chunks
+	chunks []*[chunkLen]T
 	free   []T
 }
 
 const chunkLen = 2048
 
-func (a *arena[T]) take(n int) []T {
+var stateChunks, rowChunks sync.Pool
+
+func (a *arena[T]) take(n int, from *sync.Pool) []T {
 	if n > chunkLen/4 {
 		return make([]T, n)
 	}
 	if n > len(a.free) {
-		if a.used == len(a.chunks) {
-			a.chunks = append(a.chunks, make([]T, chunkLen))
+		chunk, _ := from.Get().(*[chunkLen]T)
+		if chunk == nil {
+			chunk = new([chunkLen]T)
 		}
-		a.free = a.chunks[a.used]
-		a.used++
+		a.chunks = append(a.chunks, chunk)
+		a.free = chunk[:]
 	}
 	taken := a.free[:n:n]
 	a.free = a.free[n:]
 	return taken
 }
 
-// reset has the same memory handed out again, as it is.
-func (a *arena[T]) reset() {
-	a.used = 0
-	a.free = nil
-}
-
-func (a *arena[T]) clear() {
-	for _, chunk := range a.chunks[:a.used] {
-		clear(chunk)
+func (a *arena[T]) release(to *sync.Pool) {
+	for _, chunk := range a.chunks {
+		to.Put(chunk)
 	}
-	a.reset()
+	*a = arena[T]{}
 }

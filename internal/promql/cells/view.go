@@ -2,7 +2,9 @@ package cells
 
 import (
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -16,12 +18,19 @@ import (
 type View struct {
 	*plan.View
 	// Number is small, and differs from that of every other view in the same sheet.
-	Number int32
+	Number  int32
+	retired atomic.Bool
 
 	mu      sync.Mutex // guards the rest
 	keys    []string
 	numbers map[string]int32 // only once there are many
 }
+
+// Retire says that the view has been dropped or replaced. Work that is under way may still have it.
+func (v *View) Retire() { v.retired.Store(true) }
+
+// Retired reports whether what is kept for the view can go, unless the sheet in hand has it.
+func (v *View) Retired() bool { return v.retired.Load() }
 
 // Group returns the number of the group with a Key.
 func (v *View) Group(key string) int32 {
@@ -35,7 +44,7 @@ func (v *View) Group(key string) int32 {
 	} else if group, known := v.numbers[key]; known {
 		return group
 	}
-	v.keys = append(v.keys, key)
+	v.keys = append(v.keys, strings.Clone(key))
 	if v.numbers == nil && len(v.keys) > few {
 		v.numbers = make(map[string]int32, 2*few)
 	}

@@ -13,13 +13,14 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/tables/block"
+	"vouch/internal/storage/slabs/block"
 )
 
 // A collector may take one way and repair the other, so they must give the very same rows.
@@ -140,11 +141,11 @@ func bind(m plan.Match, names []labels.Labels) partial.Task {
 
 // states returns, for each step, each group's state by its key.
 func states(v *plan.View, r *partial.Result, g engine.Grid) (all []map[string]string) {
-	b := new(block.Arena).NewBuilder(v.Def.Merge.Kind, g)
-	r.AddTo(&b, g.Start)
+	patch := new(cells.Sheet).Add(&cells.View{View: v}, g)
+	r.AddTo(cells.ByKey{Patch: patch}, g.Start)
 	var m block.Merger
 	m.Reset(v.Def.Merge.Kind, g)
-	_ = m.Add(b.Block(), nil)
+	_ = m.Add(new(block.Encoder).Encode(patch), nil)
 	for i := range g.Len() {
 		step := map[string]string{}
 		merged, _ := m.Step(i)

@@ -27,7 +27,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )
 
@@ -84,7 +84,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 		Shards:        r.mixed,
 		Retention:     func() time.Duration { return r.Limits.Keep },
 		Summarize:     r.ServeReaders,
-		Distant: func(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
+		Distant: func(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 			err := distant.Read(ctx, places, requests, responses)
 			if r.AfterDistant != nil {
 				r.AfterDistant()
@@ -261,7 +261,7 @@ func (r *Rig) SetPlan(queries ...plan.Query) {
 	old := r.plan.Load()
 	p := plan.Build(old.Version+1, queries, Label, old)
 	for _, s := range r.Shards {
-		s.Tables().SetPlan(p)
+		s.Summaries().SetPlan(p)
 	}
 	r.plan.Store(p)
 }
@@ -270,14 +270,14 @@ func (r *Rig) SetPlan(queries ...plan.Query) {
 func (r *Rig) Backfill() {
 	r.t.Helper()
 	for _, s := range r.Shards {
-		r.must(s.Tables().CatchUp())
+		r.must(s.Summaries().CatchUp())
 	}
 }
 
 // ServeReaders stands in for the shards' writers. A query hears of any error when it reads raw samples in the end.
 func (r *Rig) ServeReaders() {
 	for _, s := range r.Shards {
-		_ = s.Tables().ServeReaders()
+		_ = s.Summaries().ServeReaders()
 	}
 }
 
@@ -340,18 +340,18 @@ func (r *Rig) Retain(retention time.Duration) {
 }
 
 // Restart restores every shard from a checkpoint, and leaves its summaries to Backfill. No query may be running.
-func (r *Rig) Restart() { r.RestartWith(func(*tables.Tables) {}) }
+func (r *Rig) Restart() { r.RestartWith(func(*slabs.Summaries) {}) }
 
 // RestartWith lets load give each shard its saved summaries.
-func (r *Rig) RestartWith(load func(*tables.Tables)) {
+func (r *Rig) RestartWith(load func(*slabs.Summaries)) {
 	r.t.Helper()
 	r.Shards = slices.Clone(r.Shards)
 	clear(r.mirrors)
 	for i, old := range r.Shards {
 		s, err := shard.Restore(Label, r.stores[i], old.Checkpoint())
 		r.must(err)
-		load(s.Tables())
-		s.Tables().SetPlan(r.plan.Load())
+		load(s.Summaries())
+		s.Summaries().SetPlan(r.plan.Load())
 		r.Shards[i] = s
 	}
 }

@@ -38,7 +38,7 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 	backends := map[string]*Backend{
 		"done":      backend(func(r *querytest.Rig) { r.Declare(declared) }),
 		"old plan":  backend(func(*querytest.Rig) {}),
-		"no tables": backend(func(r *querytest.Rig) { r.Declare(declared); r.Shards[0].Tables().SetPlan(&plan.Plan{}) }),
+		"no tables": backend(func(r *querytest.Rig) { r.Declare(declared); r.Shards[0].Summaries().SetPlan(&plan.Plan{}) }),
 		"no answer": nil,
 	}
 	f := func(ready bool, own, peers, want string) {

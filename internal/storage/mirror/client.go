@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/refusal"
 )
 
@@ -39,7 +39,7 @@ func (c *Client) peer(name string) *peer {
 type read struct {
 	*Client
 	ctx      context.Context
-	requests []tables.ReadRequest
+	requests []slabs.ReadRequest
 	open     []shard.Place // no answer covers them yet
 	waiting  []*call
 	refused  []*peer // gave no answer
@@ -49,7 +49,7 @@ type read struct {
 
 // Read adds the shards, each at its position, to the read response of each ask. It turns to other owners
 // when one fails, falls silent or lags behind the plan, and takes whichever answer comes first.
-func (c *Client) Read(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
+func (c *Client) Read(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := read{Client: c, ctx: ctx, requests: requests, open: slices.Clone(places), done: make(chan *call, 4*len(places))}

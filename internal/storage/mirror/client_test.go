@@ -18,8 +18,8 @@ import (
 	"vouch/internal/promql/summary"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
-	"vouch/internal/storage/tables/block"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -30,7 +30,7 @@ const now = 1_800_000_000_000
 type fleet struct {
 	shards   []*shard.Shard
 	places   []shard.Place
-	requests []tables.ReadRequest
+	requests []slabs.ReadRequest
 }
 
 func newFleet(t testing.TB) *fleet {
@@ -40,7 +40,7 @@ func newFleet(t testing.TB) *fleet {
 		}
 	}
 	p, g := plan.Build(1, []plan.Query{{Expr: "sum by (depot) (m)"}}, "instance", nil), engine.Grid{Start: now, End: now}
-	f := &fleet{requests: []tables.ReadRequest{{View: p.Entries[0].ID, Grid: g}}}
+	f := &fleet{requests: []slabs.ReadRequest{{View: p.Entries[0].ID, Grid: g}}}
 	for i, value := range []float64{1, 10, 100} {
 		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: "instance"})
 		must(err)
@@ -50,8 +50,8 @@ func newFleet(t testing.TB) *fleet {
 		s.Begin(1, now)
 		_, _, err = s.Admit(&b)
 		must(errors.Join(err, s.Publish()))
-		s.Tables().SetPlan(p)
-		must(s.Tables().CatchUp())
+		s.Summaries().SetPlan(p)
+		must(s.Summaries().CatchUp())
 		f.shards, f.places = append(f.shards, s), append(f.places, shard.Place{Shard: i, Position: 1})
 	}
 	return f
@@ -67,7 +67,7 @@ func (f *fleet) owner() *Responder {
 }
 
 func (f *fleet) sum(ctx context.Context, c *Client) (float64, error) {
-	responses := make([]tables.ReadResponse, 1)
+	responses := make([]slabs.ReadResponse, 1)
 	responses[0].Reset()
 	if err := c.Read(ctx, f.places, f.requests, responses); err != nil {
 		return 0, err
@@ -140,7 +140,7 @@ func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
 func TestAnOwnerThatLacksAViewIsNotTheLastWord(t *testing.T) {
 	whole, rebooted := newFleet(t), newFleet(t)
 	for _, s := range rebooted.shards {
-		s.Tables().SetPlan(&plan.Plan{})
+		s.Summaries().SetPlan(&plan.Plan{})
 	}
 	owners := [][]string{{"a", "b"}, {"a", "b", "c"}, {"a", "c"}}
 	for name, c := range map[string]struct {
@@ -167,7 +167,7 @@ func TestAnOwnerThatLacksAViewIsNotTheLastWord(t *testing.T) {
 					return nil, errors.New("no reply")
 				}
 				defer time.Sleep(2 * readWait) // For the requests that are stuck.
-				began, responses := time.Now(), make([]tables.ReadResponse, 1)
+				began, responses := time.Now(), make([]slabs.ReadResponse, 1)
 				responses[0].Reset()
 				err := client.Read(t.Context(), whole.places, whole.requests, responses)
 				if x := responses[0]; err != nil || x.Dropped != c.dropped || x.Shards != 3 || requests.Load() > 12 || time.Since(began) > 3*hedgeDelay {
@@ -215,7 +215,7 @@ func FuzzExchange(f *testing.F) {
 	f.Add(request, reply[1:])
 	f.Fuzz(func(t *testing.T, request, answer []byte) {
 		_, _ = fleet.owner().Reply(context.Background(), nil, request)
-		responses := make([]tables.ReadResponse, 1)
+		responses := make([]slabs.ReadResponse, 1)
 		if addAnswer(answer, responses) == nil {
 			var m block.Merger
 			m.Reset(summary.Sum, fleet.requests[0].Grid)

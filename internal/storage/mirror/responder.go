@@ -10,8 +10,8 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
-	"vouch/internal/storage/tables/block"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -34,7 +34,7 @@ const (
 	shed
 )
 
-func encodeQuestion(places []shard.Place, requests []tables.ReadRequest) []byte {
+func encodeQuestion(places []shard.Place, requests []slabs.ReadRequest) []byte {
 	e := encoding.Encbuf{B: make([]byte, 0, 8*len(places)+64*len(requests))}
 	e.PutUvarint(len(places))
 	for _, p := range places {
@@ -66,7 +66,7 @@ type Responder struct {
 	// Open returns this server's replica of a shard if that has published a position, or does in a moment.
 	Open func(shard.Place) *shard.Shard
 
-	response tables.ReadResponse
+	response slabs.ReadResponse
 	merger   block.Merger
 	answer   encoding.Encbuf
 }
@@ -98,12 +98,12 @@ func (h *Responder) respond(d codec.Decoder) bool {
 		}
 	}
 	for range d.Count() {
-		var req tables.ReadRequest
+		var req slabs.ReadRequest
 		copy(req.View[:], d.Bytes())
 		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
 		h.response.Reset()
 		for i, s := range shards {
-			if d.Err() != nil || s.Tables().Read(&req, places[i].Position, &h.response) != nil {
+			if d.Err() != nil || s.Summaries().Read(&req, places[i].Position, &h.response) != nil {
 				return false
 			}
 		}
@@ -154,9 +154,9 @@ func (h *Responder) putResponse(g engine.Grid) error {
 func lags(answer []byte, requests int) bool {
 	d := codec.NewDecoder(answer)
 	for range requests {
-		flags, delay := d.Byte(), tables.Delay(d.Byte())
+		flags, delay := d.Byte(), slabs.Delay(d.Byte())
 		_, overBudget, _, _, _ := d.Uvarint(), d.Bytes(), d.Varint64(), d.Varint64(), d.Varint64()
-		if delay == tables.Distant && flags&shed == 0 && len(overBudget) == 0 {
+		if delay == slabs.Distant && flags&shed == 0 && len(overBudget) == 0 {
 			return true
 		}
 		for range d.Count() + 1 { // The notes, and the block.
@@ -167,12 +167,12 @@ func lags(answer []byte, requests int) bool {
 }
 
 // addAnswer adds to the responses, which then alias the answer. After an error they are of no use.
-func addAnswer(answer []byte, responses []tables.ReadResponse) error {
+func addAnswer(answer []byte, responses []slabs.ReadResponse) error {
 	d := codec.NewDecoder(answer)
 	for i := range responses {
 		flags := d.Byte()
-		x := tables.ReadResponse{Dropped: flags&dropped != 0, Failed: flags&failed != 0, Shed: flags&shed != 0,
-			Delay: tables.Delay(d.Byte()), Shards: d.Uvarint(), OverBudget: d.Text()}
+		x := slabs.ReadResponse{Dropped: flags&dropped != 0, Failed: flags&failed != 0, Shed: flags&shed != 0,
+			Delay: slabs.Delay(d.Byte()), Shards: d.Uvarint(), OverBudget: d.Text()}
 		for _, step := range []*int64{&x.Lacking, &x.Stale, &x.Deferred} {
 			*step = batch.Forever - d.Varint64()
 		}

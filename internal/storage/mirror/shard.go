@@ -21,14 +21,14 @@ import (
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 // Config describes the mirror of one shard.
 type Config struct {
 	Index         int
 	ProducerLabel string
-	Budget        tables.Budget
+	Budget        slabs.Budget
 	Raw           *remoteraw.Client
 	Status        func() shard.Status // of the owners
 }
@@ -70,7 +70,7 @@ func (s *Shard) Apply(d roster.Delta) error {
 func (s *Shard) Position() uint64       { return s.position.Load() }
 func (s *Shard) Roster() *roster.Roster { return s.roster.Load() }
 func (s *Shard) Status() shard.Status   { return s.cfg.Status() }
-func (s *Shard) Budget() tables.Budget  { return s.cfg.Budget }
+func (s *Shard) Budget() slabs.Budget   { return s.cfg.Budget }
 
 // Served is that of the owner that feeds it.
 func (s *Shard) Served() uint64              { return s.served.Load() }

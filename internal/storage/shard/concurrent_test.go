@@ -78,14 +78,14 @@ func TestQueriesDuringAdmitPublishAndBackfill(t *testing.T) {
 		r.apply(t, at, [][]byte{twinPush(rng, fmt.Sprint("host-", i%6), at)}, map[string]uint64{})
 		if i%60 == 0 {
 			current.Store(planOf(uint64(i+1), concurrentQueries[:2+i/60%2]...))
-			r.Tables().SetPlan(current.Load())
+			r.Summaries().SetPlan(current.Load())
 		}
-		must(0, r.Tables().CatchUp())
+		must(0, r.Summaries().CatchUp())
 		for asked.Load() < i { // However few the cores, queries must meet every stage.
 			runtime.Gosched()
 		}
 	}
-	if w := r.Tables().Counts(); summary.Load() == 0 || w.Repairs == 0 || w.OnDemand != 0 {
+	if w := r.Summaries().Counts(); summary.Load() == 0 || w.Repairs == 0 || w.OnDemand != 0 {
 		t.Errorf("%d answers came from summaries, with %+v", summary.Load(), w)
 	}
 }

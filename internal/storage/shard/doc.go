@@ -22,7 +22,7 @@
 // [Shard.At] hides the samples that came later. The raw store keeps no versions for that. The roster knows which
 // times each producer has filled since.
 //
-// Applying a batch does no work on summaries. It only tells the shard's tables which producer and times have changed, so
+// Applying a batch does no work on summaries. It only tells the shard's feeds which producer and times have changed, so
 // saving and acknowledging take the same time whatever is being asked.
 //
 // # What must hold

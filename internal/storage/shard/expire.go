@@ -23,7 +23,7 @@ func (s *Shard) Expire(before, wholeFrom int64) {
 		span.From = batch.Never
 	}
 	s.roster.Distrust(span.To)
-	s.tables.DropOffers()
+	s.summaries.DropOffers()
 	s.roster.DeleteMatching(nil, span)
 	db.RaiseFloor(before)
 }

@@ -257,7 +257,7 @@ func FuzzAnyLogReplaysAlike(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		h := &hostile{bytes: input, now: start, plan: p, seqs: map[string]uint64{}}
 		one, other := openReplica(t), openReplica(t)
-		one.Tables().SetPlan(p)
+		one.Summaries().SetPlan(p)
 		var kept uint64
 		var then string
 		for restarts := 2; len(h.bytes) > 0; {
@@ -267,7 +267,7 @@ func FuzzAnyLogReplaysAlike(f *testing.F) {
 			if a != b || !bytes.Equal(one.Checkpoint(), other.Checkpoint()) {
 				t.Fatalf("the replicas differ at position %d:\n%s\n%s", one.Position(), a, b)
 			}
-			must(0, one.Tables().CatchUp())
+			must(0, one.Summaries().CatchUp())
 			if h.below(16) == 15 && restarts > 0 {
 				other.restart(t)
 				restarts, kept, then = restarts-1, one.Position(), one.dump(one.Position())

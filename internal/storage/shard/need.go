@@ -10,7 +10,7 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )
 
@@ -55,7 +55,7 @@ func (omitted) Served() uint64                       { return NoPosition }
 func (omitted) NextServed() <-chan struct{}          { return nil }
 func (o omitted) Roster() *roster.Roster             { return o.roster }
 func (omitted) Status() Status                       { return Status{} }
-func (omitted) Budget() tables.Budget                { return tables.DefaultBudget() }
+func (omitted) Budget() slabs.Budget                 { return slabs.DefaultBudget() }
 func (omitted) Weigh(plan.ID) (int64, string)        { return 0, "" }
 func (o omitted) At(uint64, int64) storage.Queryable { return o }
 func (o omitted) Latest() storage.Queryable          { return o }

@@ -12,18 +12,18 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 // A Reader is a shard as queries see it: a *Shard, or a mirror of one that other servers hold. The
 // first seven methods are always local. Any goroutine may call them all.
 type Reader interface {
 	Position() uint64
-	Served() uint64 // as in package tables, like the next
+	Served() uint64 // as in package slabs, like the next
 	NextServed() <-chan struct{}
 	Roster() *roster.Roster
 	Status() Status
-	Budget() tables.Budget
+	Budget() slabs.Budget
 	Weigh(plan.ID) (bytes int64, overBudget string)
 
 	At(position uint64, through int64) storage.Queryable
@@ -31,8 +31,8 @@ type Reader interface {
 	Evaluate(context.Context, Evaluation) (promql.Matrix, annotations.Annotations, error)
 }
 
-func (s *Shard) Served() uint64              { return s.tables.Served() }
-func (s *Shard) NextServed() <-chan struct{} { return s.tables.NextServed() }
+func (s *Shard) Served() uint64              { return s.summaries.Served() }
+func (s *Shard) NextServed() <-chan struct{} { return s.summaries.NextServed() }
 
 // A Place is one shard of a cut.
 type Place struct {

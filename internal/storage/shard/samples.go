@@ -55,7 +55,7 @@ func (s *Samples) Read(into []promql.Series, after []int64, through int64) error
 	return s.Hide(into)
 }
 
-// Hide implements tables.Samples.
+// Hide implements feeds.Samples.
 func (s *Samples) Hide(read []promql.Series) error {
 	for i := range read {
 		series := &read[i]

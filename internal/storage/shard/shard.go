@@ -9,10 +9,11 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/feeds"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/evidence"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )
 
@@ -43,12 +44,12 @@ type Shard struct {
 	// OnEffect, if not nil, is told of all that each record does. It is for simulations.
 	OnEffect func(evidence.Effect)
 
-	label    string
-	roster   *roster.Roster
-	raw      rawSamples
-	tables   *tables.Tables
-	position atomic.Uint64
-	err      error
+	label     string
+	roster    *roster.Roster
+	raw       rawSamples
+	summaries *slabs.Summaries
+	position  atomic.Uint64
+	err       error
 
 	unpublished bool
 	collectors  collectors
@@ -76,10 +77,10 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 		db.SetForgotten(r.Forgotten)
 	}
 	s.collectors.plans = map[*roster.Producer]uint64{}
-	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r, CountSeries: s.CountSeries(context.Background()),
-		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (tables.Samples, error) {
+	s.summaries = slabs.New(feeds.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r, CountSeries: s.CountSeries(context.Background()),
+		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (feeds.Samples, error) {
 			samples, err := s.Samples(position, producer, names, refs)
-			if err == nil { // The tables look for deletions view by view, so this guard covers nothing.
+			if err == nil { // The summaries look for deletions view by view, so this guard covers nothing.
 				samples.mask.Guard = r.Guard(position, batch.Span{})
 			}
 			return samples, err
@@ -88,8 +89,8 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 	return s
 }
 
-// Tables are the shard's summaries.
-func (s *Shard) Tables() *tables.Tables { return s.tables }
+// Summaries are the shard's summaries.
+func (s *Shard) Summaries() *slabs.Summaries { return s.summaries }
 
 // Position is the last published one. Any goroutine may ask.
 func (s *Shard) Position() uint64 { return s.position.Load() }
@@ -157,19 +158,19 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 		return v, after, nil
 	}
 	if b.Kind == batch.Sequenced {
-		s.tables.Offered(p, s.roster.Position(), b)
+		s.summaries.Offered(p, s.roster.Position(), b)
 		s.collectors.plans[p] = b.Plan
 	}
-	p.SetRepaired(s.tables.Repaired(p))
+	p.SetRepaired(s.summaries.Repaired(p))
 	_, generation := p.Names()
-	v.PlanTag = s.tables.Version()<<32 + generation
+	v.PlanTag = s.summaries.Version()<<32 + generation
 	return v, after, nil
 }
 
 // apply is how the summaries hear of samples.
 func (s *Shard) apply(e evidence.Effect) {
 	if e.Kind == evidence.Published {
-		s.tables.Added(s.roster.Producers()[e.Producer], e.Position, e.Span)
+		s.summaries.Added(s.roster.Producers()[e.Producer], e.Position, e.Span)
 	}
 	if s.OnEffect != nil {
 		s.OnEffect(e)
@@ -195,7 +196,7 @@ func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
 		// This must not depend on what the raw store finds, as replicas apply the retention at different times.
 		s.roster.Distrust(span.To)
 		s.apply(evidence.Effect{Position: s.roster.Position(), Producer: -1, Kind: evidence.Erased, Span: span, Late: true})
-		s.tables.DropOffers()
+		s.summaries.DropOffers()
 		s.Exemplars.delete(matchers, span)
 		if span.From < s.raw.store.Horizon() { // Summaries may have series there that the raw store has dropped.
 			s.roster.DeleteMatching(matchers, span)
@@ -220,10 +221,10 @@ func (s *Shard) Publish() error {
 
 func (s *Shard) show() {
 	for _, p := range s.roster.Touched() {
-		s.tables.Observe(p)
+		s.summaries.Observe(p)
 	}
 	s.roster.Publish()
-	s.tables.Publish(s.roster.Position(), s.roster.Clock())
+	s.summaries.Publish(s.roster.Position(), s.roster.Clock())
 	s.position.Store(s.roster.Position())
-	s.collectors.count(s.tables.Version(), s.roster.Clock())
+	s.collectors.count(s.summaries.Version(), s.roster.Clock())
 }

@@ -5,33 +5,33 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 // Status is how far a shard has come with the plan, and how far back it reaches.
 type Status struct {
-	tables.Status
+	slabs.Status
 	CollectorsBehind int   // live, and on an older plan; it may be some seconds old
 	Horizon          int64 // before which retention may have dropped samples; zero if it has dropped none
 }
 
 // Status may be called from any goroutine, like the next three.
 func (s *Shard) Status() Status {
-	return Status{s.tables.Status(), int(s.collectors.behind.Load()), max(0, s.raw.store.Horizon())}
+	return Status{s.summaries.Status(), int(s.collectors.behind.Load()), max(0, s.raw.store.Horizon())}
 }
 
 // Budget returns that of the shard's summaries.
-func (s *Shard) Budget() tables.Budget { return s.tables.Budget() }
+func (s *Shard) Budget() slabs.Budget { return s.summaries.Budget() }
 
 // Weigh returns the size of a view's summaries, or why they are over budget.
-func (s *Shard) Weigh(id plan.ID) (bytes int64, overBudget string) { return s.tables.Weigh(id) }
+func (s *Shard) Weigh(id plan.ID) (bytes int64, overBudget string) { return s.summaries.Weigh(id) }
 
 // Views returns what a producer's collector should evaluate.
 func (s *Shard) Views(producer string) (version uint64, sent []*plan.View) {
 	if catalog := s.roster.Catalog(producer); catalog != nil {
-		return s.tables.ViewsFor(catalog.Names().All())
+		return s.summaries.ViewsFor(catalog.Names().All())
 	}
-	return s.tables.Version(), nil
+	return s.summaries.Version(), nil
 }
 
 // collectors follows which plan each producer's collector is on.

@@ -19,8 +19,8 @@ import (
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/tables"
-	"vouch/internal/storage/tables/block"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"
 )
 
@@ -42,8 +42,8 @@ func FuzzEachNewStepIsWhatTheEngineGives(f *testing.F) {
 				s.growPlan()
 			}
 			s.advance([]int64{5000, 15_000, 15_000, 15_000, 40_000}[s.rng.IntN(5)])
-			must(0, s.Tables().CatchUp())
-			if round > 10 && s.Tables().ColumnBytes() == 0 {
+			must(0, s.Summaries().CatchUp())
+			if round > 10 && s.Summaries().ColumnBytes() == 0 {
 				t.Fatal("no samples are kept in memory")
 			}
 			for _, e := range s.plan.Entries {
@@ -96,7 +96,7 @@ func (s *stepping) growPlan() {
 		s.queries = append(s.queries, plan.Query{Expr: expr, Step: []time.Duration{15, 15, 20, 60}[s.rng.IntN(4)] * time.Second, Range: time.Minute})
 	}
 	s.plan = plan.Build(uint64(len(s.queries)), s.queries, label, s.plan)
-	s.Tables().SetPlan(s.plan)
+	s.Summaries().SetPlan(s.plan)
 }
 
 func (s *stepping) advance(millis int64) {
@@ -126,11 +126,11 @@ func (s *stepping) advance(millis int64) {
 
 func (s *stepping) compare(view *plan.View, step int64) {
 	g := engine.Grid{Start: step, End: step, Step: view.Def.Step}
-	var read tables.ReadResponse
+	var read slabs.ReadResponse
 	for range 2 { // The first read may have to ask for the step.
-		must(0, s.Tables().ServeReaders())
+		must(0, s.Summaries().ServeReaders())
 		read.Reset()
-		must(0, s.Tables().Read(&tables.ReadRequest{View: view.ID, Grid: g, MayDefer: batch.Forever}, s.Position(), &read))
+		must(0, s.Summaries().Read(&slabs.ReadRequest{View: view.ID, Grid: g, MayDefer: batch.Forever}, s.Position(), &read))
 	}
 	if !read.Whole() || read.Failed || slices.Contains(read.Annotations, partial.Unusual) {
 		return

@@ -17,9 +17,10 @@ const checkpointBytes = 256 << 20
 // A checkpointer saves a shard now and then. The follower calls its methods, right after Publish,
 // and pauses only while the roster is encoded: the disk work is done beside it.
 type checkpointer struct {
-	replica *replica
-	db      *rawstore.DB
-	core    *shard.Shard
+	summaries summaryFile // belongs to the checkpoint that is being saved
+	replica   *replica
+	db        *rawstore.DB
+	core      *shard.Shard
 
 	due      time.Duration
 	logBytes int        // applied since the last one was started
@@ -66,7 +67,7 @@ func (c *checkpointer) start() error {
 	state := rawstore.State{Position: c.core.Position(), Format: format.Current, Data: c.core.Roster().AppendSilences(data, c.replica.silences.all())}
 	saving := make(chan error, 1)
 	go func() {
-		c.replica.saveSummaries(c.core)
+		c.summaries.save(c.replica, c.core.Summaries())
 		c.replica.saveExemplars(c.core, state.Position)
 		err := mark.Save(state)
 		if err == nil {

@@ -16,7 +16,7 @@ import (
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 	"vouch/internal/wire/refusal"
@@ -39,7 +39,7 @@ func (s *Store) connect() {
 }
 
 // ReadDistant adds to the read responses the shards that Shards gave mirrors of.
-func (s *Store) ReadDistant(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
+func (s *Store) ReadDistant(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	return s.responses.Read(ctx, places, requests, responses)
 }
 

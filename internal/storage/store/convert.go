@@ -161,7 +161,7 @@ func (f *follower) convert(ctx context.Context) error {
 
 	f.converting = true
 	f.lists = newListMemory(f.core.Roster())
-	f.core.Tables().UnloadAfter(f.core.Position())
+	f.core.Summaries().UnloadAfter(f.core.Position())
 	for next := f.core.Position() + 1; next <= end; {
 		entries, err := cfg.Log.Read(ctx, f.stream, next)
 		if err != nil {

@@ -18,7 +18,7 @@ import (
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -205,7 +205,7 @@ func (d *directory) whileAlive(ctx context.Context, name string) (context.Contex
 // latest horizon that any store has told of.
 func (d *directory) statusOf(index int) func() shard.Status {
 	return func() shard.Status {
-		status, found := shard.Status{Status: tables.Status{Backfilling: true}}, false
+		status, found := shard.Status{Status: slabs.Status{Backfilling: true}}, false
 		for _, c := range d.replicas(index) {
 			if c.Filled && !found {
 				status, found = c.Status, true

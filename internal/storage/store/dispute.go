@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/feeds"
 )
 
 const (
@@ -23,7 +23,7 @@ func (s *Store) SettleDisputes(ctx context.Context, report Report) {
 	for pause.For(ctx, disputesEvery) {
 		for _, t := range s.handles {
 			if core := t.local(); core != nil {
-				for _, d := range core.Tables().Disputes() {
+				for _, d := range core.Summaries().Disputes() {
 					s.settle(ctx, t.stream, d, report)
 				}
 			}
@@ -32,7 +32,7 @@ func (s *Store) SettleDisputes(ctx context.Context, report Report) {
 }
 
 // settle need not insist, since a dispute lasts until its record has been applied.
-func (s *Store) settle(ctx context.Context, stream string, d tables.Dispute, report Report) {
+func (s *Store) settle(ctx context.Context, stream string, d feeds.Dispute, report Report) {
 	ctx, cancel := context.WithTimeout(ctx, disputeTimeout)
 	defer cancel()
 	r := record{flags: isDistrust | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), distrusted: d.Producer}

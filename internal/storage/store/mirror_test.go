@@ -17,8 +17,8 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/summary"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
-	"vouch/internal/storage/tables/block"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"
 )
 
@@ -83,13 +83,13 @@ func (n *node) countAt(at int64) (total uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	g, responses := engine.Grid{Start: at, End: at}, make([]tables.ReadResponse, 1)
-	requests := []tables.ReadRequest{{View: planOf(1, "sum(m)").Entries[0].ID, Grid: g, MayDefer: batch.Forever}}
+	g, responses := engine.Grid{Start: at, End: at}, make([]slabs.ReadResponse, 1)
+	requests := []slabs.ReadRequest{{View: planOf(1, "sum(m)").Entries[0].ID, Grid: g, MayDefer: batch.Forever}}
 	responses[0].Reset()
 	var distant []shard.Place
 	for i, r := range readers {
 		if core, ok := r.(*shard.Shard); ok {
-			if err := core.Tables().Read(&requests[0], r.Position(), &responses[0]); err != nil {
+			if err := core.Summaries().Read(&requests[0], r.Position(), &responses[0]); err != nil {
 				return 0, err
 			}
 		} else {

@@ -203,7 +203,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 	r.setState(apiv1.ShardCatchingUp, nil)
 	r.writer.start(core.Position())
 
-	summarizing := startTask(ctx, (&summarizer{replica: r, core: core, tables: core.Tables()}).run)
+	summarizing := startTask(ctx, (&summarizer{replica: r, core: core, summaries: core.Summaries()}).run)
 	err = newFollower(r, db, core).run(ctx)
 	summarizing.stop()
 	r.computing.Store(false)
@@ -236,7 +236,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 	}
 	if saved.Position == 0 {
 		core := shard.New(cfg.ProducerLabel, db)
-		core.Tables().SetBudget(cfg.Budget)
+		core.Summaries().SetBudget(cfg.Budget)
 		return db, core, nil
 	}
 	if saved.Format < format.Current && !convert {
@@ -248,7 +248,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 		err = fmt.Errorf("cannot restore the roster; delete %s to fetch it from a peer: %w", r.dir, err)
 		return nil, nil, errors.Join(err, db.Close())
 	}
-	core.Tables().SetBudget(cfg.Budget)
+	core.Summaries().SetBudget(cfg.Budget)
 	return db, core, nil
 }
 

@@ -63,7 +63,7 @@ func (r *replica) status() apiv1.ShardStatus {
 	status := apiv1.ShardStatus{Shard: r.handle.index, Replica: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
 		Samples: r.samples.Load(), Refused: r.refused.Load(), Scrubbed: r.scrubbed.Load(), Repaired: r.repaired.Load()}
 	if core := r.core.Load(); core != nil {
-		status.Position, status.Summaries = core.Position(), core.Tables().Counts()
+		status.Position, status.Summaries = core.Position(), core.Summaries().Counts()
 	}
 	if db := r.db.Load(); db != nil {
 		status.Series, status.Horizon = db.Series(), max(0, db.Horizon())

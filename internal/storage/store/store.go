@@ -33,7 +33,7 @@ import (
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
@@ -46,8 +46,8 @@ type Config struct {
 	Shards        int
 	ProducerLabel string
 	Limits        shard.Limits
-	Budget        tables.Budget // of the plan, in each shard; zero for the default
-	Spare         *spare.Cores  // for backfill; nil if the store need not share them
+	Budget        slabs.Budget // of the plan, in each shard; zero for the default
+	Spare         *spare.Cores // for backfill; nil if the store need not share them
 
 	Pressure      func() roster.Pressure // on this server's memory; may be nil
 	Quotas        func() quota.List      // this server's; may be nil
@@ -153,7 +153,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	}
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
 	cfg.ScrubRate = cmp.Or(cfg.ScrubRate, DefaultScrubRate)
-	cfg.Budget = cmp.Or(cfg.Budget, tables.DefaultBudget())
+	cfg.Budget = cmp.Or(cfg.Budget, slabs.DefaultBudget())
 	cfg.Spare = cmp.Or(cfg.Spare, spare.New(nil))
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
 	if err := durable.MkdirAll(cfg.Dir, 0o777); err != nil {

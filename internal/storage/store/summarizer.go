@@ -8,10 +8,9 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/sched/spare"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 const (
@@ -22,12 +21,12 @@ const (
 	longestResume = 3 * time.Minute
 )
 
-// A summarizer keeps one replica's tables ahead of the queries, beside the follower and never in its way.
+// A summarizer keeps one replica's summaries ahead of the queries, beside the follower and never in its way.
 // On the shard's writer it computes them, with a goroutine for each kind of work. Elsewhere it copies them.
 type summarizer struct {
 	*replica
 	core      *shard.Shard
-	tables    *tables.Tables
+	summaries *slabs.Summaries
 	refusedBy atomic.Pointer[refusedConnection]
 }
 
@@ -45,10 +44,10 @@ func (s *summarizer) run(ctx context.Context) {
 		}
 	}
 	kept, began := s.store.plan.Load(), now()
-	s.tables.SetHelp(tables.Help{Delegate: s.delegate, Turns: s.store.summaryTurns})
+	s.summaries.SetHelp(slabs.Help{Delegate: s.delegate, Turns: s.store.summaryTurns, Spare: s.store.cfg.Spare})
 	s.setWriting(s.order()[0] == s.store.cfg.Name)
-	s.tables.SetPlan(kept)
-	s.tables.Resuming(true)
+	s.summaries.SetPlan(kept)
+	s.summaries.Resuming(true)
 	var others sync.WaitGroup
 	defer others.Wait()
 	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepWanted, s.keepHistory} {
@@ -56,25 +55,25 @@ func (s *summarizer) run(ctx context.Context) {
 	}
 	for pause.Until(ctx, s.planChanged, pause.ToBeat(longestRest)) {
 		if p := s.store.plan.Load(); p != kept {
-			s.tables.SetPlan(p)
+			s.summaries.SetPlan(p)
 			kept = p
 		}
-		s.tables.Resuming(!s.filled.Load() && now() < began+longestResume)
+		s.summaries.Resuming(!s.filled.Load() && now() < began+longestResume)
 	}
 }
 
-// keepNewSteps rests for longer if looking through the tables takes time, which must stay a small part of a core.
+// keepNewSteps rests for longer if looking through the views takes time, which must stay a small part of a core.
 func (s *summarizer) keepNewSteps(ctx context.Context) {
 	for ctx.Err() == nil {
-		began, work := now(), s.tables.NewSteps()
+		began, work := now(), s.summaries.NewSteps()
 		rest := min(max(lookEvery, 8*(now()-began)), longestRest)
-		if s.tables.Copying() {
+		if s.summaries.Copying() {
 			rest = longestRest
 		} else if !work.Empty() {
-			s.do(ctx, work)
+			s.warnOf(work.Run(ctx))
 			rest = lookEvery
 		}
-		pause.Until(ctx, s.tables.Woken(tables.NewSteps), rest-lookEvery+pause.ToBeat(lookEvery))
+		pause.Until(ctx, s.summaries.Woken(slabs.NewSteps), rest-lookEvery+pause.ToBeat(lookEvery))
 	}
 }
 
@@ -83,16 +82,16 @@ func (s *summarizer) keepNewSteps(ctx context.Context) {
 func (s *summarizer) keepRounds(ctx context.Context) {
 	const shortestRest = 5 * time.Millisecond
 	for ctx.Err() == nil {
-		if s.tables.Copying() {
-			pause.Until(ctx, s.tables.Woken(tables.Repairs), time.Minute)
+		if s.summaries.Copying() {
+			pause.Until(ctx, s.summaries.Woken(slabs.Repairs), time.Minute)
 			continue
 		}
 		revised, began := s.revised.Next(), now()
-		s.do(ctx, s.tables.Round())
+		s.warnOf(s.summaries.Round().Run(ctx))
 		pause.For(ctx, min(max(shortestRest, now()-began), roundEvery))
 		select {
 		case <-revised:
-		case <-s.tables.Woken(tables.Repairs):
+		case <-s.summaries.Woken(slabs.Repairs):
 		case <-time.After(pause.ToBeat(roundEvery)):
 		case <-ctx.Done():
 		}
@@ -100,73 +99,48 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 }
 
 func (s *summarizer) keepWanted(ctx context.Context) {
-	for pause.Until(ctx, s.tables.Woken(tables.Wanted), time.Minute) {
-		work := s.tables.Wanted()
-		if s.tables.Copying() && !work.Empty() {
+	for pause.Until(ctx, s.summaries.Woken(slabs.Wanted), time.Minute) {
+		work := s.summaries.Wanted()
+		if s.summaries.Copying() && !work.Empty() {
 			s.askWriter(ctx, work)
 		}
-		s.do(ctx, work)
+		s.warnOf(work.Run(ctx))
 	}
 }
 
-// keepHistory fills tables' older steps, on the cores that the server can spare. It runs several jobs while the server is waiting to be ready.
+// keepHistory fills views' older steps, on the cores that the server can spare.
 func (s *summarizer) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
-		work := s.tables.History()
+		work := s.summaries.History()
 		if work.Empty() {
 			s.restFromHistory(ctx)
 			continue
 		}
-		if s.tables.Copying() {
+		if s.summaries.Copying() {
 			s.askWriter(ctx, work)
 		} else {
 			s.askOthers(ctx, work)
 		}
-		parts := 1
-		if !s.filled.Load() {
-			parts += s.store.summaryTurns.Cores()
+		if !work.Empty() { // The rest comes up again, behind whatever is more urgent by then.
+			s.warnOf(work.Start().Run(ctx))
 		}
-		var jobs sync.WaitGroup
-		for _, part := range work.Split(parts) {
-			jobs.Go(func() { s.finish(ctx, part.Start(), s.store.cfg.Spare) }) // The rest comes up again, behind whatever is more urgent by then.
-		}
-		jobs.Wait()
 	}
 }
 
 func (s *summarizer) restFromHistory(ctx context.Context) {
 	rest := lookEvery
-	if !s.tables.Status().Backfilling {
+	if !s.summaries.Status().Backfilling {
 		rest = longestRest
 		if !s.filled.Swap(true) {
-			s.tables.Resuming(false)
+			s.summaries.Resuming(false)
 		}
 	}
-	pause.Until(ctx, s.tables.Woken(tables.History), pause.ToBeat(rest))
+	pause.Until(ctx, s.summaries.Woken(slabs.History), pause.ToBeat(rest))
 }
 
-func (s *summarizer) do(ctx context.Context, work *tables.Work) {
-	for !work.Empty() && ctx.Err() == nil {
-		s.finish(ctx, work.Start(), nil)
-	}
-	work.Done()
-}
-
-// finish runs a job. If cores is not nil, each of its steps waits for those.
-func (s *summarizer) finish(ctx context.Context, job *tables.Job, cores *spare.Cores) {
-	for more := true; more; {
-		switch {
-		case ctx.Err() != nil:
-			job.Abandon()
-			return
-		case cores != nil:
-			cores.Do(ctx, func() { more = job.Step() })
-		default:
-			more = job.Step()
-		}
-	}
-	if job.Err() != nil {
-		s.logger.Warn("cannot compute some summaries; trying again shortly; answers are right meanwhile, but slower", "err", job.Err())
+func (s *summarizer) warnOf(err error) {
+	if err != nil {
+		s.logger.Warn("cannot compute some summaries; trying again shortly; answers are right meanwhile, but slower", "err", err)
 	}
 }
 
@@ -174,7 +148,7 @@ func (s *summarizer) finish(ctx context.Context, job *tables.Job, cores *spare.C
 func (s *Store) SummaryBytes() (bytes int64) {
 	for _, t := range s.handles {
 		if core := t.replica.core.Load(); core != nil {
-			bytes += core.Tables().Status().Bytes + core.Tables().ColumnBytes()
+			bytes += core.Summaries().Status().Bytes + core.Summaries().ColumnBytes()
 		}
 		if db := t.replica.db.Load(); db != nil {
 			bytes += db.WindowCacheBytes()

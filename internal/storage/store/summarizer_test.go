@@ -11,13 +11,13 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/sched/turns"
-	"vouch/internal/storage/tables"
-	"vouch/internal/storage/tables/block"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"
 )
 
-func (n *node) counts(producer string) tables.Counts {
-	return n.replicaOf(producer).core.Load().Tables().Counts()
+func (n *node) counts(producer string) slabs.Counts {
+	return n.replicaOf(producer).core.Load().Summaries().Counts()
 }
 
 func (n *node) computes(producer string) bool { return n.replicaOf(producer).computing.Load() }
@@ -31,7 +31,7 @@ func awaitRoles(t *testing.T, nodes []*node, producer string) (first *node, othe
 			return false
 		}
 		first = nodes[slices.IndexFunc(nodes, func(n *node) bool { return !slices.Contains(others, n) })]
-		before := map[*node]tables.Counts{}
+		before := map[*node]slabs.Counts{}
 		for _, n := range nodes {
 			before[n] = n.counts(producer)
 		}
@@ -74,16 +74,16 @@ func TestALongReadIsComputedByTheShardsFirstReplicaOrElseHere(t *testing.T) {
 		core, expr := others[0].replicaOf("host-0").core.Load(), fmt.Sprintf("sum(count_over_time(m[%ds]))", window)
 		e := plan.Build(1, []plan.Query{{Expr: expr, Step: time.Second, Range: 10 * time.Hour}}, "instance", nil).Entries[0]
 		end := partial.Floor(at, 1000) + 1000
-		req := tables.ReadRequest{View: e.ID, Grid: engine.Grid{Start: end - 9*3600_000, End: end, Step: 1000}, MayDefer: batch.Forever}
-		core.Tables().Propose(e)
-		core.Tables().Delegate(t.Context(), &req, core.Position())
-		var x tables.ReadResponse
+		req := slabs.ReadRequest{View: e.ID, Grid: engine.Grid{Start: end - 9*3600_000, End: end, Step: 1000}, MayDefer: batch.Forever}
+		core.Summaries().Propose(e)
+		core.Summaries().Delegate(t.Context(), &req, core.Position())
+		var x slabs.ReadResponse
 		x.Reset()
-		must(t, core.Tables().Read(&req, core.Position(), &x))
+		must(t, core.Summaries().Read(&req, core.Position(), &x))
 		delegated = x.Whole()
 		x.Reset()
-		must(t, core.Tables().Supply(t.Context(), &req, core.Position()))
-		must(t, core.Tables().Read(&req, core.Position(), &x))
+		must(t, core.Summaries().Supply(t.Context(), &req, core.Position()))
+		must(t, core.Summaries().Read(&req, core.Position(), &x))
 		var m block.Merger
 		m.Reset(summary.Sum, engine.Grid{Start: end, End: end})
 		for _, b := range x.Blocks {
@@ -127,7 +127,7 @@ func TestSavedSummariesBringTheHorizonUnderWhichTheyWereComputed(t *testing.T) {
 	t.Parallel()
 	n := startCluster(t, 1, nil)[0]
 	n.save("host-", 1)
-	eventually(t, "it has a plan", func() bool { return n.replicaOf("host-0").core.Load().Tables().Version() > 0 })
+	eventually(t, "it has a plan", func() bool { return n.replicaOf("host-0").core.Load().Summaries().Version() > 0 })
 	n.store.Load().directory.raiseHorizon(12345) // As the reply of a replica would, from which it copies summaries.
 	n.save("host-", 1)
 	n.stop()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -9,54 +8,64 @@ import (
 	"path/filepath"
 
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/slabs"
 )
 
 // summariesFile is in the replica's folder, but no part of its checkpoint: it can be lost.
 const summariesFile = "summaries"
 
-// saveSummaries comes before a checkpoint is committed, so that the file is never older than that. It could
+// A summaryFile is what a checkpointer knows of that file. The zero value begins a new one.
+type summaryFile struct {
+	size int64
+}
+
+// save comes before a checkpoint is committed, so that the file is never older than that. It could
 // be lost at no cost but time. But that time is what a cluster needs to come back from a power cut, so it is synced.
-func (r *replica) saveSummaries(core *shard.Shard) {
-	if core.Tables().Version() == 0 { // What it loaded is still waiting for a plan.
+func (f *summaryFile) save(r *replica, summaries *slabs.Summaries) {
+	const leastWaste = 1 << 20
+	if summaries.Version() == 0 { // What it loaded is still waiting for a plan.
 		return
 	}
 	path := filepath.Join(r.dir, summariesFile)
-	f, err := os.Create(path + ".new")
-	if err == nil {
-		err = errors.Join(core.Tables().Save(f, r.store.history), writeHorizon(f, r.store.Horizon()), f.Sync(), f.Close())
-	}
-	if err == nil {
-		err = os.Rename(f.Name(), path)
+	info, err := os.Stat(path)
+	asWritten := err == nil && f.size > 0 && info.Size() == f.size
+	if asWritten && f.size < 2*summaries.Status().Bytes+leastWaste {
+		err = f.write(path, os.O_APPEND, func(to io.Writer) error { return summaries.SaveChanges(to, r.store.Horizon) })
+	} else {
+		defer os.Remove(path + ".new")
+		err = f.write(path+".new", os.O_CREATE|os.O_TRUNC, func(to io.Writer) error { return summaries.Save(to, r.store.history, r.store.Horizon) })
+		if err == nil {
+			err = os.Rename(path+".new", path)
+		}
 	}
 	if err != nil {
-		os.Remove(path + ".new")
+		f.size = 0
 		r.logger.Warn("cannot save the summaries; after a restart they will be copied or computed again; check that the disk is sound and has room", "err", err)
 	}
 }
 
+func (f *summaryFile) write(path string, flags int, save func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o666)
+	if err != nil {
+		return err
+	}
+	if err = save(file); err == nil {
+		f.size, err = file.Seek(0, io.SeekEnd)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// loadSummaries takes their horizon too. They may have been copied from a replica that had dropped more samples than this one, and which is gone by now.
 func (r *replica) loadSummaries(core *shard.Shard) {
 	saved, err := os.ReadFile(filepath.Join(r.dir, summariesFile))
 	if err == nil {
-		err = errors.New("they do not say how far the retention had come")
-		if summaries, horizon, ok := cutHorizon(saved); ok {
-			r.store.directory.raiseHorizon(horizon)
-			err = core.Tables().Load(summaries, r.store.history)
-		}
+		var horizon int64
+		horizon, err = core.Summaries().Load(saved, r.store.history)
+		r.store.directory.raiseHorizon(horizon)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, slabs.ErrDialect) {
+		r.logger.Info("the saved summaries will be copied or computed again", "reason", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.logger.Warn("cannot use all the saved summaries; the rest will be copied or computed again", "err", err)
 	}
-}
-
-// writeHorizon ends the file of summaries. They may have been copied from a replica that had dropped more samples than this
-// one, and which is gone by the next start, so they must bring their own horizon. It is written again inverted, as a check.
-func writeHorizon(w io.Writer, horizon int64) error {
-	return binary.Write(w, binary.BigEndian, [2]int64{horizon, ^horizon})
-}
-
-func cutHorizon(saved []byte) (summaries []byte, horizon int64, ok bool) {
-	var end [2]int64
-	at := max(0, len(saved)-binary.Size(end))
-	_, err := binary.Decode(saved[at:], binary.BigEndian, &end)
-	return saved[:at], end[0], err == nil && end[0] == ^end[1]
 }

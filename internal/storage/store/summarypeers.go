@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 // A shard's replicas agree, from their inventories, on one that is its writer. No answer depends on that agreement: if two
@@ -55,12 +55,12 @@ func (s *summarizer) order() []string {
 
 func (s *summarizer) setWriting(so bool) {
 	s.computing.Store(so)
-	s.tables.Tend(!so, s.store.coresForShard())
+	s.summaries.Tend(!so, s.store.coresForShard())
 }
 
 // followWriter takes the writer's stream, and has this replica write whenever it is the first, or the first is silent.
 func (s *summarizer) followWriter(ctx context.Context) {
-	subscription := s.tables.Subscribe()
+	subscription := s.summaries.Subscribe()
 	var writer string
 	var heard time.Duration
 	for ctx.Err() == nil {
@@ -84,7 +84,7 @@ func (s *summarizer) followWriter(ctx context.Context) {
 	}
 }
 
-func (s *summarizer) takeNews(ctx context.Context, writer string, subscription *tables.Subscription) error {
+func (s *summarizer) takeNews(ctx context.Context, writer string, subscription *slabs.Subscription) error {
 	reply, err := s.post(ctx, writer, "stream", subscription.Request(), silentAfter)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (s *summarizer) reach(ctx context.Context, position uint64) {
 }
 
 // askWriter takes what the writer has of the work, and leaves to it what it is going to compute.
-func (s *summarizer) askWriter(ctx context.Context, work *tables.Work) {
+func (s *summarizer) askWriter(ctx context.Context, work *slabs.Work) {
 	if writer := s.order()[0]; writer != s.store.cfg.Name {
 		s.adopt(ctx, writer, "extents", work.Request(), work)
 		work.LeaveToWriter()
@@ -111,7 +111,7 @@ func (s *summarizer) askWriter(ctx context.Context, work *tables.Work) {
 }
 
 // askOthers is for a writer. They may have computed these steps for a query, or have kept them while this replica was away.
-func (s *summarizer) askOthers(ctx context.Context, work *tables.Work) {
+func (s *summarizer) askOthers(ctx context.Context, work *slabs.Work) {
 	for _, name := range s.order() {
 		if name != s.store.cfg.Name && !work.Empty() {
 			s.adopt(ctx, name, "extents", work.Request(), work)
@@ -119,14 +119,14 @@ func (s *summarizer) askOthers(ctx context.Context, work *tables.Work) {
 	}
 }
 
-func (s *summarizer) delegate(ctx context.Context, work *tables.Work, message []byte) {
+func (s *summarizer) delegate(ctx context.Context, work *slabs.Work, message []byte) {
 	if writer := s.order()[0]; writer != s.store.cfg.Name {
 		s.adopt(ctx, writer, "compute", append(message, work.Request()...), work)
 	}
 }
 
 // adopt leaves the work as it was if it fails.
-func (s *summarizer) adopt(ctx context.Context, name, path string, request []byte, work *tables.Work) {
+func (s *summarizer) adopt(ctx context.Context, name, path string, request []byte, work *slabs.Work) {
 	reply, err := s.post(ctx, name, path, request, copyTimeout)
 	if err == nil {
 		err = work.Adopt(reply, func(position uint64) { s.reach(ctx, position) })
@@ -138,8 +138,8 @@ func (s *summarizer) adopt(ctx context.Context, name, path string, request []byt
 
 var replies = sync.Pool{New: func() any { return new([]byte) }}
 
-// serveTables has reply append to a buffer that is used again.
-func serveTables(w http.ResponseWriter, req *http.Request, r *replica, reply func(t *tables.Tables, dst, request []byte) ([]byte, error)) {
+// serveSummaries has reply append to a buffer that is used again.
+func serveSummaries(w http.ResponseWriter, req *http.Request, r *replica, reply func(t *slabs.Summaries, dst, request []byte) ([]byte, error)) {
 	buffer := replies.Get().(*[]byte)
 	defer replies.Put(buffer)
 	exchanges(func(_ context.Context, request []byte) (_ []byte, err error) {
@@ -147,17 +147,17 @@ func serveTables(w http.ResponseWriter, req *http.Request, r *replica, reply fun
 		if core == nil {
 			return nil, errNotHere
 		}
-		*buffer, err = reply(core.Tables(), (*buffer)[:0], request)
+		*buffer, err = reply(core.Summaries(), (*buffer)[:0], request)
 		return *buffer, err
 	})(w, req)
 }
 
 func serveExtents(w http.ResponseWriter, req *http.Request, r *replica) {
-	serveTables(w, req, r, (*tables.Tables).Reply)
+	serveSummaries(w, req, r, (*slabs.Summaries).Reply)
 }
 
 func serveStream(w http.ResponseWriter, req *http.Request, r *replica) {
-	serveTables(w, req, r, func(t *tables.Tables, dst, request []byte) ([]byte, error) {
+	serveSummaries(w, req, r, func(t *slabs.Summaries, dst, request []byte) ([]byte, error) {
 		if !r.computing.Load() {
 			return nil, errors.New("this replica does not compute the shard's summaries")
 		}
@@ -167,7 +167,7 @@ func serveStream(w http.ResponseWriter, req *http.Request, r *replica) {
 
 // serveCompute works for another server's query. Each job holds memory, so only a few begin at once.
 func serveCompute(w http.ResponseWriter, req *http.Request, r *replica) {
-	serveTables(w, req, r, func(t *tables.Tables, dst, message []byte) ([]byte, error) {
+	serveSummaries(w, req, r, func(t *slabs.Summaries, dst, message []byte) ([]byte, error) {
 		select {
 		case r.store.delegated <- struct{}{}:
 			defer func() { <-r.store.delegated }()

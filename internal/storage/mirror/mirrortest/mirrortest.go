@@ -11,7 +11,7 @@ import (
 
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables"
+	"vouch/internal/storage/slabs"
 )
 
 // A Mirror takes its roster from deltas, and its raw samples straight from the shard.
@@ -41,7 +41,7 @@ func (m *Mirror) At(position uint64, through int64) storage.Queryable {
 	return m.owner().At(position, through)
 }
 
-func (m *Mirror) Budget() tables.Budget { return m.owner().Budget() }
+func (m *Mirror) Budget() slabs.Budget { return m.owner().Budget() }
 
 func (m *Mirror) Served() uint64 { return m.owner().Served() }
 

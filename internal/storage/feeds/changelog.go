@@ -1,0 +1,160 @@
+package feeds
+
+import (
+	"iter"
+	"sort"
+	"sync"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+type changeEntry struct {
+	Change
+	position uint64
+	repeated uint64 // the last position with the same change, as each piece of a scrape makes
+	previous int    // the number of the same producer's entry before it, or 0
+}
+
+// Nearly all samples are newer than every step that was computed before they came. A page of entries
+// has its earliest time, so that a search passes over those at once.
+const pageEntries = 64
+
+type page struct {
+	entries  []changeEntry
+	first    int64
+	floor    int64  // the earliest first of this page and all later ones
+	clock    int64  // at its last entry
+	repeated uint64 // the latest of this page and all earlier ones
+}
+
+// A changeLog lists the changes for as long as the raw samples can be read as they were before them.
+type changeLog struct {
+	mu    sync.RWMutex
+	pages []page
+	start uint64 // it has every change after this position
+
+	// Entries are numbered from 1.
+	dropped int
+	newest  []int // by producer
+}
+
+func (j *changeLog) add(l changeEntry, clock int64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.repeat(l) {
+		return
+	}
+	l.repeated = l.position
+	if n := len(j.pages); n == 0 || len(j.pages[n-1].entries) == pageEntries {
+		j.pages = append(j.pages, page{entries: make([]changeEntry, 0, pageEntries), first: batch.Forever, floor: batch.Forever})
+	}
+	p := &j.pages[len(j.pages)-1]
+	j.newest = append(j.newest, make([]int, max(0, int(l.Producer)+1-len(j.newest)))...)
+	l.previous, j.newest[l.Producer] = j.newest[l.Producer], j.dropped+(len(j.pages)-1)*pageEntries+len(p.entries)+1
+	p.entries, p.first, p.clock = append(p.entries, l), min(p.first, l.First), clock
+	p.repeated = l.position
+	for i := len(j.pages) - 1; i >= 0 && j.pages[i].floor > l.First; i-- {
+		j.pages[i].floor = l.First
+	}
+	for j.pages[0].clock < clock-roster.CutLife.Milliseconds() {
+		j.start = j.pages[0].repeated
+		j.pages[0], j.pages, j.dropped = page{}, j.pages[1:], j.dropped+pageEntries
+	}
+}
+
+// repeat prolongs a producer's last entry, if that is recent and has the same change. A search then finds it between
+// any two positions in its time, which can only cost an evaluation.
+func (j *changeLog) repeat(l changeEntry) bool {
+	const recentPages = 256
+	if int(l.Producer) >= len(j.newest) {
+		return false
+	}
+	n := j.newest[l.Producer] - j.dropped - 1
+	if n < 0 || n/pageEntries < len(j.pages)-recentPages {
+		return false
+	}
+	last := &j.pages[n/pageEntries].entries[n%pageEntries]
+	if last.Change != l.Change {
+		return false
+	}
+	last.repeated = l.position
+	for i := n / pageEntries; i < len(j.pages) && j.pages[i].repeated < l.position; i++ {
+		j.pages[i].repeated = l.position
+	}
+	return true
+}
+
+func (s Search) finds(l *changeEntry) bool {
+	return l.First <= s.Through && s.After < l.repeated && l.position <= s.Last
+}
+
+// firstPage returns the first that can have an entry for the search. The caller holds the lock.
+func (j *changeLog) firstPage(s Search) int {
+	return sort.Search(len(j.pages), func(i int) bool { return j.pages[i].repeated > s.After })
+}
+
+// reaching yields the entries of the pages that can have one for the search. The caller holds the lock.
+func (j *changeLog) reaching(s Search) iter.Seq[[]changeEntry] {
+	return func(yield func([]changeEntry) bool) {
+		for i := j.firstPage(s); i < len(j.pages) && j.pages[i].floor <= s.Through; i++ {
+			if p := &j.pages[i]; p.first <= s.Through && (p.entries[0].position > s.Last || !yield(p.entries)) {
+				return
+			}
+		}
+	}
+}
+
+// costs says how many entries all would look at, and about how many of would for each producer.
+func (j *changeLog) costs(s Search) (all, each int, known bool) {
+	j.mu.RLock()
+	defer j.mu.RUnlock()
+	for entries := range j.reaching(s) {
+		all += len(entries)
+	}
+	if all == 0 {
+		return 0, 0, s.After >= j.start
+	}
+	return all, 1 + (len(j.pages)-j.firstPage(s))*pageEntries/len(j.newest), s.After >= j.start
+}
+
+// all returns the changes by producer. known is false if the change log does not go back so far.
+func (j *changeLog) all(s Search) (changes []Change, known bool) {
+	found := changeSets.Get().(*changeSet)
+	defer changeSets.Put(found)
+	j.mu.RLock()
+	known = s.After >= j.start
+	for entries := range j.reaching(s) {
+		for i := range entries {
+			if s.finds(&entries[i]) {
+				found.add(entries[i].Change)
+			}
+		}
+	}
+	j.mu.RUnlock()
+	return found.take(), known
+}
+
+// of is all for some producers, so that a depot's views need not read the backlog of another region.
+func (j *changeLog) of(feeders []Feeder, s Search) (changes []Change, known bool) {
+	found := changeSets.Get().(*changeSet)
+	defer changeSets.Put(found)
+	j.mu.RLock()
+	known = s.After >= j.start
+	for _, f := range feeders {
+		if int(f.Producer) >= len(j.newest) {
+			continue
+		}
+		for n := j.newest[f.Producer] - j.dropped - 1; n >= 0; {
+			l := &j.pages[n/pageEntries].entries[n%pageEntries]
+			if l.repeated <= s.After {
+				break
+			} else if s.finds(l) {
+				found.add(l.Change)
+			}
+			n = l.previous - j.dropped - 1
+		}
+	}
+	j.mu.RUnlock()
+	return found.take(), known
+}

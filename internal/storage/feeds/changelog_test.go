@@ -1,0 +1,48 @@
+package feeds
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestBothWaysThroughTheChangeLogFindWhatAListHas(t *testing.T) {
+	rng, j, found := rand.New(rand.NewPCG(1, 0)), new(changeLog), 0
+	var list []changeEntry
+	for i := range int64(20_000) {
+		clock := i * 200
+		first := clock - rng.Int64N(2000) - rng.Int64N(200)/199*rng.Int64N(600_000)
+		list = append(list, changeEntry{Change: Change{rng.Int32N(40), rng.IntN(9) == 0, first, clock}, position: uint64(1 + i/3)})
+		j.add(list[i], clock)
+		if i%10 != 0 {
+			continue
+		}
+		from := list[max(0, i-rng.Int64N(6000))]
+		s := Search{from.position, from.position + rng.Uint64N(2500), from.Last - rng.Int64N(60_000)}
+		var feeders []Feeder
+		for index := rng.Int32N(9); index < 45; index += 1 + rng.Int32N(9) {
+			feeders = append(feeders, Feeder{Producer: index})
+		}
+		merged := map[int32]Change{}
+		for _, l := range list {
+			if l.First <= s.Through && s.After < l.position && l.position <= s.Last {
+				c := cmp.Or(merged[l.Producer], l.Change)
+				merged[l.Producer] = Change{l.Producer, c.UnderPartials || l.UnderPartials, min(c.First, l.First), max(c.Last, l.Last)}
+			}
+		}
+		want := slices.SortedFunc(maps.Values(merged), func(a, b Change) int { return cmp.Compare(a.Producer, b.Producer) })
+		if got, known := j.all(s); known && !slices.Equal(got, want) || !known && from.Last > clock-800_000 {
+			t.Fatalf("%+v: %v (known: %t), want %v", s, got, known, want)
+		}
+		want = slices.DeleteFunc(want, func(c Change) bool { _, feeds := find(feeders, c.Producer); return !feeds })
+		if got, known := j.of(feeders, s); known && !slices.Equal(got, want) {
+			t.Fatalf("%+v of some: %v, want %v", s, got, want)
+		}
+		found += len(want)
+	}
+	if found == 0 || j.dropped == 0 {
+		t.Errorf("%d changes were found, and %d lines dropped", found, j.dropped)
+	}
+}

@@ -1,0 +1,226 @@
+package feeds
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/plan"
+)
+
+// A producerIndex brings inputs and producers together, so that neither has to be tried with all of the other.
+//
+// A new input finds its producers by the labels that all their series share. In an incident thousands of views are new,
+// and most are about one depot or one host. From then on a new series finds the inputs that may select it, and gives them a notice.
+type producerIndex struct {
+	seen atomic.Int64 // of the producers' changes, all of which have been given notice of
+
+	mu      sync.Mutex // guards the rest, and each input's subscription
+	byLabel map[string]*postings
+	inputs  plan.Sieve[*Input]
+	lists   []*seriesList // by producer: the last that was given notice of
+	// unsettled has every input whose feeders may be out of date.
+	unsettled map[*Input]bool
+}
+
+// A subscription is an input's place in the index.
+type subscription struct {
+	current atomic.Bool // it is in the index, and has no notices
+	joined  bool
+	left    bool           // for good
+	notices map[int32]bool // by the producer's index
+}
+
+// postings are the producers by their value of one label, with "" for those that have none or several.
+type postings struct {
+	byValue map[string][]*producer
+	seen    int // of the producers' changes
+}
+
+// upToDate reports whether no producer has changed that may feed an input, since it last took its notices.
+func (f *Feeds) upToDate(in *Input) bool {
+	return f.index.seen.Load() >= f.roster.changes.Load() && in.current.Load()
+}
+
+// takeNotices returns at least the producers whose series in an input have changed since the last call.
+func (f *Feeds) takeNotices(in *Input) (changed []*producer, err error) {
+	f.index.mu.Lock()
+	defer f.index.mu.Unlock()
+	if err := f.giveNotices(); err != nil {
+		return nil, err
+	}
+	if !in.joined {
+		return f.join(in)
+	}
+	changed = f.roster.at(slices.Sorted(maps.Keys(in.notices)))
+	in.notices = nil
+	in.current.Store(true)
+	return changed, nil
+}
+
+// settle follows takeNotices, once the input's feeders have them.
+func (f *Feeds) settle(in *Input) {
+	f.index.mu.Lock()
+	defer f.index.mu.Unlock()
+	if in.current.Load() && in.reach.Load() == 0 {
+		delete(f.index.unsettled, in)
+	}
+}
+
+// unsettledInputs returns the numbers of those whose feeders may lack a producer of the published position.
+func (f *Feeds) unsettledInputs() (numbers numberSet, err error) {
+	f.index.mu.Lock()
+	defer f.index.mu.Unlock()
+	err = f.giveNotices()
+	for in := range f.index.unsettled {
+		numbers.add(in.Number)
+	}
+	return numbers, err
+}
+
+// join returns at least the producers that feed an input, and has it told of any others. The caller holds the index's lock.
+func (f *Feeds) join(in *Input) ([]*producer, error) {
+	var all []int32
+	for _, selector := range in.selectors {
+		found, err := f.candidates(selector)
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range found {
+			if p != nil {
+				all = append(all, p.index)
+			}
+		}
+	}
+	if !in.left {
+		for _, selector := range in.selectors {
+			f.index.inputs.Add(selector, in)
+		}
+		in.joined = true
+		in.current.Store(true)
+	}
+	slices.Sort(all)
+	return f.roster.at(slices.Compact(all)), nil
+}
+
+// leave takes an input out of the index. Unless that is for good, it joins again at its next look.
+func (f *Feeds) leave(in *Input, forGood bool) {
+	f.index.mu.Lock()
+	defer f.index.mu.Unlock()
+	for i := 0; in.joined && i < len(in.selectors); i++ {
+		f.index.inputs.Remove(in.selectors[i], in)
+	}
+	in.current.Store(false)
+	in.joined, in.notices = false, nil
+	in.left = in.left || forGood
+	if in.left {
+		delete(f.index.unsettled, in)
+	} else {
+		f.index.unsettled[in] = true
+	}
+}
+
+// giveNotices covers the producers' changes so far. The caller holds the index's lock.
+func (f *Feeds) giveNotices() error {
+	ix := &f.index
+	changed, horizon, seen := f.roster.since(int(ix.seen.Load()))
+	for _, p := range changed {
+		if p == nil {
+			continue
+		}
+		list, err := f.seriesOf(p, horizon)
+		if err != nil {
+			return err
+		}
+		for int(p.index) >= len(ix.lists) {
+			ix.lists = append(ix.lists, nil)
+		}
+		known := 0
+		if old := ix.lists[p.index]; old != nil && old.lineage == list.lineage {
+			known = old.names.Len()
+		} else if old != nil { // Its series have other numbers now, and some may have gone.
+			ix.notify(p, old, 0)
+		}
+		ix.notify(p, list, known)
+		ix.lists[p.index] = list
+	}
+	ix.seen.Store(int64(seen))
+	return nil
+}
+
+// notify gives notice to the inputs that may select a list's series, from one on.
+func (ix *producerIndex) notify(p *producer, list *seriesList, from int) {
+	if ix.inputs.Empty() {
+		return
+	}
+	for _, own := range list.names.Shapes()[from:] {
+		valueOf := func(label string) string { return cmp.Or(own.Get(label), list.common.Get(label)) }
+		for in := range ix.inputs.Candidates(valueOf) {
+			if in.notices == nil {
+				in.notices = map[int32]bool{}
+				in.current.Store(false)
+				ix.unsettled[in] = true
+			}
+			in.notices[p.index] = true
+		}
+	}
+}
+
+// candidates returns at least the producers that have a series for a selector. The caller holds the index's lock.
+func (f *Feeds) candidates(selector []*labels.Matcher) ([]*producer, error) {
+	found, _, _ := f.roster.since(-1)
+	for label, values := range plan.Demands(selector) {
+		if label == model.MetricNameLabel {
+			continue
+		}
+		list, err := f.postingsOf(label)
+		if err != nil {
+			return nil, err
+		}
+		changed, _, _ := f.roster.since(list.seen)
+		if len(changed)+len(list.byValue[""]) >= len(found) {
+			continue
+		}
+		some := slices.Concat(changed, list.byValue[""])
+		for _, v := range values {
+			some = append(some, list.byValue[v]...)
+		}
+		if len(some) < len(found) {
+			found = some
+		}
+	}
+	return found, nil
+}
+
+// postingsOf makes them afresh once many producers have changed. The caller holds the index's lock.
+func (f *Feeds) postingsOf(label string) (*postings, error) {
+	const mostChanged, mostLabels = 64, 64
+	if list := f.index.byLabel[label]; list != nil {
+		if changed, _, _ := f.roster.since(list.seen); len(changed) <= mostChanged {
+			return list, nil
+		}
+	}
+	all, horizon, seen := f.roster.since(-1)
+	list := &postings{byValue: map[string][]*producer{}, seen: seen}
+	for _, p := range all {
+		if p == nil {
+			continue
+		}
+		series, err := f.seriesOf(p, horizon)
+		if err != nil {
+			return nil, err
+		}
+		value := series.common.Get(label)
+		list.byValue[value] = append(list.byValue[value], p)
+	}
+	if f.index.byLabel == nil || len(f.index.byLabel) > mostLabels {
+		f.index.byLabel = map[string]*postings{}
+	}
+	f.index.byLabel[label] = list
+	return list, nil
+}

@@ -1,0 +1,85 @@
+package feeds
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+)
+
+// A matchTimer times an input's regular expressions. What they cost depends on the values, and so cannot be told from the text.
+type matchTimer struct {
+	leeway time.Duration // how many times the usual allowance it has; zero if the input is not timed
+	tried  time.Duration // series
+	took   time.Duration
+	last   time.Time
+}
+
+// tick comes before a series is tried, and reports whether it may be. A nil timer lets everything go on.
+// Once it has said no it counts no more, or the series that were skipped would earn an allowance, and the overrun would not show.
+func (m *matchTimer) tick() bool {
+	// Anything beyond longest, between two looks at the clock, is taken for a pause of the process.
+	const every, longest = 4, 4 * time.Millisecond
+	if m == nil || m.leeway == 0 {
+		return true
+	} else if m.overrun() {
+		return false
+	}
+	if m.tried++; m.tried%every == 0 {
+		now := time.Now()
+		m.took, m.last = m.took+min(now.Sub(m.last), longest), now
+	}
+	return !m.overrun()
+}
+
+// overrun allows for each series about what one step of a plain view may take.
+func (m *matchTimer) overrun() bool {
+	const base, perSeries = 50 * time.Millisecond, 20 * time.Microsecond
+	return m.leeway > 0 && m.took > m.leeway*(base+perSeries*m.tried)
+}
+
+// ErrSlowMatch ends the search for an input's feeders, since every other input waits meanwhile.
+var ErrSlowMatch = errors.New("its regular expressions take too long to try on every series; use fewer wildcards")
+
+// match appends the positions of the series that any selector selects.
+func (in *Input) match(series []int32, list *seriesList, timer *matchTimer) []int32 {
+	for _, matchers := range in.selectors {
+		if !timer.tick() {
+			break
+		}
+		open, possible := list.names.Open(make([]*labels.Matcher, 0, 8), matchers)
+		if !possible {
+			continue
+		}
+		metric := engine.MetricName(open)
+		hash, hashes := hashOfMetric(metric), list.metricHashes()
+		for i, l := range list.names.Shapes() {
+			if (metric == "" || hashes[i] == hash) && timer.tick() && engine.Matches(open, l) {
+				series = append(series, int32(i))
+			}
+		}
+	}
+	if len(in.selectors) > 1 {
+		slices.Sort(series)
+	}
+	return slices.Compact(series)
+}
+
+func hashOfMetric(name string) byte { return byte(xxhash.Sum64String(name)) }
+
+// metricHashes has a byte for each series. After a start every view is matched with every producer, and need
+// then look only at the few series that may be of its metric.
+func (s *seriesList) metricHashes() []byte {
+	s.hashed.Do(func() {
+		s.hashes = make([]byte, s.names.Len())
+		for i, l := range s.names.Shapes() {
+			s.hashes[i] = hashOfMetric(l.Get(model.MetricNameLabel))
+		}
+	})
+	return s.hashes
+}

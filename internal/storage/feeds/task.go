@@ -1,0 +1,89 @@
+package feeds
+
+import (
+	"slices"
+	"strings"
+
+	"vouch/internal/promql/cells"
+	"vouch/internal/promql/engine"
+)
+
+// A Task is some views' steps, to be evaluated as of a position. Its evaluators share it.
+type Task struct {
+	Position uint64
+	Targets  []Target // no two of the same view
+	Limits   Limits
+	// Follows means that the steps are those that follow one another as samples arrive.
+	Follows bool
+	// Again means that they have been computed before.
+	Again bool
+	// Changes are what tells Position from Before, if any target is a Repair.
+	Changes Changes
+	Before  uint64
+
+	byInput []int32 // by number: one of its targets, plus one
+}
+
+// A Target is one view's part in a task.
+type Target struct {
+	View    *cells.View
+	Input   *Input
+	Feeders []Feeder // asked for after the task's position was published
+	Grid    engine.Grid
+	// Repair has only the producers evaluated that have changed, at both positions.
+	Repair bool
+	// Probe has the view given up as Costly, if its first producers show that.
+	Probe bool
+
+	fromColumns bool
+	fewSeries   int32 // see Limits.fewSeries
+	sibling     int32 // the next target of the same input, plus one
+}
+
+// Prepare comes before a task's first evaluator, and returns the producers that are to be evaluated.
+func (f *Feeds) Prepare(t *Task) (producers []int32) {
+	var all numberSet
+	var inputs int32
+	for i := range t.Targets {
+		inputs = max(inputs, t.Targets[i].Input.Number+1)
+	}
+	t.byInput = make([]int32, inputs)
+	t.Changes = t.Changes.Indexed()
+	for i := range t.Targets {
+		target := &t.Targets[i]
+		target.fewSeries = t.Limits.fewSeries(target.View.Def)
+		target.fromColumns = t.Follows && f.suitsColumns(target)
+		target.sibling = t.byInput[target.Input.Number]
+		t.byInput[target.Input.Number] = int32(i + 1)
+		if target.Repair {
+			for c := range t.Changes.Among(target.Feeders) {
+				all.add(c.Producer)
+			}
+			continue
+		}
+		for _, feeder := range target.Feeders {
+			all.add(feeder.Producer)
+		}
+	}
+	return f.byKin(all.appendTo(nil))
+}
+
+// byKin puts together the producers that feed the same views, while those are in the processor's cache.
+func (f *Feeds) byKin(indexes []int32) []int32 {
+	type entry struct {
+		kin   string
+		index int32
+	}
+	entries := make([]entry, len(indexes))
+	for i, p := range f.roster.at(indexes) {
+		entries[i].index = p.index
+		if kin := p.kin.Load(); kin != nil {
+			entries[i].kin = *kin
+		}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.kin, b.kin) })
+	for i := range entries {
+		indexes[i] = entries[i].index
+	}
+	return indexes
+}

@@ -1,0 +1,99 @@
+package slabs
+
+import (
+	"slices"
+	"time"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/wire/batch"
+)
+
+// overdueAfter is how long a replica that copies waits for a step, in milliseconds, before it suspects that it has missed it.
+const overdueAfter = 20_000
+
+// fallShort tells a reader what to expect of the steps that it needs, and tells the writer that they are wanted.
+func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs []need, x *ReadResponse) {
+	clock, first := s.Clock(), needs[0].grid.Start
+	s.mu.RLock()
+	class, shed, resting := v.class, v.shed, v.restUntil > clock
+	extras := slices.DeleteFunc(slices.Clone(needs), func(n need) bool { return v.owes(n, clock) })
+	unscheduled := !v.pending && !s.Copying() && v.newest()+v.step <= s.schedule.limit
+	slow := v.tooSlowToWaitFor(extras)
+	s.mu.RUnlock()
+	missing := slices.ContainsFunc(needs, need.missing)
+	awaitsRound := !missing && len(extras) == 0 && position > s.Served()
+	if awaitsRound {
+		s.wake(Repairs)
+	}
+
+	resumes := missing && s.resuming.Load() && class < learned && req.MayDefer != batch.Forever
+	imminent := len(extras) == 0 && first >= max(req.MayDefer, clock-newFor)
+	if missing && unscheduled { // It has been idle.
+		s.mu.Lock()
+		s.schedule.lookAt(v)
+		s.mu.Unlock()
+	}
+	if resumes || imminent {
+		x.Deferred = min(x.Deferred, first)
+		if !resumes && !awaitsRound && first < clock-overdueAfter {
+			s.want(v, needs)
+		}
+		return
+	}
+
+	delay := Late
+	switch {
+	case class == unplanned:
+		delay = Distant
+		x.Work += max(1, workOf(s.Feeds, needs))
+	case resting || slow || workOf(s.Feeds, extras) > mostWanted:
+		delay = Distant
+		s.askFor(v, req.Grid)
+	case slices.ContainsFunc(needs, func(n need) bool { return n.after(position) }):
+		delay = Superseded
+		x.Work += max(1, workOf(s.Feeds, needs))
+	case len(extras) > 0:
+		delay = Coming
+	}
+	if delay <= Late && !awaitsRound {
+		s.want(v, needs)
+	}
+	x.Delay = max(x.Delay, delay)
+	x.Shed = x.Shed || shed
+	if missing || len(extras) > 0 && delay != Superseded {
+		x.Lacking = min(x.Lacking, first)
+	} else {
+		x.Stale = min(x.Stale, first)
+	}
+}
+
+// owes reports whether a need is among the writer's new steps and rounds. The caller holds the lock.
+func (v *view) owes(n need, clock int64) bool {
+	switch {
+	case !v.eager(clock) || v.restUntil > clock || len(v.extents) == 0:
+		return false
+	case n.stale != nil:
+		return n.grid.Start >= clock-repairedFor
+	}
+	return n.grid.Start >= clock-newFor && n.grid.Start > v.extents[0].Grid.Start
+}
+
+// tooSlowToWaitFor needs the lock too.
+func (v *view) tooSlowToWaitFor(needs []need) bool {
+	const longest = 200 * time.Millisecond
+	var measured time.Duration
+	for _, n := range needs {
+		measured += time.Duration(n.grid.Len()) * v.cost
+	}
+	return v.costly() && measured > longest
+}
+
+// askFor has History see to steps that it would otherwise leave alone.
+func (s *Summaries) askFor(v *view, g engine.Grid) {
+	if last := v.asked.Swap(&g); last != nil && *last == g {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v.fallBehind()
+}

@@ -1,0 +1,21 @@
+package slabs
+
+import "time"
+
+// ReviewAsIf shares out the cores as if a step of each view had been measured to take so long.
+func (s *Summaries) ReviewAsIf(step time.Duration) {
+	for _, v := range s.views.byID {
+		v.cost = step
+	}
+	s.schedule.reviewAt = 0
+	s.review(s.Clock())
+}
+
+// LetWorkTake makes each piece of a job's work seem to take a time.
+func (s *Summaries) LetWorkTake(each time.Duration) {
+	var now time.Duration
+	s.Stopwatch = func() time.Duration {
+		now += each
+		return now
+	}
+}

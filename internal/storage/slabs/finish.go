@@ -1,0 +1,182 @@
+package slabs
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"vouch/internal/promql/cells"
+	"vouch/internal/storage/feeds"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/slabs/block"
+)
+
+var errNoRepair = errors.New("the steps cannot be repaired, and must be computed afresh")
+
+// A finisher is the memory for turning patches into a slab.
+type finisher struct {
+	encoder block.Encoder
+	writer  slabWriter
+	stale   []block.Block
+}
+
+var finishers = sync.Pool{New: func() any { return new(finisher) }}
+
+// finishSlab makes the job's n-th slab, installs it, and passes it on. All evaluating is over by then.
+func (j *Job) finishSlab(n int) {
+	s, first := j.work.s, n*slabViews
+	needs := j.needs[first:min(first+slabViews, len(j.needs))]
+	patches := j.evaluators[0].Fresh.Patches()[first:]
+	var marks [slabViews]mark
+	s.mu.RLock()
+	for i := range needs {
+		marks[i] = markOf(needs[i].view)
+		if needs[i].view.closed { // Its later producers may have been passed over.
+			marks[i] = refused
+		}
+	}
+	s.mu.RUnlock()
+
+	f := finishers.Get().(*finisher)
+	defer finishers.Put(f)
+	f.writer.begin(j.task.Position, j.work.kind == NewSteps)
+	for i := range needs {
+		b, err := j.blockOf(first+i, f)
+		patches[i].GiveUp(err)
+		if err == nil && marks[i] != refused {
+			f.writer.add(entry{needs[i].view.ID, marks[i], b.Data})
+		}
+	}
+	if f.writer.entries > 0 {
+		data := bytes.Clone(f.writer.end())
+		if j.work.kind != forReader {
+			s.outbox.post(data, s.Clock())
+		}
+		_ = eachSlab(data, func(one slab) bool { // It has just been written.
+			s.editor.install(one)
+			return true
+		})
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range needs {
+		j.settle(&needs[i], patches[i], j.task.Targets[first+i].Repair)
+	}
+	if s.schedule.unshared {
+		s.shareCores(s.Clock())
+	}
+}
+
+// blockOf adds up what the cores have for the i-th need. It looks for deletions after the last read, since one is announced before any sample goes.
+func (j *Job) blockOf(i int, f *finisher) (block.Block, error) {
+	s, n, target := j.work.s, &j.needs[i], &j.task.Targets[i]
+	fresh := j.evaluators[0].Fresh.Patches()[i]
+	for _, e := range j.evaluators[1:] {
+		fresh.Include(e.Fresh.Patches()[i])
+	}
+	switch {
+	case fresh.Failed():
+		return block.Block{}, fresh.Err()
+	case s.deleted(n.view, n.grid, j.task.Position):
+		return block.Block{}, roster.ErrExpired
+	case !target.Repair:
+		return f.encoder.Encode(fresh), nil
+	}
+
+	old := j.evaluators[0].Old.Of(target.View)
+	for _, e := range j.evaluators[1:] {
+		old.Include(e.Old.Of(target.View))
+	}
+	if old.Failed() || old.Failure != nil || old.Fragile || s.deleted(n.view, n.grid, n.base) {
+		return block.Block{}, errNoRepair
+	}
+	s.counts.repairs.Add(1)
+	f.stale = f.stale[:0]
+	for _, r := range overlapping(n.stale, n.grid.Start, n.grid.End) {
+		f.stale = append(f.stale, r.Within(n.grid.Start, n.grid.End))
+	}
+	b, ok := f.encoder.Repair(f.stale, old, fresh)
+	clear(f.stale)
+	if !ok {
+		return block.Block{}, errNoRepair
+	}
+	return b, nil
+}
+
+// settle acts on how a need has fared. The caller holds the lock.
+func (j *Job) settle(n *need, p *cells.Patch, repaired bool) {
+	s, v, err := j.work.s, n.view, p.Err()
+	switch {
+	case v.closed:
+	case p.Failure != nil && v.class == learned && j.overBudget(err) == "":
+		s.views.close(v, fmt.Sprintf("evaluating it fails: %.200s", p.Failure))
+	case err != nil:
+		j.settleFailure(n, p)
+	case !repaired:
+		v.measure(n, p)
+		if j.work.kind != NewSteps { // Its grid may have gone on without it.
+			s.schedule.lookAt(v)
+		}
+	}
+}
+
+func (j *Job) settleFailure(n *need, p *cells.Patch) {
+	s, v, err := j.work.s, n.view, p.Err()
+	times, costly := errors.AsType[feeds.Costly](err)
+	switch why := j.overBudget(err); {
+	case why != "":
+		if !s.views.shorten(v) && !v.cutOff(n.grid.Start, s.Clock()) {
+			s.views.close(v, why)
+		}
+	case err == errNoRepair:
+		s.counts.rebuilds.Add(1)
+		again := *n
+		again.changed = len(n.feeders)
+		j.work.needs = append(j.work.needs, again)
+	case err == cells.ErrTooWide:
+		v.groups = max(4*v.groups, 4*p.Groups(), 2*mostCells/n.grid.Len())
+		v.forgetGroups()
+		j.work.needs = append(j.work.needs, *n) // It comes again in shorter parts.
+	case costly:
+		v.plainCost = feeds.PlainCost(v.Def, n.feeders...)
+		v.cost = time.Duration(float64(times) * float64(v.plainCost))
+		s.schedule.unshared = true
+	case errors.Is(err, roster.ErrExpired): // The next job has a later position.
+		j.err = err
+	default:
+		j.err = err
+		v.restUntil = s.Clock() + restAfterError
+	}
+}
+
+func (j *Job) overBudget(err error) (why string) {
+	_, over := errors.AsType[feeds.OverBudget](err)
+	switch {
+	case over || errors.Is(err, cells.ErrOverrun):
+		return err.Error()
+	case err == cells.ErrTooLarge:
+		return j.budget.CheckView(j.budget.ViewBytes + 1)
+	case err == cells.ErrFull:
+		return j.budget.full()
+	}
+	return ""
+}
+
+// measure learns from a patch that all the view's feeders have gone into.
+func (v *view) measure(n *need, p *cells.Patch) {
+	const spareGroups = 64
+	v.groups = max(1, p.Groups())
+	if len(p.View.Keys()) > 2*v.groups+spareGroups && v.cells == p.View {
+		v.forgetGroups()
+	}
+	v.plainCost = feeds.PlainCost(v.Def, n.feeders...)
+	// It is single steps that the budget is about. Several cost less each, but a view that is too slow to keep up has no others.
+	if each := p.Took / time.Duration(n.grid.Len()); n.grid.Len() == 1 || each > v.cost {
+		old := cmp.Or(v.cost, each)
+		v.cost = (3*old + min(each, 4*old+time.Microsecond)) / 4
+	}
+}

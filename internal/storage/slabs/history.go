@@ -1,0 +1,111 @@
+package slabs
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/wire/batch"
+)
+
+// mostLearnedHistory is a few seconds of work in each shard.
+const mostLearnedHistory = 150_000_000
+
+// askEvery is how often a view looks again, in milliseconds, for steps that are left to others.
+const askEvery = 500
+
+// History returns what the most valuable views lack of their older steps: backfills, and the repairs that are too old
+// for a round. One goroutine at a time may call it.
+func (s *Summaries) History() (w *Work) {
+	const mostViews = 4096
+	behind := s.viewsBehind()
+	popular := slices.DeleteFunc(slices.Clone(behind), func(v *view) bool { return !v.popular() })
+	for _, views := range slices.AppendSeq([][]*view{popular}, slices.Chunk(behind, mostViews)) {
+		if w = s.newWork(History, func(w *Work, x *validator) { w.findHistory(x, views) }); !w.Empty() {
+			break
+		}
+	}
+	return w
+}
+
+func (s *Summaries) viewsBehind() (views []*view) {
+	clock := s.Clock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.views.unfilled == 0 && clock < s.schedule.historyAt && s.tended.Load() {
+		return nil
+	}
+	for _, v := range s.views.inOrder() {
+		if v.behind && v.restUntil <= clock && (v.askAfter <= clock || !s.tended.Load()) && len(v.busy) == 0 {
+			views = append(views, v)
+		}
+	}
+	if views == nil {
+		s.schedule.historyAt = clock + 2*askEvery
+	}
+	return views
+}
+
+func (w *Work) findHistory(x *validator, views []*view) {
+	if len(views) == 0 {
+		return
+	}
+	seals := gather(w.s.Feeds, w.now.Clock)
+	for _, v := range views {
+		feeders, _ := w.s.feedersOf(v) // The validator meets the same error.
+		due := seals.dueStep(v.step, feeders)
+		w.look(x, span{v, batch.Never, due}, func(needs []need) []need { return w.keepHistory(v, due, needs) })
+	}
+	// A job has room for only some. Those that read the same metric of the same producers share their reads.
+	slices.SortStableFunc(w.needs, func(a, b need) int {
+		return cmp.Or(cmp.Compare(a.view.class, b.view.class), cmp.Compare(a.view.rank>>(64-metricBits), b.view.rank>>(64-metricBits)),
+			cmp.Compare(len(a.feeders), len(b.feeders)), cmp.Compare(a.feeders[0].Producer, b.feeders[0].Producer))
+	})
+}
+
+// keepHistory keeps the needs that no other kind of work sees to, and notes a view that is filled. The caller holds the lock.
+func (w *Work) keepHistory(v *view, due int64, needs []need) []need {
+	s, clock := w.s, w.now.Clock
+	var newSteps int
+	if v.shed && v.costly() { // Its history would take hours, and be out of date at once.
+		needs = nil
+	} else if v.eager(clock) {
+		needs = slices.DeleteFunc(needs, func(n need) bool {
+			if len(v.extents) > 0 && v.isNew(n, clock) && (!s.Copying() || n.grid.Start > clock-overdueAfter && !v.missed) {
+				newSteps = n.grid.Len()
+				return true
+			}
+			return n.stale != nil && v.owes(n, clock) && !v.missed
+		})
+	}
+	if v.class >= learned && v.history > plan.MostLearnedSteps*v.step {
+		needs = lastAsked(v, needs)
+	}
+	catchingUp := newSteps > mostNew || s.resuming.Load() && (newSteps > 1 || due+v.step <= clock-backlogAfter)
+	switch {
+	case v.history > v.declared && workOf(s.Feeds, needs) > mostLearnedHistory:
+		if !s.views.shorten(v) {
+			s.views.close(v, "filling its history would take too long for a query that nobody has declared")
+		}
+		return nil
+	case len(needs) > 0:
+	case catchingUp:
+		v.askAfter = clock + 4*askEvery
+	default:
+		s.views.markFilled(v)
+	}
+	return needs
+}
+
+// lastAsked narrows some needs to the steps that a read has last found missing.
+func lastAsked(v *view, needs []need) (kept []need) {
+	asked := v.asked.Load()
+	for i := 0; asked != nil && i < len(needs); i++ {
+		n := needs[i]
+		n.grid, n.stale = v.steps(max(n.grid.Start, asked.Start), min(n.grid.End, asked.End)), nil
+		if n.grid.Start <= n.grid.End {
+			kept = append(kept, n)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,214 @@
+package slabs
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/promql/cells"
+	"vouch/internal/storage/feeds"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// mostCells is what a job is meant to hold. That is enough for a whole step of a large shard.
+	mostCells = 400_000
+	// slabViews bounds the views of one slab, which is what one core encodes at a time.
+	slabViews = 256
+)
+
+// A Job meets some needs, as of one position. It goes producer by producer, so that each series is read
+// once, however many views use it. It then turns the cells into slabs.
+type Job struct {
+	work       *Work // that it is a part of
+	task       feeds.Task
+	needs      []need // one for each of the task's targets
+	budget     Budget
+	producers  []int32
+	evaluators []*feeds.Evaluator
+	err        error // guarded by Summaries.mu while the job runs, like the work's needs
+}
+
+// Start returns a job for as much of the work as one should take. The rest stays in the work.
+func (w *Work) Start() *Job {
+	w.started = true
+	j := &Job{work: w, budget: w.s.Budget()}
+	j.task = feeds.Task{Position: w.now.Position, Limits: j.budget.limits(), Follows: w.kind == NewSteps}
+	j.takeNeeds()
+	j.task.Again = !slices.ContainsFunc(j.needs, need.missing)
+	j.findChanges()
+	j.producers = w.s.Prepare(&j.task)
+	return j
+}
+
+// takeNeeds takes one need of each view at most, and repairs from only one position. The newest steps of each go first.
+func (j *Job) takeNeeds() {
+	w, s := j.work, j.work.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all, taken, room := w.needs, make([]bool, len(s.views.byID)+len(s.views.free)), mostCells
+	unasked := w.kind == NewSteps || w.kind == History
+	mayProbe := w.kind != forReader && s.schedule.cores > 0
+	anyRepair := false
+	j.needs, w.needs = all[:0], nil
+	j.task.Targets = make([]feeds.Target, 0, len(all))
+	for i, n := range all {
+		if room <= 0 {
+			w.needs = append(w.needs, all[i:]...)
+			break
+		}
+		v := n.view
+		if v.closed || unasked && v.shed && v.costly() { // A probe may just have found that.
+			continue
+		}
+		repair := n.repairable() && n.retractable(s.Feeds, w.now.Position)
+		if taken[v.number] || repair && anyRepair && n.base != j.task.Before {
+			w.needs = append(w.needs, n)
+			continue
+		}
+		groups, steps := n.jobSize(s.Feeds)
+		if first := n.grid.End - int64(steps-1)*v.step; first > n.grid.Start {
+			earlier := n
+			earlier.grid.End = first - v.step
+			n.grid.Start = first
+			w.needs = append(w.needs, earlier)
+		}
+		if repair {
+			anyRepair = true
+			j.task.Before = n.base
+		}
+		if v.cells == nil {
+			v.cells = &cells.View{View: v.View, Number: v.number}
+		}
+		probe := mayProbe && v.class != forRule && v.cost == 0 && !repair
+		j.task.Targets = append(j.task.Targets, feeds.Target{View: v.cells, Input: v.input, Feeders: n.feeders, Grid: n.grid, Repair: repair, Probe: probe})
+		j.needs = append(j.needs, n)
+		taken[v.number] = true
+		room -= groups * n.grid.Len()
+	}
+}
+
+func (j *Job) findChanges() {
+	t, through := &j.task, batch.Never
+	for i := range t.Targets {
+		if target := &t.Targets[i]; target.Repair {
+			through = max(through, target.Grid.End-target.View.Def.Lag)
+		}
+	}
+	if through == batch.Never {
+		return
+	}
+	var known bool
+	t.Changes, known = j.work.s.Changes(between(t.Before, t.Position, through))
+	for i := 0; !known && i < len(t.Targets); i++ {
+		t.Targets[i].Repair = false
+	}
+}
+
+func (j *Job) newEvaluator() *feeds.Evaluator {
+	limits := cells.Limits{Cells: mostCells * 3 / 2, PatchBytes: j.budget.ViewBytes, SheetBytes: 2 * j.budget.ShardBytes}
+	return j.work.s.NewEvaluator(&j.task, limits)
+}
+
+// Step does one producer's work, or stores the results and reports that there is no more. It is Run in pieces, on one goroutine.
+func (j *Job) Step() (more bool) {
+	if j.evaluators == nil {
+		j.evaluators = append(j.evaluators, j.newEvaluator())
+	}
+	if len(j.producers) > 0 {
+		j.evaluators[0].Evaluate(j.producers[0])
+		j.producers = j.producers[1:]
+		return true
+	}
+	for n := range j.slabs() {
+		j.finishSlab(n)
+	}
+	j.Abandon()
+	return false
+}
+
+func (j *Job) slabs() int { return (len(j.needs) + slabViews - 1) / slabViews }
+
+// Run does the whole job on as many cores as are worth it, and returns Err.
+func (j *Job) Run(ctx context.Context) error {
+	defer j.Abandon()
+	j.evaluators = make([]*feeds.Evaluator, j.cores())
+	// Producers that are next to each other feed the same cells, so each core takes some at a time.
+	together := min(max(1, len(j.producers)/len(j.evaluators)/8), 64)
+	batches := slices.Collect(slices.Chunk(j.producers, together))
+	j.spread(ctx, len(j.evaluators), len(batches), func(core, n int, inTurn func(func())) {
+		if j.evaluators[core] == nil {
+			inTurn(func() { j.evaluators[core] = j.newEvaluator() })
+		}
+		for _, producer := range batches[n] {
+			inTurn(func() { j.evaluators[core].Evaluate(producer) })
+		}
+	})
+	cores := len(j.evaluators)
+	j.evaluators = slices.DeleteFunc(j.evaluators, func(e *feeds.Evaluator) bool { return e == nil })
+	if len(j.evaluators) == 0 {
+		j.evaluators = append(j.evaluators, j.newEvaluator())
+	}
+	j.spread(ctx, cores, j.slabs(), func(_, n int, inTurn func(func())) {
+		inTurn(func() { j.finishSlab(n) })
+	})
+	return j.err
+}
+
+// cores is how many the job should use. Each has sheets of its own, which costs memory, and time to add them up.
+func (j *Job) cores() int {
+	const most = 8
+	queue := j.work.s.help.Load().Turns
+	if queue == nil {
+		return 1
+	}
+	producersEach := 8
+	if j.work.kind == NewSteps {
+		producersEach = 512
+	}
+	return max(1, min(most, queue.Cores(), len(j.producers)/producersEach))
+}
+
+// spread has some cores share so many items. Each does its work through inTurn, which does none once ctx has ended.
+func (j *Job) spread(ctx context.Context, cores, items int, do func(core, item int, inTurn func(func()))) {
+	help := j.work.s.help.Load()
+	var taken atomic.Int64
+	run := func(core int) {
+		task := help.taskFor(j.work.kind)
+		defer task.Stop()
+		inTurn := func(work func()) {
+			task.Yield()
+			switch {
+			case ctx.Err() != nil:
+			case j.work.kind == History && help.Spare != nil:
+				help.Spare.Do(ctx, work)
+			default:
+				work()
+			}
+		}
+		for int(taken.Load()) < items {
+			task.Yield() // One that gets no turn must not hold an item back.
+			if item := int(taken.Add(1) - 1); item < items {
+				do(core, item, inTurn)
+			}
+		}
+	}
+	var others sync.WaitGroup
+	for core := 1; core < min(cores, items); core++ {
+		others.Go(func() { run(core) })
+	}
+	run(0)
+	others.Wait()
+}
+
+// Err says why some view has not got its steps, if its raw samples could not be read.
+func (j *Job) Err() error { return j.err }
+
+// Abandon ends a job that has more to do.
+func (j *Job) Abandon() {
+	for _, e := range j.evaluators {
+		e.Release()
+	}
+	j.evaluators = nil
+}

@@ -1,0 +1,97 @@
+package slabs
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/cells"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/summary"
+	"vouch/internal/storage/feeds"
+)
+
+// A need is steps that a view cannot show at some position, and that a job can supply.
+type need struct {
+	view    *view
+	feeders []feeds.Feeder
+	grid    engine.Grid
+
+	// If the view has the steps as of another position, stale has them, and the rest is about the producers that tell the two apart.
+	stale         []extent
+	base          uint64
+	changed       int
+	changedSeries int64
+	underPartials bool // as in feeds.Change
+}
+
+func (n need) missing() bool { return n.stale == nil }
+
+// after reports whether the view has the steps as of a later position than one.
+func (n *need) after(position uint64) bool { return !n.missing() && n.base > position }
+
+// repairable reports whether it is worth while to evaluate only the producers that have changed.
+func (n *need) repairable() bool { return !n.missing() && 2*n.changed < len(n.feeders) }
+
+// retractable reports whether evaluating the changed producers at the base gives the very values that went
+// into the stale steps. A collector on another kind of processor may have rounded differently.
+func (n *need) retractable(f *feeds.Feeds, position uint64) bool {
+	clean := n.view.Def.Merge.Kind != summary.Ranks && !n.underPartials
+	for _, r := range n.stale {
+		r.Annotations(n.grid.Start, n.grid.End, func(note cells.Note) { clean = clean && !note.Text.Disqualifies() })
+	}
+	for i := 0; clean && n.after(position) && i < len(n.feeders); i++ {
+		clean = f.LastOffered(n.feeders[i].Producer) < n.grid.Start
+	}
+	return clean
+}
+
+// work estimates the samples that meeting the need reads and the values that it computes.
+func (n *need) work(f *feeds.Feeds) int64 {
+	const assumedInterval, longestRead = 10_000, 3600_000
+	series := 2 * n.changedSeries
+	if !n.repairable() {
+		series = 0
+		for _, feeder := range n.feeders {
+			series += int64(feeder.Series)
+		}
+	}
+	def := n.view.Def
+	if def.Long() && n.grid.Len() > 8 {
+		series = max(1, int64(float64(series)*f.ShareAlive(n.view.input, n.grid)))
+		always := func(_ []*labels.Matcher, from, to int64) (int64, int64) { return series, series * (to - from) }
+		samples, points := engine.Work(def.Expr, n.grid, engine.Input{}, always, assumedInterval)
+		return (samples + points) / int64(len(def.Selectors))
+	}
+	return series * (int64(n.grid.Len())*def.StepWork + (n.grid.End-n.grid.Start+min(def.Reach-def.Lag, longestRead))/assumedInterval)
+}
+
+func workOf(f *feeds.Feeds, needs []need) (work int64) {
+	for i := range needs {
+		work += needs[i].work(f)
+	}
+	return work
+}
+
+// jobSize returns the groups that the view is expected to have, and the most steps of it that one job should take. A job's
+// cells are all in memory at once, and so are one producer's samples. The caller holds the lock.
+func (n *need) jobSize(f *feeds.Feeds) (groups, steps int) {
+	const mostValues, mostSteps, mostViewCells = 1 << 20, 256, 200_000
+	// A long view reads aggregates, but may have to fall back on samples: about ten million in seriesTime.
+	const usualTime, seriesTime = 6 * 3600_000, 1000 * 24 * 3600_000
+	groups = max(n.view.groups, 2)
+	if n.grid.Start == n.grid.End {
+		return groups, 1
+	}
+	series := 1
+	for _, feeder := range n.feeders {
+		series = max(series, int(feeder.Series))
+	}
+	if n.view.groups == 0 { // It has yet to show how many it has.
+		groups = max(4, series*len(n.feeders)/8)
+	}
+	longest := int64(usualTime)
+	if n.view.Def.Long() { // Each job looks up all the series, even those that have ended.
+		alive := float64(series) * max(f.ShareAlive(n.view.input, n.grid), 1.0/8)
+		longest = max(longest, int64(seriesTime/alive))
+	}
+	return groups, max(1, min(mostSteps, mostViewCells/groups, mostValues/series, int(longest/n.grid.Step)))
+}

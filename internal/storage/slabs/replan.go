@@ -1,0 +1,71 @@
+package slabs
+
+import (
+	"slices"
+
+	"vouch/internal/promql/plan"
+)
+
+// changePlan applies the differences between the views' plan and another. Every few learned queries make a new plan,
+// and readers wait meanwhile.
+func (all *views) changePlan(p *plan.Plan) {
+	clock, ordered := all.feeds.Clock(), all.inOrder()
+	changed, gone := p.Since(all.plan)
+	for _, v := range ordered {
+		if v.closed || v.shortUntil != 0 { // It may be due another chance.
+			if e, planned := p.Find(v.ID); planned {
+				changed = append(changed, e)
+			}
+		}
+	}
+	all.ordered = nil
+	moved := map[*view]bool{}
+	var placed []*view
+	for _, e := range changed {
+		moved[all.byID[e.ID]] = true
+		placed = append(placed, all.takeUp(e, clock))
+	}
+	// These come last, so that an input which a new view shares is kept.
+	for _, id := range gone {
+		moved[all.byID[id]] = true
+		all.remove(all.byID[id])
+	}
+	slices.SortFunc(placed, inPriority)
+	stayed := slices.DeleteFunc(slices.Clone(ordered), func(v *view) bool { return moved[v] })
+	all.ordered = mergeInPriority(stayed, slices.Compact(placed))
+	all.byStep = nil
+	all.plan = p
+	all.loaded = nil
+}
+
+// takeUp returns the view of a plan's entry, and has it keep what the entry asks for.
+func (all *views) takeUp(e plan.Entry, clock int64) *view {
+	v := all.byID[e.ID]
+	if v != nil && v.closed && (clock > v.closedAt+retryClosed || v.class >= learned && classOf(e) < learned) {
+		all.remove(v)
+		v = nil
+	}
+	if v == nil {
+		v = all.create(e.View)
+	}
+	if !e.Learned && clock < v.shortUntil {
+		e.History = e.Declared
+	}
+	v.behind = v.behind || e.History > v.history && !v.closed
+	if e.Learned && e.History > v.history || e.Declared > v.declared || classOf(e) < v.class {
+		all.markUnfilled(v)
+	}
+	v.history, v.declared, v.class = e.History, e.Declared, classOf(e)
+	all.feeds.ReachBack(v.input, v.reach())
+	return v
+}
+
+func mergeInPriority(many, few []*view) []*view {
+	all := make([]*view, 0, len(many)+len(few))
+	for _, v := range few {
+		at, _ := slices.BinarySearchFunc(many, v, inPriority)
+		all = append(append(all, many[:at]...), v)
+		many = many[at:]
+	}
+	return append(all, many...)
+}

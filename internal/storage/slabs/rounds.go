@@ -1,0 +1,60 @@
+package slabs
+
+import "slices"
+
+// repairedFor is how far back a round repairs, in milliseconds. It covers the usual panel. Older steps are left to History.
+const repairedFor = 70 * 60_000
+
+// Served is a position at which the recent steps of all views that are kept up have been repaired. It is advice on where to cut,
+// and a Read does not rely on it.
+func (s *Summaries) Served() uint64 { return s.served.Load() }
+
+// NextServed returns a channel that is closed when Served has moved.
+func (s *Summaries) NextServed() <-chan struct{} { return s.servedMoved.Next() }
+
+func (s *Summaries) serve(position uint64) {
+	for was := s.Served(); was < position; was = s.Served() {
+		if s.served.CompareAndSwap(was, position) {
+			s.servedMoved.Raise()
+		}
+	}
+}
+
+// Round returns the repairs for all samples that have come since the last one. Its cost follows the producers that
+// have sent some for steps that were already computed. One goroutine at a time may call it, and must finish the work.
+func (s *Summaries) Round() *Work { return s.newWork(Repairs, (*Work).findRepairs) }
+
+func (w *Work) findRepairs(x *validator) {
+	s := w.s
+	s.editor.sweep(w.now.Position, w.task)
+	for _, pinned := range w.takeStale() {
+		w.look(x, pinned, func(needs []need) []need { return slices.DeleteFunc(needs, need.missing) })
+	}
+}
+
+// takeStale returns the pinned steps that are a round's to repair.
+func (w *Work) takeStale() []span {
+	s, clock := w.s, w.now.Clock
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	spans := make([]span, 0, len(s.stale))
+	// A save may have swept beyond this round. What that has pinned is then for the next.
+	overtaken := s.checked > w.now.Position
+	for _, v := range s.stale {
+		v.stale = overtaken
+		first := slices.IndexFunc(v.extents, isPinned)
+		if first < 0 || !v.eager(clock) {
+			continue
+		}
+		from := max(v.extents[first].Grid.Start, v.oldest(clock))
+		if from < clock-repairedFor {
+			from = clock - repairedFor
+			v.fallBehind()
+		}
+		spans = append(spans, span{v, from, v.newest()})
+	}
+	if !overtaken {
+		s.stale = slices.Delete(s.stale, 0, len(s.stale))
+	}
+	return spans
+}

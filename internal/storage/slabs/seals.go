@@ -1,0 +1,57 @@
+package slabs
+
+import (
+	"slices"
+
+	"vouch/internal/promql/cells"
+	"vouch/internal/storage/feeds"
+)
+
+// gatherFor is the most milliseconds that a step waits for the shard's slowest producers, so that all its views are computed together.
+const gatherFor = 4000
+
+// seals say how far the shard's producers have come.
+type seals struct {
+	limit      int64 // up to which nearly all are complete, or have had long enough
+	most       int64 // up to which so many are that no view need wait for the rest
+	byProducer []int64
+	late       []int64 // memory for dueStep
+}
+
+// gather spares few producers, since repairing one costs many times what its step does.
+func gather(f *feeds.Feeds, clock int64) seals {
+	s := seals{byProducer: f.AppendSeals(nil)}
+	for _, seal := range s.byProducer {
+		if seal < clock {
+			s.late = append(s.late, seal)
+		}
+	}
+	s.limit = max(clock-gatherFor, sealedBut(s.late, len(s.byProducer)/128, clock))
+	s.most = sealedBut(s.late, len(s.byProducer)/32, clock)
+	return s
+}
+
+// sealedBut returns the time up to which all but so many producers are complete, given the seals before a limit.
+func sealedBut(late []int64, spared int, limit int64) int64 {
+	if len(late) <= spared {
+		return limit
+	}
+	slices.Sort(late)
+	return late[spared]
+}
+
+// dueStep returns a view's newest step that is worth computing. If much of the shard is late, that is the newest through which all but an
+// eighth of its own feeders are complete. Putting those few in afterwards is cheaper than reading all the others a second time.
+func (s *seals) dueStep(step int64, feeders []feeds.Feeder) int64 {
+	due := cells.Floor(s.limit, step)
+	if due <= s.most {
+		return due
+	}
+	s.late = s.late[:0]
+	for _, f := range feeders {
+		if int(f.Producer) < len(s.byProducer) && s.byProducer[f.Producer] < due {
+			s.late = append(s.late, s.byProducer[f.Producer])
+		}
+	}
+	return cells.Floor(max(s.most, sealedBut(s.late, len(feeders)/8, due)), step)
+}

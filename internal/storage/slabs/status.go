@@ -1,0 +1,71 @@
+package slabs
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/wire/apiv1"
+)
+
+// Counts say how a shard has come by its summaries since it was opened.
+type Counts = apiv1.SummaryCounts
+
+type counts struct{ repairs, rebuilds, onDemand, copied, loaded atomic.Uint64 }
+
+// Counts only grow.
+func (s *Summaries) Counts() Counts {
+	c := &s.counts
+	accepted, rejected, evaluated := s.Evaluations()
+	return Counts{Accepted: accepted, Rejected: rejected, Evaluated: evaluated, Repairs: c.repairs.Load(),
+		Rebuilds: c.rebuilds.Load(), OnDemand: c.onDemand.Load(), Copied: c.copied.Load(), Loaded: c.loaded.Load()}
+}
+
+// Status is how far the views have come with the plan.
+type Status struct {
+	Plan        uint64
+	Backfilling bool
+	Bytes       int64
+	Shed        int   // views that there is no time to keep up to date
+	Summarized  int64 // the steps up to this time are done, but for those that wait for late producers
+}
+
+// Status does no work.
+func (s *Summaries) Status() Status {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return Status{s.Version(), s.views.plan == nil || s.views.unfilled > 0, s.views.bytes, s.schedule.shed, s.summarized.Load()}
+}
+
+// Weigh returns the size of a view's summaries, or why they are over budget.
+func (s *Summaries) Weigh(id plan.ID) (bytes int64, overBudget string) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if v := s.views.byID[id]; v != nil {
+		return v.bytes, v.why
+	}
+	return 0, ""
+}
+
+// collectorReach is the most history that a collector is asked to hold.
+const collectorReach = 3600_000
+
+// ViewsFor returns what the collector of some series should evaluate.
+func (s *Summaries) ViewsFor(series []labels.Labels) (version uint64, sent []*plan.View) {
+	s.mu.RLock()
+	p, left := s.views.plan, s.views.budget.CollectorSeries
+	s.mu.RUnlock()
+	if p == nil {
+		return 0, nil
+	}
+	matches := p.Index().Match(series)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, m := range matches {
+		if v := s.views.byID[m.View.ID]; v != nil && !v.closed && len(m.Series) <= left && m.View.Def.Reach <= collectorReach {
+			sent, left = append(sent, m.View), left-len(m.Series)
+		}
+	}
+	return p.Version, sent
+}

@@ -1,0 +1,91 @@
+package slabs
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/feeds"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// Summaries are those of one shard. The goroutine that applies the log talks only to their Feeds. Any goroutine may call the rest.
+type Summaries struct {
+	*feeds.Feeds
+	roster *roster.Roster
+
+	version    atomic.Uint64 // of the plan
+	summarized atomic.Int64  // see Status
+	copying    atomic.Bool   // another replica is the writer
+	tended     atomic.Bool   // somebody keeps asking for work
+	resuming   atomic.Bool   // see Resuming
+	help       atomic.Pointer[Help]
+	counts     counts
+
+	served      atomic.Uint64
+	servedMoved pause.Signal
+	woken       [kinds]chan struct{}
+	wants       wants
+	outbox      outbox
+	doingAll    sync.Mutex
+
+	editor editor // its lock is taken before the next
+
+	mu       sync.RWMutex // guards the rest, and each view
+	checked  uint64       // changed only by the editor
+	views    views
+	stale    []*view // they may have pinned steps
+	schedule schedule
+	versions versionQueue
+	inUse    []plan.ID // that the writer is yet to be told of
+}
+
+// New returns empty summaries for a shard that stands at a position.
+func New(cfg feeds.Config, position uint64, clock int64) *Summaries {
+	s := &Summaries{Feeds: feeds.New(cfg, position, clock), roster: cfg.Roster, checked: position}
+	s.editor = editor{s: s, sweptAt: clock}
+	s.views = views{feeds: s.Feeds, newestRead: batch.Never, budget: DefaultBudget(), byID: map[plan.ID]*view{}, loaded: map[plan.ID][]extent{}}
+	s.schedule.tidiedAt = clock
+	s.wants.listed = map[span]bool{}
+	s.outbox.incarnation = rand.Uint64()
+	s.help.Store(new(Help))
+	for kind := range s.woken {
+		s.woken[kind] = make(chan struct{}, 1)
+	}
+	return s
+}
+
+// Version is that of the plan, or 0.
+func (s *Summaries) Version() uint64 { return s.version.Load() }
+
+// SetPlan starts to keep the plan's views, and drops all others. Those that it already keeps are not disturbed.
+func (s *Summaries) SetPlan(p *plan.Plan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.views.changePlan(p)
+	s.version.Store(p.Version)
+	s.wake(History)
+}
+
+// feedersOf returns a view's, as of the published position or a later one. If finding them takes too long, it closes the
+// view. One that an administrator has asked for has far longer.
+func (s *Summaries) feedersOf(v *view) ([]feeds.Feeder, error) {
+	leeway := 1
+	if v.input.Slow {
+		s.mu.RLock()
+		if v.class < learned {
+			leeway = 25
+		}
+		s.mu.RUnlock()
+	}
+	feeders, err := s.Feeders(v.input, leeway)
+	if err == feeds.ErrSlowMatch {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.views.close(v, err.Error())
+	}
+	return feeders, err
+}

@@ -1,0 +1,144 @@
+package slabs
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/promql/cells"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/feeds"
+	"vouch/internal/wire/batch"
+)
+
+// A view that nobody has declared is idle once it has not been read for so many milliseconds. It then catches up only now and then.
+const idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
+
+// A view is what the shard keeps of a plan's view.
+type view struct {
+	*plan.View
+	input  *feeds.Input
+	step   int64
+	rank   uint64                      // see rankOf
+	used   atomic.Int64                // when it was last read
+	asked  atomic.Pointer[engine.Grid] // by the last read that found steps missing
+	reads  atomic.Int32                // lately
+	number int32                       // as in cells.View
+
+	// The rest is guarded by Summaries.mu.
+	class    class
+	closed   bool
+	stale    bool // it is in Summaries.stale
+	pending  bool // it is in schedule.pending
+	behind   bool // it lacks history, or some is out of date
+	missed   bool // the writer may have repaired it while this replica was not listening
+	unfilled bool // it has never had all the history that the plan asks for
+	shed     bool // there is no time to keep it up to date
+
+	extents  []extent // in order, and apart
+	bytes    int64
+	unsaved  batch.Span // has every step that was stored since the last save
+	versions []version  // the oldest first
+	sibling  *view      // the next with the same input
+
+	history    int64
+	declared   int64 // the part of that which declared queries need
+	shortUntil int64 // it keeps no more than that, as the rest did not fit
+	due        int64 // its newest step that has been found worth computing
+	unfedAt    int64 // the last step at which no producer fed it
+	restUntil  int64
+	askAfter   int64 // for its history
+	closedAt   int64
+	why        string // it is over budget
+
+	cells     *cells.View   // nil until this replica computes it
+	groups    int           // when it was last computed
+	cost      time.Duration // of one step
+	plainCost time.Duration // what that may be before the view counts as costly
+	busy      chan struct{} // held by a query that supplies it, so that others use the result; nil until then
+}
+
+// A class says whose work goes first.
+type class uint8
+
+const (
+	forRule class = iota
+	declared
+	learned
+	unplanned // a query has computed it, in case that comes again
+)
+
+func classOf(e plan.Entry) class {
+	switch {
+	case e.Urgent:
+		return forRule
+	case e.Learned:
+		return learned
+	}
+	return declared
+}
+
+func inPriority(a, b *view) int {
+	if a.class != b.class {
+		return cmp.Compare(a.class, b.class)
+	}
+	return cmp.Compare(a.rank, b.rank)
+}
+
+// reach is how far back it reads samples.
+func (v *view) reach() int64 { return v.history + v.step + v.Def.Reach }
+
+// oldest is the first step that it should have at a time.
+func (v *view) oldest(clock int64) int64 { return cells.Floor(clock-v.history, v.step) }
+
+// newest is the last step that it has, or batch.Never.
+func (v *view) newest() int64 {
+	if len(v.extents) == 0 {
+		return batch.Never
+	}
+	return v.extents[len(v.extents)-1].Grid.End
+}
+
+// steps returns its own from one time to another.
+func (v *view) steps(from, to int64) engine.Grid { return cells.Steps(from-1, to, v.step) }
+
+func (v *view) onGrid(g engine.Grid) bool { return g.Step == v.step && g.Start%g.Step == 0 }
+
+// cutOff reports whether a step has been shortened away, perhaps while a job was computing it.
+func (v *view) cutOff(step, clock int64) bool { return clock < v.shortUntil && step < v.oldest(clock) }
+
+func (v *view) use(clock int64) {
+	v.used.Store(clock)
+	v.reads.Add(1)
+}
+
+// popular reports whether it is read every second or so. If it lacks history, each of those reads goes to raw samples.
+func (v *view) popular() bool { return v.reads.Load() >= 32 }
+
+func (v *view) idle(clock int64) bool {
+	return v.class >= learned && clock-v.used.Load() > max(idleAfter, 4*v.step)
+}
+
+// eager reports whether its new steps are computed before anybody asks.
+func (v *view) eager(clock int64) bool {
+	return !v.closed && !v.shed && v.class != unplanned && !v.idle(clock)
+}
+
+// newborn reports whether it is waiting for its first steps. History finds its feeders and binds them, so that no other view waits for that.
+func (v *view) newborn() bool { return v.unfilled && len(v.extents) == 0 }
+
+// costly reports whether it takes far longer than its series explain, as deep subqueries and huge labels do.
+// Each evaluation is within its limits, but anybody can add such views until they fill whatever room there is.
+func (v *view) costly() bool { return v.cost > v.plainCost }
+
+// fallBehind has History look at it.
+func (v *view) fallBehind() { v.behind = v.class != unplanned && !v.closed }
+
+// forgetGroups has the next job number them anew.
+func (v *view) forgetGroups() {
+	if v.cells != nil {
+		v.cells.Retire()
+		v.cells = nil
+	}
+}

@@ -1,0 +1,158 @@
+package slabs
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/feeds"
+	"vouch/internal/wire/batch"
+)
+
+// retryClosed is when a view that was over budget gets another chance.
+const retryClosed = 30 * 60_000
+
+// views are those that a shard keeps. They are guarded by Summaries.mu.
+type views struct {
+	feeds  *feeds.Feeds
+	plan   *plan.Plan
+	budget Budget
+
+	byID    map[plan.ID]*view
+	byInput []*view              // by its number: the first of the siblings
+	ordered []*view              // nil if it is out of date
+	byStep  map[int64][]*view    // likewise
+	free    []int32              // numbers
+	loaded  map[plan.ID][]extent // until there is a plan
+
+	bytes      int64
+	unfilled   int
+	newestRead int64 // no stored step reads a later sample
+}
+
+// metricBits are the first of a view's rank. So those that read the same metric are side by side.
+const metricBits = 16
+
+func rankOf(v *plan.View) uint64 {
+	metric := xxhash.Sum64String(engine.MetricName(v.Def.Selectors[0]))
+	return metric<<(64-metricBits) | binary.BigEndian.Uint64(v.ID[:])>>metricBits
+}
+
+func (all *views) create(planned *plan.View) *view {
+	v := &view{View: planned, input: all.feeds.OpenInput(planned), step: planned.Def.Step, rank: rankOf(planned),
+		number: int32(len(all.byID)), class: unplanned, due: batch.Never, unfedAt: batch.Never, unsaved: everything}
+	v.used.Store(all.feeds.Clock())
+	if n := len(all.free); n > 0 {
+		v.number = all.free[n-1]
+		all.free = all.free[:n-1]
+	}
+	all.byID[v.ID] = v
+	all.byInput = append(all.byInput, make([]*view, max(0, int(v.input.Number)+1-len(all.byInput)))...)
+	v.sibling = all.byInput[v.input.Number]
+	all.byInput[v.input.Number] = v
+	if all.ordered != nil {
+		all.ordered = mergeInPriority(all.ordered, []*view{v})
+	}
+	all.setExtents(v, slices.DeleteFunc(all.loaded[v.ID], func(r extent) bool { return !v.onGrid(r.Grid) }))
+	all.newestRead = max(all.newestRead, v.newest()-v.Def.Lag)
+	return v
+}
+
+// remove leaves it to the caller to take the view out of ordered.
+func (all *views) remove(v *view) {
+	all.close(v, "")
+	delete(all.byID, v.ID)
+	link := &all.byInput[v.input.Number]
+	for *link != v {
+		link = &(*link).sibling
+	}
+	*link = v.sibling
+	all.free = append(all.free, v.number)
+	all.feeds.CloseInput(v.input)
+}
+
+// close frees a view that has left the plan or, with a reason, gone over budget.
+func (all *views) close(v *view, why string) {
+	if v.closed {
+		return
+	}
+	all.setExtents(v, nil)
+	all.markFilled(v)
+	v.closed = true
+	v.closedAt = all.feeds.Clock()
+	v.why = why
+	v.forgetGroups()
+}
+
+// shorten takes from a declared view the history that only learned queries want, and reports whether it had any.
+// That goes first when something is over budget, so that no reader can have a declared view closed.
+func (all *views) shorten(v *view) bool {
+	if v.class >= learned || v.history <= v.declared {
+		return false
+	}
+	clock := all.feeds.Clock()
+	v.history = v.declared
+	v.shortUntil = clock + retryClosed
+	all.setExtents(v, appendWithin(nil, v.extents, v.oldest(clock), batch.Forever))
+	return true
+}
+
+// setExtents copies them.
+func (all *views) setExtents(v *view, extents []extent) {
+	if v.closed {
+		return
+	}
+	all.grow(v, sizeOf(extents)-v.bytes)
+	if cap(v.extents) > 2*len(extents)+8 {
+		v.extents = nil
+	}
+	clear(v.extents)
+	v.extents = append(v.extents[:0], extents...)
+}
+
+func (all *views) grow(v *view, bytes int64) {
+	v.bytes += bytes
+	all.bytes += bytes
+}
+
+func (all *views) markUnfilled(v *view) {
+	if !v.unfilled && !v.closed {
+		v.unfilled = true
+		v.behind = true
+		all.unfilled++
+	}
+}
+
+func (all *views) markFilled(v *view) {
+	if v.unfilled {
+		all.unfilled--
+	}
+	v.unfilled = false
+	v.behind = false
+	v.missed = false
+}
+
+// inOrder returns them with the most valuable first. The list never changes.
+func (all *views) inOrder() []*view {
+	if all.ordered == nil {
+		all.ordered = slices.SortedFunc(maps.Values(all.byID), inPriority)
+	}
+	return all.ordered
+}
+
+// byGrid returns the planned ones by their step.
+func (all *views) byGrid() map[int64][]*view {
+	if all.byStep == nil {
+		all.byStep = map[int64][]*view{}
+		for _, v := range all.inOrder() {
+			if v.class != unplanned {
+				all.byStep[v.step] = append(all.byStep[v.step], v)
+			}
+		}
+	}
+	return all.byStep
+}

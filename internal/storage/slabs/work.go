@@ -1,0 +1,152 @@
+package slabs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
+	"vouch/internal/sched/spare"
+	"vouch/internal/sched/turns"
+	"vouch/internal/storage/feeds"
+)
+
+// A Kind is one of the writer's kinds of work. Each has a goroutine of its own, so none queues behind another.
+type Kind byte
+
+// The kinds, from the most urgent on.
+const (
+	NewSteps Kind = iota
+	Repairs
+	Wanted
+	History
+	kinds
+	forReader // see Supply
+)
+
+// Woken returns a channel that gets a value when there is reason to look for a kind of work.
+func (s *Summaries) Woken(kind Kind) <-chan struct{} { return s.woken[kind] }
+
+func (s *Summaries) wake(kind Kind) { pause.Nudge(s.woken[kind]) }
+
+// Help is what a server lends to a shard's summaries. Any field may be nil.
+type Help struct {
+	// Turns is shared by all the server's shards, and so is Spare, which is for History.
+	Turns *turns.Queue
+	Spare *spare.Cores
+	// Delegate gives the writer a message for Compute, followed by the work's Request, and has the work Adopt the reply.
+	Delegate func(_ context.Context, _ *Work, message []byte)
+}
+
+// SetHelp may be called at any time.
+func (s *Summaries) SetHelp(h Help) { s.help.Store(&h) }
+
+// taskFor takes no turns for history, which goes by the cores that are spare, nor for a reader, which is in the exact budget.
+func (h *Help) taskFor(kind Kind) *turns.Task {
+	switch kind {
+	case NewSteps:
+		return h.Turns.Task(turns.NewSteps)
+	case Repairs:
+		return h.Turns.Task(turns.Repairs)
+	case Wanted:
+		return h.Turns.Task(turns.NewViews)
+	}
+	return (*turns.Queue)(nil).Task(turns.NewViews)
+}
+
+// Work is what some views need, as of one position. It is for one goroutine.
+type Work struct {
+	s       *Summaries
+	now     feeds.Publication
+	kind    Kind
+	task    *turns.Task
+	find    func(*Work, *validator) // appends to needs
+	needs   []need
+	started bool
+	answers map[plan.ID]mark // of the replica that was last asked
+}
+
+func (s *Summaries) newWork(kind Kind, find func(*Work, *validator)) *Work {
+	w := &Work{s: s, kind: kind, find: find, task: s.help.Load().taskFor(kind)}
+	w.refresh()
+	return w
+}
+
+// refresh works out the needs as of the published position.
+func (w *Work) refresh() {
+	defer w.task.Stop()
+	w.now = w.s.Now()
+	w.needs = nil
+	w.find(w, w.s.validatorForMany(w.now.Position))
+}
+
+// look adds what a span needs, as far as narrow keeps it. That is called with the lock held.
+func (w *Work) look(x *validator, at span, narrow func([]need) []need) {
+	w.task.Yield()
+	s, v := w.s, at.view
+	s.mu.RLock()
+	from, to, closed := max(at.from, v.oldest(w.now.Clock)), min(at.to, w.now.Clock), v.closed
+	x.take(v, from, to)
+	s.mu.RUnlock()
+	if closed {
+		return
+	}
+	x.sort(x.extents, from, to)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if x.err != nil {
+		v.restUntil = w.now.Clock + restAfterError
+		return
+	}
+	needs := slices.DeleteFunc(x.needs, func(n need) bool { return n.after(x.position) })
+	w.needs = append(w.needs, narrow(needs)...)
+}
+
+// Empty reports whether there is nothing to do.
+func (w *Work) Empty() bool { return len(w.needs) == 0 }
+
+// Done follows the last job of a round, or comes at once if it needs none. It serves the round's position.
+func (w *Work) Done() {
+	if w.kind != Repairs {
+		return
+	}
+	awaited := w.started || w.s.roster.LastRevision() > w.s.Served()
+	w.s.serve(w.now.Position)
+	if awaited {
+		w.s.announce()
+	}
+}
+
+// Do does all of the work, and returns the first Err of its jobs.
+func (w *Work) Do() error { return w.Run(context.Background()) }
+
+// Run is Do, unless ctx ends first.
+func (w *Work) Run(ctx context.Context) (err error) {
+	for !w.Empty() && ctx.Err() == nil {
+		err = cmp.Or(err, w.Start().Run(ctx))
+	}
+	w.Done()
+	return err
+}
+
+// CatchUp does all the work that is due. It is for tests, like the next.
+func (s *Summaries) CatchUp() error { return s.doAll(s.NewSteps, s.Round, s.Wanted, s.History) }
+
+// ServeReaders does the work that queries wait for.
+func (s *Summaries) ServeReaders() error { return s.doAll(s.Round, s.Wanted) }
+
+func (s *Summaries) doAll(kinds ...func() *Work) error {
+	s.doingAll.Lock()
+	defer s.doingAll.Unlock()
+	for _, next := range kinds {
+		for empty := false; !empty; {
+			w := next()
+			empty = w.Empty()
+			if err := w.Do(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

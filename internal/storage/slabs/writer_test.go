@@ -1,0 +1,149 @@
+package slabs_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/storage/shard"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+func (f fleet) pushLate(host int, age int64) {
+	f.Push(querytest.Series(f.t, f.Now()-age, time.Second, fmt.Sprintf(`x{instance="h%d",n="1"} 1e6`, host))...)
+}
+
+func requestFor(expr string, at int64) *slabs.ReadRequest {
+	view := plan.Build(1, []plan.Query{panel(expr)}, querytest.Label, nil).Entries[0].ID
+	return &slabs.ReadRequest{View: view, Grid: engine.Grid{Start: at, End: at, Step: step}, MayDefer: batch.Forever}
+}
+
+func read(t *testing.T, from *slabs.Summaries, expr string, at int64, position uint64) (x slabs.ReadResponse) {
+	t.Helper()
+	x.Reset()
+	err := from.Read(requestFor(expr, at), position, &x)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return x
+}
+
+func TestARoundCostsTheSameForAnyNumberOfBatchesAndReads(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`), panel(`sum by (n) (x)`), panel(`sum(x{instance="h2"})`))
+	before := f.summaries().Counts().Evaluated
+	for i := range int64(50) {
+		f.pushLate(1, 3*step+1000-i)
+		if x := read(t, f.summaries(), `sum(x)`, f.Now()-3*step, f.Shards[0].Position()); x.Delay != slabs.Late || x.Whole() {
+			t.Fatalf("before the round, a read got %+v", x)
+		}
+	}
+	f.ServeReaders()
+	if n := f.summaries().Counts().Evaluated - before; n != 4 || f.summaries().Served() != f.Shards[0].Position() {
+		t.Errorf("after %d evaluations, want 4, position %d of %d is served", n, f.summaries().Served(), f.Shards[0].Position())
+	}
+	if f.expectRight(`sum(x)`)+f.expectRight(`sum by (n) (x)`) != 0 {
+		t.Error("the round has left a view out")
+	}
+}
+
+func TestARoundRepairsWhatWasStoredBehindTheLastAndWhatANewSeriesFeeds(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`))
+	f.scrape()
+	steps := f.summaries().NewSteps()
+	f.pushLate(1, step+1000)
+	if err := errors.Join(f.summaries().Round().Do(), steps.Do()); err != nil {
+		t.Fatal(err)
+	}
+	for _, late := range []string{"an old host", "a new one"} {
+		err := f.summaries().Round().Do()
+		if x := read(t, f.summaries(), `sum(x)`, f.Now()-step, f.Shards[0].Position()); err != nil || !x.Whole() {
+			t.Fatalf("after the late sample of %s: %v, %+v", late, err, x)
+		}
+		f.pushLate(77, step+1000)
+	}
+}
+
+func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`), panel(`sum(x{instance="h2"})`))
+	f.pushLate(1, 3*step+1000)
+	before := f.summaries().Counts()
+	planned := plan.Build(1, []plan.Query{panel(`sum(x)`), panel(`sum(x{instance="h2"})`)}, querytest.Label, nil)
+	f.Engine = query.New(query.Config{ProducerLabel: querytest.Label, Budget: f.Budget, Saw: func(string, plan.Query) {},
+		Plan:   func() *plan.Plan { return planned },
+		Shards: func(context.Context) ([]shard.Reader, error) { return f.Readers(), nil },
+		Now:    func() time.Time { return time.UnixMilli(f.Now()) }})
+	f.expectRight(`sum(x{instance="h2"})`)
+	a, err := f.Ask(`sum(x)`, querytest.At(f.Now()-step))
+	if err != nil || a.Certificate.Watermark >= certificate.Seconds(f.Now()-3*step) {
+		t.Fatalf("it should have stopped short of the revised steps, and got %v, %+v", err, a.Certificate)
+	}
+	f.pushLate(1, 6*step+1000)
+	a, err = f.Ask(`sum(x)`, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step})
+	if a.Certificate.Refused != refusal.Overloaded || f.summaries().Counts() != before {
+		t.Fatalf("without a writer it got %v, and took the counts from %+v to %+v", err, before, f.summaries().Counts())
+	}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		time.Sleep(50 * time.Millisecond)
+		f.ServeReaders()
+	})
+	if _, err := f.Ask(`sum(x)`, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReplicaThatCopiesComputesNothingEvenAfterAGapInTheStream(t *testing.T) {
+	writer := newFleet(t, panel(`sum(x)`))
+	other := fleet{querytest.New(t, 1, epoch), t} // It gets the same log.
+	other.summaries().Tend(true, 0)
+	other.SetPlan(panel(`sum(x)`))
+	for range 8 {
+		other.scrape()
+	}
+	subscription := other.summaries().Subscribe()
+	follow := func() {
+		t.Helper()
+		writer.Backfill()
+		news, err := writer.summaries().Stream(nil, subscription.Request(), nil)
+		if err = errors.Join(err, subscription.Take(news, nil), other.summaries().NewSteps().Do()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	follow()
+	history := other.summaries().History()
+	reply, err := writer.summaries().Reply(nil, history.Request())
+	if history.Empty() || errors.Join(err, history.Adopt(reply, nil)) != nil {
+		t.Fatal("it should have asked for what the stream no longer has")
+	}
+	for _, f := range []fleet{writer, other} {
+		f.scrape()
+		f.pushLate(1, 3*step+1000)
+	}
+	follow()
+	other.expectRight(`sum(x)`)
+	if c := other.summaries().Counts(); c.Evaluated != 0 || other.summaries().Served() != writer.Shards[0].Position() {
+		t.Errorf("it has served %d, with %+v", other.summaries().Served(), c)
+	}
+}
+
+// A replica that copies has no rounds to bring its extents past such samples, and the writer has no repair to send it.
+func TestSamplesOnBothSidesOfAnOffsetWindowLeaveItsStepAlone(t *testing.T) {
+	const expr = `sum(sum_over_time(x[15s] offset 45s))`
+	f := newFleet(t, panel(expr))
+	f.pushLate(1, 7*step+1000)
+	f.pushLate(1, 2*step+1000)
+	if x := read(t, f.summaries(), expr, f.Now()-step, f.Shards[0].Position()); !x.Whole() {
+		t.Errorf("the read got %+v", x)
+	}
+}
