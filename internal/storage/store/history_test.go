@@ -222,7 +222,7 @@ func backupOf(t *testing.T, snapshot []byte, position uint64) *backup.Backup {
 		return position, err
 	})
 	must(t, err)
-	_, err = w.Finish(backup.Manifest{Pieces: []backup.Piece{piece}})
+	_, err = w.Finish(backup.Manifest{Shards: 1, Pieces: []backup.Piece{piece}})
 	must(t, err)
 	b, err := backup.Open(t.Context(), dir)
 	must(t, err)
