@@ -43,6 +43,9 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f := cmd.Flags()
 	f.StringSliceVar(&cfg.Servers, "servers", []string{defaultServer}, "`URLs` of some servers; the rest are learned")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` on which to take pushes, and queries for the servers")
+	// This lets OpenTelemetry's senders keep their usual protocol. Its speed was not measured. It is off because an OpenTelemetry Collector on
+	// the same host may have the usual port. Turn it on where senders use gRPC: journal/what-people-have.md.
+	f.StringVar(&cfg.OTLPGRPC, "otlp-grpc", "", "with --listen: `host:port` on which to take OTLP over gRPC too, usually port 4317")
 	f.StringVar(&cfg.Status, "status", "", "`host:port` for metrics, health, targets and reloading alone; --listen serves them too")
 	f.StringSliceVar((*[]string)(&cfg.ReplicaLabels), "replica-label", receive.DefaultReplicaLabels, "`labels` that tell apart senders of the same series, which are then counted once; the same on every gateway")
 	f.StringSliceVar(&cfg.Promoted, "otlp-promote", nil, "`attributes` of an OTLP resource that become labels of its series; the same on every gateway")

@@ -41,8 +41,8 @@ func rulesCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%w\nNo file was loaded", err)
 			}
-			before, unlisted := r.Rules(cmd.Context())
-			if err := errors.Join(nameFiles(files, byFile(before), replace)...); err != nil {
+			before, unlisted := ownRules(cmd, r)
+			if err := errors.Join(nameFiles(files, before, replace)...); err != nil {
 				return fmt.Errorf("%w\nNo file was loaded", err)
 			}
 			var names []string
@@ -57,7 +57,7 @@ func rulesCommand() *cobra.Command {
 				return fmt.Errorf("%w\nThe files are loaded all together or not at all", err)
 			}
 			if after, err := r.Rules(cmd.Context()); err == nil {
-				defer warnOfDropped(cmd.ErrOrStderr(), names, byFile(before), byFile(after))
+				defer warnOfDropped(cmd.ErrOrStderr(), names, before, byFile(after))
 			}
 			return showFiles(cmd, r, "Loaded", names)
 		},
@@ -65,7 +65,7 @@ func rulesCommand() *cobra.Command {
 	// This lets one command rename or remove most of a file's rules. It is off because another team's file of the same name would
 	// then remove them, and their pages. Turn it on when you mean them to go. Nothing was measured: journal/bugs/apply-replaced-rules-in-silence.md.
 	apply.Flags().BoolVar(&replace, "replace", false, "replace a file of the same name even if most of its rules would go")
-	cmd.AddCommand(apply, &cobra.Command{
+	cmd.AddCommand(apply, diffRulesCommand(r), syncRulesCommand(r), &cobra.Command{
 		Use: "delete NAME", Args: arguments(1, 1),
 		Short:   "Remove a file's rules, and resolve their alerts",
 		Example: "  vouch rules delete fleet.yml",

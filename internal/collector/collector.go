@@ -31,7 +31,8 @@ import (
 type Config struct {
 	Servers    []string     // URLs of some of the cluster's servers; the rest are learned
 	Listen     string       // where to take pushes and API requests, and to serve health and metrics
-	Status     string       // where to serve only the last two
+	OTLPGRPC   string       // where to take OTLP over gRPC too; it needs Listen
+	Status     string       // where to serve only health and metrics
 	ConfigFile string       // what to scrape: global and scrape_configs, as in prometheus.yml
 	Dir        string       // for the spool and the targets' series; needed for scraping only
 	SignOff    bool         // retire its series when it stops, as on a host that is not coming back
@@ -59,6 +60,9 @@ const shutdownGrace = 3 * time.Second
 func Run(ctx context.Context, cfg Config) error {
 	if cfg.Listen == "" && cfg.ConfigFile == "" {
 		return errors.New("the collector has nothing to do; give it an address for pushes, a scrape configuration, or both")
+	}
+	if cfg.OTLPGRPC != "" && cfg.Listen == "" {
+		return errors.New("--otlp-grpc is for a gateway; give --listen too")
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
@@ -96,12 +100,18 @@ func Run(ctx context.Context, cfg Config) error {
 		pushes := receive.Handler(link, cfg.Settings)
 		api := proxy.New(link.Servers, cfg.Port.Credentials, status.registry)
 		wg.Go(func() { api.Run(linkCtx) })
-		group.Go(func() error {
-			return listen(ctx, cfg, cfg.Listen, withAPI(cfg, toOwnCluster(link, api), status.routes(pushes, cfg.Pages)))
-		})
+		gateway := guard(cfg, withAPI(cfg, toOwnCluster(link, api), status.routes(pushes, cfg.Pages)))
+		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, gateway) })
+		if cfg.OTLPGRPC != "" {
+			forGRPC := cfg
+			forGRPC.Port.HTTP2 = true
+			group.Go(func() error { return listen(ctx, forGRPC, cfg.OTLPGRPC, receive.OverGRPC(gateway)) })
+		}
 	}
 	if cfg.Status != "" {
-		group.Go(func() error { return listen(ctx, cfg, cfg.Status, status.routes(http.NotFoundHandler(), nil)) })
+		group.Go(func() error {
+			return listen(ctx, cfg, cfg.Status, guard(cfg, status.routes(http.NotFoundHandler(), nil)))
+		})
 	}
 	if cfg.ConfigFile != "" {
 		wg.Go(func() { status.targets.reportErrors(ctx, link) })
@@ -127,12 +137,12 @@ func (c Config) checkAccess() error {
 	return nil
 }
 
-// listen serves a port until ctx ends.
+// listen serves a port until ctx ends. The handler must come from guard.
 func listen(ctx context.Context, cfg Config, address string, handler http.Handler) error {
 	listener, err := cfg.Port.Listen(address)
 	if err != nil {
 		return fmt.Errorf("cannot listen: %w", err)
 	}
 	cfg.Logger.Info("listening", "address", listener.Addr().String())
-	return cfg.Port.Named(address).Serve(ctx, guard(cfg, handler), listener, cfg.Logger)
+	return cfg.Port.Named(address).Serve(ctx, handler, listener, cfg.Logger)
 }

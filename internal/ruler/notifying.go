@@ -38,8 +38,7 @@ func (r *Ruler) Reload(ctx context.Context) error {
 	}
 	// A server that cannot reach the log must still be able to page that it cannot.
 	if _, mistaken := errors.AsType[Invalid](err); !mistaken {
-		r.notifier.Configure(alerting)
-		r.evaluator.SetExternalLabels(alerting.GlobalConfig.ExternalLabels)
+		r.takeAlerting(alerting)
 	} else {
 		r.defaults.Store(before)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/config"
 
 	"vouch/internal/clock"
 	"vouch/internal/log/statelog"
@@ -80,6 +81,7 @@ type Ruler struct {
 
 	rules     atomic.Pointer[rule.Set] // nil until it is ready
 	defaults  atomic.Pointer[rule.Defaults]
+	global    atomic.Pointer[config.GlobalConfig]
 	lease     rulesLease
 	confirmed atomic.Int64              // since opened: when the last record of its own that it has applied was sent
 	sightless atomic.Bool               // the shards could not be read at the last try
@@ -125,8 +127,7 @@ func New(cfg Config) (*Ruler, error) {
 	r.share.Store(new([]*slot))
 	r.metrics = newMetrics(r)
 	r.notifier = r.newNotifier()
-	r.notifier.Configure(alerting)
-	r.evaluator.SetExternalLabels(alerting.GlobalConfig.ExternalLabels)
+	r.takeAlerting(alerting)
 	r.takeDefaults(alerting)
 	r.barrier.Store(math.MaxUint64)
 	cfg.Engine.Derive(r)

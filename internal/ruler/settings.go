@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
 
+	"vouch/internal/promql/plan"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/yamlfile"
 )
@@ -30,13 +31,6 @@ func (s Settings) alertingConfig() (cfg *config.Config, err error) {
 	}
 	if content, _ := os.ReadFile(s.ConfigFile); yamlfile.HasMore(content) {
 		return nil, errors.New("--alerting-config has several YAML documents, and only the first would count; merge them")
-	}
-	for _, am := range cfg.AlertingConfig.AlertmanagerConfigs {
-		for _, found := range am.ServiceDiscoveryConfigs {
-			if _, static := found.(discovery.StaticConfig); !static {
-				return nil, fmt.Errorf("--alerting-config finds Alertmanagers by %s; list them under static_configs", found.Name())
-			}
-		}
 	}
 	if _, err := httpURL(s.ExternalURL); err != nil && s.ExternalURL != "" {
 		return nil, fmt.Errorf("--external-url %w", err)
@@ -69,6 +63,21 @@ func (r *Ruler) takeDefaults(cfg *config.Config) {
 	if r.cfg.ConfigFile != "" {
 		r.defaults.Store(new(DefaultsOf(cfg)))
 	}
+}
+
+// takeAlerting takes all else from a configuration.
+func (r *Ruler) takeAlerting(cfg *config.Config) {
+	r.notifier.Configure(cfg)
+	r.evaluator.SetExternalLabels(cfg.GlobalConfig.ExternalLabels)
+	r.global.Store(&cfg.GlobalConfig)
+}
+
+// Global returns that section of --alerting-config, or what holds without one.
+func (r *Ruler) Global() config.GlobalConfig {
+	if r.cfg.ConfigFile == "" {
+		return config.GlobalConfig{EvaluationInterval: model.Duration(plan.BaseStep)}
+	}
+	return *r.global.Load()
 }
 
 func httpURL(text string) (*url.URL, error) {

@@ -118,6 +118,8 @@ func TestTeamsShareACluster(t *testing.T) {
 	t.Run("every route", c.testEveryRoute)
 	t.Run("writing", c.testWriting)
 	t.Run("usage and drop", c.testDrop)
+	t.Run("rules sync", c.testSync)
+	t.Run("gRPC", c.testGRPC)
 	t.Run("limits", c.testLimits)
 	t.Run("a new selector", c.testNewSelector)
 }
@@ -140,7 +142,9 @@ func teamProbes() map[string][]probe {
 		"query": instants, "query_range": ranges, "query_exemplars": {{params: "query=common", shows: "ours"}}, "format_query": {{params: "query=up"}},
 		"series": {all}, "labels": {plain[0], all}, "label/{name}/values": {plain[0], all}, "read": {{body: string(snappy.Encode(nil, read)), shows: "ours"}},
 		"metadata": plain, "status/cardinality": plain, "status/buildinfo": {{}}, "targets": plain, "fleet": plain, "teams": plain,
-		"usage": plain, "queries": plain, "drops/effect": {{params: "match=common", shows: "ours_alert"}},
+		"status/config": {{}}, "status/flags": {{}}, "status/tsdb": plain,
+		"rules/diff": {{body: `{"delete":[{"name":"alerts.yml"},{"name":"@zebra/alerts.yml"}]}`, shows: "ours_alert"}},
+		"usage":      plain, "queries": plain, "drops/effect": {{params: "match=common", shows: "ours_alert"}},
 		"fleet/overview": {{params: "by=team", shows: "ours"}},
 		"plan":           {{}}, "plan/basis": {{}}, "plan/sets": plain, "plan/explain": {{body: `{"queries":[{"expr":"total:common"},{"expr":"{__name__=~'.+'}"}]}`}},
 		"GET plan/sets/{name}": plain, "PUT plan/sets/{name}": {{body: `{"queries":[]}`}}, "DELETE plan/sets/{name}": {{}},

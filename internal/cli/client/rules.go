@@ -26,6 +26,17 @@ func (c Client) PutRuleFiles(ctx context.Context, contents map[string][]byte) er
 	if len(all.Files) == 1 {
 		return c.PutRules(ctx, all.Files[0].Name, all.Files[0].Content)
 	}
+	return c.ChangeRules(ctx, all)
+}
+
+// DiffRules says what ChangeRules would do.
+func (c Client) DiffRules(ctx context.Context, all apiv1.RuleChange) ([]apiv1.RuleDiff, error) {
+	reply, err := call[Report[struct{ Rules []apiv1.RuleDiff }]](ctx, c, http.MethodPost, "rules/diff", all)
+	return reply.Data.Rules, err
+}
+
+// ChangeRules loads and deletes files in one step.
+func (c Client) ChangeRules(ctx context.Context, all apiv1.RuleChange) error {
 	body, err := json.Marshal(all)
 	if err != nil {
 		return err

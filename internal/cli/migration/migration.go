@@ -10,6 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"vouch/internal/cli/planfile"
 	"vouch/internal/query"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/rule"
@@ -70,7 +71,9 @@ func (c *Check) Add(path string) error {
 		return err
 	case len(content) == 0:
 		c.differs(path, "These files are empty.")
-	case isRuleFile(content):
+	case planfile.IsDashboardResource(content):
+		c.addDashboard(path, content)
+	case isRuleFile(content) || rule.KindOf(content) != "":
 		c.ruleTexts = append(c.ruleTexts, ruleText{path, content})
 	case strings.EqualFold(filepath.Ext(path), ".json"):
 		c.addDashboard(path, content)

@@ -27,6 +27,8 @@ type dashboard struct {
 	Rows       []panel // before Grafana 5
 	Time       struct{ From string }
 	Templating struct{ List []variable }
+	Library    library `json:"__elements"`
+	schema2
 }
 
 type panel struct {
@@ -37,6 +39,7 @@ type panel struct {
 	MaxDataPoints json.RawMessage // a number, quoted or not
 	Targets       []target
 	Panels        []panel // of a row
+	LibraryPanel  libraryReference
 }
 
 type target struct {
@@ -59,11 +62,16 @@ func (d *datasource) UnmarshalJSON(text []byte) error {
 }
 
 func (f *Found) addDashboard(d *dashboard, o Options) {
+	d.convertSchema2()
 	vars := chosen(d.Templating.List, o.Variables)
 	span := cmp.Or(o.Range, duration(d.Time.From), defaultRange)
 	var walk func([]panel)
 	walk = func(panels []panel) {
 		for _, p := range panels {
+			p, err := d.Library.resolve(p)
+			if err != nil {
+				f.Skipped = append(f.Skipped, err.Error())
+			}
 			for _, t := range p.Targets {
 				if t.Hide || t.Expr == "" || cmp.Or(t.Datasource.kind, p.Datasource.kind) == "loki" {
 					continue

@@ -7,7 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"k8s.io/apimachinery/pkg/util/yaml"
 
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/apiv1"
@@ -35,13 +38,15 @@ type Found struct {
 func (f *Found) Add(content []byte, o Options) error {
 	content = bytes.TrimPrefix(content, []byte("\ufeff"))
 	if !bytes.HasPrefix(bytes.TrimSpace(content), []byte("{")) {
-		return f.addRules(content)
+		return f.addYAML(content, o)
 	}
 	var file struct {
 		apiv1.Set
 		dashboard
 		Groups    json.RawMessage // of a rule file
 		Dashboard *dashboard      // as Grafana's API wraps it
+		Kind      string          // of a Kubernetes object, or of Grafana's like of one
+		Spec      dashboard
 	}
 	if err := json.Unmarshal(content, &file); err != nil {
 		return fmt.Errorf("cannot read the JSON: %w", err)
@@ -49,9 +54,11 @@ func (f *Found) Add(content []byte, o Options) error {
 	switch {
 	case file.Dashboard != nil:
 		f.addDashboard(file.Dashboard, o)
-	case file.Panels != nil || file.Rows != nil:
+	case slices.Contains(resourceKinds, file.Kind):
+		f.addDashboard(&file.Spec, o)
+	case file.Panels != nil || file.Rows != nil || file.Elements != nil:
 		f.addDashboard(&file.dashboard, o)
-	case file.Groups != nil:
+	case file.Groups != nil || file.Kind != "":
 		return f.addRules(content)
 	case file.Queries != nil:
 		for _, q := range file.Queries {
@@ -61,6 +68,22 @@ func (f *Found) Add(content []byte, o Options) error {
 		return errors.New(`it has neither a dashboard's "panels" nor a set's "queries"`)
 	}
 	return nil
+}
+
+// IsDashboardResource reports whether a file in YAML or JSON is a dashboard with a kind and a spec.
+func IsDashboardResource(content []byte) bool {
+	return slices.Contains(resourceKinds, rule.KindOf(content))
+}
+
+func (f *Found) addYAML(content []byte, o Options) error {
+	if !IsDashboardResource(content) {
+		return f.addRules(content)
+	}
+	asJSON, err := yaml.ToJSON(content)
+	if err != nil {
+		return fmt.Errorf("cannot read the dashboard: %w", err)
+	}
+	return f.Add(asJSON, o)
 }
 
 func (f *Found) add(q apiv1.Declared) {

@@ -46,3 +46,19 @@ func Corrections(w io.Writer, corrections []apiv1.Correction) {
 		t.row("%s\t%s\t%s\t%s\t%s\t%s", c.Rule, c.Series, local(c.From), local(c.To), c.Was, c.Is)
 	}
 }
+
+// RuleDiffs writes each rule that differs, with the fields that do.
+func RuleDiffs(w io.Writer, diffs []apiv1.RuleDiff) {
+	counts := map[string]int{}
+	for _, d := range diffs {
+		counts[d.Change]++
+		fmt.Fprintf(w, "%s, group %s: %s is %s\n", d.File, d.Group, d.Name, d.Change)
+		for _, field := range d.Before {
+			fmt.Fprintln(w, "  -", printable(field))
+		}
+		for _, field := range d.After {
+			fmt.Fprintln(w, "  +", printable(field))
+		}
+	}
+	fmt.Fprintf(w, "%s added, %d changed, %d removed.\n", Count(counts["added"], "rule"), counts["changed"], counts["removed"])
+}

@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-openapi/strfmt"
@@ -21,6 +23,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/discovery/targetgroup"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 	"github.com/prometheus/prometheus/notifier"
@@ -43,9 +46,9 @@ type alertmanager struct {
 	relabel  []*relabel.Config // of alerts
 }
 
-func alertmanagersOf(alerting *config.Config) (all []*alertmanager) {
-	for _, cfg := range alerting.AlertingConfig.AlertmanagerConfigs {
-		for _, address := range urlsOf(cfg) {
+func alertmanagersOf(alerting *config.Config, found discovered) (all []*alertmanager) {
+	for i, cfg := range alerting.AlertingConfig.AlertmanagerConfigs {
+		for _, address := range urlsOf(cfg, found[strconv.Itoa(i)]) {
 			all = append(all, &alertmanager{
 				url:      address,
 				cfg:      cfg,
@@ -57,14 +60,16 @@ func alertmanagersOf(alerting *config.Config) (all []*alertmanager) {
 	return all
 }
 
-// urlsOf applies relabel_configs to the static targets.
-func urlsOf(cfg *config.AlertmanagerConfig) (all []url.URL) {
+// urlsOf applies relabel_configs to the static targets and to those that were discovered.
+func urlsOf(cfg *config.AlertmanagerConfig, found discovery.StaticConfig) (all []url.URL) {
 	defaults := model.LabelSet{
 		model.SchemeLabel: model.LabelValue(cfg.Scheme),
 		pathLabel:         model.LabelValue(path.Join("/", cfg.PathPrefix, "api/v2/alerts")),
 	}
-	for _, found := range cfg.ServiceDiscoveryConfigs {
-		for _, group := range found.(discovery.StaticConfig) {
+	found = slices.SortedFunc(slices.Values(found), func(a, b *targetgroup.Group) int { return strings.Compare(a.Source, b.Source) })
+	for _, source := range append(slices.Clip(cfg.ServiceDiscoveryConfigs), found) {
+		groups, _ := source.(discovery.StaticConfig)
+		for _, group := range groups {
 			for _, target := range group.Targets {
 				b := labels.NewBuilder(labels.EmptyLabels())
 				for name, value := range group.Labels.Merge(target).Merge(defaults) {

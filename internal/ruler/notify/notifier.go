@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,11 @@ type Notifier struct {
 	alone        atomic.Bool // see watchOthers
 	links        atomic.Pointer[[]*link]
 	reconfigured chan struct{}
+	newSources   chan struct{}
+
+	configuring sync.Mutex // guards the rest, and is held to replace the links
+	alerting    *config.Config
+	found       discovered
 }
 
 // New returns a notifier without Alertmanagers.
@@ -59,20 +65,33 @@ func New(cfg Config) *Notifier {
 		sent:         counter("prometheus_notifications_sent_total", "Alerts that an Alertmanager has accepted."),
 		errors:       counter("prometheus_notifications_errors_total", "Alerts that an Alertmanager has failed to take. They are sent again."),
 		reconfigured: make(chan struct{}, 1),
+		newSources:   make(chan struct{}, 1),
+		alerting:     new(config.Config),
 	}
 	n.links.Store(new([]*link))
 	return n
 }
 
-// Configure takes the Alertmanagers, external labels and relabelling of a configuration whose targets are all static.
+// Configure takes the Alertmanagers, external labels and relabelling of a configuration.
 // Each Alertmanager is then sent everything afresh.
 func (n *Notifier) Configure(alerting *config.Config) {
+	n.configuring.Lock()
+	defer n.configuring.Unlock()
+	if !reflect.DeepEqual(sourcesOf(n.alerting), sourcesOf(alerting)) {
+		n.found = nil
+		pause.Nudge(n.newSources)
+	}
+	n.alerting = alerting
+	n.relink()
+}
+
+func (n *Notifier) relink() {
 	destinations := map[string]*destination{}
 	for _, old := range *n.links.Load() {
 		destinations[old.to.destination()] = old.destination
 	}
 	var links []*link
-	for _, to := range alertmanagersOf(alerting) {
+	for _, to := range alertmanagersOf(n.alerting, n.found) {
 		key := to.destination()
 		if destinations[key] == nil {
 			destinations[key] = new(destination)
@@ -87,6 +106,11 @@ func (n *Notifier) Configure(alerting *config.Config) {
 func (n *Notifier) Run(ctx context.Context) {
 	var watcher sync.WaitGroup
 	watcher.Go(func() { n.watchOthers(ctx) })
+	watcher.Go(func() {
+		for ctx.Err() == nil {
+			n.discover(ctx)
+		}
+	})
 	for ctx.Err() == nil {
 		n.runLinks(ctx)
 	}
@@ -121,6 +145,11 @@ func (n *Notifier) Wake() {
 // Report fills in a heartbeat's part on notifications.
 func (n *Notifier) Report(heartbeat *alert.Record) {
 	links := *n.links.Load()
+	if len(links) == 0 && len(n.sources()) > 0 { // Alerts must wait for the Alertmanager that it will find.
+		heartbeat.Notifies = true
+		heartbeat.Mute = "it has discovered no Alertmanager"
+		return
+	}
 	if len(links) == 0 {
 		heartbeat.Mute = "it was started without --alertmanager"
 		return

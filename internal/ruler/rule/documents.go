@@ -31,10 +31,17 @@ func (d Defaults) Parse(content []byte) (File, error) {
 		roots = []*yaml.Node{{}} // It is empty, or Prometheus says what is wrong.
 	}
 	r := fileReader{Defaults: d, named: map[string]bool{}}
-	if err := r.add(content, roots[0]); err != nil {
-		return r.file, err
+	documents, err := ruleDocuments(roots, map[string]bool{})
+	if err != nil {
+		return File{}, err
 	}
-	for _, root := range roots[1:] {
+	for _, root := range documents {
+		if root == roots[0] { // Prometheus reads this one from the file itself, and so knows its lines.
+			if err := r.add(content, root); err != nil {
+				return r.file, err
+			}
+			continue
+		}
 		text, err := yaml.Marshal(root)
 		if err == nil {
 			err = r.add(text, root)

@@ -30,7 +30,7 @@ func TestAMistakeInALaterDocumentRefusesTheFile(t *testing.T) {
 	for second, want := range map[string]string{
 		document("a", "y"):   `8:9: the file has another group named "a"`,
 		document("b", "y +"): "7:1: in the YAML document that starts here",
-		"kind: ConfigMap\n":  "field kind not found",
+		"kind: ConfigMap\n":  "this is a ConfigMap",
 		"groups: [\n":        "yaml: line 7",
 	} {
 		if _, err := Parse([]byte(document("a", "x") + "---\n" + second)); err == nil || !strings.Contains(err.Error(), want) {

@@ -108,6 +108,9 @@ func New(cfg Config) *API {
 	a.handleForTeams("POST /api/v1/read", a.anywhere(remoteRead))
 	a.handleForTeams("GET /api/v1/status/cardinality", a.anywhere(a.cardinality))
 	a.handleForTeams("GET /api/v1/metadata", a.anywhere(metadata))
+	a.handleForTeams("GET /api/v1/status/config", a.anywhere(statusConfig))
+	a.handleForTeams("GET /api/v1/status/flags", a.anywhere(a.statusFlags))
+	a.handleForTeams("GET /api/v1/status/tsdb", a.anywhere(a.statusTSDB))
 	a.handleForTeams("GET /api/v1/status/buildinfo", handle(buildInfo))
 	for _, method := range []string{"POST", "PUT"} {
 		mux.Handle(method+" /api/v1/admin/tsdb/delete_series", a.once(a.deleteSeries))
@@ -134,6 +137,7 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))
 	a.handleForTeams("GET /api/v1/rules/basis", a.anywhere(withLedger(rulesBasis)))
 	a.handleForTeams("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
+	a.handleForTeams("POST /api/v1/rules/diff", a.anywhere(diffRuleFiles))
 	a.handleForTeams("POST /api/v1/rules/files", a.once(putRuleFiles))
 	a.handleForTeams("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))
 	a.handleForTeams("DELETE /api/v1/rules/files/{name}", a.once(deleteRuleFile))

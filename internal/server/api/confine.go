@@ -35,6 +35,14 @@ func (c *call) rules(l *alert.Ledger) []*rule.Rule {
 	return slices.DeleteFunc(slices.Clone(l.Rules().Rules), func(r *rule.Rule) bool { return !l.Files[r.File].IsSeenBy(t) })
 }
 
+// otherTeam names the team that a file belongs to, unless that is the caller.
+func (c *call) otherTeam(f rule.File) string {
+	if c.team() != nil {
+		return ""
+	}
+	return f.Team
+}
+
 // builtinAlerts are about the whole cluster, and name anybody's rules.
 func (c *call) builtinAlerts(b *Backend, l *alert.Ledger) []alert.Alert {
 	if c.team() != nil {

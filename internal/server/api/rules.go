@@ -51,7 +51,7 @@ func listRules(ctx context.Context, c *call, b *Backend) error {
 			described = describeRule(r, l, servers, bare)
 		}
 		if r.Group != last {
-			groups, last = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: c.shownName(r.File), Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit}), r.Group
+			groups, last = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: c.shownName(r.File), Team: c.otherTeam(l.Files[r.File]), Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit}), r.Group
 		}
 		g := &groups[len(groups)-1]
 		if len(g.Rules) == 0 || described.Last.Before(g.Last) {
@@ -146,7 +146,7 @@ func listRuleFiles(c *call, l *alert.Ledger) error {
 		if !l.Files[name].IsSeenBy(c.team()) {
 			continue
 		}
-		f := apiv1.RuleFile{Name: c.shownName(name), Local: l.Files[name].Local}
+		f := apiv1.RuleFile{Name: c.shownName(name), Team: c.otherTeam(l.Files[name]), Local: l.Files[name].Local}
 		for _, g := range l.Files[name].Groups {
 			f.Rules += len(g.Rules)
 		}
@@ -157,31 +157,6 @@ func listRuleFiles(c *call, l *alert.Ledger) error {
 
 func putRuleFile(ctx context.Context, c *call, b *Backend) error {
 	return rulesChanged(c, b.Ruler.Put(ctx, c.storedName(), c.body))
-}
-
-// maxRuleFiles is the most in one request.
-const maxRuleFiles = 100_000
-
-func putRuleFiles(ctx context.Context, c *call, b *Backend) error {
-	var counted struct{ Files itemCount }
-	if err := c.count(&counted); err != nil {
-		return err
-	} else if counted.Files == 0 || counted.Files > maxRuleFiles {
-		return badRequest(`the body must be like {"files": [{"name": "alerts.yml", "content": "<base64>"}]}, with 1 to %d files`, maxRuleFiles)
-	}
-	var change apiv1.RuleChange
-	if err := c.decode(&change); err != nil {
-		return err
-	}
-	contents := map[string][]byte{}
-	for i, f := range change.Files {
-		name := c.team().Prefix() + f.Name
-		if _, twice := contents[name]; twice || f.Name == "" || f.Content == nil { // Either could drop rules by a slip.
-			return badRequest("file %d needs a name of its own and a content", i+1)
-		}
-		contents[name] = f.Content
-	}
-	return rulesChanged(c, b.Ruler.PutAll(ctx, contents))
 }
 
 func deleteRuleFile(ctx context.Context, c *call, b *Backend) error {

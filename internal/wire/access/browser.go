@@ -42,10 +42,13 @@ func (p Port) RefuseWebPages(next http.Handler) http.Handler {
 	})
 }
 
+// OTLPMethod is the path of a push by gRPC.
+const OTLPMethod = "/opentelemetry.proto.collector.metrics.v1.MetricsService/Export"
+
 // isAgentsPush reports a push that no page has made, since a browser gives every POST an Origin.
 // It is taken under any name: its sender would drop the samples at a refusal.
 func isAgentsPush(r *http.Request) bool {
-	isPush := r.Method == http.MethodPost && (r.URL.Path == "/api/v1/write" || r.URL.Path == "/v1/metrics")
+	isPush := r.Method == http.MethodPost && (r.URL.Path == "/api/v1/write" || r.URL.Path == "/v1/metrics" || r.URL.Path == OTLPMethod)
 	return isPush && r.Header.Get("Origin") == "" && r.Header.Get("Sec-Fetch-Site") == ""
 }
 

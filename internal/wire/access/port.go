@@ -21,6 +21,7 @@ const maxRemembered = 200_000
 type Port struct {
 	Credentials *Credentials
 	Open        bool
+	HTTP2       bool     // it also speaks that, as gRPC needs
 	Hosts       []string // further names that it answers to without TLS; a leading * stands for anything
 }
 
@@ -60,6 +61,9 @@ func (p Port) withTLS(listener net.Listener) net.Listener {
 		return listener
 	}
 	settings := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: p.Credentials.certificate}
+	if p.HTTP2 {
+		settings.NextProtos = []string{"h2", "http/1.1"}
+	}
 	if p.Credentials.isMember() {
 		settings.ClientAuth, settings.ClientCAs = tls.VerifyClientCertIfGiven, p.Credentials.roots
 	}

@@ -27,6 +27,12 @@ func (p Port) Serve(ctx context.Context, handler http.Handler, listener net.List
 			return context.WithValue(ctx, connectionKey{}, connectionOf(conn))
 		},
 	}
+	if p.HTTP2 {
+		server.Protocols = new(http.Protocols)
+		server.Protocols.SetHTTP1(true)
+		server.Protocols.SetHTTP2(true)
+		server.Protocols.SetUnencryptedHTTP2(true)
+	}
 	defer server.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

@@ -14,6 +14,7 @@ type RuleGroup struct {
 	Interval float64 `json:"interval"`
 	Limit    int     `json:"limit"`
 	Evaluation
+	Team string `json:"team,omitempty"` // that it belongs to, unless that is who asks
 }
 
 // An Evaluation is a rule's last step, or the oldest of a group's.
@@ -80,12 +81,19 @@ type Correction struct {
 type RuleFile struct {
 	Name  string `json:"name"`
 	Rules int    `json:"rules"`
-	Local bool   `json:"local"` // from --rules
+	Local bool   `json:"local"`          // from --rules
+	Team  string `json:"team,omitempty"` // that it belongs to, unless that is who asks
 }
 
 // RuleChange is rule files that are loaded together, or not at all.
 type RuleChange struct {
-	Files []RuleFileContent `json:"files"`
+	Files  []RuleFileContent `json:"files"`
+	Delete []RuleFileName    `json:"delete,omitempty"`
+}
+
+// A RuleFileName is a file that a RuleChange removes.
+type RuleFileName struct {
+	Name string `json:"name"`
 }
 
 // RuleFileContent is a rule file as it is on a disk.
