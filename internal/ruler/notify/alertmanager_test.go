@@ -26,7 +26,7 @@ import (
 
 func alertmanagerAt(scheme string, address any) *alertmanager {
 	text := fmt.Sprintf("alerting: {alertmanagers: [{scheme: %s, static_configs: [{targets: [%q]}]}]}", scheme, address)
-	return alertmanagersOf(must(config.Load(text, quiet)))[0]
+	return alertmanagersOf(must(config.Load(text, quiet)), nil)[0]
 }
 
 func TestTargetsAndAlertsAreRelabelledAsInPrometheus(t *testing.T) {
@@ -40,7 +40,7 @@ alerting:
       relabel_configs:
         - {action: drop, source_labels: [retired], regex: "yes"}
         - {source_labels: [__address__], regex: "(.*):.*", target_label: __address__, replacement: "$1:9093"}
-      alert_relabel_configs: [{action: drop, source_labels: [alertname], regex: Quiet}, {source_labels: [site], target_label: zone}]`, quiet)))
+      alert_relabel_configs: [{action: drop, source_labels: [alertname], regex: Quiet}, {source_labels: [site], target_label: zone}]`, quiet)), nil)
 	if len(all) != 1 || all[0].url.String() != "http://a:9093/am/api/v2/alerts" {
 		t.Fatalf("the Alertmanagers are %+v", all)
 	}
