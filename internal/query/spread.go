@@ -55,7 +55,7 @@ func spread(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.
 		})
 	}
 	allTaken := make(chan struct{})
-	if helper != nil && len(here) > 1 {
+	if helper != nil && len(here) > 1 && !exact.IsFlooding(ctx) {
 		workers.Go(func() { borrow(helper, here, allTaken, &workers, take) })
 	}
 	for take(here) {

@@ -3,7 +3,6 @@ package team
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,11 +13,17 @@ import (
 // A request waits among its team's for so long at most, and only so many do.
 const longestWait, mostWaiting = 10 * time.Second, 512
 
-// A Limiter keeps each team's queries to their share of one server. The zero value is ready.
+// floodAfter is how long a line may have a backlog for its requests still to be taken for a dashboard that is loading.
+const floodAfter = 3 * time.Second
+
+// A Limiter keeps each team's queries to their share of one server.
 //
 // A team has two lines. A request starts in the first, and moves to the second if it is to read raw samples. So a team's flood
 // waits in its own lines, and not in the server's, and its slow queries do not hold up its own dashboards.
-type Limiter struct{ shares sync.Map } // a *share by name
+type Limiter struct {
+	Cores  int      // the server's
+	shares sync.Map // a *share by name
+}
 
 type share struct {
 	team       *Team
@@ -28,8 +33,9 @@ type share struct {
 
 // A line lets so many requests through at once, in order.
 type line struct {
-	places  chan struct{}
-	waiting atomic.Int64
+	places       chan struct{}
+	waiting      atomic.Int64
+	backlogSince atomic.Pointer[time.Time] // nil if the last request did not have to wait
 }
 
 func (l *Limiter) shareOf(t *Team) *share {
@@ -37,7 +43,7 @@ func (l *Limiter) shareOf(t *Team) *share {
 	if ok && known.(*share).team == t {
 		return known.(*share)
 	}
-	queries := cmp.Or(t.MaxQueries, max(2, runtime.GOMAXPROCS(0)/4))
+	queries := cmp.Or(t.MaxQueries, max(2, l.Cores/4))
 	s := &share{team: t}
 	s.any.places = make(chan struct{}, queries)
 	s.exact.places = make(chan struct{}, max(1, queries/2))
@@ -48,9 +54,11 @@ func (l *Limiter) shareOf(t *Team) *share {
 func (l *line) enter(ctx context.Context, t *Team, kind string) error {
 	select {
 	case l.places <- struct{}{}:
+		l.backlogSince.Store(nil)
 		return nil
 	default:
 	}
+	l.backlogSince.CompareAndSwap(nil, new(time.Now()))
 	defer l.waiting.Add(-1)
 	if l.waiting.Add(1) <= mostWaiting {
 		select {
@@ -114,4 +122,10 @@ func (v *Visit) Pay(ctx context.Context, samples int64) (settle func(read bool),
 			v.exact.leave()
 		}
 	}, nil
+}
+
+// IsFlooding implements exact.Payer.
+func (v *Visit) IsFlooding() bool {
+	since := v.exact.backlogSince.Load()
+	return since != nil && time.Since(*since) > floodAfter
 }

@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -125,6 +128,34 @@ func TestATeamsQueriesWaitInItsOwnLines(t *testing.T) {
 	settle(true)
 	_, err = third.Pay(impatient, 1)
 	want(err, "--max-exact-samples")
+}
+
+func TestALastingBacklogIsAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l Limiter
+		var floods atomic.Int64
+		a := teamOf(t, `{team="a"}`)
+		ask := func(queries int) int64 {
+			floods.Store(0)
+			var asking sync.WaitGroup
+			for range queries {
+				asking.Go(func() {
+					visit, _ := l.Enter(t.Context(), a)
+					settle, _ := visit.Pay(t.Context(), 0)
+					if visit.IsFlooding() {
+						floods.Add(1)
+					}
+					time.Sleep(time.Second)
+					settle(true)
+				})
+			}
+			asking.Wait()
+			return floods.Load()
+		}
+		if many, few := ask(8), ask(3); many != 4 || few != 0 {
+			t.Errorf("%d of 8 are in a flood, and then %d of 3", many, few)
+		}
+	})
 }
 
 // BenchmarkAPanel is what a team adds to a query that has been asked before.

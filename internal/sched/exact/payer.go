@@ -6,6 +6,8 @@ import "context"
 type Payer interface {
 	// Pay may wait, or refuse. Otherwise settle is called once, and told whether the samples were read after all.
 	Pay(ctx context.Context, samples int64) (settle func(read bool), err error)
+	// IsFlooding reports whether it has long had more queries waiting. The budget cannot see those.
+	IsFlooding() bool
 }
 
 type payerKey struct{}
@@ -28,6 +30,12 @@ func (c *PayerContext) Value(key any) any {
 func PayerOf(ctx context.Context) Payer {
 	p, _ := ctx.Value(payerKey{}).(Payer)
 	return p
+}
+
+// IsFlooding reports whether the context's payer is. Its queries should then borrow no cores.
+func IsFlooding(ctx context.Context) bool {
+	payer := PayerOf(ctx)
+	return payer != nil && payer.IsFlooding()
 }
 
 // Acquire waits until a query that reads about this many samples may run. The caller calls release

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -91,6 +92,7 @@ func New(cfg Config) *API {
 	outgoing.resize(int(min(cmp.Or(cfg.ReplyBytes, outboxBytes), outboxBytes)))
 	mux := &router{forTeams: map[string]bool{}}
 	a := &API{Config: cfg, router: mux, metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
+	a.teamLimiter.Cores = runtime.GOMAXPROCS(0)
 	a.queryLog = querylog.New(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cfg.SlowQuery)
 	a.Handler = guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), mux, a.forOwnCluster(mux))
 	for path, h := range map[string]http.HandlerFunc{

@@ -88,6 +88,9 @@ func (q *Query) Pay(ctx context.Context, samples int64) (settle func(read bool),
 	}, nil
 }
 
+// IsFlooding implements exact.Payer.
+func (q *Query) IsFlooding() bool { return exact.IsFlooding(q.paying.Context) }
+
 // End follows Begin.
 func (l *Log) End(q *Query) {
 	took := time.Since(q.began)
