@@ -25,6 +25,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 
 ## Getting samples in
 
+- [what-people-have](what-people-have.md): OTLP over gRPC, rule objects and their sync, and Alertmanagers by discovery
 - [batch-format](batch-format.md): what a producer sends, with its labels only once
 - [collector-streams](collector-streams.md): seals, epochs and the spool
 - [gateway](gateway.md): taking pushes while keeping nothing
