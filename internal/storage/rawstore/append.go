@@ -34,6 +34,8 @@ type appender struct {
 	db      *DB
 	pending []bundle.Sample
 	small   int
+	rows    []bundle.Row
+	floats  []float64 // of the rows
 }
 
 func (a *appender) Append(ref storage.SeriesRef, l labels.Labels, t int64, f float64) (storage.SeriesRef, error) {
@@ -71,15 +73,16 @@ func (a *appender) Commit() error {
 	if err := db.spillOver(db.closing, db.fullHead()*3/2); err != nil {
 		return err
 	}
-	db.names.Load().live.Note(a.pending)
-	defer db.windowCaches.spoil(a.pending)
+	db.names.Load().live.Note(a.pending, a.rows...)
+	defer db.windowCaches.spoil(a.pending, a.rows)
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	db.heads[len(db.heads)-1].Add(a.pending)
+	db.heads[len(db.heads)-1].Add(a.pending, a.rows...)
 	return nil
 }
 
 func (a *appender) Rollback() error {
+	a.dropRows()
 	n := len(a.pending)
 	if n == 0 {
 		return nil

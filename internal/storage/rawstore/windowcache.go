@@ -96,7 +96,7 @@ func (ms *windowCaches) find(id bundle.ID, key windowCacheKey, series int) *wind
 }
 
 // spoil must follow the showing of samples to readers, so that a window cache either has them or is spoiled.
-func (ms *windowCaches) spoil(samples []bundle.Sample) {
+func (ms *windowCaches) spoil(samples []bundle.Sample, rows []bundle.Row) {
 	ms.mu.RLock()
 	defer ms.mu.RUnlock()
 	for len(samples) > 0 && len(ms.byBundle) > 0 {
@@ -105,10 +105,18 @@ func (ms *windowCaches) spoil(samples []bundle.Sample) {
 		for ; len(samples) > 0 && samples[0].Ref/bundle.Size == id.Ref(0)/bundle.Size; samples = samples[1:] {
 			oldest = min(oldest, samples[0].T)
 		}
-		for _, m := range ms.byBundle[id] {
-			if oldest <= m.through.Load() {
-				m.spoiled.Store(true)
-			}
+		ms.spoilFrom(id, oldest)
+	}
+	for i := 0; i < len(rows) && len(ms.byBundle) > 0; i++ {
+		ms.spoilFrom(rows[i].ID, rows[i].T)
+	}
+}
+
+// spoilFrom needs the lock held for reading.
+func (ms *windowCaches) spoilFrom(id bundle.ID, oldest int64) {
+	for _, m := range ms.byBundle[id] {
+		if oldest <= m.through.Load() {
+			m.spoiled.Store(true)
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, columns []int32, name
 		r.noteOversized(in)
 	}
 	if names != nil {
-		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, len(p.columns))
+		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, p.columns.size)
 		r.adoptScopes(p, columns)
 		in.list = p.lists.find(b.Samples.Digest, r.position)
 	}

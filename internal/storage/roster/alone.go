@@ -37,8 +37,8 @@ func (p *Producer) dropSplice() {
 		return
 	}
 	only := p.senderOf(p.Lanes[0].Sender)
-	for i := range int32(len(p.columns)) {
-		if p.splice.Waits(i) || only.Standing(i).Last != p.columns[i].last {
+	for i := range int32(p.columns.size) {
+		if p.splice.Waits(i) || only.Standing(i).Last != p.columns.last(i) {
 			return
 		}
 	}
@@ -56,10 +56,10 @@ func (p *Producer) dropSplice() {
 // startSplice comes before a producer with one lane gets another.
 func (r *Roster) startSplice(p *Producer) {
 	if p.past == nil {
-		p.splice = publish.New(spliceSource{r, p}, 0, len(p.columns), &r.rivals)
+		p.splice = publish.New(spliceSource{r, p}, 0, p.columns.size, &r.rivals)
 		return
 	}
-	p.splice = publish.Resume(spliceSource{r, p}, 0, len(p.columns), &r.rivals, p.past.schedule)
+	p.splice = publish.Resume(spliceSource{r, p}, 0, p.columns.size, &r.rivals, p.past.schedule)
 	p.past = nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/common/model"
@@ -175,32 +176,46 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 	}
 	p.addedUp = false
 	c.times = traits{p.Times, p.Members, p.grade(), p.hasFinished(), p.origins.pack()}
-	c.entries = make([]catalogEntry, len(old.entries), len(p.columns))
+	scratch := entryBuffers.Get().(*[]catalogEntry)
+	defer entryBuffers.Put(scratch)
+	c.entries = (*scratch)[:0]
 	for i, e := range old.entries {
-		c.entries[i] = p.entry(i, e.metric)
+		c.entries = append(c.entries, p.entry(i, e.metric))
 	}
 	p.withNewSeries(c).addPauses(p, old.pauses)
+	*scratch = c.entries
+	if had := len(old.entries); slices.Equal(old.entries, c.entries[:had]) {
+		c.entries = append(old.entries, c.entries[had:]...)
+	} else {
+		c.entries = slices.Clone(c.entries)
+	}
 	return c
 }
+
+// entryBuffers are for entries that will mostly turn out to be those of the last catalog.
+var entryBuffers = sync.Pool{New: func() any { return new([]catalogEntry) }}
 
 // withNewSeries completes a catalog's entries. It only appends, so an older catalog may have the same array.
 func (p *Producer) withNewSeries(c *Catalog) *Catalog {
 	c.names = p.Labels.List
-	for i := len(c.entries); i < len(p.columns); i++ {
-		l := p.Labels.At(i)
-		c.entries = append(c.entries, p.entry(i, absence.MetricHash(l.Get(model.MetricNameLabel))))
-		if i == 0 {
-			c.Common = l
+	for i := len(c.entries); i < p.columns.size; i++ {
+		c.entries = append(c.entries, p.entry(i, absence.MetricHash(c.names.Get(i, model.MetricNameLabel))))
+		agrees := true
+		c.Common.Range(func(l labels.Label) { agrees = agrees && c.names.Get(i, l.Name) == l.Value })
+		switch {
+		case i == 0:
+			c.Common = c.names.At(i)
+		case !agrees:
+			c.Common = absence.Intersect(c.Common, c.names.At(i))
 		}
-		c.Common = absence.Intersect(c.Common, l)
 	}
 	return c
 }
 
 // entry leaves out the series' pauses.
 func (p *Producer) entry(column int, metric uint32) catalogEntry {
-	s := &p.columns[column]
-	e := catalogEntry{added: s.added, metric: metric}
+	s := p.columns.bounds.At(int32(column))
+	e := catalogEntry{added: p.columns.added.At(int32(column)), metric: metric}
 	if s.first != batch.Forever && s.first > p.earliest+startingTogether {
 		e.began = uint32((s.first + 999) / 1000)
 	}

@@ -83,9 +83,9 @@ func (r *Roster) Checkpoint() []byte {
 
 // checkpointSize is a little more than most need. Growing to it would leave four times as much garbage.
 func (r *Roster) checkpointSize() (size int) {
-	const perSeries, perProducer = 28, 512
+	const perSeries, perProducer = 16, 1024
 	for _, p := range r.producers {
-		size += perProducer + perSeries*len(p.columns)
+		size += perProducer + perSeries*p.columns.size
 	}
 	return size
 }
@@ -184,13 +184,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	for _, t := range p.numbers() {
 		e.PutVarint64(*t)
 	}
-	var before column
-	for _, c := range p.columns { // Neighbours are mostly alike.
-		e.PutVarint64(c.first - before.first)
-		e.PutVarint64(c.last - before.last)
-		e.PutVarint64(int64(c.added - before.added))
-		before = c
-	}
+	p.columns.encode(e)
 	p.encodeReborn(e)
 	e.PutUvarint(len(p.refused))
 	for _, s := range p.refused {
@@ -246,7 +240,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	}
 	var c column
 	for _, l := range names {
-		c = column{first: c.first + d.Varint64(), last: c.last + d.Varint64(), added: c.added + uint64(d.Varint64())}
+		c = decodeColumn(d, c)
 		p.addColumn(l, c)
 	}
 	p.decodeReborn(d)
@@ -256,7 +250,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		list := p.decodeList(d)
 		list.used = d.Uvarint64()
 		list.saved = savedBatches{d.Uvarint64(), d.Uvarint64()}
-		p.lists.remember(list, len(p.columns))
+		p.lists.remember(list, p.columns.size)
 	}
 	p.senders = make([]*sender, d.UpTo(publish.MaxLanes))
 	for n := range p.senders {
@@ -307,7 +301,7 @@ func (p *Producer) decodeList(d *codec.Decoder) (list seriesList) {
 	copy(list.digest[:], d.Bytes())
 	for range d.Count() {
 		i := d.Uvarint64()
-		d.Require(i < uint64(len(p.columns)))
+		d.Require(i < uint64(p.columns.size))
 		list.columns = append(list.columns, int32(i))
 	}
 	return list

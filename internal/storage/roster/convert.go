@@ -99,7 +99,7 @@ func (r *Roster) readOldestProducer(p *Producer, d *codec.Decoder) *lane.Merged 
 
 func (p *Producer) readOldLists(d *codec.Decoder) {
 	for range d.Count() {
-		p.lists.remember(p.decodeList(d), len(p.columns))
+		p.lists.remember(p.decodeList(d), p.columns.size)
 	}
 }
 
@@ -114,7 +114,7 @@ func (p *Producer) newMerged(names []labels.Labels, due int64) *lane.Merged {
 
 func (p *Producer) setAdded(positions []uint64) {
 	for i, position := range positions {
-		p.columns[i].added = position
+		p.columns.added.Set(int32(i), position)
 	}
 }
 
@@ -124,7 +124,7 @@ func (r *Roster) readReplicas(p *Producer, merged *lane.Merged, d *codec.Decoder
 	for range 2 + bit(format == checkpointOfFormat5) { // the times of its handovers
 		d.Varint64()
 	}
-	for i := range p.columns {
+	for i := range p.columns.size {
 		merged.SetReplica(i, d.Uvarint32())
 		if format == checkpointOfFormat5 {
 			d.Byte()
@@ -140,7 +140,7 @@ func (r *Roster) readReplicas(p *Producer, merged *lane.Merged, d *codec.Decoder
 	byReplica := map[batch.HAReplica][]Sample{}
 	for i, t := range held.Samples.Times {
 		column, replica := d.Uvarint32(), batch.HAReplica(d.Uvarint32())
-		if !d.Require(uint64(column) < uint64(len(p.columns)) && replica != 0) {
+		if !d.Require(uint64(column) < uint64(p.columns.size) && replica != 0) {
 			return
 		}
 		s := Sample{Series: int32(column), Sample: publish.Sample{T: t, F: held.Samples.Floats[i]}}
@@ -182,16 +182,15 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 	for s := range p.lanes {
 		s.published = s.Progress().Newest
 		numbers = append(numbers, s.number)
-		for i := range p.columns {
+		for i := range p.columns.size {
 			if s.Has(int32(i)) {
-				p.columns[i].first = s.Standing(int32(i)).First
-				p.columns[i].last = s.Standing(int32(i)).Last
+				p.columns.bounds.Set(int32(i), bounds{s.Standing(int32(i)).First, s.Standing(int32(i)).Last})
 			}
 		}
 	}
 	p.shownUntil = p.Through
 	if p.Shared {
-		p.splice = publish.New(spliceSource{r, p}, numbers[0], len(p.columns), &r.rivals, numbers[1:]...)
+		p.splice = publish.New(spliceSource{r, p}, numbers[0], p.columns.size, &r.rivals, numbers[1:]...)
 	}
 	p.verdict = p.judgeLanes()
 }

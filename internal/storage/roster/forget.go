@@ -17,7 +17,7 @@ type life struct {
 }
 
 func (p *Producer) lifeOf(i int) life {
-	all := life{first: p.columns[i].first, last: p.columns[i].last, ended: p.Ended(int32(i))}
+	all := life{first: p.columns.first(int32(i)), last: p.columns.last(int32(i)), ended: p.Ended(int32(i))}
 	if !all.ended {
 		return all
 	}
@@ -35,7 +35,7 @@ func (p *Producer) lifeOf(i int) life {
 // producer with many labels loses them as soon as no cut or cached point can depend on them, and so does
 // everybody while memory is short. For one that is retired, far fewer count as many.
 func (r *Roster) forget(p *Producer) {
-	if p.Active() == len(p.columns) {
+	if p.Active() == p.columns.size {
 		return
 	}
 	recent := r.clock - CutLife.Milliseconds()
@@ -45,7 +45,7 @@ func (r *Roster) forget(p *Producer) {
 		return
 	}
 	var old absence.Set
-	for i := range p.columns {
+	for i := range p.columns.size {
 		if s := p.lifeOf(i); s.ended && (s.last < horizon || heavy && s.heard < recent) {
 			old.Add(int32(i))
 		}
@@ -77,16 +77,16 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 		s.BeforeForgetting(old)
 	}
 	p.settleAbsencesOf(old)
-	names, places := p.Labels.List, make([]int32, len(p.columns))
-	var columns []column
-	for i, c := range p.columns {
+	names, places := p.Labels.List, make([]int32, p.columns.size)
+	var columns columnTable
+	for i, c := range p.columns.all {
 		if old.Has(int32(i)) {
 			places[i] = -1
 			p.Forgotten = max(p.Forgotten, p.lifeOf(i).last)
 			p.bytes -= labelBytes(names.At(i))
 		} else {
-			places[i] = int32(len(columns))
-			columns = append(columns, c)
+			places[i] = int32(columns.size)
+			columns.add(c)
 		}
 	}
 	p.columns = columns
@@ -128,15 +128,15 @@ func (r *Roster) witnesses(p *Producer, old absence.Set) (kept absence.Set) {
 		return kind{l.Get(model.MetricNameLabel), l.Get(model.JobLabel)}
 	}
 	longest := map[kind]int{}
-	for i, s := range p.columns {
+	for i, s := range p.columns.all {
 		if !old.Has(int32(i)) || s.last <= s.first || r.limits.Keep > 0 && s.last < r.clock-r.limits.Keep.Milliseconds() {
 			continue
-		} else if j, known := longest[kindOf(i)]; !known || s.last-s.first > p.columns[j].last-p.columns[j].first {
+		} else if j, known := longest[kindOf(i)]; !known || s.last-s.first > p.columns.last(int32(j))-p.columns.first(int32(j)) {
 			longest[kindOf(i)] = i
 		}
 	}
-	for i, s := range p.columns {
-		if j, known := longest[kindOf(i)]; known && !old.Has(int32(i)) && s.first <= p.columns[j].last+startingTogether {
+	for i, s := range p.columns.all {
+		if j, known := longest[kindOf(i)]; known && !old.Has(int32(i)) && s.first <= p.columns.last(int32(j))+startingTogether {
 			delete(longest, kindOf(i))
 		}
 	}
@@ -157,10 +157,10 @@ func (r *Roster) witnesses(p *Producer, old absence.Set) (kept absence.Set) {
 // catalog for a CutLife, so doing it for a few series every minute would take more memory than it frees.
 func (p *Producer) worthForgetting(by int64) bool {
 	n := 0
-	for i := range p.columns {
+	for i := range p.columns.size {
 		if s := p.lifeOf(i); s.ended && s.heard < by {
 			n++
 		}
 	}
-	return 4*n >= len(p.columns)
+	return 4*n >= p.columns.size
 }

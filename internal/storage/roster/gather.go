@@ -120,7 +120,7 @@ func (r *Roster) gather(p *Producer, g *gathering, b *batch.Batch, columns []int
 // finishGathered does for a gathered piece what cannot wait, and admits its scrape if that may be whole.
 func (r *Roster) finishGathered(p *Producer, g *gathering, b *batch.Batch, columns []int32, isNewList bool) {
 	if isNewList {
-		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, len(p.columns))
+		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, p.columns.size)
 		r.adoptScopes(p, columns)
 	}
 	if list := p.lists.find(b.Samples.Digest, r.position); list != nil {
@@ -148,6 +148,7 @@ func (r *Roster) beginGathering(p *Producer, g *gathering, b *batch.Batch) bool 
 	for _, l := range p.Lanes {
 		g.until = min(g.until, l.CalmUntil())
 	}
+	r.restsUntil[p.Index] = min(r.restsUntil[p.Index], g.until)
 	return len(b.Samples.Floats) < g.need && r.clock < g.until
 }
 
@@ -205,7 +206,7 @@ func (r *Roster) admitGathered(p *Producer) {
 		b.Confined = g.confined
 		b.Samples.Reset()
 		columns := r.gatheredColumns[:0]
-		for _, s := range r.inOrder(g.samples, len(p.columns)) {
+		for _, s := range r.inOrder(g.samples, p.columns.size) {
 			columns = append(columns, s.column)
 			b.Samples.Times = append(b.Samples.Times, g.t)
 			b.Samples.Floats = append(b.Samples.Floats, s.value)

@@ -163,7 +163,7 @@ func (r *Roster) addOthers(like string, index int) *Producer {
 
 // shortenName replaces a producer whose name only format 4 took. It can have had no series, and what it was refused stays named.
 func (r *Roster) shortenName(old *Producer) {
-	if len(old.ID) <= batch.MaxProducerBytes || len(old.columns) > 0 {
+	if len(old.ID) <= batch.MaxProducerBytes || old.columns.size > 0 {
 		return
 	}
 	p := r.addOthers(fmt.Sprintf("%.100s… (%d)", old.ID, old.Index), old.Index)

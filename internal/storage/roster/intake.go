@@ -197,7 +197,7 @@ func (r *Roster) enroll(in *intake, l labels.Labels) (_ int32, why string) {
 	r.change.revises = true
 	r.classify(p, shape.Of(l))
 	r.touch(p)
-	i := p.addColumn(l, column{first: batch.Forever, last: batch.Never, added: r.position})
+	i := p.addColumn(l, column{bounds: noSamples, added: r.position})
 	r.change.born = append(r.change.born, i)
 	return i, ""
 }

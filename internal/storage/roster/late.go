@@ -90,7 +90,7 @@ func (r *Roster) noteLate(p *Producer, hiddenBy *sender, samples []Sample) {
 		for n < len(rest) && rest[n].Series == series {
 			n++
 		}
-		last := p.columns[series].last
+		last := p.columns.last(series)
 		if hiddenBy != nil {
 			last = hiddenBy.Standing(series).Last
 		}

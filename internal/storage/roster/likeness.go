@@ -31,7 +31,7 @@ type laneLikeness struct {
 func (p *Producer) kindsOf(claims []claim, named []*Absence) func(column int32) kind {
 	const mostKinds = 32
 	var known []likeness
-	kinds := make([]kind, len(p.columns))
+	kinds := make([]kind, p.columns.size)
 	return func(column int32) kind {
 		if kinds[column] != 0 {
 			return kinds[column]
@@ -64,7 +64,7 @@ func (p *Producer) likenessOf(column int32, claims []claim, named []*Absence) (l
 		l.lanes[n] = laneLikeness{c.Life(column), standing.Interval, standing.Count.Slack(), absencesWith(column, c.absences)}
 	}
 	l.owners = p.splice.Owners(column)
-	l.first = p.columns[column].first
+	l.first = p.columns.first(column)
 	l.named = absencesWith(column, named)
 	return l, true
 }

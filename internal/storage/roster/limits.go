@@ -195,7 +195,7 @@ func (p *Producer) laneBytes() int {
 	if !p.Shared {
 		return 0
 	}
-	copies := -len(p.columns)
+	copies := -p.columns.size
 	for s := range p.lanes {
 		copies += s.Len()
 	}

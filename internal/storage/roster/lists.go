@@ -25,7 +25,8 @@ type seriesList struct {
 	columns []int32
 	used    uint64 // the position of its last use
 	saved   savedBatches
-	repeats bool // some series is in it twice
+	logged  int32 // its place among the lists of the last pieceRun that had it, plus one
+	repeats bool  // some series is in it twice
 }
 
 // seriesLists are in order of their digests.
@@ -34,9 +35,13 @@ type seriesLists struct {
 	columns int
 }
 
+// guess is near a digest's place, since digests are spread evenly. That spares most of a bisection's cache misses.
+func (l *seriesLists) guess(digest batch.Digest) int {
+	return int(binary.BigEndian.Uint16(digest[:])) * len(l.all) >> 16
+}
+
 func (l *seriesLists) search(digest batch.Digest) (int, bool) {
-	// Digests are spread evenly, so this guess is near, and spares most of a bisection's cache misses.
-	i := int(binary.BigEndian.Uint16(digest[:])) * len(l.all) >> 16
+	i := l.guess(digest)
 	for i > 0 && !isBefore(&l.all[i-1].digest, &digest) {
 		i--
 	}
@@ -88,7 +93,7 @@ func (r *Roster) resolve(p *Producer, b *batch.Batch) (series []int32, names []l
 	invalid := func(format string, args ...any) batch.Verdict {
 		return batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf(format, args...)}
 	}
-	if len(s.SeriesList) > 0 {
+	if s.Digest == (batch.Digest{}) { // Decoding has checked any other.
 		s.Digest = s.SeriesList.Digest()
 	}
 	if known := p.lists.find(s.Digest, r.position); known != nil {

@@ -55,7 +55,7 @@ func TestUnderPressureChurnLevelsOff(t *testing.T) {
 		for pod := range 90 {
 			minute(r, pressure, "a", fmt.Sprint(pod))
 		}
-		if n := len(r.producers[0].columns); n < want[0] || n > want[1] {
+		if n := r.producers[0].columns.size; n < want[0] || n > want[1] {
 			t.Errorf("at pressure %d the roster has %d series, want from %d to %d", pressure, n, want[0], want[1])
 		}
 		whole := slices.DeleteFunc(slices.Clone(r.producers[0].undos), func(u catalogUndo) bool { return u.whole == nil })
@@ -74,11 +74,11 @@ func TestAFullServerRefusesOnlyNewSeriesAndSaysSo(t *testing.T) {
 		t.Errorf("a replica that restarts forgets the pressure: %v", err)
 	}
 	p := r.producers[0]
-	if limited := func(a *Absence) bool { return a.Cause == Limited }; len(p.columns) != 2 || p.Through != r.clock || !slices.ContainsFunc(p.openRefusals(), limited) {
-		t.Errorf("it has %d series, samples until %d ms ago, and absences %v", len(p.columns), r.clock-p.Through, p.absences)
+	if limited := func(a *Absence) bool { return a.Cause == Limited }; p.columns.size != 2 || p.Through != r.clock || !slices.ContainsFunc(p.openRefusals(), limited) {
+		t.Errorf("it has %d series, samples until %d ms ago, and absences %v", p.columns.size, r.clock-p.Through, p.absences)
 	}
 	minute(r, PressureNone, "a", "new")
-	if len(p.columns) != 3 {
+	if p.columns.size != 3 {
 		t.Error("the new series is still refused")
 	}
 }

@@ -78,7 +78,7 @@ func (c *comparison) run(lanes []publish.Lane, claims []claim, name func(int32, 
 		}
 	}
 	for _, i := range c.compared {
-		c.first = min(c.first, c.columns[i].first)
+		c.first = min(c.first, c.columns.first(i))
 		shown := c.timesShown(i)
 		c.shown = append(c.shown, shown)
 		for _, part := range shown {
@@ -108,7 +108,7 @@ func (c *comparison) timesShown(column int32) spans {
 			whole.To = batch.Forever
 		}
 	}
-	whole.From = max(whole.From, c.columns[column].first-1)
+	whole.From = max(whole.From, c.columns.first(column)-1)
 	if whole.From >= min(whole.To, unbounded) {
 		return nil
 	}
@@ -256,10 +256,10 @@ func (c *comparison) standInsFor(v *view, hidden int) (standIns []batch.Span) {
 
 // timesDisputed returns those at which some lane has a target whose up is not in answers.
 func (p *Producer) timesDisputed(claims []claim) (disputed spans) {
-	for i := range int32(len(p.columns)) {
+	for i := range int32(p.columns.size) {
 		for _, c := range claims {
 			if c.IsUp(i) {
-				shown := spans{{From: p.columns[i].first - 1, To: batch.Forever}}.withoutAll(p.splice.Breaks(i))
+				shown := spans{{From: p.columns.first(i) - 1, To: batch.Forever}}.withoutAll(p.splice.Breaks(i))
 				disputed = disputed.withAll(c.cover(i).withoutAll(shown))
 			}
 		}

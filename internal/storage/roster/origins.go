@@ -50,7 +50,7 @@ func originOf(b *batch.Batch) uint32 {
 func (r *Roster) noteOrigin(in *intake) {
 	p, most := in.producer, maxOrigins
 	if p.ID == "" {
-		most = max(most, min(maxOriginsOfTotals, maxOriginBits/len(p.columns)))
+		most = max(most, min(maxOriginsOfTotals, maxOriginBits/p.columns.size))
 	}
 	o := p.origins.placeOf(originOf(in.batch), r.clock, most)
 	if o == nil {

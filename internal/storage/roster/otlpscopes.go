@@ -11,7 +11,7 @@ import (
 )
 
 // Newest returns the time of a published series' newest sample.
-func (p *Producer) Newest(column int32) int64 { return p.columns[column].last }
+func (p *Producer) Newest(column int32) int64 { return p.columns.last(column) }
 
 // Separated returns the name under which a series of the last batch is stored.
 func (p *Producer) Separated(series labels.Labels) labels.Labels {

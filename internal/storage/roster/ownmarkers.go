@@ -12,7 +12,7 @@ func (r *Roster) findOwnMarkers(p *Producer, samples []Sample, refuse func(*Samp
 	var unsure []Sample
 	var places []int
 	for i := range samples {
-		if s := &samples[i]; s.T <= p.columns[s.Series].last && !s.Doubtful {
+		if s := &samples[i]; s.T <= p.columns.last(s.Series) && !s.Doubtful {
 			unsure = append(unsure, *s)
 			places = append(places, i)
 		}

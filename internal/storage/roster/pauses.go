@@ -146,7 +146,7 @@ func (p *Producer) decodeReborn(d *codec.Decoder) {
 			p.reborn = map[int32]uint32{}
 		}
 		i, back := d.Uvarint64(), d.Uvarint32()
-		if d.Require(i < uint64(len(p.columns))) {
+		if d.Require(i < uint64(p.columns.size)) {
 			p.reborn[int32(i)] = back
 		}
 	}

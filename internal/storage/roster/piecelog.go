@@ -63,26 +63,27 @@ func (r *Roster) notePiece(in *intake, hiddenBy *sender) bool {
 		*noted = true
 		return true
 	}
-	if in.list == nil || in.at <= p.Forgotten || p.late.pieces.listed > loggedPerSeries*len(p.columns) {
+	if in.list == nil || in.at <= p.Forgotten || p.late.pieces.listed > loggedPerSeries*p.columns.size {
 		return false
 	}
-	for _, column := range in.list.columns {
-		if hiddenBy == nil && p.columns[column].last >= in.at || hiddenBy != nil && hiddenBy.Last(column) >= in.at {
-			return false
-		}
+	if hiddenBy == nil && slices.ContainsFunc(in.list.columns, func(column int32) bool { return p.columns.last(column) >= in.at }) {
+		return false
 	}
-	p.late.pieces.add(p, sender, piece{r.position, in.list.columns, in.at}, in.list == &r.gatheredList)
+	if hiddenBy != nil && slices.ContainsFunc(in.list.columns, func(column int32) bool { return hiddenBy.Last(column) >= in.at }) {
+		return false
+	}
+	p.late.pieces.add(p, sender, piece{r.position, in.list.columns, in.at}, in.list, in.list == &r.gatheredList)
 	*noted = true
 	return true
 }
 
 // add keeps the piece's list of columns, or a copy if that is only lent.
-func (l *pieceLog) add(p *Producer, sender string, one piece, lent bool) {
+func (l *pieceLog) add(p *Producer, sender string, one piece, list *seriesList, lent bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	run := l.openRun(p, sender)
 	run.names = p.Labels.List
-	place := slices.IndexFunc(run.lists, func(list []int32) bool { return &list[0] == &one.columns[0] || lent && slices.Equal(list, one.columns) })
+	place := run.placeOf(list, lent)
 	if place < 0 {
 		if lent {
 			one.columns = slices.Clone(one.columns)
@@ -91,6 +92,7 @@ func (l *pieceLog) add(p *Producer, sender string, one piece, lent bool) {
 		place = len(run.lists)
 		run.lists = append(run.lists, one.columns)
 	}
+	list.logged = int32(place + 1)
 	run.entries = binary.AppendUvarint(run.entries, one.position-run.position)
 	run.entries = binary.AppendUvarint(run.entries, uint64(place)<<1|uint64(bit(one.t != run.t)))
 	if one.t != run.t {
@@ -100,6 +102,18 @@ func (l *pieceLog) add(p *Producer, sender string, one piece, lent bool) {
 	run.t = one.t
 	l.newest.Store(one.position)
 	l.count.Add(1)
+}
+
+// placeOf returns -1 for a list that the run does not have.
+func (run *pieceRun) placeOf(list *seriesList, lent bool) int {
+	isSame := func(columns []int32) bool { return &columns[0] == &list.columns[0] }
+	switch last := int(list.logged) - 1; {
+	case lent:
+		return slices.IndexFunc(run.lists, func(columns []int32) bool { return slices.Equal(columns, list.columns) })
+	case last < 0, last < len(run.lists) && isSame(run.lists[last]):
+		return last
+	}
+	return slices.IndexFunc(run.lists, isSame)
 }
 
 func (l *pieceLog) openRun(p *Producer, sender string) *pieceRun {

@@ -18,6 +18,12 @@ import (
 type Producer struct {
 	ID    string
 	Index int
+
+	// A piece that is gathered needs only these, so they lie together.
+	revisedAt  uint64 // the position of its last revision
+	lists      seriesLists
+	gatherings [2]gathering // as many as a pair needs
+
 	lane.Common
 
 	state    State
@@ -35,14 +41,12 @@ type Producer struct {
 	excusedUntil  int64        // its silence may be a server's doing; see trouble.go
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 
-	columns    []column
-	senders    []*sender       // by the numbers of their lanes; nil where one has been released
-	splice     *publish.Splice // nil while it has one sender
-	past       *sharedPast     // or nil; see alone.go
-	lists      seriesLists
-	gatherings [2]gathering // as many as a pair needs
-	scopes     sources.Scopes
-	origins    origins
+	columns columnTable
+	senders []*sender       // by the numbers of their lanes; nil where one has been released
+	splice  *publish.Splice // nil while it has one sender
+	past    *sharedPast     // or nil; see alone.go
+	scopes  sources.Scopes
+	origins origins
 
 	postponed *postponement // nil unless it waits to be added up
 
@@ -59,7 +63,6 @@ type Producer struct {
 	bytes        int    // see labelBytes
 	charged      usage  // to its host; see account
 	missingUntil int64  // the end of the last of its absences
-	revisedAt    uint64 // the position of its last revision
 	generation   uint64 // counts changes to its labels
 	renumbered   uint64 // counts the times that they lost some
 	touched      bool
@@ -76,14 +79,6 @@ type Producer struct {
 	publishers     atomic.Pointer[publishers]
 }
 
-// A column is a published series: the one that queries read, whichever senders it is from.
-type column struct {
-	ref   storage.SeriesRef
-	first int64  // its oldest sample, or batch.Forever
-	last  int64  // its newest, or batch.Never
-	added uint64 // the position at which it first came
-}
-
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 	common := lane.Common{Producer: id, Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
 	return &Producer{ID: id, Index: index, Common: common, recatalog: true, repaired: true, earliest: batch.Forever,
@@ -91,7 +86,7 @@ func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 }
 
 func (p *Producer) addColumn(l labels.Labels, c column) int32 {
-	p.columns = append(p.columns, c)
+	p.columns.add(c)
 	p.bytes += labelBytes(l)
 	p.generation++
 	p.recatalog = true
@@ -100,8 +95,8 @@ func (p *Producer) addColumn(l labels.Labels, c column) int32 {
 
 // AppendRefs appends what the raw store last gave for each of Names from one place up to another, or zero.
 func (p *Producer) AppendRefs(refs []storage.SeriesRef, from, to int) []storage.SeriesRef {
-	for _, c := range p.columns[from:to] {
-		refs = append(refs, c.ref)
+	for i := from; i < to; i++ {
+		refs = append(refs, p.columns.refs.at(int32(i)))
 	}
 	return refs
 }
@@ -140,7 +135,9 @@ func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.
 func (r *Roster) tidy(p *Producer) {
-	r.admitGathered(p)
+	if isCalm := p.splice == nil && p.state == Live && p.Active() == p.columns.size; !isCalm {
+		r.admitGathered(p)
+	}
 	for s := range p.lanes {
 		if s.HasUndecided() {
 			r.review(p, s, false)
@@ -156,7 +153,10 @@ func (r *Roster) tidy(p *Producer) {
 	pauses := p.seriesPauses()
 	for s := range p.lanes {
 		s.Tidy()
+		s.hidden.compact()
 	}
+	p.columns.refs.compact()
+	p.columns.bounds.Compact()
 	p.forgetEarlierLives(pauses, r.clock)
 	r.expireRefused(p)
 	r.expireAbsences(p)

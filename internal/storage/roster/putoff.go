@@ -55,7 +55,7 @@ func (r *Roster) putOff(p *Producer) bool {
 		return false
 	}
 	exposed := slices.DeleteFunc(r.change.unjudged, p.isBeyondSeal)
-	if len(exposed) > 0 && len(p.columns) <= modestSeries {
+	if len(exposed) > 0 && p.columns.size <= modestSeries {
 		return false
 	}
 	if p.postponed == nil {
@@ -75,7 +75,7 @@ func (r *Roster) putOff(p *Producer) bool {
 func (p *Producer) maySettleLater(in *intake) bool {
 	undecided := p.splice != nil && p.splice.Due() <= p.Clock
 	awaited := p.state == Live && !p.slow() && p.lateDelay == 0
-	return undecided && awaited && len(p.columns) > modestSeries && lane.SpanOf(in.samples).From >= p.complete &&
+	return undecided && awaited && p.columns.size > modestSeries && lane.SpanOf(in.samples).From >= p.complete &&
 		(len(in.steady) == 0 || in.at > p.complete)
 }
 
@@ -173,13 +173,13 @@ func (w *postponement) encode(e *encoding.Encbuf) {
 func (r *Roster) decodePostponed(d *labelDecoder) {
 	for place := d.UpTo(uint64(len(r.producers))); place > 0; place = d.UpTo(uint64(len(r.producers))) {
 		p := r.producers[place-1]
-		w := &postponement{since: d.Varint64(), unjudged: absence.ReadAll(&d.Decoder, nil, len(p.columns))}
+		w := &postponement{since: d.Varint64(), unjudged: absence.ReadAll(&d.Decoder, nil, p.columns.size)}
 		if d.Byte() != 0 {
 			w.excuse = &excuse{until: d.Uvarint32(), fresh: d.Byte() != 0}
 		}
 		if d.Byte() != 0 && d.Err() == nil {
 			w.restored = p.withNewSeries(&Catalog{ID: p.ID, Born: p.earliest, renumbered: p.renumbered})
-			setEndings(w.restored.entries, d.endings(len(p.columns)))
+			setEndings(w.restored.entries, d.endings(p.columns.size))
 			w.restored.pauses = readPauses(&d.Decoder, nil)
 			w.restored.times.grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
 			w.restored.times.finished = d.Byte() != 0

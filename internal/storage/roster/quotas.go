@@ -78,7 +78,7 @@ func (r *Roster) ForgetDeleted(matchers []*labels.Matcher, deleted batch.Span) {
 }
 
 func (p *Producer) isEmptiedBy(deleted batch.Span, column int32) bool {
-	saved := batch.Span{From: p.columns[column].first - 1, To: p.columns[column].last}
+	saved := batch.Span{From: p.columns.first(column) - 1, To: p.columns.last(column)}
 	if p.Shared { // Its senders may have samples beside the published ones.
 		saved = p.Saved()
 	}

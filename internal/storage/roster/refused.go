@@ -53,8 +53,8 @@ func (r *Roster) noteRefused(in *intake, s Sample, l labels.Labels, next int64) 
 	if until, known := in.sender.orNil().RefusedUntil(s.Series, s.T, next); known {
 		r.noteEpisode(s.T, until).Series.Add(s.Series)
 		return
-	} else if s.Series >= 0 && s.T < p.columns[s.Series].last { // Another sender has had it since.
-		r.noteEpisode(s.T, min(p.columns[s.Series].last-1, next-1, s.T+lookback)).Series.Add(s.Series)
+	} else if s.Series >= 0 && s.T < p.columns.last(s.Series) { // Another sender has had it since.
+		r.noteEpisode(s.T, min(p.columns.last(s.Series)-1, next-1, s.T+lookback)).Series.Add(s.Series)
 		return
 	}
 	if i, known := p.findRefused(l); known && s.T > p.refused[i].last+lookback {

@@ -64,12 +64,14 @@ type Roster struct {
 	lost         losses                      // see lost.go
 	importCut    int64                       // the latest of the producers'
 	producers    []*Producer
+	restsUntil   []int64 // by producer; see sweep.go
 	shapes       shape.Pool
 	rivals       publish.Rivals
 	log          lane.Log      // see tellLanes
 	held         []batch.Batch // see convert.go
 
 	store    Store
+	rows     RowStore // the same, if it is one
 	onEffect func(evidence.Effect)
 	err      error
 
@@ -81,9 +83,10 @@ type Roster struct {
 	straight, kept             []Sample
 	straightPlaces, keptPlaces []int32
 	gatherer
-	steadySample Sample
-	columns      []int32
-	refs         []storage.SeriesRef
+	ahead     lookAhead
+	steadyRow steadyRow
+	columns   []int32
+	refs      []storage.SeriesRef
 
 	hosts     map[string]usage
 	fullUntil map[uint64]int64 // by the hashes in FullHosts
@@ -176,9 +179,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	}
 	r.tellLanes()
 	if r.clock/sweepEvery != before/sweepEvery {
-		for _, p := range r.producers {
-			r.judge(p)
-		}
+		r.sweep()
 	}
 	if r.clock/tidyEvery != before/tidyEvery {
 		r.witnessRoom = witnessBytesOfAll
@@ -246,7 +247,7 @@ func (r *Roster) indexFor(id string) int {
 	first, before := xxhash.Sum64String(id), r.clock-r.limits.Keep.Milliseconds()-2*lane.MaxGap
 	for i := uint64(0); r.limits.Keep > 0 && i < min(tries, uint64(len(r.producers))); i++ {
 		p := r.producers[(first+i*2654435761)%uint64(len(r.producers))]
-		if max(p.heard, p.Through) < before && p.state == Retired && len(p.columns)+len(p.absences)+len(p.verdict) == 0 {
+		if max(p.heard, p.Through) < before && p.state == Retired && p.columns.size+len(p.absences)+len(p.verdict) == 0 {
 			return p.Index
 		}
 	}
@@ -258,6 +259,7 @@ func (r *Roster) add(id string, index int) *Producer {
 	p.Log = &r.log
 	if index == len(r.producers) {
 		r.producers = append(r.producers, p)
+		r.restsUntil = append(r.restsUntil, 0)
 	}
 	old := r.producers[index]
 	if old != p {
@@ -284,6 +286,7 @@ func (r *Roster) add(id string, index int) *Producer {
 }
 
 func (r *Roster) touch(p *Producer) {
+	r.wake(p)
 	if !p.touched {
 		p.touched, r.touched = true, append(r.touched, p)
 	}

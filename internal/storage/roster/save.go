@@ -25,10 +25,18 @@ type Store interface {
 	Read(names shape.List, refs []storage.SeriesRef, after []int64, through int64) ([]promql.Series, error)
 }
 
+// A RowStore is a Store that can also take many floats of one time at once.
+type RowStore interface {
+	// AppendRow is Put for the series whose references are first plus the number of each bit that is set in others.
+	// It takes nothing, and reports false, if any of those has lapsed.
+	AppendRow(first storage.SeriesRef, others uint64, t int64, floats []float64) bool
+}
+
 // Attach gives the roster its store, and whom to tell of each effect, or nil. It must come before the first record.
 // An effect's columns last only for the call.
 func (r *Roster) Attach(store Store, onEffect func(evidence.Effect)) {
 	r.store = store
+	r.rows, _ = store.(RowStore)
 	r.onEffect = onEffect
 }
 
@@ -93,19 +101,22 @@ func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, ref
 		r.noteLate(p, nil, samples)
 	}
 	span := batch.Span{From: batch.Forever, To: batch.Never}
-	for i := range samples {
-		s := &samples[i]
-		c := &p.columns[s.Series]
-		if err := r.put(p, &c.ref, "", s); err != nil {
-			refuse(s, err)
+	for own := range lane.BySeries(samples) {
+		column, saved := own[0].Series, noSamples
+		for i := range own {
+			if err := r.put(p, &p.columns.refs, "", &own[i]); err != nil {
+				refuse(&own[i], err)
+			} else {
+				saved = saved.with(own[i].T, own[i].T)
+			}
+		}
+		if saved == noSamples {
 			continue
 		}
-		if s.T < c.first || p.Ended(s.Series) { // A catalog says when each series began and ended.
-			c.first = min(c.first, s.T)
-			p.recatalog = true
-		}
-		c.last = max(c.last, s.T)
-		span = batch.Span{From: min(span.From, s.T-1), To: max(span.To, s.T)}
+		had := p.columns.bounds.At(column)
+		p.recatalog = p.recatalog || saved.first < had.first || p.Ended(column) // A catalog says when each series began and ended.
+		p.columns.bounds.Set(column, had.with(saved.first, saved.last))
+		span = batch.Span{From: min(span.From, saved.first-1), To: max(span.To, saved.last)}
 	}
 	if span.From < span.To {
 		r.notePublished(p, from, r.columnsOf(samples), span)
@@ -133,19 +144,20 @@ func (r *Roster) notePublished(p *Producer, from *sender, columns []int32, span 
 }
 
 // put stores a sample under a sender's name, or in the published series if that is empty, and keeps the reference up to date.
-func (r *Roster) put(p *Producer, known *storage.SeriesRef, sender string, s *Sample) error {
+func (r *Roster) put(p *Producer, refs *references, sender string, s *Sample) error {
 	if s.Found != lane.Vacant {
 		return nil
 	}
-	ref, err := *known, storage.ErrNotFound
+	known := refs.at(s.Series)
+	ref, err := known, storage.ErrNotFound
 	if ref != 0 {
 		ref, err = r.store.Put(ref, labels.EmptyLabels(), s)
 	}
 	if err == storage.ErrNotFound {
 		ref, err = r.store.Put(0, p.storedName(s.Series, sender), s)
 	}
-	if err == nil {
-		*known = ref
+	if err == nil && ref != known {
+		refs.set(s.Series, ref)
 	}
 	return err
 }
@@ -163,7 +175,7 @@ func (r *Roster) lookUpPublished(p *Producer, samples []Sample) {
 	doubtful := false
 	for i := range samples {
 		s := &samples[i]
-		s.Doubtful = s.T <= max(p.columns[s.Series].last, p.Forgotten)
+		s.Doubtful = s.T <= max(p.columns.last(s.Series), p.Forgotten)
 		s.SameHole = false
 		s.Found = lane.Vacant
 		doubtful = doubtful || s.Doubtful

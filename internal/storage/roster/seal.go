@@ -106,6 +106,7 @@ func (r *Roster) conclude(p *Producer) {
 		r.addUpLanes(p)
 	}
 	r.listChange(p)
+	r.rest(p)
 }
 
 func (r *Roster) decideAndNote(p *Producer) {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/prometheus/prometheus/storage"
-
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
@@ -30,7 +28,7 @@ type sender struct {
 	contested bool              // some of those hold a conflict
 	machine   batch.Machine     // that it means by the producer's name, or 0
 
-	hidden []storage.SeriesRef // by column, of its own series in the raw store
+	hidden references // of its own series in the raw store
 }
 
 const tooManySenders = "its producer already has 17 other replicas or 64 other senders; give each sender one value of the replica label"

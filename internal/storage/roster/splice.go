@@ -80,7 +80,7 @@ func (s spliceSource) Read(column int32, sender string, span batch.Span) (sample
 		return nil
 	}
 	p := s.producer
-	name, refs := p.Labels.Slice(int(column), int(column)+1), []storage.SeriesRef{p.columns[column].ref}
+	name, refs := p.Labels.Slice(int(column), int(column)+1), []storage.SeriesRef{p.columns.refs.at(column)}
 	if sender != "" {
 		name = name.With(labels.Label{Name: engine.SenderLabel, Value: sender})
 		refs[0] = p.hiddenRef(column, sender)
@@ -100,8 +100,8 @@ func (s spliceSource) Read(column int32, sender string, span batch.Span) (sample
 // hiddenRef is zero if it is not known.
 func (p *Producer) hiddenRef(column int32, sender string) storage.SeriesRef {
 	for s := range p.lanes {
-		if s.Name == sender && int(column) < len(s.hidden) {
-			return s.hidden[column]
+		if s.Name == sender {
+			return s.hidden.at(column)
 		}
 	}
 	return 0
@@ -128,7 +128,7 @@ func (r *Roster) sentBy(p *Producer, from *sender) lookUp {
 			its := p.splice.Owners(column)
 			for name := range its.During(batch.Span{From: t, To: through}) {
 				if name == from.Name {
-					published.add(i, p.name(column), p.columns[column].ref, t)
+					published.add(i, p.name(column), p.columns.refs.at(column), t)
 					owners = append(owners, its)
 					break
 				}
@@ -212,7 +212,7 @@ func (r *Roster) offer(in *intake, refuse func(*Sample, error)) {
 // unsealed names the series that have a value waiting which the seal does not wait for.
 func (p *Producer) unsealed() []*Absence {
 	var named absence.Builder
-	for i := range int32(len(p.columns)) {
+	for i := range int32(p.columns.size) {
 		named.Add(unpublished(batch.Span{From: p.splice.Unsealed(i) - 1, To: unbounded}), i)
 	}
 	return named.Done()
@@ -231,7 +231,6 @@ func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error))
 		return
 	}
 	lane.Sort(samples)
-	from.makeHidden(samples[len(samples)-1].Series)
 	span := lane.SpanOf(samples)
 	for i := range samples { // That was of all its samples, of which the one before may have been published.
 		samples[i].SameHole = samples[i].SameHole && len(r.straight) == 0
@@ -242,7 +241,7 @@ func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error))
 	r.noteKept(p, span.To)
 	for i := range samples {
 		s := &samples[i]
-		if err := r.put(p, &from.hidden[s.Series], from.Name, s); err != nil {
+		if err := r.put(p, &from.hidden, from.Name, s); err != nil {
 			refuse(s, err)
 		}
 	}
@@ -250,13 +249,6 @@ func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error))
 		p.Foreign = max(p.Foreign, span.To)
 	}
 	r.tellKept(p, r.columnsOf(samples), span)
-}
-
-// makeHidden makes room for the references of the sender's own series, up to a column.
-func (s *sender) makeHidden(column int32) {
-	if more := int(column) + 1 - len(s.hidden); more > 0 {
-		s.hidden = append(s.hidden, make([]storage.SeriesRef, more)...)
-	}
 }
 
 func (r *Roster) tellKept(p *Producer, columns []int32, span batch.Span) {

@@ -1,11 +1,12 @@
 package roster
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/storage/alike"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
@@ -46,9 +47,12 @@ func (r *Roster) takeSteady(in *intake) {
 	}
 	p, floats := in.producer, in.batch.Samples.Floats
 	in.steady = in.sender.AppendSteady(in.steady, in.columns, in.at)
-	in.steady = slices.DeleteFunc(in.steady, func(place int32) bool {
-		return p.columns[in.columns[place]].last >= in.at && p.splice == nil || value.IsStaleNaN(floats[place])
-	})
+	if slices.ContainsFunc(floats, value.IsStaleNaN) {
+		in.steady = slices.DeleteFunc(in.steady, func(place int32) bool { return value.IsStaleNaN(floats[place]) })
+	}
+	if p.splice == nil && in.at <= p.Through {
+		in.steady = slices.DeleteFunc(in.steady, func(place int32) bool { return p.columns.last(in.columns[place]) >= in.at })
+	}
 	straight, kept := in.steady, r.keptPlaces[:0]
 	r.change.steady = len(in.steady) == len(in.columns) && len(in.batch.Turns)+len(in.batch.Failing) == 0 && !in.batch.Oversized
 	if p.splice != nil {
@@ -78,55 +82,82 @@ func (r *Roster) isUnmoved(p *Producer) bool {
 	return quiet && (p.splice == nil || p.splice.Due() > r.clock && p.splice.Hold() == r.change.hold)
 }
 
-func (r *Roster) publishSteady(in *intake, places []int32) {
-	p := in.producer
-	r.noteSteady(in, nil, places)
-	for i, column := range r.columns {
-		c := &p.columns[column]
-		r.putSteady(in, places[i], &c.ref, "")
-		c.last = in.at
+// A steadyRow is the steady samples that go to one place: the published series, or their sender's own.
+type steadyRow struct {
+	t       int64
+	columns []int32
+	floats  []float64
+	groups  []alike.Group // of the columns
+	sample  Sample        // for one that must be put by itself
+}
+
+func (row *steadyRow) set(in *intake, places []int32) *steadyRow {
+	columns := slices.Grow(row.columns[:0], len(places))[:len(places)]
+	floats := slices.Grow(row.floats[:0], len(places))[:len(places)]
+	allColumns, allFloats := in.columns, in.batch.Samples.Floats
+	for i, place := range places {
+		columns[i] = allColumns[place]
+		floats[i] = allFloats[place]
 	}
-	r.notePublished(p, in.sender, r.columns, batch.Span{From: in.at - 1, To: in.at})
-	in.sender.CarryOn(r.columns, in.at)
+	*row = steadyRow{t: in.at, columns: columns, floats: floats, groups: alike.AppendGroups(row.groups[:0], columns)}
+	return row
+}
+
+func (row *steadyRow) span() batch.Span { return batch.Span{From: row.t - 1, To: row.t} }
+
+func (r *Roster) publishSteady(in *intake, places []int32) {
+	p, row := in.producer, r.steadyRow.set(in, places)
+	r.noteSteady(in, nil, row)
+	r.putSteady(p, row, &p.columns.refs, "")
+	for _, g := range row.groups {
+		p.columns.bounds[g.Block].Change(g.Places, func(b bounds) bounds { return bounds{b.first, row.t} })
+	}
+	r.notePublished(p, in.sender, row.columns, row.span())
+	in.sender.CarryOn(row.columns, row.t)
 }
 
 func (r *Roster) keepSteady(in *intake, places []int32) {
-	p, from := in.producer, in.sender
-	r.noteSteady(in, from, places)
-	r.noteKept(p, in.at)
-	from.makeHidden(slices.Max(r.columns))
-	for i, column := range r.columns {
-		r.putSteady(in, places[i], &from.hidden[column], from.Name)
+	p, from, row := in.producer, in.sender, r.steadyRow.set(in, places)
+	r.noteSteady(in, from, row)
+	r.noteKept(p, row.t)
+	r.putSteady(p, row, &from.hidden, from.Name)
+	for _, column := range row.columns {
 		p.Changed = p.Changed || p.splice.Unsealed(column) != batch.Forever
 	}
-	r.tellKept(p, r.columns, batch.Span{From: in.at - 1, To: in.at})
-	from.CarryOn(r.columns, in.at)
+	r.tellKept(p, row.columns, row.span())
+	from.CarryOn(row.columns, row.t)
 }
 
-// noteSteady is noteLate, and leaves the places' columns in r.columns.
-func (r *Roster) noteSteady(in *intake, hiddenBy *sender, places []int32) {
-	r.columns = r.columns[:0]
-	for _, place := range places {
-		r.columns = append(r.columns, in.columns[place])
-	}
+// noteSteady is noteLate.
+func (r *Roster) noteSteady(in *intake, hiddenBy *sender, row *steadyRow) {
 	if r.notePiece(in, hiddenBy) {
 		return
 	}
 	r.straight = r.straight[:0]
-	for _, column := range r.columns {
-		r.straight = append(r.straight, Sample{Series: column, Sample: publish.Sample{T: in.at}})
+	for _, column := range row.columns {
+		r.straight = append(r.straight, Sample{Series: column, Sample: publish.Sample{T: row.t}})
 	}
 	lane.Sort(r.straight)
 	r.noteLate(in.producer, hiddenBy, r.straight)
 }
 
 // putSteady cannot refuse a sample. A store takes every float, unless it has failed altogether.
-func (r *Roster) putSteady(in *intake, place int32, ref *storage.SeriesRef, sender string) {
-	s := &r.steadySample
-	s.Series = in.columns[place]
-	s.T = in.at
-	s.F = in.batch.Samples.Floats[place]
-	if err := r.put(in.producer, ref, sender, s); err != nil && r.err == nil {
-		r.err = err
+func (r *Roster) putSteady(p *Producer, row *steadyRow, refs *references, sender string) {
+	next := 0
+	for _, g := range row.groups {
+		for g.Places != 0 {
+			first, places := refs.inStep(g)
+			g.Places &^= places
+			end := next + bits.OnesCount64(places)
+			if ref := refs.at(first); ref != 0 && r.rows != nil && r.rows.AppendRow(ref, places>>(first%alike.Size), row.t, row.floats[next:end]) {
+				next = end
+			}
+			for ; next < end; next++ {
+				row.sample = Sample{Series: row.columns[next], Sample: publish.Sample{T: row.t, F: row.floats[next]}}
+				if err := r.put(p, refs, sender, &row.sample); err != nil && r.err == nil {
+					r.err = err
+				}
+			}
+		}
 	}
 }

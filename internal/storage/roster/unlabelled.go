@@ -164,7 +164,7 @@ func (r *Roster) nameWitnessed(in *intake, witness int32, span batch.Span) {
 		}
 		return
 	}
-	for i := range int32(len(p.columns)) {
+	for i := range int32(p.columns.size) {
 		last := from.Standing(i).Last
 		current := from.Has(i) && (last == batch.Never || last > span.From || from.Standing(i).Open)
 		if current && (!from.IsUp(witness) || spliceSource{r, p}.mayBeOf(i, witness)) {

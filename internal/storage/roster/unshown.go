@@ -28,8 +28,8 @@ func (p *Producer) unshown(claims []claim, named []*Absence) []*Absence {
 	var found absence.Builder
 	gaps := map[int32]spans{}
 	kindOf, holesOf := p.kindsOf(claims, named), map[kind]spans{}
-	plain := make([]*sender, len(p.columns))
-	for i := range int32(len(p.columns)) {
+	plain := make([]*sender, p.columns.size)
+	for i := range int32(p.columns.size) {
 		if plain[i] = p.plainlyShownBy(i, claims); plain[i] != nil {
 			continue
 		}
@@ -109,7 +109,7 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 	}
 	var shown []batch.Span
 	owners := p.splice.Owners(column)
-	for name, owned := range owners.During(batch.Span{From: max(holes[0].From, p.columns[column].first-1), To: batch.Forever}) {
+	for name, owned := range owners.During(batch.Span{From: max(holes[0].From, p.columns.first(column)-1), To: batch.Forever}) {
 		more := shownBy(name, owned, column, claims)
 		shown = append(shown, more...)
 		if len(more) > 0 && more[0].From <= p.shownUntil { // What lies before that is settled.
@@ -121,7 +121,7 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 	interval = cmp.Or(interval, p.interval, lane.FirstInterval)
 	for _, hole := range holes {
 		grace := interval + absence.Jitter(interval) + slack // Two healthy senders see a series begin or end up to that far apart.
-		if owner := claimOf(owners.At(hole.From+1), claims); owner != nil && hole.From >= p.columns[column].first {
+		if owner := claimOf(owners.At(hole.From+1), claims); owner != nil && hole.From >= p.columns.first(column) {
 			grace = owner.stepInto(hole, column, interval)
 		} else if slices.ContainsFunc(named, func(a *Absence) bool { return a.Cause != Delayed && a.Lacks(column, hole.To+1) }) {
 			grace = 0 // It has not ended.

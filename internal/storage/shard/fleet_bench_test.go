@@ -150,13 +150,11 @@ func (f *fleet) play(until int64) {
 	})
 }
 
-var fleetBatch batch.Batch
-
 func (f *fleet) apply(record [][]byte) {
 	f.Begin(f.Roster().Position()+1, f.now)
-	for _, encoded := range record {
-		must(0, fleetBatch.Decode(encoded))
-		if v, _, err := f.Admit(&fleetBatch); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
+	for b, err := range f.Decode(record) {
+		must(0, err)
+		if v, _, err := f.Admit(b); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
 			f.b.Fatal(v, err)
 		}
 	}
@@ -191,6 +189,9 @@ func (f *fleet) rounds(n int) {
 		f.round(0)
 	}
 }
+
+// steadyRounds has a name of its own for profiles.
+func (f *fleet) steadyRounds(n int) { f.rounds(n) }
 
 // report ends a phase.
 func (f *fleet) report(phase string) {
@@ -236,7 +237,7 @@ func BenchmarkFleet(b *testing.B) {
 		f.report("first")
 		f.rounds(5)
 		f.report("young")
-		f.rounds(14)
+		f.steadyRounds(14)
 		f.report("steady")
 		f.checkpoint()
 	}

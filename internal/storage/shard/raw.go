@@ -24,19 +24,31 @@ const keptPoints = 1 << 20
 type rawSamples struct {
 	store    Raw
 	appender storage.Appender
+	rows     roster.RowStore // the appender, if it is one
 
 	series [roster.LookUpSeries]promql.Series
 }
 
 // Put adds a sample, which readers see after the next flush.
 func (r *rawSamples) Put(ref storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
-	if r.appender == nil {
-		r.appender = r.store.Appender(context.Background())
-	}
+	r.open()
 	if s.H != nil {
 		return r.appender.AppendHistogram(ref, l, s.T, nil, s.H)
 	}
 	return r.appender.Append(ref, l, s.T, s.F)
+}
+
+// AppendRow implements roster.RowStore.
+func (r *rawSamples) AppendRow(first storage.SeriesRef, others uint64, t int64, floats []float64) bool {
+	r.open()
+	return r.rows != nil && r.rows.AppendRow(first, others, t, floats)
+}
+
+func (r *rawSamples) open() {
+	if r.appender == nil {
+		r.appender = r.store.Appender(context.Background())
+		r.rows, _ = r.appender.(roster.RowStore)
+	}
 }
 
 func (r *rawSamples) flush() error {

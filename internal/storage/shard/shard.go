@@ -51,6 +51,7 @@ type Shard struct {
 	position  atomic.Uint64
 	err       error
 
+	batch       batch.Batch // see Decode
 	unpublished bool
 	collectors  collectors
 }

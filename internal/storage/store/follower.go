@@ -41,7 +41,6 @@ type follower struct {
 	ours      []applied // since the last Publish
 
 	record record
-	batch  batch.Batch
 }
 
 // applied is the outcome of a record that bears this node's name.
@@ -215,8 +214,8 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		f.peers.ticked(r.writer)
 	}
 	var decisions []decision
-	for _, encoded := range r.batches {
-		d, err := f.admit(encoded)
+	for b, undecoded := range f.core.Decode(r.batches) {
+		d, err := f.admit(b, undecoded)
 		if err != nil {
 			return err
 		}
@@ -231,23 +230,23 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	return nil
 }
 
-func (f *follower) admit(encoded []byte) (d decision, err error) {
-	if err := f.batch.Decode(encoded); errors.Is(err, format.ErrNewer) {
-		return d, err
-	} else if err != nil {
-		return decision{verdict: invalid(err)}, nil
+func (f *follower) admit(b *batch.Batch, undecoded error) (d decision, err error) {
+	if errors.Is(undecoded, format.ErrNewer) {
+		return d, undecoded
+	} else if undecoded != nil {
+		return decision{verdict: invalid(undecoded)}, nil
 	}
 	if f.converting {
-		f.lists.complete(&f.batch)
+		f.lists.complete(b)
 	}
-	d.verdict, d.after, err = f.core.Admit(&f.batch)
-	if b := &f.batch; b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.verdict.Outcome) { // Then its collector will not send it again.
+	d.verdict, d.after, err = f.core.Admit(b)
+	if b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.verdict.Outcome) { // Then its collector will not send it again.
 		plain := batch.Batch{Producer: b.Producer, Kind: batch.Resend, Stream: b.Stream, Samples: b.Samples, Failing: b.Failing}
 		plain.Partial = true // The lost one may have had a part of its scrapes.
 		_, _, err = f.core.Admit(&plain)
 	}
 	if d.verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.
-		f.samples.Add(uint64(max(0, len(f.batch.Samples.Times)-d.verdict.Refused)))
+		f.samples.Add(uint64(max(0, len(b.Samples.Times)-d.verdict.Refused)))
 		f.refused.Add(uint64(d.verdict.Refused))
 	}
 	return d, err

@@ -99,7 +99,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 // to agree with each other, but not with the series list, and histograms are not validated.
 func (b *Batch) Decode(src []byte) error {
 	r := codec.NewDecoder(src)
-	h := readHeader(&r)
+	h := readHeaderOf(&r, b.Producer)
 	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.Uvarint64()
 	b.Imported, b.Stream, b.Failing, b.Exemplars = h.Imported, 0, b.Failing[:0], b.Exemplars[:0]
 	b.Confined = h.flags&confinedFlag != 0
@@ -207,8 +207,15 @@ func Confine(encoded []byte) {
 	}
 }
 
-func readHeader(r *codec.Decoder) Header {
-	h := Header{version: readVersion(r), Producer: r.Text(), Kind: Kind(r.Byte())}
+func readHeader(r *codec.Decoder) Header { return readHeaderOf(r, "") }
+
+// readHeaderOf allocates nothing if the producer is the likely one.
+func readHeaderOf(r *codec.Decoder, likely string) Header {
+	h := Header{version: readVersion(r), Producer: likely}
+	if producer := r.Bytes(); string(producer) != likely {
+		h.Producer = string(producer)
+	}
+	h.Kind = Kind(r.Byte())
 	if h.version > fifthVersion {
 		h.flags = r.Byte()
 		h.afterFlags = r.Len()

@@ -2,7 +2,6 @@ package batch
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"vouch/internal/wire/codec"
@@ -70,25 +69,6 @@ func (s *Samples) appendTo(dst []byte) []byte {
 	return AppendHistograms(dst, s.Histograms)
 }
 
-func (s *Samples) decode(r *codec.Decoder) {
-	s.Reset()
-	r.Fill(s.Digest[:])
-	if seriesList := SeriesList(readBlock(r)); len(seriesList) > 0 {
-		s.SeriesList = seriesList
-		if seriesList.Digest() != s.Digest {
-			r.Fail(errors.New("its digest is not that of its series list"))
-		}
-	}
-	s.decodeTimes(r)
-	for i := range s.Ends {
-		var previous int64
-		for range s.timesOf(i) {
-			s.Floats = append(s.Floats, readNumber(r, &previous))
-		}
-	}
-	s.Histograms = readHistograms(r, len(s.Times))
-}
-
 // appendTimes writes each run of series that share their times once, which for a scrape is once in all.
 func (s *Samples) appendTimes(dst []byte) []byte {
 	var previous int64
@@ -118,27 +98,6 @@ func (s *Samples) runOfOneTime(first int) (run int) {
 		run++
 	}
 	return run
-}
-
-func (s *Samples) decodeTimes(r *codec.Decoder) {
-	var previous int64
-	for run := r.Count(); run > 0; run = r.Count() {
-		n, first := r.Count(), len(s.Times)
-		// Every sample has a byte or more still to come, and empty series are never in a run.
-		if first+run*n > r.Len() || n == 0 && run > 1 {
-			r.Fail(errCorrupt)
-			return
-		}
-		for range n {
-			previous += r.Varint64()
-			s.Times = append(s.Times, previous)
-		}
-		s.Ends = append(s.Ends, uint32(len(s.Times)))
-		for range run - 1 {
-			s.Times = append(s.Times, s.Times[first:first+n]...)
-			s.Ends = append(s.Ends, uint32(len(s.Times)))
-		}
-	}
 }
 
 // SpanOf returns the times of an encoded batch's samples, without decoding those. From is after To if it has none.

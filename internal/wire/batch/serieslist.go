@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"unicode/utf8"
+	"unsafe"
 
 	"vouch/internal/wire/codec"
 
@@ -60,7 +61,7 @@ func readLabels(r *codec.Decoder, builder *labels.ScratchBuilder) labels.Labels 
 			r.Fail(fmt.Errorf("label %.100q is empty, repeated, out of order or not UTF-8", name))
 			return labels.EmptyLabels()
 		}
-		builder.Add(string(name), string(value))
+		builder.Add(unsafe.String(&name[0], len(name)), unsafe.String(&value[0], len(value))) // Labels copies them.
 		previous = name
 	}
 	return builder.Labels()

@@ -78,8 +78,12 @@ func readNumber(r *codec.Decoder, previous *int64) float64 {
 		r.Fill(b[:])
 		return math.Float64frombits(binary.LittleEndian.Uint64(b[:]))
 	}
+	return decimalOf(u, previous)
+}
+
+func decimalOf(u uint64, previous *int64) float64 {
 	*previous += unzigzag(u >> 3)
-	return float64(*previous) / powersOfTen[places]
+	return float64(*previous) / powersOfTen[u&7]
 }
 
 // A block is its inflated length, or 0 if it is stored as it is, and then its bytes.

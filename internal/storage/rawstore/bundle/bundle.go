@@ -56,6 +56,14 @@ type Sample struct {
 	H   *histogram.FloatHistogram
 }
 
+// A Row is one float for each of some slots of a bundle, in their order.
+type Row struct {
+	ID     ID
+	Slots  Slots
+	T      int64
+	Floats []float64
+}
+
 // A Span is the times from First to Last, both included.
 type Span struct{ First, Last int64 }
 

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"math"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
@@ -12,9 +14,10 @@ func (c *Catalog) Label() string { return c.label }
 
 func (m *members) span() bundle.Span {
 	all := bundle.Never
-	for _, span := range m.Spans {
+	m.spans.Where(math.MaxUint64, func(span bundle.Span) bool {
 		all = all.Union(span)
-	}
+		return true
+	})
 	return all
 }
 
@@ -48,7 +51,7 @@ func (c *Catalog) FindDuring(l labels.Labels, span bundle.Span) storage.SeriesRe
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	ref := c.find(new(labels.ScratchBuilder), l)
-	if id, slot := bundle.Of(ref); ref == 0 || !c.bundles[id].Spans[slot].Overlaps(span) {
+	if id, slot := bundle.Of(ref); ref == 0 || !c.bundles[id].spans.At(slot).Overlaps(span) {
 		return 0
 	}
 	return ref

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	labelset "vouch/internal/promql/shape"
+	"vouch/internal/storage/alike"
 	"vouch/internal/storage/rawstore/bundle"
 )
 
@@ -50,7 +51,6 @@ type Catalog struct {
 	builder labels.ScratchBuilder
 }
 
-// A producer's fields are exported for its snapshot.
 type producer struct {
 	ID      string
 	Common  []labels.Label // never changed in place
@@ -62,10 +62,10 @@ type producer struct {
 // members are the series of one bundle, by slot.
 type members struct {
 	ID     bundle.ID
+	filled bundle.Slots             // those that are not vacant
+	spans  alike.Block[bundle.Span] // of their samples
 	Shapes []shape
-	Spans  []bundle.Span // of their samples
 
-	filled  bundle.Slots // those that are not vacant
 	owner   *producer
 	metrics filter // of the metric names in their shapes
 }
@@ -78,10 +78,16 @@ func filterOf(metric string) filter {
 	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
 }
 
-type entry struct {
-	shape  shape
-	bundle bundle.ID
-	slot   uint8
+// An entry is the place of a series among its producer's: that of its bundle, times bundle.Size, plus its slot.
+type entry uint32
+
+func (p *producer) at(e entry) (_ *members, slot int) {
+	return p.Bundles[e/bundle.Size], int(e % bundle.Size)
+}
+
+func (p *producer) shapeAt(e entry) shape {
+	m, slot := p.at(e)
+	return m.Shapes[slot]
 }
 
 // New returns an empty catalog. Series that lack the producer label belong to the producer "".
@@ -101,6 +107,12 @@ func (c *Catalog) Len() int {
 func (c *Catalog) Has(ref storage.SeriesRef) bool {
 	id, slot := bundle.Of(ref)
 	return c.members(id).has(slot)
+}
+
+// HasAll is Has for some slots of a bundle.
+func (c *Catalog) HasAll(id bundle.ID, slots bundle.Slots) bool {
+	m := c.members(id)
+	return m != nil && slots&^m.filled == 0
 }
 
 func (m *members) has(slot int) bool {
@@ -163,14 +175,17 @@ func (c *Catalog) find(b *labels.ScratchBuilder, l labels.Labels) storage.Series
 		return 0
 	}
 	hasAll := labelset.Split(b, l, p.Common)
-	if i, found := p.search(c.byLabels[b.Labels()]); found && hasAll {
-		return p.byShape[i].bundle.Ref(int(p.byShape[i].slot))
+	var rest labels.Labels
+	b.Overwrite(&rest)
+	if i, found := p.search(c.byLabels[rest]); found && hasAll {
+		m, slot := p.at(p.byShape[i])
+		return m.ID.Ref(slot)
 	}
 	return 0
 }
 
 func (p *producer) search(s shape) (int, bool) {
-	return slices.BinarySearchFunc(p.byShape, s, func(e entry, s shape) int { return cmp.Compare(e.shape, s) })
+	return slices.BinarySearchFunc(p.byShape, s, func(e entry, s shape) int { return cmp.Compare(p.shapeAt(e), s) })
 }
 
 // Add enters a series that Find does not know. No selection has it until it has a sample.
@@ -185,12 +200,13 @@ func (c *Catalog) Add(l labels.Labels) storage.SeriesRef {
 	}
 	m := p.Bundles[len(p.Bundles)-1]
 	slot := len(m.Shapes)
-	m.Shapes, m.Spans = append(m.Shapes, vacant), append(m.Spans, bundle.Never)
+	m.Shapes = append(m.Shapes, vacant)
+	m.spans.Set(1<<slot, bundle.Never)
 	c.place(m, slot, rest)
 	return m.ID.Ref(slot)
 }
 
-// prepare returns a new series' producer, and the labels that are not common to that.
+// prepare returns a new series' producer, and the labels that are not common to that, which last until the builder is used again.
 func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 	p := c.byID[l.Get(c.label)]
 	if p == nil {
@@ -206,16 +222,19 @@ func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 		c.narrow(p, l)
 		labelset.Split(&c.builder, l, p.Common)
 	}
-	return p, c.builder.Labels()
+	var rest labels.Labels
+	c.builder.Overwrite(&rest)
+	return p, rest
 }
 
+// place is for its producer's last bundle.
 func (c *Catalog) place(m *members, slot int, rest labels.Labels) {
 	s := c.intern(rest)
 	m.Shapes[slot] = s
 	m.filled |= 1 << slot
 	m.metrics |= filterOf(rest.Get(model.MetricNameLabel))
 	at, _ := m.owner.search(s)
-	m.owner.byShape = slices.Insert(m.owner.byShape, at, entry{s, m.ID, uint8(slot)})
+	m.owner.byShape = slices.Insert(m.owner.byShape, at, entry((len(m.owner.Bundles)-1)*bundle.Size+slot))
 	c.series++
 }
 
@@ -230,7 +249,8 @@ func (c *Catalog) narrow(p *producer, l labels.Labels) {
 		}
 	}
 	for _, e := range p.byShape {
-		c.bundles[e.bundle].Shapes[e.slot] = c.intern(labelset.Join(&c.builder, c.shapes[e.shape], moved))
+		m, slot := p.at(e)
+		m.Shapes[slot] = c.intern(labelset.Join(&c.builder, c.shapes[m.Shapes[slot]], moved))
 	}
 	p.Common, c.indexes = kept, nil
 	c.index(p)
@@ -239,37 +259,65 @@ func (c *Catalog) narrow(p *producer, l labels.Labels) {
 // index works out the fields that a snapshot leaves out.
 func (c *Catalog) index(p *producer) {
 	p.byShape = p.byShape[:0]
-	for _, m := range p.Bundles {
+	for i, m := range p.Bundles {
 		m.owner = p
 		for slot, s := range m.Shapes {
 			if s != vacant {
 				m.filled |= 1 << slot
-				p.byShape = append(p.byShape, entry{s, m.ID, uint8(slot)})
+				p.byShape = append(p.byShape, entry(i*bundle.Size+slot))
 				m.metrics |= filterOf(c.shapes[s].Get(model.MetricNameLabel))
 			}
 		}
 	}
-	slices.SortFunc(p.byShape, func(a, b entry) int { return cmp.Compare(a.shape, b.shape) })
+	slices.SortFunc(p.byShape, func(a, b entry) int { return cmp.Compare(p.shapeAt(a), p.shapeAt(b)) })
 }
 
 func (c *Catalog) intern(l labels.Labels) shape {
 	s := c.byLabels[l]
 	if s == vacant {
 		s = shape(len(c.shapes))
+		l = l.Copy()
 		c.shapes, c.byLabels[l] = append(c.shapes, l), s
 	}
 	return s
 }
 
-// Note records the times of samples, whose series it must have.
-func (c *Catalog) Note(samples []bundle.Sample) {
+// Note records the times of samples and rows, whose series it must have.
+func (c *Catalog) Note(samples []bundle.Sample, rows ...bundle.Row) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i := range samples {
-		id, slot := bundle.Of(samples[i].Ref)
-		span := &c.members(id).Spans[slot]
-		*span = span.Union(bundle.Span{First: samples[i].T, Last: samples[i].T})
+	for i := range rows {
+		c.members(rows[i].ID).note(rows[i].Slots, bundle.Span{First: rows[i].T, Last: rows[i].T})
 	}
+	for len(samples) > 0 {
+		id, _ := bundle.Of(samples[0].Ref)
+		slots, span, n := alikeAtStart(samples)
+		c.members(id).note(slots, span)
+		samples = samples[n:]
+	}
+}
+
+// alikeAtStart returns as many of the first series among some samples as have one bundle and one span, and counts their samples.
+func alikeAtStart(samples []bundle.Sample) (slots bundle.Slots, common bundle.Span, n int) {
+	first, _ := bundle.Of(samples[0].Ref)
+	for n < len(samples) {
+		span, end := bundle.Never, n
+		for ; end < len(samples) && samples[end].Ref == samples[n].Ref; end++ {
+			span = span.Union(bundle.Span{First: samples[end].T, Last: samples[end].T})
+		}
+		id, slot := bundle.Of(samples[n].Ref)
+		if n > 0 && (id != first || span != common) {
+			break
+		}
+		slots |= 1 << slot
+		common = span
+		n = end
+	}
+	return slots, common, n
+}
+
+func (m *members) note(slots bundle.Slots, span bundle.Span) {
+	m.spans.Change(uint64(slots), func(old bundle.Span) bundle.Span { return old.Union(span) })
 }
 
 // Unlist takes a series out of every selection, and out of the next snapshot, if all its samples were in a deleted span.
@@ -277,7 +325,7 @@ func (c *Catalog) Unlist(ref storage.SeriesRef, deleted bundle.Span) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	id, slot := bundle.Of(ref)
-	if m := c.members(id); m.has(slot) && m.Spans[slot].Within(deleted) == m.Spans[slot] {
-		m.Spans[slot] = bundle.Never
+	if m := c.members(id); m.has(slot) && m.spans.At(slot).Within(deleted) == m.spans.At(slot) {
+		m.spans.Set(1<<slot, bundle.Never)
 	}
 }

@@ -131,10 +131,10 @@ func (s *selection) gather(c *Catalog, p *producer, cache *matchCache) (untried,
 		}
 		for slot, shape := range m.Shapes {
 			v := cache.verdicts[shape]
-			if v == fails || v == listed && found || !m.Spans[slot].Overlaps(s.span) {
+			if v == fails || v == listed && found || !m.spans.At(slot).Overlaps(s.span) {
 				continue
 			}
-			s.hits = append(s.hits, hit{m.ID.Ref(slot), shape, m.Spans[slot].Within(s.span)})
+			s.hits = append(s.hits, hit{m.ID.Ref(slot), shape, m.spans.At(slot).Within(s.span)})
 			untried = untried || v == untested
 			found = found || v != untested
 			if found && s.oneWillDo {

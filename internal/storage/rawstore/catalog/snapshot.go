@@ -33,9 +33,10 @@ func (c *Catalog) Snapshot(since int64, chosen Choice) (_ *Snapshot, whole bool)
 			if chosen != nil && !chosen(p.ID, m.span().Last) {
 				continue
 			}
-			copied, before := &members{ID: m.ID, Shapes: make([]shape, len(m.Shapes)), Spans: slices.Clone(m.Spans)}, series
+			c.compact(m)
+			copied, before := &members{ID: m.ID, Shapes: make([]shape, len(m.Shapes)), spans: m.spans.Clone()}, series
 			for slot, old := range m.Shapes {
-				if span := m.Spans[slot]; old == vacant || span.Empty() || span.Last < since {
+				if span := m.spans.At(slot); old == vacant || span.Empty() || span.Last < since {
 					continue
 				}
 				if renumbered[old] == vacant {
@@ -53,6 +54,15 @@ func (c *Catalog) Snapshot(since int64, chosen Choice) (_ *Snapshot, whole bool)
 		}
 	}
 	return s, series == c.series
+}
+
+func (c *Catalog) compact(m *members) {
+	compact := m.spans
+	if compact.Compact(); compact != m.spans {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		m.spans = compact
+	}
 }
 
 // Catalog returns a catalog of the snapshot's series, with the references that they had. It uses
@@ -91,8 +101,10 @@ func (s *Snapshot) Encode(w io.Writer) error {
 		l.Range(func(label labels.Label) { list = append(list, label) })
 		err = cmp.Or(err, e.Encode(&list))
 	}
+	var saved savedProducer
 	for _, p := range s.producers {
-		err = cmp.Or(err, e.Encode(p))
+		saved.set(p)
+		err = cmp.Or(err, e.Encode(&saved))
 	}
 	return err
 }
@@ -126,18 +138,18 @@ func decode(d *gob.Decoder) (*Snapshot, error) {
 		s.shapes = append(s.shapes, labels.New(list...))
 	}
 	for range h.Producers {
-		p := new(producer)
-		if err := d.Decode(p); err != nil {
+		var p savedProducer
+		if err := d.Decode(&p); err != nil {
 			return nil, err
 		} else if slices.ContainsFunc(p.Bundles, s.malformed) {
 			return nil, fmt.Errorf("producer %q has an impossible bundle", p.ID)
 		}
-		s.producers = append(s.producers, p)
+		s.producers = append(s.producers, p.producer())
 	}
 	return s, nil
 }
 
-func (s *Snapshot) malformed(m *members) bool {
-	return m.ID == 0 || m.ID > s.newest || len(m.Shapes) > bundle.Size || len(m.Spans) != len(m.Shapes) ||
+func (s *Snapshot) malformed(m savedBundle) bool {
+	return m.ID == 0 || m.ID > s.newest || len(m.Shapes) > bundle.Size || !m.hasAllSpans() ||
 		slices.ContainsFunc(m.Shapes, func(i shape) bool { return int(i) >= len(s.shapes) })
 }

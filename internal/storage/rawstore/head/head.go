@@ -1,9 +1,10 @@
-// Package head holds samples in memory until they are written to a segment. A float takes eight
+// Package head holds samples in memory until they are written to a segment. A float takes at most eight
 // bytes, in slabs that the garbage collector need not look into.
 package head
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -17,6 +18,7 @@ type contents struct {
 	runs       []run
 	newest     int64 // of their floats
 	slots      bundle.Slots
+	base       run // the last large row; see difference.go
 	histograms []bundle.Sample
 }
 
@@ -28,20 +30,26 @@ type Head struct {
 	floats  int
 	bytes   int
 	span    bundle.Span
+
+	ordered [bundle.Size]float64 // for addAsRow
+	loaded  uint64               // keeps the compiler from dropping the loads of addRows
 }
 
-type slabs []*[slabFloats]float64
+type slabs []*[slabFloats]uint64
 
-// from returns the floats from a place to the end of its slab.
-func (s slabs) from(at uint32) []float64 { return s[at/slabFloats][at%slabFloats:] }
+// from returns the bits of the floats from a place to the end of its slab.
+func (s slabs) from(at uint32) []uint64 { return s[at/slabFloats][at%slabFloats:] }
 
 // New returns an empty head.
 func New() *Head { return &Head{bundles: map[bundle.ID]*contents{}, span: bundle.Never} }
 
-// Add keeps samples, and owns their histograms. Readers see all of them or none.
-func (h *Head) Add(samples []bundle.Sample) {
+// Add keeps rows and then samples, and owns their histograms. Readers see all of them or none.
+func (h *Head) Add(samples []bundle.Sample, rows ...bundle.Row) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	for some := range slices.Chunk(rows, rowsAtOnce) {
+		h.addRows(some)
+	}
 	var current bundle.ID
 	var c *contents
 	for len(samples) > 0 {
@@ -59,7 +67,7 @@ func (h *Head) Add(samples []bundle.Sample) {
 		} else if n = lengthOfColumn(samples); n > 1 {
 			h.addColumn(c, samples[:n])
 		} else {
-			n = h.addRow(c, samples)
+			n = h.addAsRow(c, samples)
 		}
 		h.span = h.span.Union(bundle.Span{First: first.T, Last: samples[n-1].T})
 		samples = samples[n:]
@@ -71,36 +79,72 @@ func (h *Head) addColumn(c *contents, samples []bundle.Sample) {
 	column := run{t: samples[0].T, interval: int32(samples[1].T - samples[0].T), slots: 1 << slot, room: bundle.Slots(len(samples))}
 	floats := h.slabs.from(h.begin(c, column, len(samples)).at)
 	for i := range samples {
-		floats[i] = samples[i].F
+		floats[i] = math.Float64bits(samples[i].F)
 	}
 	c.newest = max(c.newest, samples[len(samples)-1].T)
 }
 
-// addRow takes as many of the first samples as can share a row, and counts them.
-func (h *Head) addRow(c *contents, samples []bundle.Sample) int {
-	slots := slotsOfRow(samples)
-	t := samples[0].T
-	row := c.rowFor(t, slots)
-	if row == nil {
-		room := slots | c.companions(t, slots)
-		row = h.begin(c, run{t: t, room: room}, room.Len())
+// rowsAtOnce are looked up one load deep at a time, so that their cache misses overlap.
+const rowsAtOnce = 32
+
+func (h *Head) addRows(rows []bundle.Row) {
+	var all [rowsAtOnce]*contents
+	for i := range rows {
+		all[i] = h.contentsOf(rows[i].ID)
 	}
-	floats := h.slabs.from(row.at)
-	for i := range slots.Len() {
+	for i, c := range all[:len(rows)] {
+		if len(c.runs) > 0 {
+			h.loaded += uint64(c.runs[len(c.runs)-1].t)
+		}
+		for n := 0; len(rows[i].Floats) >= leastDifferences && n < c.base.room.Len(); n += 8 {
+			h.loaded += h.slabs.from(c.base.at)[n]
+		}
+	}
+	for i := range rows {
+		h.addRow(all[i], &rows[i])
+		h.span = h.span.Union(bundle.Span{First: rows[i].T, Last: rows[i].T})
+	}
+}
+
+// addAsRow takes as many of the first samples as can share a row, and counts them.
+func (h *Head) addAsRow(c *contents, samples []bundle.Sample) int {
+	row := bundle.Row{Slots: slotsOfRow(samples), T: samples[0].T}
+	row.Floats = h.ordered[:row.Slots.Len()]
+	for i := range row.Floats {
 		_, slot := bundle.Of(samples[i].Ref)
-		floats[row.room.Rank(slot)] = samples[i].F
+		row.Floats[row.Slots.Rank(slot)] = samples[i].F
 	}
-	row.slots |= slots
-	c.slots |= slots
-	c.newest = max(c.newest, t)
-	return slots.Len()
+	h.addRow(c, &row)
+	return len(row.Floats)
+}
+
+func (h *Head) addRow(c *contents, row *bundle.Row) {
+	into := c.rowFor(row.T, row.Slots)
+	c.slots |= row.Slots
+	c.newest = max(c.newest, row.T)
+	if into == nil && h.addDifferences(c, row) {
+		return
+	}
+	if into == nil {
+		room := row.Slots | c.companions(row.T, row.Slots)
+		into = h.begin(c, run{t: row.T, room: room}, room.Len())
+	}
+	floats, rest := h.slabs.from(into.at), row.Floats
+	for slot := range row.Slots.All() {
+		floats[into.room.Rank(slot)] = math.Float64bits(rest[0])
+		rest = rest[1:]
+	}
+	into.slots |= row.Slots
+	if len(row.Floats) >= leastDifferences {
+		c.base = *into
+	}
 }
 
 // begin adds a run, with room for so many floats in one slab.
 func (h *Head) begin(c *contents, r run, floats int) *run {
 	if h.floats+floats > len(h.slabs)*slabFloats {
 		h.floats = len(h.slabs) * slabFloats
-		h.slabs = append(h.slabs, new([slabFloats]float64))
+		h.slabs = append(h.slabs, new([slabFloats]uint64))
 	}
 	r.at = uint32(h.floats)
 	h.floats += floats
@@ -142,7 +186,7 @@ func (h *Head) Bundles() []bundle.ID {
 // Read adds the wanted samples to a read buffer. It never fails.
 func (h *Head) Read(r *bundle.ReadBuffer) error {
 	var c contents
-	runs, span := make([]run, 0, 48), bundle.Never
+	runs, span := make([]run, 0, 80), bundle.Never
 	for slot := range r.Wanted.All() {
 		span = span.Union(r.Spans[slot])
 	}
@@ -159,7 +203,7 @@ func (h *Head) Read(r *bundle.ReadBuffer) error {
 	h.mu.RUnlock()
 
 	for i := range runs {
-		runs[i].read(r, wanted, slabs.from(runs[i].at))
+		runs[i].read(r, wanted, slabs)
 	}
 	for _, s := range c.histograms {
 		if _, slot := bundle.Of(s.Ref); wanted.Has(slot) && r.Spans[slot].HasHistogram(s.T) {

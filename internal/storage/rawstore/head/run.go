@@ -25,7 +25,7 @@ type run struct {
 	slots    bundle.Slots // that have a float
 	room     bundle.Slots // in a row, the slots that have a place. In a column, the number of floats
 	at       uint32
-	interval int32 // zero for a row
+	interval int32 // of a column. It is zero for a row and, for one of differences, the complement of its base's place
 }
 
 // lengthOfColumn counts the first samples that can be one.
@@ -80,23 +80,33 @@ func (c *contents) companions(t int64, slots bundle.Slots) (all bundle.Slots) {
 		}
 	}
 	var placed bundle.Slots
-	for _, r := range c.recent() {
+	for _, r := range slices.Backward(c.recent()) {
 		switch {
-		case r.interval != 0:
+		case r.interval > 0:
+		case r.interval < 0 && (r.t == t || r.t > last):
+			placed |= r.slots
 		case r.t == t || r.t > last:
 			placed |= r.room
 		case r.t == last:
 			all |= r.slots
 		}
+		if all|placed|slots == c.slots {
+			break
+		}
 	}
 	return all &^ placed
 }
 
-func (r *run) read(into *bundle.ReadBuffer, wanted bundle.Slots, floats []float64) {
+func (r *run) read(into *bundle.ReadBuffer, wanted bundle.Slots, all slabs) {
+	if r.interval < 0 {
+		r.readDifferences(into, wanted, all)
+		return
+	}
+	floats := all.from(r.at)
 	if r.interval == 0 {
 		for slot := range (wanted & r.slots).All() {
 			if into.Spans[slot].Has(r.t) {
-				into.Points[slot].AddFloat(r.t, floats[r.room.Rank(slot)])
+				into.Points[slot].AddFloat(r.t, math.Float64frombits(floats[r.room.Rank(slot)]))
 			}
 		}
 		return
@@ -104,11 +114,11 @@ func (r *run) read(into *bundle.ReadBuffer, wanted bundle.Slots, floats []float6
 	slot := bits.TrailingZeros64(uint64(r.slots))
 	for i, f := range floats[:r.room] {
 		if t := r.t + int64(i)*int64(r.interval); into.Spans[slot].Has(t) {
-			into.Points[slot].AddFloat(t, f)
+			into.Points[slot].AddFloat(t, math.Float64frombits(f))
 		}
 	}
 }
 
 func (r *run) span() bundle.Span {
-	return bundle.Span{First: r.t, Last: r.t + int64(r.interval)*int64(r.room-1)}
+	return bundle.Span{First: r.t, Last: r.t + int64(max(r.interval, 0))*int64(r.room-1)}
 }

@@ -140,7 +140,7 @@ func (in *Intake) between(i int32, after, before int64) []Sample {
 func (l *Lane) trimAway() {
 	had := len(l.away)
 	l.away = slices.DeleteFunc(l.away, func(a awayTime) bool { return a.next+l.Late < l.Clock })
-	if extra := len(l.away) - leastAway - len(l.series); extra > 0 {
+	if extra := len(l.away) - leastAway - l.size; extra > 0 {
 		slices.SortStableFunc(l.away, func(a, b awayTime) int { return cmp.Compare(a.next, b.next) })
 		l.away = slices.Clone(l.away[extra:])
 	} else if len(l.away) == 0 {

@@ -25,13 +25,15 @@ type facts struct{ lane *Lane }
 func (f facts) Columns() int                      { return f.lane.Labels.Len() }
 func (f facts) Labels(column int32) labels.Labels { return f.lane.name(column) }
 
+func (f facts) Job(column int32) string { return f.lane.Labels.Get(int(column), model.JobLabel) }
+
 func (f facts) Member(column int32) uint64 { return f.lane.memberOf(column) }
 
 func (f facts) Life(column int32) scrapes.Life {
 	if !f.lane.Has(column) {
 		return scrapes.Life{First: batch.Forever, Last: batch.Never}
 	}
-	s := f.lane.at(column)
+	s := *f.lane.peek(column)
 	return scrapes.Life{First: f.lane.firstScrape(column), Last: s.lastScrape(), Interval: s.interval(), Marked: s.has(stale), Heard: f.lane.heardFor(column)}
 }
 
@@ -287,7 +289,7 @@ func (l *Lane) inMergedGap(i int32, at int64) bool {
 
 // derive brings the lane up to date with its facts. It reports whether that has changed what is missing, or brought a series back that had ended.
 func (l *Lane) derive() (changed bool) {
-	if l.scrapes.Crowded(len(l.series)) {
+	if l.scrapes.Crowded(l.size) {
 		l.scrapes.Trim(facts{l}, l.Clock, l.keep)
 	}
 	var replaced []Ending

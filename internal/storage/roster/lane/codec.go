@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
@@ -31,10 +32,15 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	if l.stream != nil {
 		l.stream.encode(e)
 	}
-	e.PutUvarint(len(l.series))
+	e.PutUvarint(l.size)
 	var before series
-	for _, s := range l.series { // Neighbours are mostly alike.
-		e.PutVarint64(int64(s.column - before.column))
+	for place, column := range l.columnsInOrder(make([]int32, 0, 1024)) { // Neighbours are mostly alike.
+		s := l.peek(column)
+		same := place > 0 && s.isLike(&before)
+		e.B = binary.AppendVarint(e.B, int64(column-before.column)<<1|int64(bit(same)))
+		if before.column = column; same {
+			continue
+		}
 		e.PutVarint64(s.first - before.first)
 		e.PutVarint64(s.last - before.last)
 		e.PutVarint64(int64(s.heard) - int64(before.heard))
@@ -43,7 +49,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 			e.PutUvarint32(uint32(n))
 		}
 		e.B = append(e.B, byte(s.flags), s.alike<<4|bit(s.slow)<<3|byte(s.status))
-		before = s
+		before = *s
 	}
 	absence.AppendAll(e, l.absences, nil)
 	absence.AppendAll(e, l.omissions, nil)
@@ -102,7 +108,12 @@ func (l *Lane) isSound(s *series) bool {
 }
 
 func decodeSeries(d *codec.Decoder, before series) (s series) {
-	s.column = before.column + int32(d.Varint64())
+	head := d.Varint64()
+	s.column = before.column + int32(head>>1)
+	if same := head&1 != 0; same {
+		before.column = s.column
+		return before
+	}
 	s.first = before.first + d.Varint64()
 	s.last = before.last + d.Varint64()
 	s.heard = before.heard + uint32(d.Varint64())

@@ -19,7 +19,7 @@ import (
 
 // replacementsByDatedForerunners returns the targets that have such a forerunner.
 func (l *Lane) replacementsByDatedForerunners() (all []replacement) {
-	if l.ups.Len() > mostBegun {
+	if l.upCount > mostBegun {
 		return nil
 	}
 	j := l.judge()
@@ -64,12 +64,7 @@ func (l *Lane) hasDatedForerunner(target replacement) bool {
 // keepsTurnsOf reports whether every series of the lane has its newest sample at a target's turn, as in most lanes.
 func (l *Lane) keepsTurnsOf(target replacement) bool {
 	interval := cmp.Or(l.at(target.up).interval(), batch.Forever)
-	for i := range l.series {
-		if l.series[i].last != target.lastScrape && (l.series[i].last-target.lastScrape)%interval != 0 {
-			return false
-		}
-	}
-	return true
+	return !l.hasAny(func(s *series) bool { return s.last != target.lastScrape && (s.last-target.lastScrape)%interval != 0 })
 }
 
 // A metricWord is a metric, and a label name or value that one of its series has.

@@ -35,7 +35,7 @@ type replacement struct {
 
 // stoppedReplacements returns the targets that have lately stopped, and have a successor.
 func (l *Lane) stoppedReplacements() (all []replacement) {
-	if l.ups.Len() < 2 || l.ups.Len() > mostBegun {
+	if l.upCount < 2 || l.upCount > mostBegun {
 		return nil
 	}
 	j := l.judge()

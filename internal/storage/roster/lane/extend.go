@@ -72,6 +72,7 @@ func (in *Intake) extend(sample *Sample, first bool) {
 	in.Changed = in.Changed || s.status == overdue
 	s.flags = flags
 	s.hear(in.Clock)
+	s.age(in.Position)
 	in.reach(s, sample.T)
 }
 

@@ -14,7 +14,7 @@ import (
 
 // successionsByForerunners returns the targets that have a forerunner.
 func (l *Lane) successionsByForerunners() (all []succession) {
-	if l.ups.Len() > mostBegun {
+	if l.upCount > mostBegun {
 		return nil
 	}
 	for up := range l.ups.All {

@@ -173,7 +173,7 @@ func (in *Intake) Take() {
 	in.extendAll(false)
 	in.clearGaps()
 	in.applyVerdicts()
-	if len(in.away) > 2*(leastAway+len(in.series)) {
+	if len(in.away) > 2*(leastAway+in.size) {
 		in.trimAway()
 	}
 }
@@ -237,7 +237,7 @@ func (in *Intake) mayPutOffReview() bool {
 }
 
 func (l *Lane) hasPaidForReview() bool {
-	return l.unreviewed*visitsPerSample+fewSeries >= int64(len(l.series))
+	return l.unreviewed*visitsPerSample+fewSeries >= int64(l.size)
 }
 
 // MayBeWhole reports whether enough samples have come since the last review for the next to move the seal.
@@ -256,7 +256,7 @@ func (in *Intake) hasLate() bool {
 }
 
 func (in *Intake) mayWait() bool {
-	if !in.isRemoteWrite() || len(in.series) <= manySeries || in.state == Retired || in.MayBeWhole() && in.hasPaidForReview() {
+	if !in.isRemoteWrite() || in.size <= manySeries || in.state == Retired || in.MayBeWhole() && in.hasPaidForReview() {
 		return false
 	}
 	concernsOthers := in.urgent || in.turned || in.reopened

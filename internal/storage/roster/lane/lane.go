@@ -122,8 +122,11 @@ type Lane struct {
 	holders    int64 // the series that must each have a sample before another review can find anything new
 	unreviewed int64 // the samples since
 
-	stream    *stream // nil unless it is a collector or an OTLP resource
-	series    []series
+	stream    *stream  // nil unless it is a collector or an OTLP resource
+	series    []series // by place; nil while a cohort stands for them
+	cohort    cohort
+	size      int                // how many series it has
+	calm      int                // see calmScrapes
 	rhythms   []rhythm           // by place; nil until a pushed series has jittered
 	away      []awayTime         // see away.go
 	absences  []*absence.Absence // the closed ones; replaced, never changed
@@ -136,6 +139,7 @@ type Lane struct {
 	// The rest follows from the above, or is empty between records.
 	places       []int32 // by column: the place in series, plus one
 	ups          absence.Set
+	upCount      int
 	reports      int                // series that a scraper adds to its scrapes
 	derived      []*absence.Absence // see breaks.go
 	open         int                // series that have not ended
@@ -183,24 +187,12 @@ func (l *Lane) Has(column int32) bool {
 }
 
 // Len counts the series that it has.
-func (l *Lane) Len() int { return len(l.series) }
+func (l *Lane) Len() int { return l.size }
 
 // HasUp reports whether any of them is a target's up.
 func (l *Lane) HasUp() bool { return len(l.ups) > 0 }
 
 func (l *Lane) place(column int32) int { return int(l.places[column] - 1) }
-
-// at is for a series that the lane has.
-func (l *Lane) at(column int32) *series { return &l.series[l.places[column]-1] }
-
-// all yields the lane's series with their columns.
-func (l *Lane) all(yield func(int32, *series) bool) {
-	for i := range l.series {
-		if s := &l.series[i]; !yield(s.column, s) {
-			return
-		}
-	}
-}
 
 func (l *Lane) name(column int32) labels.Labels { return l.Labels.At(int(column)) }
 
@@ -214,8 +206,10 @@ func (l *Lane) add(s series) {
 	if s.imported() {
 		l.history = l
 	}
+	l.disband()
 	l.series = append(l.series, s)
-	l.locate(len(l.series) - 1)
+	l.locate(l.size)
+	l.size++
 	if s.status != ended {
 		l.open++
 		l.addSender(s.column)
@@ -229,6 +223,7 @@ func (l *Lane) locate(place int) {
 	l.places[s.column] = int32(place + 1)
 	if s.has(isUp) {
 		l.ups.Add(s.column)
+		l.upCount++
 	}
 	if l.Sender.Kind != evidence.Collector && scrapes.IsReport(l.metric(s.column)) {
 		l.reports++

@@ -186,10 +186,10 @@ func (l *Lane) adopt(from *Lane, s series) {
 	l.oldest = min(l.oldest, s.first)
 	l.newest = max(l.newest, s.last)
 	if int(s.column) < len(from.rhythms) {
-		l.rhythms = append(grown(l.rhythms, len(l.series)-1), from.rhythms[s.column])
+		l.rhythms = append(grown(l.rhythms, l.size-1), from.rhythms[s.column])
 	}
 	if c := from.storedCount(s.column); c != nil && l.at(s.column).remoteWritten() {
-		l.counts = append(grown(l.counts, len(l.series)-1), *c)
+		l.counts = append(grown(l.counts, l.size-1), *c)
 	}
 }
 
@@ -220,7 +220,7 @@ func (l *Lane) takeShare(from *Lane) {
 	case l.open > 0 || from.state == Retired:
 		l.state = from.state
 		l.arrivalStats = from.arrivalStats
-	case len(l.series) > 0:
+	case l.size > 0:
 		l.state = Retired
 		l.complete = l.newest
 	}

@@ -109,7 +109,7 @@ func (v *review) awaitMarkers(i int32, mark, due int64) bool {
 	v.setStatus(s, delayed)
 	v.lateSeal = min(v.lateSeal, mark)
 	v.lateDelay = max(v.lateDelay, s.delay, 1)
-	v.hold(s, due+wait+v.overdue, due+wait)
+	v.hold(s, 1, due+wait+v.overdue, due+wait)
 	return true
 }
 

@@ -42,7 +42,7 @@ func (l *Lane) Standing(column int32) publish.Standing {
 	if !l.Has(column) {
 		return publish.Standing{First: batch.Forever, Last: batch.Never}
 	}
-	s := l.at(column)
+	s := l.peek(column)
 	standing := publish.Standing{First: s.first, Last: s.last, Interval: s.scrapeInterval(), Slowing: int64(s.gaps[0]) > s.scrapeInterval()*5/4,
 		Delay: l.delayOf(s).millis(), Marker: s.has(stale), Dated: s.has(stamped), Stray: l.promisesNothing(s), Open: s.status < failing}
 	standing.AwaitsUp = s.gaps[0] == 0 && s.sender == evidence.Anonymous && !standing.Stray && !l.Scrapes()
@@ -57,7 +57,7 @@ func (l *Lane) Last(column int32) int64 {
 	if !l.Has(column) {
 		return batch.Never
 	}
-	return l.at(column).last
+	return l.peek(column).last
 }
 
 // scrapeInterval is the former one while the pace is in doubt. A sender that loses every other scrape looks
@@ -65,7 +65,7 @@ func (l *Lane) Last(column int32) int64 {
 func (s *series) scrapeInterval() int64 { return min(s.interval(), cmp.Or(int64(s.former), MaxGap)) }
 
 // HeardAt returns the log time of the last news of a series that the lane has.
-func (l *Lane) HeardAt(column int32) int64 { return l.at(column).heardAt() }
+func (l *Lane) HeardAt(column int32) int64 { return l.peek(column).heardAt() }
 
 // IsUp reports whether the lane has a series, and it is a target's up.
 func (l *Lane) IsUp(column int32) bool { return l.ups.Has(column) }
@@ -97,10 +97,13 @@ func (l *Lane) isTimedByAnother(column int32) bool {
 
 // Life returns the steps from the sender's first sample of a series until the series ended for it.
 func (l *Lane) Life(column int32) batch.Span {
-	if !l.Has(column) || l.at(column).last == batch.Never || l.at(column).has(stray) {
+	if !l.Has(column) {
 		return batch.Span{}
 	}
-	s := l.at(column)
+	s := l.peek(column)
+	if s.last == batch.Never || s.has(stray) {
+		return batch.Span{}
+	}
 	life := batch.Span{From: s.first - 1, To: batch.Forever}
 	switch {
 	case s.status < failing:
@@ -168,7 +171,12 @@ func (l *Lane) RefusedUntil(column int32, t, next int64) (until int64, known boo
 
 // HasOwnSeries reports whether it is the only lane for which some series has not ended.
 func (l *Lane) HasOwnSeries() bool {
-	return slices.ContainsFunc(l.series, func(s series) bool { return s.status != ended && l.senders[s.column] == 1 })
+	for i, s := range l.all {
+		if s.status != ended && l.senders[i] == 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // LastGap returns the newest of the gaps from which the interval of one of its series is learned.
@@ -176,7 +184,7 @@ func (l *Lane) LastGap(column int32) int64 { return int64(l.at(column).gaps[0]) 
 
 // LastTwoGaps is about the time that a series has taken for its newest three samples, and never long.
 func (l *Lane) LastTwoGaps(column int32) int64 {
-	s := l.at(column)
+	s := l.peek(column)
 	if s.gaps[1] == 0 {
 		return FirstInterval
 	}

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"sync"
+
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/scrapes"
@@ -137,9 +139,18 @@ const (
 	unmarkedAfter = 15 * 60_000
 )
 
+var reviews = sync.Pool{New: func() any { return new(review) }}
+
+func (v *review) release() {
+	*v = review{}
+	reviews.Put(v)
+}
+
 // Review follows a lane's news, or one of its timers. Only news can make it live. accompanied says that another lane is live.
 func (l *Lane) Review(news, accompanied bool) {
-	v := review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
+	v := reviews.Get().(*review)
+	defer v.release()
+	*v = review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
 	v.punctualAfter = batch.Forever
 	if l.HasSteadyScrapes() {
 		v.punctualAfter = v.now - v.overdue*3/4
@@ -159,7 +170,7 @@ func (l *Lane) Review(news, accompanied bool) {
 	case l.open == 0 && l.state == Retired && !news && l.collector() == nil: // A relayed turn must not date that back.
 		l.record()
 		return
-	case l.open == 0 && len(l.series) > 0:
+	case l.open == 0 && l.size > 0:
 		l.Retire(max(l.newest, v.lapsed, min(l.unscrapedUntil(l.noted), l.Clock)))
 		return
 	case l.state != Live && v.timely && news:
@@ -191,19 +202,32 @@ func (l *Lane) ReviewIsDue() bool {
 	return l.state == Live && (overdue || l.unreviewed >= max(l.holders, 1))
 }
 
+// RestsUntil returns a log time before which no review is due, nor anything else that a silent lane needs.
+func (l *Lane) RestsUntil() int64 {
+	switch {
+	case l.state == Retired:
+		return batch.Forever
+	case l.state == Absent, l.ReviewIsDue():
+		return 0
+	}
+	return l.due + l.Times.Overdue.Milliseconds()
+}
+
 // HasUnreviewedNews reports whether a review has been put off.
 func (l *Lane) HasUnreviewedNews() bool { return l.unreviewed > 0 && l.heard >= l.reviewed }
 
 // weighAll finds out whether any series is in time, and the lane's interval.
 func (v *review) weighAll() {
 	shortest := batch.Forever
-	for i, s := range v.all {
+	v.spreadUnlessPunctual()
+	for s, n := range v.inBulk {
+		i := s.column
 		if s.status == ended {
 			continue
 		}
 		if _, punctual := v.punctual(s); punctual {
 			v.timely = true
-			v.waiting++
+			v.waiting += n
 			shortest = min(shortest, int64(s.gaps[0]))
 			continue
 		}
@@ -235,14 +259,16 @@ func (v *review) seal(accompanied bool) {
 	wasLive := live && v.revived != v.now
 	l.arrivalStats = arrivalStats{lateSeal: batch.Forever, untimed: !live, young: true}
 	l.holders = 0
-	for i, s := range l.all {
+	v.spreadUnlessPunctual()
+	for s, n := range l.inBulk {
+		i := s.column
 		if s.status > overdue || s.has(leftOut) {
 			continue
 		}
 		if due, punctual := v.punctual(s); punctual && live {
 			l.delay = max(l.delay, s.delay)
 			l.young = false
-			v.hold(s, shortOf(s.last, int64(s.gaps[0])), due)
+			v.hold(s, n, shortOf(s.last, int64(s.gaps[0])), due)
 			continue
 		}
 		mark, due := l.expectOf(i)
@@ -274,7 +300,7 @@ func (v *review) seal(accompanied bool) {
 			l.setStatus(s, expected)
 			l.delay = max(l.delay, delay)
 		}
-		v.hold(s, mark, due)
+		v.hold(s, 1, mark, due)
 		l.young = l.young && s.gaps[1] == 0
 		l.untimed = l.untimed && s.gaps[0] == 0 && l.collector() == nil && !l.isTimedByAnother(i)
 	}
@@ -288,14 +314,14 @@ func (v *review) seal(accompanied bool) {
 	}
 }
 
-// hold keeps the seal at a series' mark. One that has a stale marker waits for its up, and not for a sample of its own.
-func (v *review) hold(s *series, mark, due int64) {
+// hold keeps the seal at the mark of n series that are alike. One that has a stale marker waits for its up, and not for a sample of its own.
+func (v *review) hold(s *series, n int, mark, due int64) {
 	if mark < v.complete {
 		v.complete = mark
 		v.holders = 0
 	}
 	if mark == v.complete && s.carriesOn() {
-		v.holders++
+		v.holders += int64(n)
 	}
 	v.next = min(v.next, due)
 }

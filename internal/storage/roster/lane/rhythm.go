@@ -81,7 +81,7 @@ func (in *Intake) hasNextTurn(sample *Sample) bool {
 		in.rhythms == nil && (s.keepsTime(gap) || s.has(stale)) {
 		return false
 	}
-	in.rhythms = append(in.rhythms, make([]rhythm, len(in.series)-len(in.rhythms))...)
+	in.rhythms = append(in.rhythms, make([]rhythm, in.size-len(in.rhythms))...)
 	y := &in.rhythms[in.place(i)]
 	if s.has(stale|leftOut) || s.status == ended {
 		in.settleTentative(i, true) // Nothing more will tell.
@@ -166,7 +166,7 @@ func (l *Lane) encodeRhythms(e *encoding.Encbuf) {
 }
 
 func (l *Lane) decodeRhythms(d *codec.Decoder) {
-	for range d.UpTo(uint64(len(l.series))) {
+	for range d.UpTo(uint64(l.size)) {
 		length := func() int32 { return int32(d.UpTo(maxSteadyInterval * fine)) }
 		y := rhythm{interval: length(), offset: int32(d.Varint64()), spread: length(), sway: length(), samples: d.Byte()}
 		packed := d.Byte()

@@ -126,7 +126,7 @@ func (in *Intake) previewHearings() {
 			in.dropCount(h.series)
 			continue
 		}
-		in.counts = grown(in.counts, len(in.series))
+		in.counts = grown(in.counts, in.size)
 		c := in.storedCount(h.series)
 		if repeat {
 			in.habits.NoteRepeat(in.Clock)
@@ -413,7 +413,7 @@ func (l *Lane) encodeCounts(e *encoding.Encbuf) {
 }
 
 func (l *Lane) decodeCounts(d *codec.Decoder) {
-	for range d.UpTo(uint64(len(l.series))) {
+	for range d.UpTo(uint64(l.size)) {
 		l.counts = append(l.counts, dated.DecodeCount(d))
 	}
 	l.habits = dated.DecodeHabits(d)
@@ -421,7 +421,7 @@ func (l *Lane) decodeCounts(d *codec.Decoder) {
 }
 
 func (l *Lane) decodeOldCounts(d *codec.Decoder) {
-	for range d.UpTo(uint64(len(l.series))) {
+	for range d.UpTo(uint64(l.size)) {
 		l.counts = append(l.counts, dated.DecodeOldCount(d, l.Through))
 	}
 }

@@ -31,7 +31,7 @@ type series struct {
 	first  int64    // its oldest sample, or batch.Forever
 	last   int64    // its newest
 	column int32    // its place among its producer's
-	added  uint32   // the low bits of the position at which it first came
+	added  uint32   // the low bits of the position at which it first came, or 0 once a later one has had a sample
 	gaps   [2]int32 // between its newest three samples; 0 if unknown
 	heard  uint32   // when its newest sample arrived, in seconds
 	former int32    // the interval that it is held to while its pace is in doubt, or its target's until it has one, or 0; see pace.go
@@ -93,6 +93,13 @@ func (s *series) has(flags seriesFlags) bool { return s.flags&flags != 0 }
 func (s *series) heardAt() int64 { return int64(s.heard) * 1000 }
 
 func (s *series) hear(clock int64) { s.heard = uint32((clock + 500) / 1000) }
+
+// age follows a further sample. Series that came in different pieces of one scrape are then alike.
+func (s *series) age(position uint64) {
+	if s.added != uint32(position) {
+		s.added = 0
+	}
+}
 
 // interval is the shorter of two gaps, so that one missed scrape does not seal the time of the next. It is 0 if unknown.
 func (s *series) interval() int64 {

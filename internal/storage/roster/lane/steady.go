@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
@@ -23,34 +24,87 @@ func (l *Lane) HasSteadyScrapes() bool {
 
 // AppendSteady appends the places of those columns whose series a value at a time simply carries on.
 func (l *Lane) AppendSteady(places []int32, columns []int32, t int64) []int32 {
+	if t < l.complete {
+		return places
+	}
+	var members absence.Set
+	if l.isFolded() && l.cohort.model.isCarriedOnAt(t) {
+		members = l.cohort.members
+	}
 	for place, column := range columns {
-		if !l.Has(column) {
-			continue
-		}
-		if s := l.at(column); s.isSteady() && t-s.last == int64(s.gaps[0]) && t >= l.complete && !l.scrapes.IsCount(column) {
+		carried := members.Has(column) || l.Has(column) && l.peek(column).isCarriedOnAt(t)
+		if carried && !l.scrapes.IsCount(column) {
 			places = append(places, int32(place))
 		}
 	}
-	if n := len(places); n > 0 && l.at(columns[places[n-1]]).last/bindEvery != t/bindEvery { // See offerTimes.
+	if n := len(places); n > 0 && l.peek(columns[places[n-1]]).last/bindEvery != t/bindEvery && l.mayOfferTimes(slices.Max(columns)) {
 		return places[:0]
 	}
 	return places
 }
 
-// CarryOn takes the values of such series. The rest of their batch must follow in an Intake.
+func (s *series) isCarriedOnAt(t int64) bool { return s.isSteady() && t-s.last == int64(s.gaps[0]) }
+
+// mayOfferTimes takes a batch's last column; see offerTimes.
+func (l *Lane) mayOfferTimes(column int32) bool {
+	return !l.Has(column) || !l.IsUp(column) && len(l.upsOf(column)) == 0
+}
+
+// CarryOn takes the values of such series, each once. The rest of their batch must follow in an Intake.
 func (l *Lane) CarryOn(columns []int32, t int64) {
 	learns := l.Clock > l.listening()+l.Times.Overdue.Milliseconds()
-	for _, column := range columns {
-		s := l.at(column)
+	carry := func(s *series) {
 		if learns {
 			s.learnDelay(l.Clock - t)
 		} else {
 			s.lastDelay = s.delay
 		}
 		s.hear(l.Clock)
+		s.age(l.Position)
 		s.last = t
 	}
 	l.newest = max(l.newest, t)
+	var members absence.Set
+	if l.isFolded() && l.cohort.isAmong(columns) {
+		members = l.cohort.members
+		carry(&l.cohort.model)
+	} else if l.cohort.size > 0 && !l.isFolded() {
+		l.disband()
+	}
+	if members != nil && len(columns) == l.cohort.size {
+		return
+	}
+	alike := 0
+	for _, column := range columns {
+		if !members.Has(column) {
+			s := l.at(column)
+			carry(s)
+			alike += int(bit(members == nil || s.isLike(&l.cohort.model)))
+		}
+	}
+	mayJoin := members != nil && 16*alike > l.size
+	if mostlyAlike := 2*alike > l.size; mostlyAlike || mayJoin {
+		l.calm++
+	}
+	if l.calm >= calmScrapes && l.size > fewSeries {
+		l.formCohort(columns[len(columns)/2])
+	}
+}
+
+// isAmong reports whether all members are among some columns, of which none is there twice.
+func (c *cohort) isAmong(columns []int32) bool {
+	n := 0
+	for _, column := range columns {
+		n += int(bit(c.members.Has(column)))
+	}
+	return n == c.size
+}
+
+// spreadUnlessPunctual comes before a pass that can take only punctual series in bulk.
+func (v *review) spreadUnlessPunctual() {
+	if _, punctual := v.punctual(&v.cohort.model); !punctual || v.state != Live {
+		v.copyMembers()
+	}
 }
 
 // punctual reports whether a series is steady and well in time, so that a review has nothing to decide about it. due is as in expect.
@@ -60,11 +114,11 @@ func (v *review) punctual(s *series) (due int64, ok bool) {
 }
 
 // IsLarge reports whether the lane has so many series that its scrapes' pieces are worth gathering.
-func (l *Lane) IsLarge() bool { return len(l.series) > manySeries }
+func (l *Lane) IsLarge() bool { return l.size > manySeries }
 
 // HasAll reports whether the sender has had a sample of each of some series.
 func (l *Lane) HasAll(columns []int32) bool {
-	return len(l.series) == l.Labels.Len() || !slices.ContainsFunc(columns, func(column int32) bool { return !l.Has(column) })
+	return l.size == l.Labels.Len() || !slices.ContainsFunc(columns, func(column int32) bool { return !l.Has(column) })
 }
 
 // CalmUntil returns the log time before which none of the lane's timers runs out, unless it has news.

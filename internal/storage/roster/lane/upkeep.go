@@ -84,12 +84,12 @@ func (l *Lane) HasUndecided() bool {
 	if l.state == Absent && l.open > 0 && slices.ContainsFunc(l.Lanes, func(other *Lane) bool { return other.state == Retired }) {
 		return true
 	}
-	return l.state == Absent && slices.ContainsFunc(l.series, func(s series) bool { return s.status == overdue || s.status == failing })
+	return l.state == Absent && l.hasAny(func(s *series) bool { return s.status == overdue || s.status == failing })
 }
 
 // Tidy drops what no late sample can need any more.
 func (l *Lane) Tidy() {
-	if cap(l.series) > len(l.series)*5/4 { // Growing has left room for half as many again.
+	if cap(l.series) > l.size*5/4 { // Growing has left room for half as many again.
 		l.series = slices.Clone(l.series)
 	}
 	l.trimAway()
@@ -108,13 +108,16 @@ func (l *Lane) BeforeForgetting(old absence.Set) {
 
 // Renumber moves each column i to places[i], or forgets it if that is negative. Those have ended. old has the labels by the former numbers.
 func (l *Lane) Renumber(places []int32, old shape.List) {
+	l.disband()
 	all := l.series
 	stays := func(place int) bool { return places[all[place].column] >= 0 }
 	l.rhythms = kept(l.rhythms, stays)
 	l.counts = kept(l.counts, stays)
 	l.series = kept(all, stays)
+	l.size = len(l.series)
 	l.places = nil
 	l.ups = nil
+	l.upCount = 0
 	l.reports = 0
 	for place := range l.series {
 		l.series[place].column = places[l.series[place].column]

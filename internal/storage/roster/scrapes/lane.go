@@ -17,6 +17,7 @@ type Column = int32
 type Source interface {
 	Columns() int
 	Labels(Column) labels.Labels
+	Job(Column) string
 	Life(Column) Life
 	Member(Column) uint64 // see package member
 }

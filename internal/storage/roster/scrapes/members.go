@@ -92,8 +92,7 @@ func (j *Judge) labelled(c Column) (own targetList) {
 		return own
 	}
 	var few targetList
-	m, name := j.index(), j.src.Labels(c)
-	job := name.Get(model.JobLabel)
+	m, job := j.index(), j.src.Job(c)
 	if job == noJob {
 		return own
 	}
@@ -102,6 +101,7 @@ func (j *Judge) labelled(c Column) (own targetList) {
 		own.add(candidates[0])
 		return own
 	}
+	name := j.src.Labels(c)
 	name.Range(func(l labels.Label) {
 		if len(candidates) <= maxCompared {
 			return

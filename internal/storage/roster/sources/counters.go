@@ -43,12 +43,15 @@ const mostInterleaved, interleavedTurns = 5, 4
 func Interleaved(samples []publish.Sample) []publish.Sample {
 	for counters := 2; counters <= min(mostInterleaved, len(samples)/interleavedTurns); counters++ {
 		last := samples[len(samples)-counters*interleavedTurns:]
+		grows := last[len(last)-1].F > last[counters-1].F // One that is reset at every turn repeats its values.
+		if !grows || !rises(last, counters) || rises(last, 1) {
+			continue
+		}
 		turns := make([][]publish.Sample, counters)
 		for i, s := range last {
 			turns[i%counters] = append(turns[i%counters], s)
 		}
-		grows := last[len(last)-1].F > last[counters-1].F // One that is reset at every turn repeats its values.
-		if grows && rises(last, counters) && AreTwoCounters(turns[0], turns[1]) {
+		if AreTwoCounters(turns[0], turns[1]) {
 			return last
 		}
 	}

@@ -1,0 +1,39 @@
+package rawstore
+
+import (
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/rawstore/bundle"
+)
+
+// AppendRow is Append for one float of each of several series. The references are first plus the number of each bit that is set in
+// others. It takes nothing, and reports false, if any has lapsed. A commit's rows count as written before its other samples.
+func (a *appender) AppendRow(first storage.SeriesRef, others uint64, t int64, floats []float64) bool {
+	id, slot := bundle.Of(first)
+	own, next := bundle.Slots(others<<slot), bundle.Slots(others>>(bundle.Size-slot))
+	if live := a.db.names.Load().live; !live.HasAll(id, own) || next != 0 && !live.HasAll(id+1, next) {
+		return false
+	}
+	a.addRow(bundle.Row{ID: id, Slots: own, T: t, Floats: floats[:own.Len()]})
+	if next != 0 {
+		a.addRow(bundle.Row{ID: id + 1, Slots: next, T: t, Floats: floats[own.Len():]})
+	}
+	return true
+}
+
+func (a *appender) addRow(row bundle.Row) {
+	a.floats = append(a.floats, row.Floats...)
+	row.Floats = a.floats[len(a.floats)-len(row.Floats):]
+	a.rows = append(a.rows, row)
+}
+
+// dropRows keeps the memory of all but the largest commits.
+func (a *appender) dropRows() {
+	clear(a.rows)
+	a.rows = a.rows[:0]
+	a.floats = a.floats[:0]
+	if cap(a.floats) > 8*keptPending {
+		a.rows = nil
+		a.floats = nil
+	}
+}
