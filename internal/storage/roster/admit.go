@@ -42,7 +42,7 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 
 // producerFor adds a batch's producer if it is new. Without one, the verdict is final.
 func (r *Roster) producerFor(b *batch.Batch) (*Producer, batch.Verdict) {
-	p := r.byID[b.Producer]
+	p := r.ahead.find(r, b.Producer)
 	switch {
 	case p != nil:
 	case b.Kind == batch.Retire && b.Epoch == 0:
@@ -103,17 +103,18 @@ func (r *Roster) checkHeader(p *Producer, b *batch.Batch) batch.Outcome {
 
 // take carries a batch's samples through admission.
 func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
-	columns, names, v := r.resolve(p, b)
+	list := p.listOf(b, r.position)
+	columns, names, v := r.resolve(p, b, list)
 	if v.Outcome != 0 {
 		return v
 	}
 	g := r.gatheringOf(p, b, timeOfPiece(&b.Samples))
 	if g != nil && r.gather(p, g, b, columns) {
-		r.finishGathered(p, g, b, columns, names != nil)
+		r.finishGathered(p, g, b, columns, list)
 		return batch.Verdict{Outcome: batch.Saved}
 	}
 	r.admitGathered(p)
-	v = r.takeResolved(p, b, columns, names, p.lists.find(b.Samples.Digest, r.position))
+	v = r.takeResolved(p, b, columns, names, list)
 	p.noteAdmitted(g, columns)
 	return v
 }

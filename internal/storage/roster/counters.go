@@ -17,6 +17,7 @@ const compareEvery = 8
 
 // compareCounters comes after a batch's samples are stored.
 func (r *Roster) compareCounters(in *intake) {
+	in.sender.rising.follow(in)
 	unseen := int64(0) // scrapes
 	if in.batch.Machine == 0 {
 		unseen = compareEvery + 1
@@ -31,6 +32,13 @@ func (r *Roster) compareCounters(in *intake) {
 	}
 	column, interval := largest.Series, own.LastTwoGaps(largest.Series)/2
 	lately := batch.Span{From: max(largest.T-(sources.InterleavedSamples+1)*interval, r.surelyKept()), To: largest.T}
+	if own.rising.column != column || own.rising.since == 0 {
+		newest := max(own.Last(column), slices.Max(in.batch.Samples.Times))
+		own.rising = risingCounter{column: column, since: newest + 1, last: publish.Sample{T: newest}}
+	}
+	if isAllOwn := p.splice == nil && p.past == nil; isAllOwn && own.rising.since <= lately.From && p.Forgotten <= lately.From {
+		return
+	}
 	sent := r.sentIn(in, column, lately)
 	nameFrom := func(t int64) {
 		r.nameWitnessed(in, source.Target(column), batch.Span{From: t - 1 - unseen*interval, To: largest.T + (3+unseen)*interval})
@@ -45,6 +53,29 @@ func (r *Roster) compareCounters(in *intake) {
 		}
 		if theirs := p.splice.Sent(other.number, column, lately); sources.AreTwoCounters(sent, theirs) {
 			nameFrom(max(sent[0].T, theirs[0].T))
+		}
+	}
+}
+
+// A risingCounter is the one that was last compared. While it has not fallen, a read would show nothing. So it is in no checkpoint.
+type risingCounter struct {
+	column int32
+	since  int64 // from when on each of its samples has been in order, and no less than the last; or 0
+	last   publish.Sample
+}
+
+func (c *risingCounter) follow(in *intake) {
+	for place, column := range in.columns {
+		if column != c.column || c.since == 0 {
+			continue
+		}
+		from, to := in.batch.Samples.Bounds(place)
+		for i := from; i < to; i++ {
+			s := publish.Sample{T: in.batch.Samples.Times[i], F: in.batch.Samples.Floats[i]}
+			if rises := s.T > c.last.T && s.F >= c.last.F; !rises || in.batch.Samples.Histograms != nil {
+				c.since = 0
+			}
+			c.last = s
 		}
 	}
 }
@@ -69,9 +100,9 @@ func (in *intake) largestCounter(source spliceSource) (largest Sample) {
 	samples := &in.batch.Samples
 	var start uint32
 	for place, end := range samples.Ends {
-		if end > start && in.hasSeries(in.columns[place]) {
+		if end > start && samples.Floats[end-1] > largest.F && in.hasSeries(in.columns[place]) {
 			s := Sample{Series: in.columns[place], Sample: publish.Sample{T: samples.Times[end-1], F: samples.Floats[end-1]}}
-			if s.F > largest.F && publish.KindOf(source, s.Series, s.Sample) == model.MetricTypeCounter {
+			if publish.KindOf(source, s.Series, s.Sample) == model.MetricTypeCounter {
 				largest = s
 			}
 		}

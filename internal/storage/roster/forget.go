@@ -100,6 +100,7 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 	for s := range p.lanes {
 		s.Renumber(places, names)
 		s.hidden = nil
+		s.rising = risingCounter{}
 		s.witnesses = s.witnesses.Renumbered(places)
 		s.contested = s.witnesses.AnyHeld()
 	}

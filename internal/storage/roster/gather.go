@@ -93,37 +93,49 @@ func (r *Roster) gatheringOf(p *Producer, b *batch.Batch, at int64) *gathering {
 
 // gather reports whether it has taken a piece.
 func (r *Roster) gather(p *Producer, g *gathering, b *batch.Batch, columns []int32) bool {
-	if slices.ContainsFunc(columns, func(column int32) bool { return column < 0 || g.seen.Has(column) }) {
-		return false
+	for _, column := range columns {
+		if column < 0 || g.seen.Has(column) {
+			return false
+		}
 	}
 	if len(g.samples) == 0 && !r.beginGathering(p, g, b) {
 		return false
 	}
-	if p.Shared && !p.senderOf(evidence.SenderOf(b)).HasAll(columns) {
+	if p.splice != nil && p.Shared && !p.senderOf(evidence.SenderOf(b)).HasAll(columns) {
 		return false
 	}
-	had := len(g.samples)
 	if g.samples == nil {
-		g.samples = r.takeBuffer()
+		g.samples = r.gatherer.takeBuffer()
 	}
+	return g.add(columns, b.Samples.Floats)
+}
+
+// add reports false, and keeps no sample, if a column is there twice.
+func (g *gathering) add(columns []int32, floats []float64) bool {
+	had := len(g.samples)
+	if had+len(columns) > cap(g.samples) {
+		g.samples = slices.Grow(g.samples, len(columns))
+	}
+	samples := g.samples[had : had+len(columns)]
 	for i, column := range columns {
-		if g.seen.Has(column) { // It is in the batch twice.
-			g.samples = g.samples[:had]
+		if g.seen.Has(column) {
 			return false
 		}
 		g.seen.Add(column)
-		g.samples = append(g.samples, gatheredSample{column, b.Samples.Floats[i]})
+		samples[i] = gatheredSample{column, floats[i]}
 	}
+	g.samples = g.samples[:had+len(columns)]
 	return true
 }
 
 // finishGathered does for a gathered piece what cannot wait, and admits its scrape if that may be whole.
-func (r *Roster) finishGathered(p *Producer, g *gathering, b *batch.Batch, columns []int32, isNewList bool) {
-	if isNewList {
+func (r *Roster) finishGathered(p *Producer, g *gathering, b *batch.Batch, columns []int32, list *seriesList) {
+	if list == nil {
 		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, p.columns.size)
 		r.adoptScopes(p, columns)
+		list = p.lists.find(b.Samples.Digest, r.position)
 	}
-	if list := p.lists.find(b.Samples.Digest, r.position); list != nil {
+	if list != nil {
 		list.saved[bit(g != &p.gatherings[0])] = fingerprintOf(b)
 	}
 	r.describe(b.Metadata)
@@ -199,66 +211,84 @@ func (r *Roster) admitGathered(p *Producer) {
 		if len(g.samples) == 0 {
 			continue
 		}
-		b := &r.gathered
-		b.Producer = p.ID
-		b.HAReplica = g.replica
-		b.Origin = g.origin
-		b.Confined = g.confined
-		b.Samples.Reset()
-		columns := r.gatheredColumns[:0]
-		for _, s := range r.inOrder(g.samples, p.columns.size) {
-			columns = append(columns, s.column)
-			b.Samples.Times = append(b.Samples.Times, g.t)
-			b.Samples.Floats = append(b.Samples.Floats, s.value)
-			b.Samples.Ends = append(b.Samples.Ends, uint32(len(columns)))
+		b := r.gatherer.assemble(p, g)
+		r.takeResolved(p, b, r.gatheredList.columns, nil, &r.gatheredList)
+	}
+}
+
+// assemble empties a gathering into a batch and its list, which last until the next call.
+func (m *gatherer) assemble(p *Producer, g *gathering) *batch.Batch {
+	b, n := &m.gathered, len(g.samples)
+	b.Producer = p.ID
+	b.HAReplica = g.replica
+	b.Origin = g.origin
+	b.Confined = g.confined
+	times, ends := resized(b.Samples.Times, n), resized(b.Samples.Ends, n)
+	columns, floats := resized(m.gatheredList.columns, n), resized(b.Samples.Floats, n)
+	for i := range n {
+		times[i] = g.t
+		ends[i] = uint32(i + 1)
+	}
+	if worthSorting := p.columns.size <= 4*n; worthSorting {
+		m.sort(columns, floats, g.samples, p.columns.size)
+	} else {
+		for i, s := range g.samples {
+			columns[i] = s.column
+			floats[i] = s.value
 		}
-		r.gatheredColumns = columns
-		r.returnBuffer(g.samples)
-		g.samples = nil
-		r.gatheredList = seriesList{columns: columns}
-		r.takeResolved(p, b, columns, nil, &r.gatheredList)
 	}
+	b.Samples = batch.Samples{Times: times, Ends: ends, Floats: floats}
+	m.gatheredList = seriesList{columns: columns}
+	m.returnBuffer(g.samples)
+	g.samples = nil
+	return b
 }
 
-// inOrder sorts some samples by column, unless they are few of so many series. The result lasts until the next call.
-func (r *Roster) inOrder(samples []gatheredSample, series int) []gatheredSample {
-	if series > 4*len(samples) {
-		return samples
-	}
-	r.ordered = slices.Grow(r.ordered[:0], series)[:series]
-	for i := range r.ordered {
-		r.ordered[i].column = -1
-	}
+func resized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
+
+// sort puts samples of so many series in the order of their columns.
+func (m *gatherer) sort(columns []int32, floats []float64, samples []gatheredSample, series int) {
+	byColumn, present := resized(m.byColumn, series), resized(m.present, (series+63)/64)
+	clear(present)
 	for _, s := range samples {
-		r.ordered[s.column] = s
+		column := uint32(s.column)
+		byColumn[column] = s.value
+		present[column/64] |= 1 << (column % 64)
 	}
-	return slices.DeleteFunc(r.ordered, func(s gatheredSample) bool { return s.column < 0 })
+	next := 0
+	for column := range absence.Set(present).All {
+		columns[next] = column
+		floats[next] = byColumn[column]
+		next++
+	}
+	m.byColumn = byColumn
+	m.present = present
 }
 
-func (r *Roster) takeBuffer() (buffer []gatheredSample) {
-	if n := len(r.buffers); n > 0 {
-		buffer = r.buffers[n-1]
-		r.buffers = r.buffers[:n-1]
-		r.buffered -= cap(buffer)
+func (m *gatherer) takeBuffer() (buffer []gatheredSample) {
+	if n := len(m.buffers); n > 0 {
+		buffer = m.buffers[n-1]
+		m.buffers = m.buffers[:n-1]
+		m.buffered -= cap(buffer)
 	}
 	return buffer
 }
 
-func (r *Roster) returnBuffer(buffer []gatheredSample) {
-	if r.buffered+cap(buffer) <= spareBuffers {
-		r.buffers = append(r.buffers, buffer[:0])
-		r.buffered += cap(buffer)
+func (m *gatherer) returnBuffer(buffer []gatheredSample) {
+	if m.buffered+cap(buffer) <= spareBuffers {
+		m.buffers = append(m.buffers, buffer[:0])
+		m.buffered += cap(buffer)
 	}
 }
 
 // gatherer is a roster's memory for all this.
 type gatherer struct {
-	gathered        batch.Batch
-	gatheredList    seriesList
-	gatheredColumns []int32
-	ordered         []gatheredSample
-	buffers         [][]gatheredSample
-	buffered        int // their room, in samples
+	gathered     batch.Batch
+	gatheredList seriesList
+	byColumn     []float64
+	present      []uint64
+	buffers      [][]gatheredSample
+	buffered     int // their room, in samples
 }
 
 func (g *gathering) encode(e *encoding.Encbuf) {

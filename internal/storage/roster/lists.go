@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -74,8 +73,13 @@ func (l *seriesLists) remember(list seriesList, series int) {
 	list.repeats = len(slices.Compact(slices.Sorted(slices.Values(list.columns)))) < len(list.columns)
 	l.columns += len(list.columns)
 	for len(l.all) == maxSeriesLists || len(l.all) >= listsPerSeries && l.columns > listsPerSeries*series {
-		oldest := slices.MinFunc(l.all, func(a, b seriesList) int { return cmp.Compare(a.used, b.used) })
-		i, _ := l.search(oldest.digest)
+		i := 0
+		for j := range l.all {
+			if l.all[j].used < l.all[i].used {
+				i = j
+			}
+		}
+		oldest := l.all[i]
 		l.all = slices.Delete(l.all, i, i+1)
 		l.columns -= len(oldest.columns)
 	}
@@ -83,9 +87,17 @@ func (l *seriesLists) remember(list seriesList, series int) {
 	l.all = slices.Insert(l.all, i, list)
 }
 
+// listOf returns nil unless the producer knows a batch's list.
+func (p *Producer) listOf(b *batch.Batch, position uint64) *seriesList {
+	if b.Samples.Digest == (batch.Digest{}) { // Decoding has checked any other.
+		b.Samples.Digest = b.Samples.SeriesList.Digest()
+	}
+	return p.lists.find(b.Samples.Digest, position)
+}
+
 // resolve returns the producer's series for each of a batch's, or -1 where it has none yet. The
 // labels are nil if the batch came with a digest that is known.
-func (r *Roster) resolve(p *Producer, b *batch.Batch) (series []int32, names []labels.Labels, v batch.Verdict) {
+func (r *Roster) resolve(p *Producer, b *batch.Batch, known *seriesList) (series []int32, names []labels.Labels, v batch.Verdict) {
 	s := &b.Samples
 	if len(s.Ends) == 0 {
 		return nil, nil, v
@@ -93,10 +105,7 @@ func (r *Roster) resolve(p *Producer, b *batch.Batch) (series []int32, names []l
 	invalid := func(format string, args ...any) batch.Verdict {
 		return batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf(format, args...)}
 	}
-	if s.Digest == (batch.Digest{}) { // Decoding has checked any other.
-		s.Digest = s.SeriesList.Digest()
-	}
-	if known := p.lists.find(s.Digest, r.position); known != nil {
+	if known != nil {
 		series = known.columns
 	} else if len(s.SeriesList) == 0 {
 		return nil, nil, batch.Verdict{Outcome: batch.UnknownSeriesList}

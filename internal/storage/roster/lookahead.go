@@ -1,77 +1,205 @@
 package roster
 
-import "vouch/internal/wire/batch"
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/storage/prefetch"
+	"vouch/internal/wire/batch"
+)
 
 // A piece of a scrape takes little work, but each load on its way depends on the one before, and misses the cache: producer, list,
 // columns. So a record's batches are looked at some dozens at a time, one load deep in each pass. Their misses then overlap.
 
 // LookAheadBatches is as many as the cache keeps until they are admitted.
-const LookAheadBatches = 32
+const LookAheadBatches = 64
 
-// A lookAhead is a roster's memory for that.
+// A lookAhead has only hints. No decision depends on it.
 type lookAhead struct {
-	producers [LookAheadBatches]*Producer
-	digests   [LookAheadBatches]batch.Digest
-	lists     [LookAheadBatches]*seriesList
-	names     [LookAheadBatches]string
-	loaded    int // keeps the compiler from dropping the loads
+	byHash  []*Producer // two places for each hash of a name, for those that were looked for last
+	batches [LookAheadBatches]glimpse
+	deep    []*Producer // whose lanes the batches will need
+	likely  *Producer   // that of the next batch
 }
 
-// LookAhead brings into the cache what some encoded batches will need, and changes nothing. It returns the names of
-// the producers that it knows, until the next call.
-func (r *Roster) LookAhead(encoded [][]byte) []string {
-	a, n := &r.ahead, len(encoded)
-	var names [LookAheadBatches][]byte
-	for i := range encoded {
-		names[i], a.digests[i] = batch.Peek(encoded[i])
-	}
-	for i, name := range names[:n] {
-		a.producers[i] = r.byID[string(name)]
-	}
-	a.loadProducers(n)
-	a.loadLists(n)
-	a.loadColumns(n)
-	return a.names[:n]
+// A glimpse is what has been found out about a batch.
+type glimpse struct {
+	name     []byte
+	digest   batch.Digest
+	places   []*Producer // in byHash
+	producer *Producer
 }
 
-func (a *lookAhead) loadProducers(n int) {
-	for i, p := range a.producers[:n] {
-		a.names[i] = ""
-		if p != nil {
-			a.names[i] = p.ID
-			a.loaded += len(p.lists.all) + int(p.gatherings[0].t) + p.gatherings[0].need + len(p.gatherings[1].samples) + int(bit(p.Shared))
+// LookAhead asks for the memory that some encoded batches will need, and changes nothing. It yields the place of each, and the name
+// of its producer if that is known.
+func (r *Roster) LookAhead(encoded [][]byte, yield func(place int, producer string) bool) bool {
+	a := &r.ahead
+	some := a.batches[:len(encoded)]
+	a.findProducers(r, some, encoded)
+	a.findLists(some)
+	for depth := range producerDepth {
+		for _, p := range a.deep {
+			p.prefetch(r, depth)
 		}
+	}
+	for i := range some {
+		name := ""
+		if a.likely = some[i].producer; a.likely != nil {
+			name = a.likely.ID
+		}
+		if !yield(i, name) {
+			return false
+		}
+	}
+	clear(some)
+	return true
+}
+
+func (a *lookAhead) findProducers(r *Roster, some []glimpse, encoded [][]byte) {
+	if len(a.byHash) <= 4*len(r.producers) {
+		a.byHash = make([]*Producer, 8<<bits.Len(uint(len(r.producers))))
+	}
+	for i := range some {
+		g := &some[i]
+		g.name, g.digest = batch.Peek(encoded[i])
+		g.places = a.byHash[xxhash.Sum64(g.name)&uint64(len(a.byHash)-2):][:2]
+		prefetch.Slice(g.places)
+	}
+	for i := range some {
+		for _, p := range some[i].places {
+			if p != nil {
+				prefetch.Of(&p.ID)
+				prefetch.Of(&p.pieceState)
+			}
+		}
+	}
+	for i := range some {
+		for _, p := range some[i].places {
+			if p != nil {
+				p.prefetchPiece(some[i].digest)
+			}
+		}
+	}
+	for i := range some {
+		some[i].identify(r)
 	}
 }
 
-func (a *lookAhead) loadLists(n int) {
-	for i, p := range a.producers[:n] {
-		if p == nil || len(p.lists.all) == 0 {
-			continue
+func (g *glimpse) identify(r *Roster) {
+	for _, g.producer = range g.places {
+		if g.producer != nil && g.producer.ID == string(g.name) {
+			return
 		}
-		all, near := p.lists.all, p.lists.guess(a.digests[i])
-		for j := max(near-2, 0); j < min(near+3, len(all)); j++ {
-			a.loaded += int(all[j].digest[0])
-		}
-		if g := &p.gatherings[0]; len(g.seen) > 0 && len(g.samples) > 0 {
-			a.loaded += int(g.seen[0]) + int(g.samples[len(g.samples)-1].column)
-		}
+	}
+	if g.producer = r.byID[string(g.name)]; g.producer != nil {
+		g.places[1] = g.places[0]
+		g.places[0] = g.producer
 	}
 }
 
-func (a *lookAhead) loadColumns(n int) {
-	for i, p := range a.producers[:n] {
-		a.lists[i] = nil
+func (a *lookAhead) findLists(some []glimpse) {
+	a.deep = a.deep[:0]
+	for i := range some {
+		p := some[i].producer
 		if p == nil {
 			continue
 		}
-		if place, known := p.lists.search(a.digests[i]); known {
-			a.lists[i] = &p.lists.all[place]
+		isMiddlePiece := false
+		if place, known := p.lists.search(some[i].digest); known {
+			columns := p.lists.all[place].columns
+			prefetch.Slice(columns)
+			isMiddlePiece = p.gatherings[0].outlasts(len(columns)) || p.gatherings[1].outlasts(len(columns))
+		}
+		if !isMiddlePiece {
+			a.deep = append(a.deep, p)
 		}
 	}
-	for _, list := range a.lists[:n] {
-		if list != nil {
-			a.loaded += int(list.columns[0] + list.columns[len(list.columns)-1])
+}
+
+// outlasts reports whether a gathering has begun, and so many more samples will not end it.
+func (g *gathering) outlasts(samples int) bool {
+	return len(g.samples) > 0 && len(g.samples)+samples < g.need
+}
+
+// find is the roster's byID.
+func (a *lookAhead) find(r *Roster, name string) *Producer {
+	if a.likely != nil && a.likely.ID == name {
+		return a.likely
+	}
+	return r.byID[name]
+}
+
+// drop comes before another producer takes over one's index.
+func (a *lookAhead) drop(p *Producer) {
+	forget := func(place **Producer) {
+		if *place == p {
+			*place = nil
 		}
+	}
+	forget(&a.likely)
+	for i := range a.batches {
+		forget(&a.batches[i].producer)
+	}
+	if a.byHash != nil {
+		first := xxhash.Sum64String(p.ID) & uint64(len(a.byHash)-2)
+		forget(&a.byHash[first])
+		forget(&a.byHash[first+1])
+	}
+}
+
+func (p *Producer) prefetchPiece(digest batch.Digest) {
+	const usualPiece, nearLists = 16, 2
+	prefetch.String(p.ID)
+	near := p.lists.guess(digest)
+	prefetch.Slice(p.lists.all[max(near-nearLists, 0):min(near+nearLists+1, len(p.lists.all))])
+	for i := range p.gatherings {
+		prefetch.Slice(p.gatherings[i].seen[:min(len(p.gatherings[i].seen), usualPiece)])
+		prefetch.Tail(p.gatherings[i].samples, usualPiece)
+	}
+}
+
+// producerDepth is the longest chain of loads from a producer to what a scrape needs.
+const producerDepth = 6
+
+func (p *Producer) prefetch(r *Roster, depth int) {
+	switch depth {
+	case 0:
+		prefetch.Of(p)
+		prefetch.Slice(p.gatherings[0].samples)
+		prefetch.Of(&r.restsUntil[p.Index])
+		if p.Index < len(r.published) {
+			prefetch.Of(&r.published[p.Index])
+		}
+	case 1:
+		prefetch.Slice(p.senders)
+		prefetch.Slice(p.Lanes)
+		prefetch.Slice(p.origins.all)
+		prefetch.Slice(p.columns.refs)
+		prefetch.Slice(p.columns.bounds)
+		prefetch.Tail(p.history.entries, 1)
+	default:
+		if depth == 2 && len(p.origins.all) > 0 {
+			prefetch.Slice(p.origins.all[0].series)
+		}
+		for _, s := range p.senders[:min(len(p.senders), len(p.gatherings))] {
+			s.prefetch(depth - 2)
+		}
+	}
+}
+
+func (s *sender) prefetch(depth int) {
+	switch {
+	case s == nil:
+	case depth == 0:
+		prefetch.Of(s)
+	case depth == 1:
+		prefetch.Of(s.Lane)
+		prefetch.Slice(s.witnesses)
+	case depth == 2:
+		s.Lane.Prefetch(false)
+		s.witnesses.Prefetch()
+	default:
+		s.Lane.Prefetch(true)
 	}
 }

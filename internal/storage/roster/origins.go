@@ -29,6 +29,7 @@ type origin struct {
 	id     uint32
 	heard  int64
 	series absence.Set
+	full   int // so many of that set's first words are known to be full
 }
 
 // origins are those of one producer.
@@ -89,6 +90,7 @@ func (s *origins) placeOf(id uint32, now int64, most int) *origin {
 func (s *origins) renumber(places []int32) {
 	for i, o := range s.all {
 		s.all[i].series = nil
+		s.all[i].full = 0
 		for column := range o.series.All {
 			if places[column] >= 0 {
 				s.all[i].series.Add(places[column])
@@ -103,10 +105,14 @@ func (s *origins) pack() packedOrigins {
 		return s.packed
 	}
 	var e encoding.Encbuf
-	for _, o := range s.all {
+	for i := range s.all {
+		o := &s.all[i]
+		for o.full < len(o.series) && o.series[o.full] == math.MaxUint64 {
+			o.full++
+		}
 		e.PutUvarint32(o.id)
 		for words := o.series; len(words) > 0; { // Mostly it has sent all the series, or one run of them.
-			n := 1
+			n := min(max(1, o.full-(len(o.series)-len(words))), math.MaxUint8)
 			for n < len(words) && n < math.MaxUint8 && words[n] == words[0] {
 				n++
 			}

@@ -18,12 +18,7 @@ import (
 type Producer struct {
 	ID    string
 	Index int
-
-	// A piece that is gathered needs only these, so they lie together.
-	revisedAt  uint64 // the position of its last revision
-	lists      seriesLists
-	gatherings [2]gathering // as many as a pair needs
-
+	pieceState
 	lane.Common
 
 	state    State
@@ -42,9 +37,8 @@ type Producer struct {
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 
 	columns columnTable
-	senders []*sender       // by the numbers of their lanes; nil where one has been released
-	splice  *publish.Splice // nil while it has one sender
-	past    *sharedPast     // or nil; see alone.go
+	senders []*sender   // by the numbers of their lanes; nil where one has been released
+	past    *sharedPast // or nil; see alone.go
 	scopes  sources.Scopes
 	origins origins
 
@@ -77,6 +71,14 @@ type Producer struct {
 	decided        atomic.Pointer[decided]        // by the last request, if it is slow
 	late           lateLog
 	publishers     atomic.Pointer[publishers]
+}
+
+// A pieceState is all that a piece needs of its producer if it is gathered, in few cache lines.
+type pieceState struct {
+	revisedAt  uint64          // the position of its last revision
+	splice     *publish.Splice // nil while it has one sender
+	lists      seriesLists
+	gatherings [2]gathering // as many as a pair needs
 }
 
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {

@@ -263,6 +263,7 @@ func (r *Roster) add(id string, index int) *Producer {
 	}
 	old := r.producers[index]
 	if old != p {
+		r.ahead.drop(old)
 		r.charge(old, usage{})
 		if old == r.standIn {
 			r.standIn = nil

@@ -26,7 +26,8 @@ type sender struct {
 
 	witnesses sources.Witnesses // see unlabelled.go
 	contested bool              // some of those hold a conflict
-	machine   batch.Machine     // that it means by the producer's name, or 0
+	rising    risingCounter
+	machine   batch.Machine // that it means by the producer's name, or 0
 
 	hidden references // of its own series in the raw store
 }

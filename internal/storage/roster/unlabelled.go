@@ -187,10 +187,10 @@ func (s spliceSource) Target(column int32) int32 {
 	const mostCompared = 64
 	shapes, target, most := s.producer.Labels.Shapes(), column, -1
 	for from := range s.producer.lanes {
-		if from.Ups().Len() > mostCompared {
+		if len(from.Ups()) > mostCompared {
 			return column
 		}
-		for up := range from.Ups().All {
+		for _, up := range from.Ups() {
 			if n := shapes[up].Len(); n > most && hasLabelsOf(shapes[column], shapes[up]) {
 				target, most = up, n
 			}

@@ -12,11 +12,12 @@ import (
 func (s *Shard) Decode(batches [][]byte) iter.Seq2[*batch.Batch, error] {
 	return func(yield func(*batch.Batch, error) bool) {
 		for some := range slices.Chunk(batches, roster.LookAheadBatches) {
-			for i, producer := range s.roster.LookAhead(some) {
+			decode := func(i int, producer string) bool {
 				s.batch.Producer = producer // This spares decoding a copy.
-				if !yield(&s.batch, s.batch.Decode(some[i])) {
-					return
-				}
+				return yield(&s.batch, s.batch.Decode(some[i]))
+			}
+			if !s.roster.LookAhead(some, decode) {
+				return
 			}
 		}
 	}

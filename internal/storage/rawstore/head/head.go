@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"vouch/internal/storage/prefetch"
 	"vouch/internal/storage/rawstore/bundle"
 )
 
@@ -32,7 +33,6 @@ type Head struct {
 	span    bundle.Span
 
 	ordered [bundle.Size]float64 // for addAsRow
-	loaded  uint64               // keeps the compiler from dropping the loads of addRows
 }
 
 type slabs []*[slabFloats]uint64
@@ -91,13 +91,12 @@ func (h *Head) addRows(rows []bundle.Row) {
 	var all [rowsAtOnce]*contents
 	for i := range rows {
 		all[i] = h.contentsOf(rows[i].ID)
+		prefetch.Of(all[i])
 	}
 	for i, c := range all[:len(rows)] {
-		if len(c.runs) > 0 {
-			h.loaded += uint64(c.runs[len(c.runs)-1].t)
-		}
-		for n := 0; len(rows[i].Floats) >= leastDifferences && n < c.base.room.Len(); n += 8 {
-			h.loaded += h.slabs.from(c.base.at)[n]
+		prefetch.Tail(c.runs, 1)
+		if len(rows[i].Floats) >= leastDifferences && c.base.room != 0 {
+			prefetch.Slice(h.slabs.from(c.base.at)[:c.base.room.Len()])
 		}
 	}
 	for i := range rows {

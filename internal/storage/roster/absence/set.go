@@ -8,13 +8,15 @@ import (
 // A Set is a bitmap of places in a producer's names. Its last word is never zero.
 type Set []uint64
 
-func (s Set) Has(i int32) bool { return int(i/64) < len(s) && s[i/64]>>(i%64)&1 != 0 }
+func (s Set) Has(i int32) bool {
+	return int(uint32(i)/64) < len(s) && s[uint32(i)/64]>>(uint32(i)%64)&1 != 0
+}
 
 func (s *Set) Add(i int32) {
 	for int(i/64) >= len(*s) {
 		*s = append(*s, 0)
 	}
-	(*s)[i/64] |= 1 << (i % 64)
+	(*s)[uint32(i)/64] |= 1 << (uint32(i) % 64)
 }
 
 func (s *Set) Remove(i int32) {

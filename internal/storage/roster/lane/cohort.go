@@ -33,7 +33,7 @@ func (l *Lane) at(column int32) *series {
 	if l.cohort.size > 0 {
 		return l.copyOf(column)
 	}
-	return &l.series[l.places[column]-1]
+	return &l.series[l.places[column]-1] // This is small enough to be inlined.
 }
 
 func (l *Lane) copyOf(column int32) *series {
@@ -47,11 +47,18 @@ func (l *Lane) copyOf(column int32) *series {
 
 // peek is at for a caller that changes nothing, and is done with the series before it asks for another.
 func (l *Lane) peek(column int32) *series {
+	if l.cohort.size > 0 {
+		return l.peekInCohort(column)
+	}
+	return &l.series[l.places[column]-1]
+}
+
+func (l *Lane) peekInCohort(column int32) *series {
 	if c := &l.cohort; l.isFolded() && c.members.Has(column) {
 		c.model.column = column
 		return &c.model
 	}
-	return l.at(column)
+	return l.copyOf(column)
 }
 
 func (l *Lane) copyMembers() {

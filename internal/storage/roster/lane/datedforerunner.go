@@ -19,7 +19,7 @@ import (
 
 // replacementsByDatedForerunners returns the targets that have such a forerunner.
 func (l *Lane) replacementsByDatedForerunners() (all []replacement) {
-	if l.upCount > mostBegun {
+	if len(l.upList) > mostBegun {
 		return nil
 	}
 	j := l.judge()

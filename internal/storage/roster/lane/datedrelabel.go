@@ -35,7 +35,7 @@ type replacement struct {
 
 // stoppedReplacements returns the targets that have lately stopped, and have a successor.
 func (l *Lane) stoppedReplacements() (all []replacement) {
-	if l.upCount < 2 || l.upCount > mostBegun {
+	if len(l.upList) < 2 || len(l.upList) > mostBegun {
 		return nil
 	}
 	j := l.judge()

@@ -63,7 +63,7 @@ func (in *Intake) showTurn(up *Sample, changes bool) {
 // showFormerTurns shows those that a target had under other labels. Only they lead to the series that it had then.
 func (l *Lane) showFormerTurns(up int32) {
 	const mostTargets = 64 // More are a prober's.
-	if l.upCount > mostTargets {
+	if len(l.upList) > mostTargets {
 		return
 	}
 	for former := range l.ups.All {
@@ -76,7 +76,7 @@ func (l *Lane) showFormerTurns(up int32) {
 
 // showShortOpening is for a first scrape that has not met its count in time. Other producers may have the rest.
 func (v *review) showShortOpening(at int64) {
-	statesCount := v.reports > v.upCount
+	statesCount := v.reports > len(v.upList)
 	if !v.isRelayed() || !statesCount && !scrapes.IsDistinct(at) {
 		return
 	}

@@ -14,7 +14,7 @@ import (
 
 // successionsByForerunners returns the targets that have a forerunner.
 func (l *Lane) successionsByForerunners() (all []succession) {
-	if l.upCount > mostBegun {
+	if len(l.upList) > mostBegun {
 		return nil
 	}
 	for up := range l.ups.All {

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -139,7 +141,7 @@ type Lane struct {
 	// The rest follows from the above, or is empty between records.
 	places       []int32 // by column: the place in series, plus one
 	ups          absence.Set
-	upCount      int
+	upList       []int32            // the same, for a lane of so many series that a set is slow to go through
 	reports      int                // series that a scraper adds to its scrapes
 	derived      []*absence.Absence // see breaks.go
 	open         int                // series that have not ended
@@ -223,7 +225,7 @@ func (l *Lane) locate(place int) {
 	l.places[s.column] = int32(place + 1)
 	if s.has(isUp) {
 		l.ups.Add(s.column)
-		l.upCount++
+		l.upList = slices.Insert(l.upList, sort.Search(len(l.upList), func(i int) bool { return l.upList[i] > s.column }), s.column)
 	}
 	if l.Sender.Kind != evidence.Collector && scrapes.IsReport(l.metric(s.column)) {
 		l.reports++

@@ -116,7 +116,7 @@ func (v *review) endOnProof(i int32) bool {
 func (in *Intake) wasLacked(sample *Sample) bool {
 	i, s := sample.Series, in.at(sample.Series)
 	skipped := s.status <= overdue && !s.has(isUp|stale) && hasRoom(sample.T-s.last, s.interval())
-	if !skipped || !in.isRemoteWrite() || in.reports <= in.upCount {
+	if !skipped || !in.isRemoteWrite() || in.reports <= len(in.upList) {
 		return false
 	}
 	if in.judged == nil {

@@ -62,7 +62,7 @@ func (v *review) awaitOpening() {
 // mayReplace reports whether a first scrape may be that of a target under new labels, whose old ones are still waited for. Both would be counted.
 func (v *review) mayReplace(at int64) bool {
 	const longestInterval, mostTargets = 30_000, 64 // A longer wait would make answers stale.
-	if v.state != Live || v.upCount > mostTargets {
+	if v.state != Live || len(v.upList) > mostTargets {
 		return false
 	}
 	began := v.scrapes.UpsAt(at)
@@ -82,7 +82,7 @@ func (v *review) mayReplace(at int64) bool {
 func (v *review) isWhole(at int64) bool {
 	ups := v.scrapes.UpsAt(at)
 	switch {
-	case v.reports > v.upCount:
+	case v.reports > len(v.upList):
 		return len(ups) > 0 && !slices.ContainsFunc(ups, func(up int32) bool { return v.judged.IsShort(up, at) })
 	case v.oldest == at:
 		return true

@@ -34,7 +34,7 @@ func (l *Lane) successions() []succession {
 }
 
 func (l *Lane) successionsByUps() (all []succession) {
-	if l.upCount < 2 {
+	if len(l.upList) < 2 {
 		return nil
 	}
 	longestAgo := batch.Forever
@@ -146,7 +146,7 @@ func (l *Lane) takeFormerLabelsPace(up int32, gap int64) {
 
 // formerLabelsPace returns the interval that a target had under other labels until its first scrape, or 0.
 func (l *Lane) formerLabelsPace(next int32) int64 {
-	if l.upCount > mostBegun {
+	if len(l.upList) > mostBegun {
 		return 0
 	}
 	first := l.at(next).first

@@ -71,7 +71,7 @@ func (l *Lane) HeardAt(column int32) int64 { return l.peek(column).heardAt() }
 func (l *Lane) IsUp(column int32) bool { return l.ups.Has(column) }
 
 // Ups returns those series, which the caller must not change.
-func (l *Lane) Ups() absence.Set { return l.ups }
+func (l *Lane) Ups() []int32 { return l.upList }
 
 // LacksUp reports whether one of some series is an up that the lane is waiting for in vain.
 func (l *Lane) LacksUp(among absence.Set) bool {

@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 
+	"vouch/internal/storage/prefetch"
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
@@ -130,4 +131,20 @@ func (l *Lane) CalmUntil() int64 {
 		return l.Clock
 	}
 	return l.due + l.Times.Overdue.Milliseconds()/2
+}
+
+// Prefetch asks for the memory that a steady scrape needs: what the lane points to or, with deeper, what that does.
+func (l *Lane) Prefetch(deeper bool) {
+	l.scrapes.Prefetch(deeper)
+	if !deeper {
+		prefetch.Slice(l.cohort.members)
+		prefetch.Slice(l.cohort.apart)
+		prefetch.Slice(l.cohort.places)
+		prefetch.Slice(l.ups)
+		prefetch.Slice(l.upList)
+		prefetch.Slice(l.senders)
+	} else if len(l.upList) > 0 {
+		prefetch.Of(&l.places[l.upList[0]])
+		prefetch.Of(&l.places[0])
+	}
 }

@@ -117,7 +117,7 @@ func (l *Lane) Renumber(places []int32, old shape.List) {
 	l.size = len(l.series)
 	l.places = nil
 	l.ups = nil
-	l.upCount = 0
+	l.upList = nil
 	l.reports = 0
 	for place := range l.series {
 		l.series[place].column = places[l.series[place].column]

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"vouch/internal/storage/prefetch"
 	"vouch/internal/wire/batch"
 )
 
@@ -186,5 +187,20 @@ func (l *Lane) Settle(src Source, goes func(Column) bool, keep func(Column, Abse
 		if len(rest) == 0 {
 			delete(l.pauses, c)
 		}
+	}
+}
+
+// Prefetch asks for the memory that a routine turn needs: what the lane points to or, with deeper, what that does.
+func (l *Lane) Prefetch(deeper bool) {
+	if !deeper {
+		prefetch.Slice(l.targets)
+		prefetch.Slice(l.counts)
+		return
+	}
+	if len(l.targets) > 0 {
+		prefetch.Tail(l.targets[0].turns, 0)
+	}
+	if len(l.counts) > 0 {
+		prefetch.Tail(l.counts[0].stated, 0)
 	}
 }

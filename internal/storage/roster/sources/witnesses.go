@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"vouch/internal/storage/prefetch"
 	"vouch/internal/wire/batch"
 )
 
@@ -45,4 +46,11 @@ func (all Witnesses) Renumbered(places []int32) (kept Witnesses) {
 		}
 	}
 	return kept
+}
+
+// Prefetch asks for the memory that the first needs to hear a sample.
+func (all Witnesses) Prefetch() {
+	if len(all) > 0 {
+		prefetch.Slice(all[0].addresses)
+	}
 }
