@@ -83,6 +83,14 @@ func follow(t testing.TB, m *Mirror, r *Roster) {
 	}
 }
 
+// sameMember compares catalogs by their series, since each roster has its own way to store them.
+func sameMember(a, b Member) bool {
+	sameSeries := slices.Equal(a.Catalog.names.All(), b.Catalog.names.All()) && slices.Equal(a.Catalog.entries, b.Catalog.entries)
+	a.Catalog = nil
+	b.Catalog = nil
+	return sameSeries && reflect.DeepEqual(a, b)
+}
+
 func TestAMirrorReadsAsItsRosterDoes(t *testing.T) {
 	forgot := 0
 	for seed := range uint64(30) {
@@ -99,7 +107,7 @@ func TestAMirrorReadsAsItsRosterDoes(t *testing.T) {
 				t.Fatalf("seed %d at %d of %d, %v:\n%q\nwant:\n%q", seed, position, r.Position(), s.matchers, got, want)
 			}
 		}
-		if !reflect.DeepEqual(m.Roster().Members(nil), r.Members(nil)) || !reflect.DeepEqual(m.Roster().metadata, r.metadata) {
+		if !slices.EqualFunc(m.Roster().Members(nil), r.Members(nil), sameMember) || !reflect.DeepEqual(m.Roster().metadata, r.metadata) {
 			t.Fatalf("seed %d: the mirror has other members or metadata", seed)
 		}
 		forgot += int(min(1, r.forgotAt))

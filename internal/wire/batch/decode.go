@@ -64,7 +64,7 @@ func (s *Samples) decodeNumbers(r *codec.Decoder) {
 		for ; next < int(end); next++ {
 			u, size := shortUvarint(data)
 			if places := u & 7; size > 0 && places != verbatim {
-				floats[next] = decimalOf(u, &digits)
+				floats[next] = nextDecimal(u, &digits)
 				data = data[size:]
 				continue
 			}

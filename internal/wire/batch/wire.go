@@ -78,10 +78,10 @@ func readNumber(r *codec.Decoder, previous *int64) float64 {
 		r.Fill(b[:])
 		return math.Float64frombits(binary.LittleEndian.Uint64(b[:]))
 	}
-	return decimalOf(u, previous)
+	return nextDecimal(u, previous)
 }
 
-func decimalOf(u uint64, previous *int64) float64 {
+func nextDecimal(u uint64, previous *int64) float64 {
 	*previous += unzigzag(u >> 3)
 	return float64(*previous) / powersOfTen[u&7]
 }
