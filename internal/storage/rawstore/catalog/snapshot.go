@@ -58,7 +58,8 @@ func (c *Catalog) Snapshot(since int64, chosen Choice) (_ *Snapshot, whole bool)
 
 func (c *Catalog) compact(m *members) {
 	compact := m.spans
-	if compact.Compact(); compact != m.spans {
+	compact.Compact()
+	if compact != m.spans {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		m.spans = compact

@@ -38,7 +38,8 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 		s := l.peek(column)
 		same := place > 0 && s.isLike(&before)
 		e.B = binary.AppendVarint(e.B, int64(column-before.column)<<1|int64(bit(same)))
-		if before.column = column; same {
+		before.column = column
+		if same {
 			continue
 		}
 		e.PutVarint64(s.first - before.first)

@@ -125,8 +125,8 @@ type Lane struct {
 	unreviewed int64 // the samples since
 
 	stream    *stream  // nil unless it is a collector or an OTLP resource
-	series    []series // by place; nil while a cohort stands for them
-	cohort    cohort
+	series    []series // by place; nil while a lockstep stands for them
+	lockstep  lockstep
 	size      int                // how many series it has
 	calm      int                // see calmScrapes
 	rhythms   []rhythm           // by place; nil until a pushed series has jittered

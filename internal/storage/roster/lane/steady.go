@@ -29,8 +29,8 @@ func (l *Lane) AppendSteady(places []int32, columns []int32, t int64) []int32 {
 		return places
 	}
 	var members absence.Set
-	if l.isFolded() && l.cohort.model.isCarriedOnAt(t) {
-		members = l.cohort.members
+	if l.isFolded() && l.lockstep.model.isCarriedOnAt(t) {
+		members = l.lockstep.members
 	}
 	for place, column := range columns {
 		carried := members.Has(column) || l.Has(column) && l.peek(column).isCarriedOnAt(t)
@@ -66,13 +66,13 @@ func (l *Lane) CarryOn(columns []int32, t int64) {
 	}
 	l.newest = max(l.newest, t)
 	var members absence.Set
-	if l.isFolded() && l.cohort.isAmong(columns) {
-		members = l.cohort.members
-		carry(&l.cohort.model)
-	} else if l.cohort.size > 0 && !l.isFolded() {
+	if l.isFolded() && l.lockstep.isAmong(columns) {
+		members = l.lockstep.members
+		carry(&l.lockstep.model)
+	} else if l.lockstep.size > 0 && !l.isFolded() {
 		l.disband()
 	}
-	if members != nil && len(columns) == l.cohort.size {
+	if members != nil && len(columns) == l.lockstep.size {
 		return
 	}
 	alike := 0
@@ -80,7 +80,7 @@ func (l *Lane) CarryOn(columns []int32, t int64) {
 		if !members.Has(column) {
 			s := l.at(column)
 			carry(s)
-			alike += int(bit(members == nil || s.isLike(&l.cohort.model)))
+			alike += int(bit(members == nil || s.isLike(&l.lockstep.model)))
 		}
 	}
 	mayJoin := members != nil && 16*alike > l.size
@@ -88,12 +88,12 @@ func (l *Lane) CarryOn(columns []int32, t int64) {
 		l.calm++
 	}
 	if l.calm >= calmScrapes && l.size > fewSeries {
-		l.formCohort(columns[len(columns)/2])
+		l.formLockstep(columns[len(columns)/2])
 	}
 }
 
 // isAmong reports whether all members are among some columns, of which none is there twice.
-func (c *cohort) isAmong(columns []int32) bool {
+func (c *lockstep) isAmong(columns []int32) bool {
 	n := 0
 	for _, column := range columns {
 		n += int(bit(c.members.Has(column)))
@@ -103,7 +103,7 @@ func (c *cohort) isAmong(columns []int32) bool {
 
 // spreadUnlessPunctual comes before a pass that can take only punctual series in bulk.
 func (v *review) spreadUnlessPunctual() {
-	if _, punctual := v.punctual(&v.cohort.model); !punctual || v.state != Live {
+	if _, punctual := v.punctual(&v.lockstep.model); !punctual || v.state != Live {
 		v.copyMembers()
 	}
 }
@@ -137,9 +137,9 @@ func (l *Lane) CalmUntil() int64 {
 func (l *Lane) Prefetch(deeper bool) {
 	l.scrapes.Prefetch(deeper)
 	if !deeper {
-		prefetch.Slice(l.cohort.members)
-		prefetch.Slice(l.cohort.apart)
-		prefetch.Slice(l.cohort.places)
+		prefetch.Slice(l.lockstep.members)
+		prefetch.Slice(l.lockstep.apart)
+		prefetch.Slice(l.lockstep.places)
 		prefetch.Slice(l.ups)
 		prefetch.Slice(l.upList)
 		prefetch.Slice(l.senders)

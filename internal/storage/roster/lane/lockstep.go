@@ -9,35 +9,35 @@ import (
 // The series of a target that is scraped punctually all have the same history, so a lane that is calm keeps that once. A scrape then
 // changes one series and not hundreds, and a review visits one. The first change to a single member gives each its own copy again.
 //
-// This is only a way of storing them: no decision and no checkpoint depends on whether a lane has a cohort.
+// This is only a way of storing them: no decision and no checkpoint depends on whether a lane has a lockstep.
 
-// calmScrapes must come in a row before a lane forms a cohort, so that one with churn does not copy its series at each scrape.
+// calmScrapes must come in a row before a lane forms a lockstep, so that one with churn does not copy its series at each scrape.
 const calmScrapes = 3
 
-// A cohort is most of a lane's series, which differ only in their columns.
-type cohort struct {
+// A lockstep is most of a lane's series, which differ only in their columns.
+type lockstep struct {
 	model   series
 	members absence.Set // by column
-	size    int         // of that, or 0 if the lane has no cohort
+	size    int         // of that, or 0 if the lane has no lockstep
 
 	// The lane's other series. They stay here while the members are copied out, since a caller may have their addresses.
 	apart  []series
 	places []int32 // of those, in order
 }
 
-// isFolded reports whether the members of a cohort have no copies of their own.
-func (l *Lane) isFolded() bool { return l.cohort.size > 0 && l.series == nil }
+// isFolded reports whether the members of a lockstep have no copies of their own.
+func (l *Lane) isFolded() bool { return l.lockstep.size > 0 && l.series == nil }
 
 // at is for a series that the lane has. The address lasts until a series is added, or the next batch.
 func (l *Lane) at(column int32) *series {
-	if l.cohort.size > 0 {
+	if l.lockstep.size > 0 {
 		return l.copyOf(column)
 	}
 	return &l.series[l.places[column]-1] // This is small enough to be inlined.
 }
 
 func (l *Lane) copyOf(column int32) *series {
-	if c := &l.cohort; !c.members.Has(column) {
+	if c := &l.lockstep; !c.members.Has(column) {
 		i, _ := slices.BinarySearch(c.places, int32(l.place(column)))
 		return &c.apart[i]
 	}
@@ -47,14 +47,14 @@ func (l *Lane) copyOf(column int32) *series {
 
 // peek is at for a caller that changes nothing, and is done with the series before it asks for another.
 func (l *Lane) peek(column int32) *series {
-	if l.cohort.size > 0 {
-		return l.peekInCohort(column)
+	if l.lockstep.size > 0 {
+		return l.peekInLockstep(column)
 	}
 	return &l.series[l.places[column]-1]
 }
 
-func (l *Lane) peekInCohort(column int32) *series {
-	if c := &l.cohort; l.isFolded() && c.members.Has(column) {
+func (l *Lane) peekInLockstep(column int32) *series {
+	if c := &l.lockstep; l.isFolded() && c.members.Has(column) {
 		c.model.column = column
 		return &c.model
 	}
@@ -68,7 +68,7 @@ func (l *Lane) copyMembers() {
 	l.series = make([]series, l.size)
 	for column, place := range l.places {
 		if place != 0 {
-			l.series[place-1] = l.cohort.model
+			l.series[place-1] = l.lockstep.model
 			l.series[place-1].column = int32(column)
 		}
 	}
@@ -76,7 +76,7 @@ func (l *Lane) copyMembers() {
 
 // all yields the lane's series with their columns.
 func (l *Lane) all(yield func(int32, *series) bool) {
-	if l.cohort.size == 0 {
+	if l.lockstep.size == 0 {
 		for place := 0; place < l.size && yield(l.series[place].column, &l.series[place]); place++ {
 		}
 		return
@@ -91,16 +91,16 @@ func (l *Lane) all(yield func(int32, *series) bool) {
 
 func (l *Lane) atPlace(place int) *series {
 	s := &l.series[place]
-	if l.cohort.size > 0 {
+	if l.lockstep.size > 0 {
 		return l.copyOf(s.column)
 	}
 	return s
 }
 
 // inBulk yields the lane's series in the order of all, each with a count of those that it stands for. That is 1 but for
-// the model of a cohort, which the caller must not change.
+// the model of a lockstep, which the caller must not change.
 func (l *Lane) inBulk(yield func(*series, int) bool) {
-	c, place := &l.cohort, 0
+	c, place := &l.lockstep, 0
 	for i := 0; l.isFolded() && place < l.size; {
 		next := l.size
 		if i < len(c.places) {
@@ -121,23 +121,23 @@ func (l *Lane) inBulk(yield func(*series, int) bool) {
 	}
 }
 
-// disband leaves the lane without a cohort. Nobody may have the address of a series.
+// disband leaves the lane without a lockstep. Nobody may have the address of a series.
 func (l *Lane) disband() {
 	l.calm = 0
-	if l.cohort.size == 0 {
+	if l.lockstep.size == 0 {
 		return
 	}
 	l.copyMembers()
-	for i, place := range l.cohort.places {
-		l.series[place] = l.cohort.apart[i]
+	for i, place := range l.lockstep.places {
+		l.series[place] = l.lockstep.apart[i]
 	}
-	l.cohort = cohort{}
+	l.lockstep = lockstep{}
 }
 
-// formCohort makes one of the series that are like a given one, if those are most.
-func (l *Lane) formCohort(like int32) {
+// formLockstep makes one of the series that are like a given one, if those are most.
+func (l *Lane) formLockstep(like int32) {
 	l.disband()
-	c := cohort{model: *l.at(like)}
+	c := lockstep{model: *l.at(like)}
 	for i := range l.series {
 		c.size += int(bit(l.series[i].isLike(&c.model)))
 	}
@@ -154,7 +154,7 @@ func (l *Lane) formCohort(like int32) {
 			c.places = append(c.places, int32(place))
 		}
 	}
-	l.cohort = c
+	l.lockstep = c
 	l.series = nil
 }
 
