@@ -19,6 +19,8 @@ leak runs for a second before the shards hear of it, and would then leave nothin
 
 An owner is the values of five usual labels. Two teams that differ in none of them are refused together, and a leak in one of those labels makes many small owners, which use up the reserve. Teams with limits cover both.
 
+The count misses what is no series, such as further senders. So everybody is also refused once the heap is one and a half reserves above where it had settled.
+
 ## Where it is counted
 
 A count in the roster would react at once, but would be one shard's, would cost each new series a map, and would have to be checkpointed.

@@ -11,6 +11,8 @@ A leak could be found in seconds, but not stopped: after a deletion, 90,000 seri
 | forget the series at once | summaries and cuts still need their past |
 | **end them in the shard, and pass over the samples of ended and unknown series that match** | chosen. A series that carries on is never compared with a selector |
 
+We took it that an ended series stays so until a sample comes. In 6 of 40 random logs, a failing scrape of a second sender revived one, and its samples were then taken for good. So a producer is looked at again whenever a series is revived.
+
 The price is that a list of series with an unknown one in it is not remembered, so its sender repeats the labels. That is as for a refused series, and was not measured. Gateways could learn the drops as well, to save it.
 
 ## What would change

@@ -30,7 +30,7 @@ func (s *server) keepCapacity(ctx context.Context, b *api.Backend) {
 			}
 			return b.Control.Policy()
 		},
-		Full:    func() bool { return s.pressure() == roster.PressureCritical },
+		Excess:  func() int64 { return s.memory.Pressing() - s.cfg.Memory.HardLimit() },
 		Reserve: s.cfg.Memory.HardLimit() / reserveShare,
 	})
 }

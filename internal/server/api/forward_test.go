@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler"
+	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -68,4 +70,16 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 	f(true, "no tables", "no tables", "unplanned")
 	f(true, "old plan", "old plan", "unplanned")
 	f(false, "old plan", "old plan", "unplanned")
+}
+
+func TestAPeerIsToldWhoseRequestItServes(t *testing.T) {
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header.Get(apiv1.TeamHeader)) }))
+	defer peer.Close()
+	a := New(Config{Node: &starting{Peer{URL: peer.URL, Alive: t.Context()}}, Registry: prometheus.NewRegistry()})
+	ours, _ := team.New(apiv1.Team{Name: "ours", Selector: `{team="ours"}`})
+	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(team.With(t.Context(), ours), "GET", "/api/v1/labels", nil)
+	r.Header.Set(apiv1.TeamHeader, "theirs")
+	if !a.forward(t.Context(), &call{w: w, r: r}) || w.Body.String() != "ours" {
+		t.Errorf("it is served as %q", w.Body)
+	}
 }

@@ -20,7 +20,7 @@ const countEvery = 250 * time.Millisecond
 type Config struct {
 	Rosters func() []*roster.Roster // by shard; nil where the server has none yet
 	Policy  func() *team.Policy     // nil until the server knows it
-	Full    func() bool             // whether the server's memory is
+	Excess  func() int64            // bytes by which its memory is over the limit; positive while it is full
 	Reserve int64                   // bytes that new series may take even then
 }
 
@@ -58,6 +58,7 @@ func (k *Keeper) SeriesOf(team string) int {
 // Run counts and decides until ctx ends.
 func (k *Keeper) Run(ctx context.Context, cfg Config) {
 	var count counter
+	var heap backstop
 	spare := reserve{size: cfg.Reserve}
 	for starting := true; pause.For(ctx, countEvery); {
 		policy, rosters := cfg.Policy(), cfg.Rosters()
@@ -71,7 +72,11 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 		}
 		starting = starting && slices.Contains(rosters, nil)
 		spare.observe(count.bytes)
-		refused, exhausted := spare.decide(cfg.Full())
+		excess := cfg.Excess()
+		refused, exhausted := spare.decide(excess > 0)
+		if heap.isPassed(excess, cfg.Reserve*3/2, time.Now()) {
+			exhausted = true
+		}
 		quotas := quotasOf(policy, count.series)
 		for _, o := range refused {
 			why := fmt.Sprintf("a server's memory is full, and %.300s has grown most, so it gets no new series; drop or delete some, raise --memory or add servers", o)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // A story is a server with a reserve of 400 bytes.
@@ -74,4 +75,16 @@ func TestALeakOfOwnersEndsWithTheReserve(t *testing.T) {
 		s.grow(strings.Repeat("j", i+1), 10)
 	}
 	s.whenFullRefuses("everybody")
+}
+
+func TestGrowthThatNobodyOwnsEndsAtTheBackstop(t *testing.T) {
+	var b backstop
+	for _, c := range []struct {
+		second, excess int64
+		passed         bool
+	}{{1, -5, false}, {2, 10, false}, {10, 500, false}, {60, 590, false}, {70, 610, true}, {80, -1, false}, {81, 700, false}} {
+		if b.isPassed(c.excess, 100, time.Unix(c.second, 0)) != c.passed {
+			t.Errorf("%+v is not so", c)
+		}
+	}
 }

@@ -82,7 +82,7 @@ type pieceState struct {
 }
 
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
-	common := lane.Common{Producer: id, Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
+	common := lane.Common{Producer: id, Revived: true, Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
 	return &Producer{ID: id, Index: index, Common: common, recatalog: true, repaired: true, earliest: batch.Forever,
 		seal: batch.Never, complete: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever}}
 }

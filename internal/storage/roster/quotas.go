@@ -11,21 +11,44 @@ import (
 
 // This file is all that the roster does for package quota, but for asking it about each new series.
 
-// hearQuotas ends the series that are dropped from now on, so that nobody misses them.
+// hearQuotas ends the series that are dropped, so that nobody misses them. A failing scrape may bring an ended series
+// back with no sample, so that has to be done again wherever one has been revived.
 func (r *Roster) hearQuotas(list quota.List) {
-	for _, matchers := range r.quotas.Hear(list, r.clock) {
-		for _, p := range r.producers {
-			if series := p.matching(matchers); len(series) > 0 {
-				r.admitGathered(p)
-				r.dismiss(p, series, true)
-			}
+	hasNewDrop := r.quotas.Hear(list, r.clock)
+	if list == "" || !r.quotas.HasDrops() {
+		return
+	}
+	drops := r.quotas.Drops()
+	for _, p := range r.producers {
+		if hasNewDrop || p.Revived {
+			p.Revived = false
+			r.endDropped(p, drops)
 		}
 	}
 }
 
-// isDropped takes a place in the batch's list, and the time of a sample. A series that is awaited is not dropped, or it would have ended.
+func (r *Roster) endDropped(p *Producer, drops [][]*labels.Matcher) {
+	var active absence.Set
+	for _, matchers := range drops {
+		for i := range p.matching(matchers).All {
+			if !p.Ended(i) {
+				active.Add(i)
+			}
+		}
+	}
+	if len(active) > 0 {
+		r.admitGathered(p)
+		r.dismiss(p, active, true)
+	}
+}
+
+// isDropped takes a place in the batch's list, and the time of a sample.
 func (r *Roster) isDropped(in *intake, place int, t int64) bool {
-	if !r.quotas.HasDrops() || in.awaits(place) || r.quotas.Find(quota.Drop, in.labelsOf(place)) == nil {
+	if !r.quotas.HasDrops() {
+		return false
+	}
+	wouldHaveEnded := in.awaits(place) && !in.producer.Revived
+	if wouldHaveEnded || r.quotas.Find(quota.Drop, in.labelsOf(place)) == nil {
 		return false
 	}
 	if in.batch.Kind == batch.Sequenced { // The collector's partials include it.
@@ -39,13 +62,13 @@ func (r *Roster) lacksMemoryFor(p *Producer, column int32) bool {
 	return r.under(PressureCritical) || r.quotas.Has(quota.Memory) && r.quotas.Find(quota.Memory, p.name(column)) != nil
 }
 
-// lacksMemoryForProducer reports whether a full server refuses the first series of a batch.
+// lacksMemoryForProducer reports whether a server that is short of memory refuses the first series of a batch.
 func (r *Roster) lacksMemoryForProducer(b *batch.Batch) bool {
-	if r.under(PressureCritical) || !r.quotas.Has(quota.Memory) {
+	if r.under(PressureCritical) || !r.under(PressureHigh) && !r.quotas.Has(quota.Memory) {
 		return r.under(PressureCritical)
 	}
 	names, err := b.Samples.SeriesList.Decode()
-	return err == nil && len(names) > 0 && r.quotas.Find(quota.Memory, names[0]) != nil
+	return err == nil && len(names) > 0 && r.quotas.Refuses(names[0])
 }
 
 // ForgetDeleted follows a deletion, and frees the room of the series that it has left without a sample, where room is

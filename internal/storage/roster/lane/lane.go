@@ -38,6 +38,9 @@ func (t Times) FirstWait() int64 { return FirstInterval + t.Overdue.Milliseconds
 
 // Common is the part of a producer that its lanes share.
 type Common struct {
+	// Revived is set when an ended series is expected again, and cleared by whoever has looked at that.
+	Revived bool
+
 	*Log
 	Producer string
 	Lanes    []*Lane // all of its own; see lapse.go and inherit.go
@@ -239,6 +242,7 @@ func (l *Lane) setStatus(s *series, to status) {
 	case s.status == ended:
 		l.open++
 		l.addSender(s.column)
+		l.Revived = true
 	case to == ended:
 		l.open--
 		l.removeSender(s.column)

@@ -30,12 +30,12 @@ type entry struct {
 	matchers []*labels.Matcher
 }
 
-// Hear takes in a server's list, and returns the selectors of the drops that are new.
+// Hear takes in a server's list, and reports whether it has a new drop.
 // What cannot be read is passed over, as it is by every replica.
-func (s *Set) Hear(list List, now int64) (dropped [][]*labels.Matcher) {
+func (s *Set) Hear(list List, now int64) (hasNewDrop bool) {
 	var quotas []Quota
 	if list == "" || json.Unmarshal([]byte(list), &quotas) != nil {
-		return nil
+		return false
 	}
 	for _, q := range quotas {
 		same := func(e entry) bool { return e.Kind == q.Kind && e.Selector == q.Selector }
@@ -48,13 +48,11 @@ func (s *Set) Hear(list List, now int64) (dropped [][]*labels.Matcher) {
 			continue
 		}
 		s.entries = append(s.entries, entry{Quota: q, Heard: now, Refilled: now, matchers: matchers})
-		if q.Kind == Drop {
-			dropped = append(dropped, matchers)
-		}
+		hasNewDrop = hasNewDrop || q.Kind == Drop
 	}
 	s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return e.Heard+life <= now })
 	s.drops = s.Has(Drop)
-	return dropped
+	return hasNewDrop
 }
 
 func (e *entry) renew(q Quota, now int64) {
@@ -74,6 +72,21 @@ func (s *Set) Has(kind Kind) bool {
 
 // HasDrops is Has(Drop), at the cost of one load.
 func (s *Set) HasDrops() bool { return s.drops }
+
+// Drops returns their selectors.
+func (s *Set) Drops() (all [][]*labels.Matcher) {
+	for _, e := range s.entries {
+		if e.Kind == Drop {
+			all = append(all, e.matchers)
+		}
+	}
+	return all
+}
+
+// Refuses reports whether Take would.
+func (s *Set) Refuses(series labels.Labels) bool {
+	return slices.ContainsFunc(s.entries, func(e entry) bool { return e.Kind != Drop && e.Room <= 0 && engine.Matches(e.matchers, series) })
+}
 
 // Find returns the first quota of a kind that covers a series, or nil.
 func (s *Set) Find(kind Kind, series labels.Labels) *Quota {
