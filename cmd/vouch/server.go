@@ -55,8 +55,10 @@ A server that joins a running cluster takes the other flags from it, and then it
 				}
 			}
 			if cores > 0 && cores < runtime.GOMAXPROCS(0) {
-				// The exact path keeps its quarter of the machine, up to half of the share.
-				cfg.Exact.Slots = cmp.Or(cfg.Exact.Slots, max(2, min(runtime.GOMAXPROCS(0)/4, cores/2)))
+				if cfg.Exact.Slots == 0 { // The exact path keeps its quarter of the machine, up to half of the share.
+					cfg.Exact.Slots = max(2, min(runtime.GOMAXPROCS(0)/4, cores/2))
+					cfg.Exact.IdleSlots = cores - 1
+				}
 				runtime.GOMAXPROCS(cores)
 			}
 			return server.Run(cmd.Context(), cfg, logs.logger(cmd))

@@ -46,7 +46,7 @@ func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 	if m != nil { // Others may have opened the same expression with another range.
 		open = &m.open
 	}
-	needsWholeGraph := (m == nil || m.grid.Len() <= 1) && a.req.Grid.Len() > fewSteps
+	needsWholeGraph := (m == nil || m.Grid().Len() <= 1) && a.req.Grid.Len() > fewSteps
 	if needsWholeGraph || a.firstTime() {
 		kind = admission.FirstLoad
 	}
@@ -70,6 +70,9 @@ func (a *attempt) waitInLine(ctx context.Context) error {
 func (a *attempt) enterToEstimate(ctx context.Context) error {
 	if !a.isClients() || a.query.rules != nil {
 		return nil
+	}
+	if m := a.results; m != nil && m.Grid().Len() > 1 { // It may need no raw samples at all.
+		return a.enterAs(ctx, admission.Refresh, m.open.ask(a.now))
 	}
 	if err := a.foreseeExact(); err != nil {
 		return err

@@ -254,7 +254,7 @@ func (a *attempt) certify() *refusal.Error {
 		c.Producers.Absent = nil
 		return a.expired(r.Err).(*refusal.Error)
 	}
-	c.WithheldCount, c.Withheld = len(a.withheld), a.withheld[:a.listed(len(a.withheld))].forCertificate()
+	c.WithheldCount, c.Withheld = len(a.withheld), a.withheld[:a.listed(len(a.withheld))].ForCertificate()
 	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, 7))
 	c.Checks = checks
 	a.describeMissing(failure)

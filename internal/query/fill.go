@@ -8,29 +8,21 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/query/results"
 	"vouch/internal/sched/meter"
 )
-
-// A result is the value of a query on some steps.
-type result struct {
-	value     parser.Value
-	annos     annotations.Annotations
-	annotated []stepAnnotations // the same by step, for a results cache, if they can be told apart
-	bounds    []stepBound       // by step, if a sketch went into it
-}
 
 // A placeholderValue is the value of a placeholder.
 type placeholderValue struct {
 	name        string
 	values      promql.Matrix
-	lows, highs promql.Matrix // of a sketch
-	bounds      []stepBound   // likewise, by step, and not yet with relative errors
+	lows, highs promql.Matrix   // of a sketch
+	bounds      []results.Bound // likewise, by step, and not yet with relative errors
 }
 
 const pointBytes = 16
@@ -39,8 +31,8 @@ const pointBytes = 16
 func (a *attempt) fill(first, end int, x *exchange) (placeholderValue, error) {
 	h, part, g := a.variant.Placeholders[first], &a.evidence.Parts[first], a.scratch.requests[first].Grid
 	f, m, n := placeholderValue{name: h.Name}, &a.scratch.merger, g.Len()
-	if kind := h.Part.Merge.Kind; kind == summary.Quantile || kind == summary.Ranks || kind == summary.Distinct {
-		f.bounds = make([]stepBound, n)
+	if isSketch(h) {
+		f.bounds = make([]results.Bound, n)
 	}
 	if !a.addBlocks(first, end) {
 		return f, errCheck
@@ -88,7 +80,7 @@ func (a *attempt) fill(first, end int, x *exchange) (placeholderValue, error) {
 				return f, errCheck
 			}
 			if f.bounds != nil {
-				f.bounds[step].include(h, state)
+				f.bounds[step].Include(h, state)
 			}
 		}
 	}

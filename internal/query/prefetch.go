@@ -81,7 +81,7 @@ func (a *attempt) noteRecurrence(m *resultsCache) {
 
 // leavesToPrefetcher reports whether a client had better do without the fresh steps for a moment.
 func (a *attempt) leavesToPrefetcher(m *resultsCache, mayDefer int64) bool {
-	if m == nil || m.recurring == nil || a.req.Quiet || m.grid.Len() == 0 || len(a.plan.Entries) < manyViews {
+	if m == nil || m.recurring == nil || a.req.Quiet || m.Grid().Len() == 0 || len(a.plan.Entries) < manyViews {
 		return false
 	}
 	r := m.recurring
@@ -93,13 +93,13 @@ func (a *attempt) aside(m *resultsCache, read func() error) error {
 	if m == nil || !a.req.prefetch {
 		return read()
 	}
-	edits := m.edits
+	edits := m.Edits()
 	err := func() error {
 		m.mu.Unlock()
 		defer m.mu.Lock()
 		return read()
 	}()
-	if m.edits != edits {
+	if m.Edits() != edits {
 		return errSuperseded
 	}
 	m.positions, m.taken = a.cut.positions, a.cut.taken // The new steps hold only as of this cut.

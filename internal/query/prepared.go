@@ -30,6 +30,9 @@ const (
 	// idleFor is how long a query that recurred is kept, and oneOffFor one that has not yet.
 	idleFor   = 10 * 60_000
 	oneOffFor = 3 * 60_000
+	// The results of a query that has not recurred are kept for less long, and get only a share of the cache between two sweeps.
+	oneOffResultsFor = 65_000
+	oneOffShare      = 32
 )
 
 // prepared is all that is worth keeping about an expression from one request to the next.
@@ -46,6 +49,7 @@ type prepared struct {
 	readsSaved     bool        // beside its builtins
 	split          *plan.Split // nil if unplannable says why
 	unplannable    error
+	stepwise       bool          // see isStepwise
 	variantSets    []*variantSet // in the order to try
 	lists          *lists        // nil if it has no long ones
 	reach, lag     int64         // as of a definition, if split is not nil
@@ -89,6 +93,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 		q.ownBytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + compiled
 	}
 	q.need = needOfExpr(expr, producerLabel)
+	q.stepwise = isStepwise(expr)
 	q.bytes.Store(q.ownBytes)
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if s, ok := node.(*parser.VectorSelector); ok {
@@ -141,9 +146,10 @@ type cache struct {
 	lists          listCache
 	selectorStates selectorStates
 
-	mu      sync.RWMutex
-	queries map[string]*prepared
-	bytes   atomic.Int64 // at the last sweep, and added since
+	mu          sync.RWMutex
+	queries     map[string]*prepared
+	bytes       atomic.Int64 // at the last sweep, and added since
+	oneOffBytes atomic.Int64 // of results, since the last sweep
 }
 
 // get fails with Invalid, or with a refusal from the context's meter, or from screen, which is asked about a new text unless it is nil.
@@ -225,9 +231,13 @@ func (c *cache) sweep(now int64) {
 		idle, uses := now-q.usedAt.Load(), q.uses.Load()
 		if idle > idleFor || uses < 2 && idle > oneOffFor {
 			drop = append(drop, text)
-		} else {
-			kept, bytes = append(kept, ranked{text, uses}), bytes+q.bytes.Load()
+			continue
 		}
+		if uses < 2 && idle > oneOffResultsFor && q.open.last.Load() != 0 {
+			q.dropResults()
+		}
+		kept = append(kept, ranked{text, uses})
+		bytes += q.bytes.Load()
 	}
 	if bytes > c.limit*3/4 {
 		slices.SortFunc(kept, func(a, b ranked) int { return cmp.Compare(a.uses, b.uses) })
@@ -241,4 +251,5 @@ func (c *cache) sweep(now int64) {
 		delete(c.queries, text)
 	}
 	c.bytes.Store(bytes)
+	c.oneOffBytes.Store(0)
 }

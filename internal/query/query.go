@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/results"
 	"vouch/internal/query/wording"
 	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
@@ -197,12 +198,12 @@ type attempt struct {
 	fresh      engine.Grid // the end of it that no results cache has
 	every      int64       // between the steps that it can have
 	evidence   certificate.Evidence
-	withheld   withholding
-	unpaid     error            // why the budget did not allow for its coverage
-	unrecalled bool             // coverage asked for more forgotten series than are looked up
-	byValue    withholding      // the part that judgeValues has found
-	loads      []reading.Load   // of the query and the recording rules behind it, if it reads any
-	overlay    *reading.Overlay // nil unless the request's reading changes some sample
+	withheld   results.Withholding
+	unpaid     error               // why the budget did not allow for its coverage
+	unrecalled bool                // coverage asked for more forgotten series than are looked up
+	byValue    results.Withholding // the part that judgeValues has found
+	loads      []reading.Load      // of the query and the recording rules behind it, if it reads any
+	overlay    *reading.Overlay    // nil unless the request's reading changes some sample
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {
@@ -301,7 +302,7 @@ func (a *attempt) fromBestSource(ctx context.Context) error {
 		}
 	}
 	a.wait.arrived = nil // Raw samples are always served.
-	return a.fromRaw(ctx)
+	return a.fromRawCached(ctx)
 }
 
 // constant answers a query that reads no series, which is complete at any time.

@@ -150,7 +150,7 @@ func (a *attempt) sources(reads batch.Span) (all sources) {
 		}
 		size := scope.Size(s.Roster())
 		minutes := float64(max(0, min(reads.To, size.Latest)-max(reads.From, size.Earliest))) / 60_000
-		all = append(all, source{s, i, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.grid.Len()),
+		all = append(all, source{s, i, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.evaluated().Len()),
 			cmp.Or(int64(size.Series)*60_000/max(1, size.PerMinute), 15_000)})
 	}
 	return all
@@ -168,7 +168,7 @@ func (a *attempt) refine(all sources, expr parser.Expr) {
 		if here, ok := s.Reader.(*shard.Shard); ok && here.CountSeries(&a.metered) != nil {
 			before += float64(s.samples + s.points)
 			in := engine.Input{Lookback: a.req.Lookback, EverySample: a.req.EverySample}
-			s.samples, s.points = engine.Work(expr, a.grid, in, here.CountSeries(&a.metered), s.interval)
+			s.samples, s.points = engine.Work(expr, a.evaluated(), in, here.CountSeries(&a.metered), s.interval)
 			after += float64(s.samples + s.points)
 		}
 	}

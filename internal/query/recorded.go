@@ -46,13 +46,13 @@ type ruleState struct {
 
 // fromRules answers. Tiles are summaries too, so that is the source unless this very request has had raw samples read.
 func (a *attempt) fromRules(ctx context.Context) error {
-	err := a.fromRulesCached(ctx)
+	err := a.fromRawCached(ctx)
 	if a.view.LackedPoints() {
 		a.allPoints, a.view, a.viewed = true, nil, nil
 		if !a.nested {
 			a.source = nil // It takes a new cut.
 		}
-		err = a.fromRulesCached(ctx)
+		err = a.fromRawCached(ctx)
 	}
 	readsRaw := a.view != nil && (!a.onlyTiles || a.source.readRaw.Load() && a.req.Source != certificate.Summary)
 	if c := &a.answer.Certificate; a.req.Source != certificate.Exact && !readsRaw && c.Verifiable == nil {
@@ -137,6 +137,7 @@ func (a *attempt) openView(ctx context.Context, expr parser.Expr, lens recording
 // before the attempt takes a slot of the exact path, since evaluating a rule may need one.
 func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Expr, err error) {
 	if a.query.rules == nil {
+		a.fresh = a.freshSteps()
 		return expr, nil
 	}
 	if a.view, err = a.openView(ctx, expr, a.lens()); err != nil {

@@ -7,18 +7,15 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/query/coverage"
 	"vouch/internal/query/recording/tile"
+	"vouch/internal/query/results"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/promjson"
 )
 
 // maxResultsCaches is the number of grids and variants in which one expression's points are kept.
@@ -39,13 +36,8 @@ type resultsCache struct {
 	taken     int64                        // when that cut was
 	annos     map[partial.Annotation]int64 // on the views that they came from, with the last step that had each
 
-	grid      engine.Grid
-	series    []*cachedSeries // sorted by labels
-	value     promql.Vector   // in their place, for an instant
-	bounds    []stepBound     // by step, if there is a sketch
-	annotated []stepAnnotations
-	bytes     int64
-	edits     int // counts the changes of its last step
+	results.Points
+	bytes int64 // of those, as the cache counts them
 
 	basis      tile.Basis // of its steps, if it reads rules,
 	sameBefore int64      // and the first at which that has just changed
@@ -59,68 +51,15 @@ type cacheKey struct {
 	step, phase, steps int64
 }
 
-type cachedSeries struct {
-	labels labels.Labels
-	head   []byte // its JSON, up to the points
-	// The API lists floats and histograms apart.
-	floats, histograms track
-}
-
-// A track is points, each followed by a comma.
-type track struct {
-	text []byte
-	ends []uint32 // of each step's text; it may stop short where no point follows
-}
-
-// end returns the length of the first steps.
-func (t *track) end(steps int) uint32 {
-	if steps = min(steps, len(t.ends)); steps == 0 {
-		return 0
-	}
-	return t.ends[steps-1]
-}
-
-// add appends a step's point.
-func (t *track) add(step int, point []byte) {
-	for len(t.ends) < step {
-		t.ends = append(t.ends, uint32(len(t.text)))
-	}
-	if need := len(t.text) + len(point) + 1; need > cap(t.text) { // It slides more than it grows.
-		t.text = append(make([]byte, 0, need+need/8+len(point)), t.text...)
-	}
-	t.text = append(append(t.text, point...), ',')
-	t.ends = append(t.ends, uint32(len(t.text)))
-}
-
-var tracks = sync.Pool{New: func() any { return new(track) }}
-
-// clone leaves room for the few points by which a track grows before it slides.
-func (t *track) clone() track {
-	const points, pointBytes = 3, 40
-	return track{append(make([]byte, 0, len(t.text)+points*pointBytes), t.text...), append(make([]uint32, 0, len(t.ends)+points), t.ends...)}
-}
-
-// keep drops all but the steps from first up to end.
-func (t *track) keep(first, end int) {
-	from, to := t.end(first), t.end(end)
-	t.text, t.ends = t.text[:to], t.ends[:min(end, len(t.ends))]
-	if first > 0 {
-		t.text, t.ends = slices.Delete(t.text, 0, int(from)), slices.Delete(t.ends, 0, min(first, len(t.ends)))
-		for i := range t.ends {
-			t.ends[i] -= from
-		}
-	}
-}
-
 // resultsCache returns the request's, or nil if it is not of the kind that recurs.
-func (a *attempt) resultsCache() *resultsCache {
+func (a *attempt) resultsCache(of *variant) *resultsCache {
 	q, g := a.query, a.req.Grid
-	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || q.split == nil && !a.keepsResults() || a.inReading() {
+	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || a.inReading() {
 		return nil
 	} else if g.Step == 0 && (a.firstTime() || q.expr.Type() != parser.ValueTypeVector || g.End < a.now-recursWithin) {
 		return nil
 	}
-	key := cacheKey{a.variant, g.Step, g.Start % max(g.Step, 1), int64(g.Len())}
+	key := cacheKey{of, g.Step, g.Start % max(g.Step, 1), int64(g.Len())}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for other, m := range q.caches {
@@ -135,6 +74,13 @@ func (a *attempt) resultsCache() *resultsCache {
 	}
 	q.caches[key] = new(resultsCache)
 	return q.caches[key]
+}
+
+func (q *prepared) dropResults() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.caches = nil
+	q.countWithoutResults()
 }
 
 func (q *prepared) countWithoutResults() {
@@ -190,38 +136,32 @@ func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	}
 	// One step before the start stays, for a viewer whose clock is a little behind.
 	proof := &a.evidence.Cached
-	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m, proof)
-	if g.Start < m.grid.Start || end <= first || m.grid.At(end) < g.Start {
-		m.restart(g.Start, g.Step)
+	first, end := max(0, int((g.Start-m.Grid().Start)/g.Step)-1), a.validSteps(m, proof)
+	if g.Start < m.Grid().Start || end <= first || m.Grid().At(end) < g.Start {
+		m.Restart(g.Start, g.Step)
 		m.annos = nil
 	} else {
-		m.keep(first, end)
+		m.Keep(first, end)
 	}
 	m.positions, m.taken = a.cut.positions, a.cut.taken
-	proof.Last = min(m.grid.End, g.End)
+	proof.Last = min(m.Grid().End, g.End)
 	proof.Steps = engine.Grid{Start: g.Start, End: proof.Last, Step: g.Step}.Len()
-	return engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}
+	return engine.Grid{Start: m.Grid().End + g.Step, End: g.End, Step: g.Step}
 }
 
 // trimInstant keeps an earlier value until there is a newer one, as the request may yet move back to it.
 func (a *attempt) trimInstant(m *resultsCache) (fresh engine.Grid) {
 	t, proof := a.grid.End, &a.evidence.Cached
-	if a.validSteps(m, proof) == 0 || t < m.grid.End {
-		m.restart(t, 1)
+	if a.validSteps(m, proof) == 0 || t < m.Grid().End {
+		m.Restart(t, 1)
 		m.annos = nil
 	}
 	m.positions, m.taken = a.cut.positions, a.cut.taken
-	if t != m.grid.End {
+	if t != m.Grid().End {
 		return a.grid
 	}
 	proof.Last, proof.Steps = t, 1
 	return engine.Grid{Start: t + 1, End: t}
-}
-
-// restart drops all points.
-func (m *resultsCache) restart(start, step int64) {
-	m.grid, m.series, m.value, m.bounds, m.annotated = engine.Grid{Start: start, End: start - step, Step: step}, nil, nil, nil, nil
-	m.edits++
 }
 
 // remember takes the notes on the steps up to last, and returns all those on the steps from first on.
@@ -241,7 +181,7 @@ func (m *resultsCache) remember(annos []partial.Annotation, last, first int64) [
 
 // refresh adds the fresh steps to a results cache, and answers from it.
 func (a *attempt) refresh(ctx context.Context, m *resultsCache) (err error) {
-	var r result
+	var r results.Result
 	if a.fresh.Len() > 0 {
 		r, err = a.evaluate(ctx, true, nil)
 	}
@@ -252,17 +192,21 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) (err error) {
 }
 
 // answerWith is refresh, given the result of those steps.
-func (a *attempt) answerWith(m *resultsCache, r result) {
+func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 	g := a.grid
 	var unkept annotations.Annotations
 	if a.fresh.Len() > 0 {
-		m.extend(a.fresh, r)
-		if len(r.annos) > 0 && r.annotated == nil {
-			m.positions, unkept = nil, r.annos
+		m.Extend(a.fresh, r)
+		if len(r.Annotations) > 0 && r.ByStep == nil {
+			m.positions, unkept = nil, r.Annotations
 		}
-		bytes := m.size()
+		bytes := m.Bytes()
 		// In a full cache, those that only slide along keep their points, and newcomers wait for the sweep.
-		if fits := a.cache.grow(a.query.own(), bytes-m.bytes); bytes > a.cache.limit/resultsShare || !fits && bytes > 2*m.bytes {
+		fits := a.cache.grow(a.query.own(), bytes-m.bytes)
+		if a.isClients() && a.firstTime() {
+			fits = fits && a.cache.oneOffBytes.Add(bytes) <= a.cache.limit/oneOffShare
+		}
+		if bytes > a.cache.limit/resultsShare || !fits && bytes > 2*m.bytes {
 			defer a.empty(m)
 		}
 		m.bytes = bytes
@@ -271,24 +215,20 @@ func (a *attempt) answerWith(m *resultsCache, r result) {
 		a.decideCoverage() // Its counts are then up to date too.
 		return
 	}
-	a.annotate(unkept.Merge(annotationsOn(m.annotated, g)))
+	a.annotate(unkept.Merge(m.AnnotationsOn(g)))
+	a.evidence.Bound = results.Widest(m.BoundsOn(g), a.req.ErrorKind)
 	if g.Step == 0 {
-		a.bound(m.bounds)
-		a.finish(slices.Clone(m.value))
+		a.finish(m.Instant())
 		return
 	}
-	first := int((g.Start - m.grid.Start) / g.Step)
-	if m.bounds != nil {
-		a.bound(m.bounds[first : first+g.Len()])
-	}
 	blank := a.decideCoverage()
-	data, empty := m.appendData(a.req.Encode, first, first+g.Len(), &a.withheld)
+	data, empty := m.AppendData(a.req.Encode, g, &a.withheld)
 	a.answer.Data, a.evidence.Blank = data, empty && blank
 }
 
 func (a *attempt) empty(m *resultsCache) {
 	a.cache.grow(a.query.own(), -m.bytes)
-	m.restart(0, 1)
+	m.Restart(0, 1)
 	m.positions, m.bytes = nil, 0
 }
 
@@ -298,7 +238,7 @@ func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 	if m.positions == nil || a.cut.taken-m.taken > idleFor {
 		return 0
 	}
-	readsAfter := func() int64 { return a.reads(m.grid).From }
+	readsAfter := func() int64 { return a.reads(m.Grid()).From }
 	stable := batch.Forever
 	if a.query.rules != nil {
 		stable = m.sameBefore
@@ -315,125 +255,8 @@ func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 		proof.Revisions.Consulted++
 	}
 	proof.Revisions.Needed, proof.FirstRevised = len(a.shards), stable
-	if stable <= m.grid.Start {
+	if stable <= m.Grid().Start {
 		return 0
 	}
-	return int(min(int64(m.grid.Len()), (stable-m.grid.Start-1)/m.grid.Step+1))
-}
-
-func (m *resultsCache) keep(first, end int) {
-	if first == 0 && end == m.grid.Len() {
-		return
-	}
-	if end < m.grid.Len() {
-		m.edits++
-	}
-	m.series = slices.DeleteFunc(m.series, func(s *cachedSeries) bool {
-		s.floats.keep(first, end)
-		s.histograms.keep(first, end)
-		return len(s.floats.text)+len(s.histograms.text) == 0
-	})
-	if m.bounds != nil {
-		m.bounds = slices.Delete(m.bounds[:end], 0, first)
-	}
-	m.grid.Start, m.grid.End = m.grid.At(first), m.grid.At(end-1)
-	m.annotated = slices.DeleteFunc(m.annotated, func(r stepAnnotations) bool { return r.step < m.grid.Start || r.step > m.grid.End })
-}
-
-// extend appends the result of the steps that follow the results cache's.
-func (m *resultsCache) extend(g engine.Grid, r result) {
-	if g.Step == 0 {
-		m.restart(g.End, 1)
-	}
-	m.grid.End = g.End
-	m.edits++
-	m.bounds, m.annotated = append(m.bounds, r.bounds...), append(m.annotated, r.annotated...)
-	if g.Step == 0 {
-		m.value = r.value.(promql.Vector)
-		return
-	}
-	step := func(t int64) int { return int((t - m.grid.Start) / g.Step) }
-	point, room := make([]byte, 0, 64), tracks.Get().(*track)
-	defer tracks.Put(room)
-	for _, s := range r.value.(promql.Matrix) {
-		i, ok := slices.BinarySearchFunc(m.series, s.Metric, func(s *cachedSeries, l labels.Labels) int { return labels.Compare(s.labels, l) })
-		if !ok {
-			head := promjson.AppendLabels([]byte(`{"metric":`), s.Metric)
-			m.series = slices.Insert(m.series, i, &cachedSeries{labels: s.Metric, head: head})
-		}
-		floats := &m.series[i].floats
-		if !ok { // A whole range is written where there is room, and then copied to just its size.
-			floats, *room = room, track{room.text[:0], room.ends[:0]}
-		}
-		for _, p := range s.Floats {
-			point = promjson.AppendPoint(point[:0], p.T, p.F)
-			floats.add(step(p.T), point)
-		}
-		if !ok && len(s.Floats) > 0 {
-			m.series[i].floats = room.clone()
-		}
-		for _, p := range s.Histograms {
-			point = promjson.AppendHistogramPoint(point[:0], p.T, p.H)
-			m.series[i].histograms.add(step(p.T), point)
-		}
-	}
-}
-
-func (m *resultsCache) size() (bytes int64) {
-	if m.value != nil {
-		bytes = engine.Size(m.value)
-	}
-	for _, r := range m.annotated {
-		bytes += int64(512 * len(r.annos))
-	}
-	for _, s := range m.series {
-		bytes += int64(256 + 2*len(s.head) + cap(s.floats.text) + cap(s.histograms.text) + 4*cap(s.floats.ends))
-	}
-	return bytes
-}
-
-// appendData writes the API's `data` for the steps from first up to end, less what is withheld.
-func (m *resultsCache) appendData(dst []byte, first, end int, withheld *withholding) (_ []byte, empty bool) {
-	size := 64
-	for _, s := range m.series {
-		size += 32 + len(s.head) + len(s.floats.text) + len(s.histograms.text)
-	}
-	dst = append(slices.Grow(dst, size), `{"resultType":"matrix","result":[`...)
-	start, hasBare, index := len(dst), false, coverage.NewIndex(*withheld)
-	var spans []batch.Span
-	for _, s := range m.series {
-		spans, hasBare = hiddenSpans(spans[:0], index, s.labels), hasBare || s.labels.IsEmpty()
-		before := len(dst)
-		dst = append(dst, s.head...)
-		dst = m.appendTrack(dst, `,"values":[`, &s.floats, first, end, spans)
-		dst = m.appendTrack(dst, `,"histograms":[`, &s.histograms, first, end, spans)
-		if len(dst) == before+len(s.head) {
-			dst = dst[:before]
-		} else {
-			dst = append(dst, "},"...)
-		}
-	}
-	if empty = len(dst) == start; !empty {
-		dst = dst[:len(dst)-1]
-	}
-	*withheld = withheld.dropIdle(hasBare)
-	return append(dst, "]}"...), empty
-}
-
-func (m *resultsCache) appendTrack(dst []byte, opening string, t *track, first, end int, withheld []batch.Span) []byte {
-	before := len(dst)
-	dst = append(dst, opening...)
-	stepsUpTo := func(at int64) int {
-		return min(end, engine.Grid{Start: m.grid.Start, End: at, Step: m.grid.Step}.Len())
-	}
-	for _, span := range withheld {
-		dst = append(dst, t.text[t.end(first):t.end(max(first, stepsUpTo(span.From)))]...)
-		first = max(first, stepsUpTo(span.To))
-	}
-	dst = append(dst, t.text[t.end(first):t.end(end)]...)
-	if len(dst) == before+len(opening) {
-		return dst[:before]
-	}
-	dst[len(dst)-1] = ']'
-	return dst
+	return int(min(int64(m.Grid().Len()), (stable-m.Grid().Start-1)/m.Grid().Step+1))
 }

@@ -71,7 +71,7 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 		ctx = exact.WithClaim(ctx, a.claim((s.samples+s.points)/int64(len(pieces))))
 		results[i], err = a.evaluateApart(ctx, s, apart[s.index], shard.Evaluation{
 			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
-			Grid: a.grid, Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
+			Grid: a.evaluated(), Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
 		})
 		if held.Add(int64(results[i].matrix.TotalSamples())) > 2*int64(in.MaxSamples) {
 			return promql.ErrTooManySamples("query execution")
@@ -91,6 +91,6 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 		}
 		in.Placeholders[strconv.Itoa(i)] = all
 	}
-	value, more, err := engine.Eval(ctx, rest, a.grid, in)
+	value, more, err := engine.Eval(ctx, rest, a.evaluated(), in)
 	return value, annos.Merge(more), err
 }

@@ -7,9 +7,11 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/results"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/refusal"
 )
@@ -38,7 +40,11 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, er
 
 // try is fromSummaries in one variant.
 func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
-	m, entered := a.resultsCache(), false
+	var m *resultsCache
+	if a.variant != nil {
+		m = a.resultsCache(a.variant)
+	}
+	entered := false
 	if m != nil && a.lock(m) { // Before the cut is fixed, so that a results cache's cuts only move forward.
 		held := m
 		defer func() {
@@ -98,19 +104,19 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 	}
 	r, err := a.evaluate(ctx, false, exchanges)
 	if err == nil {
-		a.annotate(r.annos)
-		a.bound(r.bounds)
-		a.finish(r.value)
+		a.annotate(r.Annotations)
+		a.evidence.Bound = results.Widest(r.Bounds, a.req.ErrorKind)
+		a.finish(r.Value)
 	}
 	return err
 }
 
 // evaluate fills the placeholders from the read responses, and runs the rest of the query on the fresh steps.
 // It makes the exchanges, which are by the placeholders' names.
-func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[string]*exchange) (r result, err error) {
+func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[string]*exchange) (r results.Result, err error) {
 	split, g := a.variant.Split, a.fresh
 	var sketch *placeholderValue
-	in := engine.Input{Placeholders: make(map[string]promql.Matrix, len(split.Placeholders))}
+	in := make(map[string]promql.Matrix, len(split.Placeholders))
 	for first, end := 0, 1; first < len(split.Placeholders); first, end = end, end+1 {
 		for end < len(split.Placeholders) && split.Placeholders[end].Sibling {
 			end++
@@ -119,30 +125,34 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[str
 		if err != nil {
 			return r, err
 		}
-		in.Placeholders[f.name] = f.values
+		in[f.name] = f.values
 		if f.bounds != nil {
 			sketch = &f
 		}
 	}
-	if r.value, r.annos, err = engine.Eval(ctx, split.Expr, g, in); err == nil && forCache && len(r.annos) > 0 && len(r.annos) <= maxAnnotations {
-		r.annotated, err = a.annotationsByStep(ctx, in, r.annos)
+	r.Value, r.Annotations, err = a.variant.evaluate(ctx, g, in)
+	if err == nil && forCache && len(r.Annotations) > 0 && len(r.Annotations) <= maxAnnotations {
+		r.ByStep, err = results.AnnotationsByStep(g, r.Annotations, func(step engine.Grid) (annotations.Annotations, error) {
+			_, own, err := engine.Eval(ctx, split.Expr, step, engine.Input{Placeholders: in})
+			return own, err
+		})
 	}
 	if err == nil {
-		err = a.chargeReply(r.value)
+		err = a.chargeReply(r.Value)
 	}
 	if err != nil || sketch == nil {
 		return r, err
 	}
 	// The planner allows a sketch only under operators that keep the order of values, so the ends
 	// of its intervals give the ends of the answer's.
-	r.bounds = sketch.bounds
+	r.Bounds = sketch.bounds
 	for _, end := range []promql.Matrix{sketch.lows, sketch.highs} {
-		in.Placeholders[sketch.name] = end
-		value, _, err := engine.Eval(ctx, split.Expr, g, in)
+		in[sketch.name] = end
+		value, _, err := a.variant.evaluate(ctx, g, in)
 		if err != nil {
 			return r, err
 		}
-		widen(r.bounds, g, engine.ToMatrix(r.value), engine.ToMatrix(value), split.Boolean)
+		results.Widen(r.Bounds, g, engine.ToMatrix(r.Value), engine.ToMatrix(value), split.Boolean)
 	}
 	return r, nil
 }

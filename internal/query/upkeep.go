@@ -57,6 +57,7 @@ func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
 
 // warm asks each query once, so that its first client finds its producers and its points ready.
 func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Query) {
+	isHome := func(expr string) bool { return e.cfg.IsHome == nil || e.cfg.IsHome(expr) }
 	work := make(chan plan.Query)
 	var workers sync.WaitGroup
 	for range max(1, runtime.GOMAXPROCS(0)/4) {
@@ -69,7 +70,7 @@ func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Qu
 				step := max(q.Step, plan.MinStep).Milliseconds()
 				end := partial.Floor(e.cfg.Now().UnixMilli(), step)
 				req.Grid = (engine.Grid{Start: end, End: end})
-				if q.Range > 0 {
+				if q.Range > 0 && isHome(q.Expr) { // Another server's panel may never come here, and its points take the most memory.
 					req.Grid = engine.Grid{Start: partial.Floor(end-q.Range.Milliseconds(), step), End: end, Step: step}
 				}
 				cores.Do(ctx, func() {
@@ -82,9 +83,9 @@ func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Qu
 	}
 	// Only a server that holds every shard can afford every query. The others take those that gateways will send them.
 	shards, _ := e.cfg.Shards(ctx)
-	all := e.cfg.IsHome == nil || !slices.ContainsFunc(shards, elsewhere)
+	all := !slices.ContainsFunc(shards, elsewhere)
 	for _, q := range queries {
-		if ctx.Err() == nil && (all || e.cfg.IsHome(q.Expr)) {
+		if ctx.Err() == nil && (all || isHome(q.Expr)) {
 			work <- q
 		}
 	}

@@ -1,20 +1,28 @@
 package query
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/finish"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/summary"
 )
 
 // A variant is one variant of a query's split.
 type variant struct {
 	*plan.Split
-	query plan.Query // what to plan for it, less the grid
-	key   string     // names its parts
+	query  plan.Query // what to plan for it, less the grid
+	key    string     // names its parts
+	finish func() *finish.Program
 }
 
 // A variantSet is the variants that differ only in their sketch. They are all the same if there is no
@@ -26,12 +34,29 @@ func newVariant(q plan.Query, expr parser.Expr, producerLabel string) (*variant,
 	if err != nil {
 		return nil, err
 	}
-	w := &variant{Split: split, query: q}
+	w := &variant{Split: split, query: q, finish: sync.OnceValue(func() *finish.Program { return finish.Compile(split.Expr) })}
 	for _, h := range split.Placeholders {
 		w.key += string(h.Part.Key[:])
 	}
 	return w, nil
 }
+
+// evaluate runs what is left of the query once its placeholders have their values.
+func (w *variant) evaluate(ctx context.Context, g engine.Grid, placeholders map[string]promql.Matrix) (parser.Value, annotations.Annotations, error) {
+	if g.Len() == 1 {
+		if value, ok := w.finish().Run(g, placeholders); ok {
+			return value, nil, nil
+		}
+	}
+	return engine.Eval(ctx, w.Expr, g, engine.Input{Placeholders: placeholders})
+}
+
+func isSketch(h *plan.Placeholder) bool {
+	kind := h.Part.Merge.Kind
+	return kind == summary.Quantile || kind == summary.Ranks || kind == summary.Distinct
+}
+
+func (w *variant) hasSketch() bool { return slices.ContainsFunc(w.Placeholders, isSketch) }
 
 func newVariantSet(q plan.Query, expr parser.Expr, producerLabel string) (*variantSet, error) {
 	usual, err := newVariant(q, expr, producerLabel)

@@ -223,6 +223,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	cfg.Exact.Busy = func() bool { return cores.Busy() || gate.Overloaded() }
 	cfg.Exact.Overloaded = gate.Overloaded
 	cfg.Exact.Idle = cores.Idle
+	if cfg.Exact.Slots == 0 {
+		cfg.Exact.IdleSlots = runtime.GOMAXPROCS(0) - 1
+	}
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, OtherStreams: []string{control.Stream, ruler.Stream},

@@ -50,6 +50,9 @@ type Config struct {
 	// Slots is how many queries run at once: a quarter of the cores, at least 2. Costly queries
 	// leave one slot to cheap ones.
 	Slots int
+	// IdleSlots, if it is more, is how many run at once while the server has idle cores. The further ones are cheap queries,
+	// so that they have soon ended when more urgent work comes.
+	IdleSlots int
 	// FirstTimers, if not zero, limits the cheap first-time queries that run at once. It is for a server with no more
 	// cores than slots: Go looks at the network mostly when a core is idle, so a flood must leave one.
 	FirstTimers int
@@ -109,7 +112,9 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 		return nil, refusal.New(refusal.Overloaded, "this server is behind, and this new query would read about %d raw samples; retry shortly, or narrow it", samples)
 	}
 
+	idle := s.hasIdleCores()
 	b.mu.Lock()
+	s.idle = idle
 	s.arrive(t)
 	wait := s.Wait
 	if deadline, ok := ctx.Deadline(); ok { // After a later start, all its work would be thrown away.
@@ -141,11 +146,13 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 	}
 	began := time.Now()
 	return sync.OnceFunc(func() {
-		giveWay := t.lane == recurring && s.Backfilling != nil && s.Backfilling()
+		idle := s.hasIdleCores()
+		giveWay := t.lane == recurring && !idle && s.Backfilling != nil && s.Backfilling()
 		overloaded := t.lane != alerts && s.isOverloaded()
 		took := time.Since(began)
 		b.mu.Lock()
 		defer b.mu.Unlock()
+		s.idle = idle
 		switch {
 		case overloaded:
 			rest := min(2*took, longestRest)
@@ -163,6 +170,8 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 }
 
 func (c *Config) isOverloaded() bool { return c.Overloaded != nil && c.Overloaded() }
+
+func (c *Config) hasIdleCores() bool { return c.Idle != nil && c.Idle() >= 1 && !c.isOverloaded() }
 
 func (s *scheduler) noTurnSoon() error {
 	return refusal.New(refusal.Overloaded,

@@ -335,3 +335,28 @@ func TestAnOverloadRefusesOnlyTheCostlyAndNew(t *testing.T) {
 		}
 	})
 }
+
+func TestCheapQueriesHaveMoreSlotsWhileCoresAreIdle(t *testing.T) {
+	for name, c := range map[string]struct {
+		idle, want int
+		overloaded bool
+		samples    int64
+	}{
+		"idle":       {idle: 3, samples: small, want: 4},
+		"busy":       {idle: 0, samples: small, want: 2},
+		"overloaded": {idle: 3, samples: small, overloaded: true, want: 2},
+		"costly":     {idle: 3, samples: costly, want: 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(Config{Slots: 2, IdleSlots: 4, Idle: func() int { return c.idle }, Overloaded: func() bool { return c.overloaded }})
+			for range 6 {
+				r.send(t, request{name: name, samples: c.samples})
+			}
+			if got := r.Usage().Running; got != c.want {
+				t.Errorf("%s: %d run at once, want %d", name, got, c.want)
+			}
+			r.wg.Wait()
+			time.Sleep(longestRest)
+		})
+	}
+}

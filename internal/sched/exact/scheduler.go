@@ -50,6 +50,7 @@ type scheduler struct {
 	Config
 	lanes [laneCount][]*waiter
 
+	idle          bool // the server had cores to spare when a query last came or went
 	running       int
 	costlyRunning int
 	newRunning    int // cheap first-timers
@@ -92,7 +93,7 @@ func (s *scheduler) waitFor(t *waiter) time.Duration {
 	if t.lane == firstTimers {
 		above = min(above, 3*(own+t.cost))
 	}
-	slots, ahead := s.Slots, own+above
+	slots, ahead := s.slotsNow(), own+above
 	if t.costly() {
 		slots, ahead = max(1, s.Slots-1), ahead+s.costlySamples/2
 	} else if t.cheapAndNew() {
@@ -155,13 +156,21 @@ func (s *scheduler) remove(t *waiter) {
 }
 
 func (s *scheduler) dispatch() {
-	for s.running < s.Slots {
+	for s.running < s.slotsNow() {
 		t := s.next()
 		if t == nil {
 			return
 		}
 		s.start(t)
 	}
+}
+
+// slotsNow is how many cheap queries may run at once.
+func (s *scheduler) slotsNow() int {
+	if s.IdleSlots > s.Slots && s.idle {
+		return s.IdleSlots
+	}
+	return s.Slots
 }
 
 // next chooses who gets a free slot, if anyone.
@@ -177,7 +186,7 @@ func (s *scheduler) next() *waiter {
 			continue
 		}
 		for _, t := range s.lanes[l] {
-			if t.cheapAndNew() && s.newRunning == cmp.Or(s.FirstTimers, s.Slots) {
+			if t.cheapAndNew() && s.FirstTimers > 0 && s.newRunning >= s.FirstTimers {
 				break
 			} else if !t.costly() || !reserved && s.costlySamples+t.cost <= s.Samples {
 				return t

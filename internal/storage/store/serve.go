@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -51,7 +52,7 @@ func (s *Store) newMux() *http.ServeMux {
 			return core, nil
 		}
 		return nil, errNotHere
-	}, exact.Config{}, s.rawReads.Hanging)) // Not the --exact-* flags: under small ones, a query's reads would crowd each other out.
+	}, exact.Config{IdleSlots: runtime.GOMAXPROCS(0) - 1, Idle: s.cfg.Spare.Idle}, s.rawReads.Hanging)) // Not the --exact-* flags: under small ones, a query's reads would crowd each other out.
 	return mux
 }
 

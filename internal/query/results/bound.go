@@ -1,4 +1,4 @@
-package query
+package results
 
 import (
 	"math"
@@ -12,14 +12,14 @@ import (
 	"vouch/internal/promql/summary"
 )
 
-// A stepBound is what a sketch's error comes to at one step, for any request.
-type stepBound struct {
+// A Bound is what a sketch's error comes to at one step, for any request.
+type Bound struct {
 	relative, rank float64
 	risk           float64 // the chance that they do not hold
 }
 
-// include takes in what only a group's own state can tell.
-func (b *stepBound) include(h *plan.Placeholder, s *summary.State) {
+// Include takes in what only a group's own state can tell.
+func (b *Bound) Include(h *plan.Placeholder, s *summary.State) {
 	if h.Op == parser.QUANTILE {
 		b.rank = max(b.rank, s.RankBound(h.Rank))
 	} else if s.Estimated() {
@@ -27,35 +27,35 @@ func (b *stepBound) include(h *plan.Placeholder, s *summary.State) {
 	}
 }
 
-// bound declares the widest of the steps' errors. Their risks add up, since the certificate speaks
+// Widest returns the widest of the steps' errors. Their risks add up, since the certificate speaks
 // of every value at once.
-func (a *attempt) bound(steps []stepBound) {
-	var all stepBound
+func Widest(steps []Bound, preferred certificate.ErrorKind) certificate.Bound {
+	var all Bound
 	for _, s := range steps {
 		all.risk += s.risk
 		if s.relative > 0 {
 			all.relative, all.rank = max(all.relative, s.relative), max(all.rank, s.rank)
 		}
 	}
-	if all == (stepBound{}) {
-		return
+	if all == (Bound{}) {
+		return certificate.NoError
 	}
 	b := certificate.Bound{Kind: certificate.Relative, Bound: all.relative, Confidence: max(0, 1-all.risk)}
-	if a.req.ErrorKind == certificate.Rank && all.rank > 0 {
+	if preferred == certificate.Rank && all.rank > 0 {
 		b.Kind, b.Bound = certificate.Rank, all.rank
 	}
-	a.evidence.Bound = b
+	return b
 }
 
-// widen raises each step's bounds to cover the chance that the truth is other rather than answer.
+// Widen raises each step's bounds to cover the chance that the truth is other rather than answer.
 // A point that only one of them has fell on both sides of a threshold, and has no bound of either
 // kind. Nor has one that differs after a comparison with bool.
-func widen(bounds []stepBound, g engine.Grid, answer, other promql.Matrix, boolean bool) {
+func Widen(bounds []Bound, g engine.Grid, answer, other promql.Matrix, boolean bool) {
 	type key struct {
 		series string
 		t      int64
 	}
-	step := func(t int64) *stepBound { return &bounds[(t-g.Start)/max(g.Step, 1)] }
+	step := func(t int64) *Bound { return &bounds[(t-g.Start)/max(g.Step, 1)] }
 	lose := func(t int64) { step(t).relative, step(t).rank = math.Inf(1), math.Inf(1) }
 	left := map[key]float64{}
 	for _, s := range answer {
