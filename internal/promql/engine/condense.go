@@ -39,6 +39,17 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 	}
 	ev := newEvaluation(ctx, in)
 	defer ev.close()
+	var condensed promql.Matrix
+	if groups, streamed, err := ev.stream(agg, operand, summary.Sum, g); err != nil {
+		return nil, nil, err
+	} else if streamed {
+		for _, group := range groups {
+			e := expansion{labels: group.labels}
+			group.each(g, e.add)
+			condensed = e.appendTo(condensed, agg.Op)
+		}
+		return condensed, ev.annotations, ev.handOver(condensed)
+	}
 	m, recycle, err := ev.matrix(operand, g)
 	if err != nil {
 		return nil, nil, err
@@ -47,15 +58,11 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 	if hasHistograms(m) {
 		return copyPoints(slices.Clone(m)), ev.annotations, ev.handOver(m) // The engine takes back whatever m then holds.
 	}
-	var condensed promql.Matrix
 	block := make([]summary.State, min(g.Len(), blockSteps))
 	for _, group := range groupsOf(agg, m) {
 		e := expansion{labels: group.labels}
 		addUp(summary.Sum, group.members, g, block, e.add)
-		condensed = append(condensed, e.terms...)
-		if agg.Op == parser.AVG {
-			condensed = append(condensed, promql.Series{Metric: labels.NewBuilder(group.labels).Set(seriesCount, "1").Labels(), Floats: e.others})
-		}
+		condensed = e.appendTo(condensed, agg.Op)
 	}
 	return condensed, ev.annotations, ev.handOver(condensed)
 }
@@ -75,6 +82,14 @@ type expansion struct {
 	labels labels.Labels
 	terms  promql.Matrix   // the rounded sums, then what that rounding left, and so on
 	others []promql.FPoint // how many more members there were than terms
+}
+
+func (e *expansion) appendTo(m promql.Matrix, op parser.ItemType) promql.Matrix {
+	m = append(m, e.terms...)
+	if op == parser.AVG {
+		m = append(m, promql.Series{Metric: labels.NewBuilder(e.labels).Set(seriesCount, "1").Labels(), Floats: e.others})
+	}
+	return m
 }
 
 // add uses sum up.

@@ -86,7 +86,8 @@ type evaluation struct {
 	infoDepth   int                           // how many calls of info() enclose the current node
 	borrowed    []func()                      // give back the memory of the placeholders that it has filled
 
-	aggregating *parser.AggregateExpr // the last whose operand was begun
+	aggregating *parser.AggregateExpr  // the last whose operand was begun
+	unscannable *parser.VectorSelector // the last that a scan has given up on
 }
 
 func newEvaluation(ctx context.Context, in Input) evaluation {
@@ -277,7 +278,13 @@ func (ev *evaluation) evaluateOperand(agg *parser.AggregateExpr, g Grid) error {
 		return err
 	}
 	ev.borrowed = append(ev.borrowed, recycle)
+	if results := quantiles(agg, m, g); results != nil { // What is left for the stock engine is to pass them on.
+		agg.Op = parser.MAX
+		agg.Param = nil
+		m = results
+	}
 	if dependsOnOrder(agg.Op) {
+		m = narrowOperand(agg, m, g)
 		slices.SortFunc(m, func(a, b promql.Series) int {
 			return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
 		})

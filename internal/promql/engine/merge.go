@@ -45,6 +45,9 @@ func (ev *evaluation) merge(agg *parser.AggregateExpr, g Grid) (promql.Matrix, e
 	if g.Len() == 0 {
 		return promql.Matrix{}, nil
 	}
+	if streamed, err := ev.aggregateStream(agg, g); streamed != nil || err != nil {
+		return streamed, err
+	}
 	position, held, kept := agg.Expr.PositionRange(), ev.held, ev.kept
 	ev.aggregating = agg
 	operand, recycle, err := ev.matrix(agg.Expr, g)
@@ -189,37 +192,51 @@ type group struct {
 	seriesCounts [][]promql.FPoint
 }
 
-// groupsOf returns an aggregation's groups in the order of their first members.
-func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) []group {
+// A grouper numbers an aggregation's groups in the order of their first members.
+type grouper struct {
+	without bool
+	names   []string
+	places  map[string]int
+	key     []byte
+}
+
+func newGrouper(agg *parser.AggregateExpr) *grouper {
 	names := slices.Clone(agg.Grouping)
 	if agg.Without {
 		names = append(names, "__name__", "__type__", "__unit__", seriesCount)
 	}
 	slices.Sort(names)
+	return &grouper{without: agg.Without, names: names, places: map[string]int{}}
+}
 
-	var (
-		groups  []group
-		key     []byte
-		index   = map[string]int{}
-		builder = labels.NewBuilder(labels.EmptyLabels())
-	)
+func (g *grouper) place(member labels.Labels) int {
+	if g.without {
+		g.key = member.BytesWithoutLabels(g.key, g.names...)
+	} else {
+		g.key = member.BytesWithLabels(g.key, g.names...)
+	}
+	place, known := g.places[string(g.key)]
+	if !known {
+		place = len(g.places)
+		g.places[string(g.key)] = place
+	}
+	return place
+}
+
+func (g *grouper) labelsOf(member labels.Labels) labels.Labels {
+	if g.without {
+		return labels.NewBuilder(member).Del(g.names...).Labels()
+	}
+	return labels.NewBuilder(member).Keep(g.names...).Labels()
+}
+
+// groupsOf returns an aggregation's groups in the order of their first members.
+func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) (groups []group) {
+	grouper := newGrouper(agg)
 	for _, s := range operand {
-		if agg.Without {
-			key = s.Metric.BytesWithoutLabels(key, names...)
-		} else {
-			key = s.Metric.BytesWithLabels(key, names...)
-		}
-		i, ok := index[string(key)]
-		if !ok {
-			i = len(groups)
-			index[string(key)] = i
-			builder.Reset(s.Metric)
-			if agg.Without {
-				builder.Del(names...)
-			} else {
-				builder.Keep(names...)
-			}
-			groups = append(groups, group{labels: builder.Labels()})
+		i := grouper.place(s.Metric)
+		if i == len(groups) {
+			groups = append(groups, group{labels: grouper.labelsOf(s.Metric)})
 		}
 		if agg.Op == parser.AVG && s.Metric.Has(seriesCount) {
 			groups[i].seriesCounts = append(groups[i].seriesCounts, s.Floats)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -54,6 +55,10 @@ type scan struct {
 	windows    *window.Call
 	aggregated bool // windows has been started
 
+	checkedName string
+	rates       rateWindows
+	extreme     float64 // 1 for max_over_time, and -1 for min_over_time
+
 	samples    []promql.FPoint // of one series
 	points     []promql.FPoint // of all results, one after another
 	histograms []promql.HPoint // of one result
@@ -71,7 +76,7 @@ func (ev *evaluation) newScan(expr parser.Expr, g Grid) *scan {
 		leaf.bind(n)
 	}
 	v := leaf.selector
-	if v == nil || isPlaceholder(v.LabelMatchers) || v.Timestamp != nil || v.Anchored || v.Smoothed ||
+	if v == nil || v == ev.unscannable || isPlaceholder(v.LabelMatchers) || v.Timestamp != nil || v.Anchored || v.Smoothed ||
 		ev.in.Raw == nil || g.Len() == 0 || g.Len() > maxScanSteps {
 		return nil
 	}
@@ -119,6 +124,10 @@ func (s *scan) bind(call *parser.Call) {
 		s.per = over.Range.Seconds()
 	case "increase":
 		s.per = 1
+	case "max_over_time":
+		s.extreme = 1
+	case "min_over_time":
+		s.extreme = -1
 	}
 }
 
@@ -134,7 +143,8 @@ func (s *scan) recycle() {
 func (ev *evaluation) scan(expr parser.Expr, g Grid) (m promql.Matrix, recycle func(), err error) {
 	s := ev.newScan(expr, g)
 	if s == nil {
-		return nil, nil, nil
+		m, err = ev.aggregateStream(expr, g)
+		return m, func() {}, err
 	}
 	if m, err = s.run(ev); m == nil {
 		s.recycle()
@@ -145,6 +155,26 @@ func (ev *evaluation) scan(expr parser.Expr, g Grid) (m promql.Matrix, recycle f
 }
 
 func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
+	m, total := promql.Matrix{}, 0
+	ok, err := s.each(ev, func(series promql.Series) (bool, error) {
+		if total += len(series.Floats) + len(series.Histograms); total > ev.in.MaxSamples {
+			return false, promql.ErrTooManySamples("query execution")
+		}
+		if s.call != nil && !s.keepsName {
+			series.Metric = DropName(series.Metric)
+			series.DropName = true
+		}
+		m = append(m, series)
+		return true, ev.keep(sizeOf(series))
+	})
+	if !ok || s.call != nil && m.ContainsSameLabelset() { // The stock engine knows when that is an error.
+		return nil, err
+	}
+	return m, nil
+}
+
+// each visits the result of each series that has one, under the series' own labels. It reports false if it has not come to the end.
+func (s *scan) each(ev *evaluation, visit func(promql.Series) (more bool, _ error)) (bool, error) {
 	offset := s.selector.Offset.Milliseconds()
 	hints := &storage.SelectHints{Start: s.grid.Start - offset - s.span + 1, End: s.grid.End - offset, Step: s.grid.Step}
 	if a := ev.aggregating; a != nil && a.Expr == s.selector { // As the stock engine does.
@@ -154,40 +184,38 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	}
 	q, err := ev.in.Raw.Querier(hints.Start, hints.End)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	defer q.Close()
-	m, total, set := promql.Matrix{}, 0, q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
+	set := q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
 	for it := chunkenc.Iterator(nil); set.Next(); {
 		s.makeRoom()
 		series, before := set.At(), len(s.points)
 		onlyFloats, err := s.add(ev.ctx, series, &it)
 		if err = cmp.Or(err, ev.ctx.Err()); err != nil || !onlyFloats {
-			return nil, err
+			ev.unscannable = s.selector
+			return false, err
 		}
 		if s.windowed > slowSeries {
 			if err := ev.meter.Charge(ev.ctx, meter.Cost{Work: s.windowed / windowShare}); err != nil {
-				return nil, err
+				return false, err
 			}
 			s.windowed = 0
 		}
-		if total += len(s.points) - before + len(s.histograms); total > ev.in.MaxSamples {
-			return nil, promql.ErrTooManySamples("query execution")
-		} else if len(s.points) > before || len(s.histograms) > 0 {
-			m = append(m, s.name(promql.Series{Metric: series.Labels(), Floats: slices.Clip(s.points[before:]), Histograms: s.histograms}))
-			if err := ev.keep(sizeOf(m[len(m)-1])); err != nil {
-				return nil, err
-			}
+		result := promql.Series{Metric: series.Labels(), Floats: slices.Clip(s.points[before:]), Histograms: s.histograms}
+		if isEmpty(result) {
+			continue
+		}
+		s.checkName(result)
+		if more, err := visit(result); !more || err != nil {
+			return false, err
 		}
 	}
 	if err := set.Err(); err != nil {
-		return nil, fmt.Errorf("%s%w", ofStorage, err)
-	}
-	if s.call != nil && m.ContainsSameLabelset() { // The stock engine knows when that is an error.
-		return nil, nil
+		return false, fmt.Errorf("%s%w", ofStorage, err)
 	}
 	s.annos.Merge(set.Warnings())
-	return m, nil
+	return true, nil
 }
 
 // ofStorage comes before the error of a series set, here and in the stock engine. Only its text is left once it has crossed the network.
@@ -234,7 +262,9 @@ func (s *scan) makeRoom() {
 
 // slide appends the results for the samples of one series.
 func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
-	if s.call != nil {
+	if s.per != 0 && s.slideRates(samples) {
+		return nil
+	} else if s.call != nil {
 		samples = slices.DeleteFunc(samples, isMarker)
 	}
 	first, end, reset, offset := 0, 0, 0, s.selector.Offset.Milliseconds()
@@ -252,8 +282,7 @@ func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 		case s.per != 0 && reset <= first && end-first > 1:
 			// Prometheus searches each window for resets. Without any, only the two ends matter.
 			rise := samples[end-1].F - samples[first].F
-			factor := window.Extrapolation(samples[first], samples[end-1].T, end-first, rise, t-offset-s.span, t-offset, s.per)
-			s.points = append(s.points, promql.FPoint{T: t, F: rise * factor})
+			s.points = append(s.points, promql.FPoint{T: t, F: rise * s.extrapolation(samples[first:end], t, rise)})
 		case s.call != nil:
 			if end-first > manySamples && ctx.Err() != nil {
 				return ctx.Err()
@@ -284,6 +313,16 @@ func (s *scan) rise(points []promql.HPoint, counter bool, end int64) *histogram.
 func isMarker(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
 
 func (s *scan) apply(t int64, points []promql.FPoint) {
+	if s.extreme != 0 {
+		best := points[0].F
+		for _, p := range points {
+			if s.extreme*p.F > s.extreme*best || math.IsNaN(best) {
+				best = p.F
+			}
+		}
+		s.points = append(s.points, promql.FPoint{T: t, F: best})
+		return
+	}
 	s.input[0].Floats, s.helper.Ts = points, t
 	result, annos := s.function(s.scalars, s.input[:], s.call.Args, &s.helper)
 	if len(result) > 0 {
@@ -294,21 +333,17 @@ func (s *scan) apply(t int64, points []promql.FPoint) {
 	}
 }
 
-// name gives a result the labels, and the annotation on its name, that the stock engine would.
-func (s *scan) name(result promql.Series) promql.Series {
-	if s.call == nil {
-		return result
+// checkName makes the annotation on a result's name that the stock engine would.
+func (s *scan) checkName(result promql.Series) {
+	if s.per == 0 || len(result.Floats) == 0 {
+		return
 	}
-	switch {
-	case s.keepsName:
-		return result
-	case s.per != 0:
-		if name := result.Metric.Get(model.MetricNameLabel); DoubtfulCounter(name) && len(result.Floats) > 0 {
+	if name := result.Metric.Get(model.MetricNameLabel); name != s.checkedName {
+		s.checkedName = name
+		if DoubtfulCounter(name) {
 			s.annos.Add(annotations.NewPossibleNonCounterInfo(name, s.call.Args[0].PositionRange()))
 		}
 	}
-	result.Metric, result.DropName = DropName(result.Metric), true
-	return result
 }
 
 // DoubtfulCounter reports whether Prometheus annotations on the rate of a metric with this name.

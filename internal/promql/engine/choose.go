@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// The stock engine takes some 150 ns for each member of a topk or a quantile at each step. So it is given only the few
+// members that can be among the top k, and a quantile of floats is computed here.
+
+// fewMembers are not worth that.
+const fewMembers = 16
+
+// narrowOperand returns members from which an aggregation gives what it would from all.
+// The result may share the operand's points.
+func narrowOperand(agg *parser.AggregateExpr, operand promql.Matrix, g Grid) promql.Matrix {
+	k, constant := Unwrap(agg.Param).(*parser.NumberLiteral)
+	chooses := agg.Op == parser.TOPK || agg.Op == parser.BOTTOMK
+	const mostChosen = 256
+	if !constant || !chooses || agg.Without || len(agg.Grouping) > 0 || !(1 <= k.Val && k.Val <= mostChosen) {
+		return operand
+	} else if len(operand) < fewMembers+int(k.Val) || g.Len() > maxScanSteps || hasHistograms(operand) {
+		return operand
+	}
+	sign := 1.0
+	if agg.Op == parser.BOTTOMK {
+		sign = -1
+	}
+	losing := runnersUp(operand, g, int(k.Val), sign)
+	var contenders promql.Matrix
+	for _, s := range operand {
+		if slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return !(sign*p.F <= losing[g.index(p.T)]) }) {
+			contenders = append(contenders, s)
+		}
+	}
+	return contenders
+}
+
+// runnersUp returns for each step the best score that is sure to be left out of the best k, or NaN.
+func runnersUp(operand promql.Matrix, g Grid, k int, sign float64) []float64 {
+	best := make([][]float64, g.Len()) // ascending, from the runner-up
+	for _, s := range operand {
+		for _, p := range s.Floats {
+			scores, score := &best[g.index(p.T)], sign*p.F
+			if math.IsNaN(score) || len(*scores) > k && score <= (*scores)[0] {
+				continue
+			} else if len(*scores) > k {
+				*scores = slices.Delete(*scores, 0, 1)
+			}
+			place, _ := slices.BinarySearch(*scores, score)
+			*scores = slices.Insert(*scores, place, score)
+		}
+	}
+	losing := make([]float64, g.Len())
+	for step, scores := range best {
+		losing[step] = math.NaN()
+		if len(slices.Compact(scores)) > k { // How a tie comes out depends on all that the engine has met, losers included.
+			losing[step] = scores[0]
+		}
+	}
+	return losing
+}
+
+// quantiles returns the result of a quantile over floats, or nil if that is for the stock engine.
+func quantiles(agg *parser.AggregateExpr, operand promql.Matrix, g Grid) (results promql.Matrix) {
+	rank, constant := Unwrap(agg.Param).(*parser.NumberLiteral)
+	if agg.Op != parser.QUANTILE || !constant || !(0 <= rank.Val && rank.Val <= 1) || hasHistograms(operand) {
+		return nil
+	} else if len(operand) < fewMembers || len(operand)*g.Len() > mostSorted {
+		return nil
+	}
+	var values []float64
+	for _, group := range groupsOf(agg, operand) {
+		result := promql.Series{Metric: group.labels}
+		for step := range g.Len() {
+			values = values[:0]
+			for m, points := range group.members {
+				if len(points) > 0 && points[0].T == g.At(step) {
+					values = append(values, points[0].F)
+					group.members[m] = points[1:]
+				}
+			}
+			if slices.ContainsFunc(values, isSpecial) {
+				return nil
+			} else if len(values) > 0 {
+				result.Floats = append(result.Floats, promql.FPoint{T: g.At(step), F: quantileOf(values, rank.Val)})
+			}
+		}
+		results = append(results, result)
+	}
+	return results
+}
+
+// mostSorted values take a fraction of a second. More are left to the stock engine, which is charged for them and can be stopped.
+const mostSorted = 2_000_000
+
+// isSpecial is true of what cannot be interpolated, and of the zero whose place among the others depends on the way of sorting.
+func isSpecial(f float64) bool { return math.IsInf(f, 0) || f == 0 && math.Signbit(f) }
+
+// quantileOf interpolates between the two values nearest to a rank. It sorts them.
+func quantileOf(values []float64, rank float64) float64 {
+	slices.Sort(values)
+	below, share := math.Modf(rank * float64(len(values)-1))
+	above := min(int(below)+1, len(values)-1)
+	return values[int(below)]*(1-share) + values[above]*share
+}

@@ -1,0 +1,77 @@
+package engine_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/engine/enginetest"
+)
+
+// scrapedTogether returns the series of some hosts. Those of one host mostly have the same timestamps.
+func scrapedTogether(rng *rand.Rand, hosts int, next func(last float64) float64) (all []promql.Series) {
+	for host := range hosts {
+		scrapes := raggedSeries(rng, func() float64 { return 0 }).Floats
+		for n := range 4 {
+			s := promql.Series{Metric: labels.FromStrings("__name__", "x_total", "host", fmt.Sprint(host), "n", fmt.Sprint(n)), Floats: slices.Clone(scrapes)}
+			last := pick(rng, 0.0, 3, 1e6)
+			for i := range s.Floats {
+				last = next(last)
+				s.Floats[i].F = last
+			}
+			if len(scrapes) > 0 && rng.IntN(5) == 0 {
+				s.Floats[rng.IntN(len(scrapes))].T += 500
+			}
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+func TestShortcutsGiveWhatTheStockEngineWould(t *testing.T) {
+	stock := enginetest.Stock(t)
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		rising := func(last float64) float64 { return last + rng.Float64() }
+		special := pick(rng, 7, 7, math.Inf(1), math.Inf(-1))
+		odd := func(float64) float64 { return pick(rng, 0, 1, 1, 2, -3, 0.1, 0.1, math.NaN(), special) }
+		for _, c := range []struct {
+			next  func(float64) float64
+			exprs []string
+		}{
+			{rising, []string{"rate(x_total[1m])", "increase(x_total[7m] offset 3s)", "topk(3, x_total)", "bottomk(1, rate(x_total[2m]))", "quantile(0.37, x_total)"}},
+			{odd, []string{
+				"max_over_time(x_total[1m])", "min_over_time(x_total[1m])", "quantile by (n) (0.9, x_total)", "quantile without (host) (1, x_total)", "quantile(0, x_total)",
+				"count by (__name__, n) (x_total)", "count by (__name__) (rate(x_total[1m]))", "group without (n) (x_total)", "max by (n) (last_over_time(x_total[20s]))",
+			}},
+		} {
+			raw := engine.Memory(scrapedTogether(rng, 8, c.next))
+			for _, expr := range c.exprs {
+				g := randomGrid(rng)
+				if got, want := eval.Describe(t.Context(), raw, expr, g), stock.Describe(t.Context(), raw, expr, g); got != want {
+					t.Fatalf("seed %d: %s on %+v:\n%s\nwant:\n%s", seed, expr, g, got, want)
+				}
+			}
+		}
+	}
+}
+
+// A parameter that is no plain number keeps all members.
+func TestLeavingOutTheLosersDecidesNoTie(t *testing.T) {
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		distinct := pick(rng, 3, 30, 300)
+		raw := engine.Memory(scrapedTogether(rng, 8, func(float64) float64 { return pick(rng, math.NaN(), 1, 1, 1) * float64(rng.IntN(distinct)) }))
+		op, k, g := pick(rng, "topk", "bottomk"), 1+rng.IntN(4), randomGrid(rng)
+		got := eval.Describe(t.Context(), raw, fmt.Sprintf("%s(%d, x_total)", op, k), g)
+		if want := eval.Describe(t.Context(), raw, fmt.Sprintf("%s(%d + 0, x_total)", op, k), g); got != want {
+			t.Fatalf("seed %d: %s(%d) on %+v:\n%s\nwant:\n%s", seed, op, k, g, got, want)
+		}
+	}
+}
