@@ -208,7 +208,9 @@ func (tr traffic) benchmark(b *testing.B) {
 
 	defer debug.SetGCPercent(debug.SetGCPercent(600)) // as memory.SpaceCollections does
 	bodies := tr.requests()
-	tr.push(b, handler, bodies)
+	for range 2 { // A shape of OTLP is learned the second time.
+		tr.push(b, handler, bodies)
+	}
 	runtime.GC()
 	before := processorNanoseconds()
 	for b.Loop() {

@@ -105,7 +105,12 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	defer r.decoders.release(p)
 	p.reset(label, r.currentSettings())
 	p.origin = originOf(ctx)
+	r.seriesLists.age(r.cluster.Clock().Now().UnixMilli())
 	p.lists = r.seriesLists
+	p.shapes = nil
+	if only == nil && sender == nil {
+		p.shapes = &r.shapes
+	}
 	if err := proto.decode(p, body); err != nil {
 		if _, ok := errors.AsType[statusError](err); !ok {
 			err = errorf(http.StatusBadRequest, "nothing was taken: cannot decode the push: %w", err)
@@ -127,7 +132,6 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if !confined {
 		r.intervals.watch(p, r.cluster.Clock().Now().UnixMilli())
 	}
-	r.seriesLists.age(r.cluster.Clock().Now().UnixMilli())
 	if only == nil {
 		r.seriesLists.recognize(p.pieces)
 	}

@@ -15,6 +15,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"vouch/internal/collector/otlpwire"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
@@ -145,9 +146,9 @@ func TestBombsAreRefusedInBoundedMemory(t *testing.T) {
 
 	f("OTLP, zeros", "/v1/metrics", protobuf, "gzip", bytes.Repeat(gzipped(make([]byte, 1<<20)), 4<<10))
 	otlp("empty points", metric(nil, field(10, bytes.Repeat(field(1), 4_000_000), cumulative)))
-	otlp("as many empty points as allowed", metric(nil, field(10, bytes.Repeat(field(1), maxOTLPMessages-10), cumulative)))
-	otlp("as many empty points as are translated", append(metric(nil), metric(nil, field(10, bytes.Repeat(field(1), maxOTLPPoints-10), cumulative))...))
-	otlp("metrics of no type", field(1, field(2, bytes.Repeat(field(2, field(1, []byte("m"))), maxOTLPMessages-10))))
+	otlp("as many empty points as allowed", metric(nil, field(10, bytes.Repeat(field(1), otlpwire.MaxMessages-10), cumulative)))
+	otlp("as many empty points as are translated", append(metric(nil), metric(nil, field(10, bytes.Repeat(field(1), otlpwire.MaxPoints-10), cumulative))...))
+	otlp("metrics of no type", field(1, field(2, bytes.Repeat(field(2, field(1, []byte("m"))), otlpwire.MaxMessages-10))))
 	otlp("empty resources", bytes.Repeat(field(1), 4_000_000))
 	otlp("nested values", metric(attribute(1, "k", nestedArrays(700_000)), field(5, field(1))))
 	long := attribute(1, "service.name", field(1, bytes.Repeat([]byte("x"), 900_000)))

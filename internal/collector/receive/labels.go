@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 // maxLabelBytes bounds the labels of one series.
@@ -20,22 +21,22 @@ const maxLabelBytes = 1 << 20
 
 // Labels on the wire of remote write 1.0.
 const (
-	seriesLabel = 1<<3 | nested
-	labelName   = 1<<3 | nested
-	labelValue  = 2<<3 | nested
+	seriesLabel = 1<<3 | codec.Nested
+	labelName   = 1<<3 | codec.Nested
+	labelValue  = 2<<3 | codec.Nested
 )
 
 func splitLabel(wire []byte) (name, value []byte, err error) {
-	m := message{rest: wire}
-	for m.next() {
-		switch m.tag {
+	m := codec.Message{Rest: wire}
+	for m.Next() {
+		switch m.Tag {
 		case labelName:
-			name = m.bytes
+			name = m.Bytes
 		case labelValue:
-			value = m.bytes
+			value = m.Bytes
 		}
 	}
-	return name, value, m.err
+	return name, value, m.Err
 }
 
 func appendLabel[T string | []byte](dst []byte, name, value T) []byte {
@@ -99,10 +100,10 @@ func (p *labelParser) parse(wire []byte) (labels.Labels, error) {
 
 // listLabels trusts the protobuf, which the decoders have walked or written.
 func listLabels(dst []batch.Label, wire []byte) []batch.Label {
-	m := message{rest: wire}
-	for m.next() {
-		if m.tag == seriesLabel {
-			name, value, _ := splitLabel(m.bytes)
+	m := codec.Message{Rest: wire}
+	for m.Next() {
+		if m.Tag == seriesLabel {
+			name, value, _ := splitLabel(m.Bytes)
 			dst = append(dst, batch.Label{Name: name, Value: value})
 		}
 	}
@@ -126,11 +127,11 @@ func (n seriesName) String() string {
 
 // labelOf returns the value of one label, or nil. Like listLabels, it trusts the protobuf.
 func labelOf(wire []byte, wanted string) []byte {
-	for m := (message{rest: wire}); m.next(); {
-		if m.tag != seriesLabel {
+	for m := (codec.Message{Rest: wire}); m.Next(); {
+		if m.Tag != seriesLabel {
 			continue
 		}
-		if name, value, _ := splitLabel(m.bytes); string(name) == wanted {
+		if name, value, _ := splitLabel(m.Bytes); string(name) == wanted {
 			return value
 		}
 	}

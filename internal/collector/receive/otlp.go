@@ -19,6 +19,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"vouch/internal/collector/inflate"
+	"vouch/internal/collector/otlpwire"
 	"vouch/internal/wire/batch"
 )
 
@@ -42,25 +43,22 @@ func otlp(header http.Header) (protocol, error) {
 	if encoding != "" && encoding != "identity" && encoding != "gzip" {
 		return protocol{}, errorf(http.StatusUnsupportedMediaType, "OTLP is compressed with gzip or not at all, not with %q", encoding)
 	}
-	var (
-		measure     func([]byte) error
-		unmarshaler pmetric.Unmarshaler
-	)
+	var decode func(*push, []byte) error
 	media, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
 	switch media {
 	case protobufType:
-		measure, unmarshaler = measureProto, &pmetric.ProtoUnmarshaler{}
+		decode = (*push).decodeProtoExport
 	case jsonType:
-		measure, unmarshaler = measureJSON, &pmetric.JSONUnmarshaler{}
+		decode = func(p *push, body []byte) error { return p.decodeExport(body, otlpwire.UnmarshalJSON) }
 	default:
 		return protocol{}, errorf(http.StatusUnsupportedMediaType, "OTLP is application/x-protobuf or application/json, not %q", media)
 	}
 	return protocol{
-		decode: func(p *push, body []byte) error { return p.decodeOTLP(body, encoding == "gzip", measure, unmarshaler) },
+		decode: func(p *push, body []byte) error { return p.decodeOTLP(body, encoding == "gzip", decode) },
 	}, nil
 }
 
-func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error, unmarshaler pmetric.Unmarshaler) error {
+func (p *push) decodeOTLP(body []byte, gzipped bool, decode func(*push, []byte) error) error {
 	p.otlp = otlpDialect{}
 	p.dialect = &p.otlp
 	if gzipped {
@@ -72,23 +70,32 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 	if len(body) > maxInflatedBytes {
 		return errTooLarge
 	}
-	err := p.decodeExport(body, measure, unmarshaler)
-	if errors.Is(err, errTooLarge) {
+	err := decode(p, body)
+	if isTooLarge(err) {
 		return p.tooLargeExport(body)
 	}
 	return err
 }
 
-func (p *push) decodeExport(body []byte, measure func([]byte) error, unmarshaler pmetric.Unmarshaler) error {
-	if err := measure(body); err != nil {
-		return err
+func isTooLarge(err error) bool {
+	return errors.Is(err, errTooLarge) || errors.Is(err, otlpwire.ErrTooLarge)
+}
+
+func (p *push) countPoints(n int) error {
+	p.points += n
+	if p.points > otlpwire.MaxPoints {
+		return errTooLarge
 	}
-	metrics, err := unmarshaler.UnmarshalMetrics(body)
+	return nil
+}
+
+func (p *push) decodeExport(body []byte, unmarshal func([]byte) (pmetric.Metrics, error)) error {
+	metrics, err := unmarshal(body)
 	if err != nil {
 		return err
 	}
-	if metrics.MetricCount()+metrics.DataPointCount() > maxOTLPPoints {
-		return errTooLarge
+	if err := p.countPoints(metrics.MetricCount() + metrics.DataPointCount()); err != nil {
+		return err
 	}
 	for _, resource := range metrics.ResourceMetrics().All() {
 		p.stream = streamOf(resource.Resource())

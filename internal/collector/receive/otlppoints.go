@@ -11,6 +11,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 )
 
+// maxOTLPAttributes is for a point or a resource, whose translation takes time by their square. No series has as many labels.
+const maxOTLPAttributes = 512
+
 // A screening takes out of a resource the points that cannot be saved. The translator would leave a metric at the
 // first of those, without saying which metric, and would save a point that has no value as 0.
 type screening struct {

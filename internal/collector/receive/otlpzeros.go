@@ -17,9 +17,13 @@ const (
 	maxStartAge = 300_000 // An older zero would put a long time's increase into a short window.
 )
 
+func isYoung(start, t int64) bool {
+	return start > 0 && t-start >= minStartAge && t-start <= maxStartAge
+}
+
 // hasStartZero reports whether a sample, of a metric of some type, is known to have been zero at its start.
 func hasStartZero(of model.MetricType, set labels.Labels, start, t int64) bool {
-	if start <= 0 || t-start < minStartAge || t-start > maxStartAge {
+	if !isYoung(start, t) {
 		return false
 	}
 	if of == model.MetricTypeSummary {

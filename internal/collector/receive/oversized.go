@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"github.com/prometheus/common/model"
-	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"vouch/internal/collector/otlpwire"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 // maxOversizedProducers is as many as are named for one push.
@@ -49,14 +50,14 @@ func (r *receiver) nameOversized(ctx context.Context, producers []string) error 
 
 // tooLargeExport reads only the resources of an OTLP export in protobuf, to learn whose samples are refused.
 func (p *push) tooLargeExport(wire []byte) error {
-	const first = 1<<3 | nested // the resources' metrics in a request, and the resource in those
+	const first = 1<<3 | codec.Nested // the resources' metrics in a request, and the resource in those
 	var producers []string
-	request := message{rest: wire}
-	for resources := 0; request.next(); resources++ {
+	request := codec.Message{Rest: wire}
+	for resources := 0; request.Next(); resources++ {
 		var instance string
-		for m := (message{rest: request.bytes}); request.tag == first && m.next(); {
-			if m.tag == first {
-				instance = instanceOf(m.bytes)
+		for m := (codec.Message{Rest: request.Bytes}); request.Tag == first && m.Next(); {
+			if m.Tag == first {
+				instance = instanceOf(m.Bytes)
 				break
 			}
 		}
@@ -67,7 +68,7 @@ func (p *push) tooLargeExport(wire []byte) error {
 			producers = append(producers, instance)
 		}
 	}
-	if request.err != nil || p.label != model.InstanceLabel {
+	if request.Err != nil || p.label != model.InstanceLabel {
 		return errTooLarge
 	}
 	return oversizedError{producers}
@@ -78,10 +79,7 @@ func instanceOf(resource []byte) string {
 		return ""
 	}
 	alone := appendField(nil, 1, appendField(nil, 1, resource))
-	if measureProto(alone) != nil {
-		return ""
-	}
-	metrics, err := (&pmetric.ProtoUnmarshaler{}).UnmarshalMetrics(alone)
+	metrics, err := otlpwire.UnmarshalProto(alone)
 	if err != nil {
 		return ""
 	}

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"vouch/internal/collector/otlpwire"
 	"vouch/internal/wire/batch"
 )
 
@@ -29,7 +30,7 @@ func TestWhatIsRefusedForItsSizeOrClockIsNamed(t *testing.T) {
 	})
 	f("large", func(g *gateway) {
 		resource := field(1, field(1, field(1, []byte(instanceAttribute)), field(2, field(1, []byte("large")))))
-		metrics := field(2, bytes.Repeat(field(2), maxOTLPPoints+1))
+		metrics := field(2, bytes.Repeat(field(2), otlpwire.MaxPoints+1))
 		g.post(OTLPPath, field(1, resource, metrics), http.StatusRequestEntityTooLarge, "too large", "Content-Type", protobufType)
 	})
 	f(batch.UnreadPush, func(g *gateway) {

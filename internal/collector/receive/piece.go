@@ -20,6 +20,7 @@ type piece struct {
 	guessed     bool   // some of its series were skimmed, and may be others' or no series at all
 
 	digest        batch.Digest // of its series list, or zero if that is not known
+	unlabelled    int          // how many of its series came by a known shape of OTLP, and so have no labels
 	describeAgain bool         // it is known, and due to repeat its metadata
 
 	metadata []batch.Metadata // that came apart from any series

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"vouch/internal/collector/inflate"
+	"vouch/internal/collector/otlpwire"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
@@ -39,6 +40,7 @@ type push struct {
 	wanted   nameFilter // the producer label and the replica labels
 	origin   origin
 	lists    *seriesLists
+	shapes   *knownShapes // nil if every series must have its labels
 	dialect  dialect
 	inflated []byte // the request, which series may alias
 	arena    []byte // the labels of protocols other than remote write 1.0
@@ -64,6 +66,7 @@ type push struct {
 	skimPauses skimPauses
 	version2   decoder2
 	otlp       otlpDialect
+	skimmer    otlpwire.Skimmer
 	parser     labelParser
 	describer  describer
 	firsts     map[uint64]int32
@@ -74,7 +77,7 @@ type push struct {
 }
 
 // amounts are how much a push has of the things that have limits.
-type amounts struct{ histograms, buckets, series, exemplars, exemplarBytes int }
+type amounts struct{ histograms, buckets, series, points, exemplars, exemplarBytes int }
 
 func newPush() *push { return &push{} }
 
@@ -105,7 +108,7 @@ func (p *push) reset(label string, settings Settings) {
 }
 
 // worthKeeping keeps one huge push from pinning its memory for good.
-func (p *push) worthKeeping() bool { return cap(p.inflated)+cap(p.arena) <= 4<<20 }
+func (p *push) worthKeeping() bool { return cap(p.inflated)+cap(p.arena)+cap(p.skimmer.Shape) <= 4<<20 }
 
 // inflate fills p.inflated.
 func (p *push) inflate(by func(room, body []byte, limit int) ([]byte, error), body []byte) (err error) {

@@ -59,6 +59,7 @@ type receiver struct {
 	decoders    *decoders
 	intervals   jobIntervals
 	seriesLists *seriesLists
+	shapes      knownShapes
 	backlogs    backlogs
 	teams       knownTeams
 	waiting     waitingPushes

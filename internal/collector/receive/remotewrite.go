@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/collector/inflate"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 var (
@@ -44,13 +45,13 @@ func remoteWrite(header http.Header) (protocol, error) {
 
 // The fields of remote write 1.0. Samples and histograms are the same in 2.0.
 const (
-	request1Series   = 1<<3 | nested
-	request1Metadata = 3<<3 | nested
-	seriesSample     = 2<<3 | nested
-	series1Exemplar  = 3<<3 | nested
-	series1Histogram = 4<<3 | nested
-	sampleValue      = 1<<3 | fixed64
-	sampleTime       = 2<<3 | varint
+	request1Series   = 1<<3 | codec.Nested
+	request1Metadata = 3<<3 | codec.Nested
+	seriesSample     = 2<<3 | codec.Nested
+	series1Exemplar  = 3<<3 | codec.Nested
+	series1Histogram = 4<<3 | codec.Nested
+	sampleValue      = 1<<3 | codec.Fixed64
+	sampleTime       = 2<<3 | codec.Varint
 )
 
 // dialect1 has the labels as they came.
@@ -79,25 +80,25 @@ func decodeRemoteWrite1(p *push, body []byte) error {
 }
 
 func (p *push) decodeRequest1(skim bool) error {
-	m := message{rest: p.inflated}
-	for m.next() {
-		if skim && m.tag == request1Series {
-			skimmed, err := p.skimSeries(m.bytes)
+	m := codec.Message{Rest: p.inflated}
+	for m.Next() {
+		if skim && m.Tag == request1Series {
+			skimmed, err := p.skimSeries(m.Bytes)
 			if err != nil {
 				return err
 			} else if skimmed {
 				continue
 			}
 		}
-		m.fail(p.endRun())
-		switch m.tag {
+		m.Fail(p.endRun())
+		switch m.Tag {
 		case request1Series:
-			m.fail(p.decodeSeries1(m.bytes))
+			m.Fail(p.decodeSeries1(m.Bytes))
 		case request1Metadata:
-			m.fail(p.decodeMetadata1(m.bytes))
+			m.Fail(p.decodeMetadata1(m.Bytes))
 		}
 	}
-	return cmp.Or(m.err, p.endRun())
+	return cmp.Or(m.Err, p.endRun())
 }
 
 func (p *push) decodeSeries1(wire []byte) error {
@@ -108,27 +109,27 @@ func (p *push) decodeSeries1(wire []byte) error {
 		exemplars []exemplar.Exemplar
 		mixed     bool // there are other fields among the labels
 	)
-	m := message{rest: wire[skipped:]}
-	for start := skipped; m.next(); start = len(wire) - len(m.rest) {
-		switch m.tag {
+	m := codec.Message{Rest: wire[skipped:]}
+	for start := skipped; m.Next(); start = len(wire) - len(m.Rest) {
+		switch m.Tag {
 		case seriesLabel:
 			mixed = mixed || start > len(labels)
-			labels = wire[:len(wire)-len(m.rest)]
-			m.fail(p.readLabel(m.bytes, &o))
+			labels = wire[:len(wire)-len(m.Rest)]
+			m.Fail(p.readLabel(m.Bytes, &o))
 		case seriesSample:
-			m.fail(p.decodeSample(m.bytes))
+			m.Fail(p.decodeSample(m.Bytes))
 		case series1Histogram:
-			m.fail(p.decodeHistogram(labels, m.bytes))
+			m.Fail(p.decodeHistogram(labels, m.Bytes))
 		case series1Exemplar:
-			if p.wantsExemplar(m.bytes) {
+			if p.wantsExemplar(m.Bytes) {
 				var e prompb.Exemplar
-				m.fail(e.Unmarshal(m.bytes))
+				m.Fail(e.Unmarshal(m.Bytes))
 				exemplars = append(exemplars, e.ToExemplar(&p.parser.builder, nil))
 			}
 		}
 	}
-	if m.err != nil {
-		return m.err
+	if m.Err != nil {
+		return m.Err
 	}
 	p.addExemplars(o.replica, labels, exemplars)
 	if from == len(p.samples.Times) {
@@ -193,17 +194,17 @@ func (p *push) decodeSample(wire []byte) error {
 		}
 	}
 	var t, bits uint64
-	m := message{rest: wire}
-	for m.next() {
-		switch m.tag {
+	m := codec.Message{Rest: wire}
+	for m.Next() {
+		switch m.Tag {
 		case sampleValue:
-			bits = m.scalar
+			bits = m.Scalar
 		case sampleTime:
-			t = m.scalar
+			t = m.Scalar
 		}
 	}
-	if m.err != nil {
-		return m.err
+	if m.Err != nil {
+		return m.Err
 	}
 	return p.addFloat(int64(t), math.Float64frombits(bits))
 }

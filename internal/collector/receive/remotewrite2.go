@@ -18,17 +18,18 @@ import (
 
 	"vouch/internal/collector/inflate"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 // The fields of remote write 2.0.
 const (
-	request2Symbol    = 4<<3 | nested
-	request2Series    = 5<<3 | nested
-	series2PackedRefs = 1<<3 | nested
-	series2Ref        = 1<<3 | varint
-	series2Histogram  = 3<<3 | nested
-	series2Exemplar   = 4<<3 | nested
-	series2Metadata   = 5<<3 | nested
+	request2Symbol    = 4<<3 | codec.Nested
+	request2Series    = 5<<3 | codec.Nested
+	series2PackedRefs = 1<<3 | codec.Nested
+	series2Ref        = 1<<3 | codec.Varint
+	series2Histogram  = 3<<3 | codec.Nested
+	series2Exemplar   = 4<<3 | codec.Nested
+	series2Metadata   = 5<<3 | codec.Nested
 )
 
 // maxSymbols and maxRefs bound lists whose items take a byte or two on the wire.
@@ -87,20 +88,20 @@ func (d *decoder2) roleOf(name []byte) (role labelRole) {
 // readSymbols copies them into one string, since metadata may keep some.
 func (d *decoder2) readSymbols() error {
 	var all strings.Builder
-	m := message{rest: d.p.inflated}
-	for m.next() {
-		if m.tag != request2Symbol {
+	m := codec.Message{Rest: d.p.inflated}
+	for m.Next() {
+		if m.Tag != request2Symbol {
 			continue
 		}
 		if len(d.symbols) == maxSymbols {
 			return errTooLarge
 		}
-		all.Grow(len(m.bytes))
-		all.Write(m.bytes)
-		d.symbols = append(doubled(d.symbols), all.String()[all.Len()-len(m.bytes):])
-		d.traits = append(doubled(d.traits), symbolTraits{maphash.Bytes(seed, m.bytes), d.roleOf(m.bytes)})
+		all.Grow(len(m.Bytes))
+		all.Write(m.Bytes)
+		d.symbols = append(doubled(d.symbols), all.String()[all.Len()-len(m.Bytes):])
+		d.traits = append(doubled(d.traits), symbolTraits{maphash.Bytes(seed, m.Bytes), d.roleOf(m.Bytes)})
 	}
-	return m.err
+	return m.Err
 }
 
 // doubled makes room for one more. Left to append, a long list would leave five times its size in garbage.
@@ -121,18 +122,18 @@ func decodeRemoteWrite2(p *push, body []byte) error {
 	if err := d.readSymbols(); err != nil {
 		return err
 	}
-	m := message{rest: p.inflated}
-	for m.next() {
-		if m.tag != request2Series {
+	m := codec.Message{Rest: p.inflated}
+	for m.Next() {
+		if m.Tag != request2Series {
 			continue
 		}
-		if err := d.decodeSeries(m.bytes); errors.Is(err, errBadSymbol) {
+		if err := d.decodeSeries(m.Bytes); errors.Is(err, errBadSymbol) {
 			p.refusals.add("%v", err)
 		} else {
-			m.fail(err)
+			m.Fail(err)
 		}
 	}
-	return m.err
+	return m.Err
 }
 
 func (d *decoder2) decodeSeries(wire []byte) error {
@@ -170,17 +171,17 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	}
 	var meta writev2.Metadata
 	var exemplars []exemplar.Exemplar
-	m := message{rest: wire}
-	for m.next() {
-		switch m.tag {
+	m := codec.Message{Rest: wire}
+	for m.Next() {
+		switch m.Tag {
 		case seriesSample:
-			m.fail(p.decodeSample(m.bytes))
+			m.Fail(p.decodeSample(m.Bytes))
 		case series2Histogram:
-			m.fail(p.decodeHistogram(packed, m.bytes))
+			m.Fail(p.decodeHistogram(packed, m.Bytes))
 		case series2Metadata:
-			m.fail(meta.Unmarshal(m.bytes))
+			m.Fail(meta.Unmarshal(m.Bytes))
 		case series2Exemplar:
-			if e, ok := d.decodeExemplar(m.bytes); ok {
+			if e, ok := d.decodeExemplar(m.Bytes); ok {
 				exemplars = append(exemplars, e)
 			}
 		}
@@ -188,8 +189,8 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	if len(exemplars) > 0 {
 		p.addExemplars([]byte(replica), d.writeOut(packed), exemplars)
 	}
-	if m.err != nil || len(p.samples.Times) == from {
-		return m.err
+	if m.Err != nil || len(p.samples.Times) == from {
+		return m.Err
 	}
 	if int(max(meta.HelpRef, meta.UnitRef)) >= len(d.symbols) {
 		return errBadSymbol
@@ -254,23 +255,23 @@ func (d *decoder2) decodeExemplar(wire []byte) (_ exemplar.Exemplar, ok bool) {
 
 // packedRefs returns a series' references as one list of varints. They nearly always come so, but may be in any number of fields.
 func (d *decoder2) packedRefs(wire []byte) (packed []byte, _ error) {
-	m := message{rest: wire}
-	for m.next() {
+	m := codec.Message{Rest: wire}
+	for m.Next() {
 		switch {
 		case len(packed) > maxRefs*binary.MaxVarintLen64:
 			return nil, errTooLarge
-		case m.tag == series2PackedRefs && packed == nil:
-			packed = slices.Clip(m.bytes)
-		case m.tag == series2PackedRefs:
-			packed = append(packed, m.bytes...)
-		case m.tag == series2Ref:
-			packed = protowire.AppendVarint(packed, m.scalar)
+		case m.Tag == series2PackedRefs && packed == nil:
+			packed = slices.Clip(m.Bytes)
+		case m.Tag == series2PackedRefs:
+			packed = append(packed, m.Bytes...)
+		case m.Tag == series2Ref:
+			packed = protowire.AppendVarint(packed, m.Scalar)
 		}
 		if len(packed) > 0 && packed[len(packed)-1] >= 0x80 {
 			return nil, io.ErrUnexpectedEOF
 		}
 	}
-	return packed, m.err
+	return packed, m.Err
 }
 
 // unpack sets refs to a series' references: a name and a value for each label, all in the table.

@@ -63,13 +63,38 @@ func (l *seriesLists) recognize(pieces []piece) {
 	defer l.mu.Unlock()
 	for i := range pieces {
 		g := &pieces[i]
+		if g.unlabelled > 0 {
+			continue
+		}
 		known := l.slot(g.fingerprint)
 		g.digest = known.digest
-		if known.key != 0 && known.key&usedBit == 0 {
+		if known.key != 0 {
+			g.describeAgain = l.isDueToDescribe(known, g.fingerprint)
 			known.key |= usedBit
-			g.describeAgain = (g.fingerprint+l.generation)%describeEvery == 0
 		}
 	}
+}
+
+func (l *seriesLists) isDueToDescribe(known *knownList, fingerprint uint64) bool {
+	return known.key&usedBit == 0 && (fingerprint+l.generation)%describeEvery == 0
+}
+
+func (l *seriesLists) knows(fingerprint uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.slot(fingerprint).key != 0
+}
+
+// withoutLabels is recognize for one list. It does nothing, and reports false, if the piece would need its labels or its metadata.
+func (l *seriesLists) withoutLabels(fingerprint uint64) (batch.Digest, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	known := l.slot(fingerprint)
+	if known.key == 0 || l.isDueToDescribe(known, fingerprint) {
+		return batch.Digest{}, false
+	}
+	known.key |= usedBit
+	return known.digest, true
 }
 
 // confirm notes of the pieces whose lists are known that they were guessed rightly.

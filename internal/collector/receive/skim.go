@@ -8,6 +8,8 @@ import (
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"vouch/internal/wire/codec"
 )
 
 // Walking a series' labels to find its producer takes longer than anything else that is done with it. Skimming guesses instead:
@@ -173,13 +175,13 @@ func (p *push) ownerOf(labels []byte) (_ owner, onlyLabels bool) {
 	if skipped == len(labels) {
 		return o, true
 	}
-	m := message{rest: labels[skipped:]}
-	for m.next() {
-		if m.tag != seriesLabel || p.readLabel(m.bytes, &o) != nil {
+	m := codec.Message{Rest: labels[skipped:]}
+	for m.Next() {
+		if m.Tag != seriesLabel || p.readLabel(m.Bytes, &o) != nil {
 			return o, false
 		}
 	}
-	return o, m.err == nil
+	return o, m.Err == nil
 }
 
 // skimPauses counts the pushes that are not to be skimmed, by their origins. A sender that mixes its producers would have each decoded twice.
