@@ -121,7 +121,7 @@ func (l leg) send(ctx context.Context, encoded [][]byte, verdicts []batch.Verdic
 		switch {
 		case err == nil:
 			verdicts[place] = got[i]
-		case errors.Is(err, ErrOverloaded):
+		case errors.Is(err, errNoRoom): // Not so a server that takes nothing: answers of other shards wait for those who are told Busy.
 			verdicts[place].Outcome = batch.Busy
 		default:
 			verdicts[place].Outcome = batch.Unknown

@@ -748,7 +748,7 @@ func TestAGatewaySendsEachBatchToAnOwnerOfItsShard(t *testing.T) {
 			t.Fatal("the verdicts of the servers that had room are lost: ", err)
 		}
 		for seq, v := range verdicts {
-			if want := []batch.Outcome{batch.Busy, batch.Saved}[batch.ShardOf(fmt.Sprint(seq), 4)%2]; v.Outcome != want {
+			if want := []batch.Outcome{batch.Unknown, batch.Saved}[batch.ShardOf(fmt.Sprint(seq), 4)%2]; v.Outcome != want {
 				t.Errorf("batch %d got %v", seq, v)
 			}
 		}
