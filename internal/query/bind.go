@@ -18,7 +18,9 @@ var errRecorded = errors.New("it reads raw samples beside the series of recordin
 
 // prepare sets a.query. The text is screened before the rules are confirmed, so that what is refused in a flood has waited for no peer.
 func (a *attempt) prepare(ctx context.Context) (err error) {
-	if a.req.rule == nil {
+	if a.req.Watch != nil {
+		a.query = a.req.Watch.written
+	} else if a.req.rule == nil {
 		if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen()); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
@@ -13,6 +14,8 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/query/reading"
+	"vouch/internal/query/reading/still"
 	"vouch/internal/sched/exact"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -21,17 +24,36 @@ import (
 // For a reading, a fleet's raw samples need not be read. Summaries are merged from what each producer gives alone. So
 // the share of those that lack samples is taken out again, and their share in the reading is put in.
 
-// smallExchange is how many samples of this server's own shards may be read for that without a turn in the exact budget.
-const smallExchange = 50_000
+const (
+	// smallExchange is how many samples of this server's own shards may be read for that without a turn in the exact budget.
+	smallExchange = 50_000
+	// tinyExchange is how many a rule may read while the rules that need none wait behind it.
+	tinyExchange = 5_000
+)
+
+var errNeedsRaw = refusal.New(refusal.Unplanned, "the reading has to wait for the missing producers' raw samples; use source=auto")
 
 // An exchange is that for one placeholder.
 type exchange struct {
 	kind   summary.Kind
 	shares []map[string]*groupShare // by step, and by the group's key
+	more   *exchange                // of other producers; it may be nil, or shared with other queries
 }
 
 // A groupShare is what the producers with gaps give to one group at one step.
 type groupShare struct{ saved, filled summary.State }
+
+func (g *groupShare) add(side still.Side, s promql.Sample) {
+	state := &g.saved
+	if side == still.Filled {
+		state = &g.filled
+	}
+	if s.H == nil {
+		state.Add(s.F)
+	} else {
+		state.AddHistogram(s.H)
+	}
+}
 
 // A markedPlaceholder is one of a marked expression. Its selectors have the query's own lists, and say which see no made-up sample.
 type markedPlaceholder struct {
@@ -68,8 +90,12 @@ func (a *attempt) markedPlaceholders() (all []markedPlaceholder, _ error) {
 
 // exchanges returns those for the request's reading, by the placeholders' names, or nil if it needs none.
 func (a *attempt) exchanges(ctx context.Context) (map[string]*exchange, error) {
-	a.layReading()
-	if a.overlay == nil {
+	a.overlay = nil
+	if !a.inReading() {
+		return nil, nil
+	}
+	fleet, silent, changing := a.divideReading()
+	if a.exchanged = changing != nil || len(silent) > 0; !a.exchanged {
 		return nil, nil
 	}
 	placeholders, err := a.markedPlaceholders()
@@ -79,25 +105,55 @@ func (a *attempt) exchanges(ctx context.Context) (map[string]*exchange, error) {
 		a.evidence.Inexact = "an estimate of a count cannot do without the missing producers"
 		return nil, errCheck
 	}
-	holding := a.holding(a.overlay.Producers())
 	all := map[string]*exchange{}
 	for _, h := range placeholders {
-		all[h.Name], err = a.sharedExchange(ctx, h, holding, func() (*exchange, error) { return a.newExchange(ctx, h, holding) })
+		x := newExchange(h, h.Grid(a.grid))
+		if len(silent) > 0 {
+			err = a.addStill(ctx, x, h, fleet, silent)
+		}
+		if changing != nil && err == nil {
+			x.more, err = a.sharedExchange(ctx, h, changing)
+		}
 		if err != nil {
 			return nil, a.expired(err)
 		}
+		all[h.Name] = x
 	}
 	return all, nil
 }
 
-// admitExchange waits for a turn in the exact budget, unless the samples are few and at hand.
-func (a *attempt) admitExchange(ctx context.Context, holding sources) (context.Context, error) {
-	cost := a.overlay.Cost()
-	if cost <= smallExchange && !holding.anyElsewhere() {
+// divideReading returns the missing producers whose shares can be kept, and the overlay for the others, which may be nil.
+func (a *attempt) divideReading() (fleet *reading.Fleet, silent stillProducers, changing *reading.Overlay) {
+	if a.completeness.Count() == 0 || !a.mayKeepShares() {
+		a.layReading()
+		return nil, nil, a.overlay
+	}
+	if a.req.Reading.At != 0 { // Its answer lists the series that are away.
+		a.layReading()
+	}
+	fleet = a.fleet()
+	silent = a.findStill(fleet)
+	if len(silent) < a.completeness.Count() {
+		others := fleet.Only(func(id string) bool { return !silent.has(id) })
+		changing = a.req.Reading.Lay(a.query.forReadings().expr, a.readSoFar(), others, nil)
+	}
+	return fleet, silent, changing
+}
+
+// admitExchange waits for a turn in the exact budget, unless the samples are few and at hand. The overlay may be nil.
+func (a *attempt) admitExchange(ctx context.Context, overlay *reading.Overlay) (context.Context, error) {
+	if overlay == nil {
+		return ctx, nil
+	}
+	cost, holding, few := overlay.Cost(), a.holding(overlay.Producers()), int64(smallExchange)
+	if a.req.Watch != nil && a.req.Source == certificate.Summary {
+		few = tinyExchange
+	}
+	if cost <= few && !holding.anyElsewhere() {
 		return ctx, nil
 	}
 	if a.req.Source == certificate.Summary {
-		return nil, refusal.New(refusal.Unplanned, "the reading has to wait for the missing producers' raw samples; use source=auto")
+		return nil, errNeedsRaw
 	}
 	return exact.WithClaim(ctx, a.claim(cost/int64(len(holding)))), a.metered.Meter.Admit(ctx, cost)
 }
@@ -114,21 +170,56 @@ func (a *attempt) holding(producers iter.Seq[string]) (found sources) {
 	return found
 }
 
-func (a *attempt) newExchange(ctx context.Context, h markedPlaceholder, holding sources) (*exchange, error) {
-	ctx, err := a.admitExchange(ctx, holding)
-	if err != nil {
-		return nil, err
+// evaluateSides evaluates a part on the producers that an overlay changes, first as they are saved and then as it has them.
+func (a *attempt) evaluateSides(ctx context.Context, h markedPlaceholder, g engine.Grid, overlay *reading.Overlay, take func(still.Side, promql.Series)) error {
+	ctx, err := a.admitExchange(ctx, overlay)
+	if err != nil || g.Len() == 0 {
+		return err
 	}
-	saved, err := a.overlay.Theirs(a.rawAtCut(holding))
+	saved, err := overlay.Theirs(a.rawAtCut(a.holding(overlay.Producers())))
 	if err != nil {
-		return nil, err
+		return err
 	}
+	for side, from := range [...]storage.Queryable{still.Saved: saved, still.Filled: overlay.OnTheirs(saved)} {
+		value, _, err := engine.Eval(ctx, h.expr, g, engine.Input{Raw: from, MaxSamples: maxExactSamples})
+		if err != nil {
+			return err
+		}
+		for _, s := range engine.ToMatrix(value) {
+			take(still.Side(side), s)
+		}
+	}
+	return nil
+}
+
+// computeExchange returns that for an overlay.
+func (a *attempt) computeExchange(ctx context.Context, h markedPlaceholder, overlay *reading.Overlay) (*exchange, error) {
 	g := h.Grid(a.grid)
-	x := &exchange{kind: h.Part.Merge.Kind, shares: make([]map[string]*groupShare, g.Len())}
-	if err := x.add(ctx, h, g, saved, func(s *groupShare) *summary.State { return &s.saved }); err != nil {
-		return nil, err
+	x := newExchange(h, g)
+	return x, a.evaluateSides(ctx, h, g, overlay, func(side still.Side, series promql.Series) {
+		group := partial.Key(h.Part.Merge.Group(series.Metric))
+		for _, s := range samplesOf(promql.Matrix{series}) {
+			x.shareOf(int((s.T-g.Start)/max(g.Step, 1)), group).add(side, s)
+		}
+	})
+}
+
+func newExchange(h markedPlaceholder, g engine.Grid) *exchange {
+	return &exchange{kind: h.Part.Merge.Kind, shares: make([]map[string]*groupShare, g.Len())}
+}
+
+func (x *exchange) shareOf(step int, group string) *groupShare {
+	if x.shares[step] == nil {
+		x.shares[step] = map[string]*groupShare{}
 	}
-	return x, x.add(ctx, h, g, a.overlay.On(saved), func(s *groupShare) *summary.State { return &s.filled })
+	share := x.shares[step][group]
+	if share == nil {
+		share = new(groupShare)
+		share.saved.Reset(x.kind)
+		share.filled.Reset(x.kind)
+		x.shares[step][group] = share
+	}
+	return share
 }
 
 // bytes estimates the memory that it takes.
@@ -144,39 +235,25 @@ func (x *exchange) bytes() (n int64) {
 	return n + fixed
 }
 
-// add evaluates a part on some producers' samples, and adds its results to one side of the exchange.
-func (x *exchange) add(ctx context.Context, h markedPlaceholder, g engine.Grid, from storage.Queryable, side func(*groupShare) *summary.State) error {
-	if g.Len() == 0 {
-		return nil
-	}
-	value, _, err := engine.Eval(ctx, h.expr, g, engine.Input{Raw: from, MaxSamples: maxExactSamples})
-	for _, s := range samplesOf(value) {
-		step, key := (s.T-g.Start)/max(g.Step, 1), partial.Key(h.Part.Merge.Group(s.Metric))
-		if x.shares[step] == nil {
-			x.shares[step] = map[string]*groupShare{}
-		}
-		share := x.shares[step][key]
-		if share == nil {
-			share = new(groupShare)
-			share.saved.Reset(x.kind)
-			share.filled.Reset(x.kind)
-			x.shares[step][key] = share
-		}
-		if s.H == nil {
-			side(share).Add(s.F)
-		} else {
-			side(share).AddHistogram(s.H)
-		}
-	}
-	return err
-}
-
 // groups yields the keys of the groups that it changes. x may be nil.
 func (x *exchange) groups(yield func(string) bool) {
-	for i := 0; x != nil && i < len(x.shares); i++ {
-		for key := range x.shares[i] {
+	for step := 0; x != nil && step < len(x.shares); step++ {
+		for key := range x.at(step) {
 			if !yield(key) {
 				return
+			}
+		}
+	}
+}
+
+// at yields the shares at a step. A group may have two.
+func (x *exchange) at(step int) iter.Seq2[string, *groupShare] {
+	return func(yield func(string, *groupShare) bool) {
+		for part := x; part != nil; part = part.more {
+			for key, share := range part.shares[step] {
+				if !yield(key, share) {
+					return
+				}
 			}
 		}
 	}
@@ -188,15 +265,16 @@ func (x *exchange) apply(step int, stateOf func(key string) *summary.State) bool
 	if x == nil {
 		return true
 	}
-	for key, share := range x.shares[step] {
+	// All is put in first, since that may give an extreme which nothing takes away.
+	for key, share := range x.at(step) {
 		s := stateOf(key)
 		if x.kind == summary.Value { // A series is one producer's alone, and a threshold may have kept it out.
 			s.Reset(x.kind)
-			s.Include(&share.filled)
-			continue
 		}
-		s.Include(&share.filled) // This comes first, since it may give an extreme that the other does not take away.
-		if !share.saved.Empty() && !s.Retract(share.saved.AppendTo(nil)) {
+		s.Include(&share.filled)
+	}
+	for key, share := range x.at(step) {
+		if x.kind != summary.Value && !share.saved.Empty() && !stateOf(key).Retract(share.saved.AppendTo(nil)) {
 			return false
 		}
 	}

@@ -126,7 +126,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	a, err := e.attemptUntilServed(ctx, req)
 	c := &a.answer.Certificate
-	if errors.Is(err, errLate) { // Repairs need the cores more than exact queries do.
+	if errors.Is(err, errLate) && !a.givesUpAtOnce() { // Repairs need the cores more than exact queries do.
 		e.cfg.Gate.NoteBehind()
 	}
 	if refused, ok := errors.AsType[*refusal.Error](err); ok {
@@ -157,11 +157,13 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	if !a.inReading() {
 		a.answer.Withheld = a.withheld
 	}
-	if warning := c.Warning(a.missingGroup); warning != "" {
-		a.answer.Warnings = append(a.answer.Warnings, warning)
+	if req.Watch == nil {
+		if warning := c.Warning(a.missingGroup); warning != "" {
+			a.answer.Warnings = append(a.answer.Warnings, warning)
+		}
+		a.answer.Infos = append(a.answer.Infos, c.Info())
 	}
-	a.answer.Infos = append(a.answer.Infos, c.Info())
-	if a.doubt.reason() == "" && e.cfg.Answered != nil && a.overlay == nil && a.query.rules == nil {
+	if a.doubt.reason() == "" && e.cfg.Answered != nil && a.overlay == nil && !a.exchanged && a.query.rules == nil {
 		a.req.Reading = reading.Reading{} // It has changed nothing.
 		e.cfg.Answered(&a.req, a.answer)
 	}
@@ -204,6 +206,7 @@ type attempt struct {
 	byValue    results.Withholding // the part that judgeValues has found
 	loads      []reading.Load      // of the query and the recording rules behind it, if it reads any
 	overlay    *reading.Overlay    // nil unless the request's reading changes some sample
+	exchanged  bool                // the reading has changed what summaries gave
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {

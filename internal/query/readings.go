@@ -34,6 +34,7 @@ func (a *attempt) inReading() bool { return a.req.Reading.Kind != reading.None }
 type marked struct {
 	expr         parser.Expr
 	onlyPresence bool
+	uses         reading.Uses
 	placeholders sync.Map // []markedPlaceholder by *variant
 }
 
@@ -42,6 +43,7 @@ func (q *prepared) forReadings() *marked {
 	if m == nil {
 		m = new(marked)
 		m.expr, m.onlyPresence = reading.Mark(q.expr, q.rules.Counts)
+		m.uses = reading.UsesOf(m.expr)
 		q.marked.Store(m)
 	}
 	return m
@@ -71,11 +73,27 @@ func (a *attempt) layReading() (expr parser.Expr) {
 	if a.completeness.Count() == 0 && loads == nil {
 		return expr
 	}
-	a.narrow()
-	replacements := a.freshReplacements()
+	fleet, reads := a.fleet(), a.readSoFar()
+	if a.query.rules != nil && !a.nested {
+		a.loads = a.req.Reading.Loads(a.query.inputs, reads, fleet)
+		loads = a.loads
+	}
+	a.overlay = a.req.Reading.Lay(expr, reads, fleet, loads)
+	return expr
+}
+
+// readSoFar returns the times of the samples that the attempt reads.
+func (a *attempt) readSoFar() batch.Span {
 	reads := a.reads(a.grid)
 	reads.To = min(reads.To, a.evidence.Watermark)
-	fleet := &reading.Fleet{
+	return reads
+}
+
+// fleet returns what a reading is to know of the query's producers.
+func (a *attempt) fleet() *reading.Fleet {
+	a.narrow()
+	replacements := a.freshReplacements()
+	return &reading.Fleet{
 		ProducerLabel: a.cfg.ProducerLabel,
 		Completeness:  a.completeness,
 		Replacements:  replacements,
@@ -86,12 +104,6 @@ func (a *attempt) layReading() (expr parser.Expr) {
 		Stores: func(matchers []*labels.Matcher) bool { return !SelectsBuiltin(matchers) },
 		Now:    max(a.cut.taken, a.grid.End),
 	}
-	if a.query.rules != nil && !a.nested {
-		a.loads = a.req.Reading.Loads(a.query.inputs, reads, fleet)
-		loads = a.loads
-	}
-	a.overlay = a.req.Reading.Lay(expr, reads, fleet, loads)
-	return expr
 }
 
 // excused is the completeness report as a reading sees it: nobody misses a pod that has a successor.

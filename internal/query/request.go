@@ -29,6 +29,8 @@ type Request struct {
 	Quiet bool
 	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
 	Reading reading.Reading
+	// Watch, if not nil, is that of Expr. The answer is then a rule's: it has no closing sentences, and never stops short of an instant.
+	Watch *Watch
 
 	complete      *sync.Map // what the complete producers gave to earlier readings at its cut; see evaluateApart
 	prefetch      bool      // only the results cache is wanted

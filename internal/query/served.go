@@ -53,7 +53,9 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 		a := e.newAttempt(req)
 		a.doubt = doubtOf(ctx)
 		a.wait = wait
+		a.resumeWait()
 		err := a.run(ctx)
+		a.noteArrival(err)
 		late, isLate := errors.AsType[lateError](err)
 		if !isLate || a.wait.left <= 0 {
 			return a, err
@@ -166,7 +168,7 @@ func (a *attempt) newCut() []uint64 {
 // mayDefer returns the first step that the answer may stop short of, if instants are aligned to a grain.
 func (a *attempt) mayDefer(grain int64) int64 {
 	holdsOut := len(a.plan.Entries) < manyViews && a.wait.left > servedWait-freshWait
-	if a.req.Cut != "" || a.wait.fixed || holdsOut {
+	if a.req.Cut != "" || a.wait.fixed || holdsOut || a.req.isWatchedStep() {
 		return batch.Forever
 	}
 	return a.evidence.Asked - a.evidence.MaxStaleness.Milliseconds() + grain

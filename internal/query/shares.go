@@ -9,6 +9,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/reading/still"
 )
 
 const (
@@ -24,6 +25,8 @@ type shareCache struct {
 	mu      sync.Mutex
 	entries map[shareKey]*shareEntry
 	bytes   int64
+
+	still still.Store // has those of silent producers, which last for several steps
 }
 
 // A shareKey is all that an exchange depends on, but for the saved samples.
@@ -40,18 +43,18 @@ type shareEntry struct {
 	at, bytes int64
 }
 
-// sharedExchange returns the exchange for a part, and calls compute only if no other query has it, or is about to.
-func (a *attempt) sharedExchange(ctx context.Context, h markedPlaceholder, holding sources, compute func() (*exchange, error)) (*exchange, error) {
+// sharedExchange returns the exchange for a part, and computes it only if no other query has it, or is about to.
+func (a *attempt) sharedExchange(ctx context.Context, h markedPlaceholder, overlay *reading.Overlay) (*exchange, error) {
 	const worthSharing = 16 // series
 	// A producer that is not waited for can change its share, and that is no revision.
-	if a.overlay.Len() < worthSharing || a.completeness.Unsummarized {
-		return compute()
+	if overlay.Len() < worthSharing || a.completeness.Unsummarized {
+		return a.computeExchange(ctx, h, overlay)
 	}
-	key := shareKey{h.Part.Text, mergeKey(h.Part.Merge), h.Grid(a.grid), a.overlay.Digest(h.expr)}
+	key := shareKey{h.Part.Text, mergeKey(h.Part.Merge), h.Grid(a.grid), overlay.Digest(h.expr)}
 	readsTo, scopes := a.reads(a.grid).To, a.query.scopesFor(len(a.shards))
 	if e := a.shares.get(key); e != nil {
 		valid := true
-		for _, s := range holding {
+		for _, s := range a.holding(overlay.Producers()) {
 			after := min(s.position, e.positions[s.index])
 			valid = valid && (s.position == e.positions[s.index] || s.Roster().FirstRevised(scopes[s.index], after) > readsTo)
 		}
@@ -66,13 +69,13 @@ func (a *attempt) sharedExchange(ctx context.Context, h markedPlaceholder, holdi
 			}
 		}
 	}
-	if _, err := a.admitExchange(ctx, holding); err != nil { // Nobody must wait for one that is itself waiting for a turn.
+	if _, err := a.admitExchange(ctx, overlay); err != nil { // Nobody must wait for one that is itself waiting for a turn.
 		return nil, err
 	}
 	e := &shareEntry{ready: make(chan struct{}), positions: a.cut.positions, at: a.now}
 	a.shares.put(key, e)
 	defer close(e.ready)
-	x, err := compute()
+	x, err := a.computeExchange(ctx, h, overlay)
 	if err == nil {
 		e.exchange = x
 		a.shares.weigh(key, e, a.cache.limit/sharesRoom)
@@ -116,6 +119,7 @@ func (c *shareCache) weigh(key shareKey, e *shareEntry, limit int64) {
 }
 
 func (c *shareCache) sweep(now int64) {
+	c.still.Sweep(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.entries, func(_ shareKey, e *shareEntry) bool {

@@ -85,7 +85,7 @@ func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Qu
 	shards, _ := e.cfg.Shards(ctx)
 	all := !slices.ContainsFunc(shards, elsewhere)
 	for _, q := range queries {
-		if ctx.Err() == nil && (all || isHome(q.Expr)) {
+		if ctx.Err() == nil && !q.Urgent && (all || isHome(q.Expr)) { // A rule has its watch instead.
 			work <- q
 		}
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,13 +14,43 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A Watch follows the producers of one query, far more cheaply than asking it would.
+// A Watch follows the producers of one query, far more cheaply than asking it would. It also keeps all that is known of the
+// query, for the requests that name it. So no rule is ever parsed or planned twice, or takes a dashboard's place in the cache.
+//
+// Complete, Repaired and those requests are for one goroutine at a time.
 type Watch struct {
 	// MaxStaleness is that of the requests to come, which says whom they wait for.
 	MaxStaleness time.Duration
+	// Every, unless it is 0, is the time between their steps.
+	Every int64
 
 	engine  *Engine
 	written *prepared
+
+	laggard int // the shard that was last found incomplete
+	arrival arrival
+}
+
+// Another returns one for the same query, for another goroutine.
+func (w *Watch) Another() *Watch {
+	return &Watch{MaxStaleness: Defaults().MaxStaleness, engine: w.engine, written: w.written}
+}
+
+// A WatchedScope is equal for watches that are complete together.
+type WatchedScope struct {
+	selectors    *selectorState
+	maxStaleness time.Duration
+}
+
+// Scope returns the watch's, as the recording rules are now.
+func (w *Watch) Scope() WatchedScope {
+	q := w.query()
+	return WatchedScope{cmp.Or(q.awaited, q.selectorState), w.MaxStaleness}
+}
+
+// AnyElsewhere reports whether this server has to ask others for some of the shards.
+func AnyElsewhere(shards []shard.Reader) bool {
+	return slices.ContainsFunc(shards, func(s shard.Reader) bool { return s != shard.Omitted && elsewhere(s) })
 }
 
 // query follows the edits of the recording rules that it reads.
@@ -38,10 +69,11 @@ func (e *Engine) WatchRule(r *rulebook.Rule) (*Watch, error) {
 
 // Watch finds the producers of a query.
 func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
-	q, err := e.cache.get(context.Background(), expr, e.cfg.ProducerLabel, e.cfg.Now().UnixMilli(), nil)
+	q, err := e.cache.prepare(context.Background(), expr, e.cfg.ProducerLabel)
 	if err != nil {
 		return nil, err
 	}
+	q.uses.Store(2) // It recurs.
 	w := &Watch{MaxStaleness: Defaults().MaxStaleness, engine: e, written: q}
 	for i, scope := range w.query().awaitedScopes(len(shards)) {
 		scope.Size(shards[i].Roster())
@@ -63,13 +95,17 @@ func (e *Engine) Now() int64 { return e.cfg.Now().UnixMilli() }
 // Complete reports whether the query's watermark has reached a step. It is a hint: a producer that
 // joins can take the watermark back, and only an answer's certificate is proof.
 func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
-	if w.query().lacks(shards) {
+	q := w.query()
+	if q.lacks(shards) {
 		return false
 	}
-	for i, scope := range w.query().awaitedScopes(len(shards)) {
-		if !shards[i].Roster().Await(scope, shards[i].Position(), step, w.MaxStaleness.Milliseconds()) {
+	scopes := q.awaitedScopes(len(shards))
+	for range shards {
+		s := shards[w.laggard]
+		if !s.Roster().Await(scopes[w.laggard], s.Position(), step, w.MaxStaleness.Milliseconds()) {
 			return false
 		}
+		w.laggard = (w.laggard + 1) % len(shards)
 	}
 	return true
 }

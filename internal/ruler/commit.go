@@ -61,18 +61,15 @@ func (r *Ruler) settle(batch []*slot, committed bool) {
 	now := r.now()
 	for _, s := range batch {
 		if committed {
-			complete := max(s.incomplete, s.decisions[0].Step+s.rule.Group.Offset)
+			complete := max(s.completed, s.decisions[0].Step+s.rule.Group.Offset)
 			r.metrics.delay.Observe(millis(now - complete).Seconds())
-			s.last = s.decisions[len(s.decisions)-1].Step
+			s.moveTo(s.decisions[len(s.decisions)-1].Step)
 			if s.rank > 0 {
 				r.noteStandIn(s)
 			}
 		}
 		s.decisions = nil
 		r.release(s, 0)
-	}
-	if len(batch) > 0 {
-		pause.Nudge(r.freed)
 	}
 }
 

@@ -38,13 +38,13 @@ func BenchmarkRoster(b *testing.B) {
 				s := &alert.State{Last: d.Now() - r.Group.Interval}
 				for b.Loop() {
 					d.watch(r).Complete(d.readers(), d.Now())
-					must(d.evaluator.Decide(b.Context(), r, s, certificate.Auto))
+					must(d.evaluator.Decide(b.Context(), &d.slot(r).task, s, certificate.Auto))
 				}
 			})
 		}
 		b.Run(fmt.Sprint("TakeOver/", hosts, "/", dead), func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				d.prepare(b.Context(), &slot{rule: &rule.Rule{Spec: &rule.Spec{Expr: fmt.Sprintf(`sum(x{service="s%d"}) < %d`, i%200, time.Now().UnixNano())}}})
+				d.prepare(b.Context(), &slot{rule: &rule.Rule{Group: new(rule.Group), Spec: &rule.Spec{Expr: fmt.Sprintf(`sum(x{service="s%d"}) < %d`, i%200, time.Now().UnixNano())}}})
 			}
 		})
 	}
@@ -101,7 +101,7 @@ func BenchmarkReadings(b *testing.B) {
 			b.Run(r.Name+"/"+state, func(b *testing.B) {
 				s := &alert.State{Last: d.Now() - r.Group.Interval}
 				for b.Loop() {
-					must(d.evaluator.Decide(b.Context(), r, s, certificate.Auto))
+					must(d.evaluator.Decide(b.Context(), &d.slot(r).task, s, certificate.Auto))
 				}
 			})
 		}

@@ -29,6 +29,7 @@ import (
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 const epoch = querytest.Epoch
@@ -117,11 +118,19 @@ func (d *desk) readers() []shard.Reader { return must(d.Engine.Shards(d.t.Contex
 
 func (d *desk) watch(r *rule.Rule) *query.Watch { return d.slot(r).watch.Load() }
 
+func (d *desk) complete(s *slot) bool {
+	return d.isDue(s, batch.Forever) && s.task.Watch.Complete(d.readers(), s.step())
+}
+
 // catchUp decides every step that is complete, and returns how many records that took.
 func (d *desk) catchUp() (records int) {
 	for _, r := range d.rules.Load().Rules {
-		for ; !r.Records && d.complete(d.slot(r), d.state(r.ID), d.readers()); records++ {
+		for ; !r.Records && d.complete(d.slot(r)); records++ {
 			decisions, err := d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), certificate.Summary, d.Now())
+			for turn := 0; turn < 4 && errors.Is(err, evaluate.ErrNotYet); turn++ { // The shards' writers work only when they are told to.
+				d.ServeReaders()
+				decisions, err = d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), certificate.Summary, d.Now())
+			}
 			if errors.Is(err, evaluate.ErrNeedsExact) {
 				d.exact++
 				decisions, err = d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), certificate.Auto, d.Now())

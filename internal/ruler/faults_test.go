@@ -123,7 +123,7 @@ func score(told, want []string) (wrong, missed []string) {
 func (d *desk) corrections(positions []uint64) []alert.Correction {
 	for _, r := range d.rules.Load().Rules {
 		if from := d.watch(r).FirstRevised(d.readers(), positions, 0); !r.Records && from != settled {
-			d.record(alert.Record{Corrections: must(d.evaluator.Review(d.t.Context(), r, d.state(r.ID), from))})
+			d.record(alert.Record{Corrections: must(d.evaluator.Review(d.t.Context(), &d.slot(r).task, d.state(r.ID), from))})
 		}
 	}
 	return d.ledger.Corrections

@@ -15,6 +15,12 @@ const (
 	recordWeight    = 50 // in decisions; so is a kilobyte
 )
 
+// snapshotIsDue is called with the lock held. A snapshot costs as much as several steps of all rules.
+func (r *Ruler) snapshotIsDue() bool {
+	const leastSteps = 20
+	return r.backlog >= max(snapshotBacklog, leastSteps*len(r.ledger.States))
+}
+
 // An entry of the stream is a record, or a part of a snapshot.
 type entry struct {
 	alert.Record

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/evaluate"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -13,7 +14,7 @@ import (
 
 const (
 	recheckEvery       = 5 * time.Second
-	longestRecheckRest = 20 * time.Second
+	longestRecheckRest = time.Minute
 	// roundCorrections bounds one round's record. The rest wait for the next.
 	roundCorrections = 1000
 	settled          = batch.Forever
@@ -44,7 +45,7 @@ func restAfter(round time.Duration) time.Duration {
 	if round >= evalTimeout {
 		return recheckEvery
 	}
-	return min(max(recheckEvery, 8*round), longestRecheckRest)
+	return min(max(recheckEvery, 50*round), longestRecheckRest)
 }
 
 func (c *rechecker) note(shards []shard.Reader) {
@@ -85,7 +86,8 @@ func (c *rechecker) review(ctx context.Context) {
 			continue
 		}
 		if state := c.state(s.rule.ID); state != nil {
-			if more, err := c.evaluator.Review(round, s.rule, state, from); err == nil && round.Err() == nil {
+			task := &evaluate.Task{Rule: s.rule, Watch: s.watch.Load().Another()}
+			if more, err := c.evaluator.Review(round, task, state, from); err == nil && round.Err() == nil {
 				if s.watch.Load().ReadsUp() { // That a silent target was running after all is no mistake.
 					more = slices.DeleteFunc(more, func(c alert.Correction) bool { return c.Was == alert.True })
 				}

@@ -94,11 +94,9 @@ type Ruler struct {
 	tended     atomic.Bool
 	unarchived sync.Map // by the serial of a term, why its steps are not being archived
 
-	fast, slow, late         chan *slot
-	slowOnUp                 chan *slot // those of slow that read nothing but up
-	standInFast, standInSlow chan *slot
-	decided                  chan *slot
-	freed                    chan struct{} // a slot may have another step to take
+	queues
+	released tray
+	freed    chan struct{} // that has a slot
 
 	mu      sync.RWMutex // guards the rest; only the follower changes the ledger
 	ledger  *alert.Ledger
@@ -117,9 +115,7 @@ func New(cfg Config) (*Ruler, error) {
 		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream},
 		opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
 		evaluator: evaluate.New(cfg.Engine, cfg.Options, cfg.ExternalURL),
-		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), late: make(chan *slot, maxAlerting),
-		slowOnUp: make(chan *slot, maxAlerting), standInFast: make(chan *slot, maxAlerting), standInSlow: make(chan *slot, maxAlerting),
-		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1),
+		queues:    newQueues(), freed: make(chan struct{}, 1),
 	}
 	r.lease.reports, r.lease.wanted = map[string]report{}, make(chan struct{}, 1)
 	r.lease.held.Store(new(holding))

@@ -2,11 +2,9 @@ package ruler
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"vouch/internal/ruler/alert"
-	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/shard"
 )
@@ -27,20 +25,7 @@ const (
 	standInWorkers, exactStandInWorkers = 2, 1
 )
 
-// rankOf is 0 for a rule's owner, 1 for the server that would own it next, and so on. It is -1 beyond the stand-ins.
-func rankOf(name string, id rule.ID, servers []string) int {
-	servers = slices.Clone(servers)
-	for rank := range 1 + standIns {
-		owner := alert.Owner(id, servers)
-		if owner == name {
-			return rank
-		}
-		servers = slices.DeleteFunc(servers, func(s string) bool { return s == owner })
-	}
-	return -1
-}
-
-// neglected is to a stand-in what ready is to an owner. A rule that is behind but moving, or that waits for its producers,
+// neglected reports whether a stand-in is to take a step. A rule that is behind but moving, or that waits for its producers,
 // is not neglected. Once a stand-in has begun, it takes each step that is overdue, until another server takes one first.
 func (r *Ruler) neglected(s *slot, shards []shard.Reader, now int64) bool {
 	state := r.state(s.rule.ID)
@@ -54,7 +39,8 @@ func (r *Ruler) neglected(s *slot, shards []shard.Reader, now int64) bool {
 		return true // Only now is it worth finding its producers.
 	}
 	before := s.last
-	if !r.ready(s, shards, now) || s.last != before || !r.confirmedLately() {
+	ready := r.isDue(s, now) && s.task.Watch.Complete(shards, s.step()) && r.inTurn(s, s.step())
+	if !ready || s.last != before || !r.confirmedLately() {
 		s.excused = time.Now()
 	}
 	s.due = now + standInPoll.Milliseconds()
@@ -62,7 +48,7 @@ func (r *Ruler) neglected(s *slot, shards []shard.Reader, now int64) bool {
 }
 
 // fastIsWanted and exactIsWanted report whether a stand-in would take a turn from work that is this server's own.
-func (r *Ruler) fastIsWanted() bool { return len(r.fast) > 0 }
+func (r *Ruler) fastIsWanted() bool { return len(r.fast)+len(r.far) > 0 }
 
 func (r *Ruler) exactIsWanted() bool {
 	return r.fastIsWanted() || len(r.slow)+len(r.slowOnUp)+len(r.late) > 0 || r.cfg.Engine.RecurringWait()
@@ -70,7 +56,7 @@ func (r *Ruler) exactIsWanted() bool {
 
 // giveWay reports false once ctx has ended.
 func giveWay(ctx context.Context, wanted func() bool) bool {
-	for wanted() && pause.For(ctx, pollEvery) {
+	for wanted() && pause.For(ctx, shortestPoll) {
 	}
 	return ctx.Err() == nil
 }
@@ -85,5 +71,5 @@ func (r *Ruler) noteStandIn(s *slot) {
 	_, able := r.ledger.Live()
 	r.mu.RUnlock()
 	r.cfg.Logger.Warn("standing in for a server that leaves its rules undecided, so their pages are late; check its disk and its load",
-		"owner", alert.Owner(s.rule.ID, able), "rule", s.rule.Name)
+		"owner", alert.Owner(s.rule.Home, able), "rule", s.rule.Name)
 }

@@ -33,7 +33,7 @@ func (r *Ruler) upkeep(ctx context.Context) {
 	var declaredRules *rule.Set
 	var declaredPlan *plan.Plan
 	due := func(l *alert.Ledger) bool {
-		return len(l.Files) > 0 || l.Rules() != declaredRules || r.backlog >= snapshotBacklog
+		return len(l.Files) > 0 || l.Rules() != declaredRules || r.snapshotIsDue()
 	}
 	for r.await(ctx, due) == nil && pause.For(ctx, upkeepEvery) {
 		rules, p := r.rules.Load(), r.cfg.Control.Plan()
@@ -137,7 +137,7 @@ func neededBy(declared plan.Query, book *rulebook.Book) (all []plan.Query) {
 // so at once: a trim spares every snapshot newer than its own.
 func (r *Ruler) compact(ctx context.Context) error {
 	r.mu.RLock()
-	due := r.backlog >= snapshotBacklog
+	due := r.snapshotIsDue()
 	r.mu.RUnlock()
 	if !due {
 		return nil

@@ -28,6 +28,12 @@ func Encode(v any) []byte { return encode(thorough, v) }
 // EncodeQuickly is Encode for what is written many times a second.
 func EncodeQuickly(v any) []byte { return encode(quick, v) }
 
+// Compress is EncodeQuickly for bytes.
+func Compress(data []byte) []byte { return quick.EncodeAll(data, nil) }
+
+// Decompress undoes that.
+func Decompress(data []byte) ([]byte, error) { return decompressor.DecodeAll(data, nil) }
+
 func encode(compressor *zstd.Encoder, v any) []byte {
 	text, err := json.Marshal(v)
 	if err != nil {

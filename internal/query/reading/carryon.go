@@ -24,17 +24,21 @@ const (
 // A made-up sample depends only on the gaps that it lies in, and on the saved values within those bounds of them. A query
 // that reads the sample's time knows those gaps, and reads those values. What else it knows or reads makes no difference.
 
-// carryOn returns a series' samples with its gaps filled, as far as a query reads them.
-func (p *patch) carryOn(saved []promql.Sample, reads batch.Span) []promql.Sample {
-	all := make([]promql.Sample, 0, len(saved)+8)
-	for _, s := range saved {
+// carryOn returns a series' samples with its gaps filled, as far as a query reads them. It overwrites the buffer.
+func (p *patch) carryOn(buffer, saved []promql.Sample, reads batch.Span) []promql.Sample {
+	firstRead, _ := slices.BinarySearchFunc(saved, promql.Sample{T: reads.From}, byTime)
+	all := buffer[:0]
+	for _, s := range saved[firstRead:] {
 		ofFailedScrape := isMarker(s) && p.lacks(s.T)
 		if covers(reads, s.T) && !ofFailedScrape {
 			all = append(all, s)
 		}
 	}
 	values := slices.DeleteFunc(saved, isMarker)
-	for i, last := range values {
+	earliest := slices.MinFunc(p.gaps, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
+	firstInGap, _ := slices.BinarySearchFunc(values, promql.Sample{T: earliest.From}, byTime)
+	for i := max(0, firstInGap-1); i < len(values); i++ {
+		last := values[i]
 		next := promql.Sample{T: batch.Forever}
 		if i+1 < len(values) {
 			next = values[i+1]

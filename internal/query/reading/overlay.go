@@ -23,6 +23,8 @@ type Fleet struct {
 	// Stores reports whether a selector reads the producers' series at all.
 	Stores func([]*labels.Matcher) bool
 	Now    int64
+
+	only func(id string) bool // see Only
 }
 
 // An Overlay is what a reading changes in the samples that one query reads.
@@ -112,15 +114,22 @@ func isRange(n parser.Node) bool {
 // eachGap visits what is missing from the time that the query reads. Nobody misses a pod that has a successor.
 func (f *Fleet) eachGap(reads batch.Span, visit func(roster.Absentee, roster.Missing)) {
 	for p := range f.Excused.Absent {
+		if !f.misses(p) {
+			continue
+		}
 		for _, m := range p.Missing {
 			if isBack(m) && m.From < m.To {
 				m.Span = m.Of.Span // Between two samples, it can be filled however long it is.
 			}
-			if m.From < min(m.To, reads.To) && m.To > reads.From {
+			if isRead(m, reads) {
 				visit(p, m)
 			}
 		}
 	}
+}
+
+func isRead(m roster.Missing, reads batch.Span) bool {
+	return m.From < min(m.To, reads.To) && m.To > reads.From
 }
 
 func isOpen(m roster.Missing) bool { return m.Of == nil || m.Of.Open() }

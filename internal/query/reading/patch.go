@@ -48,8 +48,8 @@ func (p *patch) fate(kind Kind) Kind {
 	return kind
 }
 
-// apply returns the series' samples in a reading, but for the zeros of an `up`. It uses their memory.
-func (p *patch) apply(saved []promql.Sample, kind Kind, reads batch.Span) []promql.Sample {
+// apply returns the series' samples in a reading, but for the zeros of an `up`. It uses their memory, or a buffer's.
+func (p *patch) apply(buffer, saved []promql.Sample, kind Kind, reads batch.Span) []promql.Sample {
 	if p.endsAt != 0 {
 		saved = endAt(p.series.Get(model.MetricNameLabel), saved, p.endsAt)
 	}
@@ -67,7 +67,7 @@ func (p *patch) apply(saved []promql.Sample, kind Kind, reads batch.Span) []prom
 	if len(p.silences) > 0 {
 		reads.From -= trendWithin // Whether there is a zero depends on the sample before it.
 	}
-	return p.carryOn(saved, reads)
+	return p.carryOn(buffer, saved, reads)
 }
 
 // isAlwaysOne is true of a series that carries labels, or says that its host is there. It has no value to leave out.

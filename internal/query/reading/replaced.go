@@ -20,7 +20,7 @@ func (o *Overlay) addEndings(u use, f *Fleet) {
 	}
 	for p := range f.Completeness.Absent {
 		successor, replaced := f.Replacements[p.Key()]
-		if !replaced || p.Gone == batch.Forever {
+		if !replaced || p.Gone == batch.Forever || !f.misses(p) {
 			continue
 		}
 		for _, m := range p.Missing {

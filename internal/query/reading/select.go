@@ -65,16 +65,24 @@ func (o *Overlay) On(saved storage.Queryable) storage.Queryable {
 	if o == nil {
 		return saved
 	}
+	return o.on(saved, false)
+}
+
+// OnTheirs is On for what Theirs has returned.
+func (o *Overlay) OnTheirs(saved storage.Queryable) storage.Queryable { return o.on(saved, true) }
+
+func (o *Overlay) on(saved storage.Queryable, onlyTheirs bool) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
 		q, err := saved.Querier(min(mint, o.readsBackTo), max(maxt, o.readsOnTo))
-		return querier{q, o, storage.SelectHints{Start: mint, End: maxt}}, err
+		return querier{q, o, storage.SelectHints{Start: mint, End: maxt}, onlyTheirs}, err
 	})
 }
 
 type querier struct {
 	storage.Querier
-	overlay *Overlay
-	whole   storage.SelectHints
+	overlay    *Overlay
+	whole      storage.SelectHints
+	onlyTheirs bool // so nearly all of its series are patched
 }
 
 func (q querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
@@ -92,6 +100,10 @@ func (q querier) Select(ctx context.Context, sorted bool, hints *storage.SelectH
 	wider := storage.SelectHints{Start: min(hints.Start, o.readsBackTo), End: max(hints.End, o.readsOnTo)}
 	if len(silent) == 0 && wider.Start == hints.Start && wider.End == hints.End {
 		patched.SeriesSet = q.Querier.Select(ctx, sorted, hints, matchers...)
+		return patched
+	}
+	if len(silent) == 0 && q.onlyTheirs {
+		patched.SeriesSet = q.Querier.Select(ctx, sorted, &wider, matchers...)
 		return patched
 	}
 	among, err := o.theirs()
@@ -157,13 +169,19 @@ func (s *patchedSet) At() storage.Series {
 		if it.Err() != nil {
 			return it
 		}
-		samples = p.apply(samples, s.kind, s.reads)
+		spare := sampleBuffers.Get().(*[]promql.Sample)
+		defer sampleBuffers.Put(spare)
+		*spare = slices.Grow((*spare)[:0], len(samples)+usuallyMadeUp)
+		samples = p.apply(*spare, samples, s.kind, s.reads)
 		if s.zeros && len(p.silences) > 0 {
 			samples = p.withZeros(samples, s.reads)
 		}
 		return iterate(samples, s.reads)
 	}}
 }
+
+// usuallyMadeUp is room enough for the samples that most series gain.
+const usuallyMadeUp = 128
 
 // sampleBuffers hold a series' saved samples while it is patched. Carrying it on needs 20 minutes of them.
 var sampleBuffers = sync.Pool{New: func() any { return new([]promql.Sample) }}

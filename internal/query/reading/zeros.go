@@ -150,6 +150,13 @@ func byTime(a, b promql.Sample) int { return cmp.Compare(a.T, b.T) }
 
 // inOrder sorts samples, and keeps the first of those that share a time.
 func inOrder(all []promql.Sample) []promql.Sample {
+	rising := 1
+	for rising < len(all) && all[rising-1].T < all[rising].T {
+		rising++
+	}
+	if rising >= len(all) {
+		return all
+	}
 	slices.SortStableFunc(all, byTime)
 	return slices.CompactFunc(all, func(a, b promql.Sample) bool { return a.T == b.T })
 }

@@ -35,7 +35,7 @@ type Record struct {
 	Leaps clock.Leaps `json:",omitzero"`
 
 	Edit        *Edit            `json:",omitempty"`
-	Decisions   []Decision       `json:",omitempty"`
+	Decisions   Decisions        `json:",omitempty"`
 	Corrections []Correction     `json:",omitempty"`
 	Mismatch    *Mismatch        `json:",omitempty"`
 	Addition    *Addition        `json:",omitempty"`
@@ -256,6 +256,9 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 		if was == nil {
 			last := r.Next(l.Now-r.Group.Offset) - r.Group.Interval
 			l.States[id] = &State{Last: last, Since: last}
+			continue
+		}
+		if was == r && !readsChanged(r.Expr) {
 			continue
 		}
 		s := *l.States[id]

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -90,15 +91,36 @@ func (l *Ledger) Live() (live, able []string) {
 }
 
 // Owner picks a rule's server by rendezvous hashing: when one goes, only its own rules move.
-func Owner(id rule.ID, servers []string) (owner string) {
+func Owner(home rule.ID, servers []string) (owner string) {
 	var best uint64
 	for _, name := range servers {
-		var h xxhash.Digest
-		h.ResetWithSeed(uint64(id))
-		h.WriteString(name) // It cannot fail.
-		if score := h.Sum64(); score >= best {
+		if score := scoreOf(home, xxhash.Sum64String(name)); score >= best {
 			owner, best = name, score
 		}
 	}
 	return owner
+}
+
+// Ranks returns a function that is 0 for the rules that one of some servers owns, 1 for those that it would own next, and so on.
+func Ranks(name string, servers []string) func(home rule.ID) int {
+	own := xxhash.Sum64String(name)
+	var all []uint64
+	for _, server := range servers {
+		all = append(all, xxhash.Sum64String(server))
+	}
+	return func(home rule.ID) (rank int) {
+		score := scoreOf(home, own)
+		for _, other := range all {
+			if scoreOf(home, other) > score {
+				rank++
+			}
+		}
+		return rank
+	}
+}
+
+func scoreOf(home rule.ID, server uint64) uint64 {
+	var both [8]byte
+	binary.LittleEndian.PutUint64(both[:], uint64(home)^server)
+	return xxhash.Sum64(both[:])
 }

@@ -43,7 +43,7 @@ func (e *Evaluator) Advance(ctx context.Context, task *Task, s *alert.State, sou
 			return found, err
 		}
 	}
-	d, err := e.Decide(ctx, task.Rule, s, source)
+	d, err := e.Decide(ctx, task, s, source)
 	return []alert.Decision{d}, err
 }
 
@@ -84,7 +84,7 @@ func (e *Evaluator) catchUp(ctx context.Context, task *Task, s *alert.State, sou
 		began := time.Now()
 		g := engine.Grid{Start: r.Next(s.Last), Step: r.Group.Interval}
 		g.End = min(g.Start+(task.stride-1)*g.Step, now-r.Group.Offset)
-		found, err := e.decideRange(ctx, r, s, g, source)
+		found, err := e.decideRange(ctx, task, s, g, source)
 		if err == nil && (task.stride < FirstStride || time.Since(began) < quickStride) {
 			task.stride = min(2*task.stride, maxStride)
 		}
@@ -120,9 +120,9 @@ func (e *Evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s 
 }
 
 // decideRange decides g's steps from one answer, as far as its watermark and as fit in a record.
-func (e *Evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (found []alert.Decision, _ error) {
-	began := time.Now()
-	answer, seen, err := e.see(ctx, r, s, g, source)
+func (e *Evaluator) decideRange(ctx context.Context, task *Task, s *alert.State, g engine.Grid, source certificate.Source) (found []alert.Decision, _ error) {
+	r, began := task.Rule, time.Now()
+	answer, seen, err := e.see(ctx, task, s, g, source)
 	if err != nil {
 		return nil, rangeFailure(err, source)
 	}

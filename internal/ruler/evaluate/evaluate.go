@@ -77,9 +77,9 @@ type Task struct {
 }
 
 // ask takes the first reading of a rule.
-func (e *Evaluator) ask(ctx context.Context, r *rule.Rule, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
-	req := query.Request{Expr: r.Expr, Grid: g, Options: e.options, Quiet: true, Reading: reading.Reading{Kind: reading.Gone}}
-	if e.takesOneReading(r) {
+func (e *Evaluator) ask(ctx context.Context, task *Task, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
+	req := query.Request{Expr: task.Rule.Expr, Watch: task.Watch, Grid: g, Options: e.options, Quiet: true, Reading: reading.Reading{Kind: reading.Gone}}
+	if e.takesOneReading(task.Rule) {
 		req.Reading.Kind = reading.Saved
 	}
 	req.Source = source
@@ -97,10 +97,10 @@ func (e *Evaluator) stalenessBound(answer *query.Answer) int64 {
 
 // Decide evaluates the step that follows a rule's state. Its only errors are ErrNotYet and, if the
 // source is Summary, ErrNeedsExact: whatever else goes wrong is a decision that all is unknown.
-func (e *Evaluator) Decide(ctx context.Context, r *rule.Rule, s *alert.State, source certificate.Source) (alert.Decision, error) {
-	began := time.Now()
+func (e *Evaluator) Decide(ctx context.Context, task *Task, s *alert.State, source certificate.Source) (alert.Decision, error) {
+	r, began := task.Rule, time.Now()
 	d := alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
-	answer, seen, err := e.see(ctx, r, s, engine.Grid{Start: d.Step, End: d.Step}, source)
+	answer, seen, err := e.see(ctx, task, s, engine.Grid{Start: d.Step, End: d.Step}, source)
 	// An instant query that is too early is answered for an earlier time.
 	early := err == nil && answer.Certificate.Watermark < certificate.Seconds(d.Step)
 	var at Observation
@@ -168,7 +168,7 @@ func (e *Evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 			d.Missing = at.missing
 		}
 	}
-	if d.Size() > maxCompressedDecision && len(statelog.EncodeQuickly(d)) > maxCompressedDecision {
+	if d.Size() > maxCompressedDecision && len(statelog.EncodeQuickly(alert.Decisions{*d})) > maxCompressedDecision {
 		return ErrTooLarge
 	}
 	c := at.Certificate

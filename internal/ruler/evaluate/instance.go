@@ -28,6 +28,8 @@ func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 	expand := func(text string) string {
 		if !strings.Contains(text, "{{") {
 			return text
+		} else if simple, ok := expandSimply(text, result); ok {
+			return strings.ToValidUTF8(simple, "\uFFFD")
 		}
 		data := template.AlertTemplateData(result.Metric.Map(), *e.externalLabels.Load(), e.externalURL.String(), result)
 		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}

@@ -45,12 +45,12 @@ type sight struct {
 }
 
 // see evaluates a rule on the steps of g, with the missing hosts gone. The answer has its certificate even beside an error.
-func (e *Evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, *sight, error) {
-	answer, err := e.askPatiently(ctx, r, s, g, source)
+func (e *Evaluator) see(ctx context.Context, task *Task, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, *sight, error) {
+	answer, err := e.askPatiently(ctx, task, s, g, source)
 	if err != nil {
 		return answer, nil, err
 	}
-	return answer, &sight{Evaluator: e, rule: r, grid: g, gone: answer, views: viewsOf(answer, g)}, nil
+	return answer, &sight{Evaluator: e, rule: task.Rule, grid: g, gone: answer, views: viewsOf(answer, g)}, nil
 }
 
 // takesOneReading reports whether a rule is to decide on the samples that there are, as Prometheus does.
@@ -149,24 +149,24 @@ func (v *sight) missing() string {
 }
 
 // askPatiently raises the bound on staleness for a rule that would otherwise wait for nobody, if that lets it see somebody.
-func (e *Evaluator) askPatiently(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
-	if bound := r.MaxStaleness(); bound > 0 {
-		return e.ask(ctx, r, g, source, bound)
+func (e *Evaluator) askPatiently(ctx context.Context, task *Task, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
+	if bound := task.Rule.MaxStaleness(); bound > 0 {
+		return e.ask(ctx, task, g, source, bound)
 	}
 	var usual *query.Answer
 	var err error
 	if s.StalenessBound == 0 {
-		usual, err = e.ask(ctx, r, g, source, e.options.MaxStaleness)
+		usual, err = e.ask(ctx, task, g, source, e.options.MaxStaleness)
 		if !waitsForNobody(usual) {
 			return usual, err
 		}
 	} else { // Late producers have completed a step that is old enough, so only the present shows whether they are still late.
 		now := e.engine.Now()
-		if present, _ := e.ask(ctx, r, engine.Grid{Start: now, End: now}, certificate.Summary, e.options.MaxStaleness); present.Certificate.Producers.Required > 0 {
-			return e.ask(ctx, r, g, source, e.options.MaxStaleness)
+		if present, _ := e.ask(ctx, &Task{Rule: task.Rule}, engine.Grid{Start: now, End: now}, certificate.Summary, e.options.MaxStaleness); present.Certificate.Producers.Required > 0 {
+			return e.ask(ctx, task, g, source, e.options.MaxStaleness)
 		}
 	}
-	patient, patientErr := e.ask(ctx, r, g, source, e.options.MaxStaleness+longestDelay)
+	patient, patientErr := e.ask(ctx, task, g, source, e.options.MaxStaleness+longestDelay)
 	if usual != nil && patient.Certificate.Producers.Required == 0 {
 		return usual, err
 	}

@@ -8,20 +8,20 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/exact"
 	"vouch/internal/wire/refusal"
 )
 
 // Review evaluates again the decided steps from a time on, as far as they are remembered.
-func (e *Evaluator) Review(ctx context.Context, r *rule.Rule, s *alert.State, from int64) ([]alert.Correction, error) {
+func (e *Evaluator) Review(ctx context.Context, task *Task, s *alert.State, from int64) ([]alert.Correction, error) {
+	r := task.Rule
 	g := engine.Grid{Start: r.Next(max(from-1, s.Since, s.Last-alert.RecheckFor)), End: s.Last, Step: r.Group.Interval}
 	if g.Len() == 0 {
 		return nil, nil
 	}
 	patient := *e
 	patient.options.Class = exact.Person // The present comes first.
-	answer, seen, err := patient.see(ctx, r, s, g, certificate.Auto)
+	answer, seen, err := patient.see(ctx, task, s, g, certificate.Auto)
 	if err == nil && answer.Certificate.Watermark < certificate.Seconds(g.End) {
 		return nil, ErrNotYet
 	}

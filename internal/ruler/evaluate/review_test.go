@@ -27,7 +27,7 @@ func TestARecheckThatAgreesTakesNoSecondReading(t *testing.T) {
 			d.Push(querytest.Series(t, d.Now()-5000, 0, fmt.Sprintf(`x{instance="%d"} 1`, host))...)
 		}
 		for {
-			decision, err := e.Decide(t.Context(), r, s, certificate.Auto)
+			decision, err := e.Decide(t.Context(), &Task{Rule: r}, s, certificate.Auto)
 			if err != nil {
 				break
 			}
@@ -37,7 +37,7 @@ func TestARecheckThatAgreesTakesNoSecondReading(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, contradicted := range []bool{false, true} {
-		_, seen, err := e.see(t.Context(), r, s, engine.Grid{Start: epoch + 60_000, End: s.Last, Step: 15_000}, certificate.Auto)
+		_, seen, err := e.see(t.Context(), &Task{Rule: r}, s, engine.Grid{Start: epoch + 60_000, End: s.Last, Step: 15_000}, certificate.Auto)
 		if err != nil || seen.gone.Settled {
 			t.Fatalf("the first reading has failed, or misses nobody: %v", err)
 		}

@@ -2,6 +2,7 @@ package evaluate
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -128,5 +129,44 @@ func TestAnAnnotationIsCutToItsRoom(t *testing.T) {
 	e := New(nil, query.Options{}, "")
 	if list := e.instance(t.Context(), r, new(alert.State), promql.Sample{}, epoch, 100).Annotations.Get("list"); len(list) > 200 {
 		t.Errorf("with room for 100 bytes, an annotation has %d", len(list))
+	}
+}
+
+func TestASimpleTemplateIsExpandedAsInPrometheus(t *testing.T) {
+	pieces := []string{
+		``, `a `, `{`, `}}`, `{{`, `{{$labels.x}}`, `{{ $labels.none }}`, `{{ $labels._x1 }}`, `{{ $labels.1 }}`, `{{ $labels.x.y }}`, `{{ $labels. }}`,
+		`{{- $labels.x }}`, `{{ $labels.x | title }}`, `{{ $value }}`, `{{ $value -}}`, `{{ $value | humanizePercentage }}`,
+		`{{$value|printf "%.2f"}}`, `{{ printf "%.0e" $value }}`, `{{ "}}" }}`,
+	}
+	values := []float64{0, 0.123456789, -3, 1e21, 123456789, 1e-7, math.NaN(), math.Inf(-1)}
+	simple := 0
+	for i, first := range pieces {
+		for j, second := range pieces {
+			text := first + second
+			result := promql.Sample{Metric: labels.FromStrings("x", "<é>", "_x1", "b"), F: values[(i+j)%len(values)]}
+			got, ok := expandSimply(text, result)
+			if !ok {
+				continue
+			}
+			simple++
+			data := template.AlertTemplateData(result.Metric.Map(), nil, "", result)
+			if want, err := template.NewTemplateExpander(t.Context(), variables+text, "A", data, 0, nil, nil, nil).Expand(); got != want || err != nil {
+				t.Errorf("%s gives %q, and in Prometheus %q (%v)", text, got, want, err)
+			}
+		}
+	}
+	if simple < 100 {
+		t.Errorf("only %d are simple", simple)
+	}
+}
+
+func BenchmarkATemplate(b *testing.B) {
+	for name, text := range map[string]string{"simple": "{{ $labels.x }} is at {{ $value }}", "other": "{{ $labels.x }} is at {{ $value | humanize }}"} {
+		r, e := &rule.Rule{Spec: &rule.Spec{Name: "A", Annotations: labels.FromStrings("a", text)}}, New(nil, query.Options{}, "")
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				e.instance(b.Context(), r, new(alert.State), promql.Sample{Metric: labels.FromStrings("x", "1")}, epoch, 1<<14)
+			}
+		})
 	}
 }

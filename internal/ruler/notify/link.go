@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	lookEvery  = 500 * time.Millisecond
-	leastRest  = 20 * time.Millisecond
-	retryEvery = time.Second
+	lookEvery   = 500 * time.Millisecond
+	leastRest   = 20 * time.Millisecond
+	longestRest = 2 * time.Second
+	retryEvery  = time.Second
 	// A view is out of date after so long. And a post that has taken as long to fail has hung.
 	staleAfter = time.Second
 	// correctFor is how long a server that has stopped notifying still corrects what it has said.
@@ -81,13 +82,19 @@ func (l *link) run(ctx context.Context) {
 			}
 			pause.For(ctx, retryEvery)
 		case done:
-			pause.For(ctx, leastRest+time.Duration(len(l.told))*5*time.Microsecond) // A look costs a few microseconds an alert.
-			pause.Until(ctx, l.news, lookEvery)
+			l.rest(ctx)
 		}
 	}
 	if l.client != nil {
 		l.client.CloseIdleConnections()
 	}
+}
+
+// rest waits for news. A look costs a few microseconds an alert, so with many, news gathers for up to half a second.
+func (l *link) rest(ctx context.Context) {
+	cost := time.Duration(len(l.told)) * 5 * time.Microsecond
+	pause.For(ctx, leastRest+max(cost, min(5*cost, lookEvery)))
+	pause.Until(ctx, l.news, min(max(lookEvery, 20*cost), longestRest))
 }
 
 // mute says why the Alertmanager does not hear from this server, or is "".

@@ -18,6 +18,11 @@ type Rule struct {
 	ID    ID
 	File  string
 	Group *Group
+	// Home picks an alerting rule's server. It is the same for the rules of a small family, and else the ID.
+	Home ID
+
+	hash   ID // its ID, unless another rule has taken that
+	family ID
 }
 
 // Next returns the rule's first step after t. Steps are the multiples of its interval.
@@ -34,36 +39,78 @@ type Set struct {
 	Rules     []*Rule // by file name, then as written
 	Alerting  map[ID]*Rule
 	Recording map[string][]*Rule // by name
+
+	byFile map[string][]*Rule
 }
 
 // NewSet takes ownership of files.
-func NewSet(files map[string]File) *Set {
-	s := &Set{Files: files, Alerting: map[ID]*Rule{}, Recording: map[string][]*Rule{}}
+func NewSet(files map[string]File) *Set { return newSet(files, nil) }
+
+// newSet is given the rules of the files that an earlier set had too.
+func newSet(files map[string]File, unchanged map[string][]*Rule) *Set {
+	s := &Set{Files: files, Recording: map[string][]*Rule{}, byFile: make(map[string][]*Rule, len(files))}
+	familySizes, total := map[ID]int{}, 0
+	for name, file := range files {
+		rules := slices.Clone(unchanged[name])
+		if rules == nil {
+			rules = rulesOf(name, file)
+		}
+		for _, r := range rules {
+			familySizes[r.family]++
+		}
+		s.byFile[name] = rules
+		total += len(rules)
+	}
+	s.Alerting = make(map[ID]*Rule, total)
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		for i := range files[name].Groups {
-			g := &files[name].Groups[i]
-			for j := range g.Rules {
-				s.add(&Rule{Spec: &g.Rules[j], File: name, Group: g})
+		rules := s.byFile[name]
+		for i, r := range rules {
+			if r.Records {
+				s.Recording[r.Name] = append(s.Recording[r.Name], r)
+			} else {
+				rules[i] = s.addAlerting(r, familySizes[r.family])
 			}
 		}
+		s.Rules = append(s.Rules, rules...)
 	}
 	return s
 }
 
-func (s *Set) add(r *Rule) {
-	s.Rules = append(s.Rules, r)
-	if r.Records {
-		s.Recording[r.Name] = append(s.Recording[r.Name], r)
-		return
+func rulesOf(name string, file File) (all []*Rule) {
+	for i := range file.Groups {
+		g := &file.Groups[i]
+		for j := range g.Rules {
+			r := &Rule{Spec: &g.Rules[j], File: name, Group: g}
+			if !r.Records {
+				r.hash = ID(xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %s", name, g.Name, r.Name, r.Labels)))
+				r.family = familyOf(r.Expr)
+			}
+			all = append(all, r)
+		}
 	}
-	r.ID = ID(xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %s", r.File, r.Group.Name, r.Name, r.Labels)))
-	for s.Alerting[r.ID] != nil { // Twins are told apart by their order.
-		r.ID++
-	}
-	s.Alerting[r.ID] = r
+	return all
 }
 
-// With returns the set with some files replaced and others removed.
+// addAlerting returns the rule with its ID and its home. It is a copy if those are new, since an earlier set may have the rule.
+func (s *Set) addAlerting(r *Rule, familySize int) *Rule {
+	id := r.hash
+	for s.Alerting[id] != nil { // Twins are told apart by their order.
+		id++
+	}
+	home := id
+	if familySize <= largestFamily {
+		home = r.family
+	}
+	if r.ID != id || r.Home != home {
+		r = new(*r)
+		r.ID = id
+		r.Home = home
+	}
+	s.Alerting[id] = r
+	return r
+}
+
+// With returns the set with some files replaced and others removed. A rule that stays just as it was keeps its address.
 func (s *Set) With(put map[string]File, remove []string) *Set {
 	files := map[string]File{}
 	maps.Copy(files, s.Files)
@@ -71,5 +118,9 @@ func (s *Set) With(put map[string]File, remove []string) *Set {
 	for _, name := range remove {
 		delete(files, name)
 	}
-	return NewSet(files)
+	unchanged := maps.Clone(s.byFile)
+	for name := range put {
+		delete(unchanged, name)
+	}
+	return newSet(files, unchanged)
 }

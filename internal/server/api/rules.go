@@ -79,7 +79,7 @@ func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) ap
 	described := apiv1.Rule{Type: "alerting", Name: r.Name, Query: r.Expr, Labels: r.Labels, Health: "ok", LastError: s.Refused}
 	described.Alerting = &apiv1.Alerting{
 		State: "inactive", Duration: certificate.Seconds(r.For), KeepFiringFor: certificate.Seconds(r.KeepFiringFor),
-		Annotations: r.Annotations, Alerts: []apiv1.Alert{}, Server: alert.Owner(r.ID, servers), UnknownSince: when(s.UnknownSince),
+		Annotations: r.Annotations, Alerts: []apiv1.Alert{}, Server: alert.Owner(r.Home, servers), UnknownSince: when(s.UnknownSince),
 		LostSteps: apiv1.Steps{From: when(s.Lost.From), To: when(s.Lost.To)},
 	}
 	if !s.Decided {

@@ -40,7 +40,7 @@ func (q *Query) Inputs(narrowed bool) [][]*labels.Matcher {
 func (u *Use) RawInputs() [][]*labels.Matcher {
 	f := newInputFinder(true)
 	for _, r := range u.Rules {
-		f.follow(r, u.Matchers)
+		f.follow(r, selectionOf(r.onResults(u.Matchers)))
 	}
 	for _, key := range slices.Concat(slices.Collect(maps.Values(f.sent))...) {
 		delete(f.found, key)
@@ -64,8 +64,36 @@ type inputFinder struct {
 	sent     map[string][]string // the keys of the selectors on each recorded name
 }
 
-// visit follows a query of whose results only some are wanted.
-func (f *inputFinder) visit(q *Query, wanted []*labels.Matcher) {
+// An input is one of a query's selectors, with what it selects of each of its rules.
+type input struct {
+	selection
+	recorded string // its metric's name, if rules have that
+	rules    []*Rule
+	ofRules  []selection
+}
+
+// A selection is matchers of which none is repeated, and their text.
+type selection struct {
+	matchers []*labels.Matcher
+	key      string
+}
+
+func selectionOf(matchers []*labels.Matcher) selection {
+	kept, key := distinct(matchers)
+	return selection{kept, key}
+}
+
+// ownInputs returns the query's selectors, if only some of its results are wanted. Mostly all are, and books share their rules.
+// So after an edit, a query over a thousand rules goes through the expressions of only the new ones.
+func (q *Query) ownInputs(wanted []*labels.Matcher) []input {
+	if len(wanted) > 0 {
+		return q.findOwnInputs(wanted)
+	}
+	q.listing.Do(func() { q.listed = q.findOwnInputs(nil) })
+	return q.listed
+}
+
+func (q *Query) findOwnInputs(wanted []*labels.Matcher) (all []input) {
 	passed := map[*parser.VectorSelector][]*labels.Matcher{}
 	for _, m := range wanted {
 		if selectors, ok := origins(q.Expr, m.Name); ok {
@@ -74,38 +102,43 @@ func (f *inputFinder) visit(q *Query, wanted []*labels.Matcher) {
 			}
 		}
 	}
-	place := 0
 	EachSelector(q.Expr, engine.Grid{}, func(s Site) {
-		u := q.Uses[place]
-		place++
+		u := q.Uses[len(all)]
 		if u == nil {
-			f.add(slices.Concat(s.Matchers, passed[s.Selector]), false)
+			all = append(all, input{selection: selectionOf(slices.Concat(s.Matchers, passed[s.Selector]))})
 			return
 		}
-		matchers := f.add(slices.Concat(u.Matchers, passed[s.Selector]), true)
+		in := input{selection: selectionOf(slices.Concat(u.Matchers, passed[s.Selector])), rules: u.Rules}
+		in.recorded = engine.MetricName(in.matchers)
 		for _, r := range u.Rules {
-			f.follow(r, matchers)
+			in.ofRules = append(in.ofRules, selectionOf(r.onResults(in.matchers)))
 		}
+		all = append(all, in)
 	})
+	return all
 }
 
-func (f *inputFinder) add(matchers []*labels.Matcher, recorded bool) []*labels.Matcher {
-	matchers, key := distinct(matchers)
-	if name := engine.MetricName(matchers); recorded && name != "" && f.found[key] == nil {
-		f.sent[name] = append(f.sent[name], key)
+// visit follows a query of whose results only some are wanted.
+func (f *inputFinder) visit(q *Query, wanted []*labels.Matcher) {
+	for _, in := range q.ownInputs(wanted) {
+		if in.recorded != "" && f.found[in.key] == nil {
+			f.sent[in.recorded] = append(f.sent[in.recorded], in.key)
+		}
+		f.found[in.key] = in.matchers
+		for i, r := range in.rules {
+			f.follow(r, in.ofRules[i])
+		}
 	}
-	f.found[key] = matchers
-	return matchers
 }
 
-func (f *inputFinder) follow(r *Rule, matchers []*labels.Matcher) {
-	if !f.narrowed || len(f.seen[r]) >= fewSelections {
-		matchers = nil
+func (f *inputFinder) follow(r *Rule, wanted selection) {
+	seen := f.seen[r]
+	if !f.narrowed || len(seen) >= fewSelections {
+		wanted = selection{}
 	}
-	wanted, key := distinct(r.onResults(matchers))
-	if r.Query != nil && !r.Sent && !slices.Contains(f.seen[r], key) {
-		f.seen[r] = append(f.seen[r], key)
-		f.visit(r.Query, wanted)
+	if r.Query != nil && !r.Sent && !slices.Contains(seen, wanted.key) {
+		f.seen[r] = append(seen, wanted.key)
+		f.visit(r.Query, wanted.matchers)
 	}
 }
 

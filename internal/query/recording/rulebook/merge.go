@@ -61,13 +61,15 @@ func merge(selectors [][]*labels.Matcher) (merged [][]*labels.Matcher) {
 func groupsOf(selectors [][]*labels.Matcher) [][]*alike {
 	all, byText := make([][]*alike, len(selectors)), map[string]*alike{}
 	for i, matchers := range selectors {
+		texts := make([]string, len(matchers))
+		for place, m := range matchers {
+			texts[place] = m.String()
+		}
 		for place, m := range matchers {
 			if m.Type != labels.MatchEqual || m.Value == "" || strings.HasPrefix(m.Name, "__") {
 				continue
 			}
-			_, before := distinct(matchers[:place])
-			_, after := distinct(matchers[place+1:])
-			text := before + "\n" + m.Name + "\n" + after
+			text := strings.Join(texts[:place], ",") + "\n" + m.Name + "\n" + strings.Join(texts[place+1:], ",")
 			if byText[text] == nil {
 				byText[text] = &alike{first: matchers, place: place}
 			}

@@ -35,6 +35,9 @@ type Query struct {
 
 	apart   sync.Once
 	planned []string
+
+	listing sync.Once
+	listed  []input // see ownInputs
 }
 
 // A Use is a selector that can match the results of rules.

@@ -1,0 +1,159 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/query"
+	"vouch/internal/ruler/evaluate"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
+)
+
+const (
+	// A slot rests after a step that could not be taken: briefly at first, as its summaries are mostly about to come.
+	firstRetry, retryAfter = 50 * time.Millisecond, 400 * time.Millisecond
+	evalTimeout            = 2 * time.Minute
+	// farWorkers mostly wait for other servers, and what they ask of one at the same time goes in one request.
+	farWorkers = 96
+	// exactWorkers wait in the exact path's budget, which decides how many of them run.
+	exactWorkers = 16
+	// catchUpWorkers are so few that a live rule, or a person, is next in that budget's queue.
+	catchUpWorkers = 2
+)
+
+// queues hold the slots that are on their way from the scheduler to the committer.
+type queues struct {
+	unprepared               chan *slot // their producers are yet to be found
+	fast, far                chan *slot // summaries may decide them; far if other servers have some of those
+	slow, late               chan *slot // they need raw samples; late if they are catching up
+	slowOnUp                 chan *slot // those of slow that read nothing but up
+	standInFast, standInSlow chan *slot
+	decided                  chan *slot
+}
+
+func newQueues() (q queues) {
+	for _, each := range []*chan *slot{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow, &q.decided} {
+		*each = make(chan *slot, maxAlerting)
+	}
+	return q
+}
+
+// hand never waits. A queue has room for every rule, so it is full only of slots that were dropped.
+func (r *Ruler) hand(queue chan<- *slot, s *slot) {
+	select {
+	case queue <- s:
+	default:
+		r.release(s, retryAfter)
+	}
+}
+
+// release gives a slot back to the scheduler.
+func (r *Ruler) release(s *slot, rest time.Duration) {
+	s.due = r.now() + rest.Milliseconds()
+	r.released.put(s)
+	pause.Nudge(r.freed)
+}
+
+// work has several pools, so that rules which wait for the exact path hold up none that summaries
+// decide, those that are new or catch up hold up none that are live, and those of other servers hold up none of its own.
+func (r *Ruler) work(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	pool := func(workers int, queue, other <-chan *slot, source certificate.Source) {
+		for range workers {
+			wg.Go(func() {
+				for s := takeSlot(ctx, queue, other); s != nil; s = takeSlot(ctx, queue, other) {
+					r.evaluate(ctx, s, source)
+				}
+			})
+		}
+	}
+	standInPool := func(workers int, queue <-chan *slot, source certificate.Source, wanted func() bool) {
+		for range workers {
+			wg.Go(func() {
+				for s := takeSlot(ctx, queue, nil); s != nil && giveWay(ctx, wanted); s = takeSlot(ctx, queue, nil) {
+					r.evaluate(ctx, s, source)
+				}
+			})
+		}
+	}
+	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, nil, certificate.Summary)
+	pool(farWorkers, r.far, nil, certificate.Summary)
+	pool(max(2, runtime.GOMAXPROCS(0)/2), r.unprepared, nil, certificate.Summary)
+	pool(exactWorkers, r.slow, r.slowOnUp, certificate.Auto)
+	pool(catchUpWorkers, r.late, nil, certificate.Auto)
+	standInPool(standInWorkers, r.standInFast, certificate.Summary, r.fastIsWanted)
+	standInPool(exactStandInWorkers, r.standInSlow, certificate.Auto, r.exactIsWanted)
+}
+
+// takeSlot serves two queues alike, however long either is. It returns nil once the context has ended.
+func takeSlot(ctx context.Context, queue, other <-chan *slot) (s *slot) {
+	select {
+	case s = <-queue:
+	case s = <-other:
+	case <-ctx.Done():
+	}
+	return s
+}
+
+func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source) {
+	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
+	defer cancel()
+	if source == certificate.Summary {
+		ctx = lease.AskedAt(ctx, s.dispatched) // Thousands are ready at once, and a few workers cannot wait for an echo for each.
+	}
+	watch, state := s.watch.Load(), r.state(s.rule.ID)
+	if watch == nil || state == nil {
+		r.prepare(ctx, s)
+		return
+	} else if state.Last != s.last { // Another server has taken the step meanwhile, and the next may not be due.
+		r.release(s, 0)
+		return
+	}
+	now := r.now()
+	late := evaluate.Behind(s.rule, state, now)
+	if _, builtin := watch.Builtin(); builtin {
+		source = certificate.Auto // It reads no raw samples.
+	}
+	var err error
+	s.decisions, err = r.evaluator.Advance(ctx, &s.task, state, source, now)
+	switch {
+	case err == nil:
+		r.hand(r.decided, s)
+	case errors.Is(err, evaluate.ErrNeedsExact) && s.rank > 0:
+		r.hand(r.standInSlow, s)
+	case errors.Is(err, evaluate.ErrNeedsExact) && late:
+		r.hand(r.late, s)
+	case errors.Is(err, evaluate.ErrNeedsExact) && watch.ReadsOnlyUp(): // A dead host changes many rules, and its own page must not wait for them.
+		r.metrics.exact.Inc()
+		r.hand(r.slowOnUp, s)
+	case errors.Is(err, evaluate.ErrNeedsExact):
+		r.metrics.exact.Inc()
+		r.hand(r.slow, s)
+	case s.rank > 0: // What stops a stand-in has most likely stopped the owner too, which goes on trying.
+		r.release(s, standInAfter/3)
+	default:
+		s.tries++
+		r.release(s, min(time.Duration(s.tries)*firstRetry, retryAfter))
+	}
+}
+
+// prepare is a worker's job, since finding a rule's producers can take milliseconds.
+func (r *Ruler) prepare(ctx context.Context, s *slot) {
+	shards, err := r.cfg.Engine.ShardsAtHand(ctx)
+	var watch *query.Watch
+	if err == nil {
+		watch, err = r.cfg.Engine.Watch(shards, s.rule.Expr)
+	}
+	if err != nil {
+		r.release(s, retryAfter)
+		return
+	}
+	s.equip(watch)
+	r.release(s, 0)
+}
