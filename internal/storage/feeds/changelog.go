@@ -1,7 +1,9 @@
 package feeds
 
 import (
+	"encoding/binary"
 	"iter"
+	"slices"
 	"sort"
 	"sync"
 
@@ -13,19 +15,66 @@ type changeEntry struct {
 	Change
 	position uint64
 	repeated uint64 // the last position with the same change, as each piece of a scrape makes
-	previous int    // the number of the same producer's entry before it, or 0
+	back     int    // how many entries before it the same producer's last one is
 }
 
 // Nearly all samples are newer than every step that was computed before they came. A page of entries
 // has its earliest time, so that a search passes over those at once.
 const pageEntries = 64
 
+// The newest pages can still change. Those before are packed, since a large shard has a million entries.
+const recentPages = 1024
+
 type page struct {
-	entries  []changeEntry
+	entries  []changeEntry // nil once it is packed
+	packed   []byte
+	position uint64 // of its first entry
 	first    int64
 	floor    int64  // the earliest first of this page and all later ones
 	clock    int64  // at its last entry
 	repeated uint64 // the latest of this page and all earlier ones
+}
+
+func (p *page) pack() {
+	if p.entries == nil {
+		return
+	}
+	packed := make([]byte, 0, 16*pageEntries)
+	for _, l := range p.entries {
+		producer := int64(l.Producer) << 1
+		if l.UnderPartials {
+			producer++
+		}
+		for _, n := range [...]int64{producer, l.First - p.first, l.Last - l.First, int64(l.position - p.position), int64(l.repeated - l.position), int64(l.back)} {
+			packed = binary.AppendUvarint(packed, uint64(n))
+		}
+	}
+	p.packed = slices.Clone(packed)
+	p.entries = nil
+}
+
+// unpacked returns at least the first so many entries, if need be in some memory.
+func (p *page) unpacked(into *[pageEntries]changeEntry, count int) []changeEntry {
+	if p.entries != nil {
+		return p.entries
+	}
+	rest := p.packed
+	next := func() uint64 {
+		n, size := binary.Uvarint(rest)
+		rest = rest[size:]
+		return n
+	}
+	for i := range count {
+		l, producer := &into[i], next()
+		l.Producer = int32(producer >> 1)
+		l.UnderPartials = producer&1 == 1
+		l.First = p.first + int64(next())
+		l.Last = l.First + int64(next())
+		l.position = p.position + next()
+		l.repeated = l.position + next()
+		l.back = int(next())
+	}
+	return into[:count]
 }
 
 // A changeLog lists the changes for as long as the raw samples can be read as they were before them.
@@ -47,11 +96,16 @@ func (j *changeLog) add(l changeEntry, clock int64) {
 	}
 	l.repeated = l.position
 	if n := len(j.pages); n == 0 || len(j.pages[n-1].entries) == pageEntries {
-		j.pages = append(j.pages, page{entries: make([]changeEntry, 0, pageEntries), first: batch.Forever, floor: batch.Forever})
+		j.pages = append(j.pages, page{entries: make([]changeEntry, 0, pageEntries), position: l.position, first: batch.Forever, floor: batch.Forever})
+		if n >= recentPages {
+			j.pages[n-recentPages].pack()
+		}
 	}
 	p := &j.pages[len(j.pages)-1]
 	j.newest = append(j.newest, make([]int, max(0, int(l.Producer)+1-len(j.newest)))...)
-	l.previous, j.newest[l.Producer] = j.newest[l.Producer], j.dropped+(len(j.pages)-1)*pageEntries+len(p.entries)+1
+	number := j.dropped + (len(j.pages)-1)*pageEntries + len(p.entries) + 1
+	l.back = number - j.newest[l.Producer]
+	j.newest[l.Producer] = number
 	p.entries, p.first, p.clock = append(p.entries, l), min(p.first, l.First), clock
 	p.repeated = l.position
 	for i := len(j.pages) - 1; i >= 0 && j.pages[i].floor > l.First; i-- {
@@ -66,12 +120,12 @@ func (j *changeLog) add(l changeEntry, clock int64) {
 // repeat prolongs a producer's last entry, if that is recent and has the same change. A search then finds it between
 // any two positions in its time, which can only cost an evaluation.
 func (j *changeLog) repeat(l changeEntry) bool {
-	const recentPages = 256
+	const repeatedPages = recentPages / 4
 	if int(l.Producer) >= len(j.newest) {
 		return false
 	}
 	n := j.newest[l.Producer] - j.dropped - 1
-	if n < 0 || n/pageEntries < len(j.pages)-recentPages {
+	if n < 0 || n/pageEntries < len(j.pages)-repeatedPages {
 		return false
 	}
 	last := &j.pages[n/pageEntries].entries[n%pageEntries]
@@ -94,11 +148,11 @@ func (j *changeLog) firstPage(s Search) int {
 	return sort.Search(len(j.pages), func(i int) bool { return j.pages[i].repeated > s.After })
 }
 
-// reaching yields the entries of the pages that can have one for the search. The caller holds the lock.
-func (j *changeLog) reaching(s Search) iter.Seq[[]changeEntry] {
-	return func(yield func([]changeEntry) bool) {
+// reaching yields the pages that can have an entry for the search. The caller holds the lock.
+func (j *changeLog) reaching(s Search) iter.Seq[*page] {
+	return func(yield func(*page) bool) {
 		for i := j.firstPage(s); i < len(j.pages) && j.pages[i].floor <= s.Through; i++ {
-			if p := &j.pages[i]; p.first <= s.Through && (p.entries[0].position > s.Last || !yield(p.entries)) {
+			if p := &j.pages[i]; p.first <= s.Through && (p.position > s.Last || !yield(p)) {
 				return
 			}
 		}
@@ -109,8 +163,8 @@ func (j *changeLog) reaching(s Search) iter.Seq[[]changeEntry] {
 func (j *changeLog) costs(s Search) (all, each int, known bool) {
 	j.mu.RLock()
 	defer j.mu.RUnlock()
-	for entries := range j.reaching(s) {
-		all += len(entries)
+	for range j.reaching(s) {
+		all += pageEntries
 	}
 	if all == 0 {
 		return 0, 0, s.After >= j.start
@@ -124,7 +178,8 @@ func (j *changeLog) all(s Search) (changes []Change, known bool) {
 	defer changeSets.Put(found)
 	j.mu.RLock()
 	known = s.After >= j.start
-	for entries := range j.reaching(s) {
+	for p := range j.reaching(s) {
+		entries := p.unpacked(&found.page, pageEntries)
 		for i := range entries {
 			if s.finds(&entries[i]) {
 				found.add(entries[i].Change)
@@ -146,13 +201,13 @@ func (j *changeLog) of(feeders []Feeder, s Search) (changes []Change, known bool
 			continue
 		}
 		for n := j.newest[f.Producer] - j.dropped - 1; n >= 0; {
-			l := &j.pages[n/pageEntries].entries[n%pageEntries]
+			l := &j.pages[n/pageEntries].unpacked(&found.page, n%pageEntries+1)[n%pageEntries]
 			if l.repeated <= s.After {
 				break
 			} else if s.finds(l) {
 				found.add(l.Change)
 			}
-			n = l.previous - j.dropped - 1
+			n -= l.back
 		}
 	}
 	j.mu.RUnlock()

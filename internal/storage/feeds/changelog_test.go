@@ -16,6 +16,9 @@ func TestBothWaysThroughTheChangeLogFindWhatAListHas(t *testing.T) {
 		first := clock - rng.Int64N(2000) - rng.Int64N(200)/199*rng.Int64N(600_000)
 		list = append(list, changeEntry{Change: Change{rng.Int32N(40), rng.IntN(9) == 0, first, clock}, position: uint64(1 + i/3)})
 		j.add(list[i], clock)
+		if n := len(j.pages); n > 30 {
+			j.pages[n-30].pack()
+		}
 		if i%10 != 0 {
 			continue
 		}

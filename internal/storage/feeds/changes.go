@@ -99,6 +99,7 @@ type changeSet struct {
 	seen      numberSet
 	changes   []Change // by producer, where that is seen
 	producers []int32
+	page      [pageEntries]changeEntry // memory for the search
 }
 
 var changeSets = sync.Pool{New: func() any { return new(changeSet) }}
