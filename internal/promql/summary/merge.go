@@ -46,11 +46,17 @@ func (s *State) Merge(encoded []byte) error {
 // and after a Ranks is thinned or a Distinct has become an estimate.
 func (s *State) Retract(encoded []byte) (ok bool) {
 	in := State{kind: s.kind}
-	ok = in.decode(encoded) == nil && s.canRetract(&in)
-	if ok {
-		s.retract(&in)
-	}
+	ok = in.decode(encoded) == nil && s.Withdraw(&in)
 	in.returnExtras()
+	return ok
+}
+
+// Withdraw is Retract for an earlier Include.
+func (s *State) Withdraw(in *State) bool {
+	ok := s.canRetract(in)
+	if ok {
+		s.retract(in)
+	}
 	return ok
 }
 
@@ -87,8 +93,7 @@ func (s *State) canRetract(in *State) bool {
 	case in.extras == nil:
 		return s.sum.contains(&in.sum)
 	default:
-		return s.sum.contains(&in.sum) && s.extras != nil &&
-			s.extras.bins.contains(in.extras.bins) && s.extras.layouts.contains(in.extras.layouts)
+		return s.sum.contains(&in.sum) && s.needExtras().bins.contains(in.extras.bins) && s.extras.layouts.contains(in.extras.layouts)
 	}
 }
 

@@ -126,10 +126,11 @@ func (w *Work) Adopt(reply []byte, await func(position uint64)) error {
 func (w *Work) LeaveToWriter() {
 	w.s.mu.Lock()
 	defer w.s.mu.Unlock()
+	rest := askEvery * int64(max(1, len(w.needs)/1024)) // Asking is work too, and the stream brings most of it.
 	w.needs = slices.DeleteFunc(w.needs, func(n need) bool {
 		state, answered := w.answers[n.view.ID]
 		if state != refused && (answered || len(w.answers) == 0) { // What did not fit in the reply is asked for at once.
-			n.view.askAfter = w.now.Clock + askEvery
+			n.view.askAfter = w.now.Clock + rest
 		}
 		return state != refused
 	})

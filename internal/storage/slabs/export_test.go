@@ -1,6 +1,9 @@
 package slabs
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // ReviewAsIf shares out the cores as if a step of each view had been measured to take so long.
 func (s *Summaries) ReviewAsIf(step time.Duration) {
@@ -13,9 +16,8 @@ func (s *Summaries) ReviewAsIf(step time.Duration) {
 
 // LetWorkTake makes each piece of a job's work seem to take a time.
 func (s *Summaries) LetWorkTake(each time.Duration) {
-	var now time.Duration
+	var now atomic.Int64
 	s.Stopwatch = func() time.Duration {
-		now += each
-		return now
+		return time.Duration(now.Add(int64(each)))
 	}
 }

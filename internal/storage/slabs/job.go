@@ -3,8 +3,6 @@ package slabs
 import (
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/storage/feeds"
@@ -133,73 +131,24 @@ func (j *Job) slabs() int { return (len(j.needs) + slabViews - 1) / slabViews }
 // Run does the whole job on as many cores as are worth it, and returns Err.
 func (j *Job) Run(ctx context.Context) error {
 	defer j.Abandon()
-	j.evaluators = make([]*feeds.Evaluator, j.cores())
+	j.evaluators = make([]*feeds.Evaluator, mostCores)
+	j.evaluators[0] = j.newEvaluator()
 	// Producers that are next to each other feed the same cells, so each core takes some at a time.
-	together := min(max(1, len(j.producers)/len(j.evaluators)/8), 64)
+	together := min(max(1, len(j.producers)/(8*mostCores)), 32)
 	batches := slices.Collect(slices.Chunk(j.producers, together))
-	j.spread(ctx, len(j.evaluators), len(batches), func(core, n int, inTurn func(func())) {
-		if j.evaluators[core] == nil {
-			inTurn(func() { j.evaluators[core] = j.newEvaluator() })
+	j.work.spread(ctx, len(batches), func(h *hand, n int) {
+		if j.evaluators[h.number] == nil {
+			j.evaluators[h.number] = j.newEvaluator()
 		}
 		for _, producer := range batches[n] {
-			inTurn(func() { j.evaluators[core].Evaluate(producer) })
+			h.inTurn(func() { j.evaluators[h.number].Evaluate(producer) })
 		}
 	})
-	cores := len(j.evaluators)
 	j.evaluators = slices.DeleteFunc(j.evaluators, func(e *feeds.Evaluator) bool { return e == nil })
-	if len(j.evaluators) == 0 {
-		j.evaluators = append(j.evaluators, j.newEvaluator())
-	}
-	j.spread(ctx, cores, j.slabs(), func(_, n int, inTurn func(func())) {
-		inTurn(func() { j.finishSlab(n) })
+	j.work.spread(ctx, j.slabs(), func(h *hand, n int) {
+		h.inTurn(func() { j.finishSlab(n) })
 	})
 	return j.err
-}
-
-// cores is how many the job should use. Each has sheets of its own, which costs memory, and time to add them up.
-func (j *Job) cores() int {
-	const most = 8
-	queue := j.work.s.help.Load().Turns
-	if queue == nil {
-		return 1
-	}
-	producersEach := 8
-	if j.work.kind == NewSteps {
-		producersEach = 512
-	}
-	return max(1, min(most, queue.Cores(), len(j.producers)/producersEach))
-}
-
-// spread has some cores share so many items. Each does its work through inTurn, which does none once ctx has ended.
-func (j *Job) spread(ctx context.Context, cores, items int, do func(core, item int, inTurn func(func()))) {
-	help := j.work.s.help.Load()
-	var taken atomic.Int64
-	run := func(core int) {
-		task := help.taskFor(j.work.kind)
-		defer task.Stop()
-		inTurn := func(work func()) {
-			task.Yield()
-			switch {
-			case ctx.Err() != nil:
-			case j.work.kind == History && help.Spare != nil:
-				help.Spare.Do(ctx, work)
-			default:
-				work()
-			}
-		}
-		for int(taken.Load()) < items {
-			task.Yield() // One that gets no turn must not hold an item back.
-			if item := int(taken.Add(1) - 1); item < items {
-				do(core, item, inTurn)
-			}
-		}
-	}
-	var others sync.WaitGroup
-	for core := 1; core < min(cores, items); core++ {
-		others.Go(func() { run(core) })
-	}
-	run(0)
-	others.Wait()
 }
 
 // Err says why some view has not got its steps, if its raw samples could not be read.

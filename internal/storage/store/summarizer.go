@@ -77,10 +77,17 @@ func (s *summarizer) keepNewSteps(ctx context.Context) {
 	}
 }
 
-// keepRounds rests after a round for as long as that took. What comes meanwhile shares the next, so
-// the more is late, the less each batch costs.
+// restAfter returns the pause after a round that took a time. What comes meanwhile shares the next, so the more is late,
+// the less each batch costs. But queries wait meanwhile, which is not worth it while cores are idle.
+func (s *summarizer) restAfter(took time.Duration) time.Duration {
+	const shortest = 5 * time.Millisecond
+	if took > shortest && s.store.cfg.Spare != nil && !s.store.cfg.Spare.Busy() {
+		took /= 8
+	}
+	return min(max(shortest, took), roundEvery)
+}
+
 func (s *summarizer) keepRounds(ctx context.Context) {
-	const shortestRest = 5 * time.Millisecond
 	for ctx.Err() == nil {
 		if s.summaries.Copying() {
 			pause.Until(ctx, s.summaries.Woken(slabs.Repairs), time.Minute)
@@ -88,7 +95,7 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 		}
 		revised, began := s.revised.Next(), now()
 		s.warnOf(s.summaries.Round().Run(ctx))
-		pause.For(ctx, min(max(shortestRest, now()-began), roundEvery))
+		pause.For(ctx, s.restAfter(now()-began))
 		select {
 		case <-revised:
 		case <-s.summaries.Woken(slabs.Repairs):
@@ -121,7 +128,7 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		} else {
 			s.askOthers(ctx, work)
 		}
-		if !work.Empty() { // The rest comes up again, behind whatever is more urgent by then.
+		for began := now(); !work.Empty() && now() < began+longestRest; { // The rest comes up again, behind whatever is more urgent by then.
 			s.warnOf(work.Start().Run(ctx))
 		}
 	}

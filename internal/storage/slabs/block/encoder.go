@@ -115,7 +115,6 @@ func (r *repair) putIn(s *summary.State) {
 
 func (r *repair) takeOut(s *summary.State) {
 	if s != nil {
-		r.state = s.AppendTo(r.state[:0])
-		r.impossible = r.impossible || !r.sum.Retract(r.state)
+		r.impossible = r.impossible || !r.sum.Withdraw(s)
 	}
 }

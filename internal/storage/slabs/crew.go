@@ -1,0 +1,86 @@
+package slabs
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/sched/turns"
+)
+
+// mostCores is for one job. Each core has sheets of its own, which costs memory, and time to add them up.
+const mostCores = 8
+
+// A crew shares some items among cores. It begins with one, and takes on more the longer it runs. So nobody has to know
+// beforehand that a step is the first after a takeover, or that a round has a backlog of hours.
+type crew struct {
+	ctx   context.Context
+	help  *Help
+	kind  Kind
+	items int
+	do    func(_ *hand, item int)
+
+	elapsed func() time.Duration
+	taken   atomic.Int64 // items
+	hands   atomic.Int64
+	others  sync.WaitGroup
+}
+
+// A hand is one of a crew's goroutines.
+type hand struct {
+	*crew
+	number int
+	task   *turns.Task
+}
+
+// spread returns once do has been called for each item.
+func (w *Work) spread(ctx context.Context, items int, do func(_ *hand, item int)) {
+	began := w.s.Stopwatch()
+	c := &crew{ctx: ctx, help: w.s.help.Load(), kind: w.kind, items: items, do: do, elapsed: func() time.Duration { return w.s.Stopwatch() - began }}
+	c.hands.Store(1)
+	c.run(0)
+	c.others.Wait()
+}
+
+func (c *crew) run(number int) {
+	h := &hand{c, number, c.help.taskFor(c.kind)}
+	defer h.task.Stop()
+	for c.anyLeft() {
+		h.task.Yield() // One that gets no turn must not hold an item back.
+		if item := int(c.taken.Add(1) - 1); item < c.items {
+			c.do(h, item)
+		}
+	}
+}
+
+func (c *crew) anyLeft() bool { return int(c.taken.Load()) < c.items }
+
+// growEvery is how long the crew runs for each core that it takes on. Queries are waiting for repairs and for what is wanted.
+func (c *crew) growEvery() time.Duration {
+	if c.kind == Repairs || c.kind == Wanted {
+		return 2 * time.Millisecond
+	}
+	return 25 * time.Millisecond
+}
+
+func (c *crew) grow() {
+	hands := c.hands.Load()
+	hasRoom := c.help.Turns != nil && int(hands) < min(mostCores, c.help.Turns.Cores())
+	if hasRoom && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery() && c.hands.CompareAndSwap(hands, hands+1) {
+		c.others.Go(func() { c.run(int(hands)) })
+	}
+}
+
+// inTurn does a small piece of work, unless the context has ended.
+func (h *hand) inTurn(work func()) {
+	h.grow()
+	h.task.Yield()
+	switch {
+	case h.ctx.Err() != nil:
+	case h.kind == History && h.help.Spare != nil:
+		h.help.Spare.Do(h.ctx, work)
+	default:
+		work()
+	}
+}
