@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -17,7 +18,7 @@ import (
 // A Watch follows the producers of one query, far more cheaply than asking it would. It also keeps all that is known of the
 // query, for the requests that name it. So no rule is ever parsed or planned twice, or takes a dashboard's place in the cache.
 //
-// Complete, Repaired and those requests are for one goroutine at a time.
+// Repaired and those requests are for one goroutine at a time.
 type Watch struct {
 	// MaxStaleness is that of the requests to come, which says whom they wait for.
 	MaxStaleness time.Duration
@@ -27,7 +28,6 @@ type Watch struct {
 	engine  *Engine
 	written *prepared
 
-	laggard int // the shard that was last found incomplete
 	arrival arrival
 }
 
@@ -95,20 +95,39 @@ func (e *Engine) Now() int64 { return e.cfg.Now().UnixMilli() }
 // Complete reports whether the query's watermark has reached a step. It is a hint: a producer that
 // joins can take the watermark back, and only an answer's certificate is proof.
 func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
-	q := w.query()
-	if q.lacks(shards) {
-		return false
+	return w.Vigil().Complete(shards, step)
+}
+
+// A Vigil is for asking again and again whether one step is complete. It does not follow edits of the recording rules.
+type Vigil struct {
+	query     *prepared
+	staleness int64
+	scopes    []*roster.Scope
+	laggard   int // the shard that was last found incomplete
+}
+
+// Vigil returns one that also holds for the other watches of the same scope.
+func (w *Watch) Vigil() *Vigil {
+	return &Vigil{query: w.query(), staleness: w.MaxStaleness.Milliseconds()}
+}
+
+// Complete is that of its watch.
+func (v *Vigil) Complete(shards []shard.Reader, step int64) bool {
+	if v.scopes == nil {
+		v.scopes = v.query.awaitedScopes(len(shards))
 	}
-	scopes := q.awaitedScopes(len(shards))
 	for range shards {
-		s := shards[w.laggard]
-		if !s.Roster().Await(scopes[w.laggard], s.Position(), step, w.MaxStaleness.Milliseconds()) {
+		s := shards[v.laggard]
+		if !s.Roster().Await(v.scopes[v.laggard], s.Position(), step, v.staleness) {
 			return false
 		}
-		w.laggard = (w.laggard + 1) % len(shards)
+		v.laggard = (v.laggard + 1) % len(shards)
 	}
-	return true
+	return !v.query.lacks(shards)
 }
+
+// Summarized returns the time up to which all shards have computed their steps, but for those that wait for late producers.
+func Summarized(shards []shard.Reader) int64 { return summarized(shards, batch.Forever) }
 
 // FirstRevised returns the first time that the revisions after a position of each shard can have changed
 // the query's answer for, or batch.Forever. It may leave out what bears only on steps before the oldest.

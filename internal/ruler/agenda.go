@@ -11,13 +11,19 @@ import (
 // whose step is not due, and one look at the shards for all the rules that wait for the same thing.
 type agenda struct {
 	resting restingSlots
-	waiting map[awaited][]*slot
+	waiting map[awaited]*party
 }
 
 // An awaited is a step, and the producers that are to reach it.
 type awaited struct {
 	scope query.WatchedScope
 	step  int64
+}
+
+// A party is the slots that wait for the same.
+type party struct {
+	vigil *query.Vigil
+	slots []*slot
 }
 
 // rest keeps a slot until it is due.
@@ -34,16 +40,21 @@ func (a *agenda) due(now int64) (all []*slot) {
 // wait keeps a slot until its producers have reached a step.
 func (a *agenda) wait(s *slot, step int64) {
 	if a.waiting == nil {
-		a.waiting = map[awaited][]*slot{}
+		a.waiting = map[awaited]*party{}
 	}
 	key := awaited{s.task.Watch.Scope(), step}
-	a.waiting[key] = append(a.waiting[key], s)
+	p := a.waiting[key]
+	if p == nil {
+		p = &party{vigil: s.task.Watch.Vigil()}
+		a.waiting[key] = p
+	}
+	p.slots = append(p.slots, s)
 }
 
 // stopWaiting has each waiting slot looked at afresh.
 func (a *agenda) stopWaiting() {
-	for _, slots := range a.waiting {
-		for _, s := range slots {
+	for _, p := range a.waiting {
+		for _, s := range p.slots {
 			a.rest(s)
 		}
 	}

@@ -154,3 +154,19 @@ func BenchmarkOneMoreSLO(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkOneMoreRule is what the server that takes an edit does before it declares the plan, beside 100,000 alerting rules and one that records.
+func BenchmarkOneMoreRule(b *testing.B) {
+	d, group := newDesk(b, epoch), rule.Group{Interval: 30_000, Rules: []rule.Spec{{Name: "r", Expr: "sum(y)", Records: true}}}
+	for i := range 100_000 {
+		group.Rules = append(group.Rules, rule.Spec{Name: fmt.Sprint("R", i), Expr: fmt.Sprintf(`sum(rate(x{service="s%d"}[5m])) > %d`, i/4, i%4)})
+	}
+	put := func(name string, g rule.Group) {
+		d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: map[string]rule.File{name: {Groups: []rule.Group{g}}}}})
+		planned(d.rules.Load(), d.KnownRecordings().Book(), nil)
+	}
+	put("all", group)
+	for i := 0; b.Loop(); i++ {
+		put(fmt.Sprint(i), rule.Group{Interval: 30_000, Rules: []rule.Spec{{Name: "A", Expr: "x > 1"}}})
+	}
+}

@@ -28,7 +28,7 @@ import (
 
 const (
 	maxFileName = 256
-	maxAlerting = 200_000   // rules, and so the length of the queues that they wait in
+	maxAlerting = 200_000   // rules
 	maxBadFiles = 20        // whose mistakes one error reports
 	maxPutBytes = 128 << 20 // Each file may swell by its aliases, so the size of a request is no bound.
 	filesEvery  = 2 * time.Second

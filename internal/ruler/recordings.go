@@ -91,7 +91,7 @@ func (all *recordings) lazyBook(files map[string]rule.File, of *recorded) func()
 		defer mu.Unlock()
 		book := made.Value()
 		if book == nil {
-			book = newBook(rule.NewSet(files), of.Terms, of.at, all.book.Load())
+			book = newBook(files, of.Terms, of.at, all.book.Load())
 			made = weak.Make(book)
 			id.Store(book.ID)
 			if all.newest.Load().edited <= of.edited {
@@ -102,8 +102,8 @@ func (all *recordings) lazyBook(files map[string]rule.File, of *recorded) func()
 	}
 }
 
-func newBook(rules *rule.Set, terms pinned.Terms, now int64, earlier *rulebook.Book) *rulebook.Book {
-	return rulebook.New(rulebook.Contents{Rules: rules.Definitions(), Terms: terms, Edited: now, Volatile: query.SeesBuiltin}, earlier)
+func newBook(files map[string]rule.File, terms pinned.Terms, now int64, earlier *rulebook.Book) *rulebook.Book {
+	return rulebook.New(rulebook.Contents{Rules: rule.DefinitionsOf(files), Terms: terms, Edited: now, Volatile: query.SeesBuiltin}, earlier)
 }
 
 // noRecordings are those of a server that has read nothing of the log.
@@ -167,6 +167,6 @@ func (r *Ruler) changeOf(l *alert.Ledger, after *rule.Set) *pinned.Change {
 	if r.cfg.Retention != nil && r.cfg.Retention() > 0 {
 		usual = r.cfg.Retention().Milliseconds()
 	}
-	before := newBook(l.Rules(), l.Pinned(), l.Now, r.KnownRecordings().Book())
-	return rulebook.ChangeOf(l.Terms, before, newBook(after, l.Pinned(), l.Now, before), usual)
+	before := newBook(l.Files, l.Pinned(), l.Now, r.KnownRecordings().Book())
+	return rulebook.ChangeOf(l.Terms, before, newBook(after.Files, l.Pinned(), l.Now, before), usual)
 }

@@ -95,8 +95,9 @@ type Ruler struct {
 	unarchived sync.Map // by the serial of a term, why its steps are not being archived
 
 	queues
-	released tray
-	freed    chan struct{} // that has a slot
+	askedTooEarly atomic.Int64 // the step that a worker last could not take
+	released      tray
+	freed         chan struct{} // that has a slot
 
 	mu      sync.RWMutex // guards the rest; only the follower changes the ledger
 	ledger  *alert.Ledger

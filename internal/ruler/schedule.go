@@ -22,6 +22,8 @@ const (
 	pollRest                  = 100
 	// idleFor bounds the scheduler's sleep, and so the time to notice that a server has gone.
 	idleFor = 250 * time.Millisecond
+	// computedWithin is how long, in milliseconds, a complete step may be kept back until the shards have computed all their views.
+	computedWithin = 1000
 	// regroupEvery bounds the time for which a rule waits for a step that another server has decided.
 	regroupEvery = 5 * time.Second
 )
@@ -175,21 +177,24 @@ func (c *scheduler) poll(shards []shard.Reader) {
 	if query.AnyElsewhere(shards) {
 		queue = c.far
 	}
-	now := c.now()
-	for key, slots := range c.waiting {
-		if !slots[0].task.Watch.Complete(shards, key.step) {
+	now, summarized := c.now(), query.Summarized(shards)
+	for key, p := range c.waiting {
+		if !p.vigil.Complete(shards, key.step) {
 			continue
 		}
-		left := slots[:0]
-		for _, s := range slots {
+		// Once one rule has asked too early, the others need not find that out for themselves.
+		beingComputed := summarized < key.step && c.askedTooEarly.Load() == key.step
+		left := p.slots[:0]
+		for _, s := range p.slots {
 			s.completed = cmp.Or(s.completed, now)
-			if s.task.Watch.Repaired(shards, key.step) && c.inTurn(s, key.step) {
+			tooEarly := beingComputed && now < s.completed+computedWithin
+			if !tooEarly && s.task.Watch.Repaired(shards, key.step) && c.inTurn(s, key.step) {
 				c.begin(queue, s)
 			} else {
 				left = append(left, s)
 			}
 		}
-		c.waiting[key] = left
+		p.slots = left
 		if len(left) == 0 {
 			delete(c.waiting, key)
 		}

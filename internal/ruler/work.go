@@ -18,6 +18,7 @@ const (
 	// A slot rests after a step that could not be taken: briefly at first, as its summaries are mostly about to come.
 	firstRetry, retryAfter = 50 * time.Millisecond, 400 * time.Millisecond
 	evalTimeout            = 2 * time.Minute
+	queueLength            = 1 << 15
 	// farWorkers mostly wait for other servers, and what they ask of one at the same time goes in one request.
 	farWorkers = 96
 	// exactWorkers wait in the exact path's budget, which decides how many of them run.
@@ -37,13 +38,14 @@ type queues struct {
 }
 
 func newQueues() (q queues) {
-	for _, each := range []*chan *slot{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow, &q.decided} {
-		*each = make(chan *slot, maxAlerting)
+	for _, each := range []*chan *slot{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow} {
+		*each = make(chan *slot, queueLength)
 	}
+	q.decided = make(chan *slot, maxAlerting)
 	return q
 }
 
-// hand never waits. A queue has room for every rule, so it is full only of slots that were dropped.
+// hand never waits. A slot for which there is no room comes again.
 func (r *Ruler) hand(queue chan<- *slot, s *slot) {
 	select {
 	case queue <- s:
@@ -138,6 +140,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	case s.rank > 0: // What stops a stand-in has most likely stopped the owner too, which goes on trying.
 		r.release(s, standInAfter/3)
 	default:
+		r.askedTooEarly.Store(s.step())
 		s.tries++
 		r.release(s, min(time.Duration(s.tries)*firstRetry, retryAfter))
 	}

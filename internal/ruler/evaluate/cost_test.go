@@ -31,11 +31,12 @@ func BenchmarkADecision(b *testing.B) {
 	const depots, hosts = 100, 2000
 	rig, rng := querytest.New(b, 8, epoch+600_000), rand.New(rand.NewPCG(1, 0))
 	for host := range hosts {
-		text := fmt.Sprintf("x_total{ID,code='200'} 0+%dx40\nx_total{ID,code='500'} 0+%dx40\ng{ID,queue='a'} %[1]dx40\ng{ID,queue='b'} %dx40", rng.IntN(1000), rng.IntN(10))
+		var text strings.Builder
+		fmt.Fprintf(&text, "x_total{ID,code='200'} 0+%dx40\nx_total{ID,code='500'} 0+%dx40\ng{ID,queue='a'} %[1]dx40\ng{ID,queue='b'} %dx40", rng.IntN(1000), rng.IntN(10))
 		for i, bound := range []string{"0.1", "0.5", "1", "2", "5", "+Inf"} {
-			text += fmt.Sprintf("\nh_bucket{ID,le='%s'} 0+%dx40", bound, 95+i)
+			fmt.Fprintf(&text, "\nh_bucket{ID,le='%s'} 0+%dx40", bound, 95+i)
 		}
-		rig.Push(querytest.Series(b, epoch, 15*time.Second, strings.ReplaceAll(text, "ID", fmt.Sprintf("instance='%d',depot='%d'", host, host%depots)))...)
+		rig.Push(querytest.Series(b, epoch, 15*time.Second, strings.ReplaceAll(text.String(), "ID", fmt.Sprintf("instance='%d',depot='%d'", host, host%depots)))...)
 	}
 	var queries []plan.Query
 	for i := range 16 * depots {

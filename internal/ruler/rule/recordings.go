@@ -19,10 +19,17 @@ func (r *Rule) Definition() pinned.Definition {
 }
 
 // Definitions returns those of the recording rules, in their order.
-func (s *Set) Definitions() (all []pinned.Definition) {
-	for _, r := range s.Rules {
-		if r.Records {
-			all = append(all, r.Definition())
+func (s *Set) Definitions() []pinned.Definition { return DefinitionsOf(s.Files) }
+
+// DefinitionsOf is Definitions without the cost of a set.
+func DefinitionsOf(files map[string]File) (all []pinned.Definition) {
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		for _, g := range files[name].Groups {
+			for _, spec := range g.Rules {
+				if spec.Records {
+					all = append(all, (&Rule{Spec: &spec, Group: &g}).Definition())
+				}
+			}
 		}
 	}
 	return all

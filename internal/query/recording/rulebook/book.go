@@ -30,7 +30,8 @@ type Book struct {
 	parsed    map[string]*parsed
 	volatile  func([]*labels.Matcher) bool
 	unstarted int64
-	needs     sync.Map // by the texts of queries
+
+	needs, earlierNeeds *sync.Map // *textNeeds by the texts of queries, in this book and in the one before
 }
 
 var books atomic.Uint64
@@ -72,7 +73,9 @@ func New(c Contents, earlier *Book) *Book {
 		Terms: map[pinned.Serial]*Rule{}, loaded: map[uint64]*node{}, versions: map[uint64]*Rule{}, parsed: map[string]*parsed{},
 		ID: books.Add(1), volatile: c.Volatile, unstarted: c.Edited,
 	}
-	earlier = cmp.Or(earlier, new(Book))
+	earlier = cmp.Or(earlier, &Book{needs: new(sync.Map)})
+	b.needs = new(sync.Map)
+	b.earlierNeeds = earlier.needs
 	loaded := b.loadedNodes(c, earlier)
 	ended := b.endedNodes(c.Terms, earlier)
 	all := slices.Concat(ended, loaded)

@@ -69,16 +69,40 @@ func (b *Book) Needs(text string) []Need {
 	if len(b.index.names) == 0 {
 		return []Need{{Expr: text}}
 	} else if known, ok := b.needs.Load(text); ok {
-		return known.([]Need)
+		return known.(*textNeeds).all
 	}
-	all := []Need{{Expr: text}}
-	if expr, err := engine.Parse(text); err == nil {
-		if q := b.Bind(expr); q != nil {
-			all = q.needs()
-		}
+	found := b.findNeeds(text)
+	b.needs.Store(text, found)
+	return found.all
+}
+
+// textNeeds are those of a query's text.
+type textNeeds struct {
+	all     []Need
+	metrics []string // that it selects; nil if it reads a rule, or has a selector for several metrics
+}
+
+// findNeeds does not parse again what an edit cannot have changed. There may be 100,000 alerting rules.
+func (b *Book) findNeeds(text string) *textNeeds {
+	isRecorded := func(name string) bool { return b.index.byName[name] != nil }
+	known, _ := b.earlierNeeds.Load(text)
+	if earlier, ok := known.(*textNeeds); ok && earlier.metrics != nil && !slices.ContainsFunc(earlier.metrics, isRecorded) {
+		return earlier
 	}
-	b.needs.Store(text, all)
-	return all
+	plain := &textNeeds{all: []Need{{Expr: text}}}
+	expr, err := engine.Parse(text)
+	if err != nil {
+		return plain
+	} else if q := b.Bind(expr); q != nil {
+		return &textNeeds{all: q.needs()}
+	}
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		plain.metrics = append(plain.metrics, engine.MetricName(matchers))
+	}
+	if slices.Contains(plain.metrics, "") {
+		plain.metrics = nil
+	}
+	return plain
 }
 
 func (q *Query) needs() (all []Need) {
