@@ -32,3 +32,16 @@ Samples are limited at the gateway, with a 503. Refusing them in the shard would
 The gateway checks a piece's labels once, and then knows it by its fingerprint.
 
 One line for all of a team's queries would have let two slow ones hold up its dashboards. So a query moves to a second line when it asks for raw samples.
+
+## A noisy team
+
+`go test ./tools/e2e -run - -bench NoisyTeam -benchtime 1x` times one team's panel through a gateway, 100 times a second. The other team then leaks up to 20,000 series a second, and has 64 clients ask costly queries that never recur.
+One server, the gateway and the clients shared ten cores of a quiet machine. These are the ranges of six runs.
+
+| the noisy one | p99 in calm, ms | with noise | its queries, a second |
+| --- | --- | --- | --- |
+| is no team | 1.8 to 2.3 | 7.8 to 9.0 | 26 to 28 |
+| is a team with no limits | 1.7 to 2.4 | 7.8 to 8.9 | 15 to 16 |
+| has `--max-series` and `--max-exact-samples` | 1.7 to 2.1 | 7.4 to 8.8 | 14 to 15 |
+
+None of the quiet team's samples was refused, and all its answers were right and from summaries. **But the aim was that its p99 at most doubles, and it rose four times.**

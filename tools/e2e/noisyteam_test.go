@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +31,9 @@ const (
 // BenchmarkANoisyTeam times one team's panels, first in calm, and then while another team leaks series and floods queries.
 // It fails if any of the quiet team's samples is refused, or any of its answers is wrong.
 func BenchmarkANoisyTeam(b *testing.B) {
+	// This process also makes the noise, and collecting that garbage would hold up the panels that it times.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(2 << 30))
 	for _, noisy := range []apiv1.Team{
 		{Name: "unconfined"},
 		{Name: "defaults", Selector: `{team="noisy"}`},

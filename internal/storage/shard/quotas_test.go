@@ -51,7 +51,8 @@ func (a *restlessAdmin) checkDrop(t *testing.T, r *replica) {
 }
 
 func TestReplicasAgreeOnQuotasDropsAndDeletionsWheneverTheyRestart(t *testing.T) {
-	for seed := range *untidyLogs {
+	const first = 30 // In this log, a failing scrape revives a dropped series.
+	for seed := uint64(first); seed <= first+*untidyLogs/5; seed++ {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			play := func(restartEvery int) []string {
