@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"vouch/internal/log/placement"
-	"vouch/internal/promql/partial"
+	"vouch/internal/promql/program"
 	"vouch/internal/server/api"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/roster"
@@ -47,7 +47,7 @@ func (s *server) pressure() roster.Pressure {
 
 func (s *server) requestBytes() int64 {
 	if b := s.Backend(); b != nil {
-		return b.Engine.RequestBytes() + partial.Working.Used()
+		return b.Engine.RequestBytes() + program.Working.Used()
 	}
 	return 0
 }

@@ -29,8 +29,8 @@ import (
 	"vouch/internal/log/placement"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/program"
 	"vouch/internal/query"
 	"vouch/internal/query/canary"
 	"vouch/internal/query/control"
@@ -252,7 +252,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	checker := canary.New(s.registry, s.log)
 	var bugs atomic.Uint64
 	promauto.With(s.registry).NewCounterFunc(prometheus.CounterOpts{Name: "vouch_query_panics_total", Help: "Queries and views that have met a bug in Vouch."},
-		func() float64 { return float64(bugs.Load() + partial.Panics.Load()) })
+		func() float64 { return float64(bugs.Load() + program.Panics.Load()) })
 	b.Engine = query.New(query.Config{
 		OnBug: func(expr string, bug *query.Bug) {
 			bugs.Add(1)
@@ -299,7 +299,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { memory.JoinPages(ctx) })
 	running.Go(func() {
 		const largeView = 16 << 20 // bytes at work
-		spare.AddThreads(ctx, func() bool { return budget.Usage().Samples > 0 || partial.Working.Used() > largeView })
+		spare.AddThreads(ctx, func() bool { return budget.Usage().Samples > 0 || program.Working.Used() > largeView })
 	})
 	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { s.reloadOnSignal(ctx, b.Ruler) })

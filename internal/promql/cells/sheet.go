@@ -159,5 +159,6 @@ func (a *arena[T]) release(to *sync.Pool) {
 	for _, chunk := range a.chunks {
 		to.Put(chunk)
 	}
-	*a = arena[T]{}
+	clear(a.chunks)
+	*a = arena[T]{chunks: a.chunks[:0]}
 }

@@ -2,13 +2,18 @@ package partial
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/promql/cells"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/program"
 	"vouch/internal/promql/summary"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
@@ -72,47 +77,108 @@ func (r *Reader) Find(id plan.ID) (_ Sent, found bool) {
 	return Sent{r.step, r.hashes[first*hashBytes:][:count*hashBytes], r.rows[r.spans[i].from:r.spans[i].to]}, true
 }
 
+// An Expected is what a producer's series allow its partials of one view to say.
+type Expected struct {
+	View     *cells.View
+	groups   []listedGroup // by hash
+	notes    []cells.Annotation
+	series   int32
+	foreseen bool // it has all the groups
+}
+
+type listedGroup struct {
+	hash   uint64
+	number int32
+}
+
+// Expect returns that of each feed.
+func Expect(feeds []program.Feed) []Expected {
+	all, total := make([]Expected, len(feeds)), 0
+	for _, feed := range feeds {
+		total += len(feed.Keys)
+	}
+	groups := make([]listedGroup, 0, total)
+	for i, feed := range feeds {
+		for _, key := range feed.Keys {
+			groups = append(groups, listedGroup{hashKey(key), feed.View.Group(key)})
+		}
+		slices.SortFunc(groups, func(a, b listedGroup) int { return cmp.Compare(a.hash, b.hash) })
+		all[i] = Expected{feed.View, groups, feed.Notes, int32(len(feed.Series)), feed.Foreseen}
+		groups = groups[len(groups):]
+	}
+	return all
+}
+
+// listed returns the group whose key has a hash.
+func (x *Expected) listed(hash uint64) (group int32, known bool) {
+	at, known := slices.BinarySearchFunc(x.groups, hash, func(g listedGroup, hash uint64) int { return cmp.Compare(g.hash, hash) })
+	if !known {
+		return 0, false
+	}
+	return x.groups[at].number, true
+}
+
 // An Acceptor checks collectors' partials. The zero value is ready, and keeps its memory.
 type Acceptor struct {
-	keys    []string
+	groups  []claimedGroup
 	states  []summary.State
 	encoded []byte
 }
 
-// Accept adds a collector's partial to a sink. It reports false, and adds nothing, if the rows are
-// malformed, have more members than the task has series, or speak for a group that does not follow from those. Where only the engine
-// could tell, it takes any group for which mine is true. floats says whether any row has a float.
-func (a *Acceptor) Accept(t *Task, s Sent, mine func(labels.Labels) bool, sink Sink) (floats, ok bool) {
-	a.keys, a.states, a.encoded = a.keys[:0], a.states[:0], a.encoded[:0]
-	d, hashes := codec.NewDecoder(s.rows), codec.NewDecoder(s.hashes)
-	var members uint64
-	for group := 0; d.Len() > 0; group++ {
-		head := d.Uvarint64()
-		if head == skipGroups {
-			skipped := d.UpTo(uint64(hashes.Len() / hashBytes))
-			hashes.Take(skipped * hashBytes)
-			group, head = group+int(skipped), d.Uvarint64()
-		}
-		key, known := "", false
-		if head == nameGroup {
-			key, known = t.Groups.named(d.Text(), mine)
-			head = d.Uvarint64()
-		} else if hashes.Len() > 0 {
-			key, known = t.Groups.listed(hashes.Le64(), &group)
-		}
-		if !known || !a.read(&d, head, t.View.Def.Merge.Kind) {
-			return false, false
-		}
-		if members += a.states[len(a.keys)].Count(); members > uint64(len(t.Series)) { // It could outweigh a fleet in a mean or a quantile.
-			return false, false
-		}
-		a.keys = append(a.keys, key)
+// A claimedGroup has no number yet if it was spelled out. A partial that is refused must not add a group to its view.
+type claimedGroup struct {
+	number int32 // or -1
+	key    string
+}
+
+// Accept adds a collector's partial to a patch that has its step. It reports false, and adds nothing, if the rows are
+// malformed, have more members than the producer has series, or speak for a group that does not follow from those. Where only the engine
+// could tell, it takes any group for which mine is true.
+func (a *Acceptor) Accept(x *Expected, s Sent, mine func(labels.Labels) bool, into *cells.Patch) bool {
+	if !a.decode(x, s, mine) {
+		return false
 	}
-	for i, key := range a.keys {
-		sink.States(key, s.step)[0].Include(&a.states[i])
+	step, floats := (s.step-into.Grid.Start)/into.Grid.Step, false
+	for i, g := range a.groups {
+		if g.number < 0 {
+			g.number = x.View.Group(g.key)
+		}
+		into.States(g.number)[step].Include(&a.states[i])
 		floats = floats || a.states[i].Floats() > 0
 	}
-	return floats, true
+	for i := 0; floats && i < len(x.notes); i++ {
+		into.Note(x.notes[i], engine.Grid{Start: s.step, End: s.step})
+	}
+	return true
+}
+
+func (a *Acceptor) decode(x *Expected, s Sent, mine func(labels.Labels) bool) bool {
+	*a = Acceptor{a.groups[:0], a.states[:0], a.encoded[:0]}
+	d, hashes := codec.NewDecoder(s.rows), codec.NewDecoder(s.hashes)
+	var members uint64
+	for d.Len() > 0 {
+		head := d.Uvarint64()
+		if head == skipGroups {
+			hashes.Take(d.UpTo(uint64(hashes.Len()/hashBytes)) * hashBytes)
+			head = d.Uvarint64()
+		}
+		group, known := claimedGroup{number: -1}, false
+		if head == nameGroup {
+			group.key, known = x.named(d.Text(), mine)
+			head = d.Uvarint64()
+		} else if hashes.Len() > 0 {
+			group.number, known = x.listed(hashes.Le64())
+		}
+		if !known || !a.read(&d, head, x.View.Def.Merge.Kind) {
+			return false
+		}
+		members += a.states[len(a.groups)].Count()
+		if members > uint64(x.series) { // It could outweigh a fleet in a mean or a quantile.
+			return false
+		}
+		a.groups = append(a.groups, group)
+	}
+	return true
 }
 
 // read decodes one more state. Its count is bounded, so that no number of producers can overflow their sum.
@@ -124,28 +190,15 @@ func (a *Acceptor) read(d *codec.Decoder, head uint64, kind summary.Kind) bool {
 	a.encoded = append(a.encoded[:shared], d.Take(head>>sharedBits)...)
 	a.states = slices.Grow(a.states, 1)[:len(a.states)+1]
 	state := &a.states[len(a.states)-1]
-	return d.Err() == nil && state.SetBrief(kind, a.encoded) == nil && state.Count() <= maxSamples
-}
-
-// listed returns the key that has a hash. at is where to look first, and is moved to where it is found.
-func (g *Groups) listed(hash uint64, at *int) (key string, known bool) {
-	if g == nil {
-		return "", false
-	}
-	if *at >= len(g.hashes) || g.hashes[*at] != hash {
-		*at = slices.Index(g.hashes, hash)
-	}
-	if *at < 0 {
-		return "", false
-	}
-	return g.keys[*at], true
+	return d.Err() == nil && state.SetBrief(kind, a.encoded) == nil && state.Count() <= math.MaxInt32
 }
 
 // named checks a key that a collector has spelled out.
-func (g *Groups) named(key string, mine func(labels.Labels) bool) (_ string, known bool) {
-	if g != nil {
-		return key, slices.Contains(g.keys, key)
+func (x *Expected) named(key string, mine func(labels.Labels) bool) (_ string, known bool) {
+	if x.foreseen {
+		group, known := x.listed(hashKey(key))
+		return key, known && x.View.Key(group) == key
 	}
-	l, ok := LabelsOf(key)
-	return Key(l), ok && mine(l)
+	l, ok := cells.LabelsOf(key)
+	return cells.Key(l), ok && mine(l)
 }

@@ -10,7 +10,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/cells"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/program"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/summary"
 	"vouch/internal/wire/batch"
@@ -42,34 +45,39 @@ func someSeries(rng *rand.Rand) (all []promql.Series) {
 	return all
 }
 
-// A counting is a Sink for one step.
-type counting struct {
-	kind   summary.Kind
-	states map[string][]summary.State
+// A server is one that has a producer's series.
+type server struct {
+	series   []promql.Series
+	names    shape.List
+	program  program.Program
+	expected []Expected
 }
 
-func newCounting(t *Task) *counting {
-	return &counting{t.View.Def.Merge.Kind, map[string][]summary.State{}}
-}
-
-func (s *counting) States(key string, _ int64) []summary.State {
-	if s.states[key] == nil {
-		s.states[key] = make([]summary.State, 1)
-		s.states[key][0].Reset(s.kind)
-	}
-	return s.states[key]
-}
-
-func (s *counting) equal(o *counting) bool {
-	return maps.EqualFunc(s.states, o.states, func(a, b []summary.State) bool { return slices.Equal(a[0].AppendTo(nil), b[0].AppendTo(nil)) })
-}
-
-// bindAll is what a server does with a producer's series.
-func bindAll(views []*plan.View, series []promql.Series) (tasks []Task, frame *Frame) {
+func newServer(views []*plan.View, series []promql.Series) *server {
 	e := NewEvaluator(views)
-	e.bind(series, 0)
-	e.frame.Load(shape.Of(e.names...), series)
-	return e.tasks, &e.frame
+	e.bind(new(workspace), series, 0)
+	return &server{series, e.names, e.program, Expect(e.program.Feeds(e.names))}
+}
+
+func patchAt(sheet *cells.Sheet, x *Expected, step int64) *cells.Patch {
+	return sheet.Add(x.View, engine.Grid{Start: step, End: step, Step: x.View.Def.Step})
+}
+
+func (s *server) evaluate(x *Expected, step int64) *cells.Patch {
+	var sheet cells.Sheet
+	patch := patchAt(&sheet, x, step)
+	new(program.Frame).RunOver(&s.program, s.names, s.series, &sheet)
+	return patch
+}
+
+func statesOf(p *cells.Patch) map[string]string {
+	all := map[string]string{}
+	for group, states := range p.Rows() {
+		if states != nil {
+			all[p.View.Key(int32(group))] = string(states[0].AppendTo(nil))
+		}
+	}
+	return all
 }
 
 func anyGroup(labels.Labels) bool { return true }
@@ -86,22 +94,21 @@ func FuzzAPartialAddsWhatItsSamplesWould(f *testing.F) {
 		sent := NewEvaluator(views).Partials(series, 0, batch.Never, sentAt-30_000, sentAt)
 		series = append(series, promql.Series{Metric: labels.FromStrings("__name__", "x", "instance", "a", "n", "ended")})
 		rng.Shuffle(len(series), func(i, j int) { series[i], series[j] = series[j], series[i] })
-		tasks, frame := bindAll(views, series)
+		server := newServer(views, series)
 		var reader Reader
 		var acceptor Acceptor
 		for _, p := range sent {
 			reader.Reset(&p)
-			for _, task := range tasks {
-				one, found := reader.Find(task.View.ID)
-				if due := p.Step%task.View.Def.Step == 0; found != due {
-					t.Fatalf("seed %d: %s at %d: found is %v", seed, task.View.Text, p.Step, found)
+			for _, x := range server.expected {
+				one, found := reader.Find(x.View.ID)
+				if due := p.Step%x.View.Def.Step == 0; found != due {
+					t.Fatalf("seed %d: %s at %d: found is %v", seed, x.View.Text, p.Step, found)
 				} else if !due {
 					continue
 				}
-				got, want := newCounting(&task), newCounting(&task)
-				frame.Evaluate(&task, Steps(p.Step-1, p.Step, task.View.Def.Step)).AddTo(want, p.Step)
-				if _, ok := acceptor.Accept(&task, one, anyGroup, got); !ok || !got.equal(want) {
-					t.Fatalf("seed %d: %s at %d: taken is %v, with %d groups for %d", seed, task.View.Text, p.Step, ok, len(got.states), len(want.states))
+				got, want := patchAt(new(cells.Sheet), &x, p.Step), server.evaluate(&x, p.Step)
+				if ok := acceptor.Accept(&x, one, anyGroup, got); !ok || !maps.Equal(statesOf(got), statesOf(want)) {
+					t.Fatalf("seed %d: %s at %d: taken is %v, with %d groups for %d", seed, x.View.Text, p.Step, ok, got.Groups(), want.Groups())
 				}
 			}
 		}
@@ -112,21 +119,24 @@ func TestADamagedPartialAddsNothingOrOnlyToItsOwnGroups(t *testing.T) {
 	rng, views := rand.New(rand.NewPCG(1, 0)), sentViews()
 	series := someSeries(rng)
 	whole := NewEvaluator(views).Partials(series, 0, batch.Never, sentAt-1, sentAt)[0]
-	tasks, _ := bindAll(views, series)
+	server := newServer(views, series)
+	feeds := server.program.Feeds(server.names)
 	var reader Reader
 	var acceptor Acceptor
+	var sheet cells.Sheet
 	for range 5000 {
 		p := batch.Partials{Step: sentAt, ViewList: slices.Clone(whole.ViewList), Rows: slices.Clone(whole.Rows)}
 		damaged := [][]byte{p.ViewList, p.Rows, p.Rows}[rng.IntN(3)]
 		damaged[rng.IntN(len(damaged))] = byte(rng.Uint32() >> rng.IntN(32))
 		reader.Reset(&p)
-		for _, task := range tasks {
-			one, _ := reader.Find(task.View.ID)
-			got := newCounting(&task)
-			_, ok := acceptor.Accept(&task, one, anyGroup, got)
-			for key := range got.states {
-				if !ok || task.Groups != nil && !slices.Contains(task.Groups.keys, key) {
-					t.Fatalf("%s: taken is %v, and it added to %q", task.View.Text, ok, key)
+		for i, x := range server.expected {
+			one, _ := reader.Find(x.View.ID)
+			sheet.Reset()
+			got := patchAt(&sheet, &x, sentAt)
+			ok := acceptor.Accept(&x, one, anyGroup, got)
+			for key := range statesOf(got) {
+				if !ok || feeds[i].Foreseen && !slices.Contains(feeds[i].Keys, key) {
+					t.Fatalf("%s: taken is %v, and it added to %q", x.View.Text, ok, key)
 				}
 			}
 		}
@@ -135,13 +145,14 @@ func TestADamagedPartialAddsNothingOrOnlyToItsOwnGroups(t *testing.T) {
 
 func TestAGroupThatIsSpelledOutMustStillFollowFromTheSeries(t *testing.T) {
 	view := plan.Build(1, []plan.Query{{Expr: `sum by (depot) (x)`}}, "instance", nil).Entries[0].View
-	tasks, _ := bindAll([]*plan.View{view}, someSeries(rand.New(rand.NewPCG(1, 0))))
+	server := newServer([]*plan.View{view}, someSeries(rand.New(rand.NewPCG(1, 0))))
 	for depot, want := range map[string]bool{"d": true, "far": false} {
 		var w rowWriter
 		var state summary.State
 		state.Add(666)
-		w.named(Key(labels.FromStrings("depot", depot)), &state)
-		if _, ok := new(Acceptor).Accept(&tasks[0], Sent{rows: w.rows}, anyGroup, newCounting(&tasks[0])); ok != want {
+		w.named(cells.Key(labels.FromStrings("depot", depot)), &state)
+		x := &server.expected[0]
+		if ok := new(Acceptor).Accept(x, Sent{rows: w.rows}, anyGroup, patchAt(new(cells.Sheet), x, 0)); ok != want {
 			t.Errorf("depot %s: taken is %v", depot, ok)
 		}
 	}

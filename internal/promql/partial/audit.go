@@ -7,43 +7,34 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/summary"
 )
 
 // rounding is how far a collector on another kind of processor may be off, relative to a value.
 const rounding = 1e-9
 
-// StepStates is a Sink for one step, by group.
-type StepStates struct {
-	Kind   summary.Kind
-	groups map[string][]summary.State
-}
-
-// States implements Sink.
-func (s *StepStates) States(key string, _ int64) []summary.State {
-	if s.groups == nil {
-		s.groups = map[string][]summary.State{}
+// Confirms reports whether what a producer's samples have given is what its collector has claimed for the same view and steps.
+func Confirms(own, claimed *cells.Patch) bool {
+	kind := own.View.Def.Merge.Kind
+	var empty summary.State
+	empty.Reset(kind)
+	cell := func(p *cells.Patch, group, step int) *summary.State {
+		if rows := p.Rows(); group < len(rows) && rows[group] != nil {
+			return &rows[group][step]
+		}
+		return &empty
 	}
-	if s.groups[key] == nil {
-		s.groups[key] = make([]summary.State, 1)
-		s.groups[key][0].Reset(s.Kind)
-	}
-	return s.groups[key]
-}
-
-// Confirms reports whether a result of one step is what a collector has claimed for that step.
-func (r *Result) Confirms(claimed *StepStates, step int64) bool {
-	own := StepStates{Kind: claimed.Kind}
-	r.AddTo(&own, step)
-	for key := range claimed.groups {
-		own.States(key, step)
-	}
-	for key, states := range own.groups {
-		if !agree(claimed.Kind, &states[0], &claimed.States(key, step)[0]) {
-			return false
+	for _, p := range []*cells.Patch{own, claimed} {
+		for group, states := range p.Rows() {
+			for step := range states {
+				if !agree(kind, cell(own, group, step), cell(claimed, group, step)) {
+					return false
+				}
+			}
 		}
 	}
-	return r.Err == nil
+	return true
 }
 
 func agree(kind summary.Kind, a, b *summary.State) bool {

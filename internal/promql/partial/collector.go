@@ -4,16 +4,18 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/program"
 	"vouch/internal/promql/shape"
-	"vouch/internal/promql/summary"
 	"vouch/internal/wire/batch"
 )
 
@@ -22,6 +24,8 @@ const (
 	maxCatchUp = 60_000
 	// maxRowBytes keeps one view from filling a batch.
 	maxRowBytes = 64 << 10
+	// spareGroups is how many that have gone a view may keep numbers for. Those of count_values can change at every step.
+	spareGroups = 1024
 	// A batch's samples wait for its partials, and any reader can have views planned. So a collector begins no view
 	// after collectorTime, and gives none longer than that or more than collectorBytes. The shard computes the rest.
 	collectorTime, collectorBytes = 500 * time.Millisecond, 16 << 20
@@ -35,22 +39,40 @@ type Evaluator struct {
 	index *plan.Index
 
 	generation uint64
-	names      []labels.Labels
-	tasks      []Task  // in the order of their views' IDs
-	reaches    []int64 // for each series, how far back the tasks read it
+	names      shape.List
+	program    program.Program
+	views      []sentView // in the order of their IDs; nil until it has been bound
+	reaches    []int64    // for each series, how far back they read it
 	viewList   []byte
 	digest     uint64
-	frame      Frame
-	groups     groupStates
-	rows       []byte
-	overrun    map[plan.ID]bool // views that are left to the shard, which drops them if it fares no better
+	overrun    map[plan.ID]error // views that are left to the shard, which drops them if it fares no better
 }
 
+// A sentView has its Keys numbered first, and in order.
+type sentView struct {
+	*cells.View
+	series []int32
+	listed int // the groups that are in the view list
+}
+
+// A workspace is the memory of one call, so that a collector of many targets needs few.
+type workspace struct {
+	frame  program.Frame
+	sheet  cells.Sheet
+	shapes shape.Pool
+	writer rowWriter
+	rows   []byte
+}
+
+var workspaces = sync.Pool{New: func() any {
+	return &workspace{frame: program.Frame{MaxBytes: collectorBytes, MaxTime: collectorTime}}
+}}
+
 // NewEvaluator returns an evaluator of the views.
-func NewEvaluator(slices []*plan.View) *Evaluator {
-	e := &Evaluator{index: plan.NewIndex(), overrun: map[plan.ID]bool{}, frame: Frame{MaxBytes: collectorBytes, maxTime: collectorTime}}
-	for _, s := range slices {
-		e.index.Add(s)
+func NewEvaluator(views []*plan.View) *Evaluator {
+	e := &Evaluator{index: plan.NewIndex(), overrun: map[plan.ID]error{}}
+	for _, v := range views {
+		e.index.Add(v)
 	}
 	return e
 }
@@ -58,37 +80,48 @@ func NewEvaluator(slices []*plan.View) *Evaluator {
 // Partials evaluates the steps in (after, through] whose windows lie wholly after since. series is
 // all that the producer has, in the same order for as long as generation stays the same.
 func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, after, through int64) []batch.Partials {
-	if e.names == nil || generation != e.generation {
-		e.bind(series, generation)
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	defer w.sheet.Reset()
+	if e.views == nil || generation != e.generation {
+		e.bind(w, series, generation)
 	}
-	e.frame.Load(shape.Of(e.names...), series)
-	steps, began := map[int64]*stepWriter{}, time.Now()
-	for i := 0; i < len(e.tasks) && time.Since(began) < collectorTime; i++ {
-		t := &e.tasks[i]
-		def, since := t.View.Def, since
-		for i := 0; e.Trimmed != nil && i < len(t.Series); i++ {
-			since = max(since, e.Trimmed[t.Series[i]])
+	var due []int
+	for i, v := range e.views {
+		if g := e.stepsOf(v, since, after, through); g.Start <= g.End && e.overrun[v.ID] == nil {
+			w.sheet.Add(v.View, g)
+			due = append(due, i)
 		}
-		g := Steps(max(after, since+def.Reach-1, through-maxCatchUp), through, def.Step)
-		if g.End < g.Start || e.overrun[t.View.ID] {
-			continue
+	}
+	w.frame.Deadline = time.Now().Add(collectorTime)
+	w.frame.RunOver(&e.program, e.names, series, &w.sheet)
+
+	steps, cluttered := map[int64]*stepWriter{}, false
+	for n, patch := range w.sheet.Patches() {
+		if errors.Is(patch.Err(), cells.ErrOverrun) {
+			e.overrun[patch.View.ID] = patch.Err()
 		}
-		r := e.frame.Evaluate(t, g)
-		if errors.Is(r.Err, ErrOverrun) {
-			e.overrun[t.View.ID] = true
+		// The shard meets the same trouble when it evaluates the view, and can record it.
+		if !patch.Failed() && !slices.ContainsFunc(patch.Notes, func(n cells.Note) bool { return n.Text.Disqualifies() }) {
+			w.write(steps, due[n], e.views[due[n]].listed, patch)
 		}
-		if r.Err != nil || slices.Contains(r.Annotations, Unusual) {
-			continue // The shard meets the same trouble when it repairs, and can record it.
-		}
-		e.groups.reset(t, g.Len())
-		r.AddTo(&e.groups, g.Start)
-		e.write(steps, i, g)
+		cluttered = cluttered || len(patch.View.Keys()) > e.views[due[n]].listed+2*patch.Groups()+spareGroups
 	}
 	var partials []batch.Partials
 	for _, step := range slices.Sorted(maps.Keys(steps)) {
 		partials = append(partials, batch.Partials{Step: step, ViewList: e.viewList, Digest: e.digest, Rows: steps[step].data})
 	}
+	if cluttered {
+		e.views = nil
+	}
 	return partials
+}
+
+func (e *Evaluator) stepsOf(v sentView, since, after, through int64) engine.Grid {
+	for i := 0; e.Trimmed != nil && i < len(v.series); i++ {
+		since = max(since, e.Trimmed[v.series[i]])
+	}
+	return cells.Steps(max(after, since+v.Def.Reach-1, through-maxCatchUp), through, v.Def.Step)
 }
 
 // Reaches returns how far back the views read each series, or nil if Partials has not seen that generation.
@@ -99,40 +132,62 @@ func (e *Evaluator) Reaches(generation uint64) []int64 {
 	return e.reaches
 }
 
-// write adds a task's partial to each of its steps, unless that is too large.
-func (e *Evaluator) write(steps map[int64]*stepWriter, task int, g engine.Grid) {
+func (e *Evaluator) bind(w *workspace, series []promql.Series, generation uint64) {
+	names, whole := shape.NewSet(&w.shapes), make([]labels.Labels, len(series))
+	for i, s := range series {
+		names.Add(s.Metric)
+		whole[i] = s.Metric
+	}
+	var matches []program.Match
+	for i, m := range e.index.Match(whole) {
+		matches = append(matches, program.Match{View: &cells.View{View: m.View, Number: int32(i)}, Series: m.Series})
+	}
+	e.generation = generation
+	e.names = names.List
+	e.program = program.Program{}
+	w.frame.Deadline = time.Now().Add(2 * collectorTime) // This comes only when the plan or the series change.
+	w.frame.Bind(&e.program, e.names, matches)
+
+	feeds := e.program.Feeds(e.names)
+	slices.SortFunc(feeds, func(a, b program.Feed) int { return slices.Compare(a.View.ID[:], b.View.ID[:]) })
+	e.views = make([]sentView, len(feeds))
+	e.reaches = make([]int64, len(series))
+	for n, feed := range feeds {
+		e.views[n] = sentView{feed.View, feed.Series, len(feed.Keys)}
+		for _, key := range feed.Keys {
+			feed.View.Group(key)
+		}
+		for _, i := range feed.Series {
+			e.reaches[i] = max(e.reaches[i], feed.View.Def.Reach)
+		}
+	}
+	e.viewList = encodeViewList(feeds)
+	e.digest = xxhash.Sum64(e.viewList)
+}
+
+// write adds a view's partial to each of its steps, unless that is too large.
+func (w *workspace) write(steps map[int64]*stepWriter, view, listed int, p *cells.Patch) {
+	g := p.Grid
 	for i := range g.Len() {
-		e.rows = e.groups.appendRows(e.rows[:0], i)
-		if len(e.rows) > maxRowBytes/g.Len() {
+		w.writer.reset(w.rows[:0])
+		for group, states := range p.Rows() {
+			switch {
+			case states == nil || states[i].Empty():
+			case group < listed:
+				w.writer.listed(group, &states[i])
+			default:
+				w.writer.named(p.View.Key(int32(group)), &states[i])
+			}
+		}
+		w.rows = w.writer.rows
+		if len(w.rows) > maxRowBytes/g.Len() {
 			continue
 		}
 		if steps[g.At(i)] == nil {
 			steps[g.At(i)] = &stepWriter{written: map[string]int{}}
 		}
-		steps[g.At(i)].add(task, e.rows)
+		steps[g.At(i)].add(view, w.rows)
 	}
-}
-
-func (e *Evaluator) bind(series []promql.Series, generation uint64) {
-	e.generation, e.names, e.tasks = generation, make([]labels.Labels, len(series)), nil
-	for i, s := range series {
-		e.names[i] = s.Metric
-	}
-	var binder Binder
-	e.reaches = make([]int64, len(series))
-	began := time.Now()
-	for _, m := range e.index.Match(e.names) {
-		if time.Since(began) > 2*collectorTime { // This comes only when the plan or the series change.
-			break
-		}
-		for _, i := range m.Series {
-			e.reaches[i] = max(e.reaches[i], m.View.Def.Reach)
-		}
-		e.tasks = append(e.tasks, Task{m.View, binder.Bind(m, e.names)})
-	}
-	slices.SortFunc(e.tasks, func(a, b Task) int { return slices.Compare(a.View.ID[:], b.View.ID[:]) })
-	e.viewList = encodeViewList(e.tasks)
-	e.digest = xxhash.Sum64(e.viewList)
 }
 
 // relistEvery is how long a replica that has restarted may be without a view list, in milliseconds.
@@ -153,54 +208,4 @@ func (a *ViewListFilter) Abridge(partials []batch.Partials) {
 			a.digest, a.step = p.Digest, p.Step
 		}
 	}
-}
-
-// groupStates is the Sink of one task.
-type groupStates struct {
-	kind      summary.Kind
-	steps     int
-	keys      []string
-	listed    int // the first so many keys are in the view list
-	positions map[string]int
-	states    []summary.State // by group, then step
-	writer    rowWriter
-}
-
-func (s *groupStates) reset(t *Task, steps int) {
-	if s.positions == nil || len(s.keys) > 256 { // Clearing a map costs its largest size ever.
-		s.positions = map[string]int{}
-	}
-	clear(s.positions)
-	s.kind, s.steps, s.keys, s.states = t.View.Def.Merge.Kind, steps, s.keys[:0], s.states[:0]
-	for i := 0; t.Groups != nil && i < len(t.Groups.keys); i++ {
-		s.States(t.Groups.keys[i], 0)
-	}
-	s.listed = len(s.keys)
-}
-
-func (s *groupStates) States(key string, _ int64) []summary.State {
-	group, known := s.positions[key]
-	if !known {
-		group = len(s.keys)
-		s.positions[key], s.keys = group, append(s.keys, key)
-		s.states = slices.Grow(s.states, s.steps)[:len(s.states)+s.steps]
-		for i := group * s.steps; i < len(s.states); i++ {
-			s.states[i].Reset(s.kind)
-		}
-	}
-	return s.states[group*s.steps:][:s.steps]
-}
-
-func (s *groupStates) appendRows(rows []byte, step int) []byte {
-	s.writer.reset(rows)
-	for group, key := range s.keys {
-		switch state := &s.states[group*s.steps+step]; {
-		case state.Empty():
-		case group < s.listed:
-			s.writer.listed(group, state)
-		default:
-			s.writer.named(key, state)
-		}
-	}
-	return s.writer.rows
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
-	"vouch/internal/promql/shape"
 )
 
-// Sorting each of these windows takes many times the allowance, in a kernel or in the engine.
+// Sorting each of these windows takes many times the allowance, in a routine or in the engine.
 func TestASlowViewIsGivenUpAndACollectorDoesNotTryAgain(t *testing.T) {
 	const now = 3600_000
 	s := promql.Series{Metric: labels.FromStrings("__name__", "x", "instance", "a")}
@@ -27,8 +27,8 @@ func TestASlowViewIsGivenUpAndACollectorDoesNotTryAgain(t *testing.T) {
 			t.Parallel()
 			view := plan.Build(1, []plan.Query{{Expr: expr, Step: time.Second}}, "instance", nil).Entries[0].View
 			e := NewEvaluator([]*plan.View{view})
-			if sent := e.Partials([]promql.Series{s}, 1, -now, 0, now); len(sent) > 0 || !errors.Is(e.frame.result.Err, ErrOverrun) {
-				t.Fatalf("sent %d partials: %v", len(sent), e.frame.result.Err)
+			if sent := e.Partials([]promql.Series{s}, 1, -now, 0, now); len(sent) > 0 || !errors.Is(e.overrun[view.ID], cells.ErrOverrun) {
+				t.Fatalf("sent %d partials: %v", len(sent), e.overrun)
 			}
 			if sent := e.Partials([]promql.Series{s}, 1, -now, now, now+1000); len(sent) > 0 {
 				t.Fatal("it was evaluated again")
@@ -55,22 +55,10 @@ func seriesNamedX(n int) (all []promql.Series) {
 	return all
 }
 
-// Without the fix, this takes 8 to the power of 14 calls.
-func TestNestedJoinsBindInTimeByTheirSize(t *testing.T) {
-	expr := "x"
-	for range 14 {
-		expr = "x * on (instance) group_left (a, b, c, d, e, f, g, h) (" + expr + ")"
-	}
-	series := seriesNamedX(1)
-	if b := new(Binder).Bind(plan.Match{View: viewsOf(expr)[0], Series: []int32{0}}, []labels.Labels{series[0].Metric}); b.kernel == nil {
-		t.Error("it was left to the engine")
-	}
-}
-
 func TestACollectorLeavesAViewThatNeedsMuchMemoryToTheShard(t *testing.T) {
 	e := NewEvaluator(viewsOf(`count(label_join(x, "big", "` + strings.Repeat("-", 12_000) + `"` + strings.Repeat(`, "n"`, 500) + `))`))
-	if sent := e.Partials(seriesNamedX(10), 1, -3600_000, 0, 15_000); len(sent) > 0 || !strings.Contains(fmt.Sprint(e.frame.result.Err), "MiB") {
-		t.Errorf("sent %d partials: %v", len(sent), e.frame.result.Err)
+	if sent := e.Partials(seriesNamedX(10), 1, -3600_000, 0, 15_000); len(sent) > 0 || !strings.Contains(fmt.Sprint(e.overrun), "MiB") {
+		t.Errorf("sent %d partials: %v", len(sent), e.overrun)
 	}
 }
 
@@ -89,36 +77,4 @@ func TestACollectorBeginsNoViewOnceItsTimeIsUp(t *testing.T) {
 	if took := time.Since(began); took > 15*time.Second {
 		t.Errorf("the samples waited for %s", took)
 	}
-}
-
-func TestAPanicInBindingLeavesTheViewToTheEngine(t *testing.T) {
-	before := Panics.Load()
-	b := new(Binder).Bind(plan.Match{View: viewsOf("sum(x)")[0], Series: []int32{7}}, nil) // There is no such series.
-	if b.Program == nil || b.kernel != nil || Panics.Load() == before {
-		t.Errorf("the binding is %+v, or the panic was not counted", b)
-	}
-}
-
-func TestAViewMayTakeOnlyWhatItsSeriesExplain(t *testing.T) {
-	f := func(expr, why string, series []promql.Series) {
-		t.Helper()
-		var all []labels.Labels
-		match := plan.Match{View: viewsOf(expr)[0]}
-		for i, s := range series {
-			all, match.Series = append(all, s.Metric), append(match.Series, int32(i))
-		}
-		var frame Frame
-		frame.Load(shape.Of(all...), series)
-		err := frame.Evaluate(&Task{View: match.View, Binding: new(Binder).Bind(match, all)}, Steps(0, 15_000, 15_000)).Err
-		if errors.Is(err, ErrOverrun) != (why != "") || !strings.Contains(fmt.Sprint(err), why) {
-			t.Errorf("%.60s: %v", expr, err)
-		}
-	}
-	replace := func(with string) string { return `label_replace(x, "copy", "` + with + `", "n", "(.*)")` }
-	long := seriesNamedX(2)
-	long[1].Metric = labels.FromStrings("__name__", "x", "instance", "a", "n", strings.Repeat("n", 10_000))
-	f(replace("$1 $1"), "", long)
-	f(replace(strings.Repeat("-", 1000)), "", seriesNamedX(2))
-	f(replace(strings.Repeat("-", 10_000)), "makes labels", seriesNamedX(2))
-	f(`count(label_join(x, "big", "`+strings.Repeat("-", 4000)+`"`+strings.Repeat(`, "n"`, 500)+`))`, "MiB", seriesNamedX(100))
 }

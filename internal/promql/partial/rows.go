@@ -3,8 +3,10 @@ package partial
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
+	"vouch/internal/promql/program"
 	"vouch/internal/promql/summary"
 )
 
@@ -46,21 +48,20 @@ func hashKey(key string) uint64 {
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
-func encodeViewList(tasks []Task) []byte {
+func encodeViewList(feeds []program.Feed) []byte {
 	var hashes []uint64
-	firsts := map[*Groups]int{} // Equal groups are shared.
-	list := binary.LittleEndian.AppendUint32(nil, uint32(len(tasks)))
-	for _, t := range tasks {
-		var own []uint64
-		if t.Groups != nil {
-			own = t.Groups.hashes
+	firsts := map[string]int{} // Equal groups are shared.
+	list := binary.LittleEndian.AppendUint32(nil, uint32(len(feeds)))
+	for _, feed := range feeds {
+		groups := fmt.Sprintf("%q", feed.Keys)
+		if _, listed := firsts[groups]; !listed {
+			firsts[groups] = len(hashes)
+			for _, key := range feed.Keys {
+				hashes = append(hashes, hashKey(key))
+			}
 		}
-		if _, listed := firsts[t.Groups]; !listed {
-			firsts[t.Groups] = len(hashes)
-			hashes = append(hashes, own...)
-		}
-		list = binary.LittleEndian.AppendUint32(append(list, t.View.ID[:]...), uint32(firsts[t.Groups]))
-		list = binary.LittleEndian.AppendUint32(list, uint32(len(own)))
+		list = binary.LittleEndian.AppendUint32(append(list, feed.View.ID[:]...), uint32(firsts[groups]))
+		list = binary.LittleEndian.AppendUint32(list, uint32(len(feed.Keys)))
 	}
 	for _, hash := range hashes {
 		list = binary.LittleEndian.AppendUint64(list, hash)

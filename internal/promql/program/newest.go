@@ -22,6 +22,10 @@ func suitsRecent(def *plan.Definition) bool {
 func (f *Frame) runFromRecent() {
 	m, pass := &f.machine, &f.passes[0]
 	earliest := pass.Recent.Earliest()
+	for i := range f.tasks {
+		t := &f.tasks[i]
+		t.nextStep = briefTime(t.grid.End + t.grid.Step)
+	}
 	f.waiting = append(f.waiting[:0], f.choose(func(t *task) bool {
 		isFew := t.grid.End-t.grid.Start < mostRecentSteps*t.grid.Step
 		return t.pass == 0 && isFew && t.grid.Start >= earliest && suitsRecent(t.def)
@@ -34,7 +38,7 @@ func (f *Frame) runFromRecent() {
 		for _, t := range f.waiting {
 			step = min(step, t.grid.Start)
 		}
-		if f.advance(pass, step) != nil { // The source has the last word on what can be read.
+		if f.isTooSoon(pass.Recent, step) || f.advance(pass, step) != nil { // The source has the last word on what can be read.
 			return
 		}
 		if pass.Recent.AnyHistograms() {
@@ -44,6 +48,34 @@ func (f *Frame) runFromRecent() {
 		f.runTasks(f.waiting, step)
 		f.waiting = slices.DeleteFunc(f.waiting, (*task).done)
 	}
+}
+
+// briefTime tells times apart, to the second, that are within hours of each other.
+func briefTime(t int64) uint16 { return uint16(t / 1000) }
+
+// isTooSoon reports whether the waiting tasks had better read the source than take the store on to a step. A view is due once
+// all its producers are complete, so that of a single host, or one on a fine grid, can be ahead of the rest. Those could not use the store after it.
+func (f *Frame) isTooSoon(store *recent.Store, step int64) bool {
+	const longestWait = 60_000
+	if store.Earliest() == step || store.Earliest() < step-longestWait {
+		return false
+	}
+	from, gain := briefTime(store.Earliest()), int64(0)
+	for _, t := range f.waiting {
+		gain += t.costOfReading()
+	}
+	for i := range f.program.bindings {
+		if b := &f.program.bindings[i]; b.nextStep-from < briefTime(step)-from && suitsRecent(b.def) {
+			gain -= b.costOfReading()
+		}
+	}
+	return gain < 0
+}
+
+// costOfReading is in milliseconds of one series' samples.
+func (b *binding) costOfReading() int64 {
+	const finding = 10 * 60_000
+	return int64(b.routine.inputs) * (finding + b.def.Reach - b.def.Lag)
 }
 
 func (f *Frame) advance(pass *Pass, step int64) error {

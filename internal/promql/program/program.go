@@ -29,6 +29,7 @@ type binding struct {
 	number   int32  // the view's too
 	series   uint32 // where its own begin. Bindings that have the same series share them
 	groups   uint32 // likewise
+	nextStep uint16 // the briefTime of the one after its last in a pass with a store. Only such a pass may use this
 	filtered bool   // the view has a threshold
 }
 
@@ -41,8 +42,14 @@ func (p *Program) groupsOf(b *binding) []atomic.Int32 {
 // Empty reports whether it has no views.
 func (p *Program) Empty() bool { return len(p.bindings) == 0 }
 
-// Version differs after each Bind, and between any two programs that have views.
-func (p *Program) Version() uint64 { return p.version }
+// SeriesByView counts those that each view is bound to.
+func (p *Program) SeriesByView() map[*cells.View]int32 {
+	series := make(map[*cells.View]int32, len(p.bindings))
+	for i := range p.bindings {
+		series[p.bindings[i].view] += p.bindings[i].routine.inputs
+	}
+	return series
+}
 
 // Bytes is the memory that it takes, less the routines.
 func (p *Program) Bytes() int {

@@ -190,6 +190,26 @@ func TestASteadyStepReadsOnlyNewSamplesAndAllocatesNothing(t *testing.T) {
 	h.check(t, sheet, &h.source, always)
 }
 
+func TestAViewThatIsAheadDoesNotTakeTheStoreFromTheRest(t *testing.T) {
+	h := boundHost(counters(100, 60), `sum(rate(x[30m]))`, `x{n="1"}`)
+	h.run(epoch+30*minute-1, epoch+30*minute, &h.store)
+	h.read = 0
+	for now := int64(epoch + 30*minute); now < epoch+35*minute; now += 15_000 {
+		for _, m := range h.matches {
+			sheet, step := new(cells.Sheet), now+15_000
+			if len(m.Series) == 1 {
+				step += 30_000
+			}
+			sheet.Add(m.View, cells.Steps(step-1, step, 15_000))
+			h.frame.Run(&h.program, h.names.List, program.Pass{Source: &h.source, Sheet: sheet, Span: always, Recent: &h.store, Room: 1 << 30})
+			h.check(t, sheet, &h.source, always)
+		}
+	}
+	if arrived := 100 * 50; h.read > 2*arrived {
+		t.Errorf("%d samples were read while %d arrived", h.read, arrived)
+	}
+}
+
 func TestALargeProducerIsBoundAndReadInParts(t *testing.T) {
 	h := newHost(counters(5001, 4), []plan.Query{{Expr: `sum by (half) (rate(x[3m]))`}, {Expr: `2 * x`}, {Expr: `max by (instance) (x)`}})
 	h.bind(5000)

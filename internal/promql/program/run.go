@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/promql/recent"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/summary"
@@ -72,10 +73,14 @@ type task struct {
 func (t *task) done() bool { return t.grid.Start > t.grid.End }
 
 // Run adds a producer's values to every patch that it feeds. Further passes must be of earlier positions, each before the last.
-// They share the first one's read of the samples.
-func (f *Frame) Run(p *Program, names shape.List, passes ...Pass) {
+// They share the first one's read of the samples. It counts the bindings that had steps to add, in each pass.
+func (f *Frame) Run(p *Program, names shape.List, passes ...Pass) (evaluated int) {
 	began := f.now()
 	f.begin(p, names, passes...)
+	defer f.end()
+	if len(f.tasks) == 0 {
+		return 0
+	}
 	f.owned = slices.Grow(f.owned[:0], names.Len())[:names.Len()]
 	f.machine.samples = f.owned
 	if passes[0].Recent != nil {
@@ -84,7 +89,7 @@ func (f *Frame) Run(p *Program, names shape.List, passes ...Pass) {
 	f.runFromAggregates()
 	f.runFromSamples()
 	f.charge(f.now() - began)
-	f.end()
+	return len(f.tasks)
 }
 
 func (f *Frame) now() time.Duration {
@@ -127,29 +132,28 @@ func (f *Frame) begin(p *Program, names shape.List, passes ...Pass) {
 			}
 		}
 	}
-	for i := range f.tasks {
-		t := &f.tasks[i]
+	listed := f.tasks
+	f.tasks = f.tasks[:0]
+	for i := range listed {
+		t := &listed[i]
 		pass := &f.passes[t.pass]
-		t.keepTo(pass.Span)
+		t.grid = StepsReading(t.def, t.grid, pass.Span)
 		if pass.Narrow != nil && !t.done() {
 			t.grid = pass.Narrow(t.patch, t.grid)
+		}
+		if !t.done() {
+			f.tasks = append(f.tasks, *t)
 		}
 	}
 }
 
-// keepTo leaves the steps that read a time in a span.
-func (t *task) keepTo(s batch.Span) {
-	g, def := &t.grid, t.def
-	switch {
-	case s.From >= g.End-def.Lag || s.To <= g.Start-def.Reach || s.From >= s.To:
-		g.Start = g.End + g.Step
-		return
-	case s.From >= g.Start-def.Lag:
-		g.Start = cells.Floor(s.From+def.Lag, g.Step) + g.Step
+// StepsReading returns the steps of g at which a definition reads a time in a span.
+func StepsReading(def *plan.Definition, g engine.Grid, s batch.Span) engine.Grid {
+	after, through := s.From+def.Lag, s.To+def.Reach-1
+	if after < g.Start && g.End <= through {
+		return g
 	}
-	if s.To <= g.End-def.Reach {
-		g.End = cells.Floor(s.To+def.Reach-1, g.Step)
-	}
+	return cells.Steps(max(g.Start-1, after), min(g.End, through), def.Step)
 }
 
 func (f *Frame) end() {

@@ -100,7 +100,7 @@ func (r *Reader) Advance(step int64, mostBytes int) error {
 		err = r.fill(mostBytes)
 	}
 	if err != nil {
-		s.Empty()
+		*s = Store{failed: true}
 		return err
 	}
 	for n := range s.bands {

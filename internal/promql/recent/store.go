@@ -24,6 +24,7 @@ type Store struct {
 	through    int64
 	renewAt    int64 // or 0 while no series has left its band
 	bytes      int
+	failed     bool
 }
 
 // Empty frees all that it keeps.
@@ -31,6 +32,9 @@ func (s *Store) Empty() { *s = Store{} }
 
 // Version is that of the wants which it has been given, or 0 if it needs them again.
 func (s *Store) Version() uint64 { return s.version }
+
+// HasFailed reports whether it is empty because its last Advance gave an error.
+func (s *Store) HasFailed() bool { return s.failed }
 
 // Bytes is about the memory that it takes.
 func (s *Store) Bytes() int { return s.bytes }

@@ -1,9 +1,10 @@
 package feeds
 
 import (
-	"github.com/prometheus/prometheus/model/labels"
-
+	"vouch/internal/promql/cells"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster"
 )
 
@@ -37,39 +38,49 @@ func (f *Feeds) Distrust(from *roster.Producer, position uint64) {
 	f.disputes.Delete(p.id)
 }
 
-// audit makes each step whose partial would have been taken a unit of its own, with that partial as its claim.
-func (e *Evaluator) audit(units []unit, mine func(labels.Labels) bool) (all []unit) {
-	for _, u := range units {
-		for u.grid.Start <= u.grid.End {
-			claim := &partial.StepStates{Kind: u.target.View.Def.Merge.Kind}
-			if _, ok := e.acceptOffer(u, mine, claim); !ok {
-				break
-			}
-			last := u
-			last.grid.Start = u.grid.End
-			last.claim = claim
-			all = append(all, last)
-			u.grid.End -= u.grid.Step
+// audit computes the steps whose partials would be taken, and reports whether they may be.
+func (e *Evaluator) audit(names shape.List) (confirmed bool) {
+	r, p := &e.offers, e.producer
+	defer r.claimed.Reset()
+	defer r.own.Reset()
+	defer clear(r.left)
+	r.own.Limits = e.Fresh.Limits
+	e.acceptOffers(func(v *cells.View) *cells.Patch {
+		if fresh := e.Fresh.Of(v); fresh != nil {
+			return r.claimed.Add(v, fresh.Grid)
 		}
-		if u.grid.Start <= u.grid.End {
-			all = append(all, u)
+		return nil
+	})
+	for _, claimed := range r.claimed.Patches() {
+		if _, anyTaken := r.left[claimed]; anyTaken {
+			r.own.Add(claimed.View, claimed.Grid)
 		}
 	}
-	return all
+	if len(r.own.Patches()) == 0 {
+		return true
+	}
+	pass := e.passAt(e.task.Position, names, &r.own)
+	pass.Narrow = func(own *cells.Patch, g engine.Grid) engine.Grid {
+		g = e.stepsFed(own, g)
+		g.Start = r.left[r.claimed.Of(own.View)].End + g.Step
+		return g
+	}
+	e.frame.Run(&e.lineage.kept.program, names, pass)
+	for _, own := range r.own.Patches() {
+		if own.Failed() || own.Failure != nil { // The task will meet the same trouble, and note it.
+			return false
+		}
+		if !partial.Confirms(own, r.claimed.Of(own.View)) {
+			e.disputes.Store(p.id, Dispute{p.id, own.View.Text, e.stepsFed(own, own.Grid).End})
+			return false
+		}
+	}
+	p.untilAudit.Store(int32(e.auditDraw() * auditEvery))
+	return true
 }
 
 // AuditEvenly spaces the audits evenly, so that a simulation can be replayed. A forger could foresee those. It must come before any task.
 func (f *Feeds) AuditEvenly() { f.auditDraw = func() float64 { return 1 } }
-
-// verify compares a unit's claim with what its samples have given.
-func (e *Evaluator) verify(u unit, r *partial.Result) {
-	p := e.producer
-	if r.Confirms(u.claim, u.grid.End) {
-		p.untilAudit.Store(int32(e.auditDraw() * auditEvery))
-	} else {
-		e.disputes.Store(p.id, Dispute{p.id, u.target.View.Text, u.grid.End})
-	}
-}
 
 // auditIsDue counts one more task that has a producer's partials. A producer in dispute is not believed meanwhile.
 func (f *Feeds) auditIsDue(p *producer) bool {

@@ -1,84 +1,55 @@
 package feeds
 
 import (
+	"math/bits"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
-	"vouch/internal/promql/partial"
-	"vouch/internal/promql/plan"
-	"vouch/internal/promql/shape"
+	"vouch/internal/promql/program"
 )
 
-// A bound is a binding, with the list that it was made for.
-type bound struct {
-	*partial.Binding
-	names shape.List
+// bind gives the lineage's program the views of some units, and takes out those that have been retired.
+// Nearly always it has them already, which a hash of the units shows without a look at the program.
+func (e *Evaluator) bind(units []unit, list *seriesList) {
+	const lookAgain = 2 * 60_000 // A retired view may have been in no list of units.
+	k, hash := &e.lineage.kept, uint64(e.Clock()/lookAgain)
+	for _, u := range units {
+		high, low := bits.Mul64(e.task.brief[u.target].hash+uint64(u.series), 0x9e3779b97f4a7c15)
+		hash += high ^ low
+	}
+	if slices.Contains(k.bound[:], hash) {
+		return
+	}
+	matches, complete := e.lacking(units, list)
+	if len(matches) > 0 {
+		e.frame.Bind(&k.program, list.names, matches)
+		k.expected = nil
+		clear(k.bound[:])
+	}
+	if complete {
+		copy(k.bound[1:], k.bound[:])
+		k.bound[0] = hash
+	}
 }
 
-// A lineageBinding is that of one input.
-type lineageBinding struct {
-	number, series int32
-	input          *Input // another may have its number by now
-	binding        *partial.Binding
-}
-
-// bind gives the units their bindings. They are in the order of their inputs.
-func (e *Evaluator) bind(units []unit) {
-	l, at := e.lineage, 0
-	for i := range units {
-		u := &units[i]
-		in := u.target.Input
-		for at < len(l.bindings) && l.bindings[at].number < in.Number {
-			at++
+// lacking returns the changes that the program needs. complete is false if some unit has counted the series of another lineage, which had more.
+func (e *Evaluator) lacking(units []unit, list *seriesList) (matches []program.Match, complete bool) {
+	bound := e.lineage.kept.program.SeriesByView()
+	complete = true
+	e.matched = e.matched[:0]
+	for _, u := range units {
+		target := &e.task.Targets[u.target]
+		if bound[target.View] >= u.series {
+			continue
 		}
-		if at == len(l.bindings) || l.bindings[at].number != in.Number {
-			l.bindings = slices.Insert(l.bindings, at, lineageBinding{})
-		}
-		if known := l.bindings[at]; known.input != in || known.series < u.series {
-			binding := e.compile(in)
-			l.bindings[at] = lineageBinding{in.Number, int32(len(binding.Series)), in, binding}
-		}
-		u.binding = l.bindings[at].binding
+		first := len(e.matched)
+		e.matched = append(e.matched, target.Input.match(e.matched[first:], list, nil)...)
+		matches = append(matches, program.Match{View: target.View, Series: e.matched[first:]})
+		complete = complete && len(e.matched)-first >= int(u.series)
 	}
-	if closed := e.inputs.closed.Load(); closed != l.closedSeen {
-		l.closedSeen = closed
-		l.bindings = slices.DeleteFunc(l.bindings, func(b lineageBinding) bool { return b.input.closed.Load() })
-	}
-}
-
-func (e *Evaluator) compile(in *Input) *partial.Binding {
-	list := e.lineage.latest.Load()
-	series := slices.Clone(in.match(make([]int32, 0, 64), list, nil))
-	last := in.bound.Load()
-	if last == nil || !last.Fits(in.view.Def, last.names, list.names, series) {
-		last = &bound{new(e.binder.Bind(plan.Match{View: in.view, Series: series}, e.labelCache.expand(list, series))), list.names}
-		in.bound.Store(last)
-	}
-	return last.Binding
-}
-
-func (u *unit) task() partial.Task {
-	return partial.Task{View: u.target.View.View, Binding: *u.binding}
-}
-
-// A labelCache keeps the whole labels of one list's series, as far as bindings have needed them. A job goes
-// producer by producer, so each series is spelled once for all of its views.
-type labelCache struct {
-	list     *seriesList
-	expanded []labels.Labels
-}
-
-// expand returns at least some of a list's series, by their places.
-func (s *labelCache) expand(list *seriesList, series []int32) []labels.Labels {
-	if s.list != list {
-		clear(s.expanded)
-		s.list, s.expanded = list, slices.Grow(s.expanded[:0], list.names.Len())[:list.names.Len()]
-	}
-	for _, i := range series {
-		if s.expanded[i].IsEmpty() {
-			s.expanded[i] = list.names.At(int(i))
+	for view := range bound {
+		if view.Retired() && e.Fresh.Of(view) == nil {
+			matches = append(matches, program.Match{View: view})
 		}
 	}
-	return s.expanded
+	return matches, complete
 }

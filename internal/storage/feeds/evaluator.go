@@ -3,19 +3,22 @@ package feeds
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/cells"
-	"vouch/internal/promql/column"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/program"
+	"vouch/internal/promql/shape"
+	"vouch/internal/promql/window"
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/wire/batch"
 )
 
 // An Evaluator adds some of a task's producers to its own sheets. It is for one goroutine.
@@ -30,37 +33,26 @@ type Evaluator struct {
 	claimed int64
 
 	// These are of the producer in hand.
-	producer *producer
-	lineage  *lineage
-	units    []unit
+	producer       *producer
+	lineage        *lineage
+	units          []unit
+	only           map[*cells.View]bool // if not nil, the views that read that lineage
+	saved, changed batch.Span
 
-	lapAt, shared time.Duration // when the last unit ended, and what each of a producer's owes for its samples
-	preloaded     int           // keeps the compiler from dropping the loads
-	frame         partial.Frame
-	current       partial.Task
-	columns       column.Reader
-	after         []int64
-	samples       []promql.Series
-	offers        offerReader
-	labelCache    labelCache
+	frame   program.Frame
+	narrow  func(*cells.Patch, engine.Grid) engine.Grid // stepsToEvaluate, which is bound only once
+	matched []int32
+	offers  offerReader
 }
 
-// A unit is one producer's part in a patch.
-type unit struct {
-	target   *Target
-	patch    *cells.Patch
-	probe    *probe
-	lineage  *lineage
-	binding  *partial.Binding
-	series   int32
-	position uint64
-	grid     engine.Grid
-	claim    *partial.StepStates // its collector's partial, if that is being audited
+// A unit is one producer's part in a target.
+type unit struct{ target, series int32 }
 
-	fromColumns bool
-}
-
-var evaluators = sync.Pool{New: func() any { return new(Evaluator) }}
+var evaluators = sync.Pool{New: func() any {
+	e := new(Evaluator)
+	e.narrow = e.stepsToEvaluate
+	return e
+}}
 
 // NewEvaluator returns one with empty sheets.
 func (f *Feeds) NewEvaluator(t *Task, limits cells.Limits) *Evaluator {
@@ -68,7 +60,8 @@ func (f *Feeds) NewEvaluator(t *Task, limits cells.Limits) *Evaluator {
 	e.Feeds = f
 	e.task = t
 	e.frame.MaxBytes = t.Limits.EvaluationBytes
-	e.claim = partial.Working.Claim()
+	e.frame.Stopwatch = f.Stopwatch
+	e.claim = program.Working.Claim()
 	e.claimed = 0
 	e.probes = append(e.probes[:0], make([]probe, len(t.Targets))...)
 	e.Fresh.Limits = limits
@@ -85,20 +78,14 @@ func (f *Feeds) NewEvaluator(t *Task, limits cells.Limits) *Evaluator {
 
 // Release ends the use of the evaluator, and of its sheets.
 func (e *Evaluator) Release() {
-	const keptPoints, keptBytes = 1 << 19, 64 << 20
-	worthKeeping := e.Fresh.Bytes()+e.Old.Bytes() <= keptBytes
+	const keptBytes = 64 << 20
+	worthKeeping := e.Fresh.Bytes()+e.Old.Bytes() <= keptBytes && !e.frame.Heavy()
 	e.claim.Release()
 	e.Fresh.Reset()
 	e.Old.Reset()
-	clear(e.units[:cap(e.units)])
-	e.columns.Open(nil, nil, 0)
 	e.Feeds = nil
 	e.task = nil
-	points := 0
-	for _, s := range e.samples[:cap(e.samples)] {
-		points += cap(s.Floats)
-	}
-	if worthKeeping && points <= keptPoints {
+	if worthKeeping {
 		evaluators.Put(e)
 	}
 }
@@ -106,24 +93,25 @@ func (e *Evaluator) Release() {
 // Evaluate adds a producer to every patch that it feeds. What goes wrong is noted in those patches.
 func (e *Evaluator) Evaluate(producer int32) {
 	all, horizon, _ := e.roster.since(-1)
-	e.producer = all[producer]
+	e.turnTo(all[producer])
 	list, err := e.seriesOf(e.producer, horizon)
 	units := e.listUnits()
 	if err != nil {
-		e.fail(err, units...)
+		e.failAll(units, err)
 		return
 	}
-	for i := range units {
-		units[i].lineage = cmp.Or(units[i].target.Input.privateLineage(producer), list.lineage)
+	if len(units) == 0 {
+		return
 	}
-	byLineage := func(a, b unit) int { return cmp.Compare(a.lineage.number, b.lineage.number) }
-	slices.SortStableFunc(units, byLineage)
-	helped := true
-	for same := range runs(units, byLineage) {
-		helped = e.evaluateLineage(same) && helped
+	evaluated := 0
+	if e.task.anyPrivate {
+		evaluated = e.evaluateEachLineage(units, list.lineage)
+	} else {
+		evaluated = e.evaluateLineage(units, list.lineage)
 	}
-	if len(units) > 0 && !e.task.Again {
-		e.producer.helped.Store(helped)
+	e.counts.evaluated.Add(uint64(evaluated))
+	if !e.task.Again && evaluated+e.offers.accepted > 0 {
+		e.producer.helped.Store(evaluated == 0)
 	}
 	if held := e.Fresh.Bytes() + e.Old.Bytes(); held > e.claimed+1<<20 {
 		e.claim.Grow(int(held - e.claimed))
@@ -131,81 +119,154 @@ func (e *Evaluator) Evaluate(producer int32) {
 	}
 }
 
+func (e *Evaluator) turnTo(p *producer) {
+	e.producer = p
+	e.only = nil
+	e.offers.accepted = 0
+	e.saved = batch.Span{From: p.first.Load() - 1, To: p.last.Load()}
+	e.changed = batch.Span{From: batch.Never, To: batch.Never}
+	if change, changed := e.task.Changes.of(p.index); changed {
+		e.changed = batch.Span{From: change.First - 1, To: change.Last}
+	}
+}
+
 func (e *Evaluator) listUnits() []unit {
-	p, t := e.producer, e.task
-	saved := Change{First: p.first.Load(), Last: p.last.Load()}
-	change, changed := t.Changes.of(p.index)
+	t := e.task
 	e.units = e.units[:0]
 	e.fed.mu.RLock()
 	defer e.fed.mu.RUnlock()
-	for _, fed := range e.fed.of(p.index) {
+	for _, fed := range e.fed.of(e.producer.index) {
 		if int(fed.input) >= len(t.byInput) {
 			break
 		}
-		for n := t.byInput[fed.input]; n > 0; n = t.Targets[n-1].sibling {
-			if !t.Targets[n-1].Repair {
-				e.addUnits(int(n-1), fed.series, saved)
-			} else if changed {
-				e.addUnits(int(n-1), fed.series, change)
+		for n := t.byInput[fed.input]; n > 0; n = t.brief[n-1].sibling {
+			if u := (unit{n - 1, fed.series}); u.series <= t.brief[u.target].fewSeries || e.isWithinBudget(u) {
+				e.units = append(e.units, u)
 			}
 		}
 	}
 	return e.units
 }
 
-func (e *Evaluator) addUnits(target int, series int32, span Change) {
-	t := e.task
-	u := unit{target: &t.Targets[target], patch: e.Fresh.Patches()[target], probe: &e.probes[target], series: series, position: t.Position}
-	def := u.target.View.Def
-	u.grid = StepsReading(def, u.target.Grid, span.First, span.Last)
-	if u.grid.Start > u.grid.End || u.patch.Failed() {
-		return
+// isWithinBudget gives the patch up if it is not, and the producer has steps to add.
+func (e *Evaluator) isWithinBudget(u unit) bool {
+	patch := e.Fresh.Patches()[u.target]
+	why := e.task.Limits.CheckProducer(e.producer.id, patch.View.Def, int(u.series))
+	if g := e.stepsFed(patch, patch.Grid); why != "" && g.Start <= g.End {
+		patch.GiveUp(OverBudget(why))
 	}
-	if series > u.target.fewSeries {
-		if why := t.Limits.CheckProducer(e.producer.id, def, int(series)); why != "" {
-			u.patch.GiveUp(OverBudget(why))
-			return
-		}
-	}
-	u.probe.producers++
-	e.units = append(e.units, u)
-	if u.target.Repair {
-		u.patch = e.Old.Of(u.target.View)
-		u.position = t.Before
-		e.units = append(e.units, u)
-	}
+	return why == ""
 }
 
 // StepsReading returns the steps of g at which a definition reads samples from one time to another.
 func StepsReading(def *plan.Definition, g engine.Grid, first, last int64) engine.Grid {
-	from, to := first+def.Lag, last+def.Reach-1
-	if from <= g.Start && g.End <= to {
+	return program.StepsReading(def, g, batch.Span{From: first - 1, To: last})
+}
+
+// stepsFed returns those of a patch's steps that the producer is to be added to.
+func (e *Evaluator) stepsFed(p *cells.Patch, g engine.Grid) engine.Grid {
+	switch {
+	case e.only != nil && !e.only[p.View]:
+		g.End = g.Start - g.Step
 		return g
+	case e.Old.Of(p.View) != nil:
+		return program.StepsReading(p.View.Def, g, e.changed)
 	}
-	return cells.Steps(max(g.Start, from)-1, min(g.End, to), def.Step)
+	return program.StepsReading(p.View.Def, g, e.saved)
 }
 
-// evaluateLineage reports whether the collector's partials were enough.
-func (e *Evaluator) evaluateLineage(units []unit) (helped bool) {
-	e.lineage = units[0].lineage
-	e.lineage.mu.Lock()
-	defer e.lineage.mu.Unlock()
-	e.bind(units)
-	left := e.takeOffers(units)
-	helped = !slices.ContainsFunc(left, func(u unit) bool { return u.claim == nil })
-	e.counts.evaluated.Add(uint64(len(left)))
-	e.evaluateFromRawStore(e.evaluateFromColumns(left))
-	return helped
+// stepsToEvaluate is stepsFed less those for which its collector's partials were taken.
+func (e *Evaluator) stepsToEvaluate(p *cells.Patch, g engine.Grid) engine.Grid {
+	if left, anyTaken := e.offers.left[p]; anyTaken {
+		return left
+	}
+	return e.stepsFed(p, g)
 }
 
-// fail is for units whose samples cannot be read.
-func (e *Evaluator) fail(err error, units ...unit) {
+// evaluateEachLineage is for a task of which some views reach series that are only in lists of their own.
+func (e *Evaluator) evaluateEachLineage(units []unit, shared *lineage) (evaluated int) {
+	byLineage := map[*lineage][]unit{}
 	for _, u := range units {
-		// No later try would find samples that are lost, so these steps are left to the exact path, and the backfill can end.
-		if errors.Is(err, rawstore.ErrLost) && u.position == e.task.Position {
-			u.patch.Note(cells.Failed, u.grid)
-		} else {
-			u.patch.GiveUp(err)
+		l := cmp.Or(e.task.Targets[u.target].Input.privateLineage(e.producer.index), shared)
+		byLineage[l] = append(byLineage[l], u)
+	}
+	for _, l := range slices.SortedFunc(maps.Keys(byLineage), func(a, b *lineage) int { return cmp.Compare(a.number, b.number) }) {
+		e.only = map[*cells.View]bool{}
+		for _, u := range byLineage[l] {
+			e.only[e.task.Targets[u.target].View] = true
+		}
+		evaluated += e.evaluateLineage(byLineage[l], l)
+	}
+	return evaluated
+}
+
+// evaluateLineage counts the views for which the collector's partials were not enough.
+func (e *Evaluator) evaluateLineage(units []unit, l *lineage) (evaluated int) {
+	e.lineage = l
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e.use(l)
+	list := l.latest.Load()
+	e.bind(units, list)
+	e.takeOffers(list.names)
+
+	passes := append(make([]program.Pass, 0, 2), e.passAt(e.task.Position, list.names, &e.Fresh))
+	passes[0].Unreadable = noteUnreadable
+	e.offerRecent(&passes[0])
+	if len(e.Old.Patches()) > 0 {
+		passes = append(passes, e.passAt(e.task.Before, list.names, &e.Old))
+	}
+	if len(passes) > 1 && e.task.Before > e.task.Position {
+		slices.Reverse(passes)
+	}
+	evaluated = e.frame.Run(&l.kept.program, list.names, passes...)
+	e.settleRecent()
+	e.noteProbes(units)
+	return evaluated
+}
+
+func (e *Evaluator) passAt(position uint64, names shape.List, sheet *cells.Sheet) program.Pass {
+	l := e.lineage
+	l.refs = append(l.refs, make([]storage.SeriesRef, names.Len()-len(l.refs))...)
+	source, err := e.cfg.Samples(position, e.producer.id, names, l.refs)
+	if err != nil {
+		source = unreadable{err}
+	}
+	pass := program.Pass{Source: source, Sheet: sheet, Span: e.saved}
+	if isPlain := len(e.Old.Patches())+len(e.offers.left) == 0 && e.only == nil; !isPlain {
+		pass.Span = batch.Span{From: batch.Never, To: batch.Forever}
+		pass.Narrow = e.narrow
+	}
+	return pass
+}
+
+// unreadable are samples whose every read fails. That matters only to the views that need one.
+type unreadable struct{ err error }
+
+func (u unreadable) Read([]promql.Series, []int64, int64) error                 { return u.err }
+func (u unreadable) Aggregate([]int32, *window.Series, func(int32, bool)) error { return u.err }
+func (u unreadable) Hide([]promql.Series) error                                 { return u.err }
+
+// noteUnreadable leaves steps to the exact path if their samples are lost. No later try would find those, and so the backfill can end.
+func noteUnreadable(p *cells.Patch, g engine.Grid, err error) {
+	if errors.Is(err, rawstore.ErrLost) {
+		p.Note(cells.Failed, g)
+	} else {
+		p.GiveUp(err)
+	}
+}
+
+// failAll is for a producer whose series cannot be listed.
+func (e *Evaluator) failAll(units []unit, err error) {
+	for _, u := range units {
+		patch := e.Fresh.Patches()[u.target]
+		g := e.stepsFed(patch, patch.Grid)
+		if g.Start > g.End {
+			continue
+		}
+		noteUnreadable(patch, g, err)
+		if old := e.Old.Of(patch.View); old != nil {
+			old.GiveUp(err)
 		}
 	}
 }

@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/program"
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -31,11 +30,7 @@ type Config struct {
 }
 
 // Samples are one producer's, as they were at a position.
-type Samples interface {
-	partial.RawStore
-	// Hide takes what came after the position out of samples that were read as of a later one.
-	Hide([]promql.Series) error
-}
+type Samples = program.Source
 
 // Feeds are those of one shard. The goroutine that applies the log calls Added, Offered, Observe
 // and Publish, none of which waits for any work. Any goroutine may call the rest.
@@ -53,10 +48,9 @@ type Feeds struct {
 	index     producerIndex
 	fed       fedIndex
 
-	binder      partial.Binder
 	auditDraw   func() float64 // the wait for an audit, as a multiple of the mean
 	disputes    sync.Map       // a Dispute by producer
-	withColumns sync.Map       // its keys are the lineages whose columns take memory
+	keeping     sync.Map       // its keys are the lineages of which something is kept
 	columnBytes atomic.Int64
 	counts      struct{ accepted, rejected, evaluated atomic.Uint64 }
 }
@@ -115,7 +109,7 @@ func (f *Feeds) ReachBack(in *Input, reach int64) {
 // Forget frees what has gone unused. reach is the longest that is still needed, up to SharedReach. It must not run beside ReachBack.
 func (f *Feeds) Forget(reach int64) {
 	clock := f.Clock()
-	f.sweepColumns(clock)
+	f.sweepKept(clock)
 	needed := clock - reach - horizonMargin
 	if _, horizon, _ := f.roster.since(-1); needed > horizon {
 		f.roster.reachBack(needed)

@@ -27,7 +27,6 @@ type Input struct {
 	users    int32 // guarded by inputs.mu
 	closed   atomic.Bool
 	view     *plan.View               // any of them
-	bound    atomic.Pointer[bound]    // the last that was compiled
 	reach    atomic.Int64             // of the furthest of its views, if that is beyond SharedReach
 	private  atomic.Pointer[sync.Map] // then by producer: the lineage that it was last matched with
 	measured atomic.Pointer[measuredShare]
@@ -46,8 +45,6 @@ type Feeder struct{ Producer, Series int32 }
 
 // inputs are those that are open.
 type inputs struct {
-	closed atomic.Uint64 // so far
-
 	mu   sync.Mutex // guards the rest
 	byID map[plan.ID]*Input
 	free []int32 // numbers
@@ -88,7 +85,6 @@ func (f *Feeds) CloseInput(in *Input) {
 	defer in.mu.Unlock()
 	f.fed.change(in.Number, in.feeders, nil)
 	in.closed.Store(true)
-	all.closed.Add(1)
 	delete(all.byID, in.view.Input)
 	all.free = append(all.free, in.Number)
 }

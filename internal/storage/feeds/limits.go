@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 )
@@ -72,24 +73,39 @@ func (times Costly) Error() string {
 // A probe learns from its first producers that a view is costly. Otherwise each such view would be
 // computed in full once, together with the dashboards' steps. After a restart that is all of them.
 type probe struct {
-	producers int32   // that it has had
-	slow      int32   // of those
-	least     float64 // of their times, as a multiple of the plain cost
+	producers int32         // that it has had
+	took      time.Duration // for those
+	slow      int32         // of those
+	least     float64       // of their times, as a multiple of the plain cost
 }
 
 // A pause of the process makes one producer slow, and not each of probed.
 const probed, slowFactor, leastSlow = 3, 4, 2 * time.Millisecond
 
-func (p *probe) note(u unit, took time.Duration) {
-	if !u.target.Probe || p.producers > probed || len(u.target.Feeders) <= probed {
-		return
+// noteProbes comes after each producer.
+func (e *Evaluator) noteProbes(units []unit) {
+	for i := 0; e.task.anyProbe && i < len(units); i++ {
+		u := units[i]
+		target, p := &e.task.Targets[u.target], &e.probes[u.target]
+		if !target.Probe || p.producers == probed || len(target.Feeders) <= probed {
+			continue
+		}
+		patch := e.Fresh.Patches()[u.target]
+		if g := e.stepsFed(patch, patch.Grid); g.Start <= g.End {
+			p.note(patch, PlainCost(target.View.Def, Feeder{Series: u.series})*time.Duration(g.Len()))
+		}
 	}
-	plain := max(1, PlainCost(u.target.View.Def, Feeder{Series: u.series}))
-	if times := float64(took) / float64(plain) / float64(u.grid.Len()); times >= slowFactor {
+}
+
+func (p *probe) note(patch *cells.Patch, plain time.Duration) {
+	took := patch.Took - p.took
+	p.took = patch.Took
+	p.producers++
+	if times := float64(took) / float64(max(1, plain)); times >= slowFactor && took >= leastSlow {
 		p.slow++
 		p.least = min(times, cmp.Or(p.least, times))
 	}
 	if p.slow == probed {
-		u.patch.GiveUp(Costly(p.least))
+		patch.GiveUp(Costly(p.least))
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
 )
 
@@ -19,10 +21,18 @@ type offerReader struct {
 	since   int64 // they are all from exactly the saved samples after this time
 	steps   []int64
 	readers []partial.Reader // for each of those
+
+	left     map[*cells.Patch]engine.Grid // the steps before those that were taken, of the patches that have had any
+	accepted int                          // of the producer in hand
+
+	claimed, own cells.Sheet // of an audit
 }
 
 // reset keeps the offers that had come by a position.
 func (r *offerReader) reset(offers []offer, position uint64) {
+	if r.left == nil {
+		r.left = map[*cells.Patch]engine.Grid{}
+	}
 	r.offers, r.since, r.steps, r.readers = r.offers[:0], batch.Never, r.steps[:0], r.readers[:0]
 	for _, o := range offers {
 		if o.position <= position {
@@ -47,61 +57,57 @@ func (r *offerReader) at(step int64) *partial.Reader {
 	return nil
 }
 
-// takeOffers merges the partials that a producer's collector has sent, and returns the units that are left.
-func (e *Evaluator) takeOffers(units []unit) []unit {
-	p := e.producer
-	offers := p.offers.Load()
+// takeOffers merges the partials that a producer's collector has sent.
+func (e *Evaluator) takeOffers(names shape.List) {
+	r, k := &e.offers, &e.lineage.kept
+	clear(r.left)
+	offers := e.producer.offers.Load()
 	if offers == nil {
-		return units
+		return
 	}
-	e.offers.reset(*offers, e.task.Position)
-	mine := func(l labels.Labels) bool { return cmp.Or(l.Get(e.cfg.ProducerLabel), p.id) == p.id }
-	if e.auditIsDue(p) {
-		return e.audit(units, mine)
+	r.reset(*offers, e.task.Position)
+	if k.expected == nil {
+		k.expected = partial.Expect(k.program.Feeds(names))
 	}
-	left := units[:0]
-	for _, u := range units {
-		for u.grid.Start <= u.grid.End && e.takeOffer(u, mine) {
-			u.grid.End -= u.grid.Step
-		}
-		if u.grid.Start <= u.grid.End {
-			left = append(left, u)
-		}
+	if e.auditIsDue(e.producer) && !e.audit(names) {
+		return
 	}
-	return left
+	accepted, rejected := e.acceptOffers(e.Fresh.Of)
+	r.accepted += accepted
+	e.counts.accepted.Add(uint64(accepted))
+	e.counts.rejected.Add(uint64(rejected))
 }
 
-// takeOffer merges the partial for a unit's last step, if that was computed from exactly the saved samples.
-func (e *Evaluator) takeOffer(u unit, mine func(labels.Labels) bool) bool {
-	notes, ok := e.acceptOffer(u, mine, cells.ByKey{Patch: u.patch})
-	for _, note := range notes {
-		u.patch.Note(note, engine.Grid{Start: u.grid.End, End: u.grid.End})
+// acceptOffers adds to each view's patch the partials of its last steps, as far as those were computed from exactly the saved samples.
+func (e *Evaluator) acceptOffers(patchOf func(*cells.View) *cells.Patch) (accepted, rejected int) {
+	r, id := &e.offers, e.producer.id
+	mine := func(l labels.Labels) bool { return cmp.Or(l.Get(e.cfg.ProducerLabel), id) == id }
+	for i := range e.lineage.kept.expected {
+		x := &e.lineage.kept.expected[i]
+		patch := patchOf(x.View)
+		if patch == nil {
+			continue
+		}
+		for g := e.stepsFed(patch, patch.Grid); g.Start <= g.End; {
+			sent, found := r.find(x.View.ID, g.End)
+			if !found {
+				break
+			}
+			if g.End-x.View.Def.Reach < r.since || !r.Accept(x, sent, mine, patch) {
+				rejected++
+				break
+			}
+			accepted++
+			g.End -= g.Step
+			r.left[patch] = g
+		}
 	}
-	return ok
+	return accepted, rejected
 }
 
-// acceptOffer adds such a partial to a sink, and returns the annotations that go with it.
-func (e *Evaluator) acceptOffer(u unit, mine func(labels.Labels) bool, sink partial.Sink) (_ []partial.Annotation, ok bool) {
-	view, step := u.target.View, u.grid.End
-	reader := e.offers.at(step)
-	if reader == nil || u.position != e.task.Position {
-		return nil, false
+func (r *offerReader) find(view plan.ID, step int64) (_ partial.Sent, found bool) {
+	if reader := r.at(step); reader != nil {
+		return reader.Find(view)
 	}
-	sent, found := reader.Find(view.ID)
-	if !found {
-		return nil, false
-	}
-	task, floats := u.task(), false
-	if step-view.Def.Reach >= e.offers.since {
-		floats, ok = e.offers.Accept(&task, sent, mine, sink)
-	}
-	if !ok {
-		e.counts.rejected.Add(1)
-		return nil, false
-	}
-	e.counts.accepted.Add(1)
-	if !floats {
-		return nil, true
-	}
-	return task.Annotations, true
+	return partial.Sent{}, false
 }

@@ -77,25 +77,15 @@ type lineage struct {
 	latest  atomic.Pointer[seriesList]
 	private bool // one input has it to itself
 
-	mu         sync.Mutex // guards the rest, and is held while the samples are read
-	refs       []storage.SeriesRef
-	columns    keptColumns
-	bindings   []lineageBinding // by input
-	closedSeen uint64           // of the inputs that have been closed
+	mu   sync.Mutex // guards the rest, and is held while the samples are read
+	refs []storage.SeriesRef
+	kept kept
 }
 
 // found makes a list the first of a lineage.
 func (f *Feeds) found(s *seriesList, private bool) {
 	s.lineage = &lineage{number: f.lineages.Add(1), private: private}
 	s.lineage.latest.Store(s)
-}
-
-// samplesOf returns all of a lineage's series, with their samples as of a position. The caller holds its lock.
-func (f *Feeds) samplesOf(p *producer, l *lineage, position uint64) (shape.List, Samples, error) {
-	names := l.latest.Load().names
-	l.refs = append(l.refs, make([]storage.SeriesRef, names.Len()-len(l.refs))...)
-	samples, err := f.cfg.Samples(position, p.id, names, l.refs)
-	return names, samples, err
 }
 
 // Added notes that a producer has saved samples in a span, at a position that is not yet published.
@@ -281,7 +271,7 @@ func (f *Feeds) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 		p.kin.Store(new(s.common.MatchLabels(false, f.cfg.ProducerLabel).String()))
 	}
 	if old != nil && old.lineage != s.lineage && old.lineage.mu.TryLock() { // If it is in use, the sweep frees them.
-		f.dropColumns(&old.lineage.columns, batch.Forever)
+		f.drop(old.lineage)
 		old.lineage.mu.Unlock()
 	}
 	s.lineage.latest.Store(s)

@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -21,7 +22,9 @@ type Task struct {
 	Changes Changes
 	Before  uint64
 
-	byInput []int32 // by number: one of its targets, plus one
+	byInput              []int32 // by number: one of its targets, plus one
+	brief                []briefTarget
+	anyPrivate, anyProbe bool // of the targets: its input may have lineages of its own, or it is probed
 }
 
 // A Target is one view's part in a task.
@@ -34,11 +37,16 @@ type Target struct {
 	Repair bool
 	// Probe has the view given up as Costly, if its first producers show that.
 	Probe bool
-
-	fromColumns bool
-	fewSeries   int32 // see Limits.fewSeries
-	sibling     int32 // the next target of the same input, plus one
 }
+
+// A briefTarget is what is looked up for every producer. Those of a whole task fit in the processor's cache.
+type briefTarget struct {
+	hash      uint64 // of its View's address
+	fewSeries int32  // see Limits.fewSeries
+	sibling   int32  // the next target of the same input, plus one
+}
+
+var viewSeed = maphash.MakeSeed()
 
 // Prepare comes before a task's first evaluator, and returns the producers that are to be evaluated.
 func (f *Feeds) Prepare(t *Task) (producers []int32) {
@@ -48,12 +56,13 @@ func (f *Feeds) Prepare(t *Task) (producers []int32) {
 		inputs = max(inputs, t.Targets[i].Input.Number+1)
 	}
 	t.byInput = make([]int32, inputs)
+	t.brief = make([]briefTarget, len(t.Targets))
 	t.Changes = t.Changes.Indexed()
 	for i := range t.Targets {
 		target := &t.Targets[i]
-		target.fewSeries = t.Limits.fewSeries(target.View.Def)
-		target.fromColumns = t.Follows && f.suitsColumns(target)
-		target.sibling = t.byInput[target.Input.Number]
+		t.brief[i] = briefTarget{maphash.Comparable(viewSeed, target.View), t.Limits.fewSeries(target.View.Def), t.byInput[target.Input.Number]}
+		t.anyPrivate = t.anyPrivate || target.Input.private.Load() != nil
+		t.anyProbe = t.anyProbe || target.Probe
 		t.byInput[target.Input.Number] = int32(i + 1)
 		if target.Repair {
 			for c := range t.Changes.Among(target.Feeders) {

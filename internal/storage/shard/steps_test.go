@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/querytest"
@@ -48,7 +48,7 @@ func FuzzEachNewStepIsWhatTheEngineGives(f *testing.F) {
 			}
 			for _, e := range s.plan.Entries {
 				if s.rng.IntN(3) == 0 {
-					s.compare(e.View, partial.Floor(s.now-15_000, e.Def.Step))
+					s.compare(e.View, cells.Floor(s.now-15_000, e.Def.Step))
 				}
 			}
 		}
@@ -132,7 +132,7 @@ func (s *stepping) compare(view *plan.View, step int64) {
 		read.Reset()
 		must(0, s.Summaries().Read(&slabs.ReadRequest{View: view.ID, Grid: g, MayDefer: batch.Forever}, s.Position(), &read))
 	}
-	if !read.Whole() || read.Failed || slices.Contains(read.Annotations, partial.Unusual) {
+	if !read.Whole() || read.Failed || slices.Contains(read.Annotations, cells.Unusual) {
 		return
 	}
 	var merger block.Merger
@@ -161,11 +161,11 @@ func (s *stepping) byEngine(view *plan.View, g engine.Grid) map[string]string {
 	if err != nil {
 		s.Fatalf("%s: %v", text, err)
 	}
-	sink := partial.StepStates{Kind: merge.Kind}
+	patch := new(cells.Sheet).Add(&cells.View{View: view}, g)
 	described := map[string]string{}
 	for _, series := range result.(promql.Matrix) {
-		key := partial.Key(merge.Group(series.Metric))
-		state := &sink.States(key, g.Start)[0]
+		key := cells.Key(merge.Group(series.Metric))
+		state := &patch.States(patch.View.Group(key))[0]
 		switch {
 		case merge.Kind == summary.Distinct:
 			state.AddItem(merge.Item(series.Metric))

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
@@ -97,21 +96,21 @@ func BenchmarkWeeks(b *testing.B) {
 // lap has a slightly longer window, so that it starts with nothing remembered.
 func benchmarkStep(b *testing.B, r *replica, names []labels.Labels, call, window string) {
 	const steps = 480
-	var frame partial.Frame
-	var task partial.Task
-	loaded, refs := make([]promql.Series, len(names)), make([]storage.SeriesRef, len(names))
+	var bound *boundQuery
+	refs := make([]storage.SeriesRef, len(names))
 	defer reportCPU(b)()
 	for i := int64(0); b.Loop(); i++ {
 		if i%steps == 0 {
-			task = tasksOf("sum("+fmt.Sprintf(call, fmt.Sprint(window, i/steps+1, "ms"))+")", 15_000, names)[0]
+			bound = bindQuery("sum("+fmt.Sprintf(call, fmt.Sprint(window, i/steps+1, "ms"))+")", 15_000, names)
 			for range 50 { // The last lap is forgotten.
 				_ = r.db.Compact(b.Context())
 			}
 		}
 		at := start - (steps-1-i%steps)*15_000
 		rawStore := must(r.Samples(r.Position(), "a", shape.Of(names...), refs))
-		if result := evaluate(&frame, &task, engine.Grid{Start: at, End: at, Step: 15_000}, rawStore, names, loaded); result.Err != nil {
-			b.Fatal(result.Err)
+		bound.evaluate(engine.Grid{Start: at, End: at, Step: 15_000}, rawStore)
+		if p := bound.sheet.Patches()[0]; p.Failed() || p.Failure != nil {
+			b.Fatal(p.Err(), p.Failure)
 		}
 	}
 }

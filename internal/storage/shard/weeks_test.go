@@ -17,12 +17,12 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/engine/enginetest"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/program"
 	"vouch/internal/promql/shape"
-	"vouch/internal/promql/summary"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -256,7 +256,7 @@ func newQuestion(rng *rand.Rand) question {
 	q := question{function: windowFunctions[rng.IntN(len(windowFunctions))], position: pastRecords - rng.Uint64N(2)*rng.Uint64N(pastRecords/2)}
 	q.window, q.offset = pick(minute, 20*minute+15_000, 3*60*minute, day, 3*day, 30*day), pick(0, 0, 7*minute, day)
 	step := pick(15_000, 30*minute, 7*60*minute)
-	end := partial.Floor(start-rng.Int64N(2)*rng.Int64N(pastDays*day), step)
+	end := cells.Floor(start-rng.Int64N(2)*rng.Int64N(pastDays*day), step)
 	q.grid = engine.Grid{Start: end - step*rng.Int64N(mostSteps), End: end, Step: step}
 	metric := []string{"m_total", "m_total", "h_total", `h_total{n="5"}`}[rng.IntN(4)]
 	q.text = fmt.Sprintf("%s(%s[%dms] offset %dms)", q.function, metric, q.window, q.offset)
@@ -337,40 +337,53 @@ func checkExactPath(t *testing.T, r *replica, q question, series []promql.Series
 	}
 }
 
-func tasksOf(expr string, step int64, names []labels.Labels) (tasks []partial.Task) {
+// A boundQuery is the views of a query, bound to one producer's series.
+type boundQuery struct {
+	names   shape.List
+	matches []program.Match
+	program program.Program
+	frame   program.Frame
+	sheet   cells.Sheet
+}
+
+func bindQuery(expr string, step int64, names []labels.Labels) *boundQuery {
+	q := &boundQuery{names: shape.Of(names...)}
 	p := plan.Build(1, []plan.Query{{Expr: expr, Step: time.Duration(step) * time.Millisecond, Range: time.Hour}}, label, nil)
-	for _, m := range p.Index().Match(names) {
-		tasks = append(tasks, partial.Task{View: m.View, Binding: new(partial.Binder).Bind(m, names)})
+	for i, m := range p.Index().Match(names) {
+		q.matches = append(q.matches, program.Match{View: &cells.View{View: m.View, Number: int32(i)}, Series: m.Series})
 	}
-	return tasks
+	q.frame.Bind(&q.program, q.names, q.matches)
+	return q
 }
 
-// evaluate runs a task as a server does.
-func evaluate(frame *partial.Frame, task *partial.Task, g engine.Grid, rawStore *shard.Samples, names []labels.Labels, loaded []promql.Series) *partial.Result {
-	after := slices.Repeat([]int64{batch.Forever}, len(names))
-	if err := rawStore.Read(loaded, after, task.Want(after, g)); err != nil {
-		return &partial.Result{Err: err}
+func (q *boundQuery) emptySheet(g engine.Grid) *cells.Sheet {
+	q.sheet.Reset()
+	for _, m := range q.matches {
+		q.sheet.Add(m.View, g)
 	}
-	frame.LoadFrom(shape.Of(names...), loaded, rawStore)
-	return frame.Evaluate(task, g)
+	return &q.sheet
 }
 
-// groups is a partial.Sink of sums.
-type groups map[string][]summary.State
-
-func (g groups) States(key string, _ int64) []summary.State {
-	if g[key] == nil {
-		g[key] = make([]summary.State, mostSteps)
-	}
-	return g[key]
+// evaluate runs it as a server does.
+func (q *boundQuery) evaluate(g engine.Grid, source *shard.Samples) {
+	q.frame.Run(&q.program, q.names, program.Pass{Source: source, Sheet: q.emptySheet(g), Span: batch.Span{From: batch.Never, To: batch.Forever}})
 }
 
-func describeResult(r *partial.Result, g engine.Grid) []string {
+func (q *boundQuery) describe() (lines []string) {
+	for _, p := range q.sheet.Patches() {
+		lines = append(lines, describeSums(p)...)
+	}
+	return lines
+}
+
+func describeSums(p *cells.Patch) []string {
 	var m promql.Matrix
-	sums := groups{}
-	r.AddTo(sums, g.Start)
-	for key, states := range sums {
-		l, _ := partial.LabelsOf(key)
+	g := p.Grid
+	for group, states := range p.Rows() {
+		if states == nil {
+			continue
+		}
+		l, _ := cells.LabelsOf(p.View.Key(int32(group)))
 		s := promql.Series{Metric: l}
 		for i := range states {
 			if h, _ := states[i].HistogramSum(); h != nil {
@@ -381,15 +394,14 @@ func describeResult(r *partial.Result, g engine.Grid) []string {
 		}
 		m = append(m, s)
 	}
-	return append(describe(m), fmt.Sprint("error: ", r.Err))
+	return append(describe(m), fmt.Sprint("errors: ", p.Err(), p.Failure))
 }
 
 // checkSummaries compares a frame that asks the store with one that has every sample, as a collector's does.
 func checkSummaries(t *testing.T, r *replica, q question, names []labels.Labels, series []promql.Series) {
-	for _, task := range tasksOf("sum by (n) ("+q.text+")", q.grid.Step, names) {
-		var whole, sparse partial.Frame
-		whole.Load(shape.Of(names...), series)
-		got := evaluate(&sparse, &task, q.grid, must(r.Samples(q.position, "a", shape.Of(names...), nil)), names, make([]promql.Series, len(names)))
-		wantSame(t, fmt.Sprintf("the summaries of %+v", q), describeResult(got, q.grid), describeResult(whole.Evaluate(&task, q.grid), q.grid))
-	}
+	bound := bindQuery("sum by (n) ("+q.text+")", q.grid.Step, names)
+	bound.evaluate(q.grid, must(r.Samples(q.position, "a", bound.names, nil)))
+	got := bound.describe()
+	bound.frame.RunOver(&bound.program, bound.names, series, bound.emptySheet(q.grid))
+	wantSame(t, fmt.Sprintf("the summaries of %+v", q), got, bound.describe())
 }

@@ -1,0 +1,21 @@
+package partial
+
+import (
+	"vouch/internal/promql/cells"
+	"vouch/internal/promql/engine"
+)
+
+// Steps returns the multiples of step in (after, through].
+func Steps(after, through, step int64) engine.Grid { return cells.Steps(after, through, step) }
+
+// Floor rounds t down to a multiple of step.
+func Floor(t, step int64) int64 { return cells.Floor(t, step) }
+
+// An Annotation is one of the engine's annotations.
+type Annotation = cells.Annotation
+
+// Unusual stands for every annotation but the everyday ones.
+const Unusual = cells.Unusual
+
+// These encode and decode a group's labels.
+var Key, LabelsOf = cells.Key, cells.LabelsOf
