@@ -181,3 +181,17 @@ func TestTheRemainderOfAHugeCountBreaksATie(t *testing.T) {
 		t.Errorf("avg = %x, want %x", got, want)
 	}
 }
+
+func TestAStateThatHasBeenOfAnotherKindCanBeWithdrawn(t *testing.T) {
+	var all, part State
+	part.Reset(Quantile)
+	part.Add(1)
+	part.Reset(Max)
+	part.Add(1)
+	all.Reset(Max)
+	all.Add(1)
+	all.Add(2)
+	if !all.Withdraw(&part) || all.Count() != 1 || all.Extreme() != 2 {
+		t.Errorf("%d values are left, and the greatest is %v", all.Count(), all.Extreme())
+	}
+}

@@ -113,7 +113,7 @@ func (s *State) retract(in *State) {
 		s.word -= in.word
 	}
 	if in.extras != nil {
-		s.extras.squares.merge(&in.extras.squares, true)
+		s.needExtras().squares.merge(&in.extras.squares, true)
 		s.extras.bins.retract(in.extras.bins, nil)
 		s.extras.layouts.retract(in.extras.layouts)
 	}
