@@ -8,4 +8,4 @@
 
 **Fix.** A matcher whose name is not UTF-8 is refused. Every query, on whichever goroutine, passes through `attempt.run`, which turns a panic into the error of that query. It is logged and counted in `vouch_query_panics_total`, its results cache is emptied, and a learned query with that expression is dropped for half an hour. A panic in binding a view leaves it to the engine, and one in evaluating a view closes it. Servers count those too.
 
-**Test.** `TestAPanicFailsItsQueryAndIsReported` and `TestNoQueryCanForgeTheEnginesOwnLabels` in `query`, and `TestALearnedQueryThatPanicsIsDropped` in `control`. `TestAPanicInBindingLeavesTheViewToTheEngine` in `partial`.
+**Test.** `TestAPanicFailsItsQueryAndIsReported` and `TestNoQueryCanForgeTheEnginesOwnLabels` in `query`, and `TestALearnedQueryThatPanicsIsDropped` in `control`. `TestABugInOneViewLeavesTheOthers` in `partial`.

@@ -267,7 +267,7 @@ func TestWithoutRoomOrSamplesNoCellIsWrong(t *testing.T) {
 	}
 }
 
-func TestNestedJoinsCompileInTimeByTheirSize(t *testing.T) {
+func TestNestedJoinsBindInTimeByTheirSize(t *testing.T) {
 	expr := "x"
 	for range 14 {
 		expr = "x * on (instance) group_left (a, b, c, d, e, f, g, h) (" + expr + ")"
