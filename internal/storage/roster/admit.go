@@ -169,7 +169,7 @@ func (r *Roster) passToLane(in *intake) {
 		p.Foreign = max(p.Foreign, p.Through)
 	}
 	r.recallPast(p, in.samples)
-	learner.Begin(in.sender.Lane, b, in.columns, in.samples, len(in.steady))
+	learner.Begin(in.sender.Lane, b, in.columns, in.samples, in.carried)
 	r.hearAddresses(in)
 	learner.Unsure = r.dropReplays(in)
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {

@@ -36,9 +36,10 @@ type intake struct {
 	columns  []int32         // of the batch's series, or -1 where the producer has none
 	names    []labels.Labels // of those, unless its list was known
 	at       int64           // see timeOfPiece
-	steady   []int32         // the places in the batch of the samples that takeSteady has taken, in order
-	samples  []Sample        // the others
-	unsaved  []Sample        // those that the store has refused
+	steady   []int32         // the places in the batch of the series that takeSteady has taken, in order
+	carried  lane.Carried
+	samples  []Sample // the others
+	unsaved  []Sample // those that the store has refused
 
 	doubtful                    bool // some sample may have been sent before
 	notedPublished, notedHidden bool // see notePiece
@@ -63,7 +64,7 @@ func (r *Roster) sift(in *intake) {
 	for i, end := range all.Ends {
 		if len(steady) > 0 && steady[0] == int32(i) {
 			steady = steady[1:]
-			next++
+			next = int(end)
 			continue
 		}
 		// These take time by the length of the series' labels, so they are worked out once, and not for each sample.

@@ -19,8 +19,8 @@ const LookAheadBatches = 64
 type lookAhead struct {
 	byHash  []*Producer // two places for each hash of a name, for those that were looked for last
 	batches [LookAheadBatches]glimpse
-	deep    []*Producer // whose lanes the batches will need
-	likely  *Producer   // that of the next batch
+	deep    []*glimpse // those that will need their lanes
+	likely  *Producer  // that of the next batch
 }
 
 // A glimpse is what has been found out about a batch.
@@ -29,6 +29,7 @@ type glimpse struct {
 	digest   batch.Digest
 	places   []*Producer // in byHash
 	producer *Producer
+	columns  []int32
 }
 
 // LookAhead asks for the memory that some encoded batches will need, and changes nothing. It yields the place of each, and the name
@@ -39,8 +40,8 @@ func (r *Roster) LookAhead(encoded [][]byte, yield func(place int, producer stri
 	a.findProducers(r, some, encoded)
 	a.findLists(some)
 	for depth := range producerDepth {
-		for _, p := range a.deep {
-			p.prefetch(r, depth)
+		for _, g := range a.deep {
+			g.producer.prefetch(r, g.columns, depth)
 		}
 	}
 	for i := range some {
@@ -109,10 +110,11 @@ func (a *lookAhead) findLists(some []glimpse) {
 		if place, known := p.lists.search(some[i].digest); known {
 			columns := p.lists.all[place].columns
 			prefetch.Slice(columns)
+			some[i].columns = columns
 			isMiddlePiece = p.gatherings[0].outlasts(len(columns)) || p.gatherings[1].outlasts(len(columns))
 		}
 		if !isMiddlePiece {
-			a.deep = append(a.deep, p)
+			a.deep = append(a.deep, &some[i])
 		}
 	}
 }
@@ -162,7 +164,7 @@ func (p *Producer) prefetchPiece(digest batch.Digest) {
 // producerDepth is the longest chain of loads from a producer to what a scrape needs.
 const producerDepth = 6
 
-func (p *Producer) prefetch(r *Roster, depth int) {
+func (p *Producer) prefetch(r *Roster, columns []int32, depth int) {
 	switch depth {
 	case 0:
 		prefetch.Of(p)
@@ -183,12 +185,12 @@ func (p *Producer) prefetch(r *Roster, depth int) {
 			prefetch.Slice(p.origins.all[0].series)
 		}
 		for _, s := range p.senders[:min(len(p.senders), len(p.gatherings))] {
-			s.prefetch(depth - 2)
+			s.prefetch(columns, depth-2)
 		}
 	}
 }
 
-func (s *sender) prefetch(depth int) {
+func (s *sender) prefetch(columns []int32, depth int) {
 	switch {
 	case s == nil:
 	case depth == 0:
@@ -197,9 +199,9 @@ func (s *sender) prefetch(depth int) {
 		prefetch.Of(s.Lane)
 		prefetch.Slice(s.witnesses)
 	case depth == 2:
-		s.Lane.Prefetch(false)
+		s.Lane.Prefetch(columns, false)
 		s.witnesses.Prefetch()
 	default:
-		s.Lane.Prefetch(true)
+		s.Lane.Prefetch(columns, true)
 	}
 }

@@ -57,7 +57,7 @@ func (r *Roster) findRepeated(in *intake) (found bool) {
 
 // noteSaved follows the storing of a batch's samples.
 func (in *intake) noteSaved() {
-	if last := in.lastSaved(); last != nil && len(in.samples)+len(in.steady) == len(in.batch.Samples.Times) && in.refused == 0 {
+	if last := in.lastSaved(); last != nil && len(in.samples)+in.carried.Samples == len(in.batch.Samples.Times) && in.refused == 0 {
 		*last = fingerprintOf(in.batch)
 	}
 }

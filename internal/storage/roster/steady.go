@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -28,33 +30,61 @@ func timeOfPiece(s *batch.Samples) int64 {
 	return s.Times[0]
 }
 
-// mayBeSteady reports whether a batch is a recent piece of a scrape, from a sender about which nothing is in doubt.
-func (r *Roster) mayBeSteady(in *intake) bool {
-	p, b := in.producer, in.batch
-	recent := r.clock-min(lane.MaxDelay, r.log.Late) <= in.at && in.at <= r.clock+r.log.Ahead
-	if !recent || in.list == nil || in.sender == nil {
-		return false
+// turnsOf reports whether all of a batch's series have the same times, and those are evenly spaced.
+func turnsOf(s *batch.Samples) (_ lane.Turns, even bool) {
+	if len(s.Times) == 0 || len(s.Times) != len(s.Ends)*int(s.Ends[0]) {
+		return lane.Turns{}, false
 	}
-	plain := b.Samples.Histograms == nil && b.Machine == 0 && !in.list.repeats
-	settled := in.sender.mixedUntil == 0 && !in.sender.contested && in.at > p.Forgotten && (p.past == nil || in.at > p.past.through)
-	return plain && settled && in.sender.HasSteadyScrapes()
+	times := s.Times[:s.Ends[0]]
+	for i := 1; i < len(times); i++ {
+		if times[i] <= times[i-1] || times[i]-times[i-1] != times[1]-times[0] {
+			return lane.Turns{}, false
+		}
+	}
+	for i := range s.Ends {
+		if from, to := s.Bounds(i); !slices.Equal(s.Times[from:to], times) {
+			return lane.Turns{}, false
+		}
+	}
+	return lane.Turns{First: times[0], Last: times[len(times)-1], Count: len(times)}, true
 }
 
-// takeSteady stores such samples, has their lane learn from them, and lists their places in the batch.
+// steadyTurns reports whether a batch is a piece of some scrapes, within the limits, from a sender about which nothing is in doubt.
+func (r *Roster) steadyTurns(in *intake) (at lane.Turns, ok bool) {
+	p, b := in.producer, in.batch
+	if in.list == nil || in.sender == nil || !in.sender.HasSteadyScrapes() {
+		return at, false
+	}
+	at, ok = lane.Turns{First: in.at, Last: in.at, Count: 1}, in.at != batch.Never
+	if !ok && p.splice == nil {
+		at, ok = turnsOf(&b.Samples)
+	}
+	timely := r.clock-r.log.Late <= at.First && at.Last <= r.clock+r.log.Ahead
+	plain := b.Samples.Histograms == nil && b.Machine == 0 && !in.list.repeats
+	trusted := at.First > in.sender.mixedUntil && !in.sender.contested
+	isNew := at.First > p.Forgotten && (p.past == nil || at.First > p.past.through)
+	mayEndRefusals := at.First <= p.missingUntil
+	return at, ok && timely && plain && trusted && isNew && !mayEndRefusals
+}
+
+// takeSteady stores such samples, has their lane learn from them, and lists their series' places in the batch.
 func (r *Roster) takeSteady(in *intake) {
-	if !r.mayBeSteady(in) {
+	at, ok := r.steadyTurns(in)
+	if !ok {
 		return
 	}
 	p, floats := in.producer, in.batch.Samples.Floats
-	in.steady = in.sender.AppendSteady(in.steady, in.columns, in.at)
-	if slices.ContainsFunc(floats, value.IsStaleNaN) {
-		in.steady = slices.DeleteFunc(in.steady, func(place int32) bool { return value.IsStaleNaN(floats[place]) })
+	in.steady = in.sender.AppendSteady(in.steady, in.columns, at)
+	if hasMarker(floats) {
+		in.steady = slices.DeleteFunc(in.steady, func(place int32) bool { return hasMarker(floats[int(place)*at.Count:][:at.Count]) })
 	}
-	if p.splice == nil && in.at <= p.Through {
-		in.steady = slices.DeleteFunc(in.steady, func(place int32) bool { return p.columns.last(in.columns[place]) >= in.at })
+	if p.splice == nil && at.First <= p.Through {
+		in.steady = slices.DeleteFunc(in.steady, func(place int32) bool { return p.columns.last(in.columns[place]) >= at.First })
 	}
+	in.carried.Samples = len(in.steady) * at.Count
+	in.notedPublished = at.First > p.Through
+	r.steadyRow.at = at
 	straight, kept := in.steady, r.keptPlaces[:0]
-	r.change.steady = len(in.steady) == len(in.columns) && len(in.batch.Turns)+len(in.batch.Failing) == 0 && !in.batch.Oversized
 	if p.splice != nil {
 		r.change.hold = p.splice.Hold()
 		straight = r.straightPlaces[:0]
@@ -74,6 +104,17 @@ func (r *Roster) takeSteady(in *intake) {
 	if len(straight) > 0 {
 		r.publishSteady(in, straight)
 	}
+	saysMore := len(in.batch.Turns)+len(in.batch.Failing) > 0 || in.batch.Oversized
+	r.change.steady = len(in.steady) == len(in.columns) && !saysMore && !in.carried.Late && in.sender.State() == lane.Live
+}
+
+func hasMarker(floats []float64) bool {
+	for _, f := range floats {
+		if math.Float64bits(f) == value.StaleNaN {
+			return true
+		}
+	}
+	return false
 }
 
 // isUnmoved reports whether a piece that was all steady has left nothing to conclude, and nothing for readers to hear of.
@@ -84,48 +125,54 @@ func (r *Roster) isUnmoved(p *Producer) bool {
 
 // A steadyRow is the steady samples that go to one place: the published series, or their sender's own.
 type steadyRow struct {
-	t       int64
+	at      lane.Turns
 	columns []int32
-	floats  []float64
+	floats  []float64     // turn by turn
 	groups  []alike.Group // of the columns
 	sample  Sample        // for one that must be put by itself
 }
 
 func (row *steadyRow) set(in *intake, places []int32) *steadyRow {
-	columns := slices.Grow(row.columns[:0], len(places))[:len(places)]
-	floats := slices.Grow(row.floats[:0], len(places))[:len(places)]
-	allColumns, allFloats := in.columns, in.batch.Samples.Floats
+	columns, floats := resized(row.columns, len(places)), resized(row.floats, len(places)*row.at.Count)
+	allColumns, turns := in.columns, row.at.Count
 	for i, place := range places {
 		columns[i] = allColumns[place]
-		floats[i] = allFloats[place]
 	}
-	*row = steadyRow{t: in.at, columns: columns, floats: floats, groups: alike.AppendGroups(row.groups[:0], columns)}
+	for turn := range turns {
+		to, from := floats[turn*len(places):], in.batch.Samples.Floats[turn:]
+		for i, place := range places {
+			to[i] = from[int(place)*turns]
+		}
+	}
+	row.columns = columns
+	row.floats = floats
+	row.groups = alike.AppendGroups(row.groups[:0], columns)
 	return row
 }
 
-func (row *steadyRow) span() batch.Span { return batch.Span{From: row.t - 1, To: row.t} }
+func (row *steadyRow) span() batch.Span { return batch.Span{From: row.at.First - 1, To: row.at.Last} }
 
 func (r *Roster) publishSteady(in *intake, places []int32) {
 	p, row := in.producer, r.steadyRow.set(in, places)
 	r.noteSteady(in, nil, row)
 	r.putSteady(p, row, &p.columns.refs, "")
 	for _, g := range row.groups {
-		p.columns.bounds[g.Block].Change(g.Places, func(b bounds) bounds { return bounds{b.first, row.t} })
+		p.columns.bounds[g.Block].Change(g.Places, func(b bounds) bounds { return bounds{b.first, row.at.Last} })
 	}
 	r.notePublished(p, in.sender, row.columns, row.span())
-	in.sender.CarryOn(row.columns, row.t)
+	in.carried.Late = in.sender.CarryOn(row.columns, row.at)
 }
 
 func (r *Roster) keepSteady(in *intake, places []int32) {
 	p, from, row := in.producer, in.sender, r.steadyRow.set(in, places)
 	r.noteSteady(in, from, row)
-	r.noteKept(p, row.t)
+	r.noteKept(p, row.at.Last)
 	r.putSteady(p, row, &from.hidden, from.Name)
 	for _, column := range row.columns {
 		p.Changed = p.Changed || p.splice.Unsealed(column) != batch.Forever
 	}
 	r.tellKept(p, row.columns, row.span())
-	from.CarryOn(row.columns, row.t)
+	from.CarryOn(row.columns, row.at)
 }
 
 // noteSteady is noteLate.
@@ -135,7 +182,7 @@ func (r *Roster) noteSteady(in *intake, hiddenBy *sender, row *steadyRow) {
 	}
 	r.straight = r.straight[:0]
 	for _, column := range row.columns {
-		r.straight = append(r.straight, Sample{Series: column, Sample: publish.Sample{T: row.t}})
+		r.straight = append(r.straight, Sample{Series: column, Sample: publish.Sample{T: row.at.First}})
 	}
 	lane.Sort(r.straight)
 	r.noteLate(in.producer, hiddenBy, r.straight)
@@ -143,21 +190,29 @@ func (r *Roster) noteSteady(in *intake, hiddenBy *sender, row *steadyRow) {
 
 // putSteady cannot refuse a sample. A store takes every float, unless it has failed altogether.
 func (r *Roster) putSteady(p *Producer, row *steadyRow, refs *references, sender string) {
-	next := 0
-	for _, g := range row.groups {
-		for g.Places != 0 {
-			first, places := refs.inStep(g)
-			g.Places &^= places
-			end := next + bits.OnesCount64(places)
-			if ref := refs.at(first); ref != 0 && r.rows != nil && r.rows.AppendRow(ref, places>>(first%alike.Size), row.t, row.floats[next:end]) {
-				next = end
-			}
-			for ; next < end; next++ {
-				row.sample = Sample{Series: row.columns[next], Sample: publish.Sample{T: row.t, F: row.floats[next]}}
-				if err := r.put(p, refs, sender, &row.sample); err != nil && r.err == nil {
-					r.err = err
-				}
+	floats := row.floats
+	for t := row.at.First; len(floats) > 0; t += row.at.Interval() {
+		for _, g := range row.groups {
+			for g.Places != 0 {
+				first, places := refs.inStep(g)
+				g.Places &^= places
+				n := bits.OnesCount64(places)
+				r.putRow(p, refs, sender, first, places>>(first%alike.Size), t, floats[:n])
+				floats = floats[n:]
 			}
 		}
+	}
+}
+
+// putRow takes a column, and its distances from those whose references are in step with its own.
+func (r *Roster) putRow(p *Producer, refs *references, sender string, first int32, distances uint64, t int64, floats []float64) {
+	if ref := refs.at(first); ref != 0 && r.rows != nil && r.rows.AppendRow(ref, distances, t, floats) {
+		return
+	}
+	s := &r.steadyRow.sample
+	for _, f := range floats {
+		*s = Sample{Series: first + int32(bits.TrailingZeros64(distances)), Sample: publish.Sample{T: t, F: f}}
+		distances &= distances - 1
+		r.err = cmp.Or(r.err, r.put(p, refs, sender, s))
 	}
 }

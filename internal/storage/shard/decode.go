@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"vouch/internal/storage/prefetch"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -12,6 +13,9 @@ import (
 func (s *Shard) Decode(batches [][]byte) iter.Seq2[*batch.Batch, error] {
 	return func(yield func(*batch.Batch, error) bool) {
 		for some := range slices.Chunk(batches, roster.LookAheadBatches) {
+			for _, encoded := range some {
+				prefetch.Slice(encoded)
+			}
 			decode := func(i int, producer string) bool {
 				s.batch.Producer = producer // This spares decoding a copy.
 				return yield(&s.batch, s.batch.Decode(some[i]))

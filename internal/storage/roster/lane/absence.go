@@ -166,8 +166,14 @@ func (l *Lane) record() {
 // OpenAbsences are not kept, since they follow from the series and their scrapes. Not all are open.
 func (l *Lane) OpenAbsences() []*absence.Absence {
 	var open absence.Builder
-	for i, s := range l.all {
-		open.Add(l.slowedOf(i), i)
+	if l.lockstep.model.status != expected {
+		l.copyMembers()
+	}
+	for s := range l.inBulk {
+		i := s.column
+		if s.former != 0 {
+			open.Add(l.slowedOf(i), i)
+		}
 		switch s.status {
 		case delayed: // Progress says how far they have come, so that this need not change with each sample.
 			open.Add(absence.Extent{Cause: absence.Delayed, Span: batch.Span{From: batch.Never, To: batch.Forever}}, i)

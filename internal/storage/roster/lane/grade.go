@@ -13,6 +13,8 @@ func (l *Lane) Grade() evidence.Grade {
 		return evidence.Attested
 	case !l.HasUp():
 		return evidence.Inferred
+	case l.Labels.IsCommon(model.JobLabel):
+		return evidence.Scraped
 	}
 	shapes, scraped := l.Labels.Shapes(), map[string]bool{}
 	for up := range l.ups.All {

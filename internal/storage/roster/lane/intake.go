@@ -131,12 +131,19 @@ type Event struct {
 	T      int64
 }
 
-// Begin takes a batch's samples, whose series the lane must have. So many more were steady, and have been carried on.
-func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Sample, steady int) {
+// Carried is what CarryOn has taken of a batch.
+type Carried struct {
+	Samples int
+	Late    bool
+}
+
+// Begin takes a batch's samples, whose series the lane must have. Others were steady, and have been carried on.
+func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Sample, steady Carried) {
 	*in = Intake{Lane: l, Samples: samples, batch: b, columns: columns, hearings: in.hearings[:0], full: in.full, Events: in.Events[:0]}
-	in.carried = steady
-	in.news = steady > 0
-	in.original = steady > 0
+	in.carried = steady.Samples
+	in.eventful = steady.Late
+	in.news = steady.Samples > 0
+	in.original = steady.Samples > 0
 	in.join()
 	Sort(samples)
 	in.takeHint()

@@ -152,7 +152,7 @@ func (l *Lane) Review(news, accompanied bool) {
 	defer v.release()
 	*v = review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
 	v.punctualAfter = batch.Forever
-	if l.HasSteadyScrapes() {
+	if l.state == Live && l.HasSteadyScrapes() {
 		v.punctualAfter = v.now - v.overdue*3/4
 	}
 	v.judged = l.judge()

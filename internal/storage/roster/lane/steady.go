@@ -12,39 +12,56 @@ import (
 // Nearly every sample is the next of a regular series, just one interval after its last. It teaches a lane only how late it came.
 // This file is a short way for those, to the same state as an Intake and a review give.
 
-// isSteady reports whether a series is an ordinary one of a scrape, and has kept exactly to its interval.
-func (s *series) isSteady() bool {
-	return s.flags == unsealed|regular && s.gaps[0] == s.gaps[1] && s.gaps[0] <= MaxInterval && s.former == 0 && s.status == expected
+// isRegular reports whether a series is an ordinary one of a scrape, and has kept exactly to its interval.
+func (s *series) isRegular() bool {
+	return s.flags == unsealed|regular && s.gaps[0] == s.gaps[1] && s.gaps[0] <= MaxInterval && s.former == 0
 }
 
 // HasSteadyScrapes reports whether any of its series can be steady. Those of a sender that jitters, or that passes on its targets' timestamps, are not.
 func (l *Lane) HasSteadyScrapes() bool {
 	remoteWrite := l.Sender.Kind == evidence.Anonymous || l.Sender.Kind == evidence.Replica
-	return remoteWrite && l.state == Live && l.HasUp() && l.rhythms == nil && l.counts == nil && !l.NoShortcuts
+	return remoteWrite && l.state != Retired && l.HasUp() && l.rhythms == nil && l.counts == nil && !l.NoShortcuts
 }
 
-// AppendSteady appends the places of those columns whose series a value at a time simply carries on.
-func (l *Lane) AppendSteady(places []int32, columns []int32, t int64) []int32 {
-	if t < l.complete {
+// Turns are the times of some scrapes in a row.
+type Turns struct {
+	First, Last int64
+	Count       int
+}
+
+// Interval is 0 for a single one.
+func (t Turns) Interval() int64 { return (t.Last - t.First) / int64(max(t.Count-1, 1)) }
+
+// AppendSteady appends the places of those columns whose series simply carry on with a value at each of some turns.
+func (l *Lane) AppendSteady(places []int32, columns []int32, at Turns) []int32 {
+	// In a backlog too, unless its samples may fill a gap or end a break.
+	mayBeLate := !l.Shared && at.First > l.missingUntil && !l.scrapes.HasBreaks()
+	if late := at.First < l.complete || l.state != Live || at.Count > 1; late && !mayBeLate {
 		return places
 	}
+	worst, interval := expected, at.Interval()
+	if mayBeLate {
+		worst = overdue
+	}
+	carriesOn := func(s *series) bool {
+		gap := int64(s.gaps[0])
+		return s.isRegular() && s.status <= worst && at.First-s.last == gap && (interval == 0 || interval == gap)
+	}
 	var members absence.Set
-	if l.isFolded() && l.lockstep.model.isCarriedOnAt(t) {
+	if l.isFolded() && carriesOn(&l.lockstep.model) {
 		members = l.lockstep.members
 	}
 	for place, column := range columns {
-		carried := members.Has(column) || l.Has(column) && l.peek(column).isCarriedOnAt(t)
+		carried := members.Has(column) || l.Has(column) && carriesOn(l.peek(column))
 		if carried && !l.scrapes.IsCount(column) {
 			places = append(places, int32(place))
 		}
 	}
-	if n := len(places); n > 0 && l.peek(columns[places[n-1]]).last/bindEvery != t/bindEvery && l.mayOfferTimes(slices.Max(columns)) {
+	if n := len(places); n > 0 && l.peek(columns[places[n-1]]).last/bindEvery != at.Last/bindEvery && l.mayOfferTimes(slices.Max(columns)) {
 		return places[:0]
 	}
 	return places
 }
-
-func (s *series) isCarriedOnAt(t int64) bool { return s.isSteady() && t-s.last == int64(s.gaps[0]) }
 
 // mayOfferTimes takes a batch's last column; see offerTimes.
 func (l *Lane) mayOfferTimes(column int32) bool {
@@ -52,19 +69,25 @@ func (l *Lane) mayOfferTimes(column int32) bool {
 }
 
 // CarryOn takes the values of such series, each once. The rest of their batch must follow in an Intake.
-func (l *Lane) CarryOn(columns []int32, t int64) {
+// It reports whether any was late: then it is not enough to count them towards the next review.
+func (l *Lane) CarryOn(columns []int32, at Turns) (late bool) {
 	learns := l.Clock > l.listening()+l.Times.Overdue.Milliseconds()
+	late = at.First < l.complete
 	carry := func(s *series) {
 		if learns {
-			s.learnDelay(l.Clock - t)
+			s.learnDelay(l.Clock - at.First)
 		} else {
 			s.lastDelay = s.delay
 		}
+		if s.status == overdue {
+			late = true
+			l.Changed = true
+		}
 		s.hear(l.Clock)
 		s.age(l.Position)
-		s.last = t
+		s.last = at.Last
 	}
-	l.newest = max(l.newest, t)
+	l.newest = max(l.newest, at.Last)
 	var members absence.Set
 	if l.isFolded() && l.lockstep.isAmong(columns) {
 		members = l.lockstep.members
@@ -73,7 +96,7 @@ func (l *Lane) CarryOn(columns []int32, t int64) {
 		l.disband()
 	}
 	if members != nil && len(columns) == l.lockstep.size {
-		return
+		return late
 	}
 	alike := 0
 	for _, column := range columns {
@@ -90,6 +113,7 @@ func (l *Lane) CarryOn(columns []int32, t int64) {
 	if l.calm >= calmScrapes && l.size > fewSeries {
 		l.formLockstep(columns[len(columns)/2])
 	}
+	return late
 }
 
 // isAmong reports whether all members are among some columns, of which none is there twice.
@@ -111,7 +135,7 @@ func (v *review) spreadUnlessPunctual() {
 // punctual reports whether a series is steady and well in time, so that a review has nothing to decide about it. due is as in expect.
 func (v *review) punctual(s *series) (due int64, ok bool) {
 	due = min(s.last, s.heardAt()) + int64(s.gaps[0]) + s.delay.millis()
-	return due, s.isSteady() && due > v.punctualAfter && s.delay.millis() <= v.Wait
+	return due, s.isRegular() && s.status == expected && due > v.punctualAfter && s.delay.millis() <= v.Wait
 }
 
 // IsLarge reports whether the lane has so many series that its scrapes' pieces are worth gathering.
@@ -133,8 +157,9 @@ func (l *Lane) CalmUntil() int64 {
 	return l.due + l.Times.Overdue.Milliseconds()/2
 }
 
-// Prefetch asks for the memory that a steady scrape needs: what the lane points to or, with deeper, what that does.
-func (l *Lane) Prefetch(deeper bool) {
+// Prefetch asks for the memory that steady samples of some columns need: what the lane points to or, with deeper, what that does.
+func (l *Lane) Prefetch(columns []int32, deeper bool) {
+	l.prefetchSeries(columns, deeper)
 	l.scrapes.Prefetch(deeper)
 	if !deeper {
 		prefetch.Slice(l.lockstep.members)
@@ -146,5 +171,21 @@ func (l *Lane) Prefetch(deeper bool) {
 	} else if len(l.upList) > 0 {
 		prefetch.Of(&l.places[l.upList[0]])
 		prefetch.Of(&l.places[0])
+	}
+}
+
+// prefetchSeries asks for some series, or with deeper false for what leads to them.
+func (l *Lane) prefetchSeries(columns []int32, deeper bool) {
+	if l.series == nil || len(columns) > manySeries {
+		return
+	}
+	for _, column := range columns {
+		switch {
+		case int(column) >= len(l.places):
+		case !deeper:
+			prefetch.Of(&l.places[column])
+		case l.places[column] != 0:
+			prefetch.Of(&l.series[l.place(column)])
+		}
 	}
 }

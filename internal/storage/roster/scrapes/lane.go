@@ -160,6 +160,9 @@ func (l *Lane) SetOrigin(up Column, origin uint32) {
 	}
 }
 
+// HasBreaks reports whether it keeps any, of any series.
+func (l *Lane) HasBreaks() bool { return l.kept > 0 }
+
 // Origin is 0 if it is not known.
 func (l *Lane) Origin(up Column) uint32 {
 	if i, known := l.find(up); known {

@@ -1,0 +1,109 @@
+package roster
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/wire/batch"
+)
+
+// A backloggedQueue has some series of one target, and sends several of their scrapes at a time when it is behind.
+type backloggedQueue struct {
+	series     []labels.Labels
+	next, free int64
+}
+
+func backloggedQueues(queues int, counted bool) []backloggedQueue {
+	all := make([]backloggedQueue, queues)
+	for i := range 90 {
+		name := labels.FromStrings("__name__", "m_total", "instance", "h", "job", "j", "n", fmt.Sprint(i))
+		if i == 7 {
+			name = labels.FromStrings("__name__", "up", "instance", "h", "job", "j")
+		} else if i == 8 && counted {
+			name = labels.FromStrings("__name__", "scrape_samples_post_metric_relabeling", "instance", "h", "job", "j")
+		}
+		all[i%queues].series = append(all[i%queues].series, name)
+		all[i%queues].next = start + 123
+	}
+	return all
+}
+
+// request loses a scrape, has a stale marker, or will be sent again, each once in so many times.
+func (q *backloggedQueue) request(rng *rand.Rand, now int64, seldom int) *batch.Batch {
+	b, first := &batch.Batch{Producer: "h"}, q.next
+	turns := min(1+rng.Int64N(4), (now-q.next)/queuedInterval+1)
+	for _, name := range q.series {
+		var points []promql.FPoint
+		for turn := range turns {
+			points = append(points, promql.FPoint{T: first + turn*queuedInterval, F: 88})
+			if rng.IntN(100*seldom) == 0 {
+				points[turn].F = math.Float64frombits(value.StaleNaN)
+			}
+		}
+		b.Samples.Add(name, points, nil)
+	}
+	q.next += turns * queuedInterval
+	q.next += map[int]int64{0: queuedInterval, 1: -queuedInterval, 2: -5 * queuedInterval}[rng.IntN(seldom)]
+	q.next = max(q.next, start+123)
+	return b
+}
+
+func TestShortcutsChangeNothingInABacklog(t *testing.T) {
+	for seed := range uint64(*queueSeeds / 2) {
+		rng, s, twin := rand.New(rand.NewPCG(seed, 0)), newQueuedShard(), newQueuedShard()
+		twin.log.NoShortcuts = true
+		queues, seldom := backloggedQueues(1+int(seed%3), seed%2 == 0), 20<<(seed%5*2)
+		for now := int64(start); now < start+1200_000; now += 2000 {
+			s.Begin(s.position+1, now)
+			twin.Begin(s.position, now)
+			stall := rng.Int64N(400_000) * int64(bit(rng.IntN(150) == 0))
+			for i := range queues {
+				q := &queues[i]
+				q.free = max(q.free, now+stall*rng.Int64N(4)/3)
+				if q.next > now || q.free > now || rng.IntN(8) == 0 {
+					continue
+				}
+				b := q.request(rng, now, seldom)
+				_, got, gotAfter := s.Admit(b)
+				if _, want, after := twin.Admit(b); got != want || gotAfter != after {
+					t.Fatalf("seed %d at %d: the verdict is %+v after %d, want %+v after %d", seed, now-start, got, gotAfter, want, after)
+				}
+			}
+			s.Publish()
+			twin.Publish()
+			got, _ := s.Deltas(nil, s.position-1)
+			want, _ := twin.Deltas(nil, s.position-1)
+			if !bytes.Equal(got[0], want[0]) || s.position%8 == 0 && !bytes.Equal(s.Checkpoint(), twin.Checkpoint()) {
+				t.Fatalf("seed %d: the replicas differ at %d", seed, now-start)
+			}
+		}
+		if !maps.EqualFunc(s.saved, twin.saved, func(a, b []promql.FPoint) bool { return fmt.Sprint(a) == fmt.Sprint(b) }) {
+			t.Fatalf("seed %d: the replicas have other samples", seed)
+		}
+		for position := s.position; position > s.oldest+20; position -= 20 {
+			if !slices.Equal(s.shownAt(position, queues[0].series), twin.shownAt(position, queues[0].series)) {
+				t.Fatalf("seed %d: the masks of position %d differ", seed, position)
+			}
+		}
+	}
+}
+
+func (s *queuedShard) shownAt(position uint64, series []labels.Labels) (shown []bool) {
+	mask, _ := s.Mask("h", position)
+	for _, name := range series {
+		hidden, _ := mask.Hidden(name)
+		for _, p := range s.saved[name] {
+			shown = append(shown, p.T <= mask.Through && !hidden.Has(p.T))
+		}
+	}
+	return shown
+}
