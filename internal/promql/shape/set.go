@@ -26,6 +26,8 @@ type Pool struct {
 	young, old map[labels.Labels]labels.Labels
 	bytes      int // of the young
 	builder    labels.ScratchBuilder
+	shapes     Arrays[labels.Labels]
+	slots      Arrays[int32]
 }
 
 // Share returns labels equal to the given ones, of which it keeps nothing.
@@ -57,6 +59,8 @@ type Set struct {
 	List
 	pool  *Pool
 	slots []int32 // a hash table of places in the list, plus one
+
+	sharesSlots bool
 }
 
 // NewSet returns an empty set.
@@ -94,6 +98,10 @@ func (s *Set) Add(series labels.Labels) int32 {
 	if !hasAll {
 		s.narrow(series)
 		shape, _ = s.pool.split(series, s.common)
+	}
+	if s.sharesSlots {
+		s.slots = slices.Clone(s.slots)
+		s.sharesSlots = false
 	}
 	s.shapes = append(s.shapes, s.pool.Share(shape))
 	if !hasAll || 4*s.Len() > 3*len(s.slots) {

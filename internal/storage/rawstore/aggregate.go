@@ -241,10 +241,7 @@ func (db *DB) Aggregate(from *Selection, chosen []int32, into *window.Series, vi
 		return ErrClosed
 	}
 	defer db.users.Done()
-	err := db.names.Load().resolve(from.Refs, from.Names, func(yield func(int) bool) {
-		for i := 0; i < len(chosen) && yield(int(chosen[i])); i++ {
-		}
-	}, into.Span().First)
+	err := db.names.Load().resolve(from.Refs, from.Names, chosen, into.Span().First)
 	if err != nil {
 		return refuseIfDamaged(err)
 	}

@@ -166,7 +166,7 @@ func (db *DB) ServeRepair(request []byte, mask Mask) (reply []byte, _ error) {
 
 func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask Mask) error {
 	l, ref := labels.FromMap(w.Labels), make([]storage.SeriesRef, 1)
-	if err := db.names.Load().resolve(ref, shape.Of(l), slices.Values([]int{0}), w.Span.First); err != nil {
+	if err := db.names.Load().resolve(ref, shape.Of(l), []int32{0}, w.Span.First); err != nil {
 		return err
 	}
 	id, slot := bundle.Of(ref[0])

@@ -2,7 +2,6 @@ package rawstore
 
 import (
 	"context"
-	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -122,16 +121,16 @@ func (n *names) bundles(span bundle.Span) (all []bundle.ID, _ error) {
 }
 
 // resolve is catalog.Resolve, but may leave zero for a series that has no samples from a time on.
-func (n *names) resolve(refs []storage.SeriesRef, series shape.List, wanted iter.Seq[int], from int64) error {
-	n.live.Resolve(refs, series.At, wanted)
+func (n *names) resolve(refs []storage.SeriesRef, series shape.List, wanted []int32, from int64) error {
+	n.live.Resolve(refs, series, wanted)
 	if from > n.coldUntil() {
 		return nil
 	}
-	for i := range wanted {
+	for _, i := range wanted {
 		if refs[i] != 0 {
 			continue
 		}
-		found, err := n.coldRefs(series.At(i), from)
+		found, err := n.coldRefs(series.At(int(i)), from)
 		if err != nil {
 			return err
 		} else if len(found) > 0 {

@@ -27,14 +27,14 @@ func (db *DB) readSeries(into []promql.Series, names shape.List, refs []storage.
 		return ErrClosed
 	}
 	defer db.users.Done()
-	from := through
-	for _, t := range after {
-		from = min(from, t)
-	}
-	err := db.names.Load().resolve(refs, names, func(yield func(int) bool) {
-		for i := 0; i < len(after) && (after[i] >= through || yield(i)); i++ {
+	from, wanted := through, make([]int32, 0, 256)
+	for i, t := range after {
+		if t < through {
+			from = min(from, t)
+			wanted = append(wanted, int32(i))
 		}
-	}, from)
+	}
+	err := db.names.Load().resolve(refs, names, wanted, from)
 	if err != nil {
 		return err
 	}

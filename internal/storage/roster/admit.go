@@ -132,6 +132,9 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, columns []int32, name
 	in.list = list
 	r.takeSteady(in)
 	r.sift(in)
+	if mostlyNew := 2*len(r.change.born) > p.columns.size; mostlyNew {
+		p.Labels.Share()
+	}
 	if b.Oversized {
 		r.noteOversized(in)
 	}

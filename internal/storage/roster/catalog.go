@@ -29,6 +29,7 @@ type Catalog struct {
 
 	names      shape.List
 	entries    []catalogEntry
+	births     births // not in a member's, nor for series that were forgotten
 	absences   []*Absence
 	pauses     []*earlierPause // in order
 	times      traits
@@ -57,7 +58,6 @@ type traits struct {
 const startingTogether = 30_000
 
 type catalogEntry struct {
-	added  uint64
 	metric uint32    // a hash of its name, to pass over most series without reading their labels
 	ended  uint32    // the time of its last sample, in seconds rounded up; 0 while more are expected
 	began  uint32    // likewise of its first; 0 if it began with its producer
@@ -154,7 +154,7 @@ func (c *Catalog) Jobs() []labels.Labels {
 }
 
 // catalog reuses what it can of the last one, which may be nil. While the producer waits to be added up, it only adds the new series.
-func (p *Producer) catalog(old *Catalog) *Catalog {
+func (p *Producer) catalog(old *Catalog, arrays *shape.Arrays[catalogEntry]) *Catalog {
 	if p.postponed != nil && p.postponed.restored != nil {
 		old = p.postponed.restored
 		p.postponed.restored = nil
@@ -184,10 +184,10 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 	}
 	p.withNewSeries(c).addPauses(p, old.pauses)
 	*scratch = c.entries
-	if had := len(old.entries); slices.Equal(old.entries, c.entries[:had]) {
+	if had := len(old.entries); had > 0 && slices.Equal(old.entries, c.entries[:had]) {
 		c.entries = append(old.entries, c.entries[had:]...)
 	} else {
-		c.entries = slices.Clone(c.entries)
+		c.entries = arrays.Share(c.entries)
 	}
 	return c
 }
@@ -198,6 +198,7 @@ var entryBuffers = sync.Pool{New: func() any { return new([]catalogEntry) }}
 // withNewSeries completes a catalog's entries. It only appends, so an older catalog may have the same array.
 func (p *Producer) withNewSeries(c *Catalog) *Catalog {
 	c.names = p.Labels.List
+	c.births = p.columns.added
 	for i := len(c.entries); i < p.columns.size; i++ {
 		c.entries = append(c.entries, p.entry(i, absence.MetricHash(c.names.Get(i, model.MetricNameLabel))))
 		agrees := true
@@ -215,7 +216,7 @@ func (p *Producer) withNewSeries(c *Catalog) *Catalog {
 // entry leaves out the series' pauses.
 func (p *Producer) entry(column int, metric uint32) catalogEntry {
 	s := p.columns.bounds.At(int32(column))
-	e := catalogEntry{added: p.columns.added.At(int32(column)), metric: metric}
+	e := catalogEntry{metric: metric}
 	if s.first != batch.Forever && s.first > p.earliest+startingTogether {
 		e.began = uint32((s.first + 999) / 1000)
 	}

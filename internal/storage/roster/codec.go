@@ -38,7 +38,8 @@ func readLabels(d *codec.Decoder) labels.Labels {
 // A labelEncoder spells a set of labels out the first time, after a 0, and gives its number from then on.
 type labelEncoder struct {
 	encoding.Encbuf
-	spelled map[labels.Labels]int // numbered from 1
+	spelled  map[labels.Labels]int // numbered from 1
+	numbered map[sharedShapes][]byte
 }
 
 func (e *labelEncoder) putLabels(l labels.Labels) {
@@ -57,9 +58,31 @@ func (e *labelEncoder) putLabels(l labels.Labels) {
 func (e *labelEncoder) putNames(names shape.List) {
 	e.putLabels(names.Common())
 	e.PutUvarint(names.Len())
-	for _, l := range names.Shapes() {
+	shapes := names.Shapes()
+	if len(shapes) == 0 {
+		return
+	}
+	key := sharedShapes{&shapes[0], len(shapes)}
+	if numbers, known := e.numbered[key]; known {
+		e.B = append(e.B, numbers...)
+		return
+	}
+	start, had := len(e.B), len(e.spelled)
+	for _, l := range shapes {
 		e.putLabels(l)
 	}
+	if e.numbered == nil {
+		e.numbered = map[sharedShapes][]byte{}
+	}
+	if onlyNumbers := len(e.spelled) == had; onlyNumbers {
+		e.numbered[key] = e.B[start:]
+	}
+}
+
+// sharedShapes identifies an array that several producers may have.
+type sharedShapes struct {
+	first *labels.Labels
+	count int
 }
 
 type labelDecoder struct {

@@ -33,10 +33,10 @@ type columnTable struct {
 	size   int
 	refs   references
 	bounds alike.List[bounds]
-	added  alike.List[uint64]
+	added  births
 }
 
-func (t *columnTable) at(i int32) column { return column{t.refs.at(i), t.bounds.At(i), t.added.At(i)} }
+func (t *columnTable) at(i int32) column { return column{t.refs.at(i), t.bounds.At(i), t.added.of(i)} }
 
 func (t *columnTable) first(i int32) int64 { return t.bounds.At(i).first }
 
@@ -47,7 +47,7 @@ func (t *columnTable) add(c column) {
 	t.size++
 	t.refs.set(i, c.ref)
 	t.bounds.Set(i, c.bounds)
-	t.added.Set(i, c.added)
+	t.added = t.added.add(i, c.added)
 }
 
 func (t *columnTable) all(yield func(int, column) bool) {
@@ -102,7 +102,7 @@ func (r references) compact() { alike.List[storage.SeriesRef](r).Compact() }
 func (t *columnTable) encode(e *encoding.Encbuf) {
 	var before column
 	for i := range int32(t.size) {
-		c := column{bounds: t.bounds.At(i), added: t.added.At(i)}
+		c := column{bounds: t.bounds.At(i), added: t.added.of(i)}
 		e.PutByte(bit(c != before))
 		if c != before {
 			e.PutVarint64(c.first - before.first)

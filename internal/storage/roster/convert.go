@@ -113,8 +113,9 @@ func (p *Producer) newMerged(names []labels.Labels, due int64) *lane.Merged {
 }
 
 func (p *Producer) setAdded(positions []uint64) {
+	p.columns.added = nil
 	for i, position := range positions {
-		p.columns.added.Set(int32(i), position)
+		p.columns.added = p.columns.added.add(int32(i), position)
 	}
 }
 

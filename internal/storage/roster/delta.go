@@ -169,7 +169,7 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 			}
 		})
 		e.putLabels(b.Labels())
-		e.PutUvarint64(c.entries[i].added)
+		e.PutUvarint64(c.births.of(int32(i)))
 	}
 	if old == nil || old.renumbered != c.renumbered {
 		old = new(Catalog)

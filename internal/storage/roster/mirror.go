@@ -141,14 +141,17 @@ func (d *labelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	shapes := make([]labels.Labels, d.Count())
 	if kept == uint64(len(old.entries)) {
 		c.entries = old.entries
+		c.births = old.births
 	} else {
+		c.births = slices.DeleteFunc(slices.Clone(old.births), func(b birth) bool { return uint64(b.from) >= kept })
 		c.entries = slices.Clone(old.entries[:kept])
 	}
 	c.entries = slices.Grow(c.entries, len(shapes))
 	for i := range shapes {
 		shapes[i] = d.labels()
 		metric := cmp.Or(shapes[i].Get(model.MetricNameLabel), c.Common.Get(model.MetricNameLabel))
-		c.entries = append(c.entries, catalogEntry{added: d.Uvarint64(), metric: absence.MetricHash(metric)})
+		c.births = c.births.add(int32(len(c.entries)), d.Uvarint64())
+		c.entries = append(c.entries, catalogEntry{metric: absence.MetricHash(metric)})
 	}
 	if kept > 0 && kept == uint64(len(old.entries)) {
 		c.names = old.names.Extended(shapes)

@@ -125,7 +125,7 @@ func (r *Roster) Publish() {
 			item.catalog = r.published[p.Index].catalog
 		}
 		if p.recatalog {
-			item.catalog = p.catalog(item.catalog)
+			item.catalog = p.catalog(item.catalog, &r.entries)
 		}
 		p.touched = false
 		p.recatalog = false

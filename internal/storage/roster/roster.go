@@ -66,6 +66,7 @@ type Roster struct {
 	producers    []*Producer
 	restsUntil   []int64 // by producer; see sweep.go
 	shapes       shape.Pool
+	entries      shape.Arrays[catalogEntry]
 	rivals       publish.Rivals
 	log          lane.Log      // see tellLanes
 	held         []batch.Batch // see convert.go

@@ -404,7 +404,7 @@ func (s *Scope) match(c *Catalog, timer *meter.Timer) (series int32, since uint6
 	since = math.MaxUint64
 	for _, sel := range s.selectors {
 		sel.Timed(timer).each(c, nil, func(i int) bool {
-			series, since = series+1, min(since, c.entries[i].added)
+			series, since = series+1, min(since, c.births.of(int32(i)))
 			return true
 		})
 		onlyUnlisted = onlyUnlisted || slices.ContainsFunc(c.absences, func(a *Absence) bool { return sel.mayMatch(a.Unlisted) })

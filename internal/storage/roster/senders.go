@@ -80,7 +80,9 @@ func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 	if p.splice == nil && len(p.senders) > 0 {
 		r.startSplice(p)
 	}
-	return p.addLane(lane.New(&p.Common, who, storedNameOf(who), p.interval))
+	l := lane.New(&p.Common, who, storedNameOf(who), p.interval)
+	l.Grow(min(len(b.Samples.Ends), modestSeries))
+	return p.addLane(l)
 }
 
 // maxReplicaLanes is far more than anybody runs. Replicas all have the same series, and each is weighed against every other.

@@ -88,6 +88,7 @@ func (r *Roster) takeSteady(in *intake) {
 	if p.splice != nil {
 		r.change.hold = p.splice.Hold()
 		straight = r.straightPlaces[:0]
+		p.splice.Prefetch(in.columns)
 		for _, place := range in.steady {
 			if p.splice.Offer(in.sender.number, in.columns[place], in.at, false, r.clock) {
 				straight = append(straight, place)

@@ -111,7 +111,7 @@ func (p *published) catalogAt(position uint64) *Catalog {
 			c, copied = e.whole, false
 			continue
 		}
-		c = &Catalog{ID: c.ID, names: c.names.Slice(0, e.series), entries: c.entries[:e.series], absences: e.absences, pauses: e.pauses,
+		c = &Catalog{ID: c.ID, names: c.names.Slice(0, e.series), entries: c.entries[:e.series], births: c.births, absences: e.absences, pauses: e.pauses,
 			times: e.times, Common: e.common, Born: e.born, forgotten: c.forgotten}
 		if !copied && len(e.endings) > 0 {
 			c.entries, copied = slices.Clone(c.entries), true

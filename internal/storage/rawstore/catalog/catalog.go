@@ -7,7 +7,6 @@ package catalog
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -134,18 +133,21 @@ func (c *Catalog) members(id bundle.ID) *members {
 func (c *Catalog) Find(l labels.Labels) storage.SeriesRef { return c.find(&c.builder, l) }
 
 // Resolve replaces each of the wanted references that is not that of a series by that of its name, or by zero.
-func (c *Catalog) Resolve(refs []storage.SeriesRef, name func(int) labels.Labels, wanted iter.Seq[int]) {
+func (c *Catalog) Resolve(refs []storage.SeriesRef, names labelset.List, wanted []int32) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	var builder labels.ScratchBuilder
+	var builder *labels.ScratchBuilder
 	var m *members
-	for i := range wanted {
+	for _, i := range wanted {
 		id, slot := bundle.Of(refs[i])
 		if m == nil || m.ID != id {
 			m = c.bundles[id]
 		}
 		if !m.has(slot) {
-			refs[i] = c.find(&builder, name(i))
+			if builder == nil {
+				builder = new(labels.ScratchBuilder)
+			}
+			refs[i] = c.find(builder, names.At(int(i)))
 		}
 	}
 }

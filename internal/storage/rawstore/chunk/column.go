@@ -60,18 +60,22 @@ func appendGroup(dst []byte, group []int64, least, base int64) []byte {
 		}
 		return dst
 	}
+	if width == 0 {
+		return dst
+	}
+	var packed padded
 	var word uint64
-	var filled int
+	var filled uint
+	var whole uint8 // bytes
 	for _, d := range group {
-		word |= uint64(d-least) >> shift << filled
-		for filled += width; filled >= 8; filled -= 8 {
-			dst, word = append(dst, byte(word)), word>>8
-		}
+		word |= uint64(d-least) >> (shift & 63) << (filled & 7)
+		binary.LittleEndian.PutUint64(packed[whole:], word)
+		filled += uint(width)
+		whole += uint8(filled / 8)
+		word >>= filled & 56
+		filled %= 8
 	}
-	if filled > 0 {
-		dst = append(dst, byte(word))
-	}
-	return dst
+	return append(dst, packed[:(len(group)*width+7)/8]...)
 }
 
 // column fills values, and reports whether no difference is negative.

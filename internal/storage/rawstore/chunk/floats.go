@@ -24,8 +24,11 @@ func digitsOf(v, scale float64) (int64, bool) {
 
 // toIntegers fills column with the points' values, and returns the kind of chunk that makes.
 func toIntegers(column []int64, points []promql.FPoint) byte {
+	if toWholeNumbers(column, points) {
+		return 0
+	}
 	for kind, scale := range scales {
-		fits := true
+		fits := kind > 0
 		for i := 0; i < len(points) && fits; i++ {
 			column[i], fits = digitsOf(points[i].F, scale)
 		}
@@ -37,6 +40,17 @@ func toIntegers(column []int64, points []promql.FPoint) byte {
 		column[i] = int64(math.Float64bits(p.F))
 	}
 	return floatBits
+}
+
+// toWholeNumbers is for a scale of 1, which takes no rounding and no division.
+func toWholeNumbers(column []int64, points []promql.FPoint) (fits bool) {
+	for i, p := range points {
+		column[i] = int64(p.F)
+		if !(math.Abs(p.F) < 1<<62) || math.Float64bits(float64(column[i])) != math.Float64bits(p.F) {
+			return false
+		}
+	}
+	return true
 }
 
 // interval is the time between samples, if they are evenly spaced.

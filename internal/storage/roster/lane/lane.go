@@ -201,6 +201,12 @@ func (l *Lane) place(column int32) int { return int(l.places[column] - 1) }
 
 func (l *Lane) name(column int32) labels.Labels { return l.Labels.At(int(column)) }
 
+// Grow makes room for so many more series.
+func (l *Lane) Grow(n int) {
+	l.disband()
+	l.series = slices.Grow(l.series, n)
+}
+
 // Enroll adds a series of which the sender is about to have its first sample. It is waited for once it is on time.
 func (l *Lane) Enroll(column int32) {
 	l.add(series{column: column, first: batch.Forever, last: batch.Never, added: uint32(l.Position), flags: flagsOf(l.Labels.Shapes()[column]), status: overdue})

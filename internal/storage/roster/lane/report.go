@@ -38,13 +38,20 @@ func (l *Lane) Progress() Progress {
 func (l *Lane) State() State { return l.state }
 
 // Standing is for any column.
-func (l *Lane) Standing(column int32) publish.Standing {
+func (l *Lane) Standing(column int32) (standing publish.Standing) {
 	if !l.Has(column) {
 		return publish.Standing{First: batch.Forever, Last: batch.Never}
 	}
 	s := l.peek(column)
-	standing := publish.Standing{First: s.first, Last: s.last, Interval: s.scrapeInterval(), Slowing: int64(s.gaps[0]) > s.scrapeInterval()*5/4,
-		Delay: l.delayOf(s).millis(), Marker: s.has(stale), Dated: s.has(stamped), Stray: l.promisesNothing(s), Open: s.status < failing}
+	standing.First = s.first
+	standing.Last = s.last
+	standing.Interval = s.scrapeInterval()
+	standing.Slowing = int64(s.gaps[0]) > standing.Interval*5/4
+	standing.Delay = l.delayOf(s).millis()
+	standing.Marker = s.has(stale)
+	standing.Dated = s.has(stamped)
+	standing.Stray = l.promisesNothing(s)
+	standing.Open = s.status < failing
 	standing.AwaitsUp = s.gaps[0] == 0 && s.sender == evidence.Anonymous && !standing.Stray && !l.Scrapes()
 	if l.counts != nil {
 		l.addCount(&standing, column)

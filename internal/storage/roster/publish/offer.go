@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/storage/prefetch"
 	"vouch/internal/wire/batch"
 )
 
@@ -251,4 +252,21 @@ func (s *Splice) Hold() int64 {
 func (s *Splice) Waits(i int32) bool {
 	_, open := s.open[i]
 	return open || int(i) < len(s.columns) && len(s.columns[i].waiting) > 0
+}
+
+// Prefetch asks for the memory that offers of the first few hundred of some columns will need.
+func (s *Splice) Prefetch(columns []int32) {
+	columns = columns[:min(len(columns), 256)]
+	for _, i := range columns {
+		if int(i) < len(s.columns) {
+			prefetch.Of(&s.columns[i])
+		}
+	}
+	for _, i := range columns {
+		if int(i) < len(s.columns) {
+			prefetch.Slice(s.columns[i].tracks)
+			prefetch.Tail(s.columns[i].waiting, 1)
+			prefetch.Of(s.columns[i].group)
+		}
+	}
 }
