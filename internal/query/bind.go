@@ -71,8 +71,14 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 		alerts = alertsByPatterns(written.expr, forClient)
 	}
 	q := book.Bind(written.expr)
+	var foreseen *prepared
+	if forClient && !now.alerts {
+		foreseen = written.takeForeseen(q)
+	}
 	if was != nil && was.alerts == now.alerts && q.ReadsSame(was.query.rules) { // The edit was of other rules.
 		now.query = was.query
+	} else if foreseen != nil {
+		now.query = foreseen
 	} else if q != nil || alerts != nil {
 		now.query = e.bind(written, q, alerts)
 		now.query.anyNameHasAlerts = forClient

@@ -56,12 +56,13 @@ type prepared struct {
 
 	// A query that reads rules, or ALERTS by a pattern, is bound: its selectors are those of the samples behind it.
 	forClients, forRules atomic.Pointer[binding]
-	written              *prepared           // nil unless it is bound
-	rules                *rulebook.Query     // nil if it reads none
-	inputs               [][]*labels.Matcher // all that it waits for
-	awaited              *selectorState      // theirs, if they are more than its selectors
-	seesAlerts           bool                // by a pattern,
-	anyNameHasAlerts     bool                // even by one that takes any name
+	foreseen             atomic.Pointer[prepared] // see Foresee
+	written              *prepared                // nil unless it is bound
+	rules                *rulebook.Query          // nil if it reads none
+	inputs               [][]*labels.Matcher      // all that it waits for
+	awaited              *selectorState           // theirs, if they are more than its selectors
+	seesAlerts           bool                     // by a pattern,
+	anyNameHasAlerts     bool                     // even by one that takes any name
 
 	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 

@@ -345,3 +345,18 @@ func BenchmarkRefresh(b *testing.B) {
 		})
 	}
 }
+
+func TestAQueryOverManyRulesFollowsEachEdit(t *testing.T) {
+	d := newDesk(t, epoch)
+	for i := range 22 {
+		d.Push(querytest.Series(t, epoch, 0, fmt.Sprintf(`x{instance="%d"} 1`, i))...)
+	}
+	for i := range 22 {
+		d.load(fmt.Sprint(i), fmt.Sprintf(`groups: [{name: g, rules: [{record: r, expr: 'x{instance="%d"}'}]}]`, i))
+		if i == 19 { // Two edits come between two reads.
+			continue
+		} else if got := vectorOf(must(d.Ask(`r`, querytest.At(epoch)))); len(got) != i+1 {
+			t.Fatalf("%d rules give %v", i+1, got)
+		}
+	}
+}

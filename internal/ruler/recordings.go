@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"vouch/internal/query"
@@ -21,6 +22,9 @@ import (
 
 // maxRecordings bounds the states of the recording rules that are kept for cuts.
 const maxRecordings = 1024
+
+// longestForesight is how long an edit may hold up the log, so that large queries are ready for it.
+const longestForesight = 300 * time.Millisecond
 
 // recordings are the recording rules as they are, and as they were at the cuts that clients may still have.
 type recordings struct {
@@ -73,7 +77,10 @@ func (r *Ruler) prepareBook(position uint64, e *entry) {
 	if l.Edited() == position {
 		next := &recorded{State: recording.State{Terms: l.Pinned()}, at: l.Now, edited: position}
 		next.Book = r.recordings.lazyBook(l.Files, next)
-		next.Book()
+		book := next.Book()
+		ctx, cancel := context.WithTimeout(context.Background(), longestForesight)
+		defer cancel()
+		r.cfg.Engine.Foresee(ctx, book)
 		r.recordings.next = next
 	}
 }

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/sched/meter"
+)
+
+// Foresee is told of a book of rules that is about to come into force. Until ctx ends, it binds to that book the clients'
+// queries that read many rules, and finds their producers. Their first read after the edit would otherwise take several times as long.
+func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book) {
+	for _, written := range e.cache.readingManyRules() {
+		if ctx.Err() != nil {
+			return
+		}
+		rules := book.Bind(written.expr)
+		if rules == nil || rules.ReadsSame(written.forClients.Load().query.rules) {
+			continue
+		}
+		q := e.bind(written, rules, nil)
+		q.anyNameHasAlerts = true
+		written.foreseen.Store(q)
+		shards, _ := e.ShardsAtHand(ctx) // Without them, the first read finds the producers.
+		for i, s := range shards {
+			if ctx.Err() == nil {
+				q.scopesFor(len(shards))[i].Size(s.Roster())
+				q.awaitedScopes(len(shards))[i].Size(s.Roster())
+			}
+		}
+	}
+}
+
+// readingManyRules leaves out the queries whose own selectors may be slow to match, since no request pays for that here.
+func (c *cache) readingManyRules() (found []*prepared) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, written := range c.queries {
+		bound := written.forClients.Load()
+		if bound == nil || bound.alerts || bound.query.rules == nil {
+			continue
+		}
+		many := func(u *rulebook.Use) bool { return u != nil && len(u.Rules) >= manyRules }
+		if slices.ContainsFunc(bound.query.rules.Uses, many) && !slices.ContainsFunc(parser.ExtractSelectors(written.expr), meter.MayBeSlow) {
+			found = append(found, written)
+		}
+	}
+	return found
+}
+
+// takeForeseen returns the query as Foresee has bound it, if that was to just these rules. Otherwise it returns nil.
+func (q *prepared) takeForeseen(rules *rulebook.Query) *prepared {
+	bound := q.foreseen.Swap(nil)
+	if bound == nil || !rules.ReadsSame(bound.rules) {
+		return nil
+	}
+	return bound
+}
