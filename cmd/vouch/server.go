@@ -143,7 +143,7 @@ func given(f *pflag.FlagSet) (flags []string) {
 func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f := pflag.NewFlagSet("tuning", pflag.ContinueOnError)
 	f.SortFlags = false
-	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; fixed once there is data")
+	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; once there is data, only a --restore can multiply them")
 	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
 	f.Var(&t.Memory, "memory", "the most memory for one server, such as 4GiB; its caches and budgets follow (default: nine tenths of its control group's, or of the machine's)")
 	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever. A cluster keeps a longer one that it has had, until every founder is given this flag")

@@ -35,7 +35,8 @@ func (c Config) openBackup(ctx context.Context) (*backup.Backup, map[string]uint
 	if err := format.Check(b.Format, format.OldestBackup, whose); err != nil {
 		return nil, nil, err
 	}
-	if b.Shards < 1 || c.Shards%b.Shards != 0 {
+	divides := c.originOf("shards") == store.Given && b.Shards > 0 && c.Shards%b.Shards == 0 // That cannot be undone, so the default does not.
+	if c.Shards != b.Shards && !divides {
 		return nil, nil, fmt.Errorf("%s has %d shards, and this server was given %d; start it with --shards %[2]d, or a multiple of that", whose, b.Shards, c.Shards)
 	}
 	if err := agree(c.Settings, theirs, whose); err != nil {

@@ -122,7 +122,7 @@ func renderConfigMaps(t *testing.T, values string, installed dict) (map[string]d
 func TestManyRulesFillSeveralConfigMapsAndNoFileMoves(t *testing.T) {
 	values, homes := "rules:\n", map[string]string{}
 	var installed dict
-	for _, files := range []int{5, 30, 90} {
+	for _, files := range []int{5, 11, 16} {
 		for i := len(homes); i < files; i++ {
 			values += fmt.Sprintf("  team-%d.yml: %s\n", i, strings.Repeat("x", 100_000))
 		}

@@ -211,7 +211,7 @@ func TestABadBackupIsNeverTakenForAWholeOne(t *testing.T) {
 		return []string{"server", "--dir", into, "--shards", shards, "--restore", dir, "--listen", testkit.Address(c.Port)}
 	}
 	fails("did not begin with that backup", restore(c.Process("server-0").Dir, "1")...)
-	fails("start it with --shards 1", restore(t.TempDir(), "8")...)
+	fails("start it with --shards 1", "server", "--dir", t.TempDir(), "--restore", dir, "--listen", testkit.Address(c.Port))
 
 	change := func(name string, edit func([]byte) []byte) {
 		text, err := os.ReadFile(filepath.Join(dir, name))
