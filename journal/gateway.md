@@ -129,3 +129,63 @@ The price: with the budget spent, a server that calls itself ready but saves not
 
 A sender that was on time until the trouble, and then waits in the line, is reported as [held up](own-trouble.md), so answers wait for it as they did before. Turns no longer double while nothing is being saved.
 None of this section or the two before has been timed in a real collapse.
+
+## Less work for each sample
+
+With the whole fleet, a gateway took 0.68 cores before any query, or 450 ns a sample: 28% inflating, 27% walking and hashing series, 13% encoding batches and 5% the quota's meter. The aim was 150 ns, and **it is missed: 230 to 290**.
+
+The benchmark flattered us, since all its series had one shape and a processor learns every branch of that. Its hosts now have 13 families with labels of uneven lengths and random values: 184 bytes a sample, or 27 compressed.
+The cells are ns of CPU for each sample, in three alternate runs of four scrapes, on four cores of a machine whose load fell from 87 to 24.
+
+| traffic | 0.3 | before | now |
+| --- | --- | --- | --- |
+| one whole scrape a request | 432, 364, 360 | 472, 443, 346 | 282, 252, 279 |
+| 16 queues | 4,895, 4,535, 4,147 | 475, 404, 326 | 289, 231, 238 |
+| 50 queues | 8,685, 7,437, 7,243 | 662, 583, 443 | 434, 359, 406 |
+| a pair | 6,059, 4,601, 5,938 | 452, 350, 336 | 261, 242, 240 |
+| every piece new | 5,604, 4,277, 5,795 | 3,925, 3,314, 2,987 | 3,141, 2,800, 3,301 |
+| native histograms | 7,440, 5,590, 7,193 | 1,992, 1,404, 1,431 | 1,462, 1,384, 1,393 |
+| version 2.0, 16 queues | 7,982, 6,684, 8,287 | 509, 402, 403 | 377, 403, 366 |
+| version 2.0, whole scrapes | 1,445, 1,295, 1,418 | 709, 510, 523 | 565, 567, 503 |
+| OTLP | 4,371, 3,385, 3,548 | 4,180, 3,023, 3,116 | 349, 351, 447 |
+
+Each change was also timed on top of the last, with 16 queues and beside the old code:
+
+| change | old | new |
+| --- | --- | --- |
+| snappy by a table and copies of a fixed size | 456, 467, 460 | 422, 431, 440 |
+| guessing producers, and not copying a piece's samples | 439, 424, 415 | 345, 316, 324 |
+| numbers and times with fewer branches, in the same bytes | the same runs | 313, 295, 289 |
+
+**Snappy.** A sample is nine elements, and both libraries take 96 to 105 ns for them at best, mostly in wrong guesses of the processor. Ours takes 61 to 66. We expected 30, but just hopping from each element to the next takes 44.
+A buffer of a fixed size, in which masks replace the checks of bounds, took 52 to 58, which was not worth a limit of its own. Anything that our decoder does not know goes to the library, and the two are fuzzed equal.
+
+**Guessing producers.** Walking labels took 83 ns a sample, only to find `instance`. A scrape's series share a timestamp, so now only the first and last of such a run are walked, and the piece's fingerprint proves the rest.
+Two other ways were not built. A table from a piece's first series to its length takes a cache miss that nothing can overlap. Hashing a whole piece with its samples blanked fails when a value is zero, which protobuf leaves out.
+A sender that mixes hosts under one timestamp is decoded twice, and then without guesses for 32 pushes.
+
+**OTLP.** A resource is split into its shape and its samples, and a shape that has twice been translated to one list is not translated again. The translator still decides every name, and a shape is learned only if both ways gave the same samples.
+A test sends two gateways the same odd and damaged exports, and compares every byte. These are still translated, at the old cost: JSON, a team's token, and a resource that has an exemplar, an exponential histogram, a counter under five minutes old,
+or its points in another order each time. That last is likely from senders that walk a Go map. A cache by point would not mind any of that, but must keep every series' labels, about 1.3 GB for the fleet.
+
+**No gain.** Using a native histogram's lists again took 1,929 to 2,051 ns against 2,021 to 2,130, and reading version 2.0's references without a branch 552 to 610 against 533 to 579. Neither was kept.
+
+What is left is flat. Inflating is a quarter, hashing and encoding an eighth each, and nothing else over a fifteenth.
+
+## Sending again only what has no verdict
+
+A Prometheus's push has batches for every shard, and is acknowledged whole. When one shard was behind, the uplink sent the whole request to the next server and the one after, and then the sender sent the whole push again.
+So the shards that were well applied it each time, and it got through only when all had room at once.
+
+| option | |
+| --- | --- |
+| remember which batches of a refused push were saved, by the hash of its body | Not built. It would acknowledge by what was saved before the request began, perhaps before a restore, and the retry may go to another gateway |
+| **the next server gets only the producers without a verdict, and the gateway tries the rest of a partly saved push for 10 s** | With eight mock shards that each refuse a quarter of the time, 5,000 batches were applied 5,000 times. Without the gateway's part it was 39,622 |
+
+A producer's batches are always sent again together, since a `Gap` means nothing beside another reply's `Saved`. A push of which nothing was saved is still refused at once.
+The price is that a push with a part that is never taken holds its memory for 10 s more, and that a sender with a shorter timeout sees that in place of a 503.
+
+## The log and the collection of garbage
+
+Neither was changed. In a profile of the whole fleet on three servers, no function of the log reached 0.5% of a server. On twelve servers with a sixteenth of it, writing and receiving took about 0.15 cores in all, which follows the rate of group commits and not of samples.
+Collection was 14% of that server, with 6.8 GB live and 420 MB of garbage a second. By those figures another GiB of room would save about 0.3 cores, [which is still too dear](memory-bound.md#more-room-tried-again).

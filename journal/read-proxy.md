@@ -80,6 +80,22 @@ Each proxy was a process of its own, and the four ran side by side, three times,
 
 So a busy gateway is within a quarter of the floor, and a third of its time is system calls. More would take leaving `net/http`.
 
+### The pool, after all
+
+The whole fleet asks 4,000 panels a second, so passing them on had become half of a gateway. The pool is back, now writing its own request line, and the first attempt is made on the client's goroutine. Another takes over only after 20 ms.
+The cells are µs of the gateway's CPU for each query, at 4,000 a second in bursts of twenty, with replies of 20 KB on average, in three alternate runs on four cores of a busy machine.
+
+| | |
+| --- | --- |
+| `http.Transport` | 162, 153, 155 |
+| **our pool** | 132, 121, 132 |
+| and each reply gathered into one write, where `net/http` makes two | 125, 128, 132 |
+
+So it saves a fifth, or 0.1 cores for the fleet. Gathering cost as much in copying as it saved, and was dropped. Against the slip that we feared, a connection is kept only if its reply was read to the end and nobody cancelled it,
+and a test abandons replies at random points. Changes, and requests of over 16 KiB, still go by `http.Transport`, which can take a refusal while it is writing.
+
+What is left is mostly system calls and `net/http`'s server. The next step would be one connection to each server that carries a whole dashboard's queries in one write. It was not built.
+
 ## A smaller budget for second attempts
 
 It was 100 a second and a tenth of the queries, which for a gateway with 200 a second is 60%. It is now 2 a second and a twentieth, still with 256 at once.
