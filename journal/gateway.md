@@ -185,6 +185,9 @@ So the shards that were well applied it each time, and it got through only when 
 A producer's batches are always sent again together, since a `Gap` means nothing beside another reply's `Saved`. A push of which nothing was saved is still refused at once.
 The price is that a push with a part that is never taken holds its memory for 10 s more, and that a sender with a shorter timeout sees that in place of a 503.
 
+**A real outage showed no gain.** Three servers and a gateway shared one core, with 90,000 samples a second and no queries, and all servers were killed for 30 s. With and without the change, side by side and once each,
+the senders had caught up about 57 s after the restart, with 640,000 and 644,000 batches saved. Nearly every refusal there was of a whole request, which was never applied.
+
 ## The log and the collection of garbage
 
 Neither was changed. In a profile of the whole fleet on three servers, no function of the log reached 0.5% of a server. On twelve servers with a sixteenth of it, writing and receiving took about 0.15 cores in all, which follows the rate of group commits and not of samples.
