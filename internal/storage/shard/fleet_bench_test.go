@@ -217,10 +217,7 @@ func (f *fleet) checkpoint() {
 	f.report("save")
 	f.pieces = nil
 	f.due = nil
-	var m runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&m)
-	f.b.ReportMetric(float64(m.HeapAlloc)/float64(series), "B/series")
+	f.b.ReportMetric(liveHeap()/float64(series), "B/series")
 }
 
 // BenchmarkFleet times the way from a record of the log to the raw store, phase by phase.
