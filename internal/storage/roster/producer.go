@@ -135,6 +135,16 @@ func (p *Producer) VouchesAfter() int64 { return p.Foreign }
 // SetRepaired records whether the cluster, rather than a collector, computed its latest partials.
 func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 
+// needsTidying is true only once an hour of a producer that has long retired, since a day's pods can be many times those that are alive.
+// before is the time of the last record.
+func (r *Roster) needsTidying(p *Producer, before int64) bool {
+	settled := r.clock - CutLife.Milliseconds() - 5*tidyEvery
+	gone := p.state == Retired && max(p.complete, p.heard) < settled
+	plain := p.splice == nil && len(p.absences)+len(p.verdict)+len(p.refused) == 0
+	hourOf := func(t int64) int64 { return (t/tidyEvery + int64(p.Index)) / 60 }
+	return !gone || !plain || hourOf(before) != hourOf(r.clock) || p.columns.size > 0 && r.isHeavy(p, settled)
+}
+
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.
 func (r *Roster) tidy(p *Producer) {
 	if isCalm := p.splice == nil && p.state == Live && p.Active() == p.columns.size; !isCalm {
@@ -169,6 +179,12 @@ func (r *Roster) tidy(p *Producer) {
 		r.conclude(p)
 	}
 	p.dropSplice()
+	for s := range p.lanes {
+		s.Shrink()
+		if s.HasUp() && !s.contested { // Others stood in for an up that had yet to come.
+			s.witnesses = s.witnesses.Only(s.IsUp)
+		}
+	}
 }
 
 // expireAbsences drops those that lie well beyond the retention. The samples around one can outlast it, since a file goes

@@ -185,7 +185,9 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	if r.clock/tidyEvery != before/tidyEvery {
 		r.witnessRoom = witnessBytesOfAll
 		for _, p := range r.producers {
-			r.tidy(p)
+			if r.needsTidying(p, before) {
+				r.tidy(p)
+			}
 			r.shortenName(p)
 		}
 		r.trimMetadata()

@@ -127,11 +127,8 @@ type Lane struct {
 	holders    int64 // the series that must each have a sample before another review can find anything new
 	unreviewed int64 // the samples since
 
-	stream    *stream  // nil unless it is a collector or an OTLP resource
-	series    []series // by place; nil while a lockstep stands for them
-	lockstep  lockstep
-	size      int                // how many series it has
-	calm      int                // see calmScrapes
+	stream *stream // nil unless it is a collector or an OTLP resource
+	seriesTable
 	rhythms   []rhythm           // by place; nil until a pushed series has jittered
 	away      []awayTime         // see away.go
 	absences  []*absence.Absence // the closed ones; replaced, never changed
@@ -142,7 +139,6 @@ type Lane struct {
 	succeeded bool // its last review found a target that may have been replaced
 
 	// The rest follows from the above, or is empty between records.
-	places       []int32 // by column: the place in series, plus one
 	ups          absence.Set
 	upList       []int32            // the same, for a lane of so many series that a set is slow to go through
 	reports      int                // series that a scraper adds to its scrapes
@@ -191,13 +187,8 @@ func (l *Lane) Has(column int32) bool {
 	return l != nil && uint(column) < uint(len(l.places)) && l.places[column] != 0
 }
 
-// Len counts the series that it has.
-func (l *Lane) Len() int { return l.size }
-
 // HasUp reports whether any of them is a target's up.
 func (l *Lane) HasUp() bool { return len(l.ups) > 0 }
-
-func (l *Lane) place(column int32) int { return int(l.places[column] - 1) }
 
 func (l *Lane) name(column int32) labels.Labels { return l.Labels.At(int(column)) }
 

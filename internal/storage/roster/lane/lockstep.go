@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 
+	"vouch/internal/storage/prefetch"
 	"vouch/internal/storage/roster/absence"
 )
 
@@ -13,6 +14,15 @@ import (
 
 // calmScrapes must come in a row before a lane forms a lockstep, so that one with churn does not copy its series at each scrape.
 const calmScrapes = 3
+
+// A seriesTable has a lane's series, each at a place. Places are given out in order.
+type seriesTable struct {
+	series   []series // by place; nil while a lockstep stands for them
+	lockstep lockstep
+	places   []int32 // by column: the place, plus one
+	size     int
+	calm     int // see calmScrapes
+}
 
 // A lockstep is most of a lane's series, which differ only in their columns.
 type lockstep struct {
@@ -26,83 +36,83 @@ type lockstep struct {
 }
 
 // isFolded reports whether the members of a lockstep have no copies of their own.
-func (l *Lane) isFolded() bool { return l.lockstep.size > 0 && l.series == nil }
+func (t *seriesTable) isFolded() bool { return t.lockstep.size > 0 && t.series == nil }
 
 // at is for a series that the lane has. The address lasts until a series is added, or the next batch.
-func (l *Lane) at(column int32) *series {
-	if l.lockstep.size > 0 {
-		return l.copyOf(column)
+func (t *seriesTable) at(column int32) *series {
+	if t.lockstep.size > 0 {
+		return t.copyOf(column)
 	}
-	return &l.series[l.places[column]-1] // This is small enough to be inlined.
+	return &t.series[t.places[column]-1] // This is small enough to be inlined.
 }
 
-func (l *Lane) copyOf(column int32) *series {
-	if c := &l.lockstep; !c.members.Has(column) {
-		i, _ := slices.BinarySearch(c.places, int32(l.place(column)))
+func (t *seriesTable) copyOf(column int32) *series {
+	if c := &t.lockstep; !c.members.Has(column) {
+		i, _ := slices.BinarySearch(c.places, int32(t.place(column)))
 		return &c.apart[i]
 	}
-	l.copyMembers()
-	return &l.series[l.place(column)]
+	t.copyMembers()
+	return &t.series[t.place(column)]
 }
 
 // peek is at for a caller that changes nothing, and is done with the series before it asks for another.
-func (l *Lane) peek(column int32) *series {
-	if l.lockstep.size > 0 {
-		return l.peekInLockstep(column)
+func (t *seriesTable) peek(column int32) *series {
+	if t.lockstep.size > 0 {
+		return t.peekInLockstep(column)
 	}
-	return &l.series[l.places[column]-1]
+	return &t.series[t.places[column]-1]
 }
 
-func (l *Lane) peekInLockstep(column int32) *series {
-	if c := &l.lockstep; l.isFolded() && c.members.Has(column) {
+func (t *seriesTable) peekInLockstep(column int32) *series {
+	if c := &t.lockstep; t.isFolded() && c.members.Has(column) {
 		c.model.column = column
 		return &c.model
 	}
-	return l.copyOf(column)
+	return t.copyOf(column)
 }
 
-func (l *Lane) copyMembers() {
-	if !l.isFolded() {
+func (t *seriesTable) copyMembers() {
+	if !t.isFolded() {
 		return
 	}
-	l.series = make([]series, l.size)
-	for column, place := range l.places {
+	t.series = make([]series, t.size)
+	for column, place := range t.places {
 		if place != 0 {
-			l.series[place-1] = l.lockstep.model
-			l.series[place-1].column = int32(column)
+			t.series[place-1] = t.lockstep.model
+			t.series[place-1].column = int32(column)
 		}
 	}
 }
 
 // all yields the lane's series with their columns.
-func (l *Lane) all(yield func(int32, *series) bool) {
-	if l.lockstep.size == 0 {
-		for place := 0; place < l.size && yield(l.series[place].column, &l.series[place]); place++ {
+func (t *seriesTable) all(yield func(int32, *series) bool) {
+	if t.lockstep.size == 0 {
+		for place := 0; place < t.size && yield(t.series[place].column, &t.series[place]); place++ {
 		}
 		return
 	}
-	l.copyMembers()
-	for place := range l.series {
-		if s := l.atPlace(place); !yield(s.column, s) {
+	t.copyMembers()
+	for place := range t.series {
+		if s := t.atPlace(place); !yield(s.column, s) {
 			return
 		}
 	}
 }
 
-func (l *Lane) atPlace(place int) *series {
-	s := &l.series[place]
-	if l.lockstep.size > 0 {
-		return l.copyOf(s.column)
+func (t *seriesTable) atPlace(place int) *series {
+	s := &t.series[place]
+	if t.lockstep.size > 0 {
+		return t.copyOf(s.column)
 	}
 	return s
 }
 
 // inBulk yields the lane's series in the order of all, each with a count of those that it stands for. That is 1 but for
 // the model of a lockstep, which the caller must not change.
-func (l *Lane) inBulk(yield func(*series, int) bool) {
-	c, place := &l.lockstep, 0
-	for i := 0; l.isFolded() && place < l.size; {
-		next := l.size
+func (t *seriesTable) inBulk(yield func(*series, int) bool) {
+	c, place := &t.lockstep, 0
+	for i := 0; t.isFolded() && place < t.size; {
+		next := t.size
 		if i < len(c.places) {
 			next = int(c.places[i])
 		}
@@ -117,45 +127,52 @@ func (l *Lane) inBulk(yield func(*series, int) bool) {
 		}
 		place += n
 	}
-	for ; place < l.size && yield(l.atPlace(place), 1); place++ {
+	for ; place < t.size && yield(t.atPlace(place), 1); place++ {
 	}
 }
 
 // disband leaves the lane without a lockstep. Nobody may have the address of a series.
-func (l *Lane) disband() {
-	l.calm = 0
-	if l.lockstep.size == 0 {
+func (t *seriesTable) disband() {
+	t.calm = 0
+	if t.lockstep.size == 0 {
 		return
 	}
-	l.copyMembers()
-	for i, place := range l.lockstep.places {
-		l.series[place] = l.lockstep.apart[i]
+	t.copyMembers()
+	for i, place := range t.lockstep.places {
+		t.series[place] = t.lockstep.apart[i]
 	}
-	l.lockstep = lockstep{}
+	t.lockstep = lockstep{}
 }
 
-// formLockstep makes one of the series that are like a given one, if those are most.
-func (l *Lane) formLockstep(like int32) {
-	l.disband()
-	c := lockstep{model: *l.at(like)}
-	for i := range l.series {
-		c.size += int(bit(l.series[i].isLike(&c.model)))
+// formLockstep makes one if most series are alike.
+func (t *seriesTable) formLockstep() {
+	t.disband()
+	var c lockstep
+	lead := 0 // If any has a majority, it is the last to lead.
+	for i := range t.series {
+		if lead == 0 {
+			c.model = t.series[i]
+		}
+		lead += 2*int(bit(t.series[i].isLike(&c.model))) - 1
 	}
-	if 2*c.size <= l.size {
+	for i := range t.series {
+		c.size += int(bit(t.series[i].isLike(&c.model)))
+	}
+	if 2*c.size <= t.size {
 		return
 	}
-	c.members = make(absence.Set, 0, (len(l.places)+63)/64)
-	c.apart = make([]series, 0, l.size-c.size)
-	for place := range l.series {
-		if s := &l.series[place]; s.isLike(&c.model) {
+	c.members = make(absence.Set, 0, (len(t.places)+63)/64)
+	c.apart = make([]series, 0, t.size-c.size)
+	for place := range t.series {
+		if s := &t.series[place]; s.isLike(&c.model) {
 			c.members.Add(s.column)
 		} else {
 			c.apart = append(c.apart, *s)
 			c.places = append(c.places, int32(place))
 		}
 	}
-	l.lockstep = c
-	l.series = nil
+	t.lockstep = c
+	t.series = nil
 }
 
 func (s *series) isLike(other *series) bool {
@@ -165,9 +182,9 @@ func (s *series) isLike(other *series) bool {
 }
 
 // columnsInOrder returns those of the lane's series by their places.
-func (l *Lane) columnsInOrder(columns []int32) []int32 {
-	columns = slices.Grow(columns[:0], l.size)[:l.size]
-	for column, place := range l.places {
+func (t *seriesTable) columnsInOrder(columns []int32) []int32 {
+	columns = slices.Grow(columns[:0], t.size)[:t.size]
+	for column, place := range t.places {
 		if place != 0 {
 			columns[place-1] = int32(column)
 		}
@@ -176,11 +193,32 @@ func (l *Lane) columnsInOrder(columns []int32) []int32 {
 }
 
 // hasAny reports whether some series passes a test that does not depend on its column.
-func (l *Lane) hasAny(test func(*series) bool) bool {
-	for s := range l.inBulk {
+func (t *seriesTable) hasAny(test func(*series) bool) bool {
+	for s := range t.inBulk {
 		if test(s) {
 			return true
 		}
 	}
 	return false
+}
+
+func (t *seriesTable) place(column int32) int { return int(t.places[column] - 1) }
+
+// Len counts the series that it has.
+func (t *seriesTable) Len() int { return t.size }
+
+// prefetchSeries asks for some series, or with deeper false for what leads to them.
+func (t *seriesTable) prefetchSeries(columns []int32, deeper bool) {
+	if t.series == nil || len(columns) > manySeries {
+		return
+	}
+	for _, column := range columns {
+		switch {
+		case int(column) >= len(t.places):
+		case !deeper:
+			prefetch.Of(&t.places[column])
+		case t.places[column] != 0:
+			prefetch.Of(&t.series[t.place(column)])
+		}
+	}
 }

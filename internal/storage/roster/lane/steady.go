@@ -111,7 +111,7 @@ func (l *Lane) CarryOn(columns []int32, at Turns) (late bool) {
 		l.calm++
 	}
 	if l.calm >= calmScrapes && l.size > fewSeries {
-		l.formLockstep(columns[len(columns)/2])
+		l.formLockstep()
 	}
 	return late
 }
@@ -171,21 +171,5 @@ func (l *Lane) Prefetch(columns []int32, deeper bool) {
 	} else if len(l.upList) > 0 {
 		prefetch.Of(&l.places[l.upList[0]])
 		prefetch.Of(&l.places[0])
-	}
-}
-
-// prefetchSeries asks for some series, or with deeper false for what leads to them.
-func (l *Lane) prefetchSeries(columns []int32, deeper bool) {
-	if l.series == nil || len(columns) > manySeries {
-		return
-	}
-	for _, column := range columns {
-		switch {
-		case int(column) >= len(l.places):
-		case !deeper:
-			prefetch.Of(&l.places[column])
-		case l.places[column] != 0:
-			prefetch.Of(&l.series[l.place(column)])
-		}
 	}
 }

@@ -89,14 +89,21 @@ func (l *Lane) HasUndecided() bool {
 
 // Tidy drops what no late sample can need any more.
 func (l *Lane) Tidy() {
-	if cap(l.series) > l.size*5/4 { // Growing has left room for half as many again.
-		l.series = slices.Clone(l.series)
-	}
 	l.trimAway()
 	l.expireOmissions()
 	l.scrapes.Trim(facts{l}, l.Clock, l.keep)
 	l.derive()
 	l.record()
+}
+
+// Shrink frees what memory it can, and changes nothing else.
+func (l *Lane) Shrink() {
+	if l.state == Retired && !l.isFolded() && l.size > fewSeries {
+		l.formLockstep()
+	}
+	if cap(l.series) > l.size*5/4 { // Growing has left room for half as many again.
+		l.series = slices.Clone(l.series)
+	}
 }
 
 // BeforeForgetting keeps the absences that are derived for some series, or from their scrapes.

@@ -1,9 +1,6 @@
 package scrapes
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/wire/batch"
@@ -38,12 +35,13 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 		e.PutVarint64(span.From)
 		e.PutVarint64(span.To)
 	}
-	e.PutUvarint(len(l.pauses))
+	paused := l.pauses.columns()
+	e.PutUvarint(len(paused))
 	var last pause // Series mostly stop together, so each pause is given by how it differs from the one before.
-	for _, c := range slices.Sorted(maps.Keys(l.pauses)) {
+	for _, c := range paused {
 		e.PutUvarint(int(c))
-		e.PutUvarint(len(l.pauses[c]))
-		for _, p := range l.pauses[c] {
+		e.PutUvarint(len(l.pauses.of(c)))
+		for _, p := range l.pauses.of(c) {
 			e.PutVarint64(p.Follows - last.Follows)
 			e.PutVarint64(p.At - last.At)
 			e.PutVarint64(p.Next - last.Next)

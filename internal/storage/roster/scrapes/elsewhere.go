@@ -55,9 +55,9 @@ func (l *Lane) takeBackGivingUp(t *target, removed int64) {
 	if !l.Attested || removed > l.sealed {
 		return
 	}
-	for c := range l.pauses {
+	for _, c := range l.pauses.columns() {
 		if p := l.open(c); p != nil && t.turns.has(p.At) && p.until > t.turns.before(removed) {
-			p.until = batch.Forever
+			l.ownOpen(c).until = batch.Forever
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (l *Lane) trimElsewhere(now int64) {
 		return
 	}
 	for c := range l.named {
-		if all := l.pauses[c]; len(all) > 0 {
+		if all := l.pauses.of(c); len(all) > 0 {
 			oldest = min(oldest, all[0].At-lookback)
 		}
 	}

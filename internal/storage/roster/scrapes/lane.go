@@ -80,11 +80,11 @@ type Lane struct {
 	// Attested says that the sender tells of each failure, and sends a scrape's up before it seals that time.
 	Attested bool
 
-	targets []target           // by up
-	counts  []count            // by column
-	pauses  map[Column][]pause // each series' in order
-	words   []word             // in order
-	whole   []batch.Span       // in order; see Whole
+	targets []target // by up
+	counts  []count  // by column
+	pauses  pauseTable
+	words   []word       // in order
+	whole   []batch.Span // in order; see Whole
 	sealed  int64
 	feeds   bool // see HasSeriesElsewhere
 
@@ -182,11 +182,12 @@ func (l *Lane) GiveUpTarget(up Column, at int64) {
 // Stop takes a stale marker, with as much as is known of the samples around it.
 func (l *Lane) Stop(c Column, b Break) {
 	if p := l.open(c); p != nil && p.isHearsay() && p.Follows < b.At && b.At <= p.At { // The sender's own word goes before another's.
-		l.pauses[c] = l.pauses[c][:len(l.pauses[c])-1]
+		all := l.pauses.own(c)
+		l.pauses.set(c, all[:len(all)-1])
 		l.kept--
 	}
 	l.narrow(c, b.At)
-	all := l.pauses[c]
+	all := l.pauses.own(c)
 	i, known := searchPauses(all, b.At)
 	if !known {
 		all = slices.Insert(all, i, pause{Break: b, until: batch.Forever})
@@ -204,17 +205,14 @@ func (l *Lane) Stop(c Column, b Break) {
 	if i+1 < len(all) {
 		p.Next = min(p.Next, all[i+1].At)
 	}
-	if l.pauses == nil {
-		l.pauses = map[Column][]pause{}
-	}
-	l.pauses[c] = all
+	l.pauses.set(c, all)
 	l.newest = max(l.newest, b.At)
 	l.changed = append(l.changed, c)
 }
 
 // Sample takes any value that may lie beside a break. One that follows its series' newest value need not be told.
 func (l *Lane) Sample(c Column, at int64) {
-	all := l.pauses[c]
+	all := l.pauses.own(c)
 	if i, known := searchPauses(all, at); known { // That break had no marker, and was none after all.
 		all[i].Next = at
 		l.changed = append(l.changed, c)
@@ -232,15 +230,15 @@ func searchPauses(all []pause, at int64) (int, bool) {
 
 // BreakAfter returns a series' first break from a time on.
 func (l *Lane) BreakAfter(c Column, at int64) (_ Break, found bool) {
-	if i, _ := searchPauses(l.pauses[c], at); i < len(l.pauses[c]) {
-		return l.pauses[c][i].Break, true
+	if i, _ := searchPauses(l.pauses.of(c), at); i < len(l.pauses.of(c)) {
+		return l.pauses.of(c)[i].Break, true
 	}
 	return Break{}, false
 }
 
 // narrow tells the breaks on either side of a sample of it.
 func (l *Lane) narrow(c Column, at int64) {
-	all := l.pauses[c]
+	all := l.pauses.own(c)
 	i, known := searchPauses(all, at)
 	if known {
 		return
@@ -257,10 +255,16 @@ func (l *Lane) narrow(c Column, at int64) {
 
 // open returns the break that a series is in, or nil.
 func (l *Lane) open(c Column) *pause {
-	if all := l.pauses[c]; len(all) > 0 && all[len(all)-1].Next == batch.Forever {
+	if all := l.pauses.of(c); len(all) > 0 && all[len(all)-1].Next == batch.Forever {
 		return &all[len(all)-1]
 	}
 	return nil
+}
+
+// ownOpen is open for a caller that changes it.
+func (l *Lane) ownOpen(c Column) *pause {
+	l.pauses.own(c)
+	return l.open(c)
 }
 
 // Stopped returns the break that a series is in.
@@ -274,7 +278,7 @@ func (l *Lane) Stopped(c Column) (_ Break, found bool) {
 // GiveUp ends a series that is in a break, without proof and for good, as retiring does. It stays named up to that time.
 func (l *Lane) GiveUp(c Column, at int64) {
 	if p := l.open(c); p != nil && at < p.until {
-		p.until = at
+		l.ownOpen(c).until = at
 		l.changed = append(l.changed, c)
 	}
 }
@@ -316,14 +320,14 @@ func (l *Lane) Sealed(at int64) {
 func (l *Lane) NeedsReview() bool { return len(l.changed) > 0 || l.NeedsWholeReview() }
 
 // NeedsWholeReview reports whether that may be so for series of which there has been no news.
-func (l *Lane) NeedsWholeReview() bool { return l.allChanged && len(l.pauses) > 0 }
+func (l *Lane) NeedsWholeReview() bool { return l.allChanged && !l.pauses.isEmpty() }
 
 // Review derives the verdicts that the facts since the last Review may have changed. It visits them in order, and
 // reports whether Missing has changed.
 func (l *Lane) Review(src Source, visit func(Column, Break, Verdict)) (changed bool) {
 	columns := l.changed
 	if l.allChanged {
-		columns = slices.AppendSeq(columns, maps.Keys(l.pauses))
+		columns = append(columns, l.pauses.columns()...)
 	}
 	l.changed = nil
 	l.allChanged = false
@@ -334,7 +338,7 @@ func (l *Lane) Review(src Source, visit func(Column, Break, Verdict)) (changed b
 	j := l.Judge(src)
 	for _, c := range slices.Compact(columns) {
 		var named []Absence
-		for _, p := range l.pauses[c] {
+		for _, p := range l.pauses.of(c) {
 			v := j.verdict(c, p)
 			if named == nil {
 				named = slices.Clip(v.Missing) // Series that stop together share it.

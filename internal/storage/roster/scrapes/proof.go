@@ -250,7 +250,7 @@ func (j *Judge) fitsOtherBetter(place int32, c Column, life Life) bool {
 
 // PausedAt reports whether a series was in a break at a time.
 func (l *Lane) PausedAt(c Column, at int64) bool {
-	return slices.ContainsFunc(l.pauses[c], func(p pause) bool { return p.At <= at && at < p.Next })
+	return slices.ContainsFunc(l.pauses.of(c), func(p pause) bool { return p.At <= at && at < p.Next })
 }
 
 // Confirm is for a series that has not come back with its target. It reports whether the scrape of the
@@ -265,7 +265,7 @@ func (j *Judge) Confirm(c Column, recovered int64) bool {
 			return false
 		}
 	}
-	p.gone = true
+	j.lane.ownOpen(c).gone = true
 	j.lane.changed = append(j.lane.changed, c)
 	return true
 }

@@ -1,7 +1,6 @@
 package scrapes
 
 import (
-	"maps"
 	"slices"
 
 	"vouch/internal/storage/prefetch"
@@ -33,7 +32,7 @@ func (l *Lane) Trim(src Source, now int64, keep func(Column, Absence)) {
 			blurred = max(blurred, t.turns[n-1].last)
 		}
 	}
-	if len(l.pauses) > 0 {
+	if !l.pauses.isEmpty() {
 		l.trimPauses(src, now, blurred, keep)
 	}
 	l.trimElsewhere(now)
@@ -54,8 +53,8 @@ func (t *target) runsToKeep(now int64) int {
 
 func (l *Lane) trimPauses(src Source, now, blurred int64, keep func(Column, Absence)) {
 	j, crowdedOut := l.Judge(src), l.endOfOldest(l.kept-leastBreaks-2*src.Columns())
-	for _, c := range slices.Sorted(maps.Keys(l.pauses)) {
-		rest := slices.DeleteFunc(l.pauses[c], func(p pause) bool {
+	for _, c := range l.pauses.columns() {
+		l.pauses.drop(c, func(p pause) bool {
 			v := j.verdict(c, p)
 			switch {
 			case j.isSettled(c, p), p.Next <= max(now-breakLife, blurred, crowdedOut):
@@ -71,13 +70,6 @@ func (l *Lane) trimPauses(src Source, now, blurred int64, keep func(Column, Abse
 			l.changed = append(l.changed, c)
 			return true
 		})
-		l.pauses[c] = rest
-		if len(rest) == 0 {
-			delete(l.pauses, c)
-		}
-	}
-	if len(l.pauses) == 0 {
-		l.pauses = nil
 	}
 }
 
@@ -98,8 +90,8 @@ func (l *Lane) endOfOldest(n int) int64 {
 		return batch.Never
 	}
 	ends := []int64{batch.Never}
-	for _, all := range l.pauses {
-		for _, p := range all {
+	for _, c := range l.pauses.columns() {
+		for _, p := range l.pauses.of(c) {
 			if p.Next != batch.Forever {
 				ends = append(ends, p.Next)
 			}
@@ -112,8 +104,8 @@ func (l *Lane) endOfOldest(n int) int64 {
 // trimWords keeps those that a break rests on, and the newest of those whose markers may be on their way.
 func (l *Lane) trimWords(now int64, most int) {
 	needed := map[int64]bool{}
-	for _, all := range l.pauses {
-		for _, p := range all {
+	for _, c := range l.pauses.columns() {
+		for _, p := range l.pauses.of(c) {
 			needed[p.At] = true
 		}
 	}
@@ -138,11 +130,11 @@ func (l *Lane) Renumber(places []int32) {
 		l.counts[i].column = places[l.counts[i].column]
 	}
 	pauses := l.pauses
-	l.pauses = nil
+	l.pauses = pauseTable{}
 	l.kept = 0
-	for c, all := range pauses {
+	for _, c := range pauses.columns() {
 		if places[c] >= 0 {
-			l.adopt(places[c], all)
+			l.adopt(places[c], slices.Clone(pauses.of(c)))
 		}
 	}
 	l.members = members{}
@@ -152,10 +144,7 @@ func (l *Lane) Renumber(places []int32) {
 }
 
 func (l *Lane) adopt(c Column, all []pause) {
-	if l.pauses == nil {
-		l.pauses = map[Column][]pause{}
-	}
-	l.pauses[c] = all
+	l.pauses.set(c, all)
 	l.kept += len(all)
 	l.newest = max(l.newest, all[len(all)-1].At)
 }
@@ -165,11 +154,11 @@ func (l *Lane) adopt(c Column, all []pause) {
 func (l *Lane) Settle(src Source, goes func(Column) bool, keep func(Column, Absence)) {
 	j := l.Judge(src)
 	anyUp := slices.ContainsFunc(l.own(), func(t target) bool { return goes(t.up) })
-	for _, c := range slices.Sorted(maps.Keys(l.pauses)) {
+	for _, c := range l.pauses.columns() {
 		if !anyUp && !goes(c) {
 			continue
 		}
-		rest := slices.DeleteFunc(l.pauses[c], func(p pause) bool {
+		l.pauses.drop(c, func(p pause) bool {
 			v := j.verdict(c, p)
 			if !goes(c) && (v.State != Ended || len(v.Missing) == 0) {
 				return false
@@ -183,10 +172,6 @@ func (l *Lane) Settle(src Source, goes func(Column) bool, keep func(Column, Abse
 			l.changed = append(l.changed, c)
 			return true
 		})
-		l.pauses[c] = rest
-		if len(rest) == 0 {
-			delete(l.pauses, c)
-		}
 	}
 }
 

@@ -95,7 +95,7 @@ func (j *Judge) verdict(c Column, p pause) Verdict {
 	if p.Proven || len(j.lane.targets)+len(j.lane.words) == 0 && !j.lane.Attested {
 		return Verdict{Bare: !p.Proven}
 	}
-	if _, marker := searchPauses(j.lane.pauses[c], p.Follows); marker { // Only a value shows whose series it is.
+	if _, marker := searchPauses(j.lane.pauses.of(c), p.Follows); marker { // Only a value shows whose series it is.
 		p.Follows = batch.Never
 	}
 	q := question{p, j.labelled(c)}

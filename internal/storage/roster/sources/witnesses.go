@@ -54,3 +54,12 @@ func (all Witnesses) Prefetch() {
 		prefetch.Slice(all[0].addresses)
 	}
 }
+
+// Only returns those of some columns.
+func (all Witnesses) Only(wanted func(column int32) bool) Witnesses {
+	unwanted := func(w Witness) bool { return !wanted(w.Column) }
+	if !slices.ContainsFunc(all, unwanted) {
+		return all
+	}
+	return slices.Clone(slices.DeleteFunc(all, unwanted))
+}
