@@ -127,23 +127,23 @@ func (p *Producer) mayBeNamed() bool {
 // takeResolved takes what resolve has returned, and the batch's list if that is known.
 func (r *Roster) takeResolved(p *Producer, b *batch.Batch, columns []int32, names []labels.Labels, list *seriesList) batch.Verdict {
 	in := &r.intake
-	*in = intake{producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, columns: columns, names: names, samples: in.samples[:0], steady: in.steady[:0]}
+	*in = intake{roster: r, producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, columns: columns, names: names, samples: in.samples[:0], steady: in.steady[:0]}
 	in.at = timeOfPiece(&b.Samples)
 	in.list = list
-	r.takeSteady(in)
-	r.sift(in)
+	in.takeSteady()
+	in.sift()
 	if mostlyNew := 2*len(r.change.born) > p.columns.size; mostlyNew {
 		p.Labels.Share()
 	}
 	if b.Oversized {
-		r.noteOversized(in)
+		in.noteOversized()
 	}
 	if names != nil {
 		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, p.columns.size)
 		r.adoptScopes(p, columns)
 		in.list = p.lists.find(b.Samples.Digest, r.position)
 	}
-	r.describe(b.Metadata)
+	r.descriptions.describe(b.Metadata, r.clock)
 	if b.Imported {
 		r.noteImport(p, b.Import)
 	}
@@ -151,10 +151,10 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, columns []int32, name
 	// A certificate that names a producer gives its newest sample, so every query node must have that before the ack.
 	named := p.mayBeNamed() || len(r.noted) > 0
 	if len(in.samples)+len(in.steady) > 0 {
-		r.noteOrigin(in)
+		in.noteOrigin()
 	}
 	if in.sender != nil {
-		r.passToLane(in)
+		in.passToLane()
 	}
 	r.account(p)
 	r.conclude(p)
@@ -165,7 +165,8 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, columns []int32, name
 }
 
 // passToLane stores the samples that the limits have let through, and has their sender's lane learn from them.
-func (r *Roster) passToLane(in *intake) {
+func (in *intake) passToLane() {
+	r := in.roster
 	p, b, learner := in.producer, in.batch, &r.learner
 	if b.Kind == batch.Sequenced && p.lastCollector != b.Stream { // This collector's partials lack what another has sent.
 		p.lastCollector = b.Stream
@@ -173,23 +174,23 @@ func (r *Roster) passToLane(in *intake) {
 	}
 	r.recallPast(p, in.samples)
 	learner.Begin(in.sender.Lane, b, in.columns, in.samples, in.carried)
-	r.hearAddresses(in)
-	learner.Unsure = r.dropReplays(in)
+	in.hearAddresses()
+	learner.Unsure = in.dropReplays()
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
 		learner.Samples = in.samples
 		learner.FindStrays()
 	}
-	r.save(in)
+	in.save()
 	in.noteSaved()
-	r.judgeSchedules(in)
-	r.endRefusals(in)
+	in.judgeSchedules()
+	in.endRefusals()
 	learner.Samples = in.samples
 	learner.Refused = in.refused
 	learner.Take()
 	in.samples = learner.Samples
-	r.rejudgeYoung(in)
+	in.rejudgeYoung()
 	outcome := learner.Finish()
-	r.holdConflicts(in)
+	in.holdConflicts()
 	if outcome.News {
 		r.change.revises = r.change.revises || p.state != Live
 		if p.Arrived == p.heard {
@@ -208,7 +209,7 @@ func (r *Roster) passToLane(in *intake) {
 		r.review(p, in.sender, outcome.News)
 	}
 	if outcome.News {
-		r.noteBacklog(in)
+		in.noteBacklog()
 	}
 }
 

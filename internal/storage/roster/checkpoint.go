@@ -63,7 +63,7 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarintStr(string(r.limits.Members))
 	e.PutUvarintStr(string(r.limits.Hosts))
 	e.PutUvarintBytes(r.quotas.Checkpoint())
-	r.encodeMetadata(&e.Encbuf)
+	r.descriptions.encode(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
 		e.PutUvarintStr(p.ID)
@@ -126,7 +126,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		d.Require(r.quotas.Restore(d.Bytes()) == nil)
 	}
 	r.setLimits(limits)
-	r.decodeMetadata(&d.Decoder, sinceFormat5)
+	r.descriptions.decode(&d.Decoder, sinceFormat5)
 	if format == checkpointFormat {
 		r.decodeProducers(&d)
 	} else {

@@ -16,7 +16,7 @@ import (
 const compareEvery = 8
 
 // compareCounters comes after a batch's samples are stored.
-func (r *Roster) compareCounters(in *intake) {
+func (in *intake) compareCounters() {
 	in.sender.rising.follow(in)
 	unseen := int64(0) // scrapes
 	if in.batch.Machine == 0 {
@@ -25,13 +25,13 @@ func (r *Roster) compareCounters(in *intake) {
 	if !in.isLivePush() || unseen != 0 && !in.isTurnToCompare() {
 		return
 	}
-	p, own, source := in.producer, in.sender, spliceSource{r, in.producer}
+	p, own, source := in.producer, in.sender, spliceSource{in.roster, in.producer}
 	largest := in.largestCounter(source)
 	if largest.F == 0 {
 		return
 	}
 	column, interval := largest.Series, own.LastTwoGaps(largest.Series)/2
-	lately := batch.Span{From: max(largest.T-(sources.InterleavedSamples+1)*interval, r.surelyKept()), To: largest.T}
+	lately := batch.Span{From: max(largest.T-(sources.InterleavedSamples+1)*interval, in.roster.surelyKept()), To: largest.T}
 	if own.rising.column != column || own.rising.since == 0 {
 		newest := max(own.Last(column), slices.Max(in.batch.Samples.Times))
 		own.rising = risingCounter{column: column, since: newest + 1, last: publish.Sample{T: newest}}
@@ -39,10 +39,10 @@ func (r *Roster) compareCounters(in *intake) {
 	if isAllOwn := p.splice == nil && p.past == nil; isAllOwn && own.rising.since <= lately.From && p.Forgotten <= lately.From {
 		return
 	}
-	sent := r.sentIn(in, column, lately)
+	sent := in.sentIn(column, lately)
 	nameFrom := func(t int64) {
-		r.nameWitnessed(in, source.Target(column), batch.Span{From: t - 1 - unseen*interval, To: largest.T + (3+unseen)*interval})
-		r.proveConflict(in, column, largest.T, interval)
+		in.nameWitnessed(source.Target(column), batch.Span{From: t - 1 - unseen*interval, To: largest.T + (3+unseen)*interval})
+		in.proveConflict(column, largest.T, interval)
 	}
 	if mixed := sources.Interleaved(sent); mixed != nil {
 		nameFrom(mixed[0].T)

@@ -30,7 +30,7 @@ type lookUp func(first int32, after []int64, through int64) []promql.Series
 // Each replica applies the retention in its own time, so an old sample may be a replay on one and new on another. The
 // roster must be the same on both. So it takes every such sample as new, and only the raw store is spared the replays.
 // unsure reports whether there were any.
-func (r *Roster) dropReplays(in *intake) (unsure bool) {
+func (in *intake) dropReplays() (unsure bool) {
 	p := in.producer
 	for i := range in.samples {
 		if s := &in.samples[i]; s.Doubtful {
@@ -40,10 +40,10 @@ func (r *Roster) dropReplays(in *intake) (unsure bool) {
 			}
 		}
 	}
-	if in.doubtful && !r.findRepeated(in) {
-		search(in.samples, r.sentBy(p, in.sender))
+	if in.doubtful && !in.findRepeated() {
+		search(in.samples, in.roster.sentBy(p, in.sender))
 	}
-	kept, surelyKept := 0, r.surelyKept()
+	kept, surelyKept := 0, in.roster.surelyKept()
 	for i := range in.samples {
 		s := &in.samples[i]
 		old := s.Doubtful && s.T < surelyKept
@@ -52,7 +52,7 @@ func (r *Roster) dropReplays(in *intake) (unsure bool) {
 		if s.Found == lane.Conflicts && !(s.Start && in.batch.Stream != 0) || s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample) {
 			in.refuse(in.nameForReason(s.Series), s.T, secondValue)
 			if !old {
-				r.nameSecondValue(in, s)
+				in.nameSecondValue(s)
 			}
 		}
 		// An import repeats an up for the stale markers in its batch.
@@ -188,7 +188,8 @@ func placeOf(saved *promql.Series, t int64) (floats, histograms int, _ publish.S
 }
 
 // rejudgeYoung gives a lane all of its samples of each young series that a batch has had a late one of.
-func (r *Roster) rejudgeYoung(in *intake) {
+func (in *intake) rejudgeYoung() {
+	r := in.roster
 	if !in.doubtful {
 		return
 	}

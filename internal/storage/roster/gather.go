@@ -138,7 +138,7 @@ func (r *Roster) finishGathered(p *Producer, g *gathering, b *batch.Batch, colum
 	if list != nil {
 		list.saved[bit(g != &p.gatherings[0])] = fingerprintOf(b)
 	}
-	r.describe(b.Metadata)
+	r.descriptions.describe(b.Metadata, r.clock)
 	if len(g.samples) >= g.need || len(r.noted) > 0 {
 		r.admitGathered(p)
 	}

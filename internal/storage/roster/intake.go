@@ -27,8 +27,9 @@ const (
 // A Sample is one that may be saved.
 type Sample = lane.Sample
 
-// An intake is the batch in hand.
+// An intake carries the batch in hand through admission.
 type intake struct {
+	roster   *Roster
 	producer *Producer
 	sender   *sender // nil until it has had a sample taken
 	batch    *batch.Batch
@@ -51,7 +52,8 @@ type intake struct {
 }
 
 // sift applies the limits, and adds the new series.
-func (r *Roster) sift(in *intake) {
+func (in *intake) sift() {
+	r := in.roster
 	p, all := in.producer, &in.batch.Samples
 	in.ending = -1
 	p.recatalog = p.recatalog || p.state != Live && p.hasRecentRefusals()
@@ -77,7 +79,7 @@ func (r *Roster) sift(in *intake) {
 			}
 			why, limited, harmless := "", false, false
 			switch {
-			case r.isDropped(in, i, s.T):
+			case in.isDropped(i, s.T):
 				continue
 			case s.T < oldest:
 				harmless = s.IsEmpty() && in.isOldStart(i, next, oldest)
@@ -93,7 +95,7 @@ func (r *Roster) sift(in *intake) {
 				why = "the label " + engine.SenderLabel + " is reserved for telling senders apart; drop it"
 			case !in.sender.orNil().Has(in.columns[i]):
 				if unenrolled == "" {
-					unenrolled = r.enrollInLane(in, i)
+					unenrolled = in.enrollInLane(i)
 				}
 				why, limited = unenrolled, true
 			}
@@ -114,7 +116,7 @@ func (r *Roster) sift(in *intake) {
 				s.T = r.clock // It was really taken about now.
 			}
 			if limited {
-				r.noteRefused(in, s, brief, nextTaken(s.T, all.Times[next+1:end], oldest))
+				in.noteRefused(s, brief, nextTaken(s.T, all.Times[next+1:end], oldest))
 			}
 		}
 	}
@@ -149,7 +151,8 @@ func (in *intake) labelsOf(place int) labels.Labels {
 }
 
 // enrollInLane gives one of a batch's series a column, and its sender a lane, unless they have those. At a limit it says which.
-func (r *Roster) enrollInLane(in *intake, place int) (why string) {
+func (in *intake) enrollInLane(place int) (why string) {
+	r := in.roster
 	p := in.producer
 	if p.ID != in.batch.Producer {
 		return cmp.Or(r.noRoomFor(in.batch), "there was no room for its producer")
@@ -161,7 +164,7 @@ func (r *Roster) enrollInLane(in *intake, place int) (why string) {
 		return tooManySenders
 	}
 	if in.columns[place] < 0 {
-		in.columns[place], why = r.enroll(in, in.names[place])
+		in.columns[place], why = in.enroll(in.names[place])
 	} else if p.laneBytes() > r.limits.MaxLabelBytes && !in.sender.Has(in.columns[place]) {
 		why = fmt.Sprintf("its producer's senders already take %d KiB, the limit; give each sender one value of the replica label", r.limits.MaxLabelBytes>>10)
 	} else if r.lacksMemoryFor(p, in.columns[place]) && p.isFurtherReplica(in.sender, in.columns[place]) {
@@ -180,7 +183,8 @@ func (p *Producer) isFurtherReplica(s *sender, column int32) bool {
 }
 
 // enroll adds a series, unless the same batch already has. At a limit it returns -1, and says which.
-func (r *Roster) enroll(in *intake, l labels.Labels) (_ int32, why string) {
+func (in *intake) enroll(l labels.Labels) (_ int32, why string) {
+	r := in.roster
 	p := in.producer
 	if i, ok := p.Find(l); ok {
 		return i, ""

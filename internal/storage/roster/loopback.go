@@ -12,7 +12,7 @@ import (
 
 // compareMachines names a target called localhost while a pusher and another sender mean different machines by that.
 // Collectors among themselves can do better; see lane/contest.go.
-func (r *Roster) compareMachines(in *intake) {
+func (in *intake) compareMachines() {
 	own := in.sender
 	own.machine = in.batch.Machine
 	for other := range in.producer.lanes {
@@ -25,18 +25,18 @@ func (r *Roster) compareMachines(in *intake) {
 			theirs := other.Standing(column)
 			if theirs.First <= span.To && (theirs.Open || theirs.Last > span.From) {
 				span.To += 2 * cmp.Or(max(theirs.Interval, own.Standing(column).Interval), lane.FirstInterval)
-				r.nameWitnessed(in, column, span)
+				in.nameWitnessed(column, span)
 			}
 		}
 	}
 }
 
 // nameSecondValue is for a sample whose time has another value. Under a name like localhost that is another host's, since clones scrape at the same times.
-func (r *Roster) nameSecondValue(in *intake, s *Sample) {
+func (in *intake) nameSecondValue(s *Sample) {
 	if in.isLivePush() && in.batch.Machine != 0 && !s.IsMarker() {
 		interval := cmp.Or(in.sender.Standing(s.Series).Interval, lane.FirstInterval)
-		r.noted.Add(conflictIn(batch.Span{From: s.T - 1, To: s.T + 2*interval}), s.Series)
-		in.producer.revisedAt = r.position
-		r.proveConflict(in, s.Series, s.T, interval)
+		in.roster.noted.Add(conflictIn(batch.Span{From: s.T - 1, To: s.T + 2*interval}), s.Series)
+		in.producer.revisedAt = in.roster.position
+		in.proveConflict(s.Series, s.T, interval)
 	}
 }

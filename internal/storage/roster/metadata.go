@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
@@ -59,6 +60,16 @@ func (s metadataSet) follow(b *update) {
 	}
 }
 
+// descriptions are those of a shard's metrics.
+type descriptions struct {
+	mu    *sync.RWMutex // the roster's, which guards the next
+	set   metadataSet
+	heard map[batch.Metadata]int64 // when each last was
+	bytes int
+
+	added, dropped []batch.Metadata // since the last Publish
+}
+
 // Metadata returns the descriptions of the metric families, in no order.
 func (r *Roster) Metadata() []batch.Metadata {
 	r.mu.RLock()
@@ -66,85 +77,88 @@ func (r *Roster) Metadata() []batch.Metadata {
 	return r.metadata.list()
 }
 
-func (r *Roster) describe(metadata []batch.Metadata) {
+func (s *descriptions) describe(metadata []batch.Metadata, clock int64) {
 	for _, m := range metadata {
 		if m, ok := m.Shortened(); ok {
-			r.addDescription(m, r.clock)
-			variants := r.metadata[m.Metric]
-			if oldest := slices.MinFunc(variants, r.byHearing); len(variants) > maxVariants || r.describedAt[oldest]+variantLife < r.clock {
-				r.dropDescription(oldest)
+			s.add(m, clock)
+			variants := s.set[m.Metric]
+			if oldest := slices.MinFunc(variants, s.byHearing); len(variants) > maxVariants || s.heard[oldest]+variantLife < clock {
+				s.drop(oldest)
 			}
-			r.trimMetadata()
+			s.trim()
 		}
 	}
 }
 
-func (r *Roster) addDescription(m batch.Metadata, heard int64) {
-	if i := slices.Index(r.metadata[m.Metric], m); i >= 0 {
-		r.describedAt[r.metadata[m.Metric][i]] = heard // With m as the key, the map would hold a second copy of its texts.
+func (s *descriptions) add(m batch.Metadata, heard int64) {
+	if i := slices.Index(s.set[m.Metric], m); i >= 0 {
+		s.heard[s.set[m.Metric][i]] = heard // With m as the key, the map would hold a second copy of its texts.
 		return
 	}
-	r.describedAt[m], r.metadataBytes, r.described = heard, r.metadataBytes+m.Bytes()+descriptionOverhead, append(r.described, m)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.metadata.add(m)
+	s.heard[m] = heard
+	s.bytes += m.Bytes() + descriptionOverhead
+	s.added = append(s.added, m)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.set.add(m)
 }
 
-func (r *Roster) dropDescription(m batch.Metadata) {
-	delete(r.describedAt, m)
-	r.metadataBytes, r.undescribed = r.metadataBytes-m.Bytes()-descriptionOverhead, append(r.undescribed, m)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.metadata.remove(m)
+func (s *descriptions) drop(m batch.Metadata) {
+	delete(s.heard, m)
+	s.bytes -= m.Bytes() + descriptionOverhead
+	s.dropped = append(s.dropped, m)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.set.remove(m)
 }
 
-func (r *Roster) byHearing(a, b batch.Metadata) int {
-	return cmp.Or(cmp.Compare(r.describedAt[a], r.describedAt[b]), compareMetadata(a, b))
+func (s *descriptions) byHearing(a, b batch.Metadata) int {
+	return cmp.Or(cmp.Compare(s.heard[a], s.heard[b]), compareMetadata(a, b))
 }
 
-// trimMetadata frees a quarter of the room at a time, so that it seldom has to sort.
-func (r *Roster) trimMetadata() {
-	if r.metadataBytes <= maxMetadataBytes {
+// trim frees a quarter of the room at a time, so that it seldom has to sort.
+func (s *descriptions) trim() {
+	if s.bytes <= maxMetadataBytes {
 		return
 	}
 	type heard struct {
 		batch.Metadata
 		at int64
 	}
-	all := make([]heard, 0, len(r.describedAt))
-	for m, at := range r.describedAt {
+	all := make([]heard, 0, len(s.heard))
+	for m, at := range s.heard {
 		all = append(all, heard{m, at})
 	}
 	slices.SortFunc(all, func(a, b heard) int { return cmp.Or(cmp.Compare(a.at, b.at), compareMetadata(a.Metadata, b.Metadata)) })
-	for ; r.metadataBytes > maxMetadataBytes/4*3; all = all[1:] {
-		r.dropDescription(all[0].Metadata)
+	for ; s.bytes > maxMetadataBytes/4*3; all = all[1:] {
+		s.drop(all[0].Metadata)
 	}
 }
 
-// newDescriptions returns those that have come since the last Publish, and have not gone again.
-func (r *Roster) newDescriptions() []batch.Metadata {
-	return slices.DeleteFunc(r.described, func(m batch.Metadata) bool {
-		_, kept := r.describedAt[m]
+// fresh returns those that have come since the last Publish, and have not gone again.
+func (s *descriptions) fresh() []batch.Metadata {
+	return slices.DeleteFunc(s.added, func(m batch.Metadata) bool {
+		_, kept := s.heard[m]
 		return !kept
 	})
 }
 
-func (r *Roster) encodeMetadata(e *encoding.Encbuf) {
-	e.PutUvarint(len(r.describedAt))
-	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
-		for _, m := range r.metadata[name] {
+func (s *descriptions) encode(e *encoding.Encbuf) {
+	e.PutUvarint(len(s.heard))
+	for _, name := range slices.Sorted(maps.Keys(s.set)) {
+		for _, m := range s.set[name] {
 			putMetadata(e, m)
-			e.PutVarint64(r.describedAt[m])
+			e.PutVarint64(s.heard[m])
 		}
 	}
 }
 
-func (r *Roster) decodeMetadata(d *codec.Decoder, current bool) {
+func (s *descriptions) decode(d *codec.Decoder, current bool) {
 	for range d.Count() {
 		m, heard := readMetadata(d), int64(0)
 		if current {
 			heard = d.Varint64()
 		}
-		r.addDescription(m, heard)
+		s.add(m, heard)
 	}
 }

@@ -48,16 +48,16 @@ func originOf(b *batch.Batch) uint32 {
 	return b.Origin ^ uint32(b.HAReplica)
 }
 
-func (r *Roster) noteOrigin(in *intake) {
+func (in *intake) noteOrigin() {
 	p, most := in.producer, maxOrigins
 	if p.ID == "" {
 		most = max(most, min(maxOriginsOfTotals, maxOriginBits/p.columns.size))
 	}
-	o := p.origins.placeOf(originOf(in.batch), r.clock, most)
+	o := p.origins.placeOf(originOf(in.batch), in.roster.clock, most)
 	if o == nil {
 		return
 	}
-	o.heard = r.clock
+	o.heard = in.roster.clock
 	for _, column := range in.columns {
 		if column >= 0 && !o.series.Has(column) {
 			o.series.Add(column)

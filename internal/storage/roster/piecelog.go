@@ -52,7 +52,8 @@ type piece struct {
 }
 
 // notePiece is noteLate for all of the batch in hand. It reports false, and does nothing, unless that is a piece which is new to its series.
-func (r *Roster) notePiece(in *intake, hiddenBy *sender) bool {
+func (in *intake) notePiece(hiddenBy *sender) bool {
+	r := in.roster
 	p, noted, sender, through := in.producer, &in.notedPublished, "", in.producer.Through
 	if hiddenBy != nil {
 		noted = &in.notedHidden

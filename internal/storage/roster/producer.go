@@ -179,6 +179,9 @@ func (r *Roster) tidy(p *Producer) {
 		r.conclude(p)
 	}
 	p.dropSplice()
+	if p.state == Retired && max(p.complete, p.heard) < r.clock-CutLife.Milliseconds() {
+		p.lists = seriesLists{}
+	}
 	for s := range p.lanes {
 		s.Shrink()
 		if s.HasUp() && !s.contested { // Others stood in for an up that had yet to come.

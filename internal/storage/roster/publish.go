@@ -110,7 +110,7 @@ type update struct {
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock, importCut: r.importCut}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost, r.turns, nil}
+	b := update{publication{position: r.position, clock: r.clock, importCut: r.importCut}, r.items[:0], r.revised, r.descriptions.fresh(), r.descriptions.dropped, r.deleting, nil, r.lost, r.turns, nil}
 	r.turns = nil
 	if !slices.Equal(r.outages, r.shownOutages) {
 		b.outages = r.outages
@@ -147,7 +147,7 @@ func (r *Roster) Publish() {
 		r.deltas.add(delta)
 	}
 	clear(b.items)
-	r.items, r.touched, r.revised, r.described, r.undescribed, r.deleting = b.items, r.touched[:0], r.revised[:0], nil, nil, nil
+	r.items, r.touched, r.revised, r.descriptions.added, r.descriptions.dropped, r.deleting = b.items, r.touched[:0], r.revised[:0], nil, nil, nil
 }
 
 // isPublished is false of a new producer, also one that has taken over another's index.

@@ -43,12 +43,12 @@ func (r *Roster) endDropped(p *Producer, drops [][]*labels.Matcher) {
 }
 
 // isDropped takes a place in the batch's list, and the time of a sample.
-func (r *Roster) isDropped(in *intake, place int, t int64) bool {
-	if !r.quotas.HasDrops() {
+func (in *intake) isDropped(place int, t int64) bool {
+	if !in.roster.quotas.HasDrops() {
 		return false
 	}
 	wouldHaveEnded := in.awaits(place) && !in.producer.Revived
-	if wouldHaveEnded || r.quotas.Find(quota.Drop, in.labelsOf(place)) == nil {
+	if wouldHaveEnded || in.roster.quotas.Find(quota.Drop, in.labelsOf(place)) == nil {
 		return false
 	}
 	if in.batch.Kind == batch.Sequenced { // The collector's partials include it.

@@ -38,7 +38,8 @@ func (p *Producer) findRefused(abridged labels.Labels) (int, bool) {
 
 // noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved. The labels are from brief,
 // and next is from nextTaken.
-func (r *Roster) noteRefused(in *intake, s Sample, l labels.Labels, next int64) {
+func (in *intake) noteRefused(s Sample, l labels.Labels, next int64) {
+	r := in.roster
 	p := in.producer
 	if s.T <= batch.Never || in.mayBeSaved(s) {
 		return
@@ -116,7 +117,8 @@ func nextTaken(refused int64, following []int64, oldest int64) int64 {
 }
 
 // endRefusals takes a batch's saved samples, before its lane has learned from them.
-func (r *Roster) endRefusals(in *intake) {
+func (in *intake) endRefusals() {
+	r := in.roster
 	p := in.producer
 	if len(p.refused)+len(p.absences)+len(r.noted) == 0 {
 		return

@@ -41,11 +41,11 @@ func (in *intake) lastSaved() *uint64 {
 }
 
 // findRepeated does what a search would, if the batch is known to be saved. The retention may have dropped an old one.
-func (r *Roster) findRepeated(in *intake) (found bool) {
+func (in *intake) findRepeated() (found bool) {
 	if own := fingerprintOf(in.batch); in.list == nil || own == 0 || !slices.Contains(in.list.saved[:], own) {
 		return false
 	}
-	kept := r.surelyKept()
+	kept := in.roster.surelyKept()
 	if slices.ContainsFunc(in.samples, func(s Sample) bool { return !s.Doubtful || s.T < kept }) {
 		return false
 	}

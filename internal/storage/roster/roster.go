@@ -96,8 +96,7 @@ type Roster struct {
 	total     usage
 	standIn   *Producer // or nil; see standInFor
 
-	describedAt   map[batch.Metadata]int64 // when each description was last heard
-	metadataBytes int
+	descriptions descriptions
 
 	witnessRoom    int // what is left for the producers that have yet to be tidied; see witnesses
 	refusedBytes   int // see maxRefusedBytes
@@ -112,13 +111,11 @@ type Roster struct {
 	savedSilences  []batch.Span  // see AppendSilences
 
 	// Since the last Publish.
-	touched     []*Producer
-	revised     []Revision
-	described   []batch.Metadata
-	undescribed []batch.Metadata
-	deleting    []deletion
-	turns       []batch.Turn // see elsewhere.go
-	items       []published  // its memory, for the next
+	touched  []*Producer
+	revised  []Revision
+	deleting []deletion
+	turns    []batch.Turn // see elsewhere.go
+	items    []published  // its memory, for the next
 
 	mu           sync.RWMutex           // guards what follows, and the published fields of each Producer
 	largeHosts   map[string]int         // their bytes, for FindFullHosts
@@ -159,8 +156,9 @@ type publication struct {
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
 	r := &Roster{label: label, forgotten: batch.Never, change: change{from: unrevised}, lateWanted: math.MaxUint64,
-		byID: map[string]*Producer{}, metadata: metadataSet{}, describedAt: map[batch.Metadata]int64{}, hosts: map[string]usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{},
+		byID: map[string]*Producer{}, metadata: metadataSet{}, hosts: map[string]usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{},
 		unsteady: map[*Producer]struct{}{}, senderNames: map[string]*senderName{}}
+	r.descriptions = descriptions{mu: &r.mu, set: r.metadata, heard: map[batch.Metadata]int64{}}
 	r.setLimits(DefaultLimits())
 	return r
 }
@@ -190,7 +188,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 			}
 			r.shortenName(p)
 		}
-		r.trimMetadata()
+		r.descriptions.trim()
 		r.expireSenderNames()
 	}
 	if r.clock/tidyEvery != before/tidyEvery || r.lateBytes > maxLateBytes {

@@ -71,17 +71,17 @@ type change struct {
 }
 
 // save stores a batch's new samples: in the published series if they go straight there, and otherwise in their sender's own.
-func (r *Roster) save(in *intake) {
+func (in *intake) save() {
 	p := in.producer
 	refuse := func(s *Sample, err error) {
 		in.refuse(in.nameForReason(s.Series), s.T, err.Error())
 		in.unsaved = append(in.unsaved, *s)
 	}
 	if p.splice == nil {
-		r.findOwnMarkers(p, in.samples, refuse)
-		r.publishSamples(p, in.sender, in.samples, refuse)
+		in.roster.findOwnMarkers(p, in.samples, refuse)
+		in.roster.publishSamples(p, in.sender, in.samples, refuse)
 	} else {
-		r.offer(in, refuse)
+		in.offer(refuse)
 	}
 	if len(in.unsaved) > 0 {
 		lane.Sort(in.unsaved)
@@ -97,7 +97,7 @@ func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, ref
 	if len(samples) == 0 {
 		return
 	}
-	if from == nil || !r.notePiece(&r.intake, nil) {
+	if from == nil || !r.intake.notePiece(nil) {
 		r.noteLate(p, nil, samples)
 	}
 	span := batch.Span{From: batch.Forever, To: batch.Never}

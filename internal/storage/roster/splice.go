@@ -182,7 +182,8 @@ func addPoints(to *promql.Series, from promql.Series, wanted func(t int64) bool)
 }
 
 // offer is save for a producer that has several senders.
-func (r *Roster) offer(in *intake, refuse func(*Sample, error)) {
+func (in *intake) offer(refuse func(*Sample, error)) {
+	r := in.roster
 	p, from := in.producer, in.sender
 	straight, kept := r.straight[:0], r.kept[:0]
 	for i := range in.samples {
@@ -201,7 +202,7 @@ func (r *Roster) offer(in *intake, refuse func(*Sample, error)) {
 	}
 	r.publishSamples(p, from, straight, refuse)
 	r.straight = straight
-	r.keep(in, kept, refuse)
+	in.keep(kept, refuse)
 	r.kept = kept
 	p.Changed = p.Changed || p.namesUnsealed()
 	for i := 0; i < len(kept) && !p.Changed; i++ {
@@ -225,7 +226,8 @@ func (p *Producer) namesUnsealed() bool {
 }
 
 // keep stores some of a batch's samples in their sender's own series.
-func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error)) {
+func (in *intake) keep(samples []Sample, refuse func(*Sample, error)) {
+	r := in.roster
 	p, from := in.producer, in.sender
 	if len(samples) == 0 {
 		return
@@ -235,7 +237,7 @@ func (r *Roster) keep(in *intake, samples []Sample, refuse func(*Sample, error))
 	for i := range samples { // That was of all its samples, of which the one before may have been published.
 		samples[i].SameHole = samples[i].SameHole && len(r.straight) == 0
 	}
-	if !r.notePiece(in, from) {
+	if !in.notePiece(from) {
 		r.noteLate(p, from, samples)
 	}
 	r.noteKept(p, span.To)

@@ -50,7 +50,8 @@ func turnsOf(s *batch.Samples) (_ lane.Turns, even bool) {
 }
 
 // steadyTurns reports whether a batch is a piece of some scrapes, within the limits, from a sender about which nothing is in doubt.
-func (r *Roster) steadyTurns(in *intake) (at lane.Turns, ok bool) {
+func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
+	r := in.roster
 	p, b := in.producer, in.batch
 	if in.list == nil || in.sender == nil || !in.sender.HasSteadyScrapes() {
 		return at, false
@@ -68,8 +69,9 @@ func (r *Roster) steadyTurns(in *intake) (at lane.Turns, ok bool) {
 }
 
 // takeSteady stores such samples, has their lane learn from them, and lists their series' places in the batch.
-func (r *Roster) takeSteady(in *intake) {
-	at, ok := r.steadyTurns(in)
+func (in *intake) takeSteady() {
+	r := in.roster
+	at, ok := in.steadyTurns()
 	if !ok {
 		return
 	}
@@ -100,10 +102,10 @@ func (r *Roster) takeSteady(in *intake) {
 		r.keptPlaces = kept
 	}
 	if len(kept) > 0 {
-		r.keepSteady(in, kept)
+		in.keepSteady(kept)
 	}
 	if len(straight) > 0 {
-		r.publishSteady(in, straight)
+		in.publishSteady(straight)
 	}
 	saysMore := len(in.batch.Turns)+len(in.batch.Failing) > 0 || in.batch.Oversized
 	r.change.steady = len(in.steady) == len(in.columns) && !saysMore && !in.carried.Late && in.sender.State() == lane.Live
@@ -153,9 +155,10 @@ func (row *steadyRow) set(in *intake, places []int32) *steadyRow {
 
 func (row *steadyRow) span() batch.Span { return batch.Span{From: row.at.First - 1, To: row.at.Last} }
 
-func (r *Roster) publishSteady(in *intake, places []int32) {
+func (in *intake) publishSteady(places []int32) {
+	r := in.roster
 	p, row := in.producer, r.steadyRow.set(in, places)
-	r.noteSteady(in, nil, row)
+	in.noteSteady(nil, row)
 	r.putSteady(p, row, &p.columns.refs, "")
 	for _, g := range row.groups {
 		p.columns.bounds[g.Block].Change(g.Places, func(b bounds) bounds { return bounds{b.first, row.at.Last} })
@@ -164,9 +167,10 @@ func (r *Roster) publishSteady(in *intake, places []int32) {
 	in.carried.Late = in.sender.CarryOn(row.columns, row.at)
 }
 
-func (r *Roster) keepSteady(in *intake, places []int32) {
+func (in *intake) keepSteady(places []int32) {
+	r := in.roster
 	p, from, row := in.producer, in.sender, r.steadyRow.set(in, places)
-	r.noteSteady(in, from, row)
+	in.noteSteady(from, row)
 	r.noteKept(p, row.at.Last)
 	r.putSteady(p, row, &from.hidden, from.Name)
 	for _, column := range row.columns {
@@ -177,8 +181,9 @@ func (r *Roster) keepSteady(in *intake, places []int32) {
 }
 
 // noteSteady is noteLate.
-func (r *Roster) noteSteady(in *intake, hiddenBy *sender, row *steadyRow) {
-	if r.notePiece(in, hiddenBy) {
+func (in *intake) noteSteady(hiddenBy *sender, row *steadyRow) {
+	r := in.roster
+	if in.notePiece(hiddenBy) {
 		return
 	}
 	r.straight = r.straight[:0]

@@ -49,7 +49,8 @@ func (r *Roster) holdUp(p *Producer, s *sender, behind []holdup.Sender) {
 }
 
 // noteBacklog follows news from a sender.
-func (r *Roster) noteBacklog(in *intake) {
+func (in *intake) noteBacklog() {
+	r := in.roster
 	p := in.producer
 	justAfterOutage := r.clock < r.listening+silentAfter && p.state == Live
 	if in.sender.IsBehind() && !in.batch.Imported && (justAfterOutage || r.isExcused(p)) {
@@ -76,7 +77,8 @@ func (r *Roster) excuse(p *Producer) {
 }
 
 // noteOversized names whatever series a producer had in a push that a gateway has refused unread.
-func (r *Roster) noteOversized(in *intake) {
+func (in *intake) noteOversized() {
+	r := in.roster
 	known := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, r.label, in.batch.Producer)}
 	sent := r.clock - in.producer.Times.Overdue.Milliseconds() // or a little later
 	episode := r.noteEpisode(sent, r.clock+lookback)

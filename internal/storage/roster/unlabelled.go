@@ -46,9 +46,9 @@ func (in *intake) traits() sources.Traits {
 }
 
 // hearAddresses learns from where a batch has come. It goes before the replays are dropped, since two senders may have the same times.
-func (r *Roster) hearAddresses(in *intake) {
+func (in *intake) hearAddresses() {
 	if in.batch.Machine != 0 {
-		r.compareMachines(in)
+		in.compareMachines()
 	}
 	if !in.isLivePush() {
 		return
@@ -65,12 +65,12 @@ func (r *Roster) hearAddresses(in *intake) {
 				grown = w.Hear(s.T, in.batch.Origin, is) || grown
 			}
 		}
-		r.heed(in, w, grown)
+		in.heed(w, grown)
 	}
 }
 
 // judgeSchedules comes after a batch's samples are stored, and before its lane learns from them. A sender that is regular costs no read.
-func (r *Roster) judgeSchedules(in *intake) {
+func (in *intake) judgeSchedules() {
 	if !in.isLivePush() {
 		return
 	}
@@ -81,18 +81,18 @@ func (r *Roster) judgeSchedules(in *intake) {
 		}
 		column, span := samples[0].Series, lane.SpanOf(samples)
 		if w := from.witnesses.Of(column, span.To, is); w != nil && w.Minds(span.To, is) {
-			timesIn := func(span batch.Span) []int64 { return publish.TimesOf(r.sentIn(in, column, span)) }
-			r.heed(in, w, w.Judge(span, len(samples), from.LastTwoGaps(column), timesIn, is))
+			timesIn := func(span batch.Span) []int64 { return publish.TimesOf(in.sentIn(column, span)) }
+			in.heed(w, w.Judge(span, len(samples), from.LastTwoGaps(column), timesIn, is))
 		}
 	}
-	r.compareCounters(in)
+	in.compareCounters()
 	if from.mixedUntil != 0 {
-		r.nameDoubtfulFalls(in)
+		in.nameDoubtfulFalls()
 	}
 }
 
 // holdConflicts carries a lane's conflicts on over a batch, which may be from the sender that is ahead of the others. The lane has learned from it.
-func (r *Roster) holdConflicts(in *intake) {
+func (in *intake) holdConflicts() {
 	from := in.sender
 	if !from.contested || !in.isLivePush() {
 		return
@@ -104,9 +104,9 @@ func (r *Roster) holdConflicts(in *intake) {
 		if !w.IsHeld() || !speaksForBatch {
 			continue
 		}
-		grown := w.Hold(r.clock, from.Progress().Newest, from.Standing(w.Column).Interval)
-		if grown || len(r.change.born) > 0 {
-			r.nameWitnessed(in, w.Column, w.Conflict())
+		grown := w.Hold(in.roster.clock, from.Progress().Newest, from.Standing(w.Column).Interval)
+		if grown || len(in.roster.change.born) > 0 {
+			in.nameWitnessed(w.Column, w.Conflict())
 		}
 	}
 	from.contested = from.witnesses.AnyHeld()
@@ -121,9 +121,9 @@ func (in *intake) firstWitness() int32 {
 }
 
 // proveConflict tells the witness of a series that the values at a time have shown several senders.
-func (r *Roster) proveConflict(in *intake, column int32, t, period int64) {
+func (in *intake) proveConflict(column int32, t, period int64) {
 	is := in.traits()
-	witness := spliceSource{r, in.producer}.Target(column)
+	witness := spliceSource{in.roster, in.producer}.Target(column)
 	if !is.Scraped {
 		witness = in.firstWitness()
 	}
@@ -131,29 +131,30 @@ func (r *Roster) proveConflict(in *intake, column int32, t, period int64) {
 		return
 	}
 	if w := in.sender.witnesses.Of(witness, t, is); w != nil {
-		r.heed(in, w, w.Prove(t, t, period, is))
+		in.heed(w, w.Prove(t, t, period, is))
 	}
 }
 
 // sentIn returns what a batch's sender has sent of a series in a span.
-func (r *Roster) sentIn(in *intake, column int32, span batch.Span) []publish.Sample {
-	span.From = max(span.From, r.surelyKept())
+func (in *intake) sentIn(column int32, span batch.Span) []publish.Sample {
+	span.From = max(span.From, in.roster.surelyKept())
 	if in.producer.splice != nil {
 		return in.producer.splice.Sent(in.sender.number, column, span)
 	}
-	return spliceSource{r, in.producer}.Read(column, "", span)
+	return spliceSource{in.roster, in.producer}.Read(column, "", span)
 }
 
-func (r *Roster) heed(in *intake, w *sources.Witness, conflictHasGrown bool) {
+func (in *intake) heed(w *sources.Witness, conflictHasGrown bool) {
 	in.sender.mixedUntil = max(in.sender.mixedUntil, w.DoubtedUntil(in.traits()))
 	in.sender.contested = in.sender.contested || w.IsHeld()
 	if conflictHasGrown {
-		r.nameWitnessed(in, w.Column, w.Conflict())
+		in.nameWitnessed(w.Column, w.Conflict())
 	}
 }
 
 // nameWitnessed names a conflict in all the series for which one speaks: its target's, its OTLP resource's, or else its batch's.
-func (r *Roster) nameWitnessed(in *intake, witness int32, span batch.Span) {
+func (in *intake) nameWitnessed(witness int32, span batch.Span) {
+	r := in.roster
 	p, from := in.producer, in.sender
 	p.revisedAt = r.position
 	named := &r.noted.Find(conflictIn(span)).Series
@@ -206,7 +207,8 @@ func hasLabelsOf(series, up labels.Labels) bool {
 }
 
 // nameDoubtfulFalls names each fall of a counter while its lane may be two scrapers'. It may be no more than two readings in the wrong order.
-func (r *Roster) nameDoubtfulFalls(in *intake) {
+func (in *intake) nameDoubtfulFalls() {
+	r := in.roster
 	for samples := range lane.BySeries(in.samples) {
 		s := &samples[0]
 		if s.T > in.sender.mixedUntil {
@@ -218,9 +220,9 @@ func (r *Roster) nameDoubtfulFalls(in *intake) {
 		}
 		near, reach := lane.SpanOf(samples), 2*in.sender.LastTwoGaps(s.Series)
 		near = batch.Span{From: near.From - reach, To: near.To + reach}
-		falls := publish.Falls(r.sentIn(in, s.Series, near))
+		falls := publish.Falls(in.sentIn(s.Series, near))
 		lately := batch.Span{From: near.From - 3*reach, To: near.To}
-		if falls != nil && kind == model.MetricTypeUnknown && !publish.MayBeCounter(r.sentIn(in, s.Series, lately)) {
+		if falls != nil && kind == model.MetricTypeUnknown && !publish.MayBeCounter(in.sentIn(s.Series, lately)) {
 			continue
 		}
 		for _, fall := range falls {
