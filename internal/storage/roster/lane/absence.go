@@ -166,7 +166,7 @@ func (l *Lane) record() {
 // OpenAbsences are not kept, since they follow from the series and their scrapes. Not all are open.
 func (l *Lane) OpenAbsences() []*absence.Absence {
 	var open absence.Builder
-	if l.lockstep.model.status != expected {
+	if model := &l.lockstep.model; model.status != expected || model.former != 0 {
 		l.copyMembers()
 	}
 	for s := range l.inBulk {
