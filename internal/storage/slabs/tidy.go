@@ -63,8 +63,14 @@ func (e *editor) tidy(v *view, clock int64) {
 	if v.lacksHistory(clock) {
 		v.fallBehind()
 	}
-	if slices.ContainsFunc(v.extents, isPinned) { // Its repair may have failed.
-		s.markStale(v)
+	if !slices.ContainsFunc(v.extents, isPinned) {
+		return
+	}
+	// Its repair may have failed, or the writer may have seen no need for one.
+	s.markStale(v)
+	if s.Copying() && v.eager(clock) {
+		v.fallBehind()
+		v.missed = true
 	}
 }
 
