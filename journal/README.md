@@ -13,6 +13,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [streams](streams.md): why each series is judged on its own, and how whatever is missing stays named
 - [summaries-as-a-cache](summaries-as-a-cache.md): summaries that never hold up the log, are computed once, and are saved
 - [one-writer](one-writer.md): one replica computes each summary and repairs in rounds, and readers only wait.
+- [slabs](slabs.md): one checked position for a shard in place of a table for each view, repairs on several cores, and files that only grow
 - [first-days-with-one-writer](first-days-with-one-writer.md): a blackout and a bad day at a quarter of the fleet, and a whole fleet that gave no figure
 - [the-cost-of-a-step](the-cost-of-a-step.md): what made a step of the summaries cheaper, and what it still spends
 - [columns-in-memory](columns-in-memory.md): what a step keeps for the next, so that it reads only new samples

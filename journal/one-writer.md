@@ -72,6 +72,4 @@ So the next gain is in having a host's backlog arrive within one round. For a ba
 - The simulation drew its summaries' schedule from the same random numbers as its faults, so any change here made every seed another story. They are now apart, and `tools/sim/testdata/skips.zip` keeps the old stories.
   That file is needed because 6 of 300 fresh seeds failed before this change too, on who is named or withheld. Once they pass, only the seeds that tests name need it.
 
-## For slabs
-
-`Tables.overwrite` has the rule that the later position wins, `Stream` and `Subscription` are the feed of cells, and `Served` is all that queries know. A slab can take the place of a step's extents behind those three.
+Tables have since become [slabs](slabs.md).

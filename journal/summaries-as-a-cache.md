@@ -4,7 +4,7 @@ Every replica made every summary inside the loop that applies the log, so reader
 Now applying a batch only notes which producer added samples between which times; one replica computes each step afterwards, the others copy it, and a query repairs what it finds out of date.
 In the judge's `incident.yaml`, the samples taken went from 49% to all, and the dashboards that failed from 44% to none.
 
-*Since this was written, queries have stopped computing and repairing: see [one-writer.md](one-writer.md).*
+*Since this was written, queries have stopped computing and repairing: see [one-writer.md](one-writer.md). Tables have become [slabs](slabs.md).*
 
 [The package's comment](../internal/storage/slabs/doc.go) has the mechanism and a worked example, and [certifying.md](../docs/certifying.md) its place in the argument for an answer.
 [incident.md](incident.md) has the six further changes that it took before the design paid.

@@ -91,14 +91,19 @@ func (a *attempt) adHocPlanFor(q plan.Query) *plan.Plan {
 }
 
 // workToSupply returns what the shards would have to compute for the summaries to answer, or 0 if they are not to.
+// For a repeated cut that is taking late samples out again, if they are few.
 func (a *attempt) workToSupply() (work int64) {
-	if !a.adHoc || a.anyElsewhere() {
+	repeats := a.req.Cut != "" && a.req.Source != certificate.Summary
+	if !a.adHoc && !repeats || a.anyElsewhere() {
 		return 0
 	}
 	for i := range a.scratch.responses {
 		x := &a.scratch.responses[i]
 		work += x.Work
 		if !x.Whole() && x.Work == 0 {
+			return 0
+		}
+		if !a.adHoc && (x.Lacking != batch.Forever || work > smallWork) {
 			return 0
 		}
 	}

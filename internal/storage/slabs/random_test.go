@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/slabs"
-	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"
 )
 
@@ -128,8 +131,15 @@ func TestASaveAppendsOnlyWhatIsNewAndARestartComputesNothing(t *testing.T) {
 
 func TestAnOldCutIsSuppliedFromTheLateProducersAlone(t *testing.T) {
 	f := newFleet(t, panel(`sum(x)`))
-	at, cut := f.Now()-3*step, f.Shards[0].Position()
-	want := cellsOf(t, read(t, f.summaries(), `sum(x)`, at, cut), at)
+	g := engine.Grid{Start: f.Now() - 5*step, End: f.Now() - step, Step: step}
+	ask := func(cut string) (querytest.Numbers, certificate.Certificate) {
+		a, err := f.Ask(`sum(x)`, g, func(r *query.Request) { r.Cut = cut })
+		if err != nil {
+			t.Fatal(err)
+		}
+		return querytest.Flatten(a.Value), a.Certificate
+	}
+	want, first := ask("")
 	budget := slabs.DefaultBudget()
 	budget.ShardBytes = 16 << 10 // That leaves no room for what a repair replaces.
 	f.summaries().SetBudget(budget)
@@ -137,29 +147,14 @@ func TestAnOldCutIsSuppliedFromTheLateProducersAlone(t *testing.T) {
 	f.Backfill()
 	f.scrape()
 	f.Backfill()
-	if x := read(t, f.summaries(), `sum(x)`, at, cut); x.Delay != slabs.Superseded || x.Work == 0 {
-		t.Fatalf("the read got %+v", x)
-	}
 	before := f.summaries().Counts().Evaluated
-	if err := f.summaries().Supply(t.Context(), requestFor(`sum(x)`, at), cut); err != nil {
-		t.Fatal(err)
+	got, second := ask(first.Cut)
+	if n := f.summaries().Counts().Evaluated - before; !maps.Equal(got, want) || n != 2 || second.Source != certificate.Summary {
+		t.Errorf("after %d evaluations it has %v from %s, want %v", n, got, second.Source, want)
 	}
-	got := cellsOf(t, read(t, f.summaries(), `sum(x)`, at, cut), at)
-	if n := f.summaries().Counts().Evaluated - before; got != want || n != 2 || f.expectRight(`sum(x)`) != 0 {
-		t.Errorf("after %d evaluations it has %x, want %x", n, got, want)
+	if f.expectRight(`sum(x)`) != 0 {
+		t.Error("the old cut has replaced the repaired steps")
 	}
-}
-
-func cellsOf(t *testing.T, x slabs.ReadResponse, at int64) string {
-	t.Helper()
-	if !x.Whole() || len(x.Blocks) != 1 {
-		t.Fatalf("the read got %+v", x)
-	}
-	b, err := new(block.Joiner).Join(x.Blocks[0].Within(at, at))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(b.Data)
 }
 
 func TestAReadAllocatesNothing(t *testing.T) {
