@@ -34,3 +34,5 @@ Where room is short, a deletion now ends and forgets the series, starts a checkp
 We do not do so always, since a deleted series that its sender goes on sending should stay expected. A server that only mirrors the shard keeps the labels for the 15 minutes.
 
 An owner that shrinks gets back only one share until the heap shows the room. Crediting all of it would let a leak fill the server twice, as ordinary forgetting frees memory 15 minutes late.
+
+On a full server of 512 MiB, deleting 700,000 series took what it keeps from 266 MiB to 160 by the reply, after 6 s, and to 76 within 46 s. That was one run.

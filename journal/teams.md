@@ -45,3 +45,16 @@ One server, the gateway and the clients shared ten cores of a quiet machine. The
 | has `--max-series` and `--max-exact-samples` | 1.7 to 2.1 | 7.4 to 8.8 | 14 to 15 |
 
 None of the quiet team's samples was refused, and all its answers were right and from summaries. **But the aim was that its p99 at most doubles, and it rose four times.**
+
+As all three rows were alike, we blamed the leak, or the garbage of the benchmark's own process. Both guesses were wrong. These runs are of a later build, with that process's collector held off,
+on a machine whose cores were at times taken by others. The p99 in calm is in brackets.
+
+| noise | as no team, ms | as a team with no limits | with limits |
+| --- | --- | --- | --- |
+| both, three times | 31 (1.5), 15 (4.4), 46 (5.9) | 14 (1.5), 9.3 (4.8), 29 (5.6) | 12 (1.5), 8.4 (4.7), 34 (5.9) |
+| the leak alone | | 4.8 (2.6) | 4.7 (3.1) |
+| the flood alone | 26 (2.8) | 8.2 (2.3) | |
+| both, asked without the gateway | | 7.5 (2.2) | 6.4 (2.2) |
+
+So a leak at most doubles the p99, and the flood does the rest. A team's own line halves that harm, though only one of its queries runs at a time. `GOGC=800` gave 8.2 (3.2), so collection is not the whole cause, and we have not found it.
+The limit on raw samples never refused, since the team had saved up a minute of it. Having a flooding team rest between its queries is the next thing to try.
