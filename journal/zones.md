@@ -32,7 +32,10 @@ An existing cluster with 24 shards, whose servers' names sort by zone, as the pl
 | 3, 3, 3 | 51 | 50 | 5 | 3 |
 | 4, 4, 4 | 39 | 38 | 13 | 4 |
 
-Fewer triples only break ties. No replica moves for their sake alone, since a move copies a shard's whole history.
+Grown from three servers to twelve, three at a time, a cluster at first ended on 7 triples. The zones are now evened out one after the other, and it ends on 4 with no more moves. Only preferring that order, without waiting for a zone's last moves, gave 8.
+Fewer triples otherwise only break ties. No replica moves for their sake alone, since a move copies a shard's whole history.
+
+`vouch status` counts the moves to go by planning them all. For 48 servers and 256 shards that took 7.3 s, and takes 0.6 s since the planner skips what cannot beat its best move so far.
 
 Each stream's first owner leads it. When nothing is moving, leads are now passed along chains of owners until no server could hand one to a server with two fewer. That copies nothing.
 

@@ -53,11 +53,11 @@ func (l *Map) Plan(h Health) {
 		l.keepSource(&l.Streams[i], h)
 	}
 	for {
-		moves := l.survey(h).candidates()
-		if len(moves) == 0 {
+		move, due := l.survey(h).best()
+		if !due {
 			break
 		}
-		l.start(slices.MinFunc(moves, byMerit).Move)
+		l.start(move)
 	}
 	l.demoteSlow()
 	if !slices.ContainsFunc(l.Streams, Stream.Moving) {
@@ -121,12 +121,13 @@ type survey struct {
 	coming map[string]int // Those of them that are on their way.
 	sets   map[ownerSet]int
 	busy   int // The moves under way, but for those that are stuck, which must not hold up the rest.
+	turn   int // The first of those moves'. See turnOf.
 	// While servers are restarted one by one with their zones, the first of a zone would be sent every stream.
 	allZoned bool
 }
 
 func (l Map) survey(h Health) survey {
-	v := survey{Map: l, geography: l.geography(), health: h, load: map[string]int{}, coming: map[string]int{}, sets: map[ownerSet]int{}, allZoned: l.zoneless() == ""}
+	v := survey{Map: l, geography: l.geography(), health: h, turn: Replicas, load: map[string]int{}, coming: map[string]int{}, sets: map[ownerSet]int{}, allZoned: l.zoneless() == ""}
 	for _, s := range l.Streams {
 		if s.Light {
 			continue
@@ -138,9 +139,18 @@ func (l Map) survey(h Health) survey {
 		if s.Moving() && h.isUp(s.To) {
 			v.busy++
 			v.coming[s.To]++
+			v.turn = min(v.turn, v.turnOf(s.To))
 		}
 	}
 	return v
+}
+
+// turnOf has three zones evened out one after the other, so that their newcomers end up with the same streams.
+func (v survey) turnOf(member string) int {
+	if len(v.zones) != Replicas {
+		return 0
+	}
+	return slices.Index(v.zones, v.zoneOf[member])
 }
 
 // A reason is why a replica should move. The more urgent are greater.
@@ -157,64 +167,70 @@ const (
 type candidate struct {
 	Move
 	reason  reason
-	need    int // The source's load, where that matters.
+	turn    int // Its zone's, where that matters.
+	need    int // The source's load, likewise.
 	load    int // The destination's.
 	company int // Joining a large set of owners and leaving a small one both add to it.
 }
 
-// byMerit prefers the most urgent, then to fill the emptiest from the fullest, and then to leave the fewest distinct sets of owners.
-func byMerit(a, b candidate) int {
-	return cmp.Or(int(b.reason-a.reason), b.need-a.need, a.load-b.load, b.company-a.company)
+// byUrgency prefers the better reason, and then to fill the emptiest from the fullest.
+func byUrgency(a, b candidate) int {
+	return cmp.Or(int(b.reason-a.reason), a.turn-b.turn, b.need-a.need, a.load-b.load)
 }
 
-func (v survey) candidates() (moves []candidate) {
-	takers := slices.DeleteFunc(slices.Clone(v.Members), func(m Member) bool {
-		return m.Joining || m.isEmptying() || !v.health.isUp(m.Name)
-	})
+// best returns the most urgent move. Of several, it is the one that leaves the fewest distinct sets of owners.
+func (v survey) best() (_ Move, due bool) {
+	var takers []string
+	for _, m := range v.Members {
+		if !m.Joining && !m.isEmptying() && v.health.isUp(m.Name) {
+			takers = append(takers, m.Name)
+		}
+	}
+	slices.SortStableFunc(takers, func(a, b string) int { return v.load[a] - v.load[b] })
+	var best candidate
 	for _, s := range v.Streams {
 		if v.busy >= maxMoves && !s.Light {
 			continue
 		}
 		for _, from := range s.Owners {
 			if v.maySpare(s, from, v.health) {
-				moves = v.appendMoves(moves, s, *v.Member(from), takers)
+				best = v.improve(best, s, *v.Member(from), takers)
 			}
 		}
 	}
-	return moves
+	return best.Move, best.reason != noReason
 }
 
-// appendMoves appends the candidates for one replica.
-func (v survey) appendMoves(moves []candidate, s Stream, from Member, takers []Member) []candidate {
+// improve returns a move of one replica if that is better than the best so far. The emptiest takers come first.
+func (v survey) improve(best candidate, s Stream, from Member, takers []string) candidate {
 	least := v.leastCrowding(s.Owners, from.Name)
-	urge := noReason
-	if from.isEmptying() {
-		urge = toEmpty
-	} else if v.allZoned && v.crowding(s.Owners) > least {
-		urge = toSpread
-	}
+	crowds := v.allZoned && v.crowding(s.Owners) > least
 	for _, to := range takers {
-		c := candidate{Move: Move{s.Name, from.Name, to.Name}, reason: urge, need: v.load[from.Name], load: v.load[to.Name]}
-		if !s.Light && c.need > c.load+1 {
-			c.reason = max(urge, toBalance)
+		c := candidate{Move: Move{s.Name, from.Name, to}, need: v.load[from.Name], load: v.load[to]}
+		switch {
+		case from.isEmptying():
+			c.reason = toEmpty
+			c.need = 0
+		case crowds:
+			c.reason = toSpread
+		case !s.Light && c.need > c.load+1 && v.turnOf(from.Name) <= v.turn:
+			c.reason = toBalance
+			c.turn = v.turnOf(from.Name)
 		}
-		if c.reason == noReason || slices.Contains(s.Owners, to.Name) {
-			continue
+		if c.reason == noReason || byUrgency(c, best) > 0 {
+			break
 		}
-		if needsRoom := c.reason > toBalance && !from.Leaving; needsRoom && !v.fits(s, to.Name) {
+		needsRoom := c.reason > toBalance && !from.Leaving
+		if slices.Contains(s.Owners, to) || needsRoom && !v.fits(s, to) {
 			continue
 		}
 		after := replaced(s.Owners, c.Move)
-		if v.crowding(after) > least {
-			continue
-		}
-		if c.reason == toEmpty {
-			c.need = 0
-		}
 		c.company = v.sets[setOf(after)] - v.sets[setOf(s.Owners)]
-		moves = append(moves, c)
+		if cmp.Or(byUrgency(c, best), best.company-c.company) < 0 && v.crowding(after) <= least {
+			best = c
+		}
 	}
-	return moves
+	return best
 }
 
 // fits says whether a member has room for a stream. The one that it is leaving still has.

@@ -91,15 +91,14 @@ func (l Map) Unsettled(h Health) string {
 
 // Cramped names a move that waits only for room, or is "" if there is none.
 func (l Map) Cramped(h Health) string {
-	if slices.ContainsFunc(l.Streams, Stream.Moving) || len(l.survey(h).candidates()) > 0 {
+	if _, due := l.survey(h).best(); due || slices.ContainsFunc(l.Streams, Stream.Moving) {
 		return ""
 	}
 	h.Room = nil
-	moves := l.survey(h).candidates()
-	if len(moves) == 0 {
+	m, due := l.survey(h).best()
+	if !due {
 		return ""
 	}
-	m := slices.MinFunc(moves, byMerit)
 	return fmt.Sprintf("%s has no room in memory or on disk to take %s from %s; add a server", m.To, m.Stream, m.From)
 }
 

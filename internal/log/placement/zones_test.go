@@ -143,6 +143,21 @@ func TestAClusterSpreadsOnceAllItsMembersHaveZones(t *testing.T) {
 	}
 }
 
+func TestZonesThatGrowTogetherKeepDisjointTriples(t *testing.T) {
+	l := foundedIn(24, 1, 1, 1)
+	for size := 2; size <= 4; size++ {
+		for _, zone := range l.Zones() {
+			name := fmt.Sprint(zone, "-", size)
+			if err := l.Join(name, name, zone); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if moves := l.settle(); moves != 72/size || l.triples() != size || l.spread(leader) > 1 {
+			t.Fatalf("zones of %d took %d moves, to %d triples", size, moves, l.triples())
+		}
+	}
+}
+
 func TestAReplicaWaitsForItsZone(t *testing.T) {
 	l := foundedIn(8, 2, 2, 2)
 	if err := l.Leave("m0"); err != nil {
