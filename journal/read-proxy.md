@@ -91,7 +91,8 @@ The cells are µs of the gateway's CPU for each query, at 4,000 a second in burs
 | **our pool** | 132, 121, 132 |
 | and each reply gathered into one write, where `net/http` makes two | 125, 128, 132 |
 
-So it saves a fifth, or 0.1 cores for the fleet. Gathering cost as much in copying as it saved, and was dropped. Against the slip that we feared, a connection is kept only if its reply was read to the end and nobody cancelled it,
+So it saves a fifth, or 0.1 cores for the fleet. With TLS on both sides and a real server, it took 188, 161 and 168, against 225, 206 and 193 for version 0.3.
+Gathering cost as much in copying as it saved, and was dropped. Against the slip that we feared, a connection is kept only if its reply was read to the end and nobody cancelled it,
 and a test abandons replies at random points. Changes, and requests of over 16 KiB, still go by `http.Transport`, which can take a refusal while it is writing.
 
 What is left is mostly system calls and `net/http`'s server. The next step would be one connection to each server that carries a whole dashboard's queries in one write. It was not built.

@@ -64,7 +64,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	defer out.release()
 	r.beginWaiting(ctx, out)
 	defer r.endWaiting(out)
-	result := result{refusals: out.refusals}
+	result := result{refusals: out.refusals, since: time.Now()}
 	if out.newest > 0 && len(out.batches) > 0 {
 		r.cluster.Clock().NotePush(out.newest)
 		var done func(saved bool)
@@ -169,6 +169,7 @@ func (r *receiver) currentSettings() Settings {
 // A result sums up the verdicts on a push.
 type result struct {
 	refusals
+	since     time.Time // the push has waited
 	saved     counts
 	decided   bool            // nothing has to be sent again
 	forgotten map[string]bool // producers whose shards asked for their series lists

@@ -11,7 +11,7 @@ import (
 
 // A push is acknowledged whole, and a Prometheus's has batches for every shard. If it were refused whenever one shard is behind,
 // the others would apply it again at each try, and it would get through only when all had room at once. So once a part is saved,
-// the gateway itself sends the rest again for a while. That ends well within the 30 s for which Prometheus waits.
+// the gateway itself sends the rest again for a while. A wait among the backlogs counts, since Prometheus gives up after 30 s in all.
 const resendFor = 10 * time.Second
 
 // sendAll is send, with further tries for a push that is partly saved.
@@ -21,7 +21,7 @@ func (r *receiver) sendAll(ctx context.Context, out *outgoing, held *reservation
 	}
 	backoff := uplink.Backoff{First: 250 * time.Millisecond, Limit: time.Second}
 	batches := len(out.batches)
-	for rest, began := out.shipment, time.Now(); ; {
+	for rest := out.shipment; ; {
 		left, err := r.send(ctx, out, rest, result)
 		if err == nil {
 			return nil
@@ -31,7 +31,7 @@ func (r *receiver) sendAll(ctx context.Context, out *outgoing, held *reservation
 			rest = left
 		}
 		worthTrying := len(rest.batches) < batches && (hasVerdicts || errors.Is(err, uplink.ErrOverloaded))
-		if !worthTrying || time.Since(began) > resendFor || !pause.For(ctx, backoff.Next()) {
+		if !worthTrying || time.Since(result.since) > resendFor || !pause.For(ctx, backoff.Next()) {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,6 +75,18 @@ func TestAPushOfWhichAPartIsNeverTakenIsRefusedBeforeItsSenderGivesUp(t *testing
 		g.write(http.StatusServiceUnavailable, `producer "2"`, scrapeOfEach(3)...)
 		if took := time.Since(began); took > 15*time.Second {
 			t.Errorf("it took %s", took)
+		}
+
+		late := scrapeOfEach(3)
+		time.Sleep(time.Minute)
+		var senders sync.WaitGroup
+		for range 10 * backlogTurns {
+			senders.Go(func() { g.write(http.StatusServiceUnavailable, "", late...) })
+		}
+		began = time.Now()
+		senders.Wait()
+		if took := time.Since(began); took >= 30*time.Second {
+			t.Errorf("the last of a backlog took %s", took)
 		}
 	})
 }
