@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 )
 
@@ -34,12 +36,20 @@ func (o *openness) ask(now int64) (since int64) {
 }
 
 // isClients is false for rules, and for the queries that the server asks itself.
-func (a *attempt) isClients() bool { return !a.req.Quiet && a.req.Class == exact.Person }
+func (r *Request) isClients() bool { return !r.Quiet && r.Class == exact.Person }
+
+// patience returns the context for one wait, which must not hold a client's connection while others need it.
+func (a *attempt) patience(ctx context.Context) (_ context.Context, done func()) {
+	if !a.req.isClients() {
+		return ctx, func() {}
+	}
+	return a.cfg.Gate.Patience(ctx, lease.Asked(ctx))
+}
 
 // enter waits for the attempt's pass. m is its results cache, or nil.
 func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 	const fewSteps = 16
-	if !a.isClients() {
+	if !a.req.isClients() {
 		return nil
 	}
 	open, kind := &a.query.own().open, admission.Refresh
@@ -59,7 +69,7 @@ func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 
 // waitInLine is for a query on recording rules. It keeps no pass, since it mostly waits for steps that it shares with others.
 func (a *attempt) waitInLine(ctx context.Context) error {
-	if !a.isClients() {
+	if !a.req.isClients() {
 		return nil
 	}
 	defer a.pass.Leave()
@@ -68,7 +78,7 @@ func (a *attempt) waitInLine(ctx context.Context) error {
 
 // enterToEstimate waits for the pass with which the exact path finds out what to ask of its budget.
 func (a *attempt) enterToEstimate(ctx context.Context) error {
-	if !a.isClients() || a.query.rules != nil {
+	if !a.req.isClients() || a.query.rules != nil {
 		return nil
 	}
 	if m := a.results; m != nil && m.Grid().Len() > 1 { // It may need no raw samples at all.
@@ -106,10 +116,10 @@ func (a *attempt) isBehind(s shard.Reader) bool {
 
 // foreseeExact refuses a client's query that would get no turn at the raw samples, before its producers are found or its cost is estimated.
 func (a *attempt) foreseeExact() error {
-	if !a.isClients() {
+	if !a.req.isClients() {
 		return nil
 	}
-	return a.cfg.Budget.Foresee(a.firstTime())
+	return cmp.Or(a.cfg.Gate.CheckRoom(), a.cfg.Budget.Foresee(a.firstTime()))
 }
 
 // isSurelyExact reports whether the request, or the plan alone, rules summaries out.

@@ -7,7 +7,7 @@ import (
 
 // describeMissing words the warning, or the failure, for a person. The certificate's producers must be filled in.
 func (a *attempt) describeMissing(failure *refusal.Error) {
-	if !a.isClients() || a.evidence.Missing == 0 && !a.evidence.Blank {
+	if !a.req.isClients() || a.evidence.Missing == 0 && !a.evidence.Blank {
 		return
 	}
 	c := &a.answer.Certificate

@@ -52,7 +52,7 @@ func (a *attempt) mayMoveBack() bool {
 func (a *attempt) mayMoveTo(step int64) bool {
 	asked := a.req.Grid.End
 	behind := a.cut.taken - asked
-	if !a.isClients() || a.req.Cut != "" || behind <= present || behind > longestLag || millis(asked-step) > a.req.MaxStaleness {
+	if !a.req.isClients() || a.req.Cut != "" || behind <= present || behind > longestLag || millis(asked-step) > a.req.MaxStaleness {
 		return false
 	}
 	if asked%finest.Milliseconds() == 0 { // Its own grid can be learned.

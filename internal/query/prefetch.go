@@ -95,8 +95,8 @@ func (a *attempt) aside(m *resultsCache, read func() error) error {
 	}
 	edits := m.Edits()
 	err := func() error {
-		m.mu.Unlock()
-		defer m.mu.Lock()
+		m.unlock(false)
+		defer func() { m.turn <- struct{}{} }()
 		return read()
 	}()
 	if m.Edits() != edits {

@@ -109,6 +109,10 @@ func New(cfg Config) *Engine {
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	ctx = lease.AskedAt(ctx, time.Now())
+	if req.isClients() {
+		e.cfg.Gate.Arrive()
+		defer e.cfg.Gate.Depart()
+	}
 	if req.Reading.Kind != reading.None && req.complete == nil {
 		req.complete = new(sync.Map)
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -11,6 +12,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/results"
+	"vouch/internal/wire/refusal"
 )
 
 // A panel that is answered from raw samples or from recording rules has a results cache too. So its viewers share one evaluation,
@@ -51,9 +53,11 @@ func isStepwise(expr parser.Expr) bool {
 
 // fromRawCached is fromRaw under the lock of the request's results cache, if it has one.
 func (a *attempt) fromRawCached(ctx context.Context) (err error) {
-	m := a.rawResultsCache()
+	m, err := a.lock(ctx, a.rawResultsCache())
 	a.results = nil
-	if m == nil || !a.lock(m) {
+	if err != nil {
+		return err
+	} else if m == nil {
 		return a.fromRaw(ctx)
 	}
 	whole := false
@@ -61,7 +65,9 @@ func (a *attempt) fromRawCached(ctx context.Context) (err error) {
 		if !whole { // It has panicked, and may have left the points half changed.
 			a.empty(m)
 		}
-		m.unlock(err != nil && !a.evidence.Blank)
+		refused, _ := errors.AsType[*refusal.Error](err)
+		hadNoTurn := refused != nil && refused.Reason == refusal.Overloaded && !refused.Final // The next viewer tries for all the others.
+		m.unlock(err != nil && !a.evidence.Blank && !hadNoTurn)
 	}()
 	a.results = m
 	err = a.fromRaw(ctx)

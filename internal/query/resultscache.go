@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -31,7 +30,7 @@ type resultsCache struct {
 	failures atomic.Int64 // of requests that held the lock
 	open     openness
 
-	mu        sync.Mutex
+	turn      chan struct{}                // a lock for the rest, that a request can cease to wait for
 	positions []uint64                     // the cut at which its points were last known to hold; nil if they are not to be kept
 	taken     int64                        // when that cut was
 	annos     map[partial.Annotation]int64 // on the views that they came from, with the last step that had each
@@ -72,7 +71,7 @@ func (a *attempt) resultsCache(of *variant) *resultsCache {
 		q.caches = map[cacheKey]*resultsCache{}
 		q.own().countWithoutResults()
 	}
-	q.caches[key] = new(resultsCache)
+	q.caches[key] = &resultsCache{turn: make(chan struct{}, 1)}
 	return q.caches[key]
 }
 
@@ -90,24 +89,35 @@ func (q *prepared) countWithoutResults() {
 // lock waits for the other viewers of a panel. If one of them has meanwhile fixed a cut that has all that this
 // request must see, the request takes that cut too. So late samples cost a crowd one reading of the revised steps, not one each.
 //
-// If one of them has failed, it reports false and holds no lock. The request will most likely fail too, and
-// viewers who did so one after another would come faster than they left.
-func (a *attempt) lock(m *resultsCache) bool {
-	if m.mu.TryLock() {
+// If one of them has failed, it returns nil. The request will most likely fail too, and
+// viewers who did so one after another would come faster than they left. m may be nil.
+func (a *attempt) lock(ctx context.Context, m *resultsCache) (*resultsCache, error) {
+	if m == nil {
+		return nil, nil
+	}
+	select {
+	case m.turn <- struct{}{}:
 		a.keepUpWith(m)
-		return true
+		return m, nil
+	default:
 	}
 	if a.wait.arrived == nil {
 		a.wait.arrived = a.positions()
 	}
 	failures := m.failures.Load()
-	m.mu.Lock()
+	ctx, done := a.patience(ctx)
+	defer done()
+	select {
+	case m.turn <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 	if m.failures.Load() != failures {
-		m.mu.Unlock()
-		return false
+		m.unlock(false)
+		return nil, nil
 	}
 	a.keepUpWith(m)
-	return true
+	return m, nil
 }
 
 // keepUpWith keeps the cut from being older than that of a results cache, whose points would then be lost.
@@ -125,7 +135,7 @@ func (m *resultsCache) unlock(failed bool) {
 	if failed {
 		m.failures.Add(1)
 	}
-	m.mu.Unlock()
+	<-m.turn
 }
 
 // trim brings a results cache to the attempt's cut, and returns the steps of the request that it lacks.
@@ -203,7 +213,7 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 		bytes := m.Bytes()
 		// In a full cache, those that only slide along keep their points, and newcomers wait for the sweep.
 		fits := a.cache.grow(a.query.own(), bytes-m.bytes)
-		if a.isClients() && a.firstTime() {
+		if a.req.isClients() && a.firstTime() {
 			fits = fits && a.cache.oneOffBytes.Add(bytes) <= a.cache.limit/oneOffShare
 		}
 		if bytes > a.cache.limit/resultsShare || !fits && bytes > 2*m.bytes {

@@ -9,6 +9,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -137,6 +138,9 @@ func (a *attempt) awaitShard(ctx context.Context, i int, scope *roster.Scope) er
 			return nil
 		case limit <= 0 && mayStopShort: // The answer ends before the revised steps.
 			return nil
+		case limit <= 0 && a.req.isClients() && a.cfg.Summarize == nil && a.cfg.Gate.MayWait(lease.Asked(ctx)):
+			a.cfg.Gate.NoteBehind()
+			pause.Until(ctx, moved, freshWait) // A slow panel is better than a failed one.
 		case limit <= 0:
 			return errLate
 		}

@@ -41,11 +41,13 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, er
 // try is fromSummaries in one variant.
 func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	var m *resultsCache
-	if a.variant != nil {
-		m = a.resultsCache(a.variant)
+	if a.variant != nil { // Before the cut is fixed, so that a results cache's cuts only move forward.
+		if m, err = a.lock(ctx, a.resultsCache(a.variant)); err != nil {
+			return nil, err
+		}
 	}
 	entered := false
-	if m != nil && a.lock(m) { // Before the cut is fixed, so that a results cache's cuts only move forward.
+	if m != nil {
 		held := m
 		defer func() {
 			if value := recover(); value != nil { // It may have left the points half changed.
@@ -55,8 +57,6 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 			failed := failure != nil || err != nil && !a.evidence.Blank
 			held.unlock(entered && failed) // One viewer's refusal at the gate must not make the others load the whole graph.
 		}()
-	} else {
-		m = nil
 	}
 	if err := a.enter(ctx, m); err != nil {
 		return nil, err

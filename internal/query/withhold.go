@@ -51,7 +51,7 @@ func (a *attempt) coverageRule() *coverage.Rule {
 // finish withholds from a value, and delivers what is left unless that is a refusal.
 func (a *attempt) finish(value parser.Value) {
 	blank := a.decideCoverage()
-	if blank && a.isClients() {
+	if blank && a.req.isClients() {
 		a.quoted = wording.Quote(value)
 	}
 	value, empty := a.withheld.From(value, a.grid)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/wire/refusal"
@@ -21,10 +22,6 @@ const (
 )
 
 const (
-	// A query that waits holds a connection, of which a gateway has 1,024. So a crowd waits only briefly.
-	crowd       = 256
-	crowdedWait = 2 * time.Second
-	longestWait = 10 * time.Second
 	// A line for which no pass has come free for so long takes the holders to be waiting for something.
 	stalledAfter = 100 * time.Millisecond
 	// lately is how long a refusal, or word that the server is behind, is taken to hold.
@@ -33,6 +30,8 @@ const (
 
 // A Gate hands out passes. A nil one lets everybody in. It is safe for concurrent use.
 type Gate struct {
+	present atomic.Int64 // see Arrive
+
 	mu       sync.Mutex // guards the rest
 	lines    [kinds]line
 	behindAt time.Time
@@ -147,7 +146,7 @@ func (g *Gate) await(ctx context.Context, l *line, w *waiter) {
 func (g *Gate) isCrowded(l *line) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(l.waiting) > crowd
+	return len(l.waiting) > crowd || g.present.Load() > crowd
 }
 
 // settle takes a waiter out of its line, unless it has been given a pass.

@@ -1,0 +1,68 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+// A query that waits holds a connection, whatever it waits for, and a gateway has 1,024 to each server. So if new dashboards
+// waited for as long as they like, the open ones would not reach the server at all.
+const (
+	// A crowd is more than so many queries in the server. None of them then waits for longer than crowdedWait.
+	crowd       = 256
+	crowdedWait = 2 * time.Second
+	longestWait = 10 * time.Second
+	// With more than fullHouse, no query that would wait for raw samples is let in.
+	fullHouse = 768
+	// lookAgain is how often a query that has waited for crowdedWait looks whether a crowd has formed.
+	lookAgain = 250 * time.Millisecond
+)
+
+// Arrive counts a person's query until Depart, with or without a pass.
+func (g *Gate) Arrive() {
+	if g != nil {
+		g.present.Add(1)
+	}
+}
+
+// Depart follows Arrive.
+func (g *Gate) Depart() {
+	if g != nil {
+		g.present.Add(-1)
+	}
+}
+
+// CheckRoom refuses a query that is sure to wait, if the server has nearly as many as there are connections.
+func (g *Gate) CheckRoom() error {
+	if g != nil && g.present.Load() > fullHouse {
+		return overloaded()
+	}
+	return nil
+}
+
+// MayWait reports whether a query that arrived at some time may go on waiting.
+func (g *Gate) MayWait(arrived time.Time) bool {
+	waited := time.Since(arrived)
+	return waited < crowdedWait || g != nil && waited < longestWait && g.present.Load() <= crowd
+}
+
+// Patience returns a context for one wait. It ends, with a refusal as its cause, once that holds up a crowd. The caller calls done after the wait.
+func (g *Gate) Patience(ctx context.Context, arrived time.Time) (_ context.Context, done func()) {
+	if g == nil {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var look func()
+	look = func() {
+		if g.present.Load() > crowd {
+			cancel(overloaded())
+		} else if ctx.Err() == nil {
+			time.AfterFunc(lookAgain, look)
+		}
+	}
+	first := time.AfterFunc(max(lookAgain, crowdedWait-time.Since(arrived)), look)
+	return ctx, func() {
+		first.Stop()
+		cancel(nil)
+	}
+}
