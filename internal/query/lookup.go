@@ -181,6 +181,6 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 				all = append(all, member{s.Latest(), elsewhere(s)})
 			}
 		}
-		return append(all, derived...).Querier(mint, maxt)
+		return append(all, derived...).querierWith(e.cfg.Budget, mint, maxt)
 	}), nil
 }

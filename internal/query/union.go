@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"vouch/internal/sched/exact"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -19,6 +21,11 @@ type member struct {
 }
 
 func (u union) Querier(mint, maxt int64) (storage.Querier, error) {
+	return u.querierWith(nil, mint, maxt)
+}
+
+// querierWith lists labels on the cores that a budget, which may be nil, can spare.
+func (u union) querierWith(helper *exact.Budget, mint, maxt int64) (storage.Querier, error) {
 	var queriers []storage.Querier
 	for _, q := range u {
 		querier, err := q.Querier(mint, maxt)
@@ -30,7 +37,7 @@ func (u union) Querier(mint, maxt int64) (storage.Querier, error) {
 		}
 		queriers = append(queriers, querier)
 	}
-	return unionQuerier{storage.NewMergeQuerier(queriers, nil, storage.ChainedSeriesMerge), u, queriers}, nil
+	return unionQuerier{storage.NewMergeQuerier(queriers, nil, storage.ChainedSeriesMerge), u, queriers, helper}, nil
 }
 
 // unionQuerier saves the sorting that Prometheus's merge would do for series that cannot clash,
@@ -39,6 +46,7 @@ type unionQuerier struct {
 	storage.Querier
 	members union
 	each    []storage.Querier
+	helper  *exact.Budget
 }
 
 func (q unionQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
@@ -70,7 +78,7 @@ func (q unionQuerier) list(ctx context.Context, hints *storage.LabelHints, ask f
 		lists[i], _, err = ask(ctx, q.each[i])
 		return err
 	}
-	if err := spread(ctx, len(lists), func(i int) bool { return q.members[i].elsewhere }, nil, job); err != nil {
+	if err := spread(ctx, len(lists), func(i int) bool { return q.members[i].elsewhere }, q.helper, job); err != nil {
 		return nil, nil, err
 	}
 	all := slices.Concat(lists...)

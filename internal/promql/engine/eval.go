@@ -179,7 +179,9 @@ func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle
 // substitute makes a prepared expression ready for the stock engine: it fills the placeholders, and turns
 // each merge and scan into one.
 func (ev *evaluation) substitute(expr *parser.Expr, g Grid) error {
-	if placeholder := asPlaceholder(*expr); placeholder != nil {
+	if placeholder := asPlaceholder(*expr); placeholder != nil && placeholder.Series != nil {
+		return nil
+	} else if placeholder != nil {
 		m, err := ev.placeholder(placeholder, g)
 		fill(placeholder, m, g)
 		return err

@@ -142,7 +142,10 @@ func (s *scan) recycle() {
 // Otherwise the result is only to be read, and only until recycle is called.
 func (ev *evaluation) scan(expr parser.Expr, g Grid) (m promql.Matrix, recycle func(), err error) {
 	s := ev.newScan(expr, g)
-	if s == nil {
+	if b, binary := Unwrap(expr).(*parser.BinaryExpr); binary {
+		m, err = ev.binary(b, g)
+		return m, func() {}, err
+	} else if s == nil {
 		m, err = ev.aggregateStream(expr, g)
 		return m, func() {}, err
 	}

@@ -47,6 +47,9 @@ func TestShortcutsGiveWhatTheStockEngineWould(t *testing.T) {
 		}{
 			{rising, []string{"rate(x_total[1m])", "increase(x_total[7m] offset 3s)", "topk(3, x_total)", "bottomk(1, rate(x_total[2m]))", "quantile(0.37, x_total)"}},
 			{odd, []string{
+				"x_total > 1", "1 <= x_total", "2 - x_total", "x_total != bool 1", "x_total / max_over_time(x_total[20s])", `x_total % ignoring (n) group_left x_total{n="0"}`,
+				`x_total{n="1"} * on (host) x_total{n="2"}`, `x_total * on (host) x_total{n="2"}`, `x_total{n="1"} + on (host) group_left (n) x_total{n="2"}`,
+				`x_total + on (host) group_left (n) x_total{n="2"}`, `x_total{n="1"} - ignoring (n) x_total`,
 				"max_over_time(x_total[1m])", "min_over_time(x_total[1m])", "quantile by (n) (0.9, x_total)", "quantile without (host) (1, x_total)", "quantile(0, x_total)",
 				"count by (__name__, n) (x_total)", "count by (__name__) (rate(x_total[1m]))", "group without (n) (x_total)", "max by (n) (last_over_time(x_total[20s]))",
 			}},

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/operator"
 )
 
 // maxWork bounds the nodes of a program times the series of its input. Only the engine charges its work to a request's meter.
@@ -133,7 +134,7 @@ func constant(expr parser.Expr) (_ float64, ok bool) {
 	case *parser.StepInvariantExpr:
 		return constant(e.Expr)
 	case *parser.BinaryExpr:
-		apply := operatorOf(e)
+		apply := operator.Of(e)
 		if apply == nil {
 			return 0, false
 		}

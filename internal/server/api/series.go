@@ -1,8 +1,8 @@
 package api
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
 	"net/http"
 	"runtime"
 	"runtime/debug"
@@ -158,20 +158,15 @@ func series(ctx context.Context, c *call, b *Backend) error {
 	for _, matchers := range l.selectors {
 		sets = append(sets, l.Select(ctx, true, &storage.SelectHints{Start: l.start, End: l.end, Func: "series", Limit: l.limit + 1}, matchers...))
 	}
-	found := []json.RawMessage{}
+	var found []labels.Labels
 	all := storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
-	var text []byte
 	for len(found) <= l.limit && all.Next() {
-		text = promjson.AppendLabels(text[:0], all.At().Labels())
-		found = append(found, slices.Clone(text))
-		if err := meter.Charge(ctx, meter.Cost{Bytes: int64(len(text))}); err != nil {
-			return err
-		}
+		found = append(found, all.At().Labels())
 	}
 	if err := all.Err(); err != nil {
 		return err
 	}
-	return sendListed(c, l, found)
+	return sendListed(c, l, found, promjson.AppendLabels)
 }
 
 func labelNames(ctx context.Context, c *call, b *Backend) error {
@@ -220,14 +215,31 @@ func sendUnion(ctx context.Context, c *call, b *Backend, list func(storage.Queri
 		all = slices.Compact(all)
 		all = all[:min(len(all), l.limit+1)]
 	}
-	return sendListed(c, l, all)
+	return sendListed(c, l, all, promjson.AppendString)
 }
 
-func sendListed[T any](c *call, l *lookup, items []T) error {
+// sendListed is sendData without reflection, which would take longer than the lookup.
+func sendListed[T any](c *call, l *lookup, items []T, appendItem func([]byte, T) []byte) error {
+	warnings := l.warnings
 	if len(items) > l.limit {
-		return c.sendData(items[:l.limit], append(l.warnings, "results truncated due to limit")...)
+		items = items[:l.limit]
+		warnings = append(warnings, "results truncated due to limit")
 	}
-	return c.sendData(items, l.warnings...)
+	body := []byte(`{"status":"success","data":[`)
+	for _, item := range items {
+		before := len(body)
+		body = append(appendItem(body, item), ',')
+		if err := meter.Charge(c.metered, meter.Cost{Bytes: listedBytes * int64(len(body)-before)}); err != nil {
+			return err
+		}
+	}
+	body = append(bytes.TrimSuffix(body, []byte{','}), ']')
+	if c.warning != nil && c.warning() != "" {
+		body = append(key(body, "certified"), "false"...)
+		warnings = append([]string{c.warning()}, warnings...)
+	}
+	c.send(http.StatusOK, jsonType, append(optionalTexts(body, "warnings", warnings), '}'))
+	return nil
 }
 
 func metadata(ctx context.Context, c *call, b *Backend) error {

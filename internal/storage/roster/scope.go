@@ -101,9 +101,15 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 		return
 	}
 	shapes := c.names.Shapes()
-	for i, e := range c.entries {
-		if (!s.named || e.metric == s.metric) && (among == nil || among.Series.Has(int32(i))) &&
-			(!s.timer.Tick() || engine.Matches(rest, shapes[i]) && !visit(i)) {
+	first, end := 0, len(c.entries)
+	if s.named {
+		first, end = c.placesOf(s.metric)
+	}
+	for i := first; i < end; i++ {
+		if s.named && c.entries[i].metric != s.metric || among != nil && !among.Series.Has(int32(i)) {
+			continue
+		}
+		if !s.timer.Tick() || engine.Matches(rest, shapes[i]) && !visit(i) {
 			return
 		}
 	}

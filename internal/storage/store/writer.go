@@ -21,7 +21,9 @@ import (
 
 const (
 	tickEvery = time.Second
-	// barrierEvery is the least time between the ticks that reads ask for, so that readers cannot fill the log.
+	// barrierEvery is the least time between the ticks that reads ask for, so that readers cannot fill the log. It holds on
+	// average, since a dashboard looks up some variables one after another.
+	barrierBurst  = 8
 	barrierEvery  = 25 * time.Millisecond
 	appendWait    = 5 * time.Second
 	appendBackoff = 100 * time.Millisecond
@@ -76,6 +78,7 @@ type writer struct {
 	window          overQuotaWindow
 
 	lastSent, lastData, lastTick time.Duration // when such a record was last sent
+	tickedUntil                  time.Duration // were the ticks barrierEvery apart
 	nextList                     time.Duration // of the senders that are held up
 	waitingSince                 time.Duration // when the write queue was last found empty
 	barrierAfter                 time.Duration // a query waits for a record sent after this
@@ -226,6 +229,7 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	}
 	if ticks {
 		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
+		w.tickedUntil = min(max(w.tickedUntil, t)+barrierEvery, t+(barrierBurst+1)*barrierEvery)
 		if w.keep != nil {
 			p.header.limits.Keep = w.keep()
 		}
@@ -278,7 +282,7 @@ func (w *writer) due(t time.Duration) time.Duration {
 
 func (w *writer) nextTick() time.Duration {
 	if w.tickAfter >= w.lastTick {
-		return w.lastTick + barrierEvery
+		return max(w.lastTick, min(w.lastTick+barrierEvery, w.tickedUntil-barrierBurst*barrierEvery))
 	}
 	return w.lastTick + tickEvery
 }
