@@ -34,23 +34,42 @@ type refusedConnection struct {
 	at   time.Duration
 }
 
-// order lists this replica and the others that are in touch, with the writer first. Each shard starts at another server.
+// order lists this replica and the others that are in touch, with the writer first.
 // One that follows the log goes before one that does not, and likewise one that has its history.
 func (s *summarizer) order() []string {
 	replicas := s.store.directory.inTouch(s.handle.index)
 	names := append(slices.Collect(maps.Keys(replicas)), s.store.cfg.Name)
 	slices.Sort(names)
 	names = slices.Compact(names)
-	first := s.handle.index % len(names)
-	names = slices.Concat(names[first:], names[:first])
+	preferred := preferredWriters(s.handle.index, func(shard int) []string { return s.store.cfg.Log.Owners(s.store.handles[shard].stream) })
+	place := func(name string) uint { return uint(slices.Index(preferred, name)) } // A replica that is leaving comes last.
 	var dead string
 	if last := s.refusedBy.Load(); last != nil && now()-last.at < silentAfter {
 		dead = last.name
 	}
 	slices.SortStableFunc(names, func(a, b string) int {
-		return cmp.Or(trueFirst(a != dead, b != dead), trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled), s.store.slowLast(a, b))
+		return cmp.Or(trueFirst(a != dead, b != dead), trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled), s.store.slowLast(a, b),
+			cmp.Compare(place(a), place(b)))
 	})
 	return names
+}
+
+// preferredWriters orders a shard's owners. It does not depend on who is alive, so a death moves only the dead server's shards,
+// and those go to each of the other owners in turn.
+func preferredWriters(shard int, owners func(shard int) []string) []string {
+	own := owners(shard)
+	if len(own) < 2 {
+		return own
+	}
+	turn := 0
+	for earlier := range shard {
+		if slices.Index(owners(earlier), own[0]) == 0 {
+			turn++
+		}
+	}
+	heirs := slices.Sorted(slices.Values(own[1:]))
+	turn %= len(heirs)
+	return slices.Concat(own[:1], heirs[turn:], heirs[:turn])
 }
 
 func (s *summarizer) setWriting(so bool) {
