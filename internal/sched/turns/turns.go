@@ -5,7 +5,8 @@
 // Here a task offers its core to the others every millisecond, and the most urgent class goes next.
 //
 // Two exceptions keep queries from waiting for the second that a large step takes. A task that has hardly run goes
-// first whatever its class, so nobody has to know its cost beforehand. And new steps leave one core to repairs.
+// first whatever its class, so nobody has to know its cost beforehand. And repairs go before new steps until those are late, since a
+// query does without a new step, and waits for a repair.
 package turns
 
 import (
@@ -22,9 +23,11 @@ const (
 	brief = 5 * time.Millisecond
 	// lateAfter is the age from which new steps may also take the cores that are otherwise left to others.
 	lateAfter = 2 * time.Second
+	// urgentAfter is that from which they go before repairs.
+	urgentAfter = 6 * time.Second
 )
 
-// A Class is a kind of work. The lowest is the most urgent.
+// A Class is a kind of work.
 type Class uint8
 
 // The classes.
@@ -44,7 +47,7 @@ type Queue struct {
 	waiting []*Task // in the order in which they came
 }
 
-// New returns a queue for so many cores. While new steps are late, it has most.
+// New returns a queue for so many cores. For repairs, and while new steps are late, it has most.
 func New(cores, most int) *Queue { return &Queue{cores: cores, most: most} }
 
 // Cores is how many tasks usually run at once.
@@ -64,6 +67,14 @@ type Task struct {
 
 // Task returns one that is not running.
 func (q *Queue) Task(class Class) *Task { return &Task{queue: q, class: class, began: time.Now()} }
+
+// Cores is how many tasks of its class may run at once. The queue must not be nil.
+func (t *Task) Cores() int {
+	if t.class == Repairs {
+		return t.queue.most
+	}
+	return t.queue.cores
+}
 
 // Yield comes before each small piece of work. It waits for a turn, unless the task's last one has only just begun.
 func (t *Task) Yield() {
@@ -129,7 +140,7 @@ func (q *Queue) next() int {
 	running := q.running[NewSteps] + q.running[Repairs] + q.running[NewViews]
 	best, room := -1, q.cores
 	for i, t := range q.waiting {
-		if t.class == NewSteps && time.Since(t.began) >= lateAfter {
+		if t.isLate() || t.class == Repairs {
 			room = q.most
 		}
 		if best < 0 || q.rank(t) < q.rank(q.waiting[best]) {
@@ -146,8 +157,16 @@ func (q *Queue) rank(t *Task) int {
 	switch {
 	case t.ran < brief:
 		return -2
-	case t.class == Repairs && q.running[Repairs] == 0 && q.running[NewSteps] > 0:
+	case t.class != NewViews && q.running[t.class] == 0 && q.running[NewSteps]+q.running[Repairs] > 0: // Each keeps one core.
 		return -1
+	case t.class == NewSteps && time.Since(t.began) >= urgentAfter:
+		return 0
+	case t.class == Repairs:
+		return 1
+	case t.class == NewSteps:
+		return 2
 	}
-	return int(t.class)
+	return 3
 }
+
+func (t *Task) isLate() bool { return t.class == NewSteps && time.Since(t.began) >= lateAfter }

@@ -62,3 +62,21 @@ func TestLateStepsTakeMoreCores(t *testing.T) {
 	near(t, "they", play(t, 4, 0, nil)[turns.NewSteps], 4000)
 	near(t, "a repair beside them", play(t, 4, 2500*time.Millisecond, map[turns.Class]int{turns.Repairs: 100})[turns.Repairs], 100)
 }
+
+func TestRepairsTakeAllCoresButOneFromStepsThatAreNotLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := turns.New(2, 4)
+		var steps, repairs sync.WaitGroup
+		for range 4 {
+			steps.Go(func() { work(q.Task(turns.NewSteps), 1000) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		began := time.Now()
+		for range 6 {
+			repairs.Go(func() { work(q.Task(turns.Repairs), 300) })
+		}
+		repairs.Wait()
+		near(t, "the repairs", time.Since(began), 600)
+		steps.Wait()
+	})
+}

@@ -64,9 +64,9 @@ func (c *crew) growEvery() time.Duration {
 	return 25 * time.Millisecond
 }
 
-func (c *crew) grow() {
+func (c *crew) grow(task *turns.Task) {
 	hands := c.hands.Load()
-	hasRoom := c.help.Turns != nil && int(hands) < min(mostCores, c.help.Turns.Cores())
+	hasRoom := c.help.Turns != nil && int(hands) < min(mostCores, task.Cores())
 	if hasRoom && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery() && c.hands.CompareAndSwap(hands, hands+1) {
 		c.others.Go(func() { c.run(int(hands)) })
 	}
@@ -74,7 +74,7 @@ func (c *crew) grow() {
 
 // inTurn does a small piece of work, unless the context has ended.
 func (h *hand) inTurn(work func()) {
-	h.grow()
+	h.grow(h.task)
 	h.task.Yield()
 	switch {
 	case h.ctx.Err() != nil:
