@@ -35,7 +35,7 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 			return err
 		}
 		if a.req.isWatchedStep() { // No earlier one is of use to it.
-			return lateError{deferred}
+			return lateError{step: deferred}
 		}
 		// The summaries are about to have that step. The answer stops short of it, as it would have a moment ago.
 		a.setWatermark(deferred - 1)

@@ -24,8 +24,8 @@ const (
 	// freshWait is the part of that for which a query holds out for steps that its max_staleness could do without.
 	// It does so for repairs, and for a new step if the plan is so small that one takes no time.
 	freshWait = 200 * time.Millisecond
-	// firstRetry is the pause before a second attempt. Each further one doubles the time that has been waited.
-	firstRetry = 4 * time.Millisecond
+	// firstRetry is the pause before a second attempt. Each further one is twice as long, up to longestRetry.
+	firstRetry, longestRetry = 4 * time.Millisecond, 128 * time.Millisecond
 )
 
 // A waitState is how a request waits for summaries. It goes from one of its attempts to the next. The zero value does not wait.
@@ -37,10 +37,17 @@ type waitState struct {
 	stopBefore int64
 	// fixed means that no other cut is to be had, so raw samples may stand in for summaries that do not hold at this one.
 	fixed bool
+	// retries counts the attempts that have ended in a lateError. sameCut says that the last one's cut is worth keeping:
+	// the replicas that it reads may be just behind the one that has told of it, and would be behind a newer one too.
+	retries int
+	sameCut bool
 }
 
 // A lateError ends an attempt whose summaries lack a step that they will soon have.
-type lateError struct{ step int64 }
+type lateError struct {
+	step  int64
+	delay slabs.Delay
+}
 
 var errLate = refusal.New(refusal.Overloaded, "the summaries are still taking in late samples, or have fallen behind; retry shortly, or ask with source=exact")
 
@@ -58,13 +65,14 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 		err := a.run(ctx)
 		a.noteArrival(err)
 		late, isLate := errors.AsType[lateError](err)
-		if !isLate || a.wait.left <= 0 {
+		if !isLate || a.wait.left <= 0 && !a.mayWaitOn(ctx) {
 			return a, err
 		}
 		if e.cfg.Summarize == nil {
 			a.wait.left = servedWait - time.Since(began)
 		}
-		if a.wait.arrived == nil {
+		a.wait.sameCut = late.delay == slabs.Late
+		if a.wait.arrived == nil || a.wait.sameCut {
 			a.wait.arrived = a.cut.positions
 		}
 		stopsShort := a.query.rules != nil && !a.req.pins && late.step >= a.mayDefer(plan.BaseStep.Milliseconds()) && late.step <= a.grid.End
@@ -74,18 +82,20 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 			return a, err
 		}
 		wait = a.wait
+		wait.retries++
 	}
+}
+
+// mayWaitOn is for a request whose servedWait is over. A slow panel is better than a failed one.
+func (a *attempt) mayWaitOn(ctx context.Context) bool {
+	return a.req.isClients() && a.cfg.Summarize == nil && a.cfg.Gate.MayWait(lease.Asked(ctx))
 }
 
 func (a *attempt) retryAfter() time.Duration {
-	least := firstRetry
-	if len(a.plan.Entries) >= manyViews {
-		least *= 8
-	}
-	return max(least, servedWait-a.wait.left)
+	return min(firstRetry<<min(a.wait.retries, 8), longestRetry)
 }
 
-// pause waits for a signal, which may be nil, for no longer than a limit and the time that the request has left.
+// pause waits for a signal, which may be nil, for no longer than a limit.
 func (a *attempt) pause(ctx context.Context, signal <-chan struct{}, limit time.Duration) error {
 	if a.cfg.Summarize != nil {
 		a.cfg.Summarize()
@@ -93,7 +103,7 @@ func (a *attempt) pause(ctx context.Context, signal <-chan struct{}, limit time.
 		return nil
 	}
 	began := time.Now()
-	pause.Until(ctx, signal, min(limit, a.wait.left))
+	pause.Until(ctx, signal, limit)
 	a.wait.left -= time.Since(began)
 	return ctx.Err()
 }
@@ -133,14 +143,16 @@ func (a *attempt) awaitShard(ctx context.Context, i int, scope *roster.Scope) er
 		switch {
 		case revised > a.reads(a.req.Grid).To:
 			return nil
+		case a.req.prefetch && !mayStopShort: // A backlog will have revised its work before a client comes.
+			return errLate
 		case a.req.prefetch && s.Roster().Keeps(served): // It answers nobody, so any cut will do.
 			a.wait.arrived[i] = served
 			return nil
 		case limit <= 0 && mayStopShort: // The answer ends before the revised steps.
 			return nil
-		case limit <= 0 && a.req.isClients() && a.cfg.Summarize == nil && a.cfg.Gate.MayWait(lease.Asked(ctx)):
+		case limit <= 0 && a.mayWaitOn(ctx):
 			a.cfg.Gate.NoteBehind()
-			pause.Until(ctx, moved, freshWait) // A slow panel is better than a failed one.
+			limit = freshWait
 		case limit <= 0:
 			return errLate
 		}
@@ -161,7 +173,10 @@ func (a *attempt) mayReadViews() bool {
 func (a *attempt) newCut() []uint64 {
 	positions := a.positions()
 	for i, least := range a.wait.arrived {
-		served := max(least, a.shards[i].Served())
+		served := least
+		if !a.wait.sameCut {
+			served = max(least, a.shards[i].Served())
+		}
 		if served < positions[i] && a.shards[i].Roster().Keeps(served) {
 			positions[i] = served
 		}

@@ -68,7 +68,7 @@ func (a *attempt) checkDelay() error {
 		first = min(first, x.Lacking, x.Stale)
 	}
 	if a.worthWaiting(delay) {
-		return lateError{first}
+		return lateError{first, delay}
 	}
 	return nil
 }
