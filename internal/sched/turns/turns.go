@@ -68,12 +68,12 @@ type Task struct {
 // Task returns one that is not running.
 func (q *Queue) Task(class Class) *Task { return &Task{queue: q, class: class, began: time.Now()} }
 
-// Cores is how many tasks of its class may run at once. The queue must not be nil.
-func (t *Task) Cores() int {
+// CoresFor is how many tasks like t may run at once.
+func (q *Queue) CoresFor(t *Task) int {
 	if t.class == Repairs {
-		return t.queue.most
+		return q.most
 	}
-	return t.queue.cores
+	return q.cores
 }
 
 // Yield comes before each small piece of work. It waits for a turn, unless the task's last one has only just begun.

@@ -66,7 +66,7 @@ func (c *crew) growEvery() time.Duration {
 
 func (c *crew) grow(task *turns.Task) {
 	hands := c.hands.Load()
-	hasRoom := c.help.Turns != nil && int(hands) < min(mostCores, task.Cores())
+	hasRoom := c.help.Turns != nil && int(hands) < min(mostCores, c.help.Turns.CoresFor(task))
 	if hasRoom && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery() && c.hands.CompareAndSwap(hands, hands+1) {
 		c.others.Go(func() { c.run(int(hands)) })
 	}
