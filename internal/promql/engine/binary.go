@@ -117,7 +117,7 @@ func (ev *evaluation) join(b *parser.BinaryExpr, left, right promql.Matrix) (pro
 		signature = matching.Signature(signature, s.Metric)
 		places[string(signature)] = i
 	}
-	if len(places) < len(right) {
+	if len(places) < len(right) || slices.ContainsFunc(right, hasLongLabels) {
 		return nil, nil
 	}
 	results := promql.Matrix{}
@@ -140,6 +140,9 @@ func (ev *evaluation) join(b *parser.BinaryExpr, left, right promql.Matrix) (pro
 	}
 	return results, nil
 }
+
+// hasLongLabels is true of a series whose copies must be paid for before they are made, as the stock engine's are.
+func hasLongLabels(s promql.Series) bool { return s.Metric.ByteSize() > 4<<10 }
 
 func joinedLabels(m *parser.VectorMatching, left, right labels.Labels) labels.Labels {
 	if m.Card == parser.CardOneToOne {
