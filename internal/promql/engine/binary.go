@@ -96,7 +96,8 @@ func (ev *evaluation) mapPoints(operand promql.Matrix, onlyFilters bool, apply f
 			result = promql.Series{Metric: DropName(s.Metric), Floats: make([]promql.FPoint, 0, len(s.Floats))}
 		}
 		for _, p := range s.Floats {
-			if value, kept := apply(p.F); !onlyFilters {
+			value, kept := apply(p.F)
+			if !onlyFilters {
 				result.Floats = append(result.Floats, promql.FPoint{T: p.T, F: value})
 			} else if kept {
 				result.Floats = append(result.Floats, p)

@@ -67,9 +67,9 @@ func preferredWriters(shard int, owners func(shard int) []string) []string {
 			turn++
 		}
 	}
-	heirs := slices.Sorted(slices.Values(own[1:]))
-	turn %= len(heirs)
-	return slices.Concat(own[:1], heirs[turn:], heirs[:turn])
+	others := slices.Sorted(slices.Values(own[1:]))
+	turn %= len(others)
+	return slices.Concat(own[:1], others[turn:], others[:turn])
 }
 
 func (s *summarizer) setWriting(so bool) {
