@@ -38,12 +38,12 @@ func (o *openness) ask(now int64) (since int64) {
 // isClients is false for rules, and for the queries that the server asks itself.
 func (r *Request) isClients() bool { return !r.Quiet && r.Class == exact.Person }
 
-// patience returns the context for one wait, which must not hold a client's connection while others need it.
-func (a *attempt) patience(ctx context.Context) (_ context.Context, done func()) {
+// limitWait returns the context for one wait, which must not hold a client's connection while others need it.
+func (a *attempt) limitWait(ctx context.Context) (_ context.Context, done func()) {
 	if !a.req.isClients() {
 		return ctx, func() {}
 	}
-	return a.cfg.Gate.Patience(ctx, lease.Asked(ctx))
+	return a.cfg.Gate.LimitWait(ctx, lease.Asked(ctx))
 }
 
 // enter waits for the attempt's pass. m is its results cache, or nil.
@@ -61,7 +61,7 @@ func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 		kind = admission.FirstLoad
 	}
 	rank := open.ask(a.now)
-	if kind == admission.FirstLoad && (a.variant == nil || a.adHoc || !a.planned(a.variant)) {
+	if kind == admission.FirstLoad && (a.variant == nil || a.adHoc || !a.variant.IsIn(a.plan)) {
 		rank += afterAllPlanned
 	}
 	return a.enterAs(ctx, kind, rank)
@@ -127,5 +127,5 @@ func (a *attempt) isSurelyExact() bool {
 	if a.req.Source != certificate.Auto || a.plan.Has(a.req.Expr) {
 		return a.req.Source == certificate.Exact
 	}
-	return a.query.split == nil || !a.planned(a.variants(make([]*variant, 0, 4))[0])
+	return !a.query.IsIn(a.plan, a.req.accepted())
 }

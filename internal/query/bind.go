@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/forms"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/storage/roster"
@@ -68,9 +69,9 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 	}
 	var alerts [][]*labels.Matcher
 	if now.alerts {
-		alerts = alertsByPatterns(written.expr, forClient)
+		alerts = alertsByPatterns(written.Expr, forClient)
 	}
-	q := book.Bind(written.expr)
+	q := book.Bind(written.Expr)
 	var foreseen *prepared
 	if forClient && !now.alerts {
 		foreseen = written.takeForeseen(q)
@@ -90,11 +91,11 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 // bind returns a query whose producers are those behind the rules that it reads. It also sees the ALERTS that some selectors
 // match. Either may be nil.
 func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labels.Matcher) *prepared {
-	q := &prepared{expr: written.expr, written: written, rules: rules, unplannable: errRecorded, readsSaved: true, seesAlerts: alerts != nil}
-	named := parser.ExtractSelectors(written.expr)
+	q := &prepared{Query: forms.Query{Expr: written.Expr, Unplannable: errRecorded}, written: written, rules: rules, readsSaved: true, seesAlerts: alerts != nil}
+	named := parser.ExtractSelectors(written.Expr)
 	q.inputs, q.selectorState, q.need = named, written.selectorState, written.need
 	if rules != nil {
-		q.expr, named, q.inputs = rules.Expr, rules.Inputs(true), rules.Inputs(false)
+		q.Expr, named, q.inputs = rules.Expr, rules.Inputs(true), rules.Inputs(false)
 		q.selectorState = e.stateOf(named)
 		q.need = needOf(q.inputs, e.cfg.ProducerLabel)
 		if awaited := e.stateOf(q.inputs); awaited != q.selectorState {
@@ -108,7 +109,7 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 		}
 		if SelectsBuiltin(matchers) {
 			q.builtins++
-			q.unplannable = errBuiltin
+			q.Unplannable = errBuiltin
 		} else if engine.MetricName(matchers) == "up" {
 			q.up = append(q.up, matchers)
 		}
@@ -143,7 +144,7 @@ func (q *prepared) awaitedScopes(shards int) []*roster.Scope {
 // rewritten returns a bound query with another expression, which has the same selectors.
 func (q *prepared) rewritten(expr parser.Expr) *prepared {
 	return &prepared{
-		expr: expr, written: q.written, rules: q.rules, inputs: q.inputs, awaited: q.awaited, selectors: q.selectors, selectorState: q.selectorState,
-		up: q.up, need: q.need, builtins: q.builtins, readsSaved: true, seesAlerts: q.seesAlerts, unplannable: q.unplannable,
+		Query: forms.Query{Expr: expr, Unplannable: q.Unplannable}, written: q.written, rules: q.rules, inputs: q.inputs, awaited: q.awaited, selectors: q.selectors, selectorState: q.selectorState,
+		up: q.up, need: q.need, builtins: q.builtins, readsSaved: true, seesAlerts: q.seesAlerts,
 	}
 }

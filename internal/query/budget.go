@@ -40,7 +40,7 @@ func (b *firstTimers) Wait(ctx context.Context, work int64) (release func(), err
 // Wait makes an attempt the queue of its own meter.
 func (a *attempt) Wait(ctx context.Context, work int64) (release func(), err error) {
 	a.pass.Leave()
-	ctx, done := a.patience(ctx)
+	ctx, done := a.limitWait(ctx)
 	defer done()
 	return a.cfg.Budget.Acquire(ctx, a.req.Class, a.firstTime(), work)
 }

@@ -49,7 +49,7 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 // askAtCut evaluates another expression as of the attempt's cut, with nothing withheld.
 func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid) (promql.Matrix, error) {
 	req, at := Request{Expr: engine.Print(expr), Grid: g, Options: a.req.Options, Quiet: true}, a.cut
-	at.ceiling = a.evidence.Watermark
+	at.Ceiling = a.evidence.Watermark
 	req.Cut, req.MinCoverage, req.MaxError, req.Limit = at.String(), 0, 0, 0
 	answer, err := a.Engine.answer(ctx, req)
 	if answer.Certificate.Refused == refusal.CutExpired { // The client may have given no cut, and then only has to retry.

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/cut"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -29,7 +30,7 @@ const (
 // A cutState is the shards at a cut, as far as one query is concerned.
 type cutState struct {
 	shards       []shard.Reader
-	cut          cut
+	cut          cut.Cut
 	completeness *roster.Completeness
 	scratch      *scratch
 	carriedFrom  int64 // see holdForRules; 0 unless the query reads the cluster's own state
@@ -76,19 +77,19 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	a.completeness.Pay = a.payForCoverage
 	a.scratch.matched = a.scratch.matched[:0]
 	reads := a.reads(a.req.Grid)
-	if a.req.Grid.Step == 0 && a.req.Grid.End > a.cut.taken {
-		reads.From = min(reads.From, a.reads(engine.Grid{Start: a.cut.taken, End: a.cut.taken}).From)
+	if a.req.Grid.Step == 0 && a.req.Grid.End > a.cut.Taken {
+		reads.From = min(reads.From, a.reads(engine.Grid{Start: a.cut.Taken, End: a.cut.Taken}).From)
 	}
 	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
-	demand := roster.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.taken), Staleness: a.req.MaxStaleness.Milliseconds(), Taken: a.cut.taken}
-	if a.req.Grid.End <= a.cut.taken+clockSkew { // By the client's clock, that time may have come.
+	demand := roster.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.Taken), Staleness: a.req.MaxStaleness.Milliseconds(), Taken: a.cut.Taken}
+	if a.req.Grid.End <= a.cut.Taken+clockSkew { // By the client's clock, that time may have come.
 		demand.Time = a.req.Grid.End
 	}
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
 		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
 			return err
 		}
-		matched, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], demand, a.completeness)
+		matched, err := a.shards[i].Roster().Read(scope, a.cut.Positions[i], demand, a.completeness)
 		if err != nil {
 			return a.expired(err)
 		}
@@ -101,22 +102,22 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		Accepted: a.req.accepted(),
 	}
 	if a.query.onlyAlerts { // It is not in the shards, whose clocks are up to a tick behind.
-		a.completeness.Watermark = max(a.completeness.Watermark, a.cut.taken)
+		a.completeness.Watermark = max(a.completeness.Watermark, a.cut.Taken)
 	}
 	a.holdForRules(demand.Time)
 	if err := a.awaitRules(ctx, demand); err != nil {
 		return err
 	}
-	a.setWatermark(a.keptUpTo(min(a.completeness.Watermark, a.cut.ceiling)))
+	a.setWatermark(a.keptUpTo(min(a.completeness.Watermark, a.cut.Ceiling)))
 	return nil
 }
 
 // reads returns the times of the samples that the query reads on g.
 func (a *attempt) reads(g engine.Grid) batch.Span {
-	if a.query.split != nil && a.usualLookback() {
-		return batch.Span{From: g.Start - a.query.reach, To: g.End - a.query.lag}
+	if a.query.Split != nil && a.usualLookback() {
+		return batch.Span{From: g.Start - a.query.Reach, To: g.End - a.query.Lag}
 	}
-	from, to := engine.Span(a.query.expr, g, a.req.Lookback)
+	from, to := engine.Span(a.query.Expr, g, a.req.Lookback)
 	return a.query.rules.Reads(batch.Span{From: from - 1, To: to})
 }
 
@@ -144,24 +145,24 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 		return nil
 	}
 	if a.req.Cut == "" {
-		a.cut = cut{history: a.history, positions: a.newCut(), taken: a.now, ceiling: batch.Forever}
+		a.cut = cut.Cut{History: a.history, Positions: a.newCut(), Taken: a.now, Ceiling: batch.Forever}
 		if a.wait.stopBefore != 0 {
-			a.cut.ceiling = a.wait.stopBefore - 1
+			a.cut.Ceiling = a.wait.stopBefore - 1
 		}
 		if a.rules != nil {
-			a.cut.rules = a.rules.Position
+			a.cut.Rules = a.rules.Position
 		}
 		return nil
 	}
-	if a.cut, err = parseCut(a.req.Cut, len(a.shards)); errors.Is(err, errOlderCut) {
+	if a.cut, err = cut.Parse(a.req.Cut, len(a.shards)); errors.Is(err, cut.ErrOlder) {
 		return refusal.New(refusal.CutExpired, "%v", err).ForGood()
 	} else if err != nil {
 		return Invalid{err}
 	}
-	if a.cut.history != a.history {
+	if a.cut.History != a.history {
 		return refusal.New(refusal.CutExpired, "that cut is from another cluster, or from before this one was restored or recovered; ask again without cut").ForGood()
 	}
-	if a.now-a.cut.taken > roster.CutLife.Milliseconds() {
+	if a.now-a.cut.Taken > roster.CutLife.Milliseconds() {
 		return a.expired(roster.ErrExpired)
 	}
 	if err := a.omitAlike(); err != nil {
@@ -169,7 +170,7 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 	}
 	for i, waited := 0, time.Duration(0); i < len(a.shards); {
 		const pause = 5 * time.Millisecond
-		if a.shards[i].Position() >= a.cut.positions[i] {
+		if a.shards[i].Position() >= a.cut.Positions[i] {
 			i++
 		} else if waited += pause; waited > cutWait || ctx.Err() != nil {
 			return refusal.New(refusal.Unavailable, "this server has not reached that cut; retry, or ask another")
@@ -177,7 +178,7 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 			time.Sleep(pause)
 		}
 	}
-	for i, position := range a.cut.positions {
+	for i, position := range a.cut.Positions {
 		if a.cfg.Former != nil && !a.shards[i].Roster().Keeps(position) {
 			if former := a.cfg.Former(shard.Place{Shard: i, Position: position}); former != nil {
 				a.shards = slices.Clone(a.shards)
@@ -231,7 +232,7 @@ func (a *attempt) narrow() {
 	}
 	a.narrowed, a.evidence.Missing = true, a.completeness.Count()
 	if a.evidence.Missing > 0 && a.completeness.Forgotten > 0 {
-		a.completeness.Recall = recaller{a}
+		a.completeness.Recall = a.recaller()
 	}
 }
 
@@ -240,7 +241,7 @@ func (a *attempt) certify() *refusal.Error {
 	c, r, source := &a.answer.Certificate, a.completeness, a.evidence.Source
 	a.narrow()
 	given := a.cut
-	given.ceiling = a.evidence.Watermark
+	given.Ceiling = a.evidence.Watermark
 	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(a.evidence.Watermark), a.evidence.Bound
 	c.Producers = certificate.Producers{Required: r.Required, AbsentCount: a.evidence.Missing}
 	if grade, found := r.Grade(); found {
@@ -279,4 +280,16 @@ func (a *attempt) listed(n int) int {
 		return n
 	}
 	return min(n, briefList)
+}
+
+// rulesOfCut returns the position of the rules in the request's cut, or 0 if it has none that is of use.
+func (a *attempt) rulesOfCut() uint64 {
+	if a.req.Cut == "" {
+		return 0
+	}
+	c, err := cut.ParseAny(a.req.Cut)
+	if err != nil || c.History != a.history {
+		return 0
+	}
+	return c.Rules
 }

@@ -70,6 +70,13 @@ func IsBuiltin(name string) bool {
 	return name == Alerts || name == ProducerAbsent || name == ProducerIncomplete || name == ProducerUp || name == ServerUp
 }
 
+func refuseBuiltins(expr parser.Expr) error {
+	if builtins(expr) > 0 {
+		return errBuiltin
+	}
+	return nil
+}
+
 // builtins counts the selectors on the cluster's own metrics.
 func builtins(expr parser.Expr) (n int) {
 	for _, matchers := range parser.ExtractSelectors(expr) {

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/query/fill"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/reading/still"
 	"vouch/internal/sched/exact"
@@ -67,7 +68,7 @@ func (a *attempt) markedPlaceholders() (all []markedPlaceholder, _ error) {
 	if known, ok := m.placeholders.Load(a.variant); ok {
 		return known.([]markedPlaceholder), nil
 	}
-	v := a.variant.query.Variant
+	v := a.variant.Query.Variant
 	own, err := plan.SplitVariant(m.expr, a.cfg.ProducerLabel, plan.Variant{Exact: v.Exact, Ranks: v.Ranks})
 	if err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func (a *attempt) exchanges(ctx context.Context) (map[string]*exchange, error) {
 		return nil, err
 	} else if placeholders == nil {
 		a.evidence.Inexact = "an estimate of a count cannot do without the missing producers"
-		return nil, errCheck
+		return nil, fill.ErrCheck
 	}
 	all := map[string]*exchange{}
 	for _, h := range placeholders {
@@ -164,7 +165,7 @@ func (a *attempt) holding(producers iter.Seq[string]) (found sources) {
 	for id := range producers {
 		if i := batch.ShardOf(id, len(a.shards)); !has[i] {
 			has[i] = true
-			found = append(found, source{Reader: a.shards[i], index: i, position: a.cut.positions[i], elsewhere: elsewhere(a.shards[i])})
+			found = append(found, source{Reader: a.shards[i], index: i, position: a.cut.Positions[i], elsewhere: elsewhere(a.shards[i])})
 		}
 	}
 	return found
@@ -235,9 +236,9 @@ func (x *exchange) bytes() (n int64) {
 	return n + fixed
 }
 
-// groups yields the keys of the groups that it changes. x may be nil.
-func (x *exchange) groups(yield func(string) bool) {
-	for step := 0; x != nil && step < len(x.shares); step++ {
+// Groups yields the keys of the groups that it changes. x may be nil.
+func (x *exchange) Groups(yield func(string) bool) {
+	for step := 0; step < len(x.shares); step++ {
 		for key := range x.at(step) {
 			if !yield(key) {
 				return
@@ -259,12 +260,9 @@ func (x *exchange) at(step int) iter.Seq2[string, *groupShare] {
 	}
 }
 
-// apply changes the groups' states at a step. x may be nil. It reports false if a share cannot be taken out:
+// Apply changes the groups' states at a step. x may be nil. It reports false if a share cannot be taken out:
 // a minimum that was a missing producer's does not tell that of the others.
-func (x *exchange) apply(step int, stateOf func(key string) *summary.State) bool {
-	if x == nil {
-		return true
-	}
+func (x *exchange) Apply(step int, stateOf func(key string) *summary.State) bool {
 	// All is put in first, since that may give an extreme which nothing takes away.
 	for key, share := range x.at(step) {
 		s := stateOf(key)

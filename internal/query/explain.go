@@ -15,6 +15,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/query/recall"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/meter"
@@ -52,16 +53,12 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 		return x, nil
 	case p.rules != nil && p.builtins == 0:
 		return e.explainRecorded(ctx, q, p)
-	case p.split == nil:
-		x.Source, x.Reason = string(certificate.Exact), p.unplannable.Error()
+	case p.Split == nil:
+		x.Source, x.Reason = string(certificate.Exact), p.Unplannable.Error()
 		return x, nil
 	}
 	shards, unavailable := e.cfg.Shards(ctx)
-	f := p.variantSets[0]
-	if p.lists != nil && p.lists.literal != nil {
-		f = p.lists.literal
-	}
-	for i, h := range f.choose(q.Variant).Placeholders {
+	for i, h := range p.AsDeclared(q.Variant).Placeholders {
 		entry := h.Entry(q, map[plan.ID]*plan.Definition{})
 		x.Definitions = append(x.Definitions, entry.Def.Name())
 		if i > 0 {
@@ -72,7 +69,7 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 		for _, s := range shards {
 			timer := meter.NewTimer(ctx)
 			c := estimate(s, entry, timer)
-			if err := cmp.Or(timer.Err(), ctx.Err(), meter.Charge(ctx, meter.Cost{Work: seriesCost * int64(1+c.series)})); err != nil {
+			if err := cmp.Or(timer.Err(), ctx.Err(), meter.Charge(ctx, meter.Cost{Work: recall.SeriesCost * int64(1+c.series)})); err != nil {
 				return x, err
 			}
 			producers, x.Series, x.RowsPerStep, x.Bytes = producers+c.producers, x.Series+c.series, x.RowsPerStep+c.rows, x.Bytes+c.bytes
@@ -98,8 +95,8 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 // explainRecorded is explain for a query that reads rules. The costs are those of its aggregations of saved samples.
 func (e *Engine) explainRecorded(ctx context.Context, q plan.Query, p *prepared) (apiv1.Explanation, error) {
 	x := apiv1.Explanation{Expr: q.Expr, Source: string(certificate.Summary), Reason: "the steps of recording rules"}
-	if _, _, onlyRules := rulebook.Apart(p.expr, engine.Grid{}, func(parser.Expr) bool { return true }); !onlyRules {
-		x.Source, x.Reason = string(certificate.Exact), p.unplannable.Error()
+	if _, _, onlyRules := rulebook.Apart(p.Expr, engine.Grid{}, func(parser.Expr) bool { return true }); !onlyRules {
+		x.Source, x.Reason = string(certificate.Exact), p.Unplannable.Error()
 		return x, nil
 	}
 	for _, q.Expr = range p.rules.Planned() {

@@ -17,7 +17,7 @@ func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book) {
 		if ctx.Err() != nil {
 			return
 		}
-		rules := book.Bind(written.expr)
+		rules := book.Bind(written.Expr)
 		if rules == nil || rules.ReadsSame(written.forClients.Load().query.rules) {
 			continue
 		}
@@ -44,7 +44,7 @@ func (c *cache) readingManyRules() (found []*prepared) {
 			continue
 		}
 		many := func(u *rulebook.Use) bool { return u != nil && len(u.Rules) >= manyRules }
-		if slices.ContainsFunc(bound.query.rules.Uses, many) && !slices.ContainsFunc(parser.ExtractSelectors(written.expr), meter.MayBeSlow) {
+		if slices.ContainsFunc(bound.query.rules.Uses, many) && !slices.ContainsFunc(parser.ExtractSelectors(written.Expr), meter.MayBeSlow) {
 			found = append(found, written)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/cut"
 )
 
 // farAhead is how far in the future an instant query must be for its time to be meant, and not to be a fast clock's "now".
@@ -62,9 +63,9 @@ func KeepingStarts(ctx context.Context, e *Engine, req Request) (*Answer, error)
 // presentOf returns when the request's cut was taken, so that it gives the same answer later.
 func presentOf(e *Engine, req Request) int64 {
 	if req.Cut != "" {
-		c, _ := parseCut(req.Cut, 0) // Its time comes before its positions. Query checks the whole.
-		if c.taken != 0 {
-			return c.taken
+		c, _ := cut.Parse(req.Cut, 0) // Its time comes before its positions. Query checks the whole.
+		if c.Taken != 0 {
+			return c.Taken
 		}
 	}
 	return e.cfg.Now().UnixMilli()

@@ -22,7 +22,7 @@ import (
 // for the steps that the results cache m, which may be nil, does not have.
 func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	e := &a.evidence
-	e.Unplannable = a.query.unplannable
+	e.Unplannable = a.query.Unplannable
 	if !a.usualLookback() {
 		e.Unplannable = errors.New("it sets its own lookback_delta")
 	}
@@ -51,9 +51,9 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 		grain = a.alignInstant()
 	}
 	a.every = max(grain, a.grid.Step)
-	if l := a.query.lists; l != nil {
-		a.listsFallShort = a.unlisted(ctx)
-		e.Unlisted = a.listsFallShort && l.all.has(a.variant)
+	if l := a.query.Lists; l != nil {
+		a.listsFallShort = l.FallShort(ctx, a.shards, a.cut.Positions, a.reads(a.grid))
+		e.Unlisted = a.listsFallShort && l.AreLeftOutOf(a.variant)
 	}
 	a.fresh, e.Cached = a.grid, certificate.Cached{}
 	if m != nil && a.grid.Len() > 0 {
@@ -119,7 +119,7 @@ func (a *attempt) heed(annos []partial.Annotation) {
 
 // placed ends a note on a metric with the place where the query takes its rate, as the engine does.
 func (a *attempt) placed(note string) string {
-	parser.Inspect(a.query.expr, func(n parser.Node, _ []parser.Node) error {
+	parser.Inspect(a.query.Expr, func(n parser.Node, _ []parser.Node) error {
 		if c, ok := n.(*parser.Call); ok && function.Extrapolates.In(c) {
 			for _, matchers := range parser.ExtractSelectors(c) {
 				if strings.HasSuffix(note, `"`+engine.MetricName(matchers)+`"`) {

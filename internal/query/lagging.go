@@ -45,13 +45,13 @@ func (l *lags) keepsPace(now lag) bool {
 // mayMoveBack reports whether an instant query asks for the newest answer, rather than for a time that is complete. A rule means its step.
 func (a *attempt) mayMoveBack() bool {
 	asked := a.req.Grid.End
-	return a.grid.End < asked || !a.inReading() && (asked >= a.cut.taken-present || a.req.Source == certificate.Summary)
+	return a.grid.End < asked || !a.inReading() && (asked >= a.cut.Taken-present || a.req.Source == certificate.Summary)
 }
 
 // mayMoveTo reports whether an instant query follows the present at a distance, and may be answered for a step just before its time.
 func (a *attempt) mayMoveTo(step int64) bool {
 	asked := a.req.Grid.End
-	behind := a.cut.taken - asked
+	behind := a.cut.Taken - asked
 	if !a.req.isClients() || a.req.Cut != "" || behind <= present || behind > longestLag || millis(asked-step) > a.req.MaxStaleness {
 		return false
 	}
@@ -59,5 +59,5 @@ func (a *attempt) mayMoveTo(step int64) bool {
 		return false
 	}
 	// In an overload the lag is that of queues, and so is never the same twice.
-	return a.query.lags.keepsPace(lag{a.cut.taken, behind}) || a.cfg.Gate.Overloaded()
+	return a.query.lags.keepsPace(lag{a.cut.Taken, behind}) || a.cfg.Gate.Overloaded()
 }

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query/forms"
 	"vouch/internal/wire/refusal"
 )
 
@@ -20,18 +21,22 @@ const (
 // learn tells the planner what a client like this one will ask next. It returns the check that
 // failed, which may be nil, without the advice to keep asking if that would not help.
 func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
-	if a.req.Quiet || a.query.split == nil || !a.usualLookback() {
+	if a.req.Quiet || a.query.Split == nil || !a.usualLookback() {
 		return failure
 	}
 	q, why := a.recurrence()
 	if why == "" {
-		variants := []*variant{a.variant}
+		variants := []*forms.Variant{a.variant}
 		if failure != nil {
-			variants = a.wanted(variants[:0])
+			fit := forms.All
+			if a.listsFallShort {
+				fit = a.query.Lists.ShortFit(a.shards, a.query.scopesFor(len(a.shards)))
+			}
+			variants = a.query.Wanted(a.req.accepted(), a.inaccurate, fit)
 		}
 		for _, w := range variants {
-			q.Expr, q.Variant = w.query.Expr, w.query.Variant
-			why = a.propose(w.key+q.Step.String(), q, failure != nil)
+			q.Expr, q.Variant = w.Query.Expr, w.Query.Variant
+			why = a.propose(w.Key+q.Step.String(), q, failure != nil)
 		}
 	}
 	if failure != nil && why != "" {

@@ -12,17 +12,15 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/spread"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/batch"
 )
 
-const (
-	// seriesCost is what listing a series takes, in the exact budget's unit of one sample.
-	seriesCost = 30
-	// smallLookup is the cost up to which a lookup is not worth queueing for again.
-	smallLookup = 1_000_000
-)
+// smallLookup is the cost up to which a lookup is not worth queueing for again.
+const smallLookup = 1_000_000
 
 // Lookup returns every acknowledged sample, for listing the series and labels that the selectors
 // match from start to end, once the exact budget has room for that. The context is from Metered, and keeps the turn.
@@ -111,7 +109,7 @@ func (e *Engine) listDerived(ctx context.Context, selectors [][]*labels.Matcher,
 		} else if over == nil {
 			continue
 		}
-		q, _ := over(union{}).Querier(start, end) // It cannot fail, and holds nothing.
+		q, _ := over(spread.Union{}).Querier(start, end) // It cannot fail, and holds nothing.
 		for set := q.Select(ctx, false, nil, matchers...); set.Next(); {
 			found = append(found, set.At().Labels())
 		}
@@ -146,13 +144,13 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 	if err != nil {
 		return nil, err
 	}
-	var derived union
+	var derived spread.Union
 	if e.derived != nil && derivedIn != nil { // Its queries take turns of their own, so it comes before this one's.
 		listed, err := e.listDerived(ctx, evaluated, derivedIn.From+1, derivedIn.To)
 		if err != nil {
 			return nil, err
 		}
-		derived = union{{Queryable: listed}}
+		derived = spread.Union{{Queryable: listed}}
 	}
 	// Counting the matches can take as long as a small lookup, so it needs a turn of its own.
 	if err := meter.Of(ctx).Admit(ctx, smallLookup); err != nil {
@@ -160,11 +158,11 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 	}
 	scopes := e.cache.selectorStates.ofLookup(selectors).scopesFor(len(shards))
 	var cost atomic.Int64
-	err = spread(ctx, len(shards), func(int) bool { return false }, e.cfg.Budget, func(ctx context.Context, i int) error {
+	err = spread.Do(ctx, len(shards), func(int) bool { return false }, e.cfg.Budget, func(ctx context.Context, i int) error {
 		if err := scopes[i].Fill(ctx, shards[i].Roster()); err != nil {
 			return err
 		}
-		cost.Add(seriesCost * int64(scopes[i].Size(shards[i].Roster()).Series))
+		cost.Add(recall.SeriesCost * int64(scopes[i].Size(shards[i].Roster()).Series))
 		return nil
 	})
 	if err != nil {
@@ -174,13 +172,13 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 		return nil, err
 	}
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
-		var all union
+		var all spread.Union
 		span := batch.Span{From: max(mint, batch.Never+1) - 1, To: maxt}
 		for i, s := range shards {
 			if len(selectors) == 0 || !s.Roster().Lacks(scopes[i], s.Position(), span) {
-				all = append(all, member{s.Latest(), elsewhere(s)})
+				all = append(all, spread.Member{Queryable: s.Latest(), Elsewhere: elsewhere(s)})
 			}
 		}
-		return append(all, derived...).querierWith(e.cfg.Budget, mint, maxt)
+		return append(all, derived...).QuerierWith(e.cfg.Budget, mint, maxt)
 	}), nil
 }

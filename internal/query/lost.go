@@ -110,7 +110,7 @@ func (a *attempt) doubtPresence() {
 
 // foundPresent reports whether the rule is only an `absent`, and false. No further sample could change that.
 func (a *attempt) foundPresent() bool {
-	return function.Negates.In(engine.Unwrap(a.query.expr)) && len(engine.ToMatrix(a.answer.Value)) == 0
+	return function.Negates.In(engine.Unwrap(a.query.Expr)) && len(engine.ToMatrix(a.answer.Value)) == 0
 }
 
 // holes returns what a reading lacks besides its producers' samples, or nil if that is nothing: steps of

@@ -77,10 +77,10 @@ func (q *prepared) lacks(shards []shard.Reader) bool {
 
 // omitAlike leaves out, of a cut that a client gave and of the shards, whatever either lacks.
 func (a *attempt) omitAlike() error {
-	for i, position := range a.cut.positions {
+	for i, position := range a.cut.Positions {
 		if (position == shard.NoPosition) != (a.shards[i] == shard.Omitted) {
 			a.shards = slices.Clone(a.shards)
-			a.shards[i], a.cut.positions[i] = shard.Omitted, shard.NoPosition
+			a.shards[i], a.cut.Positions[i] = shard.Omitted, shard.NoPosition
 		}
 	}
 	if a.query.lacks(a.shards) {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/spread"
 )
 
 // Samples may be sent under one of the cluster's own names, as a Prometheus does with its ALERTS. A selector on that name has
@@ -90,7 +91,7 @@ func (q alertsQuerier) Select(ctx context.Context, sorted bool, hints *storage.S
 	if sorted {
 		return storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
 	}
-	return &chain{rest: sets}
+	return spread.Chain(sets)
 }
 
 // othersAlerts leaves out the ALERTS that have some names.
@@ -128,7 +129,7 @@ func (a *attempt) admitSent(ctx context.Context) (err error) {
 	if a.query.builtins == 0 {
 		return nil
 	}
-	sent, expr, admitted := a.newSent(ctx), engine.Clone(a.query.expr), false
+	sent, expr, admitted := a.newSent(ctx), engine.Clone(a.query.Expr), false
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
 		s, ok := n.(*parser.VectorSelector)
 		if !ok || savedPart(s.LabelMatchers) != nil {

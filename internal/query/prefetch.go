@@ -102,7 +102,7 @@ func (a *attempt) aside(m *resultsCache, read func() error) error {
 	if m.Edits() != edits {
 		return errSuperseded
 	}
-	m.positions, m.taken = a.cut.positions, a.cut.taken // The new steps hold only as of this cut.
+	m.positions, m.taken = a.cut.Positions, a.cut.Taken // The new steps hold only as of this cut.
 	return err
 }
 

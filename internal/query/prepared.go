@@ -14,9 +14,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/forms"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/roster"
@@ -37,7 +38,7 @@ const (
 
 // prepared is all that is worth keeping about an expression from one request to the next.
 type prepared struct {
-	expr           parser.Expr
+	forms.Query
 	selectors      []roster.Selector
 	selectorState  *selectorState
 	up             [][]*labels.Matcher // those of them that name `up`
@@ -45,14 +46,9 @@ type prepared struct {
 	builtins       int // of the selectors
 	bySender       int // likewise, those on __sender__
 	onlyAlerts     bool
-	mayMatchAlerts bool        // some selector does, without having that name
-	readsSaved     bool        // beside its builtins
-	split          *plan.Split // nil if unplannable says why
-	unplannable    error
-	stepwise       bool          // see isStepwise
-	variantSets    []*variantSet // in the order to try
-	lists          *lists        // nil if it has no long ones
-	reach, lag     int64         // as of a definition, if split is not nil
+	mayMatchAlerts bool // some selector does, without having that name
+	readsSaved     bool // beside its builtins
+	stepwise       bool // see isStepwise
 
 	// A query that reads rules, or ALERTS by a pattern, is bound: its selectors are those of the samples behind it.
 	forClients, forRules atomic.Pointer[binding]
@@ -66,7 +62,7 @@ type prepared struct {
 
 	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 
-	slices knownSlices // of forgotten series
+	slices recall.Known // of forgotten series
 
 	adHocPlan atomic.Pointer[adHocPlan]
 	marked    atomic.Pointer[marked]    // nil until a reading needs it
@@ -75,7 +71,6 @@ type prepared struct {
 	open         openness
 	lags         lags
 	uses, usedAt atomic.Int64
-	ownBytes     int64
 	cached       bool
 	scopeBytes   atomic.Int64
 	bytes        atomic.Int64 // with its results caches
@@ -85,17 +80,15 @@ type prepared struct {
 }
 
 func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepared, error) {
-	expr, general, lists, compiled, err := c.lists.parse(ctx, text)
+	parsed, err := c.lists.Parse(ctx, text, producerLabel, refuseBuiltins)
 	if err != nil {
 		return nil, err
 	}
-	q := &prepared{expr: expr, up: reading.UpSelectors(expr), lists: lists, ownBytes: int64(4096+16*len(text)) + compiled}
-	if lists != nil {
-		q.ownBytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + compiled
-	}
+	expr := parsed.Expr
+	q := &prepared{Query: parsed, up: reading.UpSelectors(expr)}
 	q.need = needOfExpr(expr, producerLabel)
 	q.stepwise = isStepwise(expr)
-	q.bytes.Store(q.ownBytes)
+	q.bytes.Store(q.Bytes)
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if s, ok := node.(*parser.VectorSelector); ok {
 			q.selectors = append(q.selectors, producersOf(s.LabelMatchers))
@@ -112,30 +105,10 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	q.selectorState = c.selectorStates.of(q.selectors)
 	q.selectors = q.selectorState.selectors
 	if q.builtins = builtins(expr); q.builtins > 0 {
-		q.unplannable = errBuiltin
 		q.inputs = parser.ExtractSelectors(expr)
 		q.readsSaved = slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return savedPart(m) != nil })
 		q.onlyAlerts = !q.readsSaved && !slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return engine.MetricName(m) != Alerts })
-	} else if lists != nil {
-		q.variantSets, q.unplannable = lists.split(text, general, expr, producerLabel)
-	} else {
-		q.variantSets, q.unplannable = variantSetsOf(text, expr, producerLabel)
 	}
-	if q.unplannable != nil {
-		return q, nil
-	}
-	q.split = q.variantSets[0].usual.Split
-	for _, set := range q.variantSets {
-		for _, h := range set.usual.Placeholders { // A short text can have thousands.
-			q.ownBytes += int64(1024 + 4*len(h.Part.Text))
-		}
-	}
-	q.bytes.Store(q.ownBytes)
-	resolved, err := engine.Resolve(expr, engine.Grid{})
-	if err != nil {
-		return nil, err
-	}
-	q.reach, q.lag = plan.Window(resolved)
 	return q, nil
 }
 
@@ -144,7 +117,7 @@ func (q *prepared) scopesFor(shards int) []*roster.Scope { return q.selectorStat
 // A cache holds prepared queries by their text, or by its digest if it is long.
 type cache struct {
 	limit          int64 // in bytes
-	lists          listCache
+	lists          forms.ListCache
 	selectorStates selectorStates
 
 	mu          sync.RWMutex
@@ -157,7 +130,7 @@ type cache struct {
 func (c *cache) get(ctx context.Context, text, producerLabel string, now int64, screen *exact.Budget) (*prepared, error) {
 	key := text
 	if len(text) > longText {
-		key = digest(text)
+		key = forms.Digest(text)
 	}
 	c.mu.RLock()
 	q := c.queries[key]

@@ -15,8 +15,10 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query/forms"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/results"
+	"vouch/internal/query/spread"
 	"vouch/internal/query/wording"
 	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
@@ -65,7 +67,7 @@ type Config struct {
 	IsHome func(expr string) bool
 	// Memory is the server's. If it is zero, requests and the cache get the most that they ever do.
 	Memory memory.Size
-	// MostRecalled, if not nil, lowers the bound mostRecalled, so that a small fleet can reach it.
+	// MostRecalled, if not nil, lowers package recall's bound, so that a small fleet can reach it.
 	MostRecalled func() int64
 	// Summarize, if not nil, is called in place of waiting for the shards' writers, where time is simulated.
 	Summarize func()
@@ -189,8 +191,8 @@ type attempt struct {
 	// shortBelow is the MinCoverage of a request for a reading. Its req is then that of a client that wants nothing withheld.
 	shortBelow float64
 
-	variant        *variant   // the one being tried; nil if the query has none
-	inaccurate     []*variant // those that failed the accuracy check
+	variant        *forms.Variant   // the one being tried; nil if the query has none
+	inaccurate     []*forms.Variant // those that failed the accuracy check
 	listsFallShort bool
 
 	missingGroup *certificate.Group // or nil
@@ -227,7 +229,7 @@ func (e *Engine) newAttempt(req Request) *attempt {
 func (a *attempt) within(ctx context.Context, work func(context.Context) error) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = newBug(value)
+			err = spread.NewBug(value)
 		}
 		if bug, ok := errors.AsType[*Bug](err); ok {
 			a.reportBug(bug)
@@ -249,7 +251,7 @@ func (a *attempt) answerRequest(ctx context.Context) (err error) {
 	if err = a.scaleForReading(ctx); err != nil {
 		return err
 	}
-	if t := a.query.expr.Type(); a.req.Grid.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
+	if t := a.query.Expr.Type(); a.req.Grid.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return Invalid{errors.New("a range query must give a scalar or an instant vector, not a " + parser.DocumentedType(t))}
 	}
 	if len(a.query.selectors) == 0 {
@@ -321,7 +323,7 @@ func (a *attempt) constant(ctx context.Context) error {
 	c.Watermark = certificate.Seconds(max(a.now, a.req.Grid.End))
 	a.evidence = certificate.Evidence{Constant: true, Bound: certificate.NoError}
 	c.Checks, _ = a.evidence.Verify(nil)
-	value, annos, err := engine.Eval(ctx, a.query.expr, a.req.Grid, engine.Input{})
+	value, annos, err := engine.Eval(ctx, a.query.Expr, a.req.Grid, engine.Input{})
 	if err == nil {
 		err = a.chargeReply(value)
 	}
@@ -346,3 +348,14 @@ func gcd(a, b int64) int64 {
 }
 
 func timeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+
+// reportBug names the query as the plan has it, if it was being answered from summaries.
+func (a *attempt) reportBug(b *Bug) {
+	expr := a.req.Expr
+	if a.variant != nil {
+		expr = a.variant.Query.Expr
+	}
+	if a.cfg.OnBug != nil {
+		a.cfg.OnBug(expr, b)
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -141,9 +142,9 @@ func (a *attempt) sources(reads batch.Span) (all sources) {
 	if a.onlyTiles {
 		return nil
 	}
-	known := a.query.split != nil || !engine.CallsInfo(a.query.expr) // It selects as it runs.
+	known := a.query.Split != nil || !engine.CallsInfo(a.query.Expr) // It selects as it runs.
 	for i, scope := range a.query.own().scopesFor(len(a.shards)) {
-		s, position := a.shards[i], a.cut.positions[i]
+		s, position := a.shards[i], a.cut.Positions[i]
 		patched := a.overlay != nil && len(a.completeness.Lists[i].Absentees) > 0 // A reading may make samples up.
 		if known && !patched && s.Roster().Lacks(scope, position, reads) {
 			continue
@@ -191,21 +192,21 @@ func (all sources) anyElsewhere() bool {
 }
 
 func (a *attempt) rawAtCut(from sources) storage.Queryable {
-	all := make(union, len(from))
+	all := make(spread.Union, len(from))
 	for i, s := range from {
-		all[i] = member{s.At(s.position, a.evidence.Watermark), s.elsewhere}
+		all[i] = spread.Member{Queryable: s.At(s.position, a.evidence.Watermark), Elsewhere: s.elsewhere}
 	}
 	if a.query.builtins == 0 {
 		return all
 	}
-	var own union
+	var own spread.Union
 	if a.derived != nil {
-		own = append(own, member{Queryable: a.derived.Builtin()})
+		own = append(own, spread.Member{Queryable: a.derived.Builtin()})
 	}
 	if a.query.seesAlerts {
-		all = union{{Queryable: a.withAlerts(all, a.query.anyNameHasAlerts, false)}}
+		all = spread.Union{{Queryable: a.withAlerts(all, a.query.anyNameHasAlerts, false)}}
 	}
-	return append(union{{Queryable: withoutOwn{all}}}, own...)
+	return append(spread.Union{{Queryable: withoutOwn{all}}}, own...)
 }
 
 // withoutOwn is a store that gives a selector on one of the cluster's own names only its savedPart.

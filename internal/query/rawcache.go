@@ -28,7 +28,7 @@ func (a *attempt) rawResultsCache() *resultsCache {
 		return a.resultsCache(nil)
 	case !q.stepwise || a.req.Grid.Step == 0:
 		return nil
-	case a.variant == nil || a.variant.hasSketch() || q.lists != nil:
+	case a.variant == nil || a.variant.HasSketch() || q.Lists != nil:
 		return a.resultsCache(nil)
 	}
 	// Summaries give the same points. So once the query is learned, they need only have its new steps.

@@ -42,7 +42,7 @@ func (q *prepared) forReadings() *marked {
 	m := q.marked.Load()
 	if m == nil {
 		m = new(marked)
-		m.expr, m.onlyPresence = reading.Mark(q.expr, q.rules.Counts)
+		m.expr, m.onlyPresence = reading.Mark(q.Expr, q.rules.Counts)
 		m.uses = reading.UsesOf(m.expr)
 		q.marked.Store(m)
 	}
@@ -50,7 +50,7 @@ func (q *prepared) forReadings() *marked {
 }
 
 func (a *attempt) scaleForReading(ctx context.Context) (err error) {
-	if scaled := a.req.Reading.Scaled(a.query.expr, a.cfg.ProducerLabel); scaled != nil && a.query.written != nil {
+	if scaled := a.req.Reading.Scaled(a.query.Expr, a.cfg.ProducerLabel); scaled != nil && a.query.written != nil {
 		a.query = a.query.rewritten(scaled)
 	} else if scaled != nil {
 		a.req.Expr = engine.Print(scaled)
@@ -63,7 +63,7 @@ func (a *attempt) scaleForReading(ctx context.Context) (err error) {
 func (a *attempt) layReading() (expr parser.Expr) {
 	a.overlay = nil
 	if !a.inReading() {
-		return a.query.expr
+		return a.query.Expr
 	}
 	expr = a.query.forReadings().expr
 	var loads []reading.Load
@@ -102,7 +102,7 @@ func (a *attempt) fleet() *reading.Fleet {
 			return a.shards[batch.ShardOf(p.ID, len(a.shards))].Roster().Silence(p, m)
 		},
 		Stores: func(matchers []*labels.Matcher) bool { return !SelectsBuiltin(matchers) },
-		Now:    max(a.cut.taken, a.grid.End),
+		Now:    max(a.cut.Taken, a.grid.End),
 	}
 }
 
@@ -137,7 +137,7 @@ func (a *attempt) describeReading() {
 	if holes != nil {
 		a.answer.Unknown = rule.FromHoles(holes, a.grid)
 		a.doubtPresence()
-		a.answer.OneWindow = reading.HasOneWindow(a.query.expr)
+		a.answer.OneWindow = reading.HasOneWindow(a.query.Expr)
 	}
 }
 

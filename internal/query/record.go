@@ -14,6 +14,7 @@ import (
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
+	"vouch/internal/query/spread"
 	"vouch/internal/storage/roster"
 )
 
@@ -53,11 +54,11 @@ func (e *Engine) Record(ctx context.Context, r *rulebook.Rule, g engine.Grid, op
 
 // record notes the values of the steps, what would be withheld, and who is absent at which.
 func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
-	value, _, err := engine.Eval(ctx, a.query.expr, a.grid, engine.Input{Raw: a.view.Over(union{}), MaxSamples: maxExactSamples})
+	value, _, err := engine.Eval(ctx, a.query.Expr, a.grid, engine.Input{Raw: a.view.Over(spread.Union{}), MaxSamples: maxExactSamples})
 	if err != nil {
 		return err
 	}
-	strict, err := a.openView(ctx, a.query.expr, recording.Lens{MinCoverage: 1})
+	strict, err := a.openView(ctx, a.query.Expr, recording.Lens{MinCoverage: 1})
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (a *attempt) awaitRules(ctx context.Context, demand roster.Demand) error {
 		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
 			return err
 		}
-		if _, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], demand, &all); err != nil {
+		if _, err := a.shards[i].Roster().Read(scope, a.cut.Positions[i], demand, &all); err != nil {
 			return a.expired(err)
 		}
 	}
@@ -174,7 +174,7 @@ func (a *attempt) whyNotSummaries(onlyRules bool) error {
 	isAlert := a.req.Class == exact.Alert
 	switch {
 	case !onlyRules || !a.onlyTiles && !isAlert:
-		return a.query.unplannable
+		return a.query.Unplannable
 	case a.answer.Certificate.Verifiable != nil && !isAlert:
 		return errPinned
 	}
@@ -195,7 +195,7 @@ func (a *attempt) findSent(ctx context.Context) (bool, error) {
 // sent goes by the series that there are now, so no read would notice.
 func (a *attempt) lostAtCut() error {
 	for i := 0; i < len(a.shards) && a.req.Cut != ""; i++ {
-		gone := a.shards[i].Roster().Deleted(a.query.selectors, a.cut.positions[i])
+		gone := a.shards[i].Roster().Deleted(a.query.selectors, a.cut.Positions[i])
 		if gone.From >= gone.To {
 			continue
 		}

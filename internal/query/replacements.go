@@ -77,7 +77,7 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 func (a *attempt) freshReplacements() map[string]coverage.Replacement {
 	f := &a.replacements
 	f.mu.Lock()
-	f.outdated = f.note(a.completeness) || f.lacksNewcomer(a.shards, a.cut.positions) || f.outdated
+	f.outdated = f.note(a.completeness) || f.lacksNewcomer(a.shards, a.cut.Positions) || f.outdated
 	f.mu.Unlock()
 	return a.Replacements(a.shards)
 }

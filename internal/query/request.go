@@ -14,6 +14,7 @@ import (
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
 )
 
@@ -100,3 +101,10 @@ type Answer struct {
 type Invalid struct{ error }
 
 func (e Invalid) Unwrap() error { return e.error }
+
+// A Bug is a panic, which has failed one query.
+type Bug = spread.Bug
+
+func (o Options) accepted() certificate.Bound {
+	return certificate.Bound{Kind: o.ErrorKind, Bound: o.MaxError, Confidence: o.MinConfidence}
+}

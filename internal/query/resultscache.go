@@ -12,6 +12,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/query/forms"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/results"
 	"vouch/internal/wire/batch"
@@ -46,16 +47,16 @@ type resultsCache struct {
 }
 
 type cacheKey struct {
-	variant            *variant
+	variant            *forms.Variant
 	step, phase, steps int64
 }
 
 // resultsCache returns the request's, or nil if it is not of the kind that recurs.
-func (a *attempt) resultsCache(of *variant) *resultsCache {
+func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 	q, g := a.query, a.req.Grid
 	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || a.inReading() {
 		return nil
-	} else if g.Step == 0 && (a.firstTime() || q.expr.Type() != parser.ValueTypeVector || g.End < a.now-recursWithin) {
+	} else if g.Step == 0 && (a.firstTime() || q.Expr.Type() != parser.ValueTypeVector || g.End < a.now-recursWithin) {
 		return nil
 	}
 	key := cacheKey{of, g.Step, g.Start % max(g.Step, 1), int64(g.Len())}
@@ -83,7 +84,7 @@ func (q *prepared) dropResults() {
 }
 
 func (q *prepared) countWithoutResults() {
-	q.bytes.Store(q.ownBytes + q.scopeBytes.Load() + q.slices.size())
+	q.bytes.Store(q.Bytes + q.scopeBytes.Load() + q.slices.Bytes())
 }
 
 // lock waits for the other viewers of a panel. If one of them has meanwhile fixed a cut that has all that this
@@ -105,7 +106,7 @@ func (a *attempt) lock(ctx context.Context, m *resultsCache) (*resultsCache, err
 		a.wait.arrived = a.positions()
 	}
 	failures := m.failures.Load()
-	ctx, done := a.patience(ctx)
+	ctx, done := a.limitWait(ctx)
 	defer done()
 	select {
 	case m.turn <- struct{}{}:
@@ -153,7 +154,7 @@ func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	} else {
 		m.Keep(first, end)
 	}
-	m.positions, m.taken = a.cut.positions, a.cut.taken
+	m.positions, m.taken = a.cut.Positions, a.cut.Taken
 	proof.Last = min(m.Grid().End, g.End)
 	proof.Steps = engine.Grid{Start: g.Start, End: proof.Last, Step: g.Step}.Len()
 	return engine.Grid{Start: m.Grid().End + g.Step, End: g.End, Step: g.Step}
@@ -166,7 +167,7 @@ func (a *attempt) trimInstant(m *resultsCache) (fresh engine.Grid) {
 		m.Restart(t, 1)
 		m.annos = nil
 	}
-	m.positions, m.taken = a.cut.positions, a.cut.taken
+	m.positions, m.taken = a.cut.Positions, a.cut.Taken
 	if t != m.Grid().End {
 		return a.grid
 	}
@@ -245,7 +246,7 @@ func (a *attempt) empty(m *resultsCache) {
 // validSteps counts the results cache's steps up to the first that a revision has touched since.
 func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 	// A revision is found by its producer's series, which the roster may forget a CutLife later.
-	if m.positions == nil || a.cut.taken-m.taken > idleFor {
+	if m.positions == nil || a.cut.Taken-m.taken > idleFor {
 		return 0
 	}
 	readsAfter := func() int64 { return a.reads(m.Grid()).From }
@@ -254,11 +255,11 @@ func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 		stable = m.sameBefore
 	}
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
-		if m.positions[i] > a.cut.positions[i] { // The shard has gone from a copy to a mirror, or back.
+		if m.positions[i] > a.cut.Positions[i] { // The shard has gone from a copy to a mirror, or back.
 			return 0
 		}
 		r := a.shards[i].Roster()
-		if m.positions[i] < a.cut.positions[i] {
+		if m.positions[i] < a.cut.Positions[i] {
 			stable = min(stable, r.FirstAdded(scope, m.positions[i]))
 		}
 		stable = min(stable, r.FirstDeleted(scope, m.positions[i], readsAfter))

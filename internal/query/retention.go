@@ -92,9 +92,9 @@ func (a *attempt) readsBefore(t int64) bool {
 	if a.viewed != nil {
 		return a.viewed.RawFrom < t
 	}
-	if a.query.split != nil && a.usualLookback() && !strings.Contains(a.req.Expr, "@") {
-		return a.req.Grid.Start-a.query.reach+1 < t // This spares a summary answer the walk of its expression.
+	if a.query.Split != nil && a.usualLookback() && !strings.Contains(a.req.Expr, "@") {
+		return a.req.Grid.Start-a.query.Reach+1 < t // This spares a summary answer the walk of its expression.
 	}
-	from, to := engine.Span(a.query.expr, a.req.Grid, a.req.Lookback)
+	from, to := engine.Span(a.query.Expr, a.req.Grid, a.req.Lookback)
 	return from <= to && from < t
 }

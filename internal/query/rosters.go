@@ -33,10 +33,10 @@ func (a *attempt) withRosters(ctx context.Context) context.Context {
 	if a.query.builtins == 0 || a.inReading() {
 		return ctx
 	}
-	return context.WithValue(ctx, rostersKey{}, &Rosters{a.shards, a.cut.positions, func() map[string]coverage.Replacement {
+	return context.WithValue(ctx, rostersKey{}, &Rosters{a.shards, a.cut.Positions, func() map[string]coverage.Replacement {
 		a.replacements.mu.Lock()
 		defer a.replacements.mu.Unlock()
-		fleet, err := a.fleetAt(a.shards, a.cut.positions, a.cut.taken)
+		fleet, err := a.fleetAt(a.shards, a.cut.Positions, a.cut.Taken)
 		if err != nil { // The query has just read those positions.
 			return nil
 		}

@@ -11,6 +11,8 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/cut"
+	"vouch/internal/query/forms"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
@@ -60,7 +62,7 @@ func (e *Engine) prepareRule(r *rulebook.Rule) (*prepared, error) {
 
 // bindRules is bind for a query that has no text.
 func (e *Engine) bindRules(q *rulebook.Query) *prepared {
-	written := &prepared{expr: q.Expr, selectorState: e.stateOf(parser.ExtractSelectors(q.Expr))}
+	written := &prepared{Query: forms.Query{Expr: q.Expr}, selectorState: e.stateOf(parser.ExtractSelectors(q.Expr))}
 	written.uses.Store(2)
 	return e.bind(written, q, alertsByPatterns(q.Expr, false))
 }
@@ -69,7 +71,7 @@ func (e *Engine) bindRules(q *rulebook.Query) *prepared {
 type ruleSource struct {
 	outer    *attempt
 	session  *recording.Session
-	cut      cut
+	cut      cut.Cut
 	cutText  func() string
 	earliest func() int64
 	readRaw  atomic.Bool
@@ -80,7 +82,7 @@ type ruleSource struct {
 
 func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	s := &ruleSource{outer: a, cut: a.cut, earliest: sync.OnceValue(func() int64 { return earliestOf(a.shards) })}
-	s.cut.ceiling = a.evidence.Watermark
+	s.cut.Ceiling = a.evidence.Watermark
 	s.cutText = sync.OnceValue(s.cut.String)
 	cache, shared := a.tiles.cacheFor(a.shards, a.req.Cut == "")
 	longest := longestFill
@@ -92,7 +94,7 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	}
 	s.session = &recording.Session{
 		State: a.rules, Cache: cache, Source: s,
-		Cut: a.cut.positions, Watermark: a.evidence.Watermark, Horizon: a.horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
+		Cut: a.cut.Positions, Watermark: a.evidence.Watermark, Horizon: a.horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
 		Private:  !shared || a.req.Source == certificate.Exact,
 		Urgent:   a.req.Class == exact.Alert,
 		Deadline: time.Now().Add(longest),
@@ -151,7 +153,7 @@ func (s *ruleSource) run(ctx context.Context, r *rulebook.Rule, g engine.Grid, l
 	if err != nil {
 		return err
 	}
-	if g.Len() == 1 && engine.DependsOnGrid(q.expr) { // As in Prometheus, each step is an instant query.
+	if g.Len() == 1 && engine.DependsOnGrid(q.Expr) { // As in Prometheus, each step is an instant query.
 		g.Step = 0
 	}
 	a := s.nest(q, r.Expr, g, lens)
@@ -237,7 +239,7 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 	a.narrow()
 	found, lens := &recording.Evidence{RawFrom: a.reads(a.grid).From + 1}, a.lens()
 	if a.query.rules != nil {
-		expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+		expr, err := engine.Resolve(a.query.Expr, a.req.Grid)
 		if err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
 )
@@ -26,7 +27,7 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 	if a.view != nil {
 		in.Raw, in.Placeholders = a.view.Over(in.Raw), a.aggregations
 	}
-	if a.query.split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
+	if a.query.Split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {
@@ -62,7 +63,7 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 		return nil, nil, err
 	}
 	var held atomic.Int64
-	err = spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.helperFor(from.cost()), func(ctx context.Context, i int) (err error) {
+	err = spread.Do(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.helperFor(from.cost()), func(ctx context.Context, i int) (err error) {
 		s, p := sourceOf(i), pieces[i/len(from)]
 		most := min(in.MaxSamples, 2*in.MaxSamples/len(results))
 		if p.Condense { // Its operand is gone before the others' results have come.
@@ -93,4 +94,20 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 	}
 	value, more, err := engine.Eval(ctx, rest, a.evaluated(), in)
 	return value, annos.Merge(more), err
+}
+
+// helperFor lends cores only to work that they can finish while somebody is still looking, or that keeps nobody from them.
+func (a *attempt) helperFor(work int64) *exact.Budget {
+	most := int64(60_000_000)
+	if a.looksAtWeeks() { // People wait longer for weeks, and do not refresh them every few seconds.
+		most *= 4
+	}
+	if work > most && (a.cfg.Budget == nil || !a.cfg.Budget.IsIdle()) {
+		return nil
+	}
+	return a.cfg.Budget
+}
+
+func (a *attempt) looksAtWeeks() bool {
+	return millis(a.req.Grid.End-a.req.Grid.Start) > longestUnplanned
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/forms"
 	"vouch/internal/query/wording"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
@@ -68,7 +69,7 @@ func (all *selectorStates) ofLookup(selectors [][]*labels.Matcher) *selectorStat
 }
 
 func (all *selectorStates) of(selectors []roster.Selector) *selectorState {
-	text := digest(fmt.Sprint(selectors))
+	text := forms.Digest(fmt.Sprint(selectors))
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	a := all.byText[text].Value()

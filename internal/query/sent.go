@@ -12,6 +12,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/spread"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -121,14 +122,14 @@ func (s *sentSeries) eachScope(selector string, visit func(shard.Reader, *roster
 
 // list asks the rosters, and the raw stores only for series that those may have forgotten.
 func (s *sentSeries) list(selector string, visit func(labels.Labels) bool) error {
-	var stores union
+	var stores spread.Union
 	stopped := false
 	q, err := s.eachScope(selector, func(r shard.Reader, scope *roster.Scope) bool {
 		if stopped = !r.Roster().Series(scope, s.span, visit); stopped {
 			return false
 		}
 		if _, forgotten := r.Roster().Overlaps(scope, r.Position(), s.span); forgotten > s.span.From {
-			stores = append(stores, member{r.Latest(), elsewhere(r)})
+			stores = append(stores, spread.Member{Queryable: r.Latest(), Elsewhere: elsewhere(r)})
 		}
 		return true
 	})
@@ -143,7 +144,7 @@ func (s *sentSeries) list(selector string, visit func(labels.Labels) bool) error
 		return err
 	}
 	defer querier.Close()
-	set, empty := querier.Select(s.ctx, false, &storage.SelectHints{Start: s.span.From, End: s.now, Func: "series"}, parser.ExtractSelectors(q.expr)[0]...), true
+	set, empty := querier.Select(s.ctx, false, &storage.SelectHints{Start: s.span.From, End: s.now, Func: "series"}, parser.ExtractSelectors(q.Expr)[0]...), true
 	for more := true; more && set.Next(); empty = false {
 		more = visit(set.At().Labels())
 	}

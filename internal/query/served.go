@@ -73,7 +73,7 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 		}
 		a.wait.sameCut = late.delay == slabs.Late
 		if a.wait.arrived == nil || a.wait.sameCut {
-			a.wait.arrived = a.cut.positions
+			a.wait.arrived = a.cut.Positions
 		}
 		stopsShort := a.query.rules != nil && !a.req.pins && late.step >= a.mayDefer(plan.BaseStep.Milliseconds()) && late.step <= a.grid.End
 		if stopsShort {
@@ -166,7 +166,7 @@ func (a *attempt) awaitShard(ctx context.Context, i int, scope *roster.Scope) er
 func hasUnserved(s shard.Reader) bool { return s.Roster().LastRevision() > s.Served() }
 
 func (a *attempt) mayReadViews() bool {
-	return a.query.rules != nil || a.query.split != nil && a.planned(a.variants(make([]*variant, 0, 4))[0])
+	return a.query.rules != nil || a.query.IsIn(a.plan, a.req.accepted())
 }
 
 // newCut returns the positions for a request that has named none.

@@ -72,7 +72,7 @@ func (a *attempt) sharedExchange(ctx context.Context, h markedPlaceholder, overl
 	if _, err := a.admitExchange(ctx, overlay); err != nil { // Nobody must wait for one that is itself waiting for a turn.
 		return nil, err
 	}
-	e := &shareEntry{ready: make(chan struct{}), positions: a.cut.positions, at: a.now}
+	e := &shareEntry{ready: make(chan struct{}), positions: a.cut.Positions, at: a.now}
 	a.shares.put(key, e)
 	defer close(e.ready)
 	x, err := a.computeExchange(ctx, h, overlay)

@@ -14,7 +14,7 @@ import (
 // copiedBytes is what a description or a producer takes in a list that grows. Its texts are shared.
 const copiedBytes = 96
 
-// Metadata returns the distinct descriptions of metric variant sets, sorted.
+// Metadata returns the distinct descriptions of metric families, sorted.
 func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
 	shards, err := e.Shards(ctx)
 	var all []batch.Metadata

@@ -43,7 +43,7 @@ func (a *attempt) mayKeepShares() bool {
 func (a *attempt) findStill(f *reading.Fleet) stillProducers {
 	reads, found := a.reads(a.grid), stillProducers{}
 	for i, list := range a.completeness.Lists {
-		r, position := a.shards[i].Roster(), a.cut.positions[i]
+		r, position := a.shards[i].Roster(), a.cut.Positions[i]
 		for _, p := range list.Absentees {
 			if f.IsStill(p, a.req.Reading.Kind, reads) && p.Through <= a.evidence.Watermark {
 				found[p.ID] = still.ProducerOf(p, r, position)

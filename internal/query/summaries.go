@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
@@ -11,24 +10,24 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/fill"
+	"vouch/internal/query/forms"
 	"vouch/internal/query/results"
+	"vouch/internal/query/spread"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/refusal"
 )
 
-// errCheck means that the evidence now holds a reason not to use summaries.
-var errCheck = errors.New("a check failed")
-
 // fromSummaries answers, or returns the check that failed.
 func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, err error) {
-	if q := a.query; q.split == nil && a.req.Source == certificate.Summary && slices.ContainsFunc(parser.ExtractSelectors(q.expr), meter.MayBeSlow) {
+	if q := a.query; q.Split == nil && a.req.Source == certificate.Summary && slices.ContainsFunc(parser.ExtractSelectors(q.Expr), meter.MayBeSlow) {
 		// Finding its producers could take the whole budget, and would not change the refusal.
-		a.evidence = certificate.Evidence{Source: certificate.Summary, Unplannable: q.unplannable}
+		a.evidence = certificate.Evidence{Source: certificate.Summary, Unplannable: q.Unplannable}
 		checks, failure := a.evidence.Verify(nil)
 		a.answer.Certificate.Checks = checks[:1]
 		return failure, nil
 	}
-	for _, a.variant = range a.variants(make([]*variant, 0, 4)) {
+	for _, a.variant = range a.query.ToTry(make([]*forms.Variant, 0, 4), a.plan, a.req.accepted()) {
 		if failure, err = a.try(ctx); failure == nil {
 			break
 		} else if failure.Reason == refusal.Accuracy {
@@ -51,7 +50,7 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 		held := m
 		defer func() {
 			if value := recover(); value != nil { // It may have left the points half changed.
-				err = newBug(value)
+				err = spread.NewBug(value)
 				a.empty(held)
 			}
 			failed := failure != nil || err != nil && !a.evidence.Blank
@@ -74,7 +73,7 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 		return nil, err
 	}
 	if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
-		if err := a.answerFrom(ctx, m); err != nil && err != errCheck {
+		if err := a.answerFrom(ctx, m); err != nil && err != fill.ErrCheck {
 			a.certify() // The cut lets a client see the same error again.
 			return nil, err
 		}
@@ -115,22 +114,27 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 // It makes the exchanges, which are by the placeholders' names.
 func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[string]*exchange) (r results.Result, err error) {
 	split, g := a.variant.Split, a.fresh
-	var sketch *placeholderValue
+	var sketch *fill.Value
 	in := make(map[string]promql.Matrix, len(split.Placeholders))
 	for first, end := 0, 1; first < len(split.Placeholders); first, end = end, end+1 {
 		for end < len(split.Placeholders) && split.Placeholders[end].Sibling {
 			end++
 		}
-		f, err := a.fill(first, end, exchanges[split.Placeholders[first].Name])
+		job := fill.Job{Placeholder: split.Placeholders[first], Grid: a.scratch.requests[first].Grid, Responses: a.scratch.responses[first:end],
+			Lists: a.query.Lists, Merger: &a.scratch.merger, Evidence: &a.evidence, Part: &a.evidence.Parts[first]}
+		if x := exchanges[job.Placeholder.Name]; x != nil {
+			job.Exchange = x
+		}
+		f, err := job.Run(&a.metered)
 		if err != nil {
 			return r, err
 		}
-		in[f.name] = f.values
-		if f.bounds != nil {
+		in[f.Name] = f.Series
+		if f.Bounds != nil {
 			sketch = &f
 		}
 	}
-	r.Value, r.Annotations, err = a.variant.evaluate(ctx, g, in)
+	r.Value, r.Annotations, err = a.variant.Evaluate(ctx, g, in)
 	if err == nil && forCache && len(r.Annotations) > 0 && len(r.Annotations) <= maxAnnotations {
 		r.ByStep, err = results.AnnotationsByStep(g, r.Annotations, func(step engine.Grid) (annotations.Annotations, error) {
 			_, own, err := engine.Eval(ctx, split.Expr, step, engine.Input{Placeholders: in})
@@ -145,10 +149,10 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[str
 	}
 	// The planner allows a sketch only under operators that keep the order of values, so the ends
 	// of its intervals give the ends of the answer's.
-	r.Bounds = sketch.bounds
-	for _, end := range []promql.Matrix{sketch.lows, sketch.highs} {
-		in[sketch.name] = end
-		value, _, err := a.variant.evaluate(ctx, g, in)
+	r.Bounds = sketch.Bounds
+	for _, end := range []promql.Matrix{sketch.Lows, sketch.Highs} {
+		in[sketch.Name] = end
+		value, _, err := a.variant.Evaluate(ctx, g, in)
 		if err != nil {
 			return r, err
 		}

@@ -8,6 +8,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query/spread"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
@@ -41,7 +42,7 @@ func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) 
 	if why != "" {
 		return false, nil
 	}
-	q.Expr, q.Variant = a.variant.query.Expr, a.variant.query.Variant
+	q.Expr, q.Variant = a.variant.Query.Expr, a.variant.Query.Variant
 	p := a.adHocPlanFor(q)
 	if millis(a.req.Grid.End-a.req.Grid.Start) > longestUnplanned && slices.ContainsFunc(p.Entries, func(e plan.Entry) bool { return !e.Def.Long() }) {
 		return false, nil
@@ -66,7 +67,7 @@ func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) 
 }
 
 func (a *attempt) worthSummarizing() bool {
-	if a.req.Grid.Step == 0 || a.variant == nil || a.query.lists != nil || a.evidence.Unplannable != nil || a.doubt.reason() != "" {
+	if a.req.Grid.Step == 0 || a.variant == nil || a.query.Lists != nil || a.evidence.Unplannable != nil || a.doubt.reason() != "" {
 		return false
 	}
 	if !slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return !p.OnGrid }) {
@@ -115,7 +116,7 @@ func (a *attempt) worthSupplying(work int64) bool {
 	if work < 20_000_000 {
 		return true
 	}
-	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+	expr, err := engine.Resolve(a.query.Expr, a.req.Grid)
 	if err != nil {
 		return true
 	}
@@ -139,7 +140,7 @@ func (a *attempt) supply(ctx context.Context, work int64) error {
 	var own, delegated []piece
 	for i, reader := range a.shards {
 		for j := 0; a.scratch.matched[i] && j < len(a.scratch.requests); j++ {
-			p := piece{reader.(*shard.Shard).Summaries(), &a.scratch.requests[j], a.cut.positions[i]}
+			p := piece{reader.(*shard.Shard).Summaries(), &a.scratch.requests[j], a.cut.Positions[i]}
 			if a.looksAtWeeks() && p.tables.Copying() {
 				delegated = append(delegated, p)
 			} else {
@@ -148,7 +149,7 @@ func (a *attempt) supply(ctx context.Context, work int64) error {
 		}
 	}
 	pass := func(pieces []piece, elsewhere int) error {
-		return spread(ctx, len(pieces), func(i int) bool { return i < elsewhere }, a.helperFor(work), func(ctx context.Context, i int) error {
+		return spread.Do(ctx, len(pieces), func(i int) bool { return i < elsewhere }, a.helperFor(work), func(ctx context.Context, i int) error {
 			p := pieces[i]
 			if i < elsewhere {
 				p.tables.Delegate(ctx, p.request, p.position)

@@ -109,10 +109,10 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 	for i, reader := range a.shards {
 		s, local := reader.(*shard.Shard)
 		if a.scratch.matched[i] && !local {
-			distant = append(distant, shard.Place{Shard: i, Position: a.cut.positions[i]})
+			distant = append(distant, shard.Place{Shard: i, Position: a.cut.Positions[i]})
 		}
 		for j := 0; a.scratch.matched[i] && local && j < len(requests); j++ {
-			if err := s.Summaries().Read(&requests[j], a.cut.positions[i], &responses[j]); err != nil {
+			if err := s.Summaries().Read(&requests[j], a.cut.Positions[i], &responses[j]); err != nil {
 				return err
 			}
 		}

@@ -133,7 +133,7 @@ func Summarized(shards []shard.Reader) int64 { return summarized(shards, batch.F
 // the query's answer for, or batch.Forever. It may leave out what bears only on steps before the oldest.
 func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64, oldest int64) int64 {
 	readsAfter := func() int64 {
-		from, to := engine.Span(w.query().expr, engine.Grid{Start: oldest, End: oldest}, engine.Lookback)
+		from, to := engine.Span(w.query().Expr, engine.Grid{Start: oldest, End: oldest}, engine.Lookback)
 		return w.query().rules.Reads(batch.Span{From: from - 1, To: to}).From
 	}
 	first := batch.Forever

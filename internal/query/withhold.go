@@ -37,12 +37,12 @@ func (a *attempt) coverageRule() *coverage.Rule {
 	if rule := a.query.rule.Load(); rule != nil {
 		return rule
 	}
-	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+	expr, err := engine.Resolve(a.query.Expr, a.req.Grid)
 	if err != nil {
 		return nil
 	}
 	rule := coverage.NewRule(expr, a.cfg.ProducerLabel)
-	if !engine.DependsOnGrid(a.query.expr) {
+	if !engine.DependsOnGrid(a.query.Expr) {
 		a.query.rule.Store(rule)
 	}
 	return rule

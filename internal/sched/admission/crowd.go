@@ -46,8 +46,8 @@ func (g *Gate) MayWait(arrived time.Time) bool {
 	return waited < crowdedWait || g != nil && waited < longestWait && g.present.Load() <= crowd
 }
 
-// Patience returns a context for one wait. It ends, with a refusal as its cause, once that holds up a crowd. The caller calls done after the wait.
-func (g *Gate) Patience(ctx context.Context, arrived time.Time) (_ context.Context, done func()) {
+// LimitWait returns a context for one wait. It ends, with a refusal as its cause, once that holds up a crowd. The caller calls done after the wait.
+func (g *Gate) LimitWait(ctx context.Context, arrived time.Time) (_ context.Context, done func()) {
 	if g == nil {
 		return ctx, func() {}
 	}

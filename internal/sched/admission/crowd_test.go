@@ -13,16 +13,16 @@ import (
 func TestOnlyACrowdCutsAWaitShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, arrived := NewGate(4), time.Now()
-		early, done := g.Patience(t.Context(), arrived)
+		early, done := g.LimitWait(t.Context(), arrived)
 		defer done()
 		time.Sleep(2 * crowdedWait)
 		if early.Err() != nil || !g.MayWait(arrived) {
-			t.Fatal("a query that waits alone has lost its patience")
+			t.Fatal("a query that waits alone has lost its limitWait")
 		}
 		for range crowd + 1 {
 			g.Arrive()
 		}
-		late, done := g.Patience(t.Context(), time.Now())
+		late, done := g.LimitWait(t.Context(), time.Now())
 		defer done()
 		time.Sleep(crowdedWait / 2)
 		if _, refused := errors.AsType[*refusal.Error](context.Cause(early)); !refused || g.MayWait(arrived) {

@@ -1,4 +1,4 @@
-package query
+package recall
 
 import (
 	"math/bits"
@@ -23,7 +23,7 @@ const (
 
 // A rawCount counts the producers of groups in the raw stores, a shard at a time, and stops as soon as it has enough.
 type rawCount struct {
-	*attempt
+	*Recaller
 	work  int64
 	found map[groupSlice]producersFound
 }
@@ -39,8 +39,8 @@ type producersFound struct {
 	others    [][]batch.Span // if it is all, the times of those that were there for a part, by shard
 }
 
-func (a recaller) RawCount() roster.RawCount {
-	return (&rawCount{attempt: a.attempt, found: map[groupSlice]producersFound{}}).hasEnough
+func (r *Recaller) RawCount() roster.RawCount {
+	return (&rawCount{Recaller: r, found: map[groupSlice]producersFound{}}).hasEnough
 }
 
 func (c *rawCount) hasEnough(g *roster.Group, at int64, enough int) (batch.Span, bool) {
@@ -65,14 +65,14 @@ func (c *rawCount) hasEnough(g *roster.Group, at int64, enough int) (batch.Span,
 
 func (c *rawCount) count(of groupSlice, enough int) (n producersFound) {
 	key := sliceKey{Span: batch.Span{From: of.times.From - countMargin, To: of.times.To + countMargin}, matchers: of.group.Name}
-	for ; key.shard < len(c.shards) && n.producers < enough; key.shard++ {
-		if c.isTooMuch(c.work+sliceCost) || c.unpaid != nil {
+	for ; key.shard < len(c.Shards) && n.producers < enough; key.shard++ {
+		if c.isTooMuch(c.work+sliceCost) || c.HasFailed() {
 			break
 		}
 		key.enough = enough - n.producers
 		s, err := c.slice(key, func() (slice, error) { return c.countProducers(key, of.group, of.times) })
 		if err != nil {
-			c.unpaid = c.expired(err)
+			c.Fail(err)
 			break
 		}
 		c.work += sliceCost + s.work
@@ -86,18 +86,18 @@ func (c *rawCount) count(of groupSlice, enough int) (n producersFound) {
 }
 
 // countProducers counts those that have series of a group throughout some times.
-func (a *attempt) countProducers(key sliceKey, g *roster.Group, times batch.Span) (slice, error) {
-	reader := lifeReader{attempt: a}
+func (r *Recaller) countProducers(key sliceKey, g *roster.Group, times batch.Span) (slice, error) {
+	reader := lifeReader{Recaller: r}
 	counted := map[string]bool{}
 	partly := map[string][]roster.Recalled{}
 	spansIt := func(life roster.Recalled) bool { return life.First <= times.From && life.Last > times.To }
 	var visited int64
-	err := a.eachInSlice(key, g.Matchers, func(series storage.Series) (bool, error) {
+	err := r.eachInSlice(key, g.Matchers, func(series storage.Series) (bool, error) {
 		visited++
 		name := series.Labels()
-		id := name.Get(a.cfg.ProducerLabel)
+		id := name.Get(r.ProducerLabel)
 		if counted[id] || !g.Has(name) {
-			return true, a.charge(meter.Cost{Work: seriesCost})
+			return true, r.charge(meter.Cost{Work: SeriesCost})
 		}
 		lives, _, err := reader.read(series, key.Span)
 		if len(lives) == 0 {
@@ -114,7 +114,7 @@ func (a *attempt) countProducers(key sliceKey, g *roster.Group, times batch.Span
 	if s.producers == key.enough {
 		return s, err
 	}
-	s.work += visited * seriesCost // It has visited them all, in whatever order.
+	s.work += visited * SeriesCost // It has visited them all, in whatever order.
 	for id, lives := range partly {
 		for i := 0; i < len(lives) && !counted[id]; i++ {
 			s.others = append(s.others, batch.Span{From: lives[i].First - 1, To: lives[i].Last - 1})

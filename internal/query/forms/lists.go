@@ -1,4 +1,4 @@
-package query
+package forms
 
 import (
 	"context"
@@ -27,9 +27,9 @@ import (
 // compiledBytes is the memory that a byte of a list can take once it is compiled.
 const compiledBytes = 40
 
-// lists is what is known of a query with long lists of label values. They change whenever a host
+// Lists is what is known of a query with long lists of label values. They change whenever a host
 // comes or goes, so it is the general query, with `.+` in their place, that is planned.
-type lists struct {
+type Lists struct {
 	// all answers while the lists leave nothing out. apart, if not nil, answers for any lists, at
 	// the price of a row for each value. literal is nil if the text is too long for collectors.
 	all, apart, literal *variantSet
@@ -56,8 +56,8 @@ type list struct {
 	matcher  *labels.Matcher // nil if the list is not valid or plain, or takes series that lack the label
 }
 
-// listCache finds the lists that some prepared query still holds.
-type listCache struct {
+// ListCache finds the lists that some prepared query still holds.
+type ListCache struct {
 	mu       sync.Mutex
 	byDigest map[string]weak.Pointer[list]
 }
@@ -65,13 +65,13 @@ type listCache struct {
 // The seeds are secret, so no client can make two texts collide.
 var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-// digest stands for a long text. It is no valid query, and as a regular expression it is a literal.
-func digest(text string) string {
+// Digest stands for a long text. It is no valid query, and as a regular expression it is a literal.
+func Digest(text string) string {
 	return fmt.Sprintf("#%016x%016x", maphash.String(seeds[0], text), maphash.String(seeds[1], text))
 }
 
 // get returns a list, and the memory that it took if it is new.
-func (c *listCache) get(ctx context.Context, key, quoted string) (l *list, bytes int64, err error) {
+func (c *ListCache) get(ctx context.Context, key, quoted string) (l *list, bytes int64, err error) {
 	c.mu.Lock()
 	if l = c.byDigest[key].Value(); l == nil {
 		maps.DeleteFunc(c.byDigest, func(_ string, p weak.Pointer[list]) bool { return p.Value() == nil })
@@ -110,7 +110,7 @@ func compileList(quoted string) *labels.Matcher {
 
 // parse is engine.Parse with the lists taken from the cache. general is "" if there are none.
 // bytes is what the regular expressions that it compiled take beyond an ordinary text.
-func (c *listCache) parse(ctx context.Context, text string) (expr parser.Expr, general string, l *lists, bytes int64, err error) {
+func (c *ListCache) parse(ctx context.Context, text string) (expr parser.Expr, general string, l *Lists, bytes int64, err error) {
 	found := map[string]*list{}
 	general = plan.ReplaceLists(text, func(quoted string) string {
 		if err != nil {
@@ -118,7 +118,7 @@ func (c *listCache) parse(ctx context.Context, text string) (expr parser.Expr, g
 		}
 		var one *list
 		var size int64
-		key := digest(quoted)
+		key := Digest(quoted)
 		one, size, err = c.get(ctx, key, quoted)
 		bytes += size
 		if err != nil || one.matcher == nil {
@@ -141,13 +141,13 @@ func (c *listCache) parse(ctx context.Context, text string) (expr parser.Expr, g
 	for key := range found {
 		general = strings.ReplaceAll(general, key, plan.AnyValue)
 	}
-	l = &lists{byLabel: map[string]*labels.Matcher{}, held: slices.Collect(maps.Values(found))}
+	l = &Lists{byLabel: map[string]*labels.Matcher{}, held: slices.Collect(maps.Values(found))}
 	l.restore(parser.ExtractSelectors(expr), found)
 	return expr, general, l, bytes, nil
 }
 
 // restore puts the lists back in place of their digests.
-func (l *lists) restore(selectors [][]*labels.Matcher, found map[string]*list) {
+func (l *Lists) restore(selectors [][]*labels.Matcher, found map[string]*list) {
 	meaning := map[string]string{} // of `.+` on each label in the general query
 	ambiguous := false
 	for _, matchers := range selectors {
@@ -176,7 +176,7 @@ func (l *lists) restore(selectors [][]*labels.Matcher, found map[string]*list) {
 }
 
 // split makes the variant sets of a query with lists, and returns them in the order to try.
-func (l *lists) split(text, general string, expr parser.Expr, producerLabel string) (variantSets []*variantSet, err error) {
+func (l *Lists) split(text, general string, expr parser.Expr, producerLabel string) (variantSets []*variantSet, err error) {
 	generalExpr, err := engine.Parse(general)
 	if err != nil {
 		return nil, err
@@ -194,12 +194,12 @@ func (l *lists) split(text, general string, expr parser.Expr, producerLabel stri
 	return slices.DeleteFunc([]*variantSet{l.all, l.literal, l.apart}, func(f *variantSet) bool { return f == nil }), nil
 }
 
-// picks reports whether a group that was kept apart by some labels is in their lists.
-func (l *lists) picks(group labels.Labels, apart []string) bool {
+// Picks reports whether a group that was kept apart by some labels is in their lists.
+func (l *Lists) Picks(group labels.Labels, apart []string) bool {
 	return !slices.ContainsFunc(apart, func(name string) bool { return !l.byLabel[name].Matches(group.Get(name)) })
 }
 
-func (l *lists) scopesFor(shards int) []*roster.Scope {
+func (l *Lists) scopesFor(shards int) []*roster.Scope {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.scopes) < shards {
@@ -212,15 +212,14 @@ func (l *lists) scopesFor(shards int) []*roster.Scope {
 	return l.scopes
 }
 
-// unlisted reports whether, at the cut, the general query may read a sample that this one does not.
-func (a *attempt) unlisted(ctx context.Context) bool {
-	l, reads := a.query.lists, a.reads(a.grid)
-	for i, scope := range l.scopesFor(len(a.shards)) {
-		if scope.Fill(ctx, a.shards[i].Roster()) != nil { // The next charge fails too.
+// FallShort reports whether, at a cut, the general query may read a sample in a span that this one does not.
+func (l *Lists) FallShort(ctx context.Context, shards []shard.Reader, cut []uint64, reads batch.Span) bool {
+	for i, scope := range l.scopesFor(len(shards)) {
+		if scope.Fill(ctx, shards[i].Roster()) != nil { // The next charge fails too.
 			return true
 		}
-		stray, forgotten := a.shards[i].Roster().Overlaps(scope, a.cut.positions[i], reads)
-		if stray || !l.clear(ctx, i, a.shards[i], batch.Span{From: reads.From, To: min(reads.To, forgotten)}) {
+		stray, forgotten := shards[i].Roster().Overlaps(scope, cut[i], reads)
+		if stray || !l.clear(ctx, i, shards[i], batch.Span{From: reads.From, To: min(reads.To, forgotten)}) {
 			return true
 		}
 	}
@@ -229,7 +228,7 @@ func (a *attempt) unlisted(ctx context.Context) bool {
 
 // clear reports whether a shard's index has no stray in a span that is too old for its roster. Only
 // a revision adds samples there, such as an import's, so until one comes no time is looked at twice.
-func (l *lists) clear(ctx context.Context, index int, s shard.Reader, span batch.Span) bool {
+func (l *Lists) clear(ctx context.Context, index int, s shard.Reader, span batch.Span) bool {
 	if span.From >= span.To {
 		return true
 	}
@@ -260,26 +259,45 @@ func (l *lists) clear(ctx context.Context, index int, s shard.Reader, span batch
 	return true
 }
 
-// listVariantSets returns what is worth planning for the query's lists as they are now.
-func (a *attempt) listVariantSets() (variantSets []*variantSet) {
-	l := a.query.lists
-	if !a.listsFallShort {
-		return []*variantSet{l.all}
-	}
+// A Fit is how much of what the general query reads the lists take in.
+type Fit int
+
+// The fits.
+const (
+	All Fit = iota
+	Most
+	Few
+)
+
+// ShortFit is for lists that fall short. listed are the query's own scopes.
+func (l *Lists) ShortFit(shards []shard.Reader, listed []*roster.Scope) Fit {
 	balance := 0 // of listed series over the others
-	listed, strays := a.query.scopesFor(len(a.shards)), l.scopesFor(len(a.shards))
-	for i, s := range a.shards {
+	strays := l.scopesFor(len(shards))
+	for i, s := range shards {
 		balance += listed[i].Size(s.Roster()).Series - strays[i].Size(s.Roster()).Series
 	}
+	if balance < 0 {
+		return Few
+	}
+	return Most
+}
+
+func (l *Lists) worthPlanning(fit Fit) (sets []*variantSet) {
+	if fit == All {
+		return []*variantSet{l.all}
+	}
 	// A small share is somebody's choice, and will stay. A large one is an "All" that is out of date.
-	if l.literal != nil && (balance < 0 || l.apart == nil) {
+	if l.literal != nil && (fit == Few || l.apart == nil) {
 		return []*variantSet{l.literal}
 	}
 	if l.apart != nil {
-		variantSets = append(variantSets, l.apart)
+		sets = append(sets, l.apart)
 	}
-	if balance >= 0 {
-		variantSets = append(variantSets, l.all) // For when the dashboard is reloaded.
+	if fit == Most {
+		sets = append(sets, l.all) // For when the dashboard is reloaded.
 	}
-	return variantSets
+	return sets
 }
+
+// AreLeftOutOf is true of a variant of the general query.
+func (l *Lists) AreLeftOutOf(w *Variant) bool { return l.all.has(w) }

@@ -1,6 +1,9 @@
-package query
+// Package fill merges the shards' blocks into the value of one of a query's placeholders.
+package fill
 
 import (
+	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -9,57 +12,86 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/query/forms"
 	"vouch/internal/query/results"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/slabs/block"
 )
 
-// A placeholderValue is the value of a placeholder.
-type placeholderValue struct {
-	name        string
-	values      promql.Matrix
-	lows, highs promql.Matrix   // of a sketch
-	bounds      []results.Bound // likewise, by step, and not yet with relative errors
+// A Value is that of a placeholder.
+type Value struct {
+	Name        string
+	Series      promql.Matrix
+	Lows, Highs promql.Matrix   // of a sketch
+	Bounds      []results.Bound // likewise, by step, and not yet with relative errors
 }
 
 const pointBytes = 16
 
-// fill merges the blocks of a placeholder and its siblings, step by step. x is nil unless a reading changes some samples.
-func (a *attempt) fill(first, end int, x *exchange) (placeholderValue, error) {
-	h, part, g := a.variant.Placeholders[first], &a.evidence.Parts[first], a.scratch.requests[first].Grid
-	f, m, n := placeholderValue{name: h.Name}, &a.scratch.merger, g.Len()
-	if isSketch(h) {
-		f.bounds = make([]results.Bound, n)
+// An Exchange changes some groups' states after they are merged, as a rule's reading does.
+type Exchange interface {
+	Groups(yield func(key string) bool)
+	// Apply reports whether it could.
+	Apply(step int, stateOf func(key string) *summary.State) bool
+}
+
+// A Job fills one placeholder.
+type Job struct {
+	Placeholder *plan.Placeholder
+	Grid        engine.Grid
+	Responses   []slabs.ReadResponse // for it and its siblings
+	Lists       *forms.Lists         // of the query
+	Exchange    Exchange             // or nil
+	Merger      *block.Merger
+	// If the summaries cannot give the value, these are told why.
+	Evidence *certificate.Evidence
+	Part     *certificate.Part
+}
+
+// ErrCheck means that the evidence now holds a reason not to use summaries.
+var ErrCheck = errors.New("a check failed")
+
+// Run merges step by step, and charges the context's meter.
+func (j *Job) Run(ctx *meter.Context) (Value, error) {
+	h, part, g := j.Placeholder, j.Part, j.Grid
+	f, m, n := Value{Name: h.Name}, j.Merger, g.Len()
+	if forms.IsSketch(h) {
+		f.Bounds = make([]results.Bound, n)
 	}
-	if !a.addBlocks(first, end) {
-		return f, errCheck
+	if !j.addBlocks() {
+		return f, ErrCheck
 	}
-	for key := range x.groups {
-		m.Group(key)
+	if j.Exchange != nil {
+		for key := range j.Exchange.Groups {
+			m.Group(key)
+		}
 	}
 	series := make([]int32, m.Len()) // for each of the merger's groups once it has a point: its position, plus one
 	var grown int64                  // bytes, at the last step
 	for step := range n {
 		states, err := m.Step(step)
 		if part.Failed = err != nil; part.Failed {
-			return f, errCheck
+			return f, ErrCheck
 		}
-		if err := a.charge(meter.Cost{Bytes: grown, Work: int64(m.Len())}); err != nil {
+		if err := cmp.Or(ctx.Err(), ctx.Meter.Charge(ctx, meter.Cost{Bytes: grown, Work: int64(m.Len())})); err != nil {
 			return f, err
 		}
-		if !x.apply(step, func(key string) *summary.State { return &states[m.Group(key)] }) {
-			a.evidence.Inexact = "the summaries cannot do without the missing producers"
-			return f, errCheck
+		if j.Exchange != nil && !j.Exchange.Apply(step, func(key string) *summary.State { return &states[m.Group(key)] }) {
+			j.Evidence.Inexact = "the summaries cannot do without the missing producers"
+			return f, ErrCheck
 		}
 		losing := losers(h, states)
 		grown = 0
 		for i := range states {
 			state := &states[i]
 			if part.Unnamed = h.Op == 0 && state.Count() > 1; part.Unnamed {
-				return f, errCheck
+				return f, ErrCheck
 			}
 			if state.Empty() || losing(state) {
 				continue
@@ -68,43 +100,43 @@ func (a *attempt) fill(first, end int, x *exchange) (placeholderValue, error) {
 				l, ok := partial.LabelsOf(m.Key(i))
 				part.Unnamed = !ok
 				if !ok {
-					return f, errCheck
+					return f, ErrCheck
 				}
 				f.addSeries(l, n-step)
-				series[i] = int32(len(f.values))
-				grown += pointBytes * int64(cap(f.values[series[i]-1].Floats))
+				series[i] = int32(len(f.Series))
+				grown += pointBytes * int64(cap(f.Series[series[i]-1].Floats))
 			}
 			grown += pointBytes
 			if !f.addPoint(h, int(series[i]-1), g.At(step), state) {
-				a.evidence.Inexact = "a group has samples that the engine treats specially, such as histograms among floats"
-				return f, errCheck
+				j.Evidence.Inexact = "a group has samples that the engine treats specially, such as histograms among floats"
+				return f, ErrCheck
 			}
-			if f.bounds != nil {
-				f.bounds[step].Include(h, state)
+			if f.Bounds != nil {
+				f.Bounds[step].Include(h, state)
 			}
 		}
 	}
-	for _, m := range []promql.Matrix{f.values, f.lows, f.highs} { // Every server must list them alike.
+	for _, m := range []promql.Matrix{f.Series, f.Lows, f.Highs} { // Every server must list them alike.
 		slices.SortFunc(m, func(x, y promql.Series) int { return labels.Compare(x.Metric, y.Metric) })
 	}
 	return f, nil
 }
 
 // addBlocks gives the merger the responses. If it reports false, the evidence says why.
-func (a *attempt) addBlocks(first, end int) (ok bool) {
-	h, part, s := a.variant.Placeholders[first], &a.evidence.Parts[first], a.scratch
+func (j *Job) addBlocks() (ok bool) {
+	h, part, lists := j.Placeholder, j.Part, j.Lists
 	var regroup func(key string) (string, bool)
 	if h.Apart != nil { // The groups were kept apart by some labels, so that the query's lists can pick among them.
 		regroup = func(key string) (string, bool) {
 			l, named := partial.LabelsOf(key)
 			part.Unnamed = part.Unnamed || !named
-			return partial.Key(h.Regroup.Group(l)), a.query.lists.picks(l, h.Apart)
+			return partial.Key(h.Regroup.Group(l)), lists.Picks(l, h.Apart)
 		}
 	}
-	s.merger.Reset(h.Part.Merge.Kind, s.requests[first].Grid)
-	for i := first; i < end; i++ {
-		for _, b := range s.responses[i].Blocks {
-			part.Failed = part.Failed || s.merger.Add(b, regroup) != nil
+	j.Merger.Reset(h.Part.Merge.Kind, j.Grid)
+	for i := range j.Responses {
+		for _, b := range j.Responses[i].Blocks {
+			part.Failed = part.Failed || j.Merger.Add(b, regroup) != nil
 		}
 	}
 	return !part.Failed && !part.Unnamed
@@ -137,21 +169,21 @@ func losers(h *plan.Placeholder, states []summary.State) func(*summary.State) bo
 	return func(s *summary.State) bool { return score(s) <= best[0] }
 }
 
-func (f *placeholderValue) addSeries(l labels.Labels, steps int) {
-	f.values = append(f.values, promql.Series{Metric: l, Floats: make([]promql.FPoint, 0, min(steps, 256))})
-	if f.bounds != nil {
-		f.lows, f.highs = append(f.lows, promql.Series{Metric: l}), append(f.highs, promql.Series{Metric: l})
+func (f *Value) addSeries(l labels.Labels, steps int) {
+	f.Series = append(f.Series, promql.Series{Metric: l, Floats: make([]promql.FPoint, 0, min(steps, 256))})
+	if f.Bounds != nil {
+		f.Lows, f.Highs = append(f.Lows, promql.Series{Metric: l}), append(f.Highs, promql.Series{Metric: l})
 	}
 }
 
-func (f *placeholderValue) addEnds(series int, t int64, lo, hi float64) {
-	f.lows[series].Floats = append(f.lows[series].Floats, promql.FPoint{T: t, F: lo})
-	f.highs[series].Floats = append(f.highs[series].Floats, promql.FPoint{T: t, F: hi})
+func (f *Value) addEnds(series int, t int64, lo, hi float64) {
+	f.Lows[series].Floats = append(f.Lows[series].Floats, promql.FPoint{T: t, F: lo})
+	f.Highs[series].Floats = append(f.Highs[series].Floats, promql.FPoint{T: t, F: hi})
 }
 
 // addPoint finishes a group's aggregation. It reports false where the engine would warn, or
 // would give a result that depends on the order of series.
-func (f *placeholderValue) addPoint(h *plan.Placeholder, series int, t int64, s *summary.State) bool {
+func (f *Value) addPoint(h *plan.Placeholder, series int, t int64, s *summary.State) bool {
 	var v float64
 	var hist *histogram.FloatHistogram
 	ok := s.Floats() == s.Count()
@@ -180,7 +212,7 @@ func (f *placeholderValue) addPoint(h *plan.Placeholder, series int, t int64, s 
 	default:
 		v = engine.Finish(h.Op, s)
 	}
-	out := &f.values[series]
+	out := &f.Series[series]
 	if hist != nil {
 		out.Histograms = append(out.Histograms, promql.HPoint{T: t, H: hist})
 	} else {

@@ -1,4 +1,4 @@
-package query
+package spread
 
 import (
 	"context"
@@ -7,7 +7,7 @@ import (
 )
 
 func TestAJobThatPanicsFailsOnlyItsQuery(t *testing.T) {
-	err := spread(t.Context(), 4, func(i int) bool { return i > 0 }, nil, func(context.Context, int) error { panic("a bug") })
+	err := Do(t.Context(), 4, func(i int) bool { return i > 0 }, nil, func(context.Context, int) error { panic("a bug") })
 	if err == nil || !strings.Contains(err.Error(), "a bug") {
 		t.Fatal(err)
 	}

@@ -1,4 +1,5 @@
-package query
+// Package spread runs one query's work on many shards, here and on other servers, and shows their raw stores as one.
+package spread
 
 import (
 	"context"
@@ -15,10 +16,10 @@ const (
 	remoteJobs = 64
 )
 
-// spread does n jobs, and returns the first error, at which it cancels the rest. Those that other
+// Do does n jobs, and returns the first error, at which it cancels the rest. Those that other
 // servers do run side by side. This server's run one after another on the caller's own slot, and
 // beside that on what the helper, which may be nil, can spare.
-func spread(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budget, job func(context.Context, int) error) error {
+func Do(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budget, job func(context.Context, int) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	here, there := make(chan int, n), make(chan int, n)
@@ -35,7 +36,7 @@ func spread(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.
 		// net/http recovers only on the request's own goroutine, and no query may end the process.
 		defer func() {
 			if bug := recover(); bug != nil {
-				fail(newBug(bug))
+				fail(NewBug(bug))
 			}
 		}()
 		i, ok := <-jobs
@@ -90,20 +91,4 @@ func borrow(helper *exact.Budget, jobs chan int, allTaken <-chan struct{}, worke
 		case <-time.After(borrowEvery):
 		}
 	}
-}
-
-// helperFor lends cores only to work that they can finish while somebody is still looking, or that keeps nobody from them.
-func (a *attempt) helperFor(work int64) *exact.Budget {
-	most := int64(60_000_000)
-	if a.looksAtWeeks() { // People wait longer for weeks, and do not refresh them every few seconds.
-		most *= 4
-	}
-	if work > most && (a.cfg.Budget == nil || !a.cfg.Budget.IsIdle()) {
-		return nil
-	}
-	return a.cfg.Budget
-}
-
-func (a *attempt) looksAtWeeks() bool {
-	return millis(a.req.Grid.End-a.req.Grid.Start) > longestUnplanned
 }

@@ -1,4 +1,4 @@
-package query
+package spread
 
 import (
 	"context"
@@ -11,21 +11,21 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// A union is raw stores that have no series in common, such as those of the shards.
-type union []member
+// A Union is raw stores that have no series in common, such as those of the shards.
+type Union []Member
 
-// A member that is elsewhere selects in the background, and has its own server's budget to wait for.
-type member struct {
+// A Member that is elsewhere selects in the background, and has its own server's budget to wait for.
+type Member struct {
 	storage.Queryable
-	elsewhere bool
+	Elsewhere bool
 }
 
-func (u union) Querier(mint, maxt int64) (storage.Querier, error) {
-	return u.querierWith(nil, mint, maxt)
+func (u Union) Querier(mint, maxt int64) (storage.Querier, error) {
+	return u.QuerierWith(nil, mint, maxt)
 }
 
-// querierWith lists labels on the cores that a budget, which may be nil, can spare.
-func (u union) querierWith(helper *exact.Budget, mint, maxt int64) (storage.Querier, error) {
+// QuerierWith lists labels on the cores that a budget, which may be nil, can spare.
+func (u Union) QuerierWith(helper *exact.Budget, mint, maxt int64) (storage.Querier, error) {
 	var queriers []storage.Querier
 	for _, q := range u {
 		querier, err := q.Querier(mint, maxt)
@@ -44,7 +44,7 @@ func (u union) querierWith(helper *exact.Budget, mint, maxt int64) (storage.Quer
 // and does not wait for one server before it asks the next.
 type unionQuerier struct {
 	storage.Querier
-	members union
+	members Union
 	each    []storage.Querier
 	helper  *exact.Budget
 }
@@ -78,7 +78,7 @@ func (q unionQuerier) list(ctx context.Context, hints *storage.LabelHints, ask f
 		lists[i], _, err = ask(ctx, q.each[i])
 		return err
 	}
-	if err := spread(ctx, len(lists), func(i int) bool { return q.members[i].elsewhere }, q.helper, job); err != nil {
+	if err := Do(ctx, len(lists), func(i int) bool { return q.members[i].Elsewhere }, q.helper, job); err != nil {
 		return nil, nil, err
 	}
 	all := slices.Concat(lists...)
@@ -90,7 +90,9 @@ func (q unionQuerier) list(ctx context.Context, hints *storage.LabelHints, ask f
 	return all, nil, nil
 }
 
-// A chain is one series set after another.
+// Chain gives one series set after another.
+func Chain(sets []storage.SeriesSet) storage.SeriesSet { return &chain{rest: sets} }
+
 type chain struct {
 	rest []storage.SeriesSet
 	err  error

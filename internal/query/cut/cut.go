@@ -1,0 +1,73 @@
+// Package cut has the token by which a certificate names the state of the logs that its answer is for.
+package cut
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"vouch/internal/wire/codec"
+)
+
+const format = 3
+
+// A Cut fixes one position for every producer.
+type Cut struct {
+	History   uint64   // a digest of the name of the one that the positions are in
+	Positions []uint64 // by shard
+	Rules     uint64   // a position in the alerts' log, which has the recording rules
+	Taken     int64
+	// Ceiling is the watermark of the answer that the cut came with. Summaries may hold it back to
+	// their grid, and the same request must mean the same time when it is put to exact data.
+	Ceiling int64
+}
+
+func (c Cut) String() string {
+	b := make([]byte, 0, 128)
+	b = binary.AppendVarint(binary.BigEndian.AppendUint64(append(b, format), c.History), c.Taken)
+	b = binary.AppendVarint(b, c.Taken-c.Ceiling)
+	b = binary.AppendUvarint(b, c.Rules)
+	for _, p := range c.Positions {
+		b = binary.AppendUvarint(b, p)
+	}
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+}
+
+var errForeign = errors.New("the cut is not one of this cluster's; copy it whole from a certificate")
+
+var ErrOlder = errors.New("that cut is from before the cluster was upgraded; ask again without cut")
+
+func Parse(text string, shards int) (Cut, error) {
+	c, err := ParseAny(text)
+	if err == nil && len(c.Positions) != shards {
+		err = errForeign
+	}
+	return c, err
+}
+
+func ParseAny(text string) (c Cut, err error) {
+	b, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(b) < 5 || b[0] > format || crc32.ChecksumIEEE(b[:len(b)-4]) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
+		return c, errForeign
+	}
+	if b[0] < format {
+		return c, ErrOlder
+	}
+	d := codec.NewDecoder(b[1 : len(b)-4])
+	c.History = d.Be64()
+	var times [2]int64
+	for i := range times {
+		times[i] = d.Varint64()
+		d.Require(-1<<50 <= times[i] && times[i] <= 1<<50)
+	}
+	c.Taken, c.Ceiling = times[0], times[0]-times[1]
+	c.Rules = d.Uvarint64()
+	for d.Len() > 0 && d.Err() == nil {
+		c.Positions = append(c.Positions, d.Uvarint64())
+	}
+	if d.End() != nil {
+		return c, errForeign
+	}
+	return c, nil
+}
