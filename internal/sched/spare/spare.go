@@ -123,6 +123,9 @@ func (c *Cores) Busy() bool {
 	return c.busy
 }
 
+// Used is the processor time of the whole process, so far.
+func (c *Cores) Used() time.Duration { return c.used() }
+
 // Idle counts the whole cores that the process has lately left unused.
 func (c *Cores) Idle() int {
 	c.mu.Lock()

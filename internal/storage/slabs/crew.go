@@ -18,6 +18,7 @@ type crew struct {
 	ctx   context.Context
 	help  *Help
 	kind  Kind
+	alone bool
 	items int
 	do    func(_ *hand, item int)
 
@@ -34,10 +35,14 @@ type hand struct {
 	task   *turns.Task
 }
 
+// KeepToOneCore says whether jobs must, from their next part on.
+func (s *Summaries) KeepToOneCore(so bool) { s.oneCore.Store(so) }
+
 // spread returns once do has been called for each item.
 func (w *Work) spread(ctx context.Context, items int, do func(_ *hand, item int)) {
 	began := w.s.Stopwatch()
 	c := &crew{ctx: ctx, help: w.s.help.Load(), kind: w.kind, items: items, do: do, elapsed: func() time.Duration { return w.s.Stopwatch() - began }}
+	c.alone = w.s.oneCore.Load()
 	c.hands.Store(1)
 	c.run(0)
 	c.others.Wait()
@@ -67,7 +72,7 @@ func (c *crew) growEvery() time.Duration {
 func (c *crew) grow(task *turns.Task) {
 	hands := c.hands.Load()
 	hasRoom := c.help.Turns != nil && int(hands) < min(mostCores, c.help.Turns.CoresFor(task))
-	if hasRoom && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery() && c.hands.CompareAndSwap(hands, hands+1) {
+	if hasRoom && !c.alone && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery() && c.hands.CompareAndSwap(hands, hands+1) {
 		c.others.Go(func() { c.run(int(hands)) })
 	}
 }

@@ -45,6 +45,8 @@ func (r *extent) leaveSlab() {
 
 func isPinned(r extent) bool { return r.pinned }
 
+func isOpen(r extent) bool { return !r.pinned }
+
 const extentBytes = 80
 
 func sizeOf(extents []extent) (bytes int64) {

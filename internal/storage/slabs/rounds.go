@@ -28,7 +28,12 @@ func (w *Work) findRepairs(x *validator) {
 	s := w.s
 	s.editor.sweep(w.now.Position, w.task)
 	for _, pinned := range w.takeStale() {
-		w.look(x, pinned, func(needs []need) []need { return slices.DeleteFunc(needs, need.missing) })
+		w.look(x, pinned, func(needs []need) []need {
+			if slices.ContainsFunc(needs, need.missing) { // A deletion or the end of the change log may have overtaken them.
+				pinned.view.fallBehind()
+			}
+			return slices.DeleteFunc(needs, need.missing)
+		})
 	}
 }
 

@@ -22,6 +22,7 @@ type Summaries struct {
 	copying    atomic.Bool   // another replica is the writer
 	tended     atomic.Bool   // somebody keeps asking for work
 	resuming   atomic.Bool   // see Resuming
+	oneCore    atomic.Bool   // see KeepToOneCore
 	help       atomic.Pointer[Help]
 	counts     counts
 

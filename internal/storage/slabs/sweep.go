@@ -105,7 +105,8 @@ func (x *validator) bringForward() (_ []extent, altered bool) {
 	for rest := x.extents; len(rest) > 0; {
 		stretch, base := x.firstStretch(rest)
 		rest = rest[len(stretch):]
-		if base >= x.position {
+		staysPinned := !x.unpins && !slices.ContainsFunc(stretch, isOpen)
+		if base >= x.position || staysPinned {
 			x.sound = append(x.sound, stretch...)
 			continue
 		}

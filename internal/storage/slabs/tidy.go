@@ -24,9 +24,11 @@ func (e *editor) tidySome(task *turns.Task) {
 	if overdue {
 		e.sweep(now.Position, task)
 	}
+	x := e.s.validatorForMany(0)
+	x.unpins = true
 	for _, v := range e.untidy(now.Clock) {
 		task.Yield()
-		e.tidy(v, now.Clock)
+		e.tidy(v, now.Clock, x)
 	}
 }
 
@@ -43,10 +45,17 @@ func (e *editor) untidy(clock int64) (some []*view) {
 }
 
 // tidy drops a view's expired steps, moves the settled ones from their slabs into blocks, and notes what it lacks.
-func (e *editor) tidy(v *view, clock int64) {
+func (e *editor) tidy(v *view, clock int64, x *validator) {
 	s := e.s
 	e.Lock()
 	defer e.Unlock()
+	s.mu.RLock()
+	anyPinned := slices.ContainsFunc(v.extents, isPinned)
+	s.mu.RUnlock()
+	if anyPinned {
+		x.position = s.checked
+		e.check(v, x)
+	}
 	s.mu.RLock()
 	extents := appendWithin(e.scratch[:0], v.extents, v.oldest(clock), batch.Forever)
 	s.mu.RUnlock()

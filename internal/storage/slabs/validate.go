@@ -15,6 +15,8 @@ type validator struct {
 	position uint64
 	// Most views were computed together, and so ask the change log the same. It is nil in a validator for one view.
 	asked map[feeds.Search]feeds.Changes
+	// A sweep pins all the steps between two that have changed. If unpins, bringForward looks at those again.
+	unpins bool
 
 	// These are of the view in hand.
 	view    *view

@@ -111,6 +111,7 @@ type Store struct {
 	plan               atomic.Pointer[plan.Plan]
 	overQuotaTurns     chan struct{} // held while a record with over-quota batches is applied
 	summaryTurns       *turns.Queue  // for new steps, and for those that reads lack
+	strain             strain
 	delegated          chan struct{} // has one for each job that is being done for another server
 	relays, prefetches atomic.Int32  // under way
 	unrelayed          share.Crowd   // the hosts for which there were too many relays

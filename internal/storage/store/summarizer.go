@@ -72,6 +72,7 @@ func (s *summarizer) keepNewSteps(ctx context.Context) {
 		} else if !work.Empty() {
 			s.warnOf(work.Run(ctx))
 			rest = lookEvery
+			pause.For(ctx, s.standBack(now()-began)/3) // Rules wait for these.
 		}
 		pause.Until(ctx, s.summaries.Woken(slabs.NewSteps), rest-lookEvery+pause.ToBeat(lookEvery))
 	}
@@ -81,10 +82,11 @@ func (s *summarizer) keepNewSteps(ctx context.Context) {
 // the less each batch costs. But queries wait meanwhile, which is not worth it while cores are idle.
 func (s *summarizer) restAfter(took time.Duration) time.Duration {
 	const shortest = 5 * time.Millisecond
+	owed := s.standBack(took)
 	if took > shortest && s.store.cfg.Spare != nil && !s.store.cfg.Spare.Busy() {
 		took /= 8
 	}
-	return min(max(shortest, took), roundEvery)
+	return max(owed, min(max(shortest, took), roundEvery))
 }
 
 func (s *summarizer) keepRounds(ctx context.Context) {
@@ -128,9 +130,11 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		} else {
 			s.askOthers(ctx, work)
 		}
-		for began := now(); !work.Empty() && now() < began+longestRest; { // The rest comes up again, behind whatever is more urgent by then.
+		began := now()
+		for !work.Empty() && now() < began+longestRest { // The rest comes up again, behind whatever is more urgent by then.
 			s.warnOf(work.Start().Run(ctx))
 		}
+		pause.For(ctx, s.standBack(now()-began))
 	}
 }
 
