@@ -1,0 +1,55 @@
+# Rules in batches
+
+A decision on one step of an alerting rule cost 0.7 to 2 ms, and with a region dark nearly 6. At 20,000 rules every 15 s, that is from one core to eight.
+The work itself is to read a cell from each shard and compare a number, which should take a few microseconds.
+
+## How it was measured
+
+The judge ran `fleet.yaml`'s rules at a tenth, with hardly any dashboards and with the faults of `bad-day.yaml`: 2,100 rules on three servers that shared four cores.
+The figures are CPU time under the ruler's goroutines in all three, from 20 s of profile, for each decision. They leave out the log's own work and background collection.
+Each is one run, on a machine whose load was 30 to 60, where everything takes two or three times as long as on a quiet one.
+
+| µs a decision | before | after |
+| --- | --- | --- |
+| in calm | 670 | 340 |
+| of which the PromQL engine, which had not been replaced yet | 225 | 57 |
+| of which the scheduler | 130 | 46 |
+| the first steps with a region dark | not profiled | 3,100 |
+| its later steps | 5,800 | 1,230 |
+| of which the missing hosts' shares | 4,330 | 350 |
+
+The engine's line changed with no change to its code, which shows how far the load sways these figures.
+
+## What each change gained
+
+- **Flat programs finish a query** (`promql/finish`). Dividing two sums and comparing the quotient takes 0.7 µs, where the engine took 49.
+- **The scheduler has an agenda.** It used to pass over every rule every 25 ms, its stand-ins' too. Now rules rest in a heap, and those with the same selectors wait as one party. With many rules it polls less often, so each poll frees a batch, which goes into one record.
+- **Rules that differ only in numbers share a server,** up to 16 of them. They then share their scopes, their party and their missing hosts' shares. This was not measured alone.
+- **A silent host's share is worked out once for 10 to 19 steps** (`query/reading/still`), and kept for each host. That is the last line of the table.
+- **No rule waits on a worker.** A step whose summaries are late goes back to the scheduler, and remembers which repairs it waits for. Before, it gave up after 2 s and began to wait for newer ones, so a long backlog could keep it waiting throughout.
+- **A rule keeps its own prepared query,** 5.7 KB. It used to share the dashboards' cache, and each server asked every new rule's expression once, over 16 minutes, to warm that.
+- **Decisions are packed in the log.** This gained less than expected: `BenchmarkStep` went from 5.1 to 3.7 µs a decision, and the bytes stayed the same.
+- **Simple templates are not parsed.** One takes 1.2 µs in place of 50. The judge's rules have none, so no run shows it.
+- **An edit keeps the rules of the other files,** and does not parse them again. Beside 100,000 rules, not parsing took one more rule from 3.7 million allocations to 0.24 million.
+
+`BenchmarkADecision` then takes 33 µs of CPU for a rule on eight shards, at a load of 80. Half of that is reading and merging cells.
+
+## Options that lost
+
+These were reckoned, and not built.
+
+- **An entry point for a whole batch,** with one cut and one fetch for each shard. A cut is eight atomic loads, and the mirrors' client already sends the calls that wait together in one request. So 96 workers for distant shards get that, and rules keep to the one certified path.
+- **Having the shard compute the shares with its step.** It would do so for every view. Only the rules with a result or an alert need one.
+- **Keeping a share for each set of hosts.** One host that comes back spoils its whole set, and on a bad day some always do.
+- **Leaving out the second reading where it can only confirm the first,** as in `sum(rate(x[5m])) > 10`. That is guessing from syntax again, which [two readings](two-readings.md) ended.
+
+## Wrong guesses
+
+- At first a rule forbade the shards to put its step off. With slabs, each rule that came early then had the writer compute its view alone. Now that is so only with a small plan.
+- A fuzz test holds the kept shares to readings from raw samples. It fails if revisions are ignored, but not if deletions are, so that guard is untested.
+
+## What is still dear
+
+- **The aim of 100 µs is missed.** `fleet.yaml` always has a few late hosts, and for a time a dark depot. At a quarter and a load of 40 to 100, a decision took 520 µs: 175 for second readings, 180 for the first, 65 for the scheduler and 50 for rechecks.
+- The first step after a region goes dark still reads its raw samples, and so does a server that takes rules over. A host that is sending its backlog is read again at each step.
+- Rules on `up`, on recorded names or with subqueries keep no shares. A join with `group_left` and an outer aggregation still go to the engine.
