@@ -108,6 +108,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [past-runs](past-runs.md): the versions, measured against one another
 - [outbox](outbox.md): every episode of an alert reaches Alertmanager
 - [two-readings](two-readings.md): deciding alerts by values, with the missing hosts gone and carried on
+- [rules-in-batches](rules-in-batches.md): what a rule's step costs, in calm and with a region dark
 - [partial-pages](partial-pages.md): paging on part of a group, and knowing a deploy from an outage
 - [recording-rules](recording-rules.md): recording rules as views
 - [tiles](tiles.md): recording rules as a cache of their steps, in the place of views and archives

@@ -34,7 +34,7 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 		if deferred == batch.Forever || err != nil {
 			return err
 		}
-		if a.req.isWatchedStep() { // No earlier one is of use to it.
+		if a.req.isWatched() && deferred <= a.req.Grid.Start { // No earlier one is of use to it.
 			return lateError{step: deferred}
 		}
 		// The summaries are about to have that step. The answer stops short of it, as it would have a moment ago.

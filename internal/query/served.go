@@ -186,7 +186,7 @@ func (a *attempt) newCut() []uint64 {
 
 // mayDefer returns the first step that the answer may stop short of, if instants are aligned to a grain.
 func (a *attempt) mayDefer(grain int64) int64 {
-	holdsOut := len(a.plan.Entries) < manyViews && (a.wait.left > servedWait-freshWait || a.req.isWatchedStep())
+	holdsOut := len(a.plan.Entries) < manyViews && (a.wait.left > servedWait-freshWait || a.req.isWatched())
 	if a.req.Cut != "" || a.wait.fixed || holdsOut {
 		return batch.Forever
 	}

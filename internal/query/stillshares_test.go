@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/sched/exact"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -24,6 +26,7 @@ type darkFleet struct {
 	totals  []int
 	dark    map[int]bool
 	watches map[string]*query.Watch
+	behind  int64 // how much its rules have to catch up
 }
 
 func newDarkFleet(t *testing.T, seed uint64, shards, hosts int, exprs ...string) *darkFleet {
@@ -64,6 +67,10 @@ func (f *darkFleet) step() {
 func (f *darkFleet) read(expr string, r reading.Reading, watch *query.Watch, source certificate.Source) (*query.Answer, error) {
 	req := query.Request{Expr: expr, Grid: querytest.At(f.Now()), Options: query.Defaults(), Quiet: true, Reading: r, Watch: watch}
 	req.Source = source
+	req.Class = exact.Alert
+	if f.behind > 0 {
+		req.Grid = engine.Grid{Start: f.Now() - f.behind, End: f.Now(), Step: 15_000}
+	}
 	return f.Engine.Query(f.t.Context(), req)
 }
 
@@ -136,23 +143,29 @@ func TestSilentHostsAreReadOnceForManySteps(t *testing.T) {
 }
 
 func TestARuleWaitsOnlyForTheRepairsThatWereOwedWhenItAsked(t *testing.T) {
+	t.Run("live", func(t *testing.T) { waitsOnlyForOwedRepairs(t, 0) })
+	t.Run("behind", func(t *testing.T) { waitsOnlyForOwedRepairs(t, 120_000) })
+}
+
+func waitsOnlyForOwedRepairs(t *testing.T, behind int64) {
 	const expr = `sum(count_over_time(g[5m]))`
 	f, gone := newDarkFleet(t, 1, 1, 2, expr), reading.Reading{Kind: reading.Gone}
 	for range 12 {
 		f.step()
 	}
 	f.Backfill()
+	f.behind = behind
 	watch := f.watches[expr]
 	f.scrape(0, f.Now()-100_000)
-	if a, _ := f.read(expr, gone, watch, certificate.Summary); a.Certificate.Refused != refusal.Overloaded || watch.Repaired(f.Readers(), f.Now()) {
+	if a, _ := f.read(expr, gone, watch, certificate.Summary); a.Certificate.Refused != refusal.Overloaded || watch.Repaired(f.Readers(), f.Now()-behind) {
 		t.Fatalf("before the repair, it has waited for %v", a.Value)
 	}
 	f.Backfill()
 	f.scrape(0, f.Now()-101_000)
-	if !watch.Repaired(f.Readers(), f.Now()) {
+	if !watch.Repaired(f.Readers(), f.Now()-behind) {
 		t.Error("it waits for a later revision too")
 	}
-	if a, err := f.read(expr, gone, watch, certificate.Summary); err != nil || !strings.Contains(a.Value.String(), "=> 25 ") {
+	if a, err := f.read(expr, gone, watch, certificate.Summary); err != nil || !strings.Contains(a.Value.String(), fmt.Sprintf("25 @[%d]", f.Now())) {
 		t.Errorf("after the repair it is %v (%v)", a.Value, err)
 	}
 }

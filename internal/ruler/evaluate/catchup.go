@@ -163,6 +163,8 @@ func rangeFailure(err error, source certificate.Source) error {
 		return ErrNotYet
 	case !isRefusal, refused.Reason == refusal.Stale, refused.Reason == refusal.Incomplete:
 		return errTooFar
+	case refused.Reason == refusal.Overloaded && !refused.Final: // Summaries that are late are waited for.
+		return ErrNotYet
 	case source == certificate.Summary:
 		return ErrNeedsExact
 	case refused.Final:
