@@ -165,7 +165,7 @@ func counters(n, minutes int) (all []promql.Series) {
 	return all
 }
 
-func TestASteadyStepReadsOnlyNewSamplesAndAllocatesNothing(t *testing.T) {
+func TestASteadyStepReadsLittleAndAllocatesNothing(t *testing.T) {
 	series := counters(100, 90)
 	for i, s := range series {
 		series[i].Metric = labels.NewBuilder(s.Metric).Set("__name__", "x_total").Labels()
@@ -184,7 +184,7 @@ func TestASteadyStepReadsOnlyNewSamplesAndAllocatesNothing(t *testing.T) {
 	step()
 	h.read = 0
 	allocations := testing.AllocsPerRun(199, step)
-	if allocations > 0 && !underRace || h.read != 200*100*15/6 || h.store.Bytes() > 100*250 {
+	if allocations > 0 && !underRace || h.read > 200*100*15/6*21/10 || h.store.Bytes() > 100*150 {
 		t.Errorf("a step allocates %v times; all have read %d samples, and keep %d bytes", allocations, h.read, h.store.Bytes())
 	}
 	h.check(t, sheet, &h.source, always)
@@ -205,7 +205,7 @@ func TestAViewThatIsAheadDoesNotTakeTheStoreFromTheRest(t *testing.T) {
 			h.check(t, sheet, &h.source, always)
 		}
 	}
-	if arrived := 100 * 50; h.read > 2*arrived {
+	if arrived := 100 * 50; h.read > 4*arrived {
 		t.Errorf("%d samples were read while %d arrived", h.read, arrived)
 	}
 }

@@ -192,8 +192,14 @@ func (f *Frame) runFromAggregates() {
 	for n := len(f.passes) - 1; n >= 0; n-- {
 		f.machine.source = f.passes[n].Source
 		f.machine.turnTo(fromAggregates)
-		f.runTasks(f.choose(func(t *task) bool { return int(t.pass) == n && t.def.Long() }), math.MaxInt64)
+		f.runTasks(f.choose(func(t *task) bool { return int(t.pass) == n && t.suitsAggregates() }), math.MaxInt64)
 	}
+}
+
+// suitsAggregates is false for windows that overlap so much that most of their aggregates would be of a sample or two.
+func (t *task) suitsAggregates() bool {
+	isDense := suitsRecent(t.def) && 16*(t.grid.End-t.grid.Start) >= t.def.Reach-t.def.Lag
+	return t.def.Long() && !isDense
 }
 
 // runFromSamples does all that is left, with as few reads as memory allows.

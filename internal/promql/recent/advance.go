@@ -99,6 +99,9 @@ func (r *Reader) Advance(step int64, mostBytes int) error {
 	if err == nil {
 		err = r.fill(mostBytes)
 	}
+	if err == nil {
+		err = r.readFar()
+	}
 	if err != nil {
 		*s = Store{failed: true}
 		return err
@@ -119,6 +122,14 @@ func (r *Reader) askNothing() {
 	}
 }
 
+func (r *Reader) ask(c *band, after int64) {
+	for _, i := range c.series {
+		if i != Gone {
+			r.after[i] = after
+		}
+	}
+}
+
 // extend adds the new samples to every band.
 func (r *Reader) extend() error {
 	s := r.store
@@ -128,11 +139,7 @@ func (r *Reader) extend() error {
 	r.preload()
 	r.askNothing()
 	for n := range s.bands {
-		for _, i := range s.bands[n].series {
-			if i != Gone {
-				r.after[i] = s.through
-			}
-		}
+		r.ask(&s.bands[n], s.through)
 	}
 	if err := r.source.Read(r.samples, r.after, s.step); err != nil {
 		return err
@@ -145,7 +152,10 @@ func (r *Reader) extend() error {
 		}
 		if !c.isSparse() {
 			r.rows = c.take(r.rows[:0], like, r.samples)
-			c.enqueue(r.rows, s.step, &r.table)
+			r.enqueue(c, &c.near)
+		}
+		if c.resets != nil {
+			c.forgetResets(s.step)
 		}
 	}
 	s.dropSparse()
@@ -170,13 +180,19 @@ func (r *Reader) preload() {
 	}
 	for n := range bands {
 		c := &bands[n]
-		if len(c.queue) == 0 {
-			continue
+		if queue := c.near.queue; len(queue) > 0 {
+			sum += int(queue[len(queue)-1])
 		}
-		last := uint(len(c.queue) - 1)
-		sum += int(c.queue[last])
 		for i := range c.sliders {
-			sum += int(c.queue[min(uint(c.sliders[i].start.next), last)])
+			s := &c.sliders[i]
+			if queue := c.trackOfStart(s).queue; int(s.start.next) < len(queue) {
+				sum += int(queue[s.start.next])
+			}
+			for column := range s.running {
+				if s.running[column].Unsure(window.Least) {
+					sum++
+				}
+			}
 		}
 	}
 	r.touched = sum
@@ -299,7 +315,13 @@ func (r *Reader) found(some []homeless) int {
 	}
 	c := newBand(r.members, first.uses, r.after[first.series], s.grain)
 	r.rows = c.take(r.rows[:0], like, r.samples)
-	c.enqueue(r.rows, s.step, &r.table)
+	r.enqueue(&c, &c.near)
+	for i := range c.sliders {
+		if far := c.sliders[i].far; far != nil {
+			after, _ := c.sliders[i].use.At(s.step)
+			r.takeFar(&c, far, like[:window.Count(like, after+spreadOver(readAhead, c.newest.t))])
+		}
+	}
 	s.bands = append(s.bands, c)
 	s.bytes += c.bytes()
 	for i := 0; len(r.samples) > fillTogether && i < len(r.members); i++ { // The reader would keep every window of a large producer.

@@ -18,14 +18,11 @@ type band struct {
 	series  []int32 // by column
 	floats  []float64
 	sliders []slider // one for each use, in order
-	queue   []byte
-	resets  []reset // in order of time
+	resets  []reset  // in order of time
 
 	newest   cursor
 	previous cursor // the floats before the newest, if a use needs them
-	written  cursor // on the last row of the queue
-	grain    int64  // if not 0, windows begin only at multiples of this, and only the first row after each is queued
-	paneEnd  int64  // the first such multiple that is not before the newest floats
+	near     track  // it ends with the newest rows
 
 	gone                             int32
 	queued, ofCounters, keepsLastTwo bool
@@ -40,7 +37,7 @@ type reset struct {
 
 // newBand returns one without samples, which will all be after a time. Its steps are multiples of grain.
 func newBand(series []int32, uses []window.Use, origin, grain int64) band {
-	c := band{series: slices.Clone(series), sliders: make([]slider, len(uses)), paneEnd: origin}
+	c := band{series: slices.Clone(series), sliders: make([]slider, len(uses)), near: track{grain: grain, paneEnd: origin}}
 	floats := 0
 	newCursor := func() cursor {
 		floats += len(series)
@@ -53,24 +50,33 @@ func newBand(series []int32, uses []window.Use, origin, grain int64) band {
 		s.use = use
 		if s.hasStart() {
 			s.start = newCursor()
-			grain = gcd(grain, use.Span)
 		}
 		if s.hasEnd() {
 			s.end = newCursor()
+			c.queued = true
+			everyRow = true
+		}
+		if isFar(use) {
+			s.far = &farTrack{track{written: newCursor(), paneEnd: origin}, cursor{t: origin}}
+			if use.Kind.IsSlope() {
+				s.far.grain = gcd(grain, use.Span+use.Offset)
+			}
+		} else if s.hasStart() {
+			c.queued = true
+			c.near.grain = gcd(c.near.grain, use.Span)
+			everyRow = everyRow || !use.Kind.IsSlope()
 		}
 		if use.Kind.IsRunning() {
 			s.running = make([]window.Running, len(series))
 		}
-		everyRow = everyRow || s.hasEnd() || s.readsWhole()
-		c.queued = c.queued || s.hasStart() || s.hasEnd()
 		c.ofCounters = c.ofCounters || use.Kind.OfCounter()
 		c.keepsLastTwo = c.keepsLastTwo || s.readsLastTwo()
 	}
-	if !everyRow {
-		c.grain = grain
+	if everyRow {
+		c.near.grain = 0
 	}
 	if c.queued {
-		c.written = newCursor()
+		c.near.written = newCursor()
 	}
 	if c.keepsLastTwo {
 		c.previous = newCursor()
@@ -106,16 +112,13 @@ func (c *band) take(rows []byte, like []promql.FPoint, samples []promql.Series) 
 		c.newest.t = p.T
 		if value.IsStaleNaN(p.F) {
 			if c.queued {
-				rows = c.written.appendMarkers(rows, p.T)
+				rows = c.near.written.appendMarkers(rows, p.T)
 			}
 			continue
 		}
 		c.takeFloats(samples, row)
-		if c.queued && p.T > c.paneEnd {
-			rows = c.written.appendFloats(rows, &c.newest, c.valuesOf(&c.written), c.valuesOf(&c.newest))
-			if c.grain != 0 {
-				c.paneEnd = p.T + (c.grain-p.T%c.grain)%c.grain
-			}
+		if c.queued && c.near.wants(p.T) {
+			rows = c.appendRow(rows, &c.near, &c.newest, c.valuesOf(&c.newest))
 		}
 	}
 	return rows
@@ -139,58 +142,37 @@ func (c *band) takeFloats(samples []promql.Series, row int) {
 		}
 		newest[column] = f
 	}
-}
-
-// enqueue adds rows to the queue. If that is full, it first drops what no step from one on will read.
-func (c *band) enqueue(rows []byte, step int64, scratch *table) {
-	if len(c.queue)+len(rows) <= cap(c.queue) {
-		c.queue = append(c.queue, rows...)
-		return
-	}
-	kept := c.queue[c.release(step, scratch):]
-	needed := len(kept) + len(rows)
-	spare := needed/16 + 4*len(c.series)
-	if cap(c.queue) < needed+spare/2 || cap(c.queue) > needed+4*spare+64 {
-		c.queue = slices.Grow([]byte(nil), needed+spare)
-	}
-	c.queue = append(append(c.queue[:0], kept...), rows...)
-}
-
-// release moves every cursor on to a step, and returns how many bytes of the queue they have all passed. Their places then count from there.
-func (c *band) release(step int64, scratch *table) int32 {
-	passed, oldest := int32(len(c.queue)), step
 	for i := range c.sliders {
-		s := &c.sliders[i]
-		c.slide(s, step, scratch)
-		if s.hasStart() {
-			passed = min(passed, s.start.next)
+		if s := &c.sliders[i]; s.running != nil && !s.hasEnd() {
+			s.enter(newest)
 		}
-		if s.hasEnd() {
-			passed = min(passed, s.end.next)
-		}
-		after, _ := s.use.At(step)
+	}
+}
+
+// forgetResets drops those that no window has from a step on.
+func (c *band) forgetResets(step int64) {
+	oldest := step
+	for i := range c.sliders {
+		after, _ := c.sliders[i].use.At(step)
 		oldest = min(oldest, after)
-	}
-	for i := range c.sliders {
-		c.sliders[i].start.next -= passed
-		c.sliders[i].end.next -= passed
 	}
 	c.resets = slices.DeleteFunc(c.resets, func(r reset) bool { return r.t <= oldest })
 	if len(c.resets) == 0 {
 		c.resets = nil
 	}
-	return passed
 }
 
 func (c *band) bytes() int {
-	bytes := int(unsafe.Sizeof(*c)) + sizeOf(c.series) + sizeOf(c.floats) + sizeOf(c.sliders) + sizeOf(c.queue) + sizeOf(c.resets)
+	bytes := int(unsafe.Sizeof(*c)) + sizeOf(c.series) + sizeOf(c.floats) + sizeOf(c.sliders) + sizeOf(c.near.queue) + sizeOf(c.resets)
 	for i := range c.sliders {
-		bytes += sizeOf(c.sliders[i].running)
+		s := &c.sliders[i]
+		bytes += sizeOf(s.running)
+		if s.far != nil {
+			bytes += int(unsafe.Sizeof(*s.far)) + sizeOf(s.far.queue)
+		}
 	}
 	return bytes
 }
-
-func sizeOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(*new(T))) }
 
 // sameScrapes reports whether two series have samples at the same times, and stale markers in the same places.
 func sameScrapes(a, b []promql.FPoint) bool {

@@ -12,13 +12,16 @@
 // out once for all of them. Each scrape is a row, which is appended to a queue of bytes as its differences from the row before.
 // Each edge of each window is a cursor in that queue, which holds one row as floats, and only ever moves on:
 //
-//	                 rate(x[30m])                              rate(x[5m])        newest
+//	                 rate(x[5m])                               rate(x[1m])        newest
 //	cursors          [1200 88 7]                               [9400 95 7]        [9911 97 8]
 //	queue    dropped | +70 +1 0 | +66 0 0 |  ...  | +71 0 0 | +69 +1 +1 | ...
 //
 // A rate reads only the two ends of its window, and the resets between, which are noted as they arrive. Its window can begin only
 // at certain times, so only the first row after each of those is queued. Sums and extremes take rows in at one cursor, and out
 // at another. Other functions, such as predict_linear, have their whole windows decoded.
+//
+// Nothing reads the middle of a long rate or sum, so that is not kept. The start of such a window has a short queue of its own,
+// which is filled from the raw store every few minutes.
 //
 // A series that misses a scrape which the others have, or ends before them, leaves its band. It is read again from the raw
 // store, as a new series is, and joins those that are like it.

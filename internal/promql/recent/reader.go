@@ -24,6 +24,8 @@ type Reader struct {
 	samples  []promql.Series
 	homeless []homeless
 	members  []int32
+	refills  []refill
+	row      []float64
 	rows     []byte
 	table    table
 	decoded  *slider // whose window the table has

@@ -74,7 +74,7 @@ func (s *source) change(rng *rand.Rand, series int, at int64) {
 	row := window.Count(points, at)
 	odd := []uint64{value.StaleNaN, value.StaleNaN, value.NormalNaN, rng.Uint64(), rng.Uint64() >> rng.IntN(64), math.Float64bits(math.Inf(1)), 0, 1 << 63}
 	if rng.IntN(4) == 0 {
-		s.series[series] = slices.Delete(points, row, min(len(points), row+1+rng.IntN(2)*rng.IntN(60)))
+		s.series[series] = slices.Delete(points, row, min(len(points), row+1+rng.IntN(2)*rng.IntN(150)))
 	} else if row < len(points) {
 		points[row].F = math.Float64frombits(odd[rng.IntN(len(odd))])
 	}
@@ -85,7 +85,7 @@ func randomWant(rng *rand.Rand, all []int32) want {
 	if rng.IntN(2) == 0 {
 		w.function = functions[rng.IntN(len(functions))]
 	}
-	w.use = window.Use{Kind: window.KindOf(w.function), Span: []int64{7001, minute, 75_000, 10 * minute}[rng.IntN(4)], Offset: []int64{0, 0, 0, 3000, minute}[rng.IntN(5)]}
+	w.use = window.Use{Kind: window.KindOf(w.function), Span: []int64{7001, minute, 75_000, 5 * minute, 13 * minute, 20*minute + 1}[rng.IntN(6)], Offset: []int64{0, 0, 0, 3000, minute}[rng.IntN(5)]}
 	if w.function == "" {
 		w.use.Span = engine.Lookback.Milliseconds()
 	}
@@ -107,7 +107,7 @@ func FuzzAStoreGivesWhatItsSourceWould(f *testing.F) {
 		var version uint64
 		step := []int64{5000, 15_000, 20_000}[rng.IntN(3)]
 		for now := int64(epoch); now < epoch+40*minute; now += rng.Int64N(4) * step {
-			if version == 0 || rng.IntN(16) == 0 {
+			if version == 0 || rng.IntN(24) == 0 {
 				wanted = append(wanted[rng.IntN(len(wanted)+1):], randomWant(rng, all))
 				version++
 			}
@@ -145,7 +145,7 @@ func compare(t *testing.T, r *recent.Reader, from *source, w want, step int64) {
 	}
 	var series []promql.Series
 	for i, points := range from.series {
-		series = append(series, promql.Series{Metric: labels.FromStrings("__name__", "x", "i", fmt.Sprint(i)), Floats: window.Within(points, step-12*minute, step)})
+		series = append(series, promql.Series{Metric: labels.FromStrings("__name__", "x", "i", fmt.Sprint(i)), Floats: window.Within(points, step-22*minute, step)})
 	}
 	expr, err := engine.Parse(text)
 	if err != nil {
@@ -198,7 +198,7 @@ func open(from *source, use window.Use, series []int32) (*recent.Reader, *recent
 	return r, store
 }
 
-func TestALongRateReadsEachSampleOnceAndKeepsFewBytes(t *testing.T) {
+func TestALongRateReadsEachSampleTwiceAndKeepsFewBytes(t *testing.T) {
 	const steps = 80
 	from, all := counters(100)
 	r, store := open(from, window.Use{Kind: window.Rate, Span: 30 * minute}, all)
@@ -206,13 +206,13 @@ func TestALongRateReadsEachSampleOnceAndKeepsFewBytes(t *testing.T) {
 		if err := r.Advance(epoch+step*15_000, plenty); err != nil {
 			t.Fatal(err)
 		}
-		if bytes := store.Bytes() / len(all); bytes > 200 {
+		if bytes := store.Bytes() / len(all); bytes > 70 {
 			t.Fatalf("a series takes %d bytes at step %d", bytes, step)
 		} else if step == 0 {
 			from.read = 0
 		}
 	}
-	if arrived := len(all) * steps * 15 / 6; from.read != arrived {
+	if arrived := len(all) * steps * 15 / 6; from.read > arrived*23/10 {
 		t.Errorf("%d samples were read while %d arrived", from.read, arrived)
 	}
 }
@@ -233,5 +233,15 @@ func TestAStoreWithTooLittleRoomIsLeftEmpty(t *testing.T) {
 	r, store := open(from, window.Use{Kind: window.Whole, Span: 60 * minute}, all)
 	if err := r.Advance(epoch, 10_000); !errors.Is(err, recent.ErrFull) || store.Bytes() > 0 {
 		t.Errorf("it says %v, and keeps %d bytes", err, store.Bytes())
+	}
+}
+
+func TestASourceThatHasLostItsSamplesIsAnError(t *testing.T) {
+	from, all := counters(10)
+	r, store := open(from, window.Use{Kind: window.Rate, Span: 30 * minute}, all)
+	before := r.Advance(epoch, plenty)
+	clear(from.series)
+	if err := r.Advance(epoch+6*minute, plenty); before != nil || err == nil || !store.HasFailed() {
+		t.Errorf("the errors are %v, and then %v", before, err)
 	}
 }

@@ -11,6 +11,7 @@ type slider struct {
 	use     window.Use
 	start   cursor           // on the first floats after the window's start, or on the last row if there are none
 	end     cursor           // on the last row up to its end, unless the newest will do
+	far     *farTrack        // nil if its start is on the near track
 	running []window.Running // by column
 	left    int32            // the count of the last floats that have left those
 }
@@ -18,8 +19,19 @@ type slider struct {
 func (s *slider) readsLastTwo() bool { return s.use.Kind == window.LastTwo && s.use.Offset == 0 }
 func (s *slider) readsWhole() bool   { return s.use.Kind.NeedsSamples() && !s.readsLastTwo() }
 func (s *slider) hasStart() bool     { return s.use.Kind != window.Instant && !s.readsLastTwo() }
-func (s *slider) hasEnd() bool {
-	return s.use.Kind.IsRunning() || s.use.Offset != 0 && !s.use.Kind.NeedsSamples()
+func (s *slider) hasEnd() bool       { return s.use.Offset != 0 && !s.use.Kind.NeedsSamples() }
+
+func (c *band) trackOfStart(s *slider) *track {
+	if s.far != nil {
+		return &s.far.track
+	}
+	return &c.near
+}
+
+func (s *slider) enter(values []float64) {
+	for i := range s.running {
+		s.running[i].Enter(s.use.Kind, values[i])
+	}
 }
 
 // slide moves a window on to a step.
@@ -50,16 +62,16 @@ func (c *band) slide(s *slider, step int64, scratch *table) {
 
 func (c *band) moveEnd(s *slider, through int64) {
 	values := c.valuesOf(&s.end)
-	for s.end.nextTime(c.queue) <= through {
-		s.end.step(c.queue, values)
-		for i := 0; i < len(s.running) && !s.end.onMarkers(); i++ {
-			s.running[i].Enter(s.use.Kind, values[i])
+	for s.end.nextTime(c.near.queue) <= through {
+		s.end.step(c.near.queue, values)
+		if !s.end.onMarkers() {
+			s.enter(values)
 		}
 	}
 }
 
 func (c *band) moveStart(s *slider, after int64) {
-	values := c.valuesOf(&s.start)
+	values, queue := c.valuesOf(&s.start), c.trackOfStart(s).queue
 	for s.start.floatsT <= after {
 		if s.start.count != s.left {
 			s.left = s.start.count
@@ -67,10 +79,10 @@ func (c *band) moveStart(s *slider, after int64) {
 				s.running[i].Leave(s.use.Kind, values[i])
 			}
 		}
-		if int(s.start.next) == len(c.queue) {
+		if int(s.start.next) == len(queue) {
 			return
 		}
-		s.start.step(c.queue, values)
+		s.start.step(queue, values)
 	}
 }
 
@@ -138,10 +150,10 @@ func (c *band) decode(t *table, s *slider, step int64) {
 	if !add(&s.start) {
 		return
 	}
-	for at := s.start; int(at.next) < len(c.queue); {
+	for at := s.start; int(at.next) < len(c.near.queue); {
 		filled := len(t.values)
 		t.values = append(t.values, t.values[filled-t.width:]...)
-		at.step(c.queue, t.values[filled:])
+		at.step(c.near.queue, t.values[filled:])
 		switch {
 		case at.t > through:
 			t.values = t.values[:filled]

@@ -82,9 +82,14 @@ func (s *Store) Tidy(step int64) {
 	}
 }
 
-// noteSplit plans a renewal. Stores that split together differ in the times of their scrapes, which spreads those out.
+// noteSplit plans a renewal.
 func (s *Store) noteSplit(scraped int64) {
 	if s.renewAt == 0 {
-		s.renewAt = s.step + life + int64(uint64(scraped)*0x9e3779b97f4a7c15>>32%life)
+		s.renewAt = s.step + life + spreadOver(life, scraped)
 	}
+}
+
+// spreadOver returns some part of a period. Stores that begin together differ in the times of their scrapes, which spreads their later work out.
+func spreadOver(period, scraped int64) int64 {
+	return int64(uint64(scraped)*0x9e3779b97f4a7c15>>32) % period
 }
