@@ -74,6 +74,30 @@ func (l List) After(series []labels.Labels) List {
 	return List{l.common, append(shapes, l.shapes...)}
 }
 
+// Union returns the list, and then those series of another that it lacks. It reports false if one of those lacks a common label.
+func (l List) Union(o List) (_ List, ok bool) {
+	theirs := o.shapes
+	if !slices.Equal(l.common, o.common) {
+		var b labels.ScratchBuilder
+		theirs = make([]labels.Labels, o.Len())
+		for i := range theirs {
+			if !Split(&b, o.At(i), l.common) {
+				return List{}, false
+			}
+			theirs[i] = b.Labels()
+		}
+	}
+	lacked := make(map[labels.Labels]bool, len(theirs))
+	for _, shape := range theirs {
+		lacked[shape] = true
+	}
+	for _, shape := range l.shapes {
+		delete(lacked, shape)
+	}
+	more := slices.DeleteFunc(slices.Clone(theirs), func(shape labels.Labels) bool { return !lacked[shape] })
+	return List{l.common, slices.Concat(l.shapes, more)}, true
+}
+
 // Extended returns the list with more shapes at its end. Like append, it may be called only once for a list.
 func (l List) Extended(shapes []labels.Labels) List {
 	return List{l.common, append(l.shapes, shapes...)}

@@ -60,12 +60,13 @@ type offer struct {
 
 // A seriesList is the series that a producer's bindings refer to by their positions.
 type seriesList struct {
-	// names begins with the forgotten series that some view still reads, and ends with the catalog.
-	names   shape.List
-	catalog *catalog
-	horizon int64 // it has every series with a sample after this
-	common  labels.Labels
-	lineage *lineage
+	// names has the catalog's series, and the forgotten ones that some view still reads.
+	names     shape.List
+	catalog   *catalog
+	horizon   int64 // it has every series with a sample after this
+	reordered bool  // names is not simply the catalog's list
+	common    labels.Labels
+	lineage   *lineage
 
 	hashed sync.Once
 	hashes []byte
@@ -255,15 +256,20 @@ func (f *Feeds) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 		return old, nil
 	}
 	s := &seriesList{names: c.names, catalog: c, horizon: max(horizon, c.forgotten)}
-	if reaches && old.continuesInto(c) {
-		s.lineage, s.horizon = old.lineage, old.horizon
-		s.names = c.names.After(old.forgotten())
+	if reaches && c.continues(old.catalog) {
+		s.horizon = old.horizon
+		s.extend(old)
 	} else if c.forgotten > horizon {
 		saved, err := f.cfg.Series(p.id, batch.Span{From: horizon, To: c.forgotten})
 		if err != nil {
 			return nil, err
 		}
-		s.names, s.horizon = c.names.After(without(saved, c.names)), horizon
+		s.names = c.names.After(without(saved, c.names))
+		s.horizon = horizon
+		s.reordered = true
+	}
+	if s.lineage == nil && old != nil {
+		s.keepNumbers(old)
 	}
 	s.common = s.names.Common()
 	if s.lineage == nil {
@@ -279,15 +285,36 @@ func (f *Feeds) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 	return s, nil
 }
 
-func (s *seriesList) forgotten() []labels.Labels {
-	return s.names.Slice(0, s.names.Len()-s.catalog.names.Len()).All()
+// continues reports whether a catalog only adds new series to an older one.
+func (c *catalog) continues(old *catalog) bool {
+	return c.forgotten == old.forgotten && c.renumbered == old.renumbered && c.names.Extends(old.names)
 }
 
-// continuesInto reports whether a catalog only adds new series to the list's.
-func (s *seriesList) continuesInto(c *catalog) bool {
-	had, forgotten := s.catalog.names, s.forgotten()
-	return c.forgotten == s.catalog.forgotten && c.renumbered == s.catalog.renumbered && c.names.Extends(had) &&
-		len(without(forgotten, c.names.Slice(had.Len(), c.names.Len()))) == len(forgotten)
+// extend is for a list whose catalog continues that of the last.
+func (s *seriesList) extend(old *seriesList) {
+	s.lineage = old.lineage
+	s.reordered = old.reordered
+	if !s.reordered {
+		return
+	}
+	added := s.names.Slice(old.catalog.names.Len(), s.names.Len())
+	var alike bool
+	if s.names, alike = old.names.Union(added); !alike {
+		s.names = added.After(without(old.names.All(), added))
+		s.lineage = nil
+	}
+}
+
+// keepNumbers carries the last list's lineage on, unless too many of its series are no longer needed. Where pods come and go, the roster
+// forgets some series every minute, and each new lineage has all of its views matched, bound and read afresh.
+func (s *seriesList) keepNumbers(old *seriesList) {
+	if s.names.Extends(old.names) {
+		s.lineage = old.lineage
+	} else if names, alike := old.names.Union(s.names); alike && names.Len() <= s.names.Len()+s.names.Len()/8 {
+		s.names = names
+		s.lineage = old.lineage
+		s.reordered = true
+	}
 }
 
 func without(all []labels.Labels, some shape.List) []labels.Labels {
