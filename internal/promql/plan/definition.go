@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -164,6 +165,8 @@ type View struct {
 	Values []string
 	Filter Filter
 	Text   string
+
+	selectors atomic.Pointer[[][]*labels.Matcher]
 }
 
 // On puts the part on a grid. The slice joins a definition from shared, or adds its own.
@@ -180,15 +183,20 @@ func (p *Part) On(step int64, shared map[ID]*Definition) *View {
 	return &View{ID: hash("%x %d", p.Key, step), Input: hash("%x %q", p.Shape, p.values), Def: def, Values: p.values, Filter: p.Filter, Text: p.Text}
 }
 
-// Selectors returns the view's selectors with the lifted matchers put back.
+// Selectors returns the view's selectors with the lifted matchers put back. Every shard shares them.
 func (s *View) Selectors() [][]*labels.Matcher {
+	if known := s.selectors.Load(); known != nil {
+		return *known
+	}
 	all := make([][]*labels.Matcher, len(s.Def.Selectors))
 	for i, rest := range s.Def.Selectors {
 		all[i] = slices.Clone(rest)
 		for j, name := range s.Def.Lifted {
 			all[i] = append(all[i], labels.MustNewMatcher(labels.MatchEqual, name, s.Values[j]))
 		}
+		all[i] = slices.Clip(all[i])
 	}
+	s.selectors.Store(&all)
 	return all
 }
 

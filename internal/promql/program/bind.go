@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -32,6 +34,7 @@ type draft struct {
 	binding
 	own      []int32        // its series, in the order of their shapes
 	numbered []atomic.Int32 // its groups, if it has been bound before
+	metric   uint64         // a hash of the name of its first series
 }
 
 // binder is the memory of Bind.
@@ -85,7 +88,7 @@ func (b *binder) setAside(p *Program, matches []Match) {
 	}
 	for i := range p.bindings {
 		old := &p.bindings[i]
-		d := draft{*old, p.seriesOf(old), p.groupsOf(old)}
+		d := draft{binding: *old, own: p.seriesOf(old), numbered: p.groupsOf(old)}
 		if fragments, changes := b.replaced[old.view]; changes {
 			b.replaced[old.view] = append(fragments, d)
 		} else {
@@ -116,22 +119,23 @@ func (b *binder) draft(view *cells.View, names shape.List, series []int32) draft
 func (b *binder) layOut(names shape.List) Program {
 	b.series = b.series[:0]
 	b.placeOf = make(map[uint64]int, len(b.drafts)/2)
-	groups := 0
+	groups, order := 0, make([]*draft, len(b.drafts))
 	for i := range b.drafts {
 		d := &b.drafts[i]
+		order[i] = d
+		d.metric = xxhash.Sum64String(names.Shapes()[d.own[0]].Get(model.MetricNameLabel))
 		d.series = b.place(d.own)
 		groups += len(d.routine.ends)
 	}
-	shapes := names.Shapes()
-	slices.SortFunc(b.drafts, func(x, y draft) int {
-		if x.own[0] != y.own[0] {
-			return labels.Compare(shapes[x.own[0]], shapes[y.own[0]])
+	slices.SortFunc(order, func(x, y *draft) int {
+		if x.metric != y.metric {
+			return cmp.Compare(x.metric, y.metric)
 		}
-		return cmp.Or(cmp.Compare(x.series, y.series), cmp.Compare(x.routine.rank, y.routine.rank), cmp.Compare(x.number, y.number))
+		return cmp.Or(cmp.Compare(x.own[0], y.own[0]), cmp.Compare(x.series, y.series), cmp.Compare(x.routine.rank, y.routine.rank), cmp.Compare(x.number, y.number))
 	})
 	p := Program{bindings: make([]binding, len(b.drafts)), series: slices.Clone(b.series), groups: make([]atomic.Int32, groups), version: versions.Add(1)}
 	groups = 0
-	for i, d := range b.drafts {
+	for i, d := range order {
 		d.groups = uint32(groups)
 		p.bindings[i] = d.binding
 		for n := range d.numbered {

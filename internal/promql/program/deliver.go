@@ -65,7 +65,7 @@ func (f *Frame) runTwins(twins []*task, through int64) {
 		if g.End > g.Start && first.routine.code != nil {
 			g.End = min(g.End, g.Start+mostValues/int64(first.routine.values+1)*g.Step)
 		}
-		m.watch = stopwatch{frame: f, task: first, grid: g}
+		m.watch.start(f, first)
 		m.err = nil
 		f.runSteps(twins, g)
 		for _, t := range twins {

@@ -93,11 +93,18 @@ func (f *Frame) checkResults(series []int32, results promql.Matrix, g engine.Gri
 type stopwatch struct {
 	frame *Frame
 	task  *task
-	grid  engine.Grid
 
 	spent, spentAtCheck int // values
 	checked             time.Time
 	elapsed             time.Duration
+}
+
+func (w *stopwatch) start(f *Frame, t *task) {
+	w.frame = f
+	w.task = t
+	w.spent = 0
+	w.spentAtCheck = 0
+	w.elapsed = 0
 }
 
 // spend counts values that the running routine has handled, and reports whether it may go on.
@@ -111,12 +118,12 @@ func (m *machine) spend(values int) bool {
 
 func (m *machine) checkTime() {
 	w, now := &m.watch, time.Now()
-	if !w.checked.IsZero() {
+	if w.spentAtCheck > 0 {
 		w.elapsed += min(now.Sub(w.checked), longestCheck)
 	}
 	w.spentAtCheck = w.spent
 	w.checked = now
-	if allowed := w.frame.allowance(w.task, w.grid); w.elapsed > allowed {
+	if allowed := w.frame.allowance(w.task, m.grid); w.elapsed > allowed {
 		m.err = overrun(fmt.Sprintf("it took more than %s", allowed))
 	}
 }

@@ -59,6 +59,18 @@ type Pass struct {
 	// Recent is for steps that follow those of its last pass. It may take up to Room bytes, and is left empty if it would take more.
 	Recent *recent.Store
 	Room   int
+	// Part, in the first pass, keeps the run to some of the program. It does not go with Recent.
+	Part Part
+}
+
+// A Part is one of several that together are a program, so that each can run on a core of its own. The zero value is the whole.
+type Part struct{ Index, Of int }
+
+func (p Part) of(all []binding) []binding {
+	if p.Of == 0 {
+		return all
+	}
+	return all[p.Index*len(all)/p.Of : (p.Index+1)*len(all)/p.Of]
 }
 
 // A task is a binding, with the steps that it has yet to add to a patch.
@@ -81,13 +93,15 @@ func (f *Frame) Run(p *Program, names shape.List, passes ...Pass) (evaluated int
 	if len(f.tasks) == 0 {
 		return 0
 	}
-	f.owned = slices.Grow(f.owned[:0], names.Len())[:names.Len()]
-	f.machine.samples = f.owned
 	if passes[0].Recent != nil {
 		f.runFromRecent()
 	}
-	f.runFromAggregates()
-	f.runFromSamples()
+	if len(f.choose(anyTask)) > 0 {
+		f.owned = slices.Grow(f.owned[:0], names.Len())[:names.Len()]
+		f.machine.samples = f.owned
+		f.runFromAggregates()
+		f.runFromSamples()
+	}
 	f.charge(f.now() - began)
 	return len(f.tasks)
 }
@@ -104,7 +118,7 @@ func (f *Frame) RunOver(p *Program, names shape.List, samples []promql.Series, s
 	f.begin(p, names, Pass{Sheet: sheet, Span: batch.Span{From: batch.Never, To: batch.Forever}})
 	f.machine.samples = samples
 	f.machine.turnTo(fromSamples)
-	f.runTasks(f.choose(func(*task) bool { return true }), math.MaxInt64)
+	f.runTasks(f.choose(anyTask), math.MaxInt64)
 	f.end()
 }
 
@@ -124,26 +138,27 @@ func (f *Frame) begin(p *Program, names shape.List, passes ...Pass) {
 	f.passes = append(f.passes[:0], passes...)
 	f.machine.names = names
 	f.tasks = f.tasks[:0]
-	for i := range p.bindings {
-		b := &p.bindings[i]
+	bindings := passes[0].Part.of(p.bindings)
+	for i := range bindings {
+		b := &bindings[i]
 		for n := range f.passes {
 			if patch := f.passes[n].Sheet.Numbered(b.number); patch != nil && patch.View == b.view && !patch.Failed() {
 				f.tasks = append(f.tasks, task{binding: b, patch: patch, grid: patch.Grid, pass: int32(n)})
 			}
 		}
 	}
-	listed := f.tasks
-	f.tasks = f.tasks[:0]
-	for i := range listed {
-		t := &listed[i]
+	anyDone := false
+	for i := range f.tasks {
+		t := &f.tasks[i]
 		pass := &f.passes[t.pass]
 		t.grid = StepsReading(t.def, t.grid, pass.Span)
 		if pass.Narrow != nil && !t.done() {
 			t.grid = pass.Narrow(t.patch, t.grid)
 		}
-		if !t.done() {
-			f.tasks = append(f.tasks, *t)
-		}
+		anyDone = anyDone || t.done()
+	}
+	if anyDone {
+		f.tasks = slices.DeleteFunc(f.tasks, func(t task) bool { return t.done() })
 	}
 }
 
@@ -175,6 +190,8 @@ func (f *Frame) choose(wanted func(*task) bool) []*task {
 	return f.chosen
 }
 
+func anyTask(*task) bool { return true }
+
 // charge shares some time out among the tasks.
 func (f *Frame) charge(took time.Duration) {
 	total := 1
@@ -204,7 +221,7 @@ func (t *task) suitsAggregates() bool {
 
 // runFromSamples does all that is left, with as few reads as memory allows.
 func (f *Frame) runFromSamples() {
-	f.waiting = append(f.waiting[:0], f.choose(func(*task) bool { return true })...)
+	f.waiting = append(f.waiting[:0], f.choose(anyTask)...)
 	newest := int64(math.MinInt64)
 	for _, t := range f.waiting {
 		newest = max(newest, t.grid.End-t.def.Lag)

@@ -172,7 +172,7 @@ func (m *machine) runningOfEach(results []float64, kind window.Kind, points []pr
 		}
 		results[step] = window.None()
 		if s.from < s.to {
-			results[step] = running.Value(kind, int(s.to-s.from))
+			results[step] = running.Value(kind, int(s.to-s.from), points[s.from].F)
 		}
 		was = s
 	}

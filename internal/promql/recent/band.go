@@ -24,8 +24,8 @@ type band struct {
 	previous cursor // the floats before the newest, if a use needs them
 	near     track  // it ends with the newest rows
 
-	gone                             int32
-	queued, ofCounters, keepsLastTwo bool
+	gone                                   int32
+	queued, runs, ofCounters, keepsLastTwo bool
 }
 
 // A reset is a fall of a counter.
@@ -68,6 +68,7 @@ func newBand(series []int32, uses []window.Use, origin, grain int64) band {
 		}
 		if use.Kind.IsRunning() {
 			s.running = make([]window.Running, len(series))
+			c.runs = true
 		}
 		c.ofCounters = c.ofCounters || use.Kind.OfCounter()
 		c.keepsLastTwo = c.keepsLastTwo || s.readsLastTwo()
@@ -142,7 +143,7 @@ func (c *band) takeFloats(samples []promql.Series, row int) {
 		}
 		newest[column] = f
 	}
-	for i := range c.sliders {
+	for i := 0; c.runs && i < len(c.sliders); i++ {
 		if s := &c.sliders[i]; s.running != nil && !s.hasEnd() {
 			s.enter(newest)
 		}

@@ -27,7 +27,7 @@ type farTrack struct {
 
 // isFar is false for an extreme, since the whole window is gone through again whenever that leaves it.
 func isFar(use window.Use) bool {
-	return use.Span >= leastFar && (use.Kind.IsSlope() || use.Kind == window.Total || use.Kind == window.Mean)
+	return use.Span >= leastFar && (use.Kind.IsSlope() || use.Kind.IsRunning() && !use.Kind.IsExtreme())
 }
 
 // lacks reports whether a window is far, and its start at a step may lie beyond the rows that it has.

@@ -50,7 +50,7 @@ func counters(n int) (_ *source, all []int32) {
 	return s, all
 }
 
-var functions = []string{"", "rate", "increase", "delta", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "irate", "deriv"}
+var functions = []string{"", "rate", "increase", "delta", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "irate", "deriv", "count_over_time", "changes", "resets"}
 
 type want struct {
 	function string

@@ -43,6 +43,13 @@ func (c *band) slide(s *slider, step int64, scratch *table) {
 	if s.hasStart() {
 		c.moveStart(s, after)
 	}
+	if s.use.Kind.IsExtreme() {
+		c.findExtremes(s, step, scratch)
+	}
+}
+
+// findExtremes goes through a window again for the columns whose extremes have left it.
+func (c *band) findExtremes(s *slider, step int64, scratch *table) {
 	decoded := false
 	for column := range s.running {
 		r := &s.running[column]
@@ -102,8 +109,8 @@ func (c *band) evaluate(results []float64, s *slider, step int64) {
 	case kind == window.Instant:
 		copy(results, c.valuesOf(end))
 	case kind.IsRunning():
-		for i := range results {
-			results[i] = s.running[i].Value(kind, samples)
+		for i, oldest := range c.valuesOf(&s.start) {
+			results[i] = s.running[i].Value(kind, samples, oldest)
 		}
 	default:
 		oldest := c.valuesOf(&s.start)
@@ -150,7 +157,8 @@ func (c *band) decode(t *table, s *slider, step int64) {
 	if !add(&s.start) {
 		return
 	}
-	for at := s.start; int(at.next) < len(c.near.queue); {
+	at := s.start
+	for int(at.next) < len(c.near.queue) {
 		filled := len(t.values)
 		t.values = append(t.values, t.values[filled-t.width:]...)
 		at.step(c.near.queue, t.values[filled:])

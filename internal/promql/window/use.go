@@ -6,8 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
-
-	"vouch/internal/promql/summary"
 )
 
 // A Use is what is made of a series at each step t, from its samples in (t-Offset-Span, t-Offset].
@@ -32,6 +30,9 @@ const (
 	Delta
 	Total
 	Mean
+	Samples
+	Changes
+	Resets
 	Least
 	Greatest
 )
@@ -39,6 +40,7 @@ const (
 var kinds = map[string]Kind{
 	"": Instant, "rate": Rate, "increase": Increase, "delta": Delta,
 	"sum_over_time": Total, "avg_over_time": Mean, "min_over_time": Least, "max_over_time": Greatest,
+	"count_over_time": Samples, "changes": Changes, "resets": Resets,
 	"irate": LastTwo, "idelta": LastTwo, "last_over_time": LastTwo, "present_over_time": LastTwo,
 }
 
@@ -56,6 +58,9 @@ func (k Kind) OfCounter() bool { return k == Rate || k == Increase }
 
 // IsRunning reports whether a Running gives the result.
 func (k Kind) IsRunning() bool { return k >= Total }
+
+// IsExtreme reports whether that Running can become Unsure.
+func (k Kind) IsExtreme() bool { return k >= Least }
 
 // None stands for no value among floats. It is the stale marker, which no function gives.
 func None() float64 { return math.Float64frombits(value.StaleNaN) }
@@ -90,56 +95,6 @@ func (s *Slope) Of(oldest, rise float64) float64 {
 
 func (s *Slope) extrapolation(oldest, rise float64) float64 {
 	return Extrapolation(promql.FPoint{T: s.first, F: oldest}, s.last, s.samples, rise, s.after, s.through, s.per)
-}
-
-// A Running is the sum or the extreme of a window that slides. Samples leave it in the order in which they entered.
-// The zero value is empty.
-type Running struct {
-	total   summary.Total
-	extreme float64
-	copies  int // of the extreme; far below zero if the window has both zeros, of which the older counts
-}
-
-// Enter takes a sample in. The Running must be empty, or must not have been Unsure since it was.
-func (r *Running) Enter(k Kind, f float64) {
-	if k <= Mean {
-		r.total.Add(f)
-		return
-	}
-	beats := k == Greatest && f > r.extreme || k == Least && f < r.extreme
-	switch {
-	case beats || r.copies == 0 || math.IsNaN(r.extreme):
-		r.extreme = f
-		r.copies = 1
-	case f != r.extreme:
-	case math.Signbit(f) == math.Signbit(r.extreme):
-		r.copies++
-	default:
-		r.copies = math.MinInt / 2
-	}
-}
-
-// Leave takes the oldest sample out.
-func (r *Running) Leave(k Kind, f float64) {
-	if k <= Mean {
-		r.total.Remove(f)
-	} else if f == r.extreme || math.IsNaN(r.extreme) {
-		r.copies--
-	}
-}
-
-// Unsure reports whether its extreme may have left. It must then be emptied, and the window's samples entered again.
-func (r *Running) Unsure(k Kind) bool { return k > Mean && r.copies <= 0 }
-
-// Value returns the result for a window of one or more samples.
-func (r *Running) Value(k Kind, samples int) float64 {
-	switch k {
-	case Total:
-		return r.total.Over(1)
-	case Mean:
-		return r.total.Over(uint64(samples))
-	}
-	return r.extreme
 }
 
 // Within returns the points after a time and through another. The points are in order.

@@ -3,6 +3,7 @@ package feeds
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -35,6 +36,7 @@ type Evaluator struct {
 	// These are of the producer in hand.
 	producer       *producer
 	lineage        *lineage
+	refs           []storage.SeriesRef // of its series
 	units          []unit
 	only           map[*cells.View]bool // if not nil, the views that read that lineage
 	saved, changed batch.Span
@@ -85,6 +87,8 @@ func (e *Evaluator) Release() {
 	e.Old.Reset()
 	e.Feeds = nil
 	e.task = nil
+	e.lineage = nil
+	e.refs = nil
 	if worthKeeping {
 		evaluators.Put(e)
 	}
@@ -104,11 +108,14 @@ func (e *Evaluator) Evaluate(producer int32) {
 		return
 	}
 	evaluated := 0
-	if e.task.anyPrivate {
+	if d := e.task.divided[producer]; d != nil {
+		evaluated = e.evaluatePart(d, units, list.lineage)
+	} else if e.task.anyPrivate {
 		evaluated = e.evaluateEachLineage(units, list.lineage)
 	} else {
 		evaluated = e.evaluateLineage(units, list.lineage)
 	}
+	e.noteProbes(units)
 	e.counts.evaluated.Add(uint64(evaluated))
 	if !e.task.Again && evaluated+e.offers.accepted > 0 {
 		e.producer.helped.Store(evaluated == 0)
@@ -121,6 +128,7 @@ func (e *Evaluator) Evaluate(producer int32) {
 
 func (e *Evaluator) turnTo(p *producer) {
 	e.producer = p
+	clear(e.offers.left)
 	e.only = nil
 	e.offers.accepted = 0
 	e.saved = batch.Span{From: p.first.Load() - 1, To: p.last.Load()}
@@ -135,17 +143,28 @@ func (e *Evaluator) listUnits() []unit {
 	e.units = e.units[:0]
 	e.fed.mu.RLock()
 	defer e.fed.mu.RUnlock()
-	for _, fed := range e.fed.of(e.producer.index) {
-		if int(fed.input) >= len(t.byInput) {
-			break
-		}
-		for n := t.byInput[fed.input]; n > 0; n = t.brief[n-1].sibling {
-			if u := (unit{n - 1, fed.series}); u.series <= t.brief[u.target].fewSeries || e.isWithinBudget(u) {
-				e.units = append(e.units, u)
-			}
+	for u := range t.unitsOf(e.fed.of(e.producer.index)) {
+		if u.series <= t.brief[u.target].fewSeries || e.isWithinBudget(u) {
+			e.units = append(e.units, u)
 		}
 	}
 	return e.units
+}
+
+// unitsOf yields those of a producer that feeds some inputs.
+func (t *Task) unitsOf(inputs []feeding) iter.Seq[unit] {
+	return func(yield func(unit) bool) {
+		for _, fed := range inputs {
+			if int(fed.input) >= len(t.byInput) {
+				return
+			}
+			for n := t.byInput[fed.input]; n > 0; n = t.brief[n-1].sibling {
+				if !yield(unit{n - 1, fed.series}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // isWithinBudget gives the patch up if it is not, and the producer has steps to add.
@@ -202,33 +221,43 @@ func (e *Evaluator) evaluateEachLineage(units []unit, shared *lineage) (evaluate
 
 // evaluateLineage counts the views for which the collector's partials were not enough.
 func (e *Evaluator) evaluateLineage(units []unit, l *lineage) (evaluated int) {
-	e.lineage = l
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e.use(l)
-	list := l.latest.Load()
-	e.bind(units, list)
+	list := e.prepare(units, l)
 	e.takeOffers(list.names)
+	fresh := e.passAt(e.task.Position, list.names, &e.Fresh)
+	e.offerRecent(&fresh)
+	defer e.settleRecent()
+	return e.run(&l.kept.program, list.names, fresh)
+}
 
-	passes := append(make([]program.Pass, 0, 2), e.passAt(e.task.Position, list.names, &e.Fresh))
-	passes[0].Unreadable = noteUnreadable
-	e.offerRecent(&passes[0])
-	if len(e.Old.Patches()) > 0 {
-		passes = append(passes, e.passAt(e.task.Before, list.names, &e.Old))
+// prepare turns to a lineage whose lock is held, and returns the list that its program is then bound to.
+func (e *Evaluator) prepare(units []unit, l *lineage) *seriesList {
+	list := l.latest.Load()
+	l.refs = append(l.refs, make([]storage.SeriesRef, list.names.Len()-len(l.refs))...)
+	e.lineage = l
+	e.refs = l.refs
+	e.use(l)
+	e.bind(units, list)
+	return list
+}
+
+// run makes the pass for the sheet Fresh, and that for Old if there is any.
+func (e *Evaluator) run(p *program.Program, names shape.List, fresh program.Pass) (evaluated int) {
+	fresh.Unreadable = noteUnreadable
+	if len(e.Old.Patches()) == 0 {
+		return e.frame.Run(p, names, fresh)
 	}
-	if len(passes) > 1 && e.task.Before > e.task.Position {
-		slices.Reverse(passes)
+	old := e.passAt(e.task.Before, names, &e.Old)
+	old.Part = fresh.Part
+	if e.task.Before > e.task.Position {
+		return e.frame.Run(p, names, old, fresh)
 	}
-	evaluated = e.frame.Run(&l.kept.program, list.names, passes...)
-	e.settleRecent()
-	e.noteProbes(units)
-	return evaluated
+	return e.frame.Run(p, names, fresh, old)
 }
 
 func (e *Evaluator) passAt(position uint64, names shape.List, sheet *cells.Sheet) program.Pass {
-	l := e.lineage
-	l.refs = append(l.refs, make([]storage.SeriesRef, names.Len()-len(l.refs))...)
-	source, err := e.cfg.Samples(position, e.producer.id, names, l.refs)
+	source, err := e.cfg.Samples(position, e.producer.id, names, e.refs)
 	if err != nil {
 		source = unreadable{err}
 	}

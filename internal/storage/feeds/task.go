@@ -24,7 +24,8 @@ type Task struct {
 
 	byInput              []int32 // by number: one of its targets, plus one
 	brief                []briefTarget
-	anyPrivate, anyProbe bool // of the targets: its input may have lineages of its own, or it is probed
+	divided              map[int32]*division // by producer
+	anyPrivate, anyProbe bool                // of the targets: its input may have lineages of its own, or it is probed
 }
 
 // A Target is one view's part in a task.
@@ -48,7 +49,7 @@ type briefTarget struct {
 
 var viewSeed = maphash.MakeSeed()
 
-// Prepare comes before a task's first evaluator, and returns the producers that are to be evaluated.
+// Prepare comes before a task's first evaluator, and returns the producers that are to be evaluated, once for each time that they are listed.
 func (f *Feeds) Prepare(t *Task) (producers []int32) {
 	var all numberSet
 	var inputs int32
@@ -74,7 +75,7 @@ func (f *Feeds) Prepare(t *Task) (producers []int32) {
 			all.add(feeder.Producer)
 		}
 	}
-	return f.byKin(all.appendTo(nil))
+	return f.divide(t, f.byKin(all.appendTo(nil)))
 }
 
 // byKin puts together the producers that feed the same views, while those are in the processor's cache.

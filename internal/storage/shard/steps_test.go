@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -191,4 +192,40 @@ func stateText(kind summary.Kind, state *summary.State) string {
 		return fmt.Sprint(state.Count(), " NaN")
 	}
 	return fmt.Sprintf("%x", state.AppendTo(nil))
+}
+
+func TestALargeProducersHistoryIsWholeThoughItIsBoundAnewBetweenItsParts(t *testing.T) {
+	const series, length = 4200, 66 * 60_000
+	s := &stepping{T: t, replica: openReplica(t), now: start + length}
+	s.Begin(1, s.now)
+	b := batch.Batch{Producer: "big", Kind: batch.Push}
+	for i := range series {
+		points := []promql.FPoint{{T: start + 1000, F: 1}, {T: s.now - 90_000, F: float64(i)}, {T: s.now, F: 2}}
+		b.Samples.Add(labels.FromStrings("__name__", fmt.Sprint("x", i%4), label, "big", "n", fmt.Sprint(i)), points, nil)
+	}
+	b.Samples.Digest = b.Samples.SeriesList.Digest()
+	_, _, err := s.Admit(&b)
+	must(0, errors.Join(err, s.Publish()))
+	queries := []plan.Query{{Expr: `max(x0)`}}
+	for i := range 4 {
+		queries = append(queries, plan.Query{Expr: fmt.Sprintf(`sum(x%d)`, i), Range: length * time.Millisecond})
+	}
+	first := plan.Build(1, queries[1:], label, nil)
+	s.Summaries().SetPlan(first)
+
+	job, parts := s.Summaries().History().Start(), 1
+	job.Step()
+	s.Summaries().SetPlan(plan.Build(2, queries, label, first))
+	other := s.Summaries().History().Start()
+	other.Step()
+	other.Abandon()
+	for job.Step() {
+		parts++
+	}
+	for _, e := range first.Entries {
+		s.compare(e.View, cells.Floor(s.now-60_000, 15_000))
+	}
+	if parts < 2 || s.compared < 4 {
+		t.Errorf("there were %d parts, and %d steps were compared", parts, s.compared)
+	}
 }
