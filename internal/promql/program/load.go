@@ -167,10 +167,8 @@ func (m *machine) loadBand(c *call, o *functionCache, member int32) {
 	band := m.recent.Band(member)
 	if c.use.Kind.NeedsSamples() {
 		for _, series := range band {
-			if series != recent.Gone {
-				m.points = m.recent.AppendFloats(m.points[:0], series, c.use)
-				m.loadFromPoints(c, o, series, m.points)
-			}
+			m.points = m.recent.AppendFloats(m.points[:0], series, c.use)
+			m.loadFromPoints(c, o, series, m.points)
 		}
 		return
 	}
@@ -178,8 +176,6 @@ func (m *machine) loadBand(c *call, o *functionCache, member int32) {
 	m.values = slices.Grow(m.values, len(band))[:first+len(band)]
 	m.recent.Evaluate(m.values[first:], member, c.use)
 	for column, series := range band {
-		if series != recent.Gone {
-			o.set(series, register(first+column))
-		}
+		o.set(series, register(first+column))
 	}
 }

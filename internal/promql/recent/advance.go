@@ -38,23 +38,22 @@ func (r *Reader) Want(w *Wants, version uint64) {
 	}
 	s.version = version
 	w.classify(len(r.places))
-	for n := range s.bands {
+	s.classes = w.countClasses()
+	for n := len(s.bands) - 1; n >= 0; n-- {
 		c := &s.bands[n]
+		r.members = r.members[:0]
 		for column, i := range c.series {
-			if i != Gone && !c.isFor(w.usesOf(i)) {
-				s.dismiss(c, column)
-			}
-		}
-		if c.isSparse() {
-			continue
-		}
-		for _, i := range c.series {
-			if i != Gone {
+			if c.isFor(w.usesOf(i)) {
+				r.members = append(r.members, int32(column))
 				w.classOf[i] = 0
 			}
 		}
+		if len(r.members) == 0 {
+			s.replace(n)
+		} else if len(r.members) < len(c.series) {
+			s.replace(n, r.project(c, r.members))
+		}
 	}
-	s.dropSparse()
 	for i, class := range w.classOf {
 		if class != 0 && !s.histograms[int32(i)] {
 			r.homeless = append(r.homeless, homeless{series: int32(i), class: class, uses: w.classes[class].uses})
@@ -65,23 +64,12 @@ func (r *Reader) Want(w *Wants, version uint64) {
 	}
 }
 
-func (s *Store) dismiss(c *band, column int) {
-	c.series[column] = Gone
-	c.gone++
-	s.noteSplit(c.newest.t)
-}
-
-// isSparse reports whether so many have left a band that the rest are better read again.
-func (c *band) isSparse() bool { return 4*int(c.gone) > len(c.series) }
-
-func (s *Store) dropSparse() {
-	for i := len(s.bands) - 1; i >= 0; i-- {
-		if s.bands[i].isSparse() {
-			last := len(s.bands) - 1
-			s.bands[i] = s.bands[last]
-			s.bands = slices.Delete(s.bands, last, last+1)
-		}
-	}
+// replace puts some bands in the place of one. The bands before it stay where they are.
+func (s *Store) replace(n int, parts ...band) {
+	s.noteSplit(s.bands[n].newest.t)
+	last := len(s.bands) - 1
+	s.bands[n] = s.bands[last]
+	s.bands = append(slices.Delete(s.bands, last, last+1), parts...)
 }
 
 // Advance brings the store to a step that is not before its Earliest. It gives ErrFull if the store then takes over so many bytes.
@@ -89,8 +77,12 @@ func (s *Store) dropSparse() {
 func (r *Reader) Advance(step int64, mostBytes int) error {
 	s := r.store
 	r.decoded = nil
+	wasLate := s.through < s.step
 	s.step = step
 	err := r.extend()
+	if wasLate {
+		s.noteLateness()
+	}
 	s.through = step
 	s.bytes = 0
 	for i := range s.bands {
@@ -108,9 +100,7 @@ func (r *Reader) Advance(step int64, mostBytes int) error {
 	}
 	for n := range s.bands {
 		for column, i := range s.bands[n].series {
-			if i != Gone {
-				r.places[i] = place{int32(n), int32(column)}
-			}
+			r.places[i] = place{int32(n), int32(column)}
 		}
 	}
 	return nil
@@ -124,114 +114,8 @@ func (r *Reader) askNothing() {
 
 func (r *Reader) ask(c *band, after int64) {
 	for _, i := range c.series {
-		if i != Gone {
-			r.after[i] = after
-		}
+		r.after[i] = after
 	}
-}
-
-// extend adds the new samples to every band.
-func (r *Reader) extend() error {
-	s := r.store
-	if len(s.bands) == 0 || s.through == s.step {
-		return nil
-	}
-	r.preload()
-	r.askNothing()
-	for n := range s.bands {
-		r.ask(&s.bands[n], s.through)
-	}
-	if err := r.source.Read(r.samples, r.after, s.step); err != nil {
-		return err
-	}
-	for n := range s.bands {
-		c := &s.bands[n]
-		like, unanimous := r.usualScrapes(c)
-		if !unanimous {
-			r.evict(c, like, int32(-1-n))
-		}
-		if !c.isSparse() {
-			r.rows = c.take(r.rows[:0], like, r.samples)
-			r.enqueue(c, &c.near)
-		}
-		if c.resets != nil {
-			c.forgetResets(s.step)
-		}
-	}
-	s.dropSparse()
-	return nil
-}
-
-// preload brings the store into the processor's cache. These loads wait for memory side by side, where the work
-// that follows would wait for one after another.
-func (r *Reader) preload() {
-	const floatsInLine = 8
-	sum := 0
-	bands := r.store.bands
-	for n := range bands {
-		c := &bands[n]
-		sum += int(c.series[0])
-		for i := 0; i < len(c.floats); i += floatsInLine {
-			sum += int(math.Float64bits(c.floats[i]))
-		}
-		for i := range c.sliders {
-			sum += int(c.sliders[i].use.Kind) + len(c.sliders[i].running)
-		}
-	}
-	for n := range bands {
-		c := &bands[n]
-		if queue := c.near.queue; len(queue) > 0 {
-			sum += int(queue[len(queue)-1])
-		}
-		for i := range c.sliders {
-			s := &c.sliders[i]
-			if queue := c.trackOfStart(s).queue; int(s.start.next) < len(queue) {
-				sum += int(queue[s.start.next])
-			}
-			for column := range s.running {
-				if s.running[column].Unsure(window.Least) {
-					sum++
-				}
-			}
-		}
-	}
-	r.touched = sum
-}
-
-// usualScrapes returns the new samples of a series that has the same scrapes as most of its band, if any has, and whether all have those.
-func (r *Reader) usualScrapes(c *band) (like []promql.FPoint, unanimous bool) {
-	votes, histograms := 0, 0
-	for _, i := range c.series {
-		if i == Gone {
-			continue
-		}
-		histograms += len(r.samples[i].Histograms)
-		switch own := r.samples[i].Floats; {
-		case votes == 0:
-			like = own
-			votes++
-		case sameScrapes(like, own):
-			votes++
-		default:
-			votes--
-		}
-	}
-	return like, votes == len(c.series)-int(c.gone) && histograms == 0
-}
-
-// evict makes homeless the series whose new samples are unlike some, or all if too few would be left.
-func (r *Reader) evict(c *band, like []promql.FPoint, class int32) {
-	uses := c.uses()
-	evictIf := func(goes func(*promql.Series) bool) {
-		for column, i := range c.series {
-			if i != Gone && goes(&r.samples[i]) {
-				r.homeless = append(r.homeless, homeless{series: i, class: class, uses: uses})
-				r.store.dismiss(c, column)
-			}
-		}
-	}
-	evictIf(func(s *promql.Series) bool { return len(s.Histograms) > 0 || !sameScrapes(like, s.Floats) })
-	evictIf(func(*promql.Series) bool { return c.isSparse() })
 }
 
 // fill reads the windows of the homeless series, and makes bands of them.
@@ -314,7 +198,7 @@ func (r *Reader) found(some []homeless) int {
 		r.members = append(r.members, h.series)
 	}
 	c := newBand(r.members, first.uses, r.after[first.series], s.grain)
-	r.rows = c.take(r.rows[:0], like, r.samples)
+	r.rows = c.take(r.rows[:0], r.samples)
 	r.enqueue(&c, &c.near)
 	for i := range c.sliders {
 		if far := c.sliders[i].far; far != nil {

@@ -10,9 +10,6 @@ import (
 	"vouch/internal/promql/window"
 )
 
-// Gone takes the place of a series that has left its band.
-const Gone = -1
-
 // A band is series that have the same uses, and whose samples have the same times as far back as those reach.
 type band struct {
 	series  []int32 // by column
@@ -24,7 +21,6 @@ type band struct {
 	previous cursor // the floats before the newest, if a use needs them
 	near     track  // it ends with the newest rows
 
-	gone                                   int32
 	queued, runs, ofCounters, keepsLastTwo bool
 }
 
@@ -107,9 +103,9 @@ func (c *band) isFor(uses []window.Use) bool {
 	return slices.EqualFunc(c.sliders, uses, func(s slider, use window.Use) bool { return s.use == use })
 }
 
-// take adds the new samples of its series, which have the times and the stale markers of like. It appends the rows that are to be queued.
-func (c *band) take(rows []byte, like []promql.FPoint, samples []promql.Series) []byte {
-	for row, p := range like {
+// take adds the new samples of its series, which all have the same scrapes. It appends the rows that are to be queued.
+func (c *band) take(rows []byte, samples []promql.Series) []byte {
+	for row, p := range samples[c.series[0]].Floats {
 		c.newest.t = p.T
 		if value.IsStaleNaN(p.F) {
 			if c.queued {
@@ -134,9 +130,6 @@ func (c *band) takeFloats(samples []promql.Series, row int) {
 	c.newest.floatsT = c.newest.t
 	c.newest.count++
 	for column, i := range c.series {
-		if i == Gone {
-			continue
-		}
 		f := samples[i].Floats[row].F
 		if c.ofCounters && f < newest[column] {
 			c.resets = append(c.resets, reset{c.newest.t, newest[column], int32(column)})

@@ -23,8 +23,9 @@
 // Nothing reads the middle of a long rate or sum, so that is not kept. The start of such a window has a short queue of its own,
 // which is filled from the raw store every few minutes.
 //
-// A series that misses a scrape which the others have, or ends before them, leaves its band. It is read again from the raw
-// store, as a new series is, and joins those that are like it.
+// If some series miss a scrape which the others have, or end before them, their band splits in two. So each queue of a sender that is
+// behind comes to have bands of its own, which take its samples as they arrive. A series is read again in full only if it is new,
+// or a sample has come for the middle of its past.
 //
 // # What must hold
 //

@@ -92,11 +92,10 @@ func (r *Reader) refill(some []refill, through int64) error {
 		return err
 	}
 	for _, one := range some {
-		like, unanimous := r.usualScrapes(one.band)
-		if !unanimous {
+		if !r.goOnAlike(one.band) {
 			return errChanged
 		}
-		r.takeFar(one.band, one.track, like)
+		r.takeFar(one.band, one.track, r.samples[one.band.series[0]].Floats)
 	}
 	return nil
 }
@@ -115,9 +114,7 @@ func (r *Reader) takeFar(c *band, k *farTrack, like []promql.FPoint) {
 			continue
 		}
 		for column, i := range c.series {
-			if i != Gone {
-				r.row[column] = r.samples[i].Floats[n].F
-			}
+			r.row[column] = r.samples[i].Floats[n].F
 		}
 		r.rows = c.appendRow(r.rows, &k.track, &k.read, r.row)
 	}

@@ -24,6 +24,7 @@ type Reader struct {
 	samples  []promql.Series
 	homeless []homeless
 	members  []int32
+	overlaps []overlap // by band
 	refills  []refill
 	row      []float64
 	rows     []byte
@@ -51,7 +52,7 @@ func (r *Reader) Close() {
 	r.decoded = nil
 }
 
-// Band returns the series whose results come together with those of one. Some may be Gone.
+// Band returns the series whose results come together with those of one.
 func (r *Reader) Band(series int32) []int32 { return r.store.bands[r.places[series].band].series }
 
 // find slides a series' window to the store's step. It panics if that use of it was not wanted.

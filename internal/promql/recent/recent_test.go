@@ -27,15 +27,33 @@ const (
 // A source counts the samples that are read from it.
 type source struct {
 	series [][]promql.FPoint
+	lags   []int64 // if not nil, series i has come only up to lags[i%len(lags)]
 	read   int
 }
 
 func (s *source) Read(into []promql.Series, after []int64, through int64) error {
 	for i := range into {
-		into[i].Floats = append(into[i].Floats[:0], window.Within(s.series[i], after[i], through)...)
+		into[i].Floats = append(into[i].Floats[:0], window.Within(s.arrived(i), after[i], through)...)
 		s.read += len(into[i].Floats)
 	}
 	return nil
+}
+
+func (s *source) arrived(i int) []promql.FPoint {
+	if s.lags == nil {
+		return s.series[i]
+	}
+	return s.series[i][:window.Count(s.series[i], s.lags[i%len(s.lags)])]
+}
+
+// arrive has one queue in so many catch up by some way.
+func (s *source) arrive(rng *rand.Rand, store *recent.Store, now int64, oneIn int) {
+	for queue, had := range s.lags {
+		if rng.IntN(oneIn) == 0 {
+			s.lags[queue] += rng.Int64N(now - had + 1)
+			store.Rewind(had + 1)
+		}
+	}
 }
 
 // counters are scraped every 6 s, for an hour on either side of the epoch.
@@ -80,6 +98,12 @@ func (s *source) change(rng *rand.Rand, series int, at int64) {
 	}
 }
 
+func (s *source) insert(rng *rand.Rand, series int, at int64) {
+	if row := window.Count(s.series[series], at); row == window.Count(s.series[series], at-1) {
+		s.series[series] = slices.Insert(s.series[series], row, promql.FPoint{T: at, F: []float64{window.None(), 5}[rng.IntN(2)]})
+	}
+}
+
 func randomWant(rng *rand.Rand, all []int32) want {
 	w := want{function: functions[rng.IntN(1+rng.IntN(len(functions)))], series: all[rng.IntN(2)*rng.IntN(len(all)):]}
 	if rng.IntN(2) == 0 {
@@ -101,6 +125,9 @@ func FuzzAStoreGivesWhatItsSourceWould(f *testing.F) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		from, all := counters(12)
 		from.vary(rng)
+		if seed%2 == 1 {
+			from.lags = []int64{epoch, epoch, epoch}
+		}
 		var r recent.Reader
 		var store recent.Store
 		var wanted []want
@@ -112,9 +139,17 @@ func FuzzAStoreGivesWhatItsSourceWould(f *testing.F) {
 				version++
 			}
 			if rng.IntN(3) == 0 {
-				at := now + 2*minute - rng.Int64N(130_000)*(1+rng.Int64N(12)/11)
-				from.change(rng, rng.IntN(len(all)), at)
-				store.Rewind(at + 1)
+				at := now + 2*minute - rng.Int64N(150_000)*(1+rng.Int64N(12)/11*rng.Int64N(6))
+				series := rng.IntN(len(all))
+				if at > now {
+					from.change(rng, series, at)
+				} else {
+					from.insert(rng, series, at)
+					store.Rewind(at)
+				}
+			}
+			if from.lags != nil {
+				from.arrive(rng, &store, now, 3)
 			}
 			r.Open(&store, from, len(all))
 			if store.Version() != version {
@@ -144,8 +179,8 @@ func compare(t *testing.T, r *recent.Reader, from *source, w want, step int64) {
 		text = fmt.Sprintf("x offset %dms", w.use.Offset)
 	}
 	var series []promql.Series
-	for i, points := range from.series {
-		series = append(series, promql.Series{Metric: labels.FromStrings("__name__", "x", "i", fmt.Sprint(i)), Floats: window.Within(points, step-22*minute, step)})
+	for i := range from.series {
+		series = append(series, promql.Series{Metric: labels.FromStrings("__name__", "x", "i", fmt.Sprint(i)), Floats: window.Within(from.arrived(i), step-22*minute, step)})
 	}
 	expr, err := engine.Parse(text)
 	if err != nil {
@@ -176,7 +211,7 @@ func compareSamples(t *testing.T, r *recent.Reader, from *source, w want, step i
 	lastTwo := func(points []promql.FPoint) []promql.FPoint { return points[max(0, len(points)-2):] }
 	after, through := w.use.At(step)
 	for _, i := range w.series {
-		got, want := r.Samples(i, w.use), window.Within(from.series[i], after, through)
+		got, want := r.Samples(i, w.use), window.Within(from.arrived(int(i)), after, through)
 		for len(want) > 0 && isMarker(want[0]) {
 			want = want[1:]
 		}
@@ -217,14 +252,31 @@ func TestALongRateReadsEachSampleTwiceAndKeepsFewBytes(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSeriesThatEndsIsReadAgain(t *testing.T) {
+func TestNothingIsReadAgainWhenASeriesEnds(t *testing.T) {
 	from, all := counters(100)
 	from.series[0] = append(from.series[0][:601], promql.FPoint{T: epoch + 6000, F: window.None()})
 	r, _ := open(from, window.Use{Kind: window.Rate, Span: 30 * minute}, all)
 	err := r.Advance(epoch, plenty)
 	from.read = 0
-	if err = errors.Join(err, r.Advance(epoch+15_000, plenty)); err != nil || from.read > 2*100+300 {
+	if err = errors.Join(err, r.Advance(epoch+15_000, plenty)); err != nil || from.read > 2*100 {
 		t.Errorf("%d samples were read, and the error is %v", from.read, err)
+	}
+}
+
+func TestABacklogInSeveralQueuesDoesNotHaveWindowsReadAgain(t *testing.T) {
+	const steps = 60
+	rng := rand.New(rand.NewPCG(1, 0))
+	from, all := counters(100)
+	from.lags = slices.Repeat([]int64{epoch - 90_000}, 7)
+	r, store := open(from, window.Use{Kind: window.Rate, Span: 10 * minute}, all)
+	for now := int64(epoch); now < epoch+steps*15_000; now += 15_000 {
+		from.arrive(rng, store, now-90_000, 1)
+		if err := r.Advance(now, plenty); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if windows := steps * len(all) * 100; from.read > windows/8 {
+		t.Errorf("%d samples were read, of %d in the windows", from.read, windows)
 	}
 }
 
@@ -244,4 +296,18 @@ func TestASourceThatHasLostItsSamplesIsAnError(t *testing.T) {
 	if err := r.Advance(epoch+6*minute, plenty); before != nil || err == nil || !store.HasFailed() {
 		t.Errorf("the errors are %v, and then %v", before, err)
 	}
+}
+
+// The queue has no row for the scrape just before the marker.
+func TestALateSampleAfterAStaleMarkerIsNotTakenForOneThatWasNotQueued(t *testing.T) {
+	from := &source{series: [][]promql.FPoint{{{T: epoch - 59_000, F: 1}, {T: epoch - 55_000, F: 2}, {T: epoch - 50_000, F: window.None()}, {T: epoch, F: 4}}}}
+	w := want{"increase", window.Use{Kind: window.Increase, Span: 5 * minute}, []int32{0}}
+	r, store := open(from, w.use, w.series)
+	err := r.Advance(epoch, plenty)
+	from.series[0] = slices.Insert(from.series[0], 3, promql.FPoint{T: epoch - 20_000, F: 9})
+	store.Rewind(epoch - 20_000)
+	if err = errors.Join(err, r.Advance(epoch, plenty)); err != nil {
+		t.Fatal(err)
+	}
+	compare(t, r, from, w, epoch)
 }

@@ -47,16 +47,53 @@ func (c *cursor) nextTime(queue []byte) int64 {
 
 // step moves to the next row. values are those of the cursor.
 func (c *cursor) step(queue []byte, values []float64) {
-	head, size := binary.Uvarint(queue[c.next:])
-	at := int(c.next) + size
-	c.t += int64(head >> 1)
-	if head&1 == 0 {
-		scrapes, size := binary.Uvarint(queue[at:])
-		c.floatsT = c.t
-		c.count += int32(scrapes)
-		at = decodeValues(values, queue, at+size)
+	if c.passHead(queue) {
+		c.next = int32(decodeValues(values, queue, int(c.next)))
 	}
-	c.next = int32(at)
+}
+
+// skip is step for a cursor that has no values, in rows of a width.
+func (c *cursor) skip(queue []byte, width int) {
+	if c.passHead(queue) {
+		for range width {
+			c.next = int32(endOfValue(queue, int(c.next)))
+		}
+	}
+}
+
+func (c *cursor) passHead(queue []byte) (hasValues bool) {
+	since, scrapes, values := decodeHead(queue, int(c.next))
+	c.t += since
+	c.next = int32(values)
+	if scrapes > 0 {
+		c.floatsT = c.t
+		c.count += scrapes
+	}
+	return scrapes > 0
+}
+
+// decodeHead reads what a row has before its values. A row of stale markers has no scrapes.
+func decodeHead(queue []byte, at int) (since int64, scrapes int32, end int) {
+	head, size := binary.Uvarint(queue[at:])
+	at += size
+	if head&1 != 0 {
+		return int64(head >> 1), 0, at
+	}
+	count, size := binary.Uvarint(queue[at:])
+	return int64(head >> 1), int32(count), at + size
+}
+
+func endOfValue(queue []byte, at int) int {
+	switch form := queue[at]; {
+	case form < twoBytes:
+		return at + 1
+	case form < scaled:
+		return at + 2
+	case form == verbatim:
+		return at + 1 + 8
+	}
+	_, size := binary.Varint(queue[at+1:])
+	return at + 1 + size
 }
 
 func decodeValues(values []float64, queue []byte, at int) (end int) {

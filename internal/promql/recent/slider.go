@@ -17,7 +17,6 @@ type slider struct {
 }
 
 func (s *slider) readsLastTwo() bool { return s.use.Kind == window.LastTwo && s.use.Offset == 0 }
-func (s *slider) readsWhole() bool   { return s.use.Kind.NeedsSamples() && !s.readsLastTwo() }
 func (s *slider) hasStart() bool     { return s.use.Kind != window.Instant && !s.readsLastTwo() }
 func (s *slider) hasEnd() bool       { return s.use.Offset != 0 && !s.use.Kind.NeedsSamples() }
 

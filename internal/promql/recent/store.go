@@ -11,6 +11,8 @@ const (
 	LongestReach = 65 * 60_000
 	// A store whose bands have split starts afresh after one to two of these, so that they join again.
 	life = 30 * 60_000
+	// If late samples have split them, it does so after one to three of these without any.
+	settling = 2 * 60_000
 )
 
 // A Store is the kept samples of one producer, whose series it knows by their numbers. The zero value is empty.
@@ -23,6 +25,7 @@ type Store struct {
 	step       int64          // the last that it has been brought to
 	through    int64
 	renewAt    int64 // or 0 while no series has left its band
+	classes    int   // the fewest bands that it could have
 	bytes      int
 	failed     bool
 }
@@ -55,16 +58,8 @@ func (s *Store) Earliest() int64 {
 	return s.step
 }
 
-// Rewind forgets at least the samples from a time on. That costs nothing if all that it has are older.
-func (s *Store) Rewind(from int64) {
-	for i := range s.bands {
-		if s.bands[i].newest.t >= from {
-			s.Empty()
-			return
-		}
-	}
-	s.through = min(s.through, from-1)
-}
+// Rewind says that samples may have come late, from a time on. The next Advance looks for them.
+func (s *Store) Rewind(from int64) { s.through = min(s.through, from-1) }
 
 // HasHistograms reports whether any of some series has been found to have histograms. Such a series cannot be read here.
 func (s *Store) HasHistograms(series []int32) bool {
@@ -86,6 +81,13 @@ func (s *Store) Tidy(step int64) {
 func (s *Store) noteSplit(scraped int64) {
 	if s.renewAt == 0 {
 		s.renewAt = s.step + life + spreadOver(life, scraped)
+	}
+}
+
+// noteLateness plans a renewal for soon after the samples have stopped coming late, if that has split the bands by their sender's queues.
+func (s *Store) noteLateness() {
+	if len(s.bands) > s.classes+s.classes/2 {
+		s.renewAt = s.step + settling + spreadOver(2*settling, s.bands[0].newest.t)
 	}
 }
 

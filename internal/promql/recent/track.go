@@ -43,19 +43,12 @@ func (r *Reader) enqueue(c *band, k *track) {
 
 // release moves the cursors of a track on to a step, and returns how many bytes they have all passed. Their places then count from there.
 func (c *band) release(k *track, step int64, scratch *table) int32 {
-	cursors := make([]*cursor, 0, 16)
 	for i := range c.sliders {
-		s, had := &c.sliders[i], len(cursors)
-		if s.hasStart() && c.trackOfStart(s) == k {
-			cursors = append(cursors, &s.start)
-		}
-		if s.hasEnd() && k == &c.near {
-			cursors = append(cursors, &s.end)
-		}
-		if len(cursors) > had {
+		if s := &c.sliders[i]; k == &c.near || c.trackOfStart(s) == k {
 			c.slide(s, step, scratch)
 		}
 	}
+	cursors := c.cursorsOn(make([]*cursor, 0, 16), k)
 	passed := int32(len(k.queue))
 	for _, at := range cursors {
 		passed = min(passed, at.next)
@@ -64,6 +57,20 @@ func (c *band) release(k *track, step int64, scratch *table) int32 {
 		at.next -= passed
 	}
 	return passed
+}
+
+// cursorsOn appends those that read a track.
+func (c *band) cursorsOn(dst []*cursor, k *track) []*cursor {
+	for i := range c.sliders {
+		s := &c.sliders[i]
+		if s.hasStart() && c.trackOfStart(s) == k {
+			dst = append(dst, &s.start)
+		}
+		if s.hasEnd() && k == &c.near {
+			dst = append(dst, &s.end)
+		}
+	}
+	return dst
 }
 
 func sizeOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(*new(T))) }

@@ -71,3 +71,15 @@ func (w *Wants) extend(from int32, use window.Use) int32 {
 }
 
 func (w *Wants) usesOf(series int32) []window.Use { return w.classes[w.classOf[series]].uses }
+
+// countClasses counts those that have a series.
+func (w *Wants) countClasses() (n int) {
+	seen := make([]bool, len(w.classes))
+	for _, class := range w.classOf {
+		if !seen[class] {
+			seen[class] = true
+			n++
+		}
+	}
+	return n
+}

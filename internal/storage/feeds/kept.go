@@ -61,7 +61,7 @@ func (f *Feeds) sweepKept(clock int64) {
 		}
 		if k := &l.kept; k.usedAt < clock-keptIdle {
 			f.drop(l)
-		} else if k.recent.Through() < clock-keptIdle {
+		} else if k.recent.Earliest() < clock-keptIdle {
 			k.recent.Empty()
 			f.recount(k)
 		}
