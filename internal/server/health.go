@@ -99,13 +99,23 @@ func (p *physician) room() int {
 			held++
 		}
 	}
-	if held == 0 {
+	return usage{
+		shards: held, kept: p.memory.Pressing(), mayKeep: p.cfg.Memory.SoftLimit(),
+		stored: sizeOf(filepath.Join(p.cfg.Dir, "store")), free: p.cfg.reserve().free(),
+	}.room()
+}
+
+// A usage is what a server's shards take, in bytes of memory and of disk.
+type usage struct{ shards, kept, mayKeep, stored, free int64 }
+
+func (u usage) room() int {
+	if u.shards == 0 { // The first shows how large they are.
 		return 1
 	}
-	kept := max(1, p.memory.Pressing())
-	stored := max(1, sizeOf(filepath.Join(p.cfg.Dir, "store")))
-	free := p.cfg.reserve().free() - stored/4 // Merges need some.
-	return int(max(0, min(held*(p.cfg.Memory.SoftLimit()-kept)/kept, held*free/stored, maxShards)))
+	inMemory := u.shards * (u.mayKeep - u.kept) / max(1, u.kept)
+	forMerges := u.stored / 4
+	onDisk := u.shards * (u.free - forMerges) / max(1, u.stored)
+	return int(max(0, min(inMemory, onDisk, maxShards)))
 }
 
 // handOver tells the cluster when this server has become slow, or well again.

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 
@@ -41,4 +42,20 @@ func TestAClusterThatIsGivenZonesMovesThereAndSurvivesTheLossOfOne(t *testing.T)
 		output, _ := c.Vouch("status")
 		return lacks(output, "The loss of zone-1 or zone-2 would not be survived")
 	})
+}
+
+func TestAServerThatStaysDeadIsReplacedWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes=4", "--shards=1", "--gateways=0", "--replace-after=1s")
+	c.Kill("server-1")
+	harness.Eventually(t, func() error {
+		status, err := c.Server(0).Status(t.Context())
+		if err == nil && len(status.Placement.Servers[1].Streams)+len(status.Placement.Moves) > 0 {
+			err = fmt.Errorf("the placement is %+v", status.Placement)
+		}
+		return err
+	})
+	succeeds(t, c, []string{"status"}, "unreachable, given up")
+	c.Restart("server-1")
+	awaitSettledWith(t, c)
 }
