@@ -35,7 +35,7 @@ const (
 	delayRisesSlower = 10
 )
 
-// backlogs has senders catch up a few at a time, each as fast as it can.
+// backlogs has hosts that push for themselves catch up a few at a time, each as fast as it can.
 //
 // When a region returns, each of its hosts sends what it has kept, one push after another. Every push changes
 // steps that dashboards are showing, and the next answer must include it. If all hosts advance together, each
@@ -117,6 +117,16 @@ func (b *backlogs) await(ctx context.Context, producer string, now, newest int64
 		}
 		b.dispatch()
 	}
+}
+
+// mark is await for a push that takes no turn.
+func (b *backlogs) mark(ctx context.Context, producer string, now, newest int64) (sending context.Context) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.lateness(producer, now, newest) < backlogAfter {
+		return ctx
+	}
+	return uplink.AsBacklog(ctx)
 }
 
 // lateness is zero for a sender's first push. So neither an import nor a sender that is always late has to wait.

@@ -2,10 +2,13 @@ package receive
 
 import (
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"vouch/internal/wire/batch"
 )
 
 const scrapeEvery, near = 6 * time.Second, 30 * time.Millisecond
@@ -77,6 +80,28 @@ func TestNoPushWaitsLongOrForBeingAsLateAsUsual(t *testing.T) {
 		}
 		if _, longest := returning(t, &backlogs{}, 300, near, 0, time.Minute); longest > time.Second {
 			t.Errorf("with no room to wait in, a push waited for %s", longest)
+		}
+	})
+}
+
+func TestThePrometheusServersOfAFleetCatchUpAsFastAsTheClusterAcknowledges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queues, ack = 700, 600 * time.Millisecond
+		g := &gateway{T: t, handler: Handler(clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
+			time.Sleep(ack)
+			return saveAll(encoded)
+		}), defaults)}
+		push := scrapeOfEach(3)
+		g.write(http.StatusNoContent, "", push...)
+		time.Sleep(90 * time.Second)
+		began := time.Now()
+		var all sync.WaitGroup
+		for range queues {
+			all.Go(func() { g.write(http.StatusNoContent, "", push...) })
+		}
+		all.Wait()
+		if took := time.Since(began); took > ack {
+			t.Errorf("one push from each queue took %s", took)
 		}
 	})
 }

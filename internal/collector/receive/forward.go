@@ -68,9 +68,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	if out.newest > 0 && len(out.batches) > 0 {
 		r.cluster.Clock().NotePush(out.newest)
 		var done func(saved bool)
-		out.inLine.Store(true)
-		ctx, done = r.backlogs.await(ctx, out.batches[0].producer, r.cluster.Clock().Now().UnixMilli(), out.newest, pushOverhead+len(body)+out.bytes)
-		out.inLine.Store(false)
+		ctx, done = r.awaitTurn(ctx, out, pushOverhead+len(body)+out.bytes)
 		defer func() { done(result.decided) }()
 	}
 	if err := r.sendAll(ctx, out, held, &result); err != nil {
@@ -86,6 +84,21 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	}
 	result.decided = true
 	return result.saved, result.err()
+}
+
+// awaitTurn is backlogs.await for any push.
+//
+// A sender of many hosts takes no turn. Each queue of a Prometheus has one push under way, with a second or so of its samples,
+// so it gains only while acks come sooner than that. Any wait here would put it further behind.
+func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sending context.Context, done func(saved bool)) {
+	first, now := out.batches[0].producer, r.cluster.Clock().Now().UnixMilli()
+	isAnotherHost := func(b pending) bool { return b.producer != "" && batch.HostOf(b.producer) != batch.HostOf(first) }
+	if slices.ContainsFunc(out.batches, isAnotherHost) {
+		return r.backlogs.mark(ctx, first, now, out.newest), func(bool) {}
+	}
+	out.inLine.Store(true)
+	defer out.inLine.Store(false)
+	return r.backlogs.await(ctx, first, now, out.newest, bytes)
 }
 
 // prepare turns a push into batches. If only is set, it is for those producers alone, with their series lists.

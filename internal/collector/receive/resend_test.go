@@ -77,7 +77,8 @@ func TestAPushOfWhichAPartIsNeverTakenIsRefusedBeforeItsSenderGivesUp(t *testing
 			t.Errorf("it took %s", took)
 		}
 
-		late := scrapeOfEach(3)
+		late := scrapeOfEach(2)
+		late[1].Labels[1].Value = "0:9100" // Only one host's pushes wait in line.
 		time.Sleep(time.Minute)
 		var senders sync.WaitGroup
 		for range 10 * backlogTurns {
