@@ -113,6 +113,9 @@ func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 	if since, ok := l.refused[k.producer]; ok {
 		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
 	}
+	if !rank.OverQuota {
+		rank.Bytes = weightClass(rank.Bytes)
+	}
 	k.queued, k.overQuota = t, rank.OverQuota
 	k.waiting.Add(1)
 	l.queue.Push(k, rank, len(k.encoded)+pendingBatchBytes)
@@ -121,6 +124,17 @@ func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 		last.busy = true
 		l.dismiss(last)
 	})
+}
+
+// weightClass has hosts of about the same weight served in the order of arrival. Each piece of a scrape adds to its host's weight, so by
+// exact weights they would all go into different records, and no push of many hosts would be whole until nearly all that wait were.
+func weightClass(bytes float64) float64 {
+	for _, class := range [...]float64{2 << 10, 64 << 10} {
+		if bytes <= class {
+			return class
+		}
+	}
+	return bytes
 }
 
 // stalled reports whether even the first in line has waited too long, so that the log must be away or too slow.

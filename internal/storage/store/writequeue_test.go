@@ -62,6 +62,31 @@ func TestEmptyBatchesOfALargeProducerCannotMakeARecordTakeLong(t *testing.T) {
 	}
 }
 
+func TestThePiecesOfLikeHostsEnterTheLogAsTheyCameAndAFarLighterHostPassesThem(t *testing.T) {
+	var l writeQueue
+	var waiting sync.WaitGroup
+	piece := func(host string, bytes int) *pendingBatch {
+		k := &pendingBatch{encoded: make([]byte, bytes), producer: host, waiting: &waiting}
+		l.add(k, 0, true)
+		return k
+	}
+	for host := range 10 {
+		piece(fmt.Sprint(host), 3000+100*host)
+	}
+	l.fill(new(recordInFlight), recordBytes)
+	var pieces []*pendingBatch
+	for i := range 160 {
+		pieces = append(pieces, piece(fmt.Sprint(i/16), 120))
+	}
+	pieces = slices.Insert(pieces, 0, piece("light", 120))
+	l.fill(new(recordInFlight), recordBytes)
+	for i, k := range pieces {
+		if k.slot != i {
+			t.Fatalf("batch %d, of host %s, has place %d", i, k.producer, k.slot)
+		}
+	}
+}
+
 func TestAFloodOfSmallRequestsIsOverQuota(t *testing.T) {
 	var l writeQueue
 	var waiting sync.WaitGroup
