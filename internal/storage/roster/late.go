@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
@@ -125,7 +123,7 @@ func (b *lateBatch) add(distance int32, holes []batch.Span, same bool) {
 }
 
 // each visits the batch's series. visit must not keep the holes.
-func (b *lateBatch) each(visit func(labels.Labels, []batch.Span)) {
+func (b *lateBatch) each(visit func(names shape.List, series int, holes []batch.Span)) {
 	var holes []batch.Span
 	for d, series := codec.NewDecoder(b.holes), 0; d.Len() > 0; {
 		head := d.Uvarint()
@@ -138,11 +136,11 @@ func (b *lateBatch) each(visit func(labels.Labels, []batch.Span)) {
 				holes = append(holes, batch.Span{From: from, To: end})
 			}
 		}
-		name := b.names.At(series)
-		if b.sender != "" {
-			name = publish.Hidden(name, b.sender)
+		if b.sender == "" {
+			visit(b.names, series, holes)
+		} else {
+			visit(shape.Of(publish.Hidden(b.names.At(series), b.sender)), 0, holes)
 		}
-		visit(name, holes)
 	}
 }
 

@@ -24,16 +24,24 @@ type Mask struct {
 	roster   *Roster
 	producer *Producer
 	position uint64
-	lends    bool                     // see LateMask
-	pieces   uint64                   // how many of its pieces have been seen,
-	piecesTo uint64                   // among them all up to this position
-	seen     uint64                   // of the producer's late batches
-	series   map[string]*maskedSeries // by the bytes of its labels, as no hash may stand for a series
-	key      []byte
+	lends    bool   // see LateMask
+	pieces   uint64 // how many of its pieces have been seen,
+	piecesTo uint64 // among them all up to this position
+	seen     uint64 // of the producer's late batches
+	series   map[maskKey]*maskedSeries
+	common   []labels.Label // those of the list that had the first of them
 
 	// A reader asks about one series many times in a row.
-	asked labels.Labels
-	found *maskedSeries
+	asked   labels.Labels
+	found   *maskedSeries
+	builder labels.ScratchBuilder
+}
+
+// A maskKey is a series' labels less the mask's common ones, or all its labels if it lacks one of those. Most lists have just those in common,
+// so no labels are built for their series.
+type maskKey struct {
+	labels labels.Labels
+	whole  bool
 }
 
 type maskedSeries struct {
@@ -84,27 +92,40 @@ func (m *Mask) Hidden(series labels.Labels) (Hidden, error) { return m.HiddenOf(
 
 // HiddenOf is Hidden for one series of a list.
 func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
-	if err := m.Err(); err != nil {
+	if hides, err := m.HidesAny(); !hides {
 		return nil, err
 	}
-	if m.producer != nil && m.producer.late.count.Load() != m.seen {
-		if err := m.catchUp(); err != nil {
-			return nil, err
-		}
-	}
-	if m.producer != nil && m.producer.late.pieces.count.Load() != m.pieces {
-		if err := m.catchUpPieces(); err != nil {
-			return nil, err
-		}
-	}
-	if m.series == nil {
-		return nil, nil
+	if len(names.CommonLabels()) > 0 {
+		return m.series[m.keyOf(names, i)].hidden(), nil
 	}
 	if series := names.At(i); !labels.Equal(series, m.asked) {
-		m.key = series.Bytes(m.key)
-		m.asked, m.found = series, m.series[string(m.key)]
+		m.asked = series
+		m.found = m.series[m.keyOf(names, i)]
 	}
 	return m.found.hidden(), nil
+}
+
+// HidesAny reports whether Hidden may have something, for any of the samples that the caller has already read.
+func (m *Mask) HidesAny() (bool, error) {
+	err := m.Err()
+	if err == nil && m.producer != nil && m.producer.late.count.Load() != m.seen {
+		err = m.catchUp()
+	}
+	if err == nil && m.producer != nil && m.producer.late.pieces.count.Load() != m.pieces {
+		err = m.catchUpPieces()
+	}
+	return err == nil && m.series != nil, err
+}
+
+func (m *Mask) keyOf(names shape.List, i int) maskKey {
+	if slices.Equal(names.CommonLabels(), m.common) {
+		return maskKey{labels: names.Shapes()[i]}
+	}
+	series := names.At(i)
+	if !shape.Split(&m.builder, series, m.common) {
+		return maskKey{series, true}
+	}
+	return maskKey{labels: m.builder.Labels()}
 }
 
 // Err reports a deletion, for a reader that has found no samples to ask about.
@@ -154,15 +175,16 @@ func (m *Mask) catchUpPieces() error {
 	return nil
 }
 
-func (m *Mask) hide(series labels.Labels, holes []batch.Span) {
+func (m *Mask) hide(names shape.List, i int, holes []batch.Span) {
 	if m.series == nil {
-		m.series = map[string]*maskedSeries{}
+		m.series = map[maskKey]*maskedSeries{}
+		m.common = names.CommonLabels()
 	}
-	m.key = series.Bytes(m.key)
-	s := m.series[string(m.key)]
+	key := m.keyOf(names, i)
+	s := m.series[key]
 	if s == nil {
 		s = new(maskedSeries)
-		m.series[string(m.key)] = s
+		m.series[key] = s
 	}
 	s.holes = append(s.holes, holes...)
 }

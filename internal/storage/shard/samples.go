@@ -57,20 +57,28 @@ func (s *Samples) Read(into []promql.Series, after []int64, through int64) error
 
 // Hide implements feeds.Samples.
 func (s *Samples) Hide(read []promql.Series) error {
+	anyLate, err := s.mask.HidesAny()
+	if err != nil {
+		return err
+	}
 	for i := range read {
 		series := &read[i]
 		for n := len(series.Floats); n > 0 && series.Floats[n-1].T > s.mask.Through; n-- {
 			series.Floats = series.Floats[:n-1]
 		}
-		series.Histograms = slices.DeleteFunc(series.Histograms, func(p promql.HPoint) bool { return p.T > s.mask.Through })
-		if len(series.Floats)+len(series.Histograms) == 0 {
+		if len(series.Histograms) > 0 {
+			series.Histograms = slices.DeleteFunc(series.Histograms, func(p promql.HPoint) bool { return p.T > s.mask.Through })
+		}
+		if !anyLate || len(series.Floats)+len(series.Histograms) == 0 {
 			continue
 		}
 		hidden, err := s.mask.HiddenOf(s.names, i)
 		if err != nil {
 			return err
 		} else if len(hidden) > 0 {
-			series.Floats = slices.DeleteFunc(series.Floats, func(p promql.FPoint) bool { return hidden.Has(p.T) })
+			before := window.Count(series.Floats, hidden[0].From)
+			rest := slices.DeleteFunc(series.Floats[before:], func(p promql.FPoint) bool { return hidden.Has(p.T) })
+			series.Floats = series.Floats[:before+len(rest)]
 			series.Histograms = hideHistograms(series.Histograms, hidden)
 		}
 	}
