@@ -6,19 +6,20 @@ import (
 	"time"
 )
 
-// A strain tells when applying the logs is short of cores. Summaries must then stand back: repairs take the cores
-// that the backlog needs, and the longer a backlog lasts, the more often its steps are repaired.
+// A strain tells when summaries must stand back. Repairs take the cores that a backlog needs, and the longer
+// the backlog lasts, the more often its steps are repaired.
 //
-// That applying never pauses is not enough, since a backlog goes as fast as it can even while most cores are idle.
-// Nor is the process's share of its cores, since other processes may have the rest. So the time that
-// applying takes is compared with the processor time that the whole process gets.
+// The process's share of its cores does not show that they are short, since other processes may have the rest. So the time that
+// applying and summarizing take is compared with the processor time that the whole process gets.
 type strain struct {
 	applying atomic.Int64 // the time that all followers have taken, since measured
 
-	mu       sync.Mutex // guards the rest
-	measured time.Duration
-	usedThen time.Duration
-	strained bool
+	mu          sync.Mutex    // guards the rest
+	summarizing time.Duration // likewise
+	measured    time.Duration
+	usedThen    time.Duration
+	lacksCores  bool
+	neverPauses bool // applying
 }
 
 // A processLoad is what a strain is measured against.
@@ -31,24 +32,26 @@ type processLoad struct {
 
 func (s *strain) noteApplying(began time.Duration) { s.applying.Add(int64(now() - began)) }
 
-func (s *strain) isStrained(load processLoad) bool {
-	const measureEvery, mostlyBusy, mostOfProcess = 2 * time.Second, 0.6, 0.8
+// after reports whether some work on summaries, which has taken a time, must now stand back.
+func (s *strain) after(took time.Duration, load processLoad) bool {
+	// A query may have to wait for two rounds, and gives up after 2 s. So nobody gains if longer ones follow closely.
+	const tooSlowForQueries = time.Second
+	const measureEvery, mostlyBusy = 2 * time.Second, 0.6
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	elapsed := load.at - s.measured
-	if elapsed < measureEvery {
-		return s.strained
+	s.summarizing += took
+	if elapsed := load.at - s.measured; elapsed >= measureEvery {
+		applying := time.Duration(s.applying.Swap(0))
+		s.neverPauses = applying.Seconds() > mostlyBusy*elapsed.Seconds()*float64(load.followers)
+		s.lacksCores = load.busy || applying+s.summarizing > load.used-s.usedThen
+		s.summarizing = 0
+		s.measured = load.at
+		s.usedThen = load.used
 	}
-	applying := float64(s.applying.Swap(0))
-	neverPauses := applying > mostlyBusy*float64(elapsed)*float64(load.followers)
-	waitsForCores := load.busy || applying > mostOfProcess*float64(load.used-s.usedThen)
-	s.strained = neverPauses && waitsForCores
-	s.measured = load.at
-	s.usedThen = load.used
-	return s.strained
+	return s.lacksCores && (s.neverPauses || took >= tooSlowForQueries)
 }
 
-func (s *summarizer) isStrained() bool {
+func (s *summarizer) isStrained(took time.Duration) bool {
 	cores := s.store.cfg.Spare
 	if cores == nil {
 		return false
@@ -59,14 +62,14 @@ func (s *summarizer) isStrained() bool {
 			load.followers++
 		}
 	}
-	return s.store.strain.isStrained(load)
+	return s.store.strain.after(took, load)
 }
 
 // standBack returns the pause that some work owes to the logs, after it has taken a time. It is nothing unless they are strained.
 // Jobs then also keep to one core.
 func (s *summarizer) standBack(took time.Duration) time.Duration {
 	const longest = 15 * time.Second
-	strained := s.isStrained()
+	strained := s.isStrained(took)
 	s.summaries.KeepToOneCore(strained)
 	if !strained {
 		return 0
