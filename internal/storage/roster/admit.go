@@ -20,6 +20,7 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 	}
 	if b.Kind != batch.Push {
 		r.admitGathered(p)
+		r.wake(p)
 	}
 	if v.Outcome = r.checkHeader(p, b); v.Outcome == 0 {
 		if v = r.take(p, b); v.Outcome == batch.Saved {

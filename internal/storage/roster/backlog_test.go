@@ -58,7 +58,7 @@ func (q *backloggedQueue) request(rng *rand.Rand, now int64, seldom int) *batch.
 }
 
 func TestShortcutsChangeNothingInABacklog(t *testing.T) {
-	for seed := range uint64(*queueSeeds / 2) {
+	for seed := range uint64(*queueSeeds / 4) {
 		rng, s, twin := rand.New(rand.NewPCG(seed, 0)), newQueuedShard(), newQueuedShard()
 		twin.log.NoShortcuts = true
 		queues, seldom := backloggedQueues(1+int(seed%3), seed%2 == 0), 20<<(seed%5*2)

@@ -179,6 +179,7 @@ func (r *Roster) tidy(p *Producer) {
 		r.conclude(p)
 	}
 	p.dropSplice()
+	r.rest(p)
 	if p.state == Retired && max(p.complete, p.heard) < r.clock-CutLife.Milliseconds() {
 		p.lists = seriesLists{}
 	}
