@@ -200,6 +200,7 @@ func (in *intake) passToLane() {
 		p.heard = r.clock
 	}
 	r.change.mayWait = outcome.MayWait
+	r.change.drains = outcome.Drains
 	if outcome.MayWait {
 		r.noteUnjudged(p, in.sender, learner.Events)
 		r.change.settlesLater = p.maySettleLater(in)

@@ -107,3 +107,41 @@ func (s *queuedShard) shownAt(position uint64, series []labels.Labels) (shown []
 	}
 	return shown
 }
+
+// Each catalog is a transition for every reader, and is kept for a CutLife.
+func TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence(t *testing.T) {
+	const interval, pieces = 10_000, 10
+	s, catalogs := newSplitTarget(), map[*Catalog]bool{}
+	next := slices.Repeat([]int64{s.clock}, pieces)
+	s.until(s.clock + 600_000)
+	drain := func() {
+		s.until(s.clock + 1000)
+		for piece := range next {
+			if isHeldUp := next[0] < start+int64(piece+5)*interval; next[piece] <= s.clock && !isHeldUp {
+				s.send(piece, next[piece], 1)
+				next[piece] += interval
+			}
+		}
+		s.Publish()
+		catalogs[s.published[0].catalog] = true
+		for i := range s.series {
+			lacks := func(a *Absence) bool { return a.Lacks(int32(i), next[i%pieces]) }
+			if p := &s.published[0]; next[i%pieces] <= p.Seal && !slices.ContainsFunc(p.catalog.absences, lacks) {
+				t.Fatalf("at %d, clean answers lack a sample of %v", s.clock-start, s.series[i])
+			}
+		}
+	}
+	for range 50 {
+		drain()
+	}
+	if len(catalogs) > 4 {
+		t.Errorf("50 scrapes have left %d catalogs", len(catalogs))
+	}
+	for slices.Min(next) <= s.clock {
+		drain()
+	}
+	s.until(s.clock + longestWait + 1000)
+	if p := &s.published[0]; !p.waited || len(p.catalog.absences) > 0 {
+		t.Errorf("it has caught up, and is %v with %d absences", p.State, len(p.catalog.absences))
+	}
+}

@@ -183,6 +183,7 @@ func (p *Producer) catalog(old *Catalog, arrays *shape.Arrays[catalogEntry]) *Ca
 		c.entries = append(c.entries, p.entry(i, e.metric))
 	}
 	p.withNewSeries(c).addPauses(p, old.pauses)
+	c.inheritAlike(old)
 	*scratch = c.entries
 	if had := len(old.entries); had > 0 && slices.Equal(old.entries, c.entries[:had]) {
 		c.entries = append(old.entries, c.entries[had:]...)

@@ -142,7 +142,13 @@ func (r *Roster) needsTidying(p *Producer, before int64) bool {
 	gone := p.state == Retired && max(p.complete, p.heard) < settled
 	plain := p.splice == nil && len(p.absences)+len(p.verdict)+len(p.refused) == 0
 	hourOf := func(t int64) int64 { return (t/tidyEvery + int64(p.Index)) / 60 }
-	return !gone || !plain || hourOf(before) != hourOf(r.clock) || p.columns.size > 0 && r.isHeavy(p, settled)
+	if hourOf(before) != hourOf(r.clock) {
+		return true
+	}
+	if p.isDraining() { // A whole shard's would be added up in one record.
+		return false
+	}
+	return !gone || !plain || p.columns.size > 0 && r.isHeavy(p, settled)
 }
 
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.

@@ -23,6 +23,9 @@ import (
 const (
 	// longestWait is for how long pieces are gathered, unless they make a whole scrape sooner.
 	longestWait = 2000
+	// Each adding up of a backlog leaves a new catalog, with an absence for each queue, which every reader must hear of and every
+	// replica keep. So while it drains that is done only every longestDrain, or once no piece has come for longestLull.
+	longestDrain, longestLull = 40_000, 5000
 	// A producer with no more than modestSeries is added up at once, if putting that off would lower its seal or name a series.
 	modestSeries = 1024
 	// furthestFall is how far behind the clock a seal may be lowered, besides the producer's usual delay.
@@ -31,19 +34,28 @@ const (
 
 // A postponement is a producer's wait to be added up.
 type postponement struct {
-	since    int64
+	until    int64      // unless another piece of a backlog comes first,
+	latest   int64      // and then no longer than this
 	unjudged []*Absence // one at most; replaced, never changed
 	excuse   *excuse    // nil until it has been worked out
 	restored *Catalog   // what readers had at the checkpoint, until the first publication after that
 }
 
 func (r *Roster) isWaiting(p *Producer) bool {
-	return p.postponed != nil && r.clock < p.postponed.since+longestWait
+	return p.postponed != nil && r.clock < p.postponed.until
+}
+
+// isDraining reports whether a producer waits for nothing but more of its backlog.
+func (p *Producer) isDraining() bool {
+	return p.postponed != nil && p.postponed.latest > p.Clock+longestWait
 }
 
 // keepsWaiting is isWaiting for the timers, which also end a wait once the seal could move.
 func (r *Roster) keepsWaiting(p *Producer) bool {
-	return r.isWaiting(p) && !slices.ContainsFunc(p.Lanes, (*lane.Lane).MayBeWhole)
+	if !r.isWaiting(p) {
+		return false
+	}
+	return !slices.ContainsFunc(p.Lanes, func(l *lane.Lane) bool { return l.MayBeWhole() || p.isDraining() && l.ReviewIsDue() })
 }
 
 // putOff only publishes what is due, and reports whether that will do for now.
@@ -59,8 +71,12 @@ func (r *Roster) putOff(p *Producer) bool {
 		return false
 	}
 	if p.postponed == nil {
-		p.postponed = &postponement{since: r.clock}
+		p.postponed = &postponement{latest: r.clock + longestDrain - int64(p.Index)*397%(longestDrain/2)} // They must not all end together.
 	}
+	if !r.change.drains {
+		p.postponed.latest = min(p.postponed.latest, r.clock+longestWait)
+	}
+	p.postponed.until = min(p.postponed.latest, r.clock+longestLull)
 	if len(exposed) > 0 {
 		r.coverUnjudged(p, exposed)
 	}
@@ -161,7 +177,8 @@ func (r *Roster) encodePostponed(e *labelEncoder) {
 }
 
 func (w *postponement) encode(e *encoding.Encbuf) {
-	e.PutVarint64(w.since)
+	e.PutVarint64(w.until)
+	e.PutVarint64(w.latest)
 	absence.AppendAll(e, w.unjudged, nil)
 	e.PutByte(bit(w.excuse != nil))
 	if w.excuse != nil {
@@ -173,7 +190,7 @@ func (w *postponement) encode(e *encoding.Encbuf) {
 func (r *Roster) decodePostponed(d *labelDecoder) {
 	for place := d.UpTo(uint64(len(r.producers))); place > 0; place = d.UpTo(uint64(len(r.producers))) {
 		p := r.producers[place-1]
-		w := &postponement{since: d.Varint64(), unjudged: absence.ReadAll(&d.Decoder, nil, p.columns.size)}
+		w := &postponement{until: d.Varint64(), latest: d.Varint64(), unjudged: absence.ReadAll(&d.Decoder, nil, p.columns.size)}
 		if d.Byte() != 0 {
 			w.excuse = &excuse{until: d.Uvarint32(), fresh: d.Byte() != 0}
 		}

@@ -64,6 +64,7 @@ type change struct {
 	published    int          // series that have gained samples
 	revises      bool         // an answer that has been given may change
 	mayWait      bool         // see lane.Outcome
+	drains       bool         // likewise
 	settlesLater bool         // see maySettleLater
 	steady       bool         // all of the batch was
 	hold         int64        // that of the splice before such a batch

@@ -37,17 +37,25 @@ var everExcused = excuse{until: math.MaxUint32, fresh: true}
 // excuse returns the first to run out among the producer's silent targets, or among its series if it has no `up`.
 // Each is judged by the sender that had it last.
 func (p *Producer) excuse() excuse {
-	first := lane.Silent{Until: batch.Forever}
+	var first lane.Silent
 	onlyImported := p.Active() > 0
 	for s := range p.lanes {
 		if s.Sender.Kind != evidence.Import && s.Progress().Open > 0 {
 			onlyImported = false
 		}
-		for silent := range s.Silences {
-			sooner := silent.Target == first.Target && silent.Until < first.Until
-			if (sooner || silent.Target && !first.Target) && p.hadLast(s, silent.Column) {
-				first = silent
-			}
+	}
+	for _, onlyUps := range []bool{true, false} { // A silent up settles it, without a pass over the others.
+		if first.Target {
+			break
+		}
+		first = lane.Silent{Until: batch.Forever}
+		for s := range p.lanes {
+			s.Silences(onlyUps, func(silent lane.Silent) {
+				sooner := silent.Target == first.Target && silent.Until < first.Until
+				if (sooner || silent.Target && !first.Target) && p.hadLast(s, silent.Column) {
+					first = silent
+				}
+			})
 		}
 	}
 	switch {

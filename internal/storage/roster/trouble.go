@@ -19,9 +19,9 @@ func (r *Roster) noteHoldUps(list holdup.List) {
 	byProducer := map[uint32][]holdup.Sender{}
 	for sender := range list.All {
 		if sender.Producer != 0 {
-			byProducer[sender.Producer] = append(byProducer[sender.Producer], sender)
+			byProducer[sender.Producer] = withStuck(byProducer[sender.Producer], sender)
 		} else {
-			byOrigin[sender.Origin] = append(byOrigin[sender.Origin], sender)
+			byOrigin[sender.Origin] = withStuck(byOrigin[sender.Origin], sender)
 		}
 	}
 	for _, p := range r.producers {
@@ -37,6 +37,17 @@ func (r *Roster) noteHoldUps(list holdup.List) {
 			}
 		}
 	}
+}
+
+// withStuck keeps the earliest of those that are awaited, and of those that are not. A later one holds up no other lane.
+func withStuck(all []holdup.Sender, stuck holdup.Sender) []holdup.Sender {
+	for i := range all {
+		if all[i].Awaited == stuck.Awaited {
+			all[i].StuckAt = min(all[i].StuckAt, stuck.StuckAt)
+			return all
+		}
+	}
+	return append(all, stuck)
 }
 
 func (r *Roster) holdUp(p *Producer, s *sender, behind []holdup.Sender) {
@@ -72,8 +83,11 @@ func (r *Roster) isExcused(p *Producer) bool {
 }
 
 func (r *Roster) excuse(p *Producer) {
+	shown := p.excusedUntil / 1000
 	p.excusedUntil = r.clock + silentAfter
-	r.touch(p)
+	if isShown := p.state == Absent || p.partly; isShown && shown != p.excusedUntil/1000 {
+		r.touch(p)
+	}
 }
 
 // noteOversized names whatever series a producer had in a push that a gateway has refused unread.

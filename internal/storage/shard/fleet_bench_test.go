@@ -33,13 +33,14 @@ const (
 // A fleet sends one shard what Prometheus servers do: encoded pieces of scrapes, each queue at its own times.
 type fleet struct {
 	*shard.Shard
-	b      *testing.B
-	db     *rawstore.DB
-	rng    *rand.Rand
-	pieces []fleetPiece
-	due    []sentPiece // in order
-	now    int64
-	turn   int64
+	b        *testing.B
+	db       *rawstore.DB
+	rng      *rand.Rand
+	pieces   []fleetPiece
+	due      []sentPiece // in order
+	now      int64
+	turn     int64
+	unevenly int64 // by up to how much more than the delay a queue is behind
 
 	samples int
 	spent   time.Duration
@@ -61,6 +62,8 @@ func fleetLabels(host, i int) labels.Labels {
 	own := []string{"__name__", fmt.Sprint("node_metric_", i/9, "_total"), "device", fmt.Sprint("dev", i%9)}
 	if i == fleetSeries/2 {
 		own = []string{"__name__", "up"}
+	} else if i == fleetSeries-1 {
+		own = []string{"__name__", "scrape_samples_post_metric_relabeling"}
 	}
 	return labels.FromStrings(append(own, label, fmt.Sprint("host-", host), "job", "node", "depot", fmt.Sprint("depot-", host%400))...)
 }
@@ -110,7 +113,7 @@ func (f *fleet) scrape(scrapes int, delay int64) {
 		}
 		b = piece.Batch
 		b.Samples = samples
-		t += delay
+		t += delay + f.unevenly*piece.queuePhase/requestEvery
 		f.due = append(f.due, sentPiece{t + requestEvery - (t+piece.queuePhase)%requestEvery, b.AppendTo(nil), len(samples.Times)})
 	}
 	f.turn += int64(scrapes)
@@ -259,5 +262,17 @@ func BenchmarkFleet(b *testing.B) {
 			f.round(behind)
 		}
 		f.report("late")
+	})
+	run("uneven", fleetQueues, 1, func(f *fleet) {
+		f.rounds(6)
+		const dark = 120_000
+		f.play(f.now + dark)
+		f.report("")
+		f.unevenly = 30_000
+		for behind := int64(dark); behind > 0; behind -= fleetInterval * 2 / 3 {
+			f.round(behind)
+		}
+		f.report("late")
+		f.checkpoint()
 	})
 }

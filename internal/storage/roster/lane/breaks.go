@@ -25,7 +25,7 @@ type facts struct{ lane *Lane }
 func (f facts) Columns() int                      { return f.lane.Labels.Len() }
 func (f facts) Labels(column int32) labels.Labels { return f.lane.name(column) }
 
-func (f facts) Job(column int32) string { return f.lane.Labels.Get(int(column), model.JobLabel) }
+func (f facts) Label(column int32, name string) string { return f.lane.Labels.Get(int(column), name) }
 
 func (f facts) Member(column int32) uint64 { return f.lane.memberOf(column) }
 

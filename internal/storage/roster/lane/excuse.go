@@ -17,9 +17,16 @@ type Silent struct {
 	Fresh  bool  // it has had only one sample. Otherwise its target may have been removed
 }
 
-// Silences yields the ups that are silent, and the other series that are waited for. History has none.
-func (l *Lane) Silences(yield func(Silent) bool) {
-	for i, s := range l.all {
+// Silences visits the ups that are silent or, unless onlyUps, also the other series that are waited for. History has none.
+func (l *Lane) Silences(onlyUps bool, visit func(Silent)) {
+	wanted := l.all
+	if onlyUps {
+		wanted = func(yield func(int32, *series) bool) {
+			for i := 0; i < len(l.upList) && yield(l.upList[i], l.at(l.upList[i])); i++ {
+			}
+		}
+	}
+	for i, s := range wanted {
 		target := s.has(isUp) && (s.status == overdue || s.status < overdue && l.state != Live)
 		if s.imported() || !target && s.status >= overdue {
 			continue
@@ -37,9 +44,7 @@ func (l *Lane) Silences(yield func(Silent) bool) {
 		case l.Sender.Kind != evidence.Export: // OTLP has no markers to wait for.
 			silent.Until += RemovalWait(interval)
 		}
-		if !yield(silent) {
-			return
-		}
+		visit(silent)
 	}
 }
 

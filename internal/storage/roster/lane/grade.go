@@ -13,17 +13,23 @@ func (l *Lane) Grade() evidence.Grade {
 		return evidence.Attested
 	case !l.HasUp():
 		return evidence.Inferred
-	case l.Labels.IsCommon(model.JobLabel):
+	case l.allScraped, l.Labels.IsCommon(model.JobLabel):
 		return evidence.Scraped
 	}
 	shapes, scraped := l.Labels.Shapes(), map[string]bool{}
 	for up := range l.ups.All {
 		scraped[shapes[up].Get(model.JobLabel)] = true
 	}
-	for i, s := range l.all {
-		if s.status != ended && !scraped[shapes[i].Get(model.JobLabel)] {
+	all := true
+	for i := range int32(len(l.places)) {
+		if !l.Has(i) || scraped[shapes[i].Get(model.JobLabel)] {
+			continue
+		}
+		if l.peek(i).status != ended {
 			return evidence.Inferred
 		}
+		all = false
 	}
+	l.allScraped = all
 	return evidence.Scraped
 }

@@ -200,6 +200,8 @@ type Outcome struct {
 	// MayWait says that it is a small piece of a scrape. But for its Events, nothing that was clean has become wrong by it. So
 	// as long as the seal stays where it is, the review and the verdict can wait for more.
 	MayWait bool
+	// Drains says that it is a piece of a backlog, whose series nobody waits for and are still overdue.
+	Drains bool
 }
 
 // Finish applies the rest of the batch.
@@ -229,10 +231,30 @@ func (in *Intake) Finish() Outcome {
 	if in.news {
 		in.heard = in.Clock
 	}
-	if in.news || in.filled {
+	drains := in.onlyDrains()
+	if drains { // It brings no review nearer.
+		in.unreviewed = max(in.unreviewed, 1)
+	} else if in.news || in.filled {
 		in.unreviewed += int64(len(in.Samples) + in.carried)
 	}
-	return Outcome{News: in.news || in.strayNews, MayWait: in.mayWait(), Review: in.reopened || in.news && !in.mayPutOffReview()}
+	return Outcome{Drains: drains, News: in.news || in.strayNews, MayWait: in.mayWait(), Review: in.reopened || in.news && !in.mayPutOffReview()}
+}
+
+func (in *Intake) onlyDrains() bool {
+	isPiece := in.news && len(in.Events) == 0 && 2*len(in.columns) <= in.size && in.size > manySeries
+	if !isPiece || !in.isRemoteWrite() || in.Shared || in.state == Retired || in.state == Live && !in.eventful {
+		return false
+	}
+	newest := slices.Max(in.batch.Samples.Times)
+	isAwaited := func(column int32) bool {
+		if !in.Has(column) {
+			return false
+		}
+		s := in.peek(column)
+		due := newest + s.usual(FirstInterval) + s.delay.millis() + in.Times.Overdue.Milliseconds()
+		return in.Clock <= due || in.state == Live && s.status != overdue
+	}
+	return !slices.ContainsFunc(in.columns, isAwaited)
 }
 
 // mayPutOffReview reports whether the batch is a piece of an uneventful scrape, and a review would not be worth its cost yet.

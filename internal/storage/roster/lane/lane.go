@@ -141,6 +141,7 @@ type Lane struct {
 	// The rest follows from the above, or is empty between records.
 	ups          absence.Set
 	upList       []int32            // the same, for a lane of so many series that a set is slow to go through
+	allScraped   bool               // every series is known to have the job of an up
 	reports      int                // series that a scraper adds to its scrapes
 	derived      []*absence.Absence // see breaks.go
 	open         int                // series that have not ended
@@ -221,6 +222,7 @@ func (l *Lane) add(s series) {
 
 func (l *Lane) locate(place int) {
 	s := &l.series[place]
+	l.allScraped = false
 	l.places = grown(l.places, int(s.column)+1)
 	l.places[s.column] = int32(place + 1)
 	if s.has(isUp) {

@@ -17,7 +17,7 @@ type Column = int32
 type Source interface {
 	Columns() int
 	Labels(Column) labels.Labels
-	Job(Column) string
+	Label(c Column, name string) string // unlike Labels, it allocates nothing
 	Life(Column) Life
 	Member(Column) uint64 // see package member
 }

@@ -15,6 +15,7 @@ const noJob = "\xff"
 // It is made when first needed, and again once the lane has another target. Targets are given by their places in the lane.
 type members struct {
 	names     []labels.Labels
+	keys      []uint64             // see targetKey
 	withLabel map[jobLabel][]int32 // nil for a few targets
 }
 
@@ -37,11 +38,18 @@ func (l *targetList) add(place int32) {
 func (l *targetList) all() []int32 { return l.places[:l.n] }
 
 // Agree reports whether a series' labels allow it to come from the target of an up.
-func Agree(up, series labels.Labels) bool {
-	same := up.Get(model.JobLabel) == series.Get(model.JobLabel)
+func Agree(up, series labels.Labels) bool { return agree(up, series.Get) }
+
+// agrees is Agree for a target and a series of the lane.
+func (j *Judge) agrees(place int32, c Column) bool {
+	return agree(j.index().names[place], func(name string) string { return j.src.Label(c, name) })
+}
+
+func agree(up labels.Labels, series func(name string) string) bool {
+	same := up.Get(model.JobLabel) == series(model.JobLabel)
 	up.Range(func(l labels.Label) {
 		if same && l.Name != model.MetricNameLabel {
-			value := series.Get(l.Name)
+			value := series(l.Name)
 			same = value == "" || value == l.Value
 		}
 	})
@@ -59,6 +67,7 @@ func (j *Judge) index() *members {
 		} else {
 			m.names = append(m.names, j.src.Labels(t.up))
 		}
+		m.keys = append(m.keys, targetKey(m.names[len(m.keys)]))
 	}
 	if len(m.names) <= maxCompared {
 		return m
@@ -92,7 +101,7 @@ func (j *Judge) labelled(c Column) (own targetList) {
 		return own
 	}
 	var few targetList
-	m, job := j.index(), j.src.Job(c)
+	m, job := j.index(), j.src.Label(c, model.JobLabel)
 	if job == noJob {
 		return own
 	}

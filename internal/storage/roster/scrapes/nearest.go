@@ -47,7 +47,7 @@ func (j *Judge) nearest(c Column) (place int32, found bool) {
 
 // isOf reports whether a series' labels agree with a target's, or point to no other.
 func (j *Judge) isOf(place int32, c Column) bool {
-	if Agree(j.index().names[place], j.src.Labels(c)) {
+	if j.agrees(place, c) {
 		return true
 	}
 	nearest, found := j.nearest(c)

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -133,7 +134,7 @@ func (j *Judge) agreeing(c Column, last int64) (own targetList) {
 		case turns.has(last):
 			onTime.add(place)
 		case final.last < last && (final.value == Removed || j.lane.targets[place].givenUp != 0):
-		case Agree(j.index().names[place], j.src.Labels(c)):
+		case j.agrees(place, c):
 			own.add(place)
 		}
 	}
@@ -160,6 +161,22 @@ func (j *Judge) firstProof(place int32, after int64) int64 {
 			first = min(first, at)
 		}
 	}
+	if len(j.lane.counts) == 0 {
+		return first
+	}
+	at, known := j.proofs[scrape{place, after}]
+	if !known {
+		at = j.firstMet(place, after, first)
+		if j.proofs == nil {
+			j.proofs = map[scrape]int64{}
+		}
+		j.proofs[scrape{place, after}] = at
+	}
+	return at
+}
+
+// firstMet returns a target's first turn between two times that meets its count, or else the second time.
+func (j *Judge) firstMet(place int32, after, first int64) int64 {
 	stated := j.statedBy(place)
 	for n, at := 0, stated.after(after); n < maxCounts && at < first; n, at = n+1, stated.after(at) {
 		if j.meetsCount(scrape{place, at}) {
@@ -171,13 +188,16 @@ func (j *Judge) firstProof(place int32, after int64) int64 {
 
 // statedBy returns a target's counts, which have the labels of its up.
 func (j *Judge) statedBy(place int32) timeline[int32] {
+	if len(j.lane.counts) == 0 {
+		return nil
+	}
 	if j.stated == nil {
 		j.stated = map[uint64]timeline[int32]{}
 		for _, n := range j.lane.counts {
 			j.stated[targetKey(j.src.Labels(n.column))] = n.stated
 		}
 	}
-	return j.stated[targetKey(j.index().names[place])]
+	return j.stated[j.index().keys[place]]
 }
 
 func targetKey(l labels.Labels) uint64 {
@@ -222,13 +242,16 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 	turns := j.lane.targets[s.place].turns
 	for c := range Column(j.src.Columns()) {
 		life := j.src.Life(c)
+		if max(life.Last, life.Heard) < s.at {
+			continue
+		}
 		_, onTurn := turns.at(life.Last)
 		onTurn = onTurn || life.Last > turns.last() && life.isInStepWith(s.at) // Its up's next sample is in another queue.
 		had := onTurn && life.Last >= s.at || life.Heard >= s.at
 		if life.First > s.at || !had || life.Marked && life.Last == s.at || j.lane.PausedAt(c, s.at) {
 			continue
 		}
-		if j.isOf(s.place, c) && !j.fitsOtherBetter(s.place, c, life) && !IsReport(j.src.Labels(c).Get(model.MetricNameLabel)) {
+		if j.isCountedBy(s.place, c) && !j.fitsOtherBetter(s.place, c, life) {
 			size++
 		}
 	}
@@ -237,6 +260,26 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 	}
 	j.sizes[s] = size
 	return size, true
+}
+
+// A countedSeries is what has been found out about the series of one target. In a backlog, each of its queues is at another scrape to count.
+type countedSeries struct {
+	place          int32
+	asked, counted absence.Set
+}
+
+// isCountedBy reports whether a series' labels make it one of those whose number a target states.
+func (j *Judge) isCountedBy(place int32, c Column) bool {
+	if j.countedSeries.place != place {
+		j.countedSeries = countedSeries{place: place}
+	}
+	if !j.countedSeries.asked.Has(c) {
+		j.countedSeries.asked.Add(c)
+		if j.isOf(place, c) && !IsReport(j.src.Label(c, model.MetricNameLabel)) {
+			j.countedSeries.counted.Add(c)
+		}
+	}
+	return j.countedSeries.counted.Has(c)
 }
 
 // fitsOtherBetter reports whether a series' labels point to another target, and its newest sample is of no scrape of this one.

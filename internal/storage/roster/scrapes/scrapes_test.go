@@ -80,7 +80,7 @@ func receive(h *history, cells []cell) *receiver {
 func (r *receiver) Columns() int                  { return len(r.names) }
 func (r *receiver) Labels(c Column) labels.Labels { return r.names[c] }
 
-func (r *receiver) Job(c Column) string { return r.names[c].Get("job") }
+func (r *receiver) Label(c Column, name string) string { return r.names[c].Get(name) }
 
 func (r *receiver) Member(Column) uint64 { return 0 }
 

@@ -64,12 +64,14 @@ type Judge struct {
 	src  Source
 
 	// Each of these is nil until it is needed.
-	known     map[question]Verdict
-	began     map[int64][]int32          // the targets, by the times at which their failures began
-	down      []int32                    // see failing
-	stated    map[uint64]timeline[int32] // by targetKey
-	sizes     map[scrape]int
-	witnesses map[int64]Lack // by the time of the series' last sample
+	known         map[question]Verdict
+	began         map[int64][]int32          // the targets, by the times at which their failures began
+	down          []int32                    // see failing
+	stated        map[uint64]timeline[int32] // by targetKey
+	sizes         map[scrape]int
+	proofs        map[scrape]int64 // see firstProof
+	countedSeries countedSeries
+	witnesses     map[int64]Lack // by the time of the series' last sample
 }
 
 type question struct {
