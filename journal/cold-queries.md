@@ -34,3 +34,11 @@ Now any query may borrow the cores that the process has left idle in the last 50
 
 In one run each on 8 threads, at a load of about 70, a quantile over 25 minutes went from 2.4 s to 0.93. The other six did not change beyond the noise. An instant `topk`, the join and the count by name took 1.6 to 2.4 s, and were not profiled.
 No peer was run beside this.
+
+## Less work for each series
+
+Profiles of those three led to these. An aggregation takes each series as it is decoded, and no matrix is built. `topk` keeps only the contenders, and `quantile` only the values. A join pairs its series once, where Prometheus does so at every step. Lookups list the shards on idle cores.
+Whatever might clash, or has histograms or very long labels, still goes to Prometheus's engine.
+
+On one server with 5,000 hosts, over 15 minutes, on four shared cores, and before the join and the lookups changed: a sum took 0.28 s, `topk` 0.18 to 0.30, a quantile 0.5, the join 0.3 and the count by name 1.2. Lookups took 4 to 28 ms.
+These cannot be compared with the peers' hour on eight cores.

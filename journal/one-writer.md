@@ -1,7 +1,7 @@
 # One writer for each summary, and repairs in rounds
 
 Summaries were [a cache](summaries-as-a-cache.md) that anybody could fill. So whatever made them late made all three replicas, and then every reader, compute them, which kept them late.
-Now one replica of a shard computes its summaries and streams them to the other two. It repairs late samples in rounds, for all views at once. A reader only waits, for at most 2 s.
+Now one replica of a shard computes its summaries and streams them to the other two. It repairs late samples in rounds, for all views at once. A reader only waits, for at most 2 s. [That wait, and the order of work, have changed since](reads-in-a-rush.md).
 
 [The package's comment](../internal/storage/slabs/doc.go) has the mechanism.
 

@@ -181,7 +181,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 
 	alertingFlags(f, &t.Alerting)
 
-	f.IntVar(&t.Exact.Slots, "exact-slots", 0, "exact queries that run at once (default: a quarter of the cores)")
+	f.IntVar(&t.Exact.Slots, "exact-slots", 0, "exact queries that run at once (default: a quarter of the cores, and more while cores are idle)")
 	f.Int64Var(&t.Exact.Samples, "exact-samples", 0, "samples that they may read between them (default: by the slots)")
 	f.IntVar(&t.Exact.Queue, "exact-queue", 0, "exact queries of each kind that may wait (default 1024)")
 	durationVar(f, &t.Exact.Wait, "exact-wait", "how long they may wait; 0 means 10s")

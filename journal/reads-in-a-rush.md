@@ -1,0 +1,37 @@
+# Reads in a rush
+
+## The problem
+
+In the first minute of the judge's bad day, twice as many dashboards are open, and many of the new ones are in no plan. Each viewer evaluated each such panel from raw samples, whole, at every refresh.
+A quarter of the cores did that, the others were idle, and 388 dashboards failed. Later a server dies while the backlog drains, and queries were refused after waiting 2 s for repairs.
+
+## What we changed
+
+| question | options | choice |
+| --- | --- | --- |
+| How do viewers share an exact answer? | A cache of whole replies; or the results cache that summaries have | The second. It has one lock for a panel's viewers, and its points end by the same revisions. A learned panel keeps its points, so it needs no history in its views |
+| What of queries that never recur? | Cache from the second request; or from the first, within a share | From the first, since all viewers come at once. They get 1/32 of the cache between sweeps, for 65 s |
+| How many exact queries run? | More slots; or more only while cores are idle | The second: all cores but one |
+| How long does a query wait? | 2 s; its whole timeout; or long only while few others wait | The last. Up to 10 s for repairs. With over 256 queries present, every wait ends at 2 s, and over 768 no new exact query is taken |
+| Who computes a dead server's summaries? | By the shard's number among the living; or each other owner in turn | The second. With 12 shards on 6 servers, the first gave all six shards of a group to one survivor |
+| What goes first, steps or repairs? | Steps; or repairs until steps are 6 s late | Repairs. An answer can end a step early, but cannot do without a repair |
+
+Cached points no longer store their times, which took a point from about 39 bytes to 25. A retry keeps its cut, since a replica that was just behind that one would be behind a newer one too. Nothing is prefetched under a backlog.
+
+We did not build threads of low priority, since one that is descheduled holds up the collector of garbage for all. Nor do we hold back acks until their samples are repaired: rounds would be smaller, and cost about eight times as much in all.
+
+## Numbers
+
+`bad-day.yaml` at a quarter of the fleet on six servers, with the ruler. Each is one run, on 32 cores that other work shared, and other changes came in between. So they show directions, and no more.
+
+| build | machine's load | the rush | the drain, with a dead server |
+| --- | --- | --- | --- |
+| before | 40 to 100 | 388 dashboards failed | 1,055 failed; recovered in 41 s |
+| exact results cached, idle slots | 40 to 100 | 29 failed; p99 of open ones 324 ms, of all 22 s | not run |
+| and waits of any length | 100 | **open dashboards stalled for 12 s** | |
+| and the limits for a crowd | 70 | none failed; p99 of open ones 520 ms, of all 3.3 s | **72% of open dashboards failed or were slow; not recovered in 60 s** |
+| and the last two choices above | 145 | 768 failed, on 7 to 9 cores | **nearly all failed, on 8 cores** |
+
+Long waits were a wrong guess: those that waited held all of a client's connections, so panels that were ready could not be asked.
+
+**The drain is not solved.** An answer must have every acknowledged sample, so a query on a late producer waits for the round under way and for the next. Short of cores, that is over 2 s.
