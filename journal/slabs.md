@@ -48,6 +48,24 @@ The machine's load was between 25 and 70 on 32 cores. These rows are from before
 
 A small shard with no late samples shows little of what was wrong, and its step is nearly all evaluation.
 
+`bad-day.yaml --scale 0.25` on three servers still lost a tenth of its dashboards for 30 s, and recovered in 43 s. That was one run at a load of up to 125, before flat programs. Evaluating took 36% of a survivor's time, and the rest of this package about 12%.
+
+## Standing back
+
+With several cores for a job, summaries took as much as applying while the whole fleet was behind, and it did not catch up. So they stand back while cores are short: jobs keep to one core, rounds and history rest three times as long as they ran, and new steps as long.
+Late scrapes then share a repair. The process's own use does not show that cores are short, since its neighbours may have them. So the time that applying and summarizing take is compared with the processor time that the process gets.
+
+Three servers, a gateway and the judge shared two cores, at `--scale 0.06`, with 60% of the hosts four minutes behind. Each pair ran side by side, at a load of 50 to 180.
+
+| stand back if cores are short, and | scrapes drained in 140 s, with the rule | without |
+| --- | --- | --- |
+| applying never pauses | 61,000 | 66,000 |
+| that, or the work took over a second | 47,000; 40,000 | 22,000; 23,000 |
+
+The first rule gained nothing there, since a backlog is paced by its window, and applying had only a tenth of the time. Seven to nine panels in ten got a 429 in all these runs, slightly more with the second rule. So it shortens such a time, and does not make it usable.
+
+The change log now packs its older entries from 48 bytes into about 10. By our count that saves 250 MB on a server of the whole fleet.
+
 ## Wrong guesses and failures
 
 - We expected copying and encoding to be the cost of tables. They were the smaller part.
