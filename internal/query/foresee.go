@@ -11,14 +11,16 @@ import (
 )
 
 // Foresee is told of a book of rules that is about to come into force. Until ctx ends, it binds to that book the clients'
-// queries that read many rules, and finds their producers. Their first read after the edit would otherwise take several times as long.
-func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book) {
+// queries that read many rules, finds their producers, and evaluates the history that their new rules read.
+// Their first read after the edit would otherwise take several times as long.
+func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book, options Options) {
 	for _, written := range e.cache.readingManyRules() {
 		if ctx.Err() != nil {
 			return
 		}
 		rules := book.Bind(written.Expr)
-		if rules == nil || rules.ReadsSame(written.forClients.Load().query.rules) {
+		before := written.forClients.Load().query.rules
+		if rules == nil || before == nil || rules.ReadsSame(before) {
 			continue
 		}
 		q := e.bind(written, rules, nil)
@@ -30,6 +32,21 @@ func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book) {
 				q.scopesFor(len(shards))[i].Size(s.Roster())
 				q.awaitedScopes(len(shards))[i].Size(s.Roster())
 			}
+		}
+		e.advanceNewRules(ctx, before, rules, options)
+	}
+}
+
+// advanceNewRules passes over those with pinned steps behind them, since their terms are not in force yet.
+func (e *Engine) advanceNewRules(ctx context.Context, before, after *rulebook.Query, options Options) {
+	known := map[*rulebook.Rule]bool{}
+	for r := range before.Rules {
+		known[r] = true
+	}
+	for r := range after.Rules {
+		needsTerms := r.Term != 0 || r.IsPinned() || r.Query == nil || r.Query.HasTerms
+		if !known[r] && !needsTerms && ctx.Err() == nil {
+			_, _ = e.Advance(ctx, r, options) // Its first reader hears of any error.
 		}
 	}
 }

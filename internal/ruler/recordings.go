@@ -24,7 +24,7 @@ import (
 const maxRecordings = 1024
 
 // longestForesight is how long an edit may hold up the log, so that large queries are ready for it.
-const longestForesight = 300 * time.Millisecond
+const longestForesight = 600 * time.Millisecond
 
 // recordings are the recording rules as they are, and as they were at the cuts that clients may still have.
 type recordings struct {
@@ -80,7 +80,7 @@ func (r *Ruler) prepareBook(position uint64, e *entry) {
 		book := next.Book()
 		ctx, cancel := context.WithTimeout(context.Background(), longestForesight)
 		defer cancel()
-		r.cfg.Engine.Foresee(ctx, book)
+		r.cfg.Engine.Foresee(ctx, book, r.cfg.Options)
 		r.recordings.next = next
 	}
 }
