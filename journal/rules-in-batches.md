@@ -18,7 +18,7 @@ Each is one run, on a machine whose load was 30 to 60, where everything takes tw
 | its later steps | 5,800 | 1,230 |
 | of which the missing hosts' shares | 4,330 | 350 |
 
-The engine's line changed with no change to its code, which shows how far the load sways these figures.
+The engine's line fell though it still finished every rule, which shows how far the load sways these figures.
 
 ## What each change gained
 
@@ -34,6 +34,21 @@ The engine's line changed with no change to its code, which shows how far the lo
 
 `BenchmarkADecision` then takes 33 µs of CPU for a rule on eight shards, at a load of 80. Half of that is reading and merging cells.
 
+## Pages
+
+Each is one run. No page was lost or false, and no checked decision wrong. The first two are the runs above.
+
+| run | load | p50, ms | p99 | the worst minute |
+| --- | --- | --- | --- | --- |
+| a bad day's faults at a tenth, before | 30 to 60 | 1,295 | 14,314 | 15,457 |
+| the same, after | about 40 | 432 | 5,481 | 14,807 |
+| `bad-day.yaml` at an eighth, with its dashboards and senders | about 90 | 4,578 | 6,604 | 6,808 |
+| `fleet.yaml`'s rules and faults at a quarter | 40 to 100 | 658 | 1,249 | 1,249 |
+| the same at a twentieth, on six servers | 160 | 1,238 | 1,291 | 1,291 |
+| `platform.yaml` at a fortieth | 80 | 2,212 | 2,373 | 2,447 |
+
+The slowest page of the second run came with the first steps after the region went dark.
+
 ## Options that lost
 
 These were reckoned, and not built.
@@ -45,6 +60,7 @@ These were reckoned, and not built.
 
 ## Wrong guesses
 
+- At first only live rules gave their workers up. On the whole fleet, ten rules that were catching up then held all of them.
 - At first a rule forbade the shards to put its step off. With slabs, each rule that came early then had the writer compute its view alone. Now that is so only with a small plan.
 - A fuzz test holds the kept shares to readings from raw samples. It fails if revisions are ignored, but not if deletions are, so that guard is untested.
 
