@@ -76,6 +76,9 @@ func (a *attempt) stillShares(ctx context.Context, h markedPlaceholder, f *readi
 	} else if len(lacking) > fewProducers && a.req.Source == certificate.Summary {
 		return nil, errNeedsRaw
 	}
+	if shelf.AreDraining(lacking) {
+		ahead = a.grid
+	}
 	overlay := a.layFor(f, ahead, lacking)
 	if _, err := a.admitExchange(ctx, overlay); err != nil { // Nobody must wait for one that is itself waiting for a turn.
 		return nil, err

@@ -127,7 +127,7 @@ func (p *patch) courseOf(values []promql.Sample, next promql.Sample) course {
 }
 
 // at returns the sample for a time in a gap.
-func (c course) at(t, gapEnds int64) promql.Sample {
+func (c *course) at(t, gapEnds int64) promql.Sample {
 	switch {
 	case c.repeats != nil:
 		turn := (t - c.last.T) / c.every
@@ -135,9 +135,9 @@ func (c course) at(t, gapEnds int64) promql.Sample {
 		again.T = t
 		return again
 	case c.joins && c.next.T-joinWithin <= gapEnds:
-		return along(c.last, c.last, c.next, t)
+		return along(c.last, &c.last, &c.next, t)
 	}
-	return along(c.last, c.from, c.to, t)
+	return along(c.last, &c.from, &c.to, t)
 }
 
 // trendOf returns the interval of some samples, and two whose slope the series is taken to keep. They are the same if it stays as it is.
@@ -202,7 +202,7 @@ func rises(a, b promql.Sample) bool {
 }
 
 // along moves a sample on to a time, at the slope between two others, or at none if those are the same.
-func along(s, from, to promql.Sample, t int64) promql.Sample {
+func along(s promql.Sample, from, to *promql.Sample, t int64) promql.Sample {
 	share := float64(t-s.T) / float64(cmp.Or(to.T-from.T, 1))
 	s.T = t
 	switch {

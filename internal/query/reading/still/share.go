@@ -103,7 +103,8 @@ func (s *Share) holds(p Producer, selectors []roster.Selector, step int64) bool 
 	}
 	earlier := min(s.of.position, p.position)
 	deleted := p.roster.Deleted(selectors, earlier)
-	return max(s.of.revisedAt, p.revisedAt) <= earlier && deleted.From >= deleted.To
+	unrevised := s.of.position == p.position || max(s.of.revisedAt, p.revisedAt) <= earlier
+	return unrevised && deleted.From >= deleted.To
 }
 
 func (s *Share) bytes() int64 {

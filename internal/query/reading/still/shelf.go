@@ -60,6 +60,18 @@ func (s *Shelf) Find(producers map[string]Producer, selectors []roster.Selector,
 	return found, lacking
 }
 
+// AreDraining reports whether most of some producers have sent samples since their last shares, though they are still absent.
+// They are then sending their backlogs, and their next shares will not last either.
+func (s *Shelf) AreDraining(producers map[string]Producer) bool {
+	kept, moved := *s.shares.Load(), 0
+	for id, p := range producers {
+		if share := kept[id]; share != nil && share.of.through != p.through {
+			moved++
+		}
+	}
+	return 2*moved > len(producers)
+}
+
 // Lock is for one who is about to work out shares, so that the rules of one step do that once.
 func (s *Shelf) Lock(ctx context.Context) error {
 	select {
