@@ -71,14 +71,10 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, decode func(*push, []byte) 
 		return errTooLarge
 	}
 	err := decode(p, body)
-	if isTooLarge(err) {
+	if errors.Is(err, errTooLarge) || errors.Is(err, otlpwire.ErrTooLarge) {
 		return p.tooLargeExport(body)
 	}
 	return err
-}
-
-func isTooLarge(err error) bool {
-	return errors.Is(err, errTooLarge) || errors.Is(err, otlpwire.ErrTooLarge)
 }
 
 func (p *push) countPoints(n int) error {

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"errors"
 	"hash/maphash"
 	"iter"
 	"math"
@@ -56,7 +57,7 @@ func (k *knownShapes) remember(shape uint64, to translatedShape) {
 // decodeProtoExport translates only the resources whose shapes are not known.
 func (p *push) decodeProtoExport(body []byte) error {
 	if p.shapes != nil {
-		if err := p.skimExport(body); err == nil || isTooLarge(err) {
+		if err := p.skimExport(body); !errors.Is(err, errWrongGuess) {
 			return err
 		}
 		p.reset(p.label, p.Settings)
@@ -64,17 +65,19 @@ func (p *push) decodeProtoExport(body []byte) error {
 	return p.decodeExport(body, otlpwire.UnmarshalProto)
 }
 
-// skimExport fails if the export has to be translated whole, if only to say what is wrong with it.
+// skimExport returns errWrongGuess if the export has to be translated whole.
 func (p *push) skimExport(body []byte) error {
 	m := codec.Message{Rest: body}
 	if len(body) > otlpwire.AlwaysLight {
 		m.Fail(otlpwire.MeasureProto(body))
 	}
 	for before := body; m.Next(); before = m.Rest {
-		if m.Tag != otlpwire.RequestResource {
-			return errWrongGuess
+		alone := before[:len(before)-len(m.Rest)]
+		if m.Tag == otlpwire.RequestResource {
+			m.Fail(p.addResource(m.Bytes, alone))
+		} else if m.Tag>>3 == otlpwire.RequestResource>>3 {
+			m.Fail(p.decodeExport(alone, otlpwire.UnmarshalProto)) // It says what is wrong.
 		}
-		m.Fail(p.addResource(m.Bytes, before[:len(before)-len(m.Rest)]))
 	}
 	needsLabels := func(g piece) bool { return g.unlabelled > 0 && g.unlabelled < len(g.series) }
 	if m.Err == nil && slices.ContainsFunc(p.pieces, needsLabels) {

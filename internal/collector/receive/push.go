@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/collector/inflate"
 	"vouch/internal/collector/otlpwire"
@@ -67,6 +68,7 @@ type push struct {
 	version2   decoder2
 	otlp       otlpDialect
 	skimmer    otlpwire.Skimmer
+	histogram  prompb.Histogram
 	parser     labelParser
 	describer  describer
 	firsts     map[uint64]int32
@@ -98,6 +100,7 @@ func (p *push) reset(label string, settings Settings) {
 	p.producers.Reset()
 	p.producers.Grow(min(namesBefore*5/4, pushOverhead/2))
 	p.current = nil
+	p.histogram = prompb.Histogram{}
 	p.run.series = p.run.series[:0]
 	p.stream = 0
 	p.ups = p.ups[:0]

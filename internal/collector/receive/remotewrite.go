@@ -3,6 +3,7 @@ package receive
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"hash/maphash"
 	"math"
 	"mime"
@@ -71,8 +72,12 @@ func decodeRemoteWrite1(p *push, body []byte) error {
 		*pause--
 		return p.decodeRequest1(false)
 	}
-	if p.decodeRequest1(true) == nil && p.checkGuesses() == nil {
-		return nil
+	err := p.decodeRequest1(true)
+	if err == nil {
+		err = p.checkGuesses()
+	}
+	if !errors.Is(err, errWrongGuess) {
+		return err
 	}
 	*pause = pushesInPause
 	p.reset(p.label, p.Settings)
@@ -213,7 +218,8 @@ func (p *push) decodeHistogram(owner, wire []byte) error {
 	if len(wire) > maxHistogramBytes {
 		return errTooLarge
 	}
-	var h prompb.Histogram
+	h := &p.histogram // Converting it copies its deltas, and so they need leave no garbage.
+	*h = prompb.Histogram{PositiveDeltas: h.PositiveDeltas[:0], NegativeDeltas: h.NegativeDeltas[:0]}
 	if err := h.Unmarshal(wire); err != nil {
 		return err
 	}
