@@ -34,7 +34,7 @@ func (s *server) state() apiv1.State {
 			return apiv1.NoMajority
 		}
 		return apiv1.CatchingUp
-	case !s.backfilled.Load():
+	case !s.backfilled.Load() || b.Store.Returning():
 		return apiv1.Backfilling
 	default:
 		return apiv1.Ready

@@ -221,3 +221,11 @@ func (sub *Subscription) noteGap() {
 	s.schedule.historyAt = 0
 	s.wake(History)
 }
+
+// HasGap reports whether History has yet to make up for something that the stream has not brought.
+func (s *Summaries) HasGap() bool {
+	clock := s.Clock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.views.inOrder(), func(v *view) bool { return v.missed && v.behind && v.eager(clock) })
+}

@@ -47,7 +47,7 @@ type replicaInfo struct {
 	Position   uint64         `json:"-"`
 	Checkpoint uint64         `json:"checkpoint"`
 	Serving    bool           `json:"serving"` // it is keeping up with the log
-	Filled     bool           `json:"filled"`  // it has finished its first backfill
+	Filled     bool           `json:"filled"`  // it has finished its first backfill, and is not returning
 	Status     shard.Status   `json:"status"`
 	Usage      rawstore.Usage `json:"usage,omitzero"`
 }
@@ -246,7 +246,8 @@ func (s *Store) takeInventory(ctx context.Context) {
 		for i, t := range s.handles {
 			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
-				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status(), r.usage()}
+				filled := r.filled.Load() && !r.returning.Load()
+				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), filled, core.Status(), r.usage()}
 			} else if t.kept.Load() {
 				own.Closed[i] = r.asClosed()
 			}

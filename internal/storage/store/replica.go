@@ -48,9 +48,10 @@ type replica struct {
 	copying     atomic.Bool // another replica has converted the shard, and this one has yet to copy that
 
 	// These are nil or false while it is closed.
-	db     atomic.Pointer[rawstore.DB]
-	core   atomic.Pointer[shard.Shard]
-	filled atomic.Bool // it has finished its first backfill
+	db        atomic.Pointer[rawstore.DB]
+	core      atomic.Pointer[shard.Shard]
+	filled    atomic.Bool // it has finished its first backfill
+	returning atomic.Bool // see returning.go
 
 	ticked    atomic.Int64 // when we sent the newest tick or barrier that the open core has published
 	computing atomic.Bool  // the shard's summaries, which the other replicas copy

@@ -50,7 +50,7 @@ func (s *summarizer) run(ctx context.Context) {
 	s.summaries.Resuming(true)
 	var others sync.WaitGroup
 	defer others.Wait()
-	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepWanted, s.keepHistory} {
+	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepWanted, s.keepHistory, s.watchReturns} {
 		others.Go(func() { keep(ctx) })
 	}
 	for pause.Until(ctx, s.planChanged, pause.ToBeat(longestRest)) {

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/sched/pause"
+)
+
+// A replica that was frozen or cut off has the log again before it has the summaries that were computed meanwhile. If it
+// counted as whole then, it would at once be the writer and get queries, which would wait for it. See journal/zones.md.
+
+const (
+	// shortestReturn lets it notice the gap in the writer's stream.
+	shortestReturn = 2 * time.Second
+	// longestReturn is for a plan that changes so often that some view is always being backfilled.
+	longestReturn = 30 * time.Second
+)
+
+// A comeback follows one replica.
+type comeback struct {
+	underWay bool
+	behindAt time.Duration // when it was last seen to lack the log
+}
+
+// review compares the replica with a whole one elsewhere. If that is zero, there is nobody better.
+func (c *comeback) review(own, whole replicaInfo, now time.Duration) {
+	summarized := !own.Status.Backfilling && own.Status.Summarized >= whole.Status.Summarized
+	switch since := now - c.behindAt; {
+	case !whole.whole():
+		c.underWay = false
+	case !own.Serving:
+		c.underWay = true
+		c.behindAt = now
+	case since >= longestReturn, since >= shortestReturn && summarized:
+		c.underWay = false
+	}
+}
+
+func (s *summarizer) watchReturns(ctx context.Context) {
+	defer s.returning.Store(false)
+	var c comeback
+	for pause.Beat(ctx, inventoryEvery) {
+		own := replicaInfo{Serving: s.serving()}
+		if own.Serving && !c.underWay {
+			continue
+		}
+		own.Status = s.core.Status()
+		own.Status.Backfilling = own.Status.Backfilling || s.summaries.HasGap()
+		var whole replicaInfo
+		for name, other := range s.store.directory.replicas(s.handle.index) {
+			if name != s.store.cfg.Name && other.whole() {
+				whole = other
+			}
+		}
+		c.review(own, whole, now())
+		s.returning.Store(c.underWay)
+	}
+}
+
+// Returning reports whether some replica has been away, and another still answers better.
+func (s *Store) Returning() bool {
+	for _, t := range s.handles {
+		if t.replica.returning.Load() {
+			return true
+		}
+	}
+	return false
+}
