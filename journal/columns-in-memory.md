@@ -1,5 +1,7 @@
 # Selected series stay in memory between steps
 
+[Queues of rows](flat-programs.md) have since replaced these pages.
+
 ## The problem
 
 Each step of the summaries read its windows from the raw store again. `BenchmarkStep` in `tools/scale` plays one shard of 822 hosts on a real raw store.

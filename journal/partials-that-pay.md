@@ -1,5 +1,7 @@
 # Partials that pay
 
+Since [flat programs](flat-programs.md#when-collectors-partials-pay), such hosts' partials save the servers no CPU.
+
 A collector's partials tripled the bytes that its host sent, and saved the servers 7 to 15% of their CPU.
 Now a collector names its views and groups once and then sends only values, and every replica can use them.
 With 5,000 hosts, the servers' CPU for summaries is about **0.6** of what it is without partials, for 1.95 times the bytes; the aim was a half, for twice the bytes.

@@ -1,5 +1,7 @@
 # What a step of the summaries costs
 
+[Flat programs](flat-programs.md) have since replaced these kernels.
+
 ## The problem
 
 A step cost 420 to 860 µs a host, where a prototype that compiled each producer's views into one flat program took 30. The aims were 250 µs a host

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/fill"
@@ -198,7 +198,7 @@ func (a *attempt) computeExchange(ctx context.Context, h markedPlaceholder, over
 	g := h.Grid(a.grid)
 	x := newExchange(h, g)
 	return x, a.evaluateSides(ctx, h, g, overlay, func(side still.Side, series promql.Series) {
-		group := partial.Key(h.Part.Merge.Group(series.Metric))
+		group := cells.Key(h.Part.Merge.Group(series.Metric))
 		for _, s := range samplesOf(promql.Matrix{series}) {
 			x.shareOf(int((s.T-g.Start)/max(g.Step, 1)), group).add(side, s)
 		}

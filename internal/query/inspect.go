@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
 	"vouch/internal/promql/partial"
@@ -65,7 +66,7 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 		e.Steps, e.ReadSteps, e.Cached = 0, 0, certificate.Cached{} // It has failed, so no step is answered.
 		return batch.Forever, nil
 	}
-	var annos []partial.Annotation
+	var annos []cells.Annotation
 	if e.ReadSteps > 0 {
 		mayDefer := a.mayDefer(grain)
 		if a.leavesToPrefetcher(m, mayDefer) {
@@ -83,7 +84,7 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 			return deferred, err
 		}
 	}
-	if m != nil && !slices.Contains(annos, partial.Unusual) {
+	if m != nil && !slices.Contains(annos, cells.Unusual) {
 		annos = m.remember(annos, a.fresh.End, a.grid.Start)
 	}
 	a.heed(annos)
@@ -107,9 +108,9 @@ func (a *attempt) candidates() [][]plan.Entry {
 	return all
 }
 
-func (a *attempt) heed(annos []partial.Annotation) {
+func (a *attempt) heed(annos []cells.Annotation) {
 	for _, n := range annos {
-		if n == partial.Unusual {
+		if n == cells.Unusual {
 			a.evidence.Inexact = "the engine has annotations on some producer's samples"
 		} else {
 			a.answer.Infos = append(a.answer.Infos, a.placed(string(n)))

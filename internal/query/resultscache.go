@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/query/forms"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/results"
@@ -31,10 +31,10 @@ type resultsCache struct {
 	failures atomic.Int64 // of requests that held the lock
 	open     openness
 
-	turn      chan struct{}                // a lock for the rest, that a request can cease to wait for
-	positions []uint64                     // the cut at which its points were last known to hold; nil if they are not to be kept
-	taken     int64                        // when that cut was
-	annos     map[partial.Annotation]int64 // on the views that they came from, with the last step that had each
+	turn      chan struct{}              // a lock for the rest, that a request can cease to wait for
+	positions []uint64                   // the cut at which its points were last known to hold; nil if they are not to be kept
+	taken     int64                      // when that cut was
+	annos     map[cells.Annotation]int64 // on the views that they came from, with the last step that had each
 
 	results.Points
 	bytes int64 // of those, as the cache counts them
@@ -176,9 +176,9 @@ func (a *attempt) trimInstant(m *resultsCache) (fresh engine.Grid) {
 }
 
 // remember takes the notes on the steps up to last, and returns all those on the steps from first on.
-func (m *resultsCache) remember(annos []partial.Annotation, last, first int64) []partial.Annotation {
+func (m *resultsCache) remember(annos []cells.Annotation, last, first int64) []cells.Annotation {
 	if m.annos == nil && len(annos) > 0 {
-		m.annos = map[partial.Annotation]int64{}
+		m.annos = map[cells.Annotation]int64{}
 	}
 	for _, n := range annos {
 		m.annos[n] = last
@@ -186,7 +186,7 @@ func (m *resultsCache) remember(annos []partial.Annotation, last, first int64) [
 	if len(m.annos) == 0 {
 		return nil
 	}
-	maps.DeleteFunc(m.annos, func(_ partial.Annotation, seen int64) bool { return seen < first })
+	maps.DeleteFunc(m.annos, func(_ cells.Annotation, seen int64) bool { return seen < first })
 	return slices.Sorted(maps.Keys(m.annos))
 }
 

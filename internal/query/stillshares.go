@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/reading/still"
@@ -115,6 +115,6 @@ func (a *attempt) workOutStill(ctx context.Context, h markedPlaceholder, overlay
 		return shares, nil
 	}
 	return shares, a.evaluateSides(ctx, h, g, overlay, func(side still.Side, s promql.Series) {
-		shares[s.Metric.Get(a.cfg.ProducerLabel)].Add(partial.Key(h.Part.Merge.Group(s.Metric)), side, s)
+		shares[s.Metric.Get(a.cfg.ProducerLabel)].Add(cells.Key(h.Part.Merge.Group(s.Metric)), side, s)
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"vouch/internal/certificate"
-	"vouch/internal/promql/partial"
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/shard"
@@ -19,7 +19,7 @@ const cellBytes = 48
 
 // readViews fills a read response for each placeholder, from the first of its candidates that has the fresh
 // steps. If the shards are about to have what they lack, the error is a lateError.
-func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayDefer int64) (annos []partial.Annotation, deferred int64, err error) {
+func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayDefer int64) (annos []cells.Annotation, deferred int64, err error) {
 	s := a.scratch
 	s.requests, s.responses = s.requests[:0], s.responsesFor(len(candidates))
 	for i, h := range a.variant.Placeholders {

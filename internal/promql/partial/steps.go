@@ -10,12 +10,3 @@ func Steps(after, through, step int64) engine.Grid { return cells.Steps(after, t
 
 // Floor rounds t down to a multiple of step.
 func Floor(t, step int64) int64 { return cells.Floor(t, step) }
-
-// An Annotation is one of the engine's annotations.
-type Annotation = cells.Annotation
-
-// Unusual stands for every annotation but the everyday ones.
-const Unusual = cells.Unusual
-
-// These encode and decode a group's labels.
-var Key, LabelsOf = cells.Key, cells.LabelsOf

@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/forms"
@@ -97,7 +97,7 @@ func (j *Job) Run(ctx *meter.Context) (Value, error) {
 				continue
 			}
 			if series[i] == 0 {
-				l, ok := partial.LabelsOf(m.Key(i))
+				l, ok := cells.LabelsOf(m.Key(i))
 				part.Unnamed = !ok
 				if !ok {
 					return f, ErrCheck
@@ -128,9 +128,9 @@ func (j *Job) addBlocks() (ok bool) {
 	var regroup func(key string) (string, bool)
 	if h.Apart != nil { // The groups were kept apart by some labels, so that the query's lists can pick among them.
 		regroup = func(key string) (string, bool) {
-			l, named := partial.LabelsOf(key)
+			l, named := cells.LabelsOf(key)
 			part.Unnamed = part.Unnamed || !named
-			return partial.Key(h.Regroup.Group(l)), lists.Picks(l, h.Apart)
+			return cells.Key(h.Regroup.Group(l)), lists.Picks(l, h.Apart)
 		}
 	}
 	j.Merger.Reset(h.Part.Merge.Kind, j.Grid)

@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/storage/rawstore"
@@ -80,7 +80,7 @@ func (f *fleet) sum(ctx context.Context, c *Client) (float64, error) {
 		}
 	}
 	states, err := m.Step(0)
-	if l, _ := partial.LabelsOf(m.Key(0)); l.Get("depot") != "d" {
+	if l, _ := cells.LabelsOf(m.Key(0)); l.Get("depot") != "d" {
 		return 0, errors.New("the group has lost its labels")
 	}
 	return states[0].Sum(), err

@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/slabs/block"
@@ -177,7 +177,7 @@ func addAnswer(answer []byte, responses []slabs.ReadResponse) error {
 			*step = batch.Forever - d.Varint64()
 		}
 		for range d.Count() {
-			x.Annotations = append(x.Annotations, partial.Annotation(d.Text()))
+			x.Annotations = append(x.Annotations, cells.Annotation(d.Text()))
 		}
 		if data := d.Bytes(); len(data) > 0 {
 			b, err := block.Parse(data)
