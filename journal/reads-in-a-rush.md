@@ -35,3 +35,8 @@ We did not build threads of low priority, since one that is descheduled holds up
 Long waits were a wrong guess: those that waited held all of a client's connections, so panels that were ready could not be asked.
 
 **The drain is not solved.** An answer must have every acknowledged sample, so a query on a late producer waits for the round under way and for the next. Short of cores, that is over 2 s.
+
+## A panel in calm
+
+On the whole fleet, 4,000 panels a second took 0.66 cores in the servers' handler, or 165 µs each, in one profile of 20 s. The rosters took 15% of that, coverage 11%, reading and merging the views 13%, and copying the points 5%. The results caches held 53 MB a server.
+No part stands out, and all of it is 7% of the servers' work.
