@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query/forms"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/scopes"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/refusal"
 )
@@ -102,7 +103,7 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 			q.awaited = awaited
 		}
 	}
-	q.selectors, q.inputs = q.selectorState.selectors, append(q.inputs, alerts...)
+	q.selectors, q.inputs = q.selectorState.Selectors, append(q.inputs, alerts...)
 	for _, matchers := range q.inputs {
 		if engine.SelectsSenders(matchers) {
 			q.bySender++
@@ -117,12 +118,12 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 	return q
 }
 
-func (e *Engine) stateOf(inputs [][]*labels.Matcher) *selectorState {
+func (e *Engine) stateOf(inputs [][]*labels.Matcher) *scopes.State {
 	selectors := make([]roster.Selector, len(inputs))
 	for i, matchers := range inputs {
 		selectors[i] = producersOf(matchers)
 	}
-	return e.cache.selectorStates.of(selectors)
+	return e.cache.selectorStates.Of(selectors)
 }
 
 // own returns the query as it was written, whose producers are those of its own selectors.
@@ -136,7 +137,7 @@ func (q *prepared) own() *prepared {
 // awaitedScopes are those of all the producers that the query waits for. A rule is evaluated whole, whatever is selected of it.
 func (q *prepared) awaitedScopes(shards int) []*roster.Scope {
 	if q.awaited != nil {
-		return q.awaited.scopesFor(shards)
+		return q.awaited.ByShard(shards)
 	}
 	return q.scopesFor(shards)
 }

@@ -34,7 +34,7 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 	if a.inReading() {
 		completeness = a.excused()
 	}
-	a.byValue, err = rule.ByValue(&a.query.selectorState.coverage, completeness, least, a.grid, func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error) {
+	a.byValue, err = rule.ByValue(&a.query.selectorState.Coverage, completeness, least, a.grid, func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error) {
 		if a.req.Source != certificate.Summary { // A plan may have the members, but not for just those producers.
 			expr = only(producers, expr, a.cfg.ProducerLabel)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/gaps"
 	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/spread"
@@ -80,7 +81,7 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 	}
 	end = min(end, e.Now())
 	// A rule that reads no series, as vector(1) does, has had steps for ever.
-	start = max(start, min(earliestOf(shards), rules.Terms.First(), end-RuleHistory.Milliseconds()))
+	start = max(start, min(gaps.Shards{Readers: shards}.Earliest(), rules.Terms.First(), end-RuleHistory.Milliseconds()))
 	if start > end || end < 0 {
 		return nil, nil
 	}
@@ -156,7 +157,7 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 	if err := meter.Of(ctx).Admit(ctx, smallLookup); err != nil {
 		return nil, err
 	}
-	scopes := e.cache.selectorStates.ofLookup(selectors).scopesFor(len(shards))
+	scopes := e.cache.selectorStates.OfLookup(selectors).ByShard(len(shards))
 	var cost atomic.Int64
 	err = spread.Do(ctx, len(shards), func(int) bool { return false }, e.cfg.Budget, func(ctx context.Context, i int) error {
 		if err := scopes[i].Fill(ctx, shards[i].Roster()); err != nil {

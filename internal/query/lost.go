@@ -1,65 +1,35 @@
 package query
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
-	"vouch/internal/storage/shard"
+	"vouch/internal/query/gaps"
 	"vouch/internal/wire/batch"
 )
 
 // lostWeighs is how long after its end lost time can keep a question about presence from being decided, however long the rule's window.
 const lostWeighs = 15 * 60_000
 
-// lost yields the shards that the query reads, each with the times that a restore or a recovery may have taken from it.
+func (a *attempt) gaps() gaps.Shards {
+	return gaps.Shards{Readers: a.shards, Now: a.now, KnownHorizon: a.cfg.Horizon, LostEarlier: a.cfg.Lost, Retention: a.cfg.Retention}
+}
+
+// lost yields the shards that the query reads, each with the times that it may have lost.
 func (a *attempt) lost(yield func(int, batch.Span) bool) {
-	for i, s := range a.shards {
-		spans := s.Roster().Lost()
-		if a.cfg.Lost != nil && s != shard.Omitted {
-			for _, span := range a.cfg.Lost(i) {
-				if !slices.Contains(spans, span) {
-					spans = append(slices.Clip(spans), span)
-				}
-			}
-		}
-		for _, span := range spans {
-			if a.query.onlyAlerts || !yield(i, span) {
-				return
-			}
-		}
+	if !a.query.onlyAlerts {
+		a.gaps().Lost(yield)
 	}
 }
 
 // warnOfLoss is for the series that nobody can be named for, since all word of them was lost too.
 func (a *attempt) warnOfLoss() {
-	read := batch.Span{From: batch.Forever, To: batch.Never}
-	note := func(span batch.Span) {
-		if !a.query.onlyAlerts && (a.readsAnyOf(span) || a.view.RestsOn(span)) {
-			read = batch.Span{From: min(read.From, span.From), To: max(read.To, span.To)}
-		}
+	reads := func(span batch.Span) bool { return !a.query.onlyAlerts && (a.readsAnyOf(span) || a.view.RestsOn(span)) }
+	if warning := a.gaps().LossWarning(reads); warning != "" {
+		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
-	for _, span := range a.lost {
-		note(span)
-	}
-	for _, s := range a.shards {
-		for _, span := range s.Roster().Doubted() {
-			note(span)
-		}
-	}
-	if read.From >= read.To {
-		return
-	}
-	when := "before " + timeText(min(read.To, a.now))
-	if read.From > 0 {
-		when = "between " + timeText(read.From) + " and " + timeText(min(read.To, a.now))
-	}
-	a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(
-		"Vouch: a restore, a recovery or a failure of disks may have lost samples from %s, which the query reads, so whole series may be missing from those points.", when))
 }
 
 func (a *attempt) readsAnyOf(span batch.Span) bool {

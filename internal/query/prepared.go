@@ -19,6 +19,7 @@ import (
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/scopes"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -40,7 +41,7 @@ const (
 type prepared struct {
 	forms.Query
 	selectors      []roster.Selector
-	selectorState  *selectorState
+	selectorState  *scopes.State
 	up             [][]*labels.Matcher // those of them that name `up`
 	need           shard.Need
 	builtins       int // of the selectors
@@ -56,7 +57,7 @@ type prepared struct {
 	written              *prepared                // nil unless it is bound
 	rules                *rulebook.Query          // nil if it reads none
 	inputs               [][]*labels.Matcher      // all that it waits for
-	awaited              *selectorState           // theirs, if they are more than its selectors
+	awaited              *scopes.State            // theirs, if they are more than its selectors
 	seesAlerts           bool                     // by a pattern,
 	anyNameHasAlerts     bool                     // even by one that takes any name
 
@@ -102,8 +103,8 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 		}
 		return nil
 	})
-	q.selectorState = c.selectorStates.of(q.selectors)
-	q.selectors = q.selectorState.selectors
+	q.selectorState = c.selectorStates.Of(q.selectors)
+	q.selectors = q.selectorState.Selectors
 	if q.builtins = builtins(expr); q.builtins > 0 {
 		q.inputs = parser.ExtractSelectors(expr)
 		q.readsSaved = slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return savedPart(m) != nil })
@@ -112,13 +113,13 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	return q, nil
 }
 
-func (q *prepared) scopesFor(shards int) []*roster.Scope { return q.selectorState.scopesFor(shards) }
+func (q *prepared) scopesFor(shards int) []*roster.Scope { return q.selectorState.ByShard(shards) }
 
 // A cache holds prepared queries by their text, or by its digest if it is long.
 type cache struct {
 	limit          int64 // in bytes
 	lists          forms.ListCache
-	selectorStates selectorStates
+	selectorStates scopes.States
 
 	mu          sync.RWMutex
 	queries     map[string]*prepared
@@ -190,7 +191,7 @@ func (a *attempt) countScopes() {
 
 // sweep drops idle queries, and then the least used until there is room for new ones.
 func (c *cache) sweep(now int64) {
-	c.selectorStates.sweep()
+	c.selectorStates.Sweep()
 	c.mu.RLock()
 	queries := maps.Clone(c.queries)
 	c.mu.RUnlock()

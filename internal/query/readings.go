@@ -151,7 +151,7 @@ func (a *attempt) fallingShort() []coverage.Withheld {
 	if rule == nil || a.evidence.Missing == 0 {
 		return nil
 	}
-	return append(rule.FallingShort(&a.query.selectorState.coverage, a.excused(), a.shortBelow, a.grid), a.byValue...)
+	return append(rule.FallingShort(&a.query.selectorState.Coverage, a.excused(), a.shortBelow, a.grid), a.byValue...)
 }
 
 // A Few is the first of some IDs, in order, and how many there are in all.

@@ -211,7 +211,7 @@ func (a *attempt) withheldOf(v *recording.View, least float64) (_ []coverage.Wit
 	if least == 0 || a.evidence.Missing == 0 && !v.HasEvidence() {
 		return nil, false
 	}
-	cache := &a.query.selectorState.coverage
+	cache := &a.query.selectorState.Coverage
 	return v.Withheld(a.cfg.ProducerLabel, func(rule *coverage.Rule, g engine.Grid) ([]coverage.Withheld, bool) {
 		switch {
 		case a.evidence.Missing == 0:

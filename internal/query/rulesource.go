@@ -20,7 +20,6 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -81,7 +80,7 @@ type ruleSource struct {
 }
 
 func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
-	s := &ruleSource{outer: a, cut: a.cut, earliest: sync.OnceValue(func() int64 { return earliestOf(a.shards) })}
+	s := &ruleSource{outer: a, cut: a.cut, earliest: sync.OnceValue(a.gaps().Earliest)}
 	s.cut.Ceiling = a.evidence.Watermark
 	s.cutText = sync.OnceValue(s.cut.String)
 	cache, shared := a.tiles.cacheFor(a.shards, a.req.Cut == "")
@@ -94,7 +93,7 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	}
 	s.session = &recording.Session{
 		State: a.rules, Cache: cache, Source: s,
-		Cut: a.cut.Positions, Watermark: a.evidence.Watermark, Horizon: a.horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
+		Cut: a.cut.Positions, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
 		Private:  !shared || a.req.Source == certificate.Exact,
 		Urgent:   a.req.Class == exact.Alert,
 		Deadline: time.Now().Add(longest),
@@ -104,14 +103,6 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 		s.session.Pinning = a.req.rule
 	}
 	return s
-}
-
-func earliestOf(shards []shard.Reader) int64 {
-	earliest := batch.Forever
-	for _, s := range shards {
-		earliest = min(earliest, s.Roster().Earliest())
-	}
-	return earliest
 }
 
 func (s *ruleSource) Earliest() int64  { return s.earliest() }

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/scopes"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -38,7 +39,7 @@ func (w *Watch) Another() *Watch {
 
 // A WatchedScope is equal for watches that are complete together.
 type WatchedScope struct {
-	selectors    *selectorState
+	selectors    *scopes.State
 	maxStaleness time.Duration
 }
 

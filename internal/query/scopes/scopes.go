@@ -1,4 +1,5 @@
-package query
+// Package scopes shares what is known about producers among the queries that have the same selectors.
+package scopes
 
 import (
 	"fmt"
@@ -16,16 +17,16 @@ import (
 	"vouch/internal/storage/roster"
 )
 
-// A selectorState is what the queries with the same selectors know about their producers. Rules that differ
+// A State is what the queries with the same selectors know about their producers. Rules that differ
 // in a window or a threshold have the same, and so do a panel and every one-off variation on it.
-type selectorState struct {
-	selectors []roster.Selector
+type State struct {
+	Selectors []roster.Selector
 	scopes    atomic.Pointer[[]*roster.Scope] // by shard
-	coverage  coverage.Cache
-	wording   wording.Memory
+	Coverage  coverage.Cache
+	Wording   wording.Memory
 }
 
-func (a *selectorState) scopesFor(shards int) []*roster.Scope {
+func (a *State) ByShard(shards int) []*roster.Scope {
 	for {
 		known := a.scopes.Load()
 		if known != nil && len(*known) >= shards {
@@ -33,32 +34,32 @@ func (a *selectorState) scopesFor(shards int) []*roster.Scope {
 		}
 		scopes := make([]*roster.Scope, shards)
 		for i := range scopes {
-			scopes[i] = roster.NewScope(a.selectors)
+			scopes[i] = roster.NewScope(a.Selectors)
 		}
 		a.scopes.CompareAndSwap(known, &scopes)
 	}
 }
 
-// selectorStates finds them by their selectors. One lives as long as some prepared query has it.
-type selectorStates struct {
+// States finds them by their selectors. One lives as long as some prepared query has it.
+type States struct {
 	mu     sync.Mutex
-	byText map[string]weak.Pointer[selectorState]
+	byText map[string]weak.Pointer[State]
 
 	// A lookup has no prepared query, but a dashboard's variables repeat theirs. So the latest are kept here.
-	lookedUp [64]*selectorState
+	lookedUp [64]*State
 	next     int
 }
 
-// ofLookup is like of. It keeps no selectors that may be large.
-func (all *selectorStates) ofLookup(selectors [][]*labels.Matcher) *selectorState {
+// OfLookup is like Of. It keeps no selectors that may be large.
+func (all *States) OfLookup(selectors [][]*labels.Matcher) *State {
 	var ready []roster.Selector
 	for _, matchers := range selectors {
 		ready = append(ready, roster.NewSelector(matchers))
 	}
 	if len(selectors) != 1 || meter.MayBeSlow(selectors[0]) {
-		return &selectorState{selectors: ready}
+		return &State{Selectors: ready}
 	}
-	state := all.of(ready)
+	state := all.Of(ready)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if !slices.Contains(all.lookedUp[:], state) {
@@ -68,23 +69,23 @@ func (all *selectorStates) ofLookup(selectors [][]*labels.Matcher) *selectorStat
 	return state
 }
 
-func (all *selectorStates) of(selectors []roster.Selector) *selectorState {
+func (all *States) Of(selectors []roster.Selector) *State {
 	text := forms.Digest(fmt.Sprint(selectors))
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	a := all.byText[text].Value()
 	if a == nil {
 		if all.byText == nil {
-			all.byText = map[string]weak.Pointer[selectorState]{}
+			all.byText = map[string]weak.Pointer[State]{}
 		}
-		a = &selectorState{selectors: selectors}
+		a = &State{Selectors: selectors}
 		all.byText[text] = weak.Make(a)
 	}
 	return a
 }
 
-func (all *selectorStates) sweep() {
-	var live []*selectorState
+func (all *States) Sweep() {
+	var live []*State
 	all.mu.Lock()
 	for text, pointer := range all.byText {
 		if a := pointer.Value(); a != nil {
@@ -95,6 +96,6 @@ func (all *selectorStates) sweep() {
 	}
 	all.mu.Unlock()
 	for _, a := range live {
-		a.coverage.Sweep()
+		a.Coverage.Sweep()
 	}
 }
