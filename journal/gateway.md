@@ -132,7 +132,7 @@ None of this section or the two before has been timed in a real collapse.
 
 ## Less work for each sample
 
-With the whole fleet, a gateway took 0.68 cores before any query, or 450 ns a sample: 28% inflating, 27% walking and hashing series, 13% encoding batches and 5% the quota's meter. The aim was 150 ns, and **it is missed: 230 to 290**.
+With the whole fleet behind it, a gateway took 0.68 cores before any query: 28% inflating, 27% walking and hashing series, 13% encoding batches and 5% the quota's meter. The aim was 150 ns a sample, and **it is missed: 230 to 290 in the benchmark, and 410 in a real gateway**.
 
 The benchmark flattered us, since all its series had one shape and a processor learns every branch of that. Its hosts now have 13 families with labels of uneven lengths and random values: 184 bytes a sample, or 27 compressed.
 The cells are ns of CPU for each sample, in three alternate runs of four scrapes, on four cores of a machine whose load fell from 87 to 24.
@@ -170,6 +170,9 @@ or its points in another order each time. That last is likely from senders that 
 
 **No gain.** Using a native histogram's lists again took 1,929 to 2,051 ns against 2,021 to 2,130, and reading version 2.0's references without a branch 552 to 610 against 533 to 579. Neither was kept.
 
+**In a real process.** One profile with the whole fleet, at a load of 60 to 100, has the gateway at 1.33 cores. Handling pushes is 0.62 of that, and the rest is nearly all for 4,000 queries a second.
+Before, handling pushes was 0.59, but that run was behind and its rate is not known. The parts that did not change took 0.07 cores then and 0.12 now, so the gain is only inferred.
+
 What is left is flat. Inflating is a quarter, hashing and encoding an eighth each, and nothing else over a fifteenth.
 
 ## Sending again only what has no verdict
@@ -188,7 +191,25 @@ The price is that a push with a part that is never taken holds its memory for 10
 **A real outage showed no gain.** Three servers and a gateway shared one core, with 90,000 samples a second and no queries, and all servers were killed for 30 s. With and without the change, side by side and once each,
 the senders had caught up about 57 s after the restart, with 640,000 and 644,000 batches saved. Nearly every refusal there was of a whole request, which was never applied.
 
+## A Prometheus takes no turn
+
+The whole fleet, from 44 senders of 16 queues, began 87 s behind and never caught up. After five minutes it had saved 0.4 of the live rate, 341 pushes stood in the gateway's line, and six of the receiving server's eight shards were idle.
+
+A queue has one push under way, of 2,000 samples. For that fleet this is 0.94 s of them, so a queue gains only while its acks take less. The line was made for hosts, whose pushes have 6 s each. With 40 turns and acks of 0.5 s,
+it lets through a tenth of what 704 queues produce, and takes two minutes to widen enough. So a push of several hosts now takes no turn. Its sender's queues bound it anyway.
+
+The servers added to that. A shard's batches entered its log by how much each host had lately sent, which rises with every piece. In a backlog a scrape's pieces thus went into different records, each of which published the host again,
+and hardly any push was whole before all were. Hosts now fall into classes, of up to 2 KiB and 64 KiB in ten seconds, and those of a class go in the order of arrival. Heavier ones still go by weight.
+
+With a sixteenth of the fleet on two cores, the gateway frozen for 45 s and no line, senders had caught up about 45 s after the thaw in the order of arrival. By weight they still owed 17,500 of 21,000 scrapes after 60 s.
+That is one pair of runs, side by side at a load of over 100. Leaving the line was not timed by itself. With both changes, and with less work in the roster for a late host, the whole fleet ran to its end for the first time:
+10.8 cores, with acks of 67 ms at the median and 517 at p99. Its first pushes still get a 503, most likely because 704 at once are more than the 32 MiB that may wait for a decoder.
+
+Not built: admitting a few whole senders at a time. On a cluster that is short of cores, that would bring some back to the cheap path while the rest wait, where now all stay behind together.
+But a gateway would have to infer senders from their hosts, and cannot tell a cluster that is short of cores from one that pauses, which it would starve as before.
+
 ## The log and the collection of garbage
 
-Neither was changed. In a profile of the whole fleet on three servers, no function of the log reached 0.5% of a server. On twelve servers with a sixteenth of it, writing and receiving took about 0.15 cores in all, which follows the rate of group commits and not of samples.
-Collection was 14% of that server, with 6.8 GB live and 420 MB of garbage a second. By those figures another GiB of room would save about 0.3 cores, [which is still too dear](memory-bound.md#more-room-tried-again).
+Neither was changed. With the whole fleet on three servers, writing the log and all traffic between servers take about 3.4% of them. On twelve servers with a sixteenth of it, writing and receiving took about 0.15 cores in all, which follows the rate of group commits and not of samples.
+Collection was 14% of a server in an earlier profile of the whole fleet, with 6.8 GB live and 420 MB of garbage a second. By those figures another GiB of room would save about 0.3 cores, [which is still too dear](memory-bound.md#more-room-tried-again).
+In the later one it was 17%, with 4.3 GB live and about 7 GiB resident at the peak. Cores and memory are both short there, so the cure is less garbage and not another pace.
