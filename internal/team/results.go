@@ -34,6 +34,13 @@ func (t *Team) Stamp(query string, given labels.Labels) (labels.Labels, error) {
 	return stamped.Labels(), nil
 }
 
+// Excludes reports whether it is certain that no result of an expression matches, since each has that label from
+// a selector that takes only other values. It holds for a team's rule and one of the matchers of any other team.
+func Excludes(expr parser.Expr, selectors [][]*labels.Matcher, m *labels.Matcher) bool {
+	overlaps := func(selector []*labels.Matcher) bool { return !Apart(selector, []*labels.Matcher{m}) }
+	return !m.Matches("") && !slices.ContainsFunc(selectors, overlaps) && keeps(expr, m.Name)
+}
+
 // keeps reports whether it is certain that each result has a label as some selected series has it.
 func keeps(expr parser.Expr, label string) bool {
 	switch e := expr.(type) {
@@ -51,7 +58,8 @@ func keeps(expr parser.Expr, label string) bool {
 		return (chooses || groups) && !names(e.Param, label) && keeps(e.Expr, label)
 	case *parser.Call:
 		series := slices.IndexFunc(e.Args, isSeries)
-		writes := len(e.Args) > 1 && names(e.Args[1], label) || strings.HasPrefix(e.Func.Name, "absent")
+		writesAny := strings.HasPrefix(e.Func.Name, "absent") || e.Func.Name == "info"
+		writes := writesAny || len(e.Args) > 1 && names(e.Args[1], label)
 		return !writes && series >= 0 && keeps(e.Args[series], label)
 	case *parser.BinaryExpr:
 		return binaryKeeps(e, label)

@@ -135,6 +135,9 @@ func excludes(a, b *labels.Matcher) bool {
 }
 
 func beginningOf(pattern string) (literal string) {
+	if plain := strings.TrimSuffix(strings.TrimSuffix(pattern, ".*"), ".+"); regexp.QuoteMeta(plain) == plain {
+		return plain // The usual pattern need not be compiled for each rule that a query meets.
+	}
 	if compiled, err := regexp.Compile(pattern); err == nil {
 		literal, _ = compiled.LiteralPrefix()
 	}

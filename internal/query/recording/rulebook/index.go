@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
+	"vouch/internal/team"
 )
 
 // An index finds the rules whose results a selector can match. A thousand SLOs record the same names, and each reads only its own.
@@ -86,8 +87,11 @@ func (n *node) fails(m *labels.Matcher) bool {
 		return false
 	case n.Labels.Has(m.Name):
 		return !m.Matches(n.Labels.Get(m.Name))
+	case n.parsed == nil:
+		return false
 	}
-	return n.parsed != nil && !m.Matches("") && !mayHave(n.expr, m.Name)
+	lacksIt := !m.Matches("") && !mayHave(n.expr, m.Name)
+	return lacksIt || team.Excludes(n.expr, n.selectors, m)
 }
 
 // mayHave reports whether some result of an expression can have a label.
