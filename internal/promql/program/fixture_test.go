@@ -215,7 +215,7 @@ func contentOf(p *cells.Patch) map[string]string {
 		if note.Text.Disqualifies() {
 			return map[string]string{"left to the exact path": ""}
 		} else if strings.Contains(string(note.Text), "monotonicity") {
-			content["buckets out of order"] = ""
+			content[string(note.Text)] = ""
 		}
 	}
 	for group, states := range p.Rows() {
