@@ -60,6 +60,8 @@ It was found by reading, after a thousand fuzzed runs had passed, and has a test
 
 Parts of a large producer first ran on whatever program it had at the moment. Another job's binding between two parts then gave a wrong sum. The parts now share one copy.
 
+A view that needs the engine was at first run once for each new step, with a fresh allowance of time. After an outage a heavy subquery then cost up to 24 times as much. Several steps of one now go together.
+
 We expected the gain in time to be five times, and it is two. No line has over 6% of the profile. A quarter is the raw store, which turns rows into series for us to turn them back. A tenth is scheduling and encoding the cells.
 In the wide plan a fifth was `predict_linear` and `changes`, which went through whole windows. `changes` now slides. `predict_linear` cannot, if it is to have Prometheus's bits.
 

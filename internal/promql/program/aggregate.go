@@ -28,7 +28,7 @@ type aggregate struct {
 
 func (c *compiler) aggregate(a *parser.AggregateExpr) ([]labels.Labels, bool) {
 	kind, known := kinds[a.Op]
-	if !known {
+	if !known || len(a.Grouping) > mostNames {
 		return nil, false
 	}
 	inputs, ok := c.compile(a.Expr)

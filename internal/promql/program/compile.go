@@ -23,8 +23,8 @@ import (
 	"vouch/internal/promql/window"
 )
 
-// mostNodes leaves large expressions to the engine, which can be interrupted.
-const mostNodes = 32
+// These leave large expressions, and long lists of labels, to the engine. That can be interrupted, and compiling cannot.
+const mostNodes, mostNames = 32, 64
 
 // A compiler turns the common forms of expression into instructions. Each of its steps returns the labels of its outputs.
 // Wherever the engine might fail or hesitate, such as on two series with the same labels, it gives up.

@@ -18,6 +18,11 @@ func suitsRecent(def *plan.Definition) bool {
 	return def.Reach <= recent.LongestReach && def.Lag >= 0 && def.Step < engine.LongStep
 }
 
+// hasFewSteps reports whether a task is worth doing step by step. The engine's steps share their subqueries, and one limit on their time.
+func (t *task) hasFewSteps() bool {
+	return t.grid.Start == t.grid.End || t.routine.code != nil && t.grid.Len() <= mostRecentSteps
+}
+
 // runFromRecent does the steps that the first pass's store can serve, in order of time.
 func (f *Frame) runFromRecent() {
 	m, pass := &f.machine, &f.passes[0]
@@ -27,8 +32,7 @@ func (f *Frame) runFromRecent() {
 		t.nextStep = briefTime(t.grid.End + t.grid.Step)
 	}
 	f.waiting = append(f.waiting[:0], f.choose(func(t *task) bool {
-		isFew := t.grid.End-t.grid.Start < mostRecentSteps*t.grid.Step
-		return t.pass == 0 && isFew && t.grid.Start >= earliest && suitsRecent(t.def)
+		return t.pass == 0 && t.hasFewSteps() && t.grid.Start >= earliest && suitsRecent(t.def)
 	})...)
 	f.preload(f.waiting)
 	m.source = pass.Source

@@ -99,6 +99,9 @@ func (c *compiler) binary(b *parser.BinaryExpr) ([]labels.Labels, bool) {
 		return nil, false
 	}
 	m := b.VectorMatching
+	if len(m.MatchingLabels)+len(m.Include) > mostNames {
+		return nil, false
+	}
 	matched := func(l labels.Labels) labels.Labels { return l.MatchLabels(m.On, m.MatchingLabels...) }
 	if b.Op.IsSetOperator() {
 		return c.set(b.Op, left, right, matched), true

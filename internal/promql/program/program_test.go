@@ -277,6 +277,29 @@ func TestNestedJoinsBindInTimeByTheirSize(t *testing.T) {
 	}
 }
 
+// Its steps share their subqueries, and one limit on their time.
+func TestTheEngineTakesSeveralNewStepsTogether(t *testing.T) {
+	h, looks := boundHost(counters(2, 10), `max_over_time(x[5m:1s])`), 0
+	h.frame.Stopwatch = func() time.Duration { looks++; return 0 }
+	h.check(t, h.run(epoch+5*minute, epoch+10*minute, &h.store), &h.source, always)
+	if evaluations := looks/2 - 1; evaluations != 1 {
+		t.Errorf("it was called %d times", evaluations)
+	}
+}
+
+func TestAVeryLongListOfLabelsIsLeftToTheEngineWhichCanBeInterrupted(t *testing.T) {
+	var names strings.Builder
+	for i := range 1000 {
+		fmt.Fprint(&names, "l", i, ",")
+	}
+	h := boundHost(counters(1, 1), `x * on (instance) group_left (`+names.String()+`) x`, `sum without (`+names.String()+`) (x)`)
+	for _, feed := range h.program.Feeds(h.names.List) {
+		if feed.Foreseen {
+			t.Errorf("%.40s was compiled", feed.View.Text)
+		}
+	}
+}
+
 func TestABugInOneViewLeavesTheOthers(t *testing.T) {
 	h, before := newHost(counters(2, 1), []plan.Query{{Expr: `sum(sum_over_time(x[41s]))`}, {Expr: `max(x)`}}), program.Panics.Load()
 	broken := 0
