@@ -48,6 +48,20 @@ The machine's load was between 25 and 70 on 32 cores. These rows are from before
 
 A small shard with no late samples shows little of what was wrong, and its step is nearly all evaluation.
 
+**The whole fleet** ran once, with its dashboards and rules and 8 minutes of history, at a load of 60 to 100. These are cores for all three servers. The tables' are three times the profile above, which had no dashboards and more late samples, so the two are not like for like.
+
+| | tables | slabs |
+| --- | --- | --- |
+| all but evaluating | about 1.8 | 0.72 |
+| finding work and tidying | 0.9 | 0.16 |
+| installing | | 0.13 |
+| reading | | 0.11 |
+| encoding | | 0.05 |
+| saving | | 0.03 |
+
+That is eight times the roofline. Installing takes 3 µs for a view, most of it waiting for memory.
+A server held 0.5 GB of cells, and 0.3 GB for its views, their extents and their feeders. We expect a full hour of cells to take 1.8 GB, and have not tried to compress old blocks.
+
 `bad-day.yaml --scale 0.25` on three servers still lost a tenth of its dashboards for 30 s, and recovered in 43 s. That was one run at a load of up to 125, before flat programs. Evaluating took 36% of a survivor's time, and the rest of this package about 12%.
 
 ## Standing back

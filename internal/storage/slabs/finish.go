@@ -53,7 +53,7 @@ func (j *Job) finishSlab(n int) {
 	if f.writer.entries > 0 {
 		data := bytes.Clone(f.writer.end())
 		if j.work.kind != forReader {
-			s.outbox.post(data, s.Clock())
+			s.outbox.post(post{slab: data, clock: s.Clock(), first: !j.task.Again})
 		}
 		_ = eachSlab(data, func(one slab) bool { // It has just been written.
 			s.editor.install(one)

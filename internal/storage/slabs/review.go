@@ -60,7 +60,7 @@ func (s *Summaries) shareCores(clock int64) {
 		w.add(entry{view: v.ID, mark: shed})
 	}
 	if w.entries > 0 {
-		s.outbox.post(w.end(), clock)
+		s.outbox.post(post{slab: w.end(), clock: clock})
 	}
 }
 

@@ -35,14 +35,15 @@ type outbox struct {
 type post struct {
 	slab  []byte
 	clock int64
+	first bool // its steps have not been computed before, so collectors may have helped
 }
 
-func (o *outbox) post(slab []byte, clock int64) {
+func (o *outbox) post(p post) {
 	o.mu.Lock()
-	o.posts = append(o.posts, post{slab, clock})
-	o.bytes += len(slab)
+	o.posts = append(o.posts, p)
+	o.bytes += len(p.slab)
 	o.mu.Unlock()
-	o.expire(clock)
+	o.expire(p.clock)
 	o.news.Raise()
 }
 
@@ -75,7 +76,7 @@ func (s *Summaries) announce() {
 	var w slabWriter
 	w.begin(s.Served(), false)
 	w.add(entry{mark: served})
-	s.outbox.post(w.end(), s.Clock())
+	s.outbox.post(post{slab: w.end(), clock: s.Clock()})
 }
 
 // Stream appends the reply to a Subscription's request. If there is nothing new, it first calls wait, which
@@ -112,7 +113,7 @@ func (s *Summaries) Stream(dst, request []byte, wait func(news <-chan struct{}))
 	e.PutUvarint64(served)
 	e.PutVarint64(summarized)
 	var helped []byte
-	if all && len(posts) > 0 {
+	if slices.ContainsFunc(posts, func(p post) bool { return p.first }) {
 		helped = s.Helped()
 	}
 	e.PutUvarintBytes(helped)
@@ -162,6 +163,7 @@ func (sub *Subscription) Take(reply []byte, await func(position uint64)) error {
 	}
 	sub.incarnation = incarnation
 	sub.next = first
+	s.SetHelped(helped)
 	reached := true
 	err := eachSlab(d.Rest(), func(one slab) bool {
 		if reached = s.reach(one.position, await); reached { // Otherwise it comes again.
@@ -171,7 +173,6 @@ func (sub *Subscription) Take(reply []byte, await func(position uint64)) error {
 		return reached
 	})
 	if err == nil && reached && s.reach(position, await) {
-		s.SetHelped(helped)
 		sub.serve(position)
 		s.summarized.Store(max(s.summarized.Load(), summarized))
 	}
