@@ -71,3 +71,21 @@ Nobody was named absent. The 6 s are the term of a lease, which late samples wai
 
 The first runs of all these passed with a bug. The placement with zones and a founder's own first one both have version 0, so only the log took the new one. The stores kept two replicas in a zone, and their third carried them through.
 The first change of the placement then wiped the zones, and it took [an automatic replacement](slow-and-dead.md) to show that.
+
+## On the bad day
+
+The judge's bad day at a tenth of the fleet, on the same six servers. A zone goes for 100 s just as the dark region's backlog begins. Each cell is one run, on a machine that was shared.
+
+| | killed, at first | frozen, at first | killed, later | frozen, later |
+| --- | --- | --- | --- | --- |
+| dashboards that failed in the 18 s after the loss | 229 | 34 | 0 | 0 |
+| that took over a second then | 94 | 105 | 0 | 45 |
+| that failed as the zone returned | 8 | 10 | 0 | 0 |
+| that took over a second then | 36 | 36 | 21 | 0 |
+| recovered after its return, s | 26 | 24 | 24 | 0 |
+| a page's delay at p99 in the worst minute, s | 8.6 | 9.7 | 8.9 | 23 |
+
+No run lost a sample or a page, paged falsely or gave a wrong answer. The later build has many other changes, [the choice of writers](one-writer.md) among them, and ran under less load. So no gain here is one change's alone.
+
+One change was made for the return. A server that thawed had its log again after 15 s, and at once counted as ready and as its shards' writer, though it lacked 100 s of summaries. Its queries then waited their 2 s.
+It now counts as whole once it has copied those too, or after 30 s. A server that was restarted is not covered: some dashboards are still slow about 20 s after it starts. Our guess, which was not checked, is that it becomes the writer before it has read its recent samples.
