@@ -28,7 +28,13 @@ func TestAHeldBatchIsAcknowledgedWithoutASecondTripThroughTheLog(t *testing.T) {
 	for _, n := range nodes[1:] { // A member of the log outlives its store.
 		n.cfg.Log.Close()
 	}
-	if verdicts, err := nodes[0].store.Load().Submit(t.Context(), encoded); err != nil || verdicts[0].Outcome != batch.Saved {
-		t.Errorf("sent again, it gets %+v, %v", verdicts, err)
+	lastRecord, s := nodes[0].store.Load().cfg.Clock.Now().UnixMilli(), nodes[0].store.Load()
+	verdicts, err := s.Submit(t.Context(), encoded)
+	if err != nil || verdicts[0].Outcome != batch.Saved {
+		t.Fatalf("sent again, it gets %+v, %v", verdicts, err)
+	}
+	// A receipt for a time in which the log has no record would show a loss.
+	if shown, given := parseReceipt(s.Receipt(encoded, verdicts, lastRecord+1)); !given || shown.span.From > lastRecord {
+		t.Errorf("the receipt is for %v, and the log has had no record since %d", shown.span, lastRecord)
 	}
 }

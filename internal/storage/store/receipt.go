@@ -76,7 +76,7 @@ func (s *Store) Receipt(encoded [][]byte, verdicts []batch.Verdict, began int64)
 		h, _ := batch.HeaderOf(encoded[i]) // It has been saved.
 		if t := s.handles[batch.ShardOf(h.Producer, len(s.handles))]; t.local() != nil && !batch.IsProbe(h, encoded[i]) {
 			r := s.letterhead
-			r.shard, r.span = uint64(t.index), batch.Span{From: began, To: s.cfg.Clock.Now().UnixMilli()}
+			r.shard, r.span = uint64(t.index), batch.Span{From: cmp.Or(v.HeldSince, began), To: s.cfg.Clock.Now().UnixMilli()}
 			return r.String()
 		}
 	}

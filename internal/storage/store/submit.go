@@ -66,6 +66,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		distant []int
 		waiting sync.WaitGroup
 
+		began       = s.cfg.Clock.Now().UnixMilli()
 		held        []string // producers
 		revisions   []unreleased
 		mayBeHeld   = !how.promptly && s.held.any()
@@ -132,7 +133,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		return nil, ErrOverloaded
 	}
 	waiting.Wait()
-	r.awaitAll(ctx, batches, revisions)
+	r.awaitAll(ctx, batches, revisions, began)
 	return r.verdicts, nil
 }
 
@@ -143,7 +144,7 @@ type unreleased struct {
 }
 
 // awaitAll fills in the verdicts of the batches that were submitted here, now or before, once they may be given.
-func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch, revisions []unreleased) {
+func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch, revisions []unreleased, began int64) {
 	for i := range batches {
 		if k := &batches[i]; k.waiting != nil {
 			d := awaitDecision(ctx, k)
@@ -164,6 +165,7 @@ func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch, revisions 
 			r.verdicts[i] = one.verdict
 		case r.promptly:
 			r.verdicts[i] = batch.Verdict{Outcome: batch.Held}
+			one.verdict.HeldSince = began
 			r.held.keep(r.encoded[i], one.revision)
 		default:
 			r.verdicts[i] = batch.Verdict{Outcome: batch.Unknown}

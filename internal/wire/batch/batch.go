@@ -183,4 +183,7 @@ type Verdict struct {
 	Ambiguous bool
 	// Succeeded says that, after a sign-off, another sender has the producer.
 	Succeeded bool
+
+	// HeldSince is when the batch was first submitted, if its sender was then told Held. It does not leave the server.
+	HeldSince int64
 }
