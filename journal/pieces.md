@@ -1,5 +1,7 @@
 # Scrapes that come in pieces
 
+[What a server spends](applying.md) carries this on.
+
 ## The problem
 
 A Prometheus divides each scrape among its queues by hash, so a shard gets 14 samples of a host at a time, or 4. An eighth of the fleet, sent that way, collapsed on 8 cores where whole scrapes took 3.3.

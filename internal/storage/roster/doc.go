@@ -12,16 +12,17 @@
 //
 // Each sender of a producer has a lane, which judges from that sender's samples alone what is due and what is missing.
 //
-//	admit.go    checks a collector's epoch and sequence, and leads through the rest
-//	gather.go   keeps the pieces of a scrape until it is whole
-//	steady.go   takes the samples that only carry their series on, by a short way
-//	intake.go   applies the limits, and gives new series their columns
-//	doubt.go    drops what the sender has sent before
-//	save.go     stores the samples: with one sender straight in the published series, with several as package publish decides
-//	lane        learns from them, and package scrapes says what its stale markers mean
-//	verdict.go  adds the lanes up to what answers must name
-//	seal.go     and to how far queries need not wait
-//	putoff.go   spares a piece those two passes over its producer
+//	lookahead.go  asks for the memory that a record's batches will need
+//	admit.go      checks a collector's epoch and sequence, and leads through the rest
+//	gather.go     keeps the pieces of a scrape until it is whole
+//	steady.go     takes the samples that only carry their series on, by a short way
+//	intake.go     applies the limits, and gives new series their columns
+//	doubt.go      drops what the sender has sent before
+//	save.go       stores the samples: with one sender straight in the published series, with several as package publish decides
+//	lane          learns from them, and package scrapes says what its stale markers mean
+//	verdict.go    adds the lanes up to what answers must name
+//	seal.go       and to how far queries need not wait
+//	putoff.go     spares a piece those two passes over its producer, and a backlog most of them
 //
 // A producer is live while any of its lanes is, and its seal is the least of theirs. What a record has done is told as evidence.Effects.
 //
