@@ -42,6 +42,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [replicas](replicas.md): counting a pair of Prometheus servers once
 - [lanes](lanes.md): why each sender has a state of its own, how those add up, and what a piece of a scrape costs
 - [pieces](pieces.md): admitting scrapes that a Prometheus has split, in work, memory and cache misses
+- [applying](applying.md): what a server spends on a sample and on a series, in calm, behind and under churn
 - [members](members.md): several sources in one producer, and silences that are no loss
 - [one-view](one-view.md): checking what answers show against each sender's view, in place of more rules for publishing
 - [publishing](publishing.md): one series out of several senders, with no faked reset, and each sender readable alone

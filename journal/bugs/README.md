@@ -11,6 +11,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
+- [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)
 - [A known conflict lapsed while one sender's request was ahead of the others'](a-conflict-lapsed-between-requests.md)
 - [`count(up == 0 or ok == 0) > 0` did not page for dead hosts for five minutes](a-count-of-alternatives-missed-dead-hosts.md)
 - [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)

@@ -253,7 +253,7 @@ func TestRequestsAndVerdictsSurvive(t *testing.T) {
 			t.Errorf("a bad request of %d bytes was accepted", len(bad))
 		}
 	}
-	verdicts := []Verdict{{Outcome: Unknown}, {Saved, 1, 2, 3, "too old", math.MaxUint64, true, false, true}, {Outcome: Saved, Ambiguous: true}}
+	verdicts := []Verdict{{Outcome: Unknown}, {Saved, 1, 2, 3, "too old", math.MaxUint64, true, false, true, 0}, {Outcome: Saved, Ambiguous: true}}
 	if got, err := DecodeVerdicts(AppendVerdicts(nil, verdicts)); err != nil || !slices.Equal(got, verdicts) {
 		t.Errorf("DecodeVerdicts = %v, %v", got, err)
 	}
