@@ -86,3 +86,5 @@ The change log now packs its older entries from 48 bytes into about 10. By our c
 - Taking a state out of a cell without encoding it first crashed servers. States come from a pool, and a maximum that had once been a sketch still had that one's empty parts.
   The package's tests passed. The simulation and the scenario `summarizer-kill` both found it.
 - A save first was to list what had changed since the one before. But a view that leaves the plan is no longer swept, and would have come back from the file as current. So each save lists what still holds.
+- After `tools/hostile` had crashed them, servers sat idle and were never ready. The writer had shed a costly view and left its history out, but the replicas that copy measure no costs, and asked for that history for ever.
+  The writer now says which views are too costly. We had first suspected standing back, and that each core probed for itself. Both were changed as well: a server that is not ready does not rest from history, and one core takes the first three producers of a view whose cost is unknown.

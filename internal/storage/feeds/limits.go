@@ -79,15 +79,17 @@ type probe struct {
 	least     float64       // of their times, as a multiple of the plain cost
 }
 
-// A pause of the process makes one producer slow, and not each of probed.
-const probed, slowFactor, leastSlow = 3, 4, 2 * time.Millisecond
+// Probed is how many producers a probe takes. A pause of the process makes one slow, and not each.
+const Probed = 3
+
+const slowFactor, leastSlow = 4, 2 * time.Millisecond
 
 // noteProbes comes after each producer.
 func (e *Evaluator) noteProbes(units []unit) {
 	for i := 0; e.task.anyProbe && i < len(units); i++ {
 		u := units[i]
 		target, p := &e.task.Targets[u.target], &e.probes[u.target]
-		if !target.Probe || p.producers == probed || len(target.Feeders) <= probed {
+		if !target.Probe || p.producers == Probed || len(target.Feeders) <= Probed {
 			continue
 		}
 		patch := e.Fresh.Patches()[u.target]
@@ -105,7 +107,7 @@ func (p *probe) note(patch *cells.Patch, plain time.Duration) {
 		p.slow++
 		p.least = min(times, cmp.Or(p.least, times))
 	}
-	if p.slow == probed {
+	if p.slow == Probed {
 		patch.GiveUp(Costly(p.least))
 	}
 }

@@ -26,7 +26,7 @@ func (e *editor) install(from slab) (steps int) {
 	defer e.Unlock()
 	x := e.s.validatorForMany(e.s.checked)
 	for one := range from.all {
-		if one.mark == kept || one.mark == shed {
+		if one.mark <= tooCostly {
 			steps += e.installEntry(from, one, x)
 		}
 	}
@@ -54,7 +54,8 @@ func (e *editor) installEntry(from slab, one entry, x *validator) (steps int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.Copying() {
-		s.schedule.setShed(v, one.mark == shed)
+		s.schedule.setShed(v, one.mark != kept)
+		v.tooCostly = one.mark == tooCostly
 	}
 	for _, r := range parts {
 		if e.store(v, r) {

@@ -67,7 +67,7 @@ func (w *Work) findHistory(x *validator, views []*view) {
 func (w *Work) keepHistory(v *view, due int64, needs []need) []need {
 	s, clock := w.s, w.now.Clock
 	var newSteps int
-	if v.shed && v.costly() { // Its history would take hours, and be out of date at once.
+	if v.goesWithoutHistory() {
 		needs = nil
 	} else if v.eager(clock) {
 		needs = slices.DeleteFunc(needs, func(n need) bool {

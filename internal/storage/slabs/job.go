@@ -133,12 +133,16 @@ func (j *Job) Run(ctx context.Context) error {
 	defer j.Abandon()
 	j.evaluators = make([]*feeds.Evaluator, mostCores)
 	j.evaluators[0] = j.newEvaluator()
+	givenUp := j.probe(ctx)
 	// Producers that are next to each other feed the same cells, so each core takes some at a time.
 	together := min(max(1, len(j.producers)/(8*mostCores)), 32)
 	batches := slices.Collect(slices.Chunk(j.producers, together))
 	j.work.spread(ctx, len(batches), func(h *hand, n int) {
 		if j.evaluators[h.number] == nil {
 			j.evaluators[h.number] = j.newEvaluator()
+			for i, why := range givenUp {
+				j.evaluators[h.number].Fresh.Patches()[i].GiveUp(why)
+			}
 		}
 		for _, producer := range batches[n] {
 			h.inTurn(func() { j.evaluators[h.number].Evaluate(producer) })
@@ -149,6 +153,28 @@ func (j *Job) Run(ctx context.Context) error {
 		h.inTurn(func() { j.finishSlab(n) })
 	})
 	return j.err
+}
+
+// probe gives the first producers to one core, if the job has views whose cost is unknown, and returns the patches that they have ended.
+// Otherwise each core would have to find that out from its own first producers, which in a small shard are all.
+func (j *Job) probe(ctx context.Context) map[int]error {
+	if !slices.ContainsFunc(j.task.Targets, func(t feeds.Target) bool { return t.Probe }) {
+		return nil
+	}
+	first := j.producers[:min(len(j.producers), feeds.Probed)]
+	j.producers = j.producers[len(first):]
+	j.work.spread(ctx, 1, func(h *hand, _ int) {
+		for _, producer := range first {
+			h.inTurn(func() { j.evaluators[0].Evaluate(producer) })
+		}
+	})
+	givenUp := map[int]error{}
+	for i, p := range j.evaluators[0].Fresh.Patches() {
+		if p.Failed() {
+			givenUp[i] = p.Err()
+		}
+	}
+	return givenUp
 }
 
 // Err says why some view has not got its steps, if its raw samples could not be read.

@@ -52,12 +52,13 @@ func (s *Summaries) shareCores(clock int64) {
 	}
 	for _, v := range s.views.inOrder() {
 		s.schedule.setShed(v, false)
+		v.tooCostly = false
 	}
 	var w slabWriter
 	w.begin(0, false)
 	for _, v := range tooMany(s.views.inOrder(), s.schedule.cores, clock) {
 		s.schedule.setShed(v, true)
-		w.add(entry{view: v.ID, mark: shed})
+		w.add(entry{view: v.ID, mark: markOf(v)})
 	}
 	if w.entries > 0 {
 		s.outbox.post(post{slab: w.end(), clock: clock})

@@ -18,7 +18,7 @@ import (
 //	entry  view, mark, body
 
 // format changes with the encoding, and with anything that would change a value in a summary.
-const format = 2
+const format = 3
 
 // dialect is the same for two processes only if they compute the same bits, which a repair relies on.
 var dialect = fmt.Sprint(format, " ", runtime.GOARCH, " ", engine.Version())
@@ -34,9 +34,10 @@ var (
 type mark byte
 
 const (
-	// The body of these two is a block, or empty.
-	kept mark = iota
-	shed      // the writer has no time to keep the view up to date
+	// The body of these three is a block, or empty.
+	kept      mark = iota
+	shed           // the writer has no time to keep the view up to date
+	tooCostly      // nor will it fill its history
 
 	refused   // the writer will not compute the steps that were asked for
 	served    // a round has ended at the slab's position
@@ -45,7 +46,10 @@ const (
 )
 
 func markOf(v *view) mark {
-	if v.shed {
+	switch {
+	case v.goesWithoutHistory():
+		return tooCostly
+	case v.shed:
 		return shed
 	}
 	return kept

@@ -27,14 +27,15 @@ type view struct {
 	number int32                       // as in cells.View
 
 	// The rest is guarded by Summaries.mu.
-	class    class
-	closed   bool
-	stale    bool // it is in Summaries.stale
-	pending  bool // it is in schedule.pending
-	behind   bool // it lacks history, or some is out of date
-	missed   bool // the writer may have repaired it while this replica was not listening
-	unfilled bool // it has never had all the history that the plan asks for
-	shed     bool // there is no time to keep it up to date
+	class     class
+	closed    bool
+	stale     bool // it is in Summaries.stale
+	pending   bool // it is in schedule.pending
+	behind    bool // it lacks history, or some is out of date
+	missed    bool // the writer may have repaired it while this replica was not listening
+	unfilled  bool // it has never had all the history that the plan asks for
+	shed      bool // there is no time to keep it up to date
+	tooCostly bool // the writer has said so
 
 	extents  []extent // in order, and apart
 	bytes    int64
@@ -131,6 +132,9 @@ func (v *view) newborn() bool { return v.unfilled && len(v.extents) == 0 }
 // costly reports whether it takes far longer than its series explain, as deep subqueries and huge labels do.
 // Each evaluation is within its limits, but anybody can add such views until they fill whatever room there is.
 func (v *view) costly() bool { return v.cost > v.plainCost }
+
+// goesWithoutHistory reports whether filling that would take hours, and leave it out of date at once.
+func (v *view) goesWithoutHistory() bool { return v.shed && (v.costly() || v.tooCostly) }
 
 // fallBehind has History look at it.
 func (v *view) fallBehind() { v.behind = v.class != unplanned && !v.closed }

@@ -66,11 +66,11 @@ func (s *summarizer) isStrained(took time.Duration) bool {
 }
 
 // standBack returns the pause that some work owes to the logs, after it has taken a time. It is nothing unless they are strained.
-// Jobs then also keep to one core.
+// Jobs then also keep to one core, unless the server is waiting for them to be ready.
 func (s *summarizer) standBack(took time.Duration) time.Duration {
 	const longest = 15 * time.Second
 	strained := s.isStrained(took)
-	s.summaries.KeepToOneCore(strained)
+	s.summaries.KeepToOneCore(strained && s.filled.Load())
 	if !strained {
 		return 0
 	}

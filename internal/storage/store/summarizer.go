@@ -134,7 +134,9 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		for !work.Empty() && now() < began+longestRest { // The rest comes up again, behind whatever is more urgent by then.
 			s.warnOf(work.Start().Run(ctx))
 		}
-		pause.For(ctx, s.standBack(now()-began))
+		if s.filled.Load() { // Until then the server is not ready, and resting would only put that off.
+			pause.For(ctx, s.standBack(now()-began))
+		}
 	}
 }
 
