@@ -31,10 +31,13 @@ We did not build threads of low priority, since one that is descheduled holds up
 | and waits of any length | 100 | **open dashboards stalled for 12 s** | |
 | and the limits for a crowd | 70 | none failed; p99 of open ones 520 ms, of all 3.3 s | **72% of open dashboards failed or were slow; not recovered in 60 s** |
 | and the last two choices above | 145 | 768 failed, on 7 to 9 cores | **nearly all failed, on 8 cores** |
+| the same, with cheaper applying | 50 to 60 | 155 failed; p99 of open ones 551 ms | **519 failed; 13% of open ones failed or were slow in the worst minute; recovered in 60 s** |
 
 Long waits were a wrong guess: those that waited held all of a client's connections, so panels that were ready could not be asked.
 
 **The drain is not solved.** An answer must have every acknowledged sample, so a query on a late producer waits for the round under way and for the next. Short of cores, that is over 2 s.
+In the last run no round took over 1.5 s, yet 5,200 queries were refused for that wait, in bursts. Sending raw samples to other servers took a tenth of the servers' time. No answer was wrong.
+The last two runs had a build that logged slow rounds and queries.
 
 ## A panel in calm
 
