@@ -20,6 +20,9 @@ Each is one run, on a machine whose load was 30 to 60, where everything takes tw
 
 The engine's line fell though it still finished every rule, which shows how far the load sways these figures.
 
+Later, with the flat programs in use and no faults at all, 1,300 rules ran on the old and the new build alternately, at a load of 30 to 110. The new one also had slabs.
+A decision took 288, 319 and 277 µs before, and 115, 135 and 112 after. One more run, with the shorter wait that is told of below, gave 146.
+
 ## What each change gained
 
 - **Flat programs finish a query** (`promql/finish`). Dividing two sums and comparing the quotient takes 0.7 µs, where the engine took 49.
@@ -62,6 +65,8 @@ These were reckoned, and not built.
 
 - At first only live rules gave their workers up. On the whole fleet, ten rules that were catching up then held all of them.
 - At first a rule forbade the shards to put its step off. With slabs, each rule that came early then had the writer compute its view alone. Now that is so only with a small plan.
+- Once one rule had asked too early, the others waited up to a second for the shards to finish the step. They mostly waited all of it: the median page took 0.8 to 1.1 s, against 0.1 to 0.3 on the old build. With 200 ms it took 0.3 s.
+- Steps ahead are wasted on a host that is sending its backlog, so it no longer gets them. That was not measured. Before it, second readings took up to 37% of starved servers' CPU under a large backlog.
 - A fuzz test holds the kept shares to readings from raw samples. It fails if revisions are ignored, but not if deletions are, so that guard is untested.
 
 ## What is still dear

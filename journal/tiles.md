@@ -69,6 +69,17 @@ We took it for the new SLO's history, but a profile gives that under a fifth. Ha
 Selectors that differ in one value are now merged. The median of the five reads after an edit went from 195, 153, 156, 220 and 175 ms to 215, 130, 109 and 104, and the slowest was 605.
 That last run was slower in all else. The machine's load probably explains that, but it was not repeated on a quiet one.
 
+Now a server prepares its large queries before an edit comes into force, for at most 600 ms (`Engine.Foresee`). Alerts' decisions wait for that time. Each line is one run, at a load of 30 to 100.
+
+| the slowest read of all budgets while one more SLO is loaded | ms, by round |
+| --- | --- |
+| each rule keeps the list of its selectors | 267, 129, 147, 158 |
+| the query is bound, and its producers are found, before the edit | 170, 174, 147, 117 |
+| the new rules' history is evaluated before it too | 30, 31, 24 |
+
+So the new SLO's history was the cause after all. Its work is spread over other goroutines, which a profile of the request does not show. The second line only brought the next slowest read from about 52 ms to 33.
+Rules with pinned steps behind them are not prepared.
+
 ## How it is checked
 
 - `FuzzLayeredRulesEqualARecordingMadeInOrder` draws layered rules, with cycles, and runs them under late samples, deletions, edits and restarts. They must equal what Prometheus's engine records in order, also at old cuts. 70 seeds passed.

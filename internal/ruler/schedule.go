@@ -23,7 +23,7 @@ const (
 	// idleFor bounds the scheduler's sleep, and so the time to notice that a server has gone.
 	idleFor = 250 * time.Millisecond
 	// computedWithin is how long, in milliseconds, a complete step may be kept back until the shards have computed all their views.
-	computedWithin = 1000
+	computedWithin = 200
 	// regroupEvery bounds the time for which a rule waits for a step that another server has decided.
 	regroupEvery = 5 * time.Second
 )
