@@ -168,6 +168,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [promise-check-8](promise-check-8.md): the check after the last fixes, on 12 seeds, with two known issues and one breach that is still open
 - [promise-check-9](promise-check-9.md): the check as the roster's write side was replaced, on 14 seeds and with pairs under load, with what still fails
 - [promise-check-10](promise-check-10.md): the check as serving was replaced, with dashboards under late samples, backlogs and deletions
+- [promise-check-11](promise-check-11.md): the check of slabs, programs, zones and teams, with random queries beside Prometheus
 - [small-print](small-print.md): the limits of 0.2 that took back a promise, and what became of each
 - [changed-checks](changed-checks.md): a second reading of the checks that changed in 0.3.0, and which of them are weaker than they should be
 - [changed-checks-2](changed-checks-2.md): the same for the checks that were changed after that reading
@@ -176,6 +177,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [changed-checks-5](changed-checks-5.md): and for those of the last fixes, of which two tests of discovery and those of slow moves had been weakened
 - [changed-checks-7](changed-checks-7.md): the oracles, upgrade tests and limits of 0.4.0: which checks are weaker, and which limits lack a twin
 - [changed-checks-8](changed-checks-8.md): the twins and looser oracles that closed the last known wrong answers, and a limit that was a bug
+- [changed-checks-9](changed-checks-9.md): the tests that went with the tables and the kernels, and three twins
 - [closed-since-0.3](closed-since-0.3.md): an audit of the losses, wrong answers and wrong pages that were known in 0.3
 - [untraced-failures](untraced-failures.md): what lay behind the failing seeds of the recorder and the simulation, and the checks that are strict again
 - [testers](testers.md): what four rounds of testers found on real processes, and the leads that nobody followed

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/query/querytest"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/quota"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 var allTime = batch.Span{From: batch.Never, To: batch.Forever}
@@ -88,6 +90,33 @@ func TestADroppedSeriesEndsAndNobodyIsNamed(t *testing.T) {
 			s.want(`sum(y)`, 595, "2")
 		})
 	}
+}
+
+func TestAPairsDroppedSeriesNamesNobody(t *testing.T) {
+	const target = "x{instance='a',job='j'} 1\nup{instance='a',job='j'} 1"
+	s := newScene(t)
+	for at := 5; at <= 150; at += 5 {
+		for i, replica := range []string{"one", "two"} {
+			s.until(at + i)
+			b := &batch.Batch{Producer: "a", HAReplica: batch.HAReplica(1 + i), Sender: replica}
+			for _, series := range querytest.Series(t, s.Now(), 0, target) {
+				b.Samples.Add(series.Metric, series.Floats, nil)
+			}
+			s.Send(b)
+		}
+		if at == 90 {
+			s.Limits.Quotas = quota.Encode([]quota.Quota{{Kind: quota.Drop, Selector: "x"}})
+		}
+	}
+	a, err := s.Ask(`sum(count_over_time(x[5m]))`, querytest.At(s.Now()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if named := a.Certificate.Producers.Absent; len(named) > 0 {
+		symptom = fmt.Errorf("it names %+v", named)
+	}
+	testkit.KnownIssue(t, "a-pairs-dropped-series-leaves-a-gap", symptom)
 }
 
 func TestDeletedSeriesLeaveAShardThatIsShortOfRoom(t *testing.T) {

@@ -425,8 +425,10 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
 - [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [A kubelet's lost sample can be clean among other faults](a-dated-loss-among-other-faults.md)
+- [A pair's dropped series leaves a gap (open)](a-pairs-dropped-series-leaves-a-gap.md)
 - [Three pushed scrapes were missing during an import](a-scrape-was-missing-during-an-import.md)
 - [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
+- [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
