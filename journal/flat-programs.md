@@ -85,3 +85,4 @@ They also spare a server the host's store, though it then keeps a list of the ho
 - A repair reads its windows from the raw store, once for both positions.
 - A follower keeps no programs, so a new writer binds and fills every producer.
 - A view that joins or aggregates within a producer is compiled again whenever it gains a series there.
+- `weeks.yaml` was not timed with programs. One small run was cut off just after its preload, which took as long as before.
