@@ -27,6 +27,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](a-dead-pushers-turns-held-answers-back.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
+- [Full disks can take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
