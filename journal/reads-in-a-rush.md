@@ -43,3 +43,8 @@ The last two runs had a build that logged slow rounds and queries.
 
 On the whole fleet, 4,000 panels a second took 0.66 cores in the servers' handler, or 165 µs each, in one profile of 20 s. The rosters took 15% of that, coverage 11%, reading and merging the views 13%, and copying the points 5%. The results caches held 53 MB a server.
 No part stands out, and all of it is 7% of the servers' work.
+
+## A flood has got worse
+
+The scenario `query-flood` misses its limit of 100 ms. In two pairs of runs side by side, at loads of 35 to 60, summary answers had a p99 of 157 and 200 ms before these and other changes, and of 3.1 and 1.3 s after. The build with 1.3 s logged every refusal.
+Two further runs after them had 170 ms and 3.0 s. The cause is not known. The flood's rate follows the speed of one query, so it differs between runs and builds. Letting new queries wait beyond a crowd's 2 s did not help.
