@@ -44,7 +44,19 @@ The last two runs had a build that logged slow rounds and queries.
 On the whole fleet, 4,000 panels a second took 0.66 cores in the servers' handler, or 165 µs each, in one profile of 20 s. The rosters took 15% of that, coverage 11%, reading and merging the views 13%, and copying the points 5%. The results caches held 53 MB a server.
 No part stands out, and all of it is 7% of the servers' work.
 
-## A flood has got worse
+## A flood got worse
 
-The scenario `query-flood` misses its limit of 100 ms. In two pairs of runs side by side, at loads of 35 to 60, summary answers had a p99 of 157 and 200 ms before these and other changes, and of 3.1 and 1.3 s after. The build with 1.3 s logged every refusal.
-Two further runs after them had 170 ms and 3.0 s. The cause is not known. The flood's rate follows the speed of one query, so it differs between runs and builds. Letting new queries wait beyond a crowd's 2 s did not help.
+The scenario `query-flood` missed its limit of 100 ms. In two pairs of runs side by side, at loads of 35 to 60, summary answers had a p99 of 157 and 200 ms before these and other changes, and of 3.1 and 1.3 s after. The build with 1.3 s logged every refusal.
+Two further runs after them had 170 ms and 3.0 s. The flood's rate follows the speed of one query, so it differs between runs and builds. Letting new queries wait beyond a crowd's 2 s did not help.
+
+The cause was the limit of 768. It kept the exact queue too short for the budget to refuse anything, and only the budget's refusals turned on the screen that spares parsing. So all 4,200 texts a second were parsed, and then refused.
+A refusal for a full server now turns the screen on too. These are p99s in ms, on ten cores at loads of 2 to 24:
+
+| build | runs |
+| --- | --- |
+| `d8b5a065` | 6 |
+| with the fault | 84, 41 |
+| with no idle slots for new queries, a wrong guess | 478, and 546 under a profiler |
+| with the screen | 9, 6, 19 |
+
+`dashboards` then had 121 ms in one run, and so still misses its limit.

@@ -119,7 +119,11 @@ func (a *attempt) foreseeExact() error {
 	if !a.req.isClients() {
 		return nil
 	}
-	return cmp.Or(a.cfg.Gate.CheckRoom(), a.cfg.Budget.Foresee(a.firstTime()))
+	noRoom := a.cfg.Gate.CheckRoom()
+	if noRoom != nil && a.firstTime() {
+		a.cfg.Budget.NoteFlood()
+	}
+	return cmp.Or(noRoom, a.cfg.Budget.Foresee(a.firstTime()))
 }
 
 // isSurelyExact reports whether the request, or the plan alone, rules summaries out.

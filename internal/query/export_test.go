@@ -38,3 +38,11 @@ func (a *Answer) PiecesRead() (n int) {
 	}
 	return n
 }
+
+// FillWithWaiters gives the engine a gate that has no room for another query that would wait.
+func (e *Engine) FillWithWaiters() {
+	e.cfg.Gate = admission.NewGate(1)
+	for e.cfg.Gate.CheckRoom() == nil {
+		e.cfg.Gate.Arrive()
+	}
+}

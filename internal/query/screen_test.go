@@ -55,6 +55,23 @@ func TestAFloodWaitsForNoPeerAndOtherQueriesForOne(t *testing.T) {
 	})
 }
 
+func TestAFloodThatFillsTheServerIsScreenedThoughTheBudgetRefusesNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := querytest.New(t, 1, epoch)
+		r.Engine.FillWithWaiters()
+		if _, err := r.Ask("sum(x)", querytest.At(epoch)); err == nil {
+			t.Fatal("a full server takes a new query")
+		}
+		looked := 0
+		for looked < 1_000_000 && r.Budget.Screen() == nil {
+			looked++
+		}
+		if looked == 1_000_000 {
+			t.Error("any number of new queries would be parsed, only to be refused")
+		}
+	})
+}
+
 func TestSummariesAnswerANewTextInAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := querytest.New(t, 1, epoch-minute)

@@ -193,6 +193,13 @@ func (b *Budget) Foresee(firstTime bool) error {
 	return s.noTurnSoon()
 }
 
+// NoteFlood says that a first-timer was refused for a crowd. Such refusals keep the queue too short for the budget to refuse any itself.
+func (b *Budget) NoteFlood() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.floodedAt = time.Now()
+}
+
 // Screen comes before a person's query that has never been seen is parsed. It takes a fraction of a millisecond to find
 // out that such a query must be refused, and a flood of thousands a second would spend the server's cores on that.
 // So while first-timers are being refused, only so many are looked at. Any error is a *refusal.Error.
