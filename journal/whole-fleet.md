@@ -21,3 +21,20 @@ Each row is one run of three servers and a gateway, with 8 minutes of history. O
 These were changed together, and the whole fleet was run only once after. The entries that are linked have what each gained at a small scale.
 
 A sender's queue has one push in flight, with 0.94 s of samples. So a backlog drains at 0.94 s divided by the mean ack, however many cores are idle, and a push waits for the slowest of its shards.
+
+## On a quiet machine, beside the peers
+
+`c0f5fe0d` took turns with `58391f9b` and the peers, three times, on 32 cores of an AMD EPYC. All had `--senders 1000 --history 8m`. Every checked answer of `c0f5fe0d` was right.
+At an eighth, two or three targets ran side by side on nine cores each, and Prometheus on eleven. The peers had two stages in each run.
+
+| | cores | GiB | dashboard p99 in the worst minute, ms |
+| --- | --- | --- | --- |
+| the whole fleet, three servers | **13.9, no figure in 420 s, 16.9** | 19.5, 20.3 | **365, 791** |
+| an eighth, three servers | 2.3, 2.1, 2.1 | 2.9 | 17, 14, 14 |
+| an eighth, one server | 1.2, 1.1, 1.1 | 1.4 to 1.6 | 14, 12, 14 |
+| an eighth, three servers of `58391f9b` | 7.5, 6.4, collapsed | 6.4, 5.8 | 204, 182 |
+| an eighth, VictoriaMetrics with vmalert | 5.7 to 8.5 | 3.0 to 3.3 | 128 to 4,000 |
+| an eighth, Prometheus with an offset of 15 s | 6.3 to 9.2 | 3.4 to 3.9 | 37 to 875 |
+
+So the whole fleet did worse than in its first run above, and we do not know why. The machine's host withheld cores during the run without a figure, the collapse, and the peers' worst run.
+VictoriaMetrics was near its nine cores, so its latency says little. Even with its offset, 4 to 13 of Prometheus's 40 checked answers in a stage were silently partial.

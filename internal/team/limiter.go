@@ -47,14 +47,18 @@ func (l *Limiter) shareOf(t *Team) *share {
 	s := &share{team: t}
 	s.any.places = make(chan struct{}, queries)
 	s.exact.places = make(chan struct{}, max(1, queries/2))
-	l.shares.Store(t.Name, s)
-	return s
+	if ok {
+		l.shares.CompareAndDelete(t.Name, known)
+	}
+	first, _ := l.shares.LoadOrStore(t.Name, s) // Requests that come at once must get the same lines.
+	return first.(*share)
 }
 
 func (l *line) enter(ctx context.Context, t *Team, kind string) error {
+	earlier := l.backlogSince.Load()
 	select {
 	case l.places <- struct{}{}:
-		l.backlogSince.Store(nil)
+		l.backlogSince.CompareAndSwap(earlier, nil) // Others may already be waiting behind this one.
 		return nil
 	default:
 	}
