@@ -16,7 +16,7 @@ type row struct {
 }
 
 func listedPackages(t *testing.T) map[string]row {
-	text, err := os.ReadFile("architecture.md")
+	text, err := os.ReadFile("../internal/README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +50,7 @@ func TestEveryPackageIsListedAndImportsPointDown(t *testing.T) {
 		from, beneath := rowOf(rows, paths[0])
 		found[from] = true
 		if r, ok := rows[from]; !ok || beneath && !strings.Contains(r.text, "`"+path.Base(paths[0])+"`") {
-			t.Errorf("architecture.md does not list %s", paths[0])
+			t.Errorf("internal/README.md does not list %s", paths[0])
 		}
 		for _, imported := range paths[1:] {
 			if !strings.HasPrefix(imported, "vouch/") {
@@ -58,7 +58,7 @@ func TestEveryPackageIsListedAndImportsPointDown(t *testing.T) {
 			}
 			switch to, _ := rowOf(rows, imported); {
 			case rows[to].rank < rows[from].rank:
-				t.Errorf("%s imports %s, which is above it in architecture.md", paths[0], imported)
+				t.Errorf("%s imports %s, which is above it in internal/README.md", paths[0], imported)
 			case (from == "tools/faults" || from == "tools/oracle") && to != from && to != "tools/oracle":
 				t.Errorf("%s imports %s, but must judge Vouch from outside", paths[0], imported)
 			}
@@ -66,7 +66,7 @@ func TestEveryPackageIsListedAndImportsPointDown(t *testing.T) {
 	}
 	for name := range rows {
 		if !found[name] {
-			t.Errorf("architecture.md lists %s, which is no package", name)
+			t.Errorf("internal/README.md lists %s, which is no package", name)
 		}
 	}
 }

@@ -4,7 +4,7 @@ The analysis of rules that this entry describes has been replaced by [two readin
 
 A group that lacked over a tenth of its producers could not page for 15 minutes, whatever the rest of them showed, and every rolling deploy made such a group.
 We now pair old pods with the new ones that replace them, and let a rule decide whatever the missing producers cannot explain.
-The true page after a bad deploy, which came 14 minutes after Prometheus's, now comes within one evaluation interval of it ([the table](../docs/alerts-missing-data.md#beside-prometheus)).
+The true page after a bad deploy, which came 14 minutes after Prometheus's, now comes within one evaluation interval of it ([the table](../tools/alerts/README.md#incidents)).
 
 Only the options that were chosen were built. The others were turned down on paper.
 

@@ -285,7 +285,7 @@ func (in incident) check(t *testing.T, vouch, prometheus outcome) {
 	}
 }
 
-// TestIncidents prints the table of docs/alerts.md, in twelve minutes:
+// TestIncidents prints the table of README.md, in twelve minutes:
 //
 //	go test ./tools/alerts -long -run Incidents -parallel 10 -timeout 20m -v
 func TestIncidents(t *testing.T) {
