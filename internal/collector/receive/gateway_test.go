@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
 
+	"vouch/internal/collector/pushtest"
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/wire/batch"
 )
@@ -49,13 +49,7 @@ func (g *gateway) write(status int, text string, series ...prompb.TimeSeries) ht
 	return g.post("/api/v1/write", compress(&prompb.WriteRequest{Timeseries: series}), status, text)
 }
 
-func compress(message interface{ Marshal() ([]byte, error) }) []byte {
-	wire, err := message.Marshal()
-	if err != nil {
-		panic(err)
-	}
-	return snappy.Encode(nil, wire)
-}
+var compress = pushtest.Compress
 
 func sample(t int64, v float64, labels ...string) prompb.TimeSeries {
 	s := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: t, Value: v}}}

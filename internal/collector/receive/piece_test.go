@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
+	"vouch/internal/collector/pushtest"
 	"vouch/internal/wire/batch"
 )
 
@@ -80,7 +81,7 @@ func TestEverySampleReachesItsOwnSeriesHoweverPiecesRecur(t *testing.T) {
 		if random.IntN(2) == 0 {
 			g.write(http.StatusNoContent, "", request...)
 		} else {
-			g.post(RemoteWritePath, asRemoteWrite2(request), http.StatusNoContent, "", "Content-Type", version2Type)
+			g.post(RemoteWritePath, pushtest.AsRemoteWrite2(request), http.StatusNoContent, "", "Content-Type", version2Type)
 		}
 		if random.IntN(300) == 0 {
 			clear(l.lists)

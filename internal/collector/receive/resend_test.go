@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"vouch/internal/collector/pushtest"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/wire/batch"
 )
@@ -47,7 +48,7 @@ func TestShardsThatHaveRoomDoNotApplyAPushAgainForThoseThatHaveNone(t *testing.T
 			return verdicts, nil
 		}), defaults)
 		for acknowledged := 0; acknowledged < pushes; {
-			r, w := httptest.NewRequest(http.MethodPost, RemoteWritePath, bytes.NewReader(asRemoteWrite2(scrapeOfEach(hosts)))), httptest.NewRecorder()
+			r, w := httptest.NewRequest(http.MethodPost, RemoteWritePath, bytes.NewReader(pushtest.AsRemoteWrite2(scrapeOfEach(hosts)))), httptest.NewRecorder()
 			r.Header.Set("Content-Type", version2Type)
 			handler.ServeHTTP(w, r)
 			if w.Code == http.StatusServiceUnavailable {

@@ -20,12 +20,12 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-var fleetHosts = flag.Int("fleet-hosts", 1000, "the hosts of BenchmarkFleet; it takes 10,000 to miss the cache as a server does")
+var fleetHosts = flag.Int("fleet-hosts", 1000, "the hosts of BenchmarkFleet; a shard of the whole fleet has 5,000")
 
 const (
 	fleetSeries, fleetQueues = 225, 16
 	fleetInterval            = 6000
-	recordEvery              = 20
+	recordEvery              = 40
 	// Each queue of a sender sends a request so often.
 	requestEvery, fleetSenders = 940, 44
 )
@@ -148,9 +148,30 @@ func (f *fleet) play(until int64) {
 	f.measure(func() {
 		for _, record := range records {
 			f.now += recordEvery
+			if len(record) > 0 {
+				f.spent -= evictCaches()
+			}
 			f.apply(record)
 		}
 	})
+}
+
+var otherWork = make([]byte, 8<<20)
+
+// evictCaches stands for all that a core does between two records of one shard. It returns the time that it took.
+func evictCaches() time.Duration {
+	const cacheLine = 64
+	began := threadTime()
+	for i := 0; i < len(otherWork); i += cacheLine {
+		otherWork[i]++
+	}
+	return threadTime() - began
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	must(0, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t))
+	return time.Duration(t.Nano())
 }
 
 func (f *fleet) apply(record [][]byte) {
@@ -169,11 +190,9 @@ func (f *fleet) measure(work func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	used := func() (time.Duration, uint64) {
-		var t unix.Timespec
 		var m runtime.MemStats
 		runtime.ReadMemStats(&m)
-		must(0, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t))
-		return time.Duration(t.Nano()), m.TotalAlloc
+		return threadTime(), m.TotalAlloc
 	}
 	began, had := used()
 	work()
@@ -195,6 +214,15 @@ func (f *fleet) rounds(n int) {
 
 // steadyRounds has a name of its own for profiles.
 func (f *fleet) steadyRounds(n int) { f.rounds(n) }
+
+// drainRounds sends so many scrapes of a backlog at nine times their own pace, through queues that drift apart.
+func (f *fleet) drainRounds(behind int64, n int) {
+	f.unevenly = 1500
+	for range n {
+		f.round(behind)
+		behind -= fleetInterval * 8 / 9
+	}
+}
 
 // report ends a phase.
 func (f *fleet) report(phase string) {
@@ -261,6 +289,14 @@ func BenchmarkFleet(b *testing.B) {
 		for behind := int64(dark); behind > 0; behind -= fleetInterval * 2 / 3 {
 			f.round(behind)
 		}
+		f.report("late")
+	})
+	run("drain", fleetQueues, 1, func(f *fleet) {
+		f.rounds(6)
+		const dark = 15 * 60_000
+		f.play(f.now + dark)
+		f.report("")
+		f.drainRounds(dark, 24)
 		f.report("late")
 	})
 	run("uneven", fleetQueues, 1, func(f *fleet) {
