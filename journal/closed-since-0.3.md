@@ -32,7 +32,7 @@ The tests of the other 38 were run once, and were not run without their fixes. A
 | [an-alert-long-over-is-not-sent](bugs/an-alert-long-over-is-not-sent.md) | [outbox](outbox.md) | `TestAnAlertThatEndedLongBeforeItsRuleCaughtUpIsSent` |
 | [a-short-alert-while-the-notifier-changes](bugs/a-short-alert-while-the-notifier-changes.md) | [outbox](outbox.md) | `TestAnAlertThatBeginsAndEndsJustAfterTheNotifyingServerDiesIsSentAsFiring` |
 | [a-stand-ins-last-post-comes-late](bugs/a-stand-ins-last-post-comes-late.md) | [outbox](outbox.md) | `TestAPostThatIsHeldUpBrieflyIsNotTheLastWord` |
-| [two-episodes-in-one-catch-up](bugs/two-episodes-in-one-catch-up.md) | [outbox](outbox.md) | `TestBothEpisodesOfAnAlertInOneCatchUpAreSent` |
+| [two-episodes-in-one-catch-up](bugs/two-episodes-in-one-catch-up.md) | [outbox](outbox.md) | `TestEachEpisodeOfAnOutageFiresForAsLongAsItDid` |
 | [a-restore-resolves-a-late-senders-alert](bugs/a-restore-resolves-a-late-senders-alert.md) | [outbox](outbox.md) | `TestARestoreResolvesNoAlertOfAHostThatHasYetToSendAgain` |
 | [a-restore-pages-until-the-rules-catch-up](bugs/a-restore-pages-until-the-rules-catch-up.md) | [outbox](outbox.md) | `TestRulesThatCatchUpAtOnceAfterARestorePageNobody` |
 | [hosts-behind-one-flooding-host](bugs/hosts-behind-one-flooding-host.md) | [own-trouble](own-trouble.md) | `TestAGatewaySaysThatHostsWaitBehindOneThatFillsEveryRefusedPush` |

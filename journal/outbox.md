@@ -29,6 +29,21 @@ Its severity is `ticket`: everything in it is over, and `VouchRulesUnknown` or t
 The seeded test of three servers, with deaths, partitions, stalls and posts that hang, passed its twelve seeds and failed within 150 more. A post that was held up for longer than its episode lasted
 arrived as resolved, and was counted as delivered. Such a post now earns no receipt, and the next allows for the delay.
 
+## Several episodes of one alert
+
+Alertmanager holds one alert for a set of labels. At first, an episode whose labels a later one had taken was listed. That turned a page for one team into a ticket for another, a minute after the event.
+And if the rule caught up step by step, the next episode replaced the first after a fraction of a second, and it was not even listed.
+
+| option | outcome |
+| --- | --- |
+| Play the episodes one after another | Not built. Each needs two `group_interval`s, which we do not know, and the one that fires now would wait behind them. |
+| Post the first one's end just before the second, so that Alertmanager shows the second's start | Kept only where the first was sent late, and goes on firing under its own label. Done always, it resolved a page that was rightly open, as a test of posts that hang showed. Never done, a real Alertmanager gave the last episode of a catch-up the start of the one before. |
+| A label of its own for every episode that is over when it is first sent | Not built. A server that dies before its receipt would have the same episode page under two names. |
+| **A label of its own only where two episodes would run into one another** | Kept. |
+
+The label is `vouch_episode`. It follows from the ledger and the receipts, so every server gives the same. It is added after relabelling: a `labelkeep` would else let the old episode's end resolve the new one.
+An episode that fires now never has it. So if the first was already on show, it moves to the label and is notified once more, which is also the only way to make Alertmanager speak up for the second.
+
 ## What is left
 
 - A post that arrives late is the last word for one round trip. Nothing can recall it.

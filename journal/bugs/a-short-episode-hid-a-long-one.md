@@ -8,6 +8,6 @@
 
 **Fix.** The alert is shown for as long as the longest of its episodes that nobody has heard of, up to 5 minutes.
 
-**Test.** `TestAShortEpisodeInACatchUpDoesNotHideALongOneBeforeIt` in `internal/ruler`.
+**Test.** `TestEachEpisodeOfAnOutageFiresForAsLongAsItDid` in `internal/ruler/notify`.
 
 **Cost.** A new episode in those minutes resolves only when they are over.

@@ -162,11 +162,15 @@ type payload struct {
 func (p *payload) full() bool { return len(p.alerts) >= alertsInPost || p.bytes >= bytesInPost }
 
 // add gives an alert the external labels that it lacks, and leaves it out if relabelling drops it.
-func (p *payload) add(to *alertmanager, a notifier.Alert) {
+// The name of an episode, if any, comes after that. Without it, the episode's end would resolve the next one.
+func (p *payload) add(to *alertmanager, a notifier.Alert, episode string) {
 	b := labels.NewBuilder(to.external)
 	a.Labels.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
 	if !relabel.ProcessBuilder(b, to.relabel...) {
 		return
+	}
+	if episode != "" {
+		b.Set(episodeLabel, episode)
 	}
 	p.bytes += a.Labels.ByteSize() + a.Annotations.ByteSize() + uint64(len(a.GeneratorURL))
 	p.alerts = append(p.alerts, &models.PostableAlert{

@@ -45,8 +45,8 @@ alerting:
 		t.Fatalf("the Alertmanagers are %+v", all)
 	}
 	var p payload
-	p.add(all[0], notifier.Alert{Labels: labels.FromStrings("alertname", "Quiet")})
-	p.add(all[0], notifier.Alert{Labels: labels.FromStrings("alertname", "A", "team", "db")})
+	p.add(all[0], notifier.Alert{Labels: labels.FromStrings("alertname", "Quiet")}, "")
+	p.add(all[0], notifier.Alert{Labels: labels.FromStrings("alertname", "A", "team", "db")}, "")
 	if len(p.alerts) != 1 || labels.FromMap(p.alerts[0].Labels).String() != `{alertname="A", site="north", team="db", zone="north"}` {
 		t.Errorf("the post is %s", p.encode())
 	}

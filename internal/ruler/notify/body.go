@@ -49,6 +49,9 @@ func (c *Config) body(m *message, now int64) notifier.Alert {
 		ask := url.Values{"query": {e.Expr}, "time": {step}}
 		a.Annotations = withEvidence(e, evidence, c.ExternalURL+"/api/v1/query?"+ask.Encode())
 		a.EndsAt = time.UnixMilli(cmp.Or(m.endsAt, now+validFor))
+		if replayed := e.EndedAt != 0 && m.endsAt > e.EndedAt; replayed {
+			a.Annotations = labels.NewBuilder(a.Annotations).Set("vouch_ended", timeText(e.EndedAt)).Labels()
+		}
 	}
 	return a
 }

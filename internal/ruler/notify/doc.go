@@ -17,7 +17,8 @@
 //	12:04:00  server a, which notified, is killed, and b takes over
 //	12:05:00  Alertmanager is back. No receipt covers the episode, so b sends it as firing until 12:07:00
 //
-// An episode that has long been over, or whose labels a later one has taken, is named in a VouchAlertsMissed instead.
+// Alertmanager holds one alert for a set of labels. So if DiskFull has fired again by 12:05:00, the first episode goes out
+// beside the second, with the label vouch_episode. One that has long been over is named in a VouchAlertsMissed instead.
 //
 // The first live server notifies. A server that cannot is mute, and says so in its heartbeats. Then the next one notifies
 // too, and so on. A mute server keeps trying. Alertmanager takes the same alert from several servers for one.

@@ -123,6 +123,11 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 		}
 		return false, nil
 	}
+	for endings := l.endingsBefore(due); len(endings) > 0; {
+		if endings, err = l.postSome(ctx, endings, v.now); err != nil {
+			return false, err
+		}
+	}
 	all := due
 	for len(due) > 0 && (due[0].owed || time.Since(began) < staleAfter) {
 		if due, err = l.postSome(ctx, due, v.now); err != nil {
@@ -237,7 +242,7 @@ func (l *link) postSome(ctx context.Context, due []*message, now int64) ([]*mess
 	var p payload
 	taken := 0
 	for ; taken < len(due) && !p.full(); taken++ {
-		p.add(l.to, l.notifier.cfg.body(due[taken], now))
+		p.add(l.to, l.notifier.cfg.body(due[taken], now), due[taken].episodeName())
 	}
 	var err error
 	if len(p.alerts) > 0 { // Relabelling may have dropped them all.

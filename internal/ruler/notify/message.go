@@ -20,13 +20,6 @@ const (
 	unknownValidFor = 4 * resendEvery
 	// catchUpWithin is how long the rules have to catch up after a restore, before they are reported as stalled.
 	catchUpWithin = 30_000
-
-	// An episode is late if it is first sent so long after its step, or is over by then.
-	lateAfter = 15_000
-	// longestReplay is Alertmanager's usual group_interval.
-	longestReplay = 5 * 60_000
-	// An episode that has been over for longer is only listed. Nobody is paged for history.
-	replayWithin = 15 * 60_000
 )
 
 // A status is what Alertmanager must hear at once when it changes.
@@ -46,6 +39,11 @@ type message struct {
 	sentAt   int64 // when the episode was first accepted, or now
 	owed     bool  // no Alertmanager of the destination has accepted it
 	repeated bool  // it is sent again from time to time
+
+	shownUntil int64             // when an episode that is over stops being sent as firing
+	apart      bool              // see setApart
+	displaces  *alert.Occurrence // the episode that was set apart to make room for this one
+
 	// own is set for an alert that a server raises by itself. That bears no times, which may be just what is wrong.
 	// Alertmanager dates it by its own clock, and ends it when it has not been repeated for its resolve_timeout.
 	own bool
@@ -73,7 +71,7 @@ func (c *composer) compose() map[string]*message {
 	for _, e := range c.firing {
 		m := c.messageOf(e)
 		m.repeated = true
-		c.replace(m)
+		c.place(m)
 	}
 	c.addLists()
 	if c.unknown.Cause != "" {
@@ -96,52 +94,6 @@ func (c *composer) firstSent(raised uint64) (at int64, owed bool) {
 		}
 	}
 	return at, owed
-}
-
-func (c *composer) messageOf(e *alert.Occurrence) *message {
-	m := &message{status: status{e.FiredAt, e.EndedAt}, key: keyOf(e.Labels), episode: e}
-	m.sentAt, m.owed = c.firstSent(e.Raised)
-	return m
-}
-
-func (c *composer) addEnded(e *alert.Occurrence) {
-	m := c.messageOf(e)
-	if m.longOver() {
-		c.missed = append(c.missed, m)
-		if e.Held {
-			return
-		}
-	} else if late := m.sentAt-e.FiredAt > lateAfter || e.EndedAt <= m.sentAt; late {
-		// It lasts for as long as it would have. Alertmanager pages nobody for an alert that it has
-		// known only as resolved, or only between two flushes of its group.
-		m.endsAt = max(e.EndedAt, m.sentAt+min(e.EndedAt-e.FiredAt, longestReplay))
-	}
-	if earlier := c.messages[m.key]; earlier != nil { // The longest of several episodes counts.
-		m.endsAt = max(m.endsAt, earlier.endsAt)
-	}
-	recent := max(m.endsAt, e.ResolvedAt) > c.now-resendEnded
-	if m.endsAt <= c.now { // Alertmanager brings the end of a firing alert forward only if it is told of one that is past.
-		m.endsAt = e.EndedAt
-	}
-	// Without rules nothing confirms the ledger, so another server may know of a new episode.
-	m.repeated = recent && !c.pending[m.key] && !c.noRules
-	c.replace(m)
-}
-
-func (m *message) longOver() bool {
-	return m.episode.Held || m.sentAt-m.episode.ResolvedAt > replayWithin
-}
-
-// replace makes a message the one for its labels. An earlier episode that was to go out in the same post is then missed.
-func (c *composer) replace(m *message) {
-	if earlier := c.messages[m.key]; earlier != nil {
-		m.owed = m.owed || earlier.owed
-		separate := earlier.episode.EndedAt != 0 && earlier.episode.EndedAt <= m.startsAt
-		if separate && earlier.sentAt == m.sentAt && !earlier.longOver() {
-			c.missed = append(c.missed, earlier)
-		}
-	}
-	c.messages[m.key] = m
 }
 
 func (c *composer) addBuiltin(a alert.Alert, endsAt int64) *message {

@@ -15,29 +15,18 @@ import (
 )
 
 func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
-	for name, outage := range map[string]func(*world, bool){
-		"of the rules":    func(w *world, on bool) { w.stalled = on },
-		"of Alertmanager": func(w *world, on bool) { w.servers["a"].setWay(way{refused: on}) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				w.start("a")
-				w.firing = during(10, 100)
-				outage(w, true)
-				w.until(299)
-				outage(w, false)
-				w.until(500)
-				heard := w.heard("am", "A")
-				if first := heard[0]; first.EndsAt.Sub(first.at).Round(time.Second) != 90*time.Second || w.second(first.at) > 300 {
-					t.Errorf("an alert of 90 s is sent as %+v", first)
-				}
-				if last := heard[len(heard)-1]; w.second(last.EndsAt) != 100 {
-					t.Errorf("afterwards, it is sent as %+v", last)
-				}
-				w.expectListed()
-			})
-		})
-	}
+	inEachOutage(t, func(w *world, outage func(from, to int)) {
+		w.firing = during(10, 100)
+		outage(0, 300)
+		w.until(500)
+		heard := w.heard("am", "A")
+		if first := heard[0]; first.EndsAt.Sub(first.at).Round(time.Second) != 90*time.Second || w.second(first.at) > 300 {
+			w.t.Errorf("an alert of 90 s is sent as %+v", first)
+		}
+		if last := heard[len(heard)-1]; w.second(last.EndsAt) != 100 {
+			w.t.Errorf("afterwards, it is sent as %+v", last)
+		}
+	})
 }
 
 func TestAnEpisodeThatWasSentIsNotRaisedAgainByTheNextServer(t *testing.T) {
@@ -123,36 +112,6 @@ func TestAnAlertThatEndedLongBeforeAlertmanagerCameBackIsListed(t *testing.T) {
 		}
 		w.expectListed(w.line("h", 10, 120))
 	})
-}
-
-// Alertmanager looks at a group that it has notified of only every few minutes, so it could miss the last episode alone.
-func TestAShortEpisodeInACatchUpDoesNotHideALongOneBeforeIt(t *testing.T) {
-	for _, last := range [][2]int{{255, 270}, {290, 300}} {
-		inWorld(t, func(w *world) {
-			w.start("a")
-			w.firing, w.stalled = during(1, 241, last[0], last[1]), true
-			w.until(299)
-			w.stalled = false
-			w.until(600)
-			w.expect("am", "A", "fires 300, ends 540")
-		})
-	}
-}
-
-func TestBothEpisodesOfAnAlertInOneCatchUpAreSent(t *testing.T) {
-	for _, end := range []int{60, 1000} {
-		inWorld(t, func(w *world) {
-			w.start("a")
-			w.firing, w.stalled = during(15, 30, 45, end), true
-			w.until(60)
-			w.stalled = false
-			w.until(200)
-			if first := w.heard("am", "A")[0]; !first.fires() || w.second(first.StartsAt) != 45 {
-				t.Errorf("the last episode is sent as %+v", first)
-			}
-			w.expectListed(w.line("h", 15, 30))
-		})
-	}
 }
 
 func TestMoreEpisodesThanTheLedgerKeepsAreAllResolvedOrCounted(t *testing.T) {
@@ -276,16 +235,25 @@ func (w *world) mend() {
 	})
 }
 
+func (w *world) listedWhenLongOver(host string, from, to int) bool {
+	for _, list := range w.heard("am", alert.MissedName) {
+		if list.fires() && strings.Contains(list.Annotations.Get("description"), w.line(host, from, to)) {
+			return w.second(list.StartsAt)-to >= replayWithin/1000
+		}
+	}
+	return false
+}
+
 func (w *world) checkEpisodes(seed uint64, changes map[string][]int) {
-	listed := w.listed()
 	for host, seconds := range changes {
 		heard := slices.DeleteFunc(w.heard("am", "A"), func(a arrival) bool { return a.Labels.Get("instance") != host })
 		for episode := range slices.Chunk(seconds, 2) {
 			sent := slices.ContainsFunc(heard, func(a arrival) bool { return a.fires() && w.second(a.StartsAt) == episode[0] })
-			if !sent && (len(episode) == 1 || !slices.Contains(listed, w.line(host, episode[0], episode[1]))) {
+			if !sent && (len(episode) == 1 || !w.listedWhenLongOver(host, episode[0], episode[1])) {
 				w.t.Errorf("seed %d: the episode %v of %s never arrived", seed, episode, host)
 			}
 		}
+		heard = slices.DeleteFunc(heard, func(a arrival) bool { return a.Labels.Has(episodeLabel) && a.Resolved() })
 		if fires := len(seconds)%2 == 1; len(heard) > 0 && heard[len(heard)-1].fires() != fires {
 			w.t.Errorf("seed %d: the last word on %s is %+v", seed, host, heard[len(heard)-1])
 		}

@@ -226,8 +226,11 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 		am.empty++
 	}
 	for _, a := range alerts {
-		am.held[a.Labels.String()] = a
 		am.heard = append(am.heard, arrival{a, time.Now(), s.cfg.Name})
+		if old := am.held[a.Labels.String()]; a.StartsAt.After(old.StartsAt) && a.StartsAt.Before(old.EndsAt) {
+			a.StartsAt = old.StartsAt // Alertmanager merges alerts that overlap.
+		}
+		am.held[a.Labels.String()] = a
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 }
