@@ -21,9 +21,11 @@ type Definition struct {
 	// Sent marks a rule that nobody wrote. It pins what was sent under a name whose rules have a retention.
 	Sent      bool  `json:",omitempty"`
 	Retention int64 `json:",omitempty"`
+	// Within is the selector of the team whose rule it is, if any. It says which rules share the retention.
+	Within string `json:",omitempty"`
 }
 
-// ID is the same for definitions that differ at most in their retention.
+// ID is the same for definitions that differ at most in their retention, and who shares it.
 func (d *Definition) ID() uint64 {
 	b := binary.AppendVarint(make([]byte, 0, 1024), d.Interval)
 	b = strconv.AppendBool(b, d.Sent)

@@ -119,11 +119,14 @@ func (b *Book) newNode(d pinned.Definition, order int, earlier *Book) *node {
 func (b *Book) loadedNodes(c Contents, earlier *Book) (all []*node) {
 	archived := c.Terms.Archived()
 	for _, d := range withSent(c.Rules) {
-		if id := d.ID(); b.loaded[id] == nil { // A twin would only repeat its results.
-			b.loaded[id] = b.newNode(d, len(all), earlier)
-			b.loaded[id].after = archived[d.Name]
-			all = append(all, b.loaded[id])
+		id := d.ID()
+		if twin := b.loaded[id]; twin != nil { // This rule would only repeat its results.
+			twin.Retention = max(twin.Retention, d.Retention)
+			continue
 		}
+		b.loaded[id] = b.newNode(d, len(all), earlier)
+		b.loaded[id].after = archived[d.Name]
+		all = append(all, b.loaded[id])
 	}
 	for serial, t := range c.Terms {
 		if n := b.loaded[t.ID()]; n != nil && t.Until == 0 {
@@ -133,18 +136,23 @@ func (b *Book) loadedNodes(c Contents, earlier *Book) (all []*node) {
 	return all
 }
 
-// withSent gives all of a name's rules the longest of their retentions, and adds the rule that pins what is sent under that name.
+// withSent gives a team's rules of one name the longest of their retentions, and adds the rule that pins what is sent under that name.
+// The retention of a rule that is no team's holds for every team.
 func withSent(rules []pinned.Definition) []pinned.Definition {
+	type namesakes struct{ name, within string }
+	longest := map[namesakes]int64{}
 	sent := map[string]pinned.Definition{}
 	for _, d := range rules {
 		if d.Retention > 0 {
+			own := namesakes{d.Name, d.Within}
+			longest[own] = max(longest[own], d.Retention)
 			s := sent[d.Name]
 			sent[d.Name] = pinned.Definition{Retention: max(s.Retention, d.Retention), Interval: min(cmp.Or(s.Interval, d.Interval), d.Interval)}
 		}
 	}
 	all := slices.Clone(rules)
-	for i := range all {
-		all[i].Retention = sent[all[i].Name].Retention
+	for i, d := range all {
+		all[i].Retention = max(longest[namesakes{d.Name, d.Within}], longest[namesakes{name: d.Name}])
 	}
 	for _, name := range slices.Sorted(maps.Keys(sent)) {
 		d := sent[name]

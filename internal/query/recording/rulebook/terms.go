@@ -68,7 +68,9 @@ func (e *edit) retain(serial pinned.Serial, n *node) {
 		return
 	}
 	for _, other := range e.byName[n.Name] {
-		if t := e.terms[other]; other == serial || t.HasPast() && t.Sent == n.Sent && labels.Equal(t.Labels, n.Labels) {
+		t := e.terms[other]
+		isVersion := t.Sent == n.Sent && t.Within == n.Within && labels.Equal(t.Labels, n.Labels)
+		if other == serial || isVersion && t.HasPast() {
 			e.Retention[other] = retention
 		}
 	}
