@@ -45,6 +45,7 @@ type Config struct {
 	Clock          *clock.Clock  // for retention
 	LowMemory      func() bool   // reports whether memory is short; may be nil
 	Reads          *ReadWatch    // may be nil
+	Notices        *Notices      // may be nil
 	// WindowCacheBytes lowers the memory that long windows may keep from step to step. Zero leaves the usual limit.
 	WindowCacheBytes int64
 }
@@ -93,6 +94,7 @@ func Open(cfg Config) (*DB, State, error) {
 	if cfg.Peers == nil {
 		cfg.Peers = alone{}
 	}
+	cfg.Notices = cmp.Or(cfg.Notices, new(Notices))
 	db := &DB{cfg: cfg, heads: []*head.Head{head.New()}, dropped: math.MinInt64, scrubbed: rand.Uint64()}
 	db.appender.db = db
 	db.windowCaches.limit = min(cmp.Or(cfg.WindowCacheBytes/2, mostWindowCacheBytes), mostWindowCacheBytes)

@@ -11,13 +11,8 @@ import (
 	"vouch/internal/storage/rawstore/bundle"
 )
 
-const (
-	// alwaysKept is safe from the limit on size, since every step of the summaries reads it.
-	alwaysKept = 2 * hour
-	// notice is how long samples stay after the horizon has passed them, so that every server that
-	// answers for them hears of it first.
-	notice = 20 * time.Second
-)
+// alwaysKept is safe from the limit on size, since every step of the summaries reads it.
+const alwaysKept = 2 * hour
 
 // Horizon is the time before which retention may have dropped samples, or math.MinInt64.
 func (db *DB) Horizon() int64 { return db.horizon.Load() }
@@ -149,6 +144,9 @@ func (s *stored) obsolete() bool { return !s.goesAt.IsZero() }
 
 func (s *stored) stays() bool { return !s.obsolete() && s.trimsAt.IsZero() }
 
+// Expire is the first part of Compact, which writes nothing. No compaction or repair may be running.
+func (db *DB) Expire() { db.expire(db.cfg.Clock.Now()) }
+
 // expire drops the segments whose notice has run out. Their series leave the catalog at the next Mark.
 func (db *DB) expire(now time.Time) {
 	var dropped []*stored
@@ -216,7 +214,7 @@ func (db *DB) doom(now time.Time, room int64) {
 			excess -= s.Size
 		}
 		db.horizon.Store(max(db.Horizon(), s.Span.Last+1))
-		s.goesAt = now.Add(notice)
+		s.goesAt = db.cfg.Notices.give(s.Span.Last+1, now)
 	}
 }
 
@@ -238,7 +236,7 @@ func (db *DB) doomOlderParts(before, wanted int64, now time.Time, room int64) (f
 	}
 	for _, s := range mixed {
 		db.horizon.Store(max(db.Horizon(), before))
-		s.trimsAt = now.Add(notice)
+		s.trimsAt = db.cfg.Notices.give(before, now)
 		s.trimmedBefore = before
 	}
 	return freed

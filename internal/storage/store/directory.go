@@ -40,7 +40,8 @@ type inventory struct {
 	Closed   map[int]closedReplica `json:"closed,omitempty"`
 
 	Retention *retentionFlags      `json:"retention,omitempty"`
-	Lost      map[int][]batch.Span `json:"lost,omitempty"` // see unsavedLosses
+	Horizon   int64                `json:"horizon,omitempty"` // also of the replicas that are closed
+	Lost      map[int][]batch.Span `json:"lost,omitempty"`    // see unsavedLosses
 }
 
 type replicaInfo struct {
@@ -127,6 +128,7 @@ func (d *directory) list(heard inventory, text []byte) {
 	l.inventory = heard
 	l.text = text
 	l.expiry.Reset(inventoryLife)
+	d.raiseHorizon(heard.Horizon)
 	for _, c := range heard.Replicas {
 		d.raiseHorizon(c.Status.Horizon)
 	}
@@ -243,6 +245,7 @@ func (s *Store) Replicas(shard int) []string {
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.Beat(ctx, inventoryEvery) {
 		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Closed: map[int]closedReplica{}, Retention: s.retentionFlags(), Lost: s.unsavedLosses.all()}
+		own.Horizon = s.Horizon()
 		for i, t := range s.handles {
 			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {

@@ -42,6 +42,7 @@ type replica struct {
 	writer      *writer
 	peers       peers
 	silences    silences
+	notices     rawstore.Notices
 	othersTime  atomic.Int64 // that of the last record that another server has written while this one was following
 	planChanged chan struct{}
 	mayServe    atomic.Bool // when it is opened; otherwise a mirror has it
@@ -64,6 +65,7 @@ type replica struct {
 
 	trimmed      atomic.Uint64 // the log is known to be trimmed behind this position
 	source       string        // the peer that gave the last snapshot; belongs to run
+	hasFailed    bool          // at some time; likewise
 	hasConverted bool          // the shard, or has tried to; likewise
 
 	telling sync.Mutex          // guards the next
@@ -151,6 +153,7 @@ func (r *replica) run(ctx context.Context) {
 		}
 		r.logger.Error("shard failed and will be reopened from its checkpoint; if this recurs, check that the disk is sound and has room", "err", err, "in", backoff)
 		r.setState(apiv1.ShardFailed, err)
+		r.hasFailed = true
 		if !pause.For(ctx, backoff) {
 			return
 		}
@@ -174,6 +177,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 		if err := db.Close(); err != nil {
 			r.logger.Warn("cannot close the raw store; nothing is lost, but check the disk", "err", err)
 		}
+		r.store.directory.raiseHorizon(db.Horizon()) // Its notices run on.
 	}()
 
 	// A tick that the checkpoint covers may have given a lease that is still running.
@@ -194,6 +198,10 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 		if err := newFollower(r, db, core).convert(ctx); err != nil {
 			return err
 		}
+	}
+	if r.hasFailed { // On a full disk, it may not stay open until its turn to compact.
+		db.SetRetention(r.retention())
+		db.Expire()
 	}
 	r.db.Store(db)
 	r.core.Store(core)
@@ -228,6 +236,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 		Peers:         repairPeers{r},
 		Clock:         cfg.Clock,
 		Reads:         &r.store.rawReads,
+		Notices:       &r.notices,
 
 		WindowCacheBytes: cfg.WindowBytes,
 	})
