@@ -9,7 +9,7 @@ No run found a wrong value or a lost sample. Three faults were new:
 | --- | --- |
 | [A team's failing rule showed its series to other teams](bugs/a-teams-rule-error-reached-other-teams.md) | fixed by the checker, so no second person has read that fix |
 | [A receipt showed a loss that never was](bugs/a-held-verdicts-receipt-showed-a-false-loss.md), and rules held their state through it | fixed. The cause was found by reading, and a test shows it |
-| [A pair's dropped series leaves a gap](bugs/a-pairs-dropped-series-leaves-a-gap.md) | open |
+| [A pair's dropped series leaves a gap](bugs/a-pairs-dropped-series-leaves-a-gap.md) | fixed since |
 
 ## What is newly promised
 
@@ -50,7 +50,7 @@ Unless the table says otherwise, there were three founders and three minutes of 
 1. **The system's fault** (P85): the false loss above.
 2. **A limit:** [pushed series whose markers a restore had lost](bugs/a-restore-loses-a-pushed-marker.md) stayed absent (P57).
 3. **Too little is named at the edge of a restore's lost time** (P35, P36 and P45; three answers in 9437, and five in 9440). A series lacked a sample from just after the backup and was not named, or its host was named and the first step of its gap was shown.
-   The six answers that were read all had the warning that this time may be lost, so none of them was clean. In 9440 senders had sent some of the lost samples again. The cause was not traced further.
+   The six answers that were read all had the warning that this time may be lost, so none of them was clean. In 9440 senders had sent some of the lost samples again. [The cause was traced later](bugs/lost-time-passed-for-a-changed-label.md).
 4. **One refusal** of `source=summary` as `unplanned`, just after `backfilling` had turned false (P52). Four of six servers had been killed or cut off in the last 6 s.
    That fits [what an earlier fix left](bugs/a-declared-query-was-briefly-unplanned.md): no replica within reach has the summaries.
 

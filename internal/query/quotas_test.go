@@ -11,7 +11,6 @@ import (
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/quota"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 var allTime = batch.Span{From: batch.Never, To: batch.Forever}
@@ -108,15 +107,10 @@ func TestAPairsDroppedSeriesNamesNobody(t *testing.T) {
 			s.Limits.Quotas = quota.Encode([]quota.Quota{{Kind: quota.Drop, Selector: "x"}})
 		}
 	}
-	a, err := s.Ask(`sum(count_over_time(x[5m]))`, querytest.At(s.Now()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	var symptom error
-	if named := a.Certificate.Producers.Absent; len(named) > 0 {
-		symptom = fmt.Errorf("it names %+v", named)
-	}
-	testkit.KnownIssue(t, "a-pairs-dropped-series-leaves-a-gap", symptom)
+	s.wantNamed(`sum(count_over_time(x[5m]))`, 150, false)
+	s.Restart()
+	s.wantNamed(`sum(count_over_time(x[5m]))`, 150, false)
+	s.want(`x`, 150, "0 series")
 }
 
 func TestDeletedSeriesLeaveAShardThatIsShortOfRoom(t *testing.T) {

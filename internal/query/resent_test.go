@@ -6,116 +6,90 @@ import (
 	"testing"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/wire/batch"
 )
 
-func TestProbeResent(t *testing.T) {
-	for seed := range uint64(1500) {
+var twoQueues = []string{`x{instance="a",queue="0"} 1`, `x{instance="a",queue="1"} 1`}
+
+// sendQueues sends both series at every turn of 5 s up to a time.
+func (s *scene) sendQueues(until int) {
+	s.senders["both"] = &sender{series: twoQueues[0] + "\n" + twoQueues[1], every: 5}
+	s.until(until)
+	clear(s.senders)
+}
+
+// restoreAt takes the present state for a backup, and restores it at a later time.
+func (s *scene) restoreAt(at int) {
+	s.ShardOf("a").Restored(fromStart(at))
+	s.Jump(fromStart(at))
+}
+
+// One series then resumes at the turn at which the other stops, which elsewhere is the sign of a changed label.
+func TestAStepOfLostTimeIsShownOnlyOnceAllItsSamplesAreSentAgain(t *testing.T) {
+	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
-			s := newScene(t)
-			defer s.Close()
-			by := &sender{}
-			kind := seed % 4
-			if kind == 1 {
-				by.stream = batch.Stream(1)
+			s := newScene(t, `sum(x)`)
+			backup := []int{20, 100}[seed%2] // before and after they have shown that they are steady
+			s.sendQueues(backup)
+			s.restoreAt(backup + 62)
+			s.sendQueues(backup + 80)
+			resent := map[int]int{}
+			for _, n := range rng.Perm(24)[:12] {
+				at := backup + 5 + n/2*5
+				s.send(new(sender), at, twoQueues[n%2])
+				resent[at]++
 			}
-			val := map[int]string{}
-			const backup, end = 30, 90
-			lost := backup + 1 + rng.IntN(20)
-			restored := lost + 1 + rng.IntN(15)
-			from, to := 1, end
-			if kind == 3 {
-				from = 25 + rng.IntN(20)
-				to = from + 3 + rng.IntN(30)
-				val[to+1] = "stale"
-			}
-			for at := from; at <= to; at++ {
-				val[at] = "1"
-				if kind == 2 && rng.IntN(20) == 0 {
-					val[at] = "stale"
-					at += []int{1, 3, 15}[rng.IntN(3)]
-				}
-			}
-			saved := map[int]bool{}
-			var log []any
-			push := func(times ...int) {
-				b := &batch.Batch{Producer: "a", Stream: by.stream}
-				var x = querytest.Series(t, 0, 0, "x{instance='a'} 1")[0]
-				x.Floats = nil
-				var sent []int
-				for _, at := range times {
-					if val[at] != "" {
-						x.Floats = append(x.Floats, querytest.Series(t, fromStart(at), 0, "x "+val[at])[0].Floats...)
-						saved[at] = true
-						sent = append(sent, at)
-					}
-				}
-				if sent != nil {
-					b.Samples.Add(x.Metric, x.Floats, nil)
-					s.Send(b)
-					log = append(log, sent)
-				}
-			}
-			dark := backup - rng.IntN(2)*rng.IntN(20)
-			for at := 1; at <= backup; at++ {
-				s.until(at)
-				if at <= dark {
-					push(at)
-				}
-			}
-			s.ShardOf("a").Restored(fromStart(restored))
-			s.Jump(fromStart(restored))
-			log = append(log, "restored", restored)
-			next := lost + 1
-			back := restored + rng.IntN(15)
-			for at := restored; at <= end; at++ {
-				s.until(at)
-				if rng.IntN(6) == 0 {
-					first := next - 1 - rng.IntN(30)
-					var times []int
-					n, p := []int{1, 2, 20}[rng.IntN(3)], rng.Float64()
-					for x := first; x < min(first+n, next); x++ {
-						if kind == 1 || x == first || rng.Float64() < p {
-							times = append(times, x)
-						}
-					}
-					push(times...)
-				}
-				for at >= back && next <= at {
-					var times []int
-					for n := []int{1, 3, 30}[rng.IntN(3)]; n > 0 && next <= at; n-- {
-						times = append(times, next)
-						next++
-					}
-					push(times...)
-				}
-			}
-			life := 0
-			known := true
-			for at := 1; at < end-3; at++ {
-				if val[at] == "" {
-					continue
-				}
-				if life < 3 {
-					life++
-					known = known && saved[at]
-				} else if known && !saved[at] && val[at] == "1" {
-					a, _ := s.Ask(`sum(count_over_time(x[1s]))`, querytest.At(fromStart(at)), querytest.MinCoverage(1))
-					if a.Certificate.Producers.AbsentCount == 0 || a.Certificate.Refused == "" {
-						m := []int{}
-						for k := range end {
-							if val[k] == "stale" {
-								m = append(m, k)
-							}
-						}
-						t.Fatal("kind", kind, "at", at, "named", a.Certificate.Producers.AbsentCount, "markers", m, log)
-					}
-				}
-				if val[at] == "stale" {
-					life, known = 0, true
+			s.Restart()
+			for at := backup + 5; at <= backup+60; at += 5 {
+				_, err := s.Ask(`sum(x)`, querytest.At(fromStart(at)))
+				if shown := err == nil; shown != (resent[at] == 2) {
+					t.Errorf("the step of %d has %d of its 2 samples, and whether it is shown is %t", at, resent[at], shown)
 				}
 			}
 		})
+	}
+}
+
+func TestAQueueThatStallsWhereAnotherResumesAfterARestoreIsNotExcused(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	s.sendQueues(100)
+	s.restoreAt(132)
+	s.send(new(sender), 120, twoQueues[1])
+	s.send(new(sender), 125, twoQueues[1])
+	s.send(new(sender), 130, twoQueues[0])
+	s.senders["first"] = &sender{series: twoQueues[0], every: 5}
+	s.until(180)
+	s.want(`sum(x)`, 175, `incomplete; a absent {queue="1"}`)
+}
+
+func TestALabelThatChangedBeforeTheBackupStaysExcused(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	s.senders["a"] = &sender{series: twoQueues[0], every: 5}
+	s.until(70)
+	s.senders["a"].series = twoQueues[1]
+	s.until(100)
+	s.restoreAt(132)
+	s.until(160)
+	s.want(`sum(x)`, 90, `2; a absent {queue="0"}`)
+	s.want(`sum(x)`, 120, `incomplete; a absent`)
+	s.want(`sum(x)`, 155, `2; a absent {queue="0"}`)
+}
+
+// Only its timestamp says which turn a sample is for, and a punctual sender's are a little off too.
+func TestAnExtraSampleAtALostTurnMakesThatGoodLikeTheTurnsOwn(t *testing.T) {
+	lost := func(at int64) bool { return at > 100_000 && at < 135_000 }
+	extra := arrivals(t, []stint{{from: 105_000, to: 150_000, every: 5000, lost: lost}, once(119_755)})
+	own := arrivals(t, []stint{{from: 105_000, to: 150_000, every: 5000, moved: map[int64]int64{120_000: 119_755},
+		lost: func(at int64) bool { return lost(at) && at != 120_000 }}})
+	wantTwins(t, extra, own)
+
+	s := sendAll(t, arrivals(t, []stint{{from: 5000, to: 100_000, every: 5000}}))
+	s.restoreAt(132)
+	s.sendInTurn(extra)
+	s.want(`sum(x)`, 115, "incomplete; a gap")
+	s.want(`sum(x)`, 120, "1")
+	s.want(`sum(x)`, 125, "incomplete; a gap")
+	if a, _ := s.Ask(`sum(x)`, querytest.At(fromStart(120))); len(a.Warnings) == 0 {
+		t.Error("the answer is clean")
 	}
 }

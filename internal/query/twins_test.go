@@ -63,16 +63,28 @@ func twins(t *testing.T, one, other []stint) *scene {
 }
 
 func sendTwins(t *testing.T, sent, other []arrival) *scene {
+	wantTwins(t, sent, other)
+	return sendAll(t, sent)
+}
+
+func wantTwins(t *testing.T, sent, other []arrival) {
+	t.Helper()
 	if !slices.EqualFunc(sent, other, func(a, b arrival) bool { return a.at == b.at && bytes.Equal(a.encoded, b.encoded) }) {
 		t.Fatal("the histories can be told apart")
 	}
-	return sendAll(t, sent)
 }
 
 func sendAll(t *testing.T, sent []arrival) *scene {
 	s := newScene(t)
+	s.sendInTurn(sent)
+	return s
+}
+
+// sendInTurn sends each at its time, or at once if that has passed.
+func (s *scene) sendInTurn(sent []arrival) {
+	t := s.t
 	for _, a := range sent {
-		s.Advance(time.Duration(epoch+a.at-s.Now()) * time.Millisecond)
+		s.Advance(time.Duration(max(0, epoch+a.at-s.Now())) * time.Millisecond)
 		var b batch.Batch
 		if err := b.Decode(a.encoded); err != nil {
 			t.Fatal(err)
@@ -81,7 +93,6 @@ func sendAll(t *testing.T, sent []arrival) *scene {
 			t.Fatalf("the verdict is %+v", v)
 		}
 	}
-	return s
 }
 
 // To name both would leave a gap for good after every late scrape, reload and change of interval.

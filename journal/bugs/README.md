@@ -27,7 +27,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](a-dead-pushers-turns-held-answers-back.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
-- [Full disks can take minutes to be freed](full-disks-are-freed-late.md)
+- [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
@@ -151,6 +151,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
 - [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
+- [After a restore, a series that was sent again excused its neighbour's gap](lost-time-passed-for-a-changed-label.md)
 - [After a restore, a target that was removed since the backup pages as a dead host](a-restore-loses-a-removal.md)
 - [A restore paged for hosts that only an import had sent](a-restore-paged-for-imported-hosts.md)
 - [A restore paged `VouchRulesUnknown` though all was well](a-restore-paged-for-unknown-rules.md)
@@ -426,7 +427,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
 - [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [A kubelet's lost sample can be clean among other faults](a-dated-loss-among-other-faults.md)
-- [A pair's dropped series leaves a gap (open)](a-pairs-dropped-series-leaves-a-gap.md)
+- [A pair's dropped series left a gap](a-pairs-dropped-series-leaves-a-gap.md)
 - [Three pushed scrapes were missing during an import](a-scrape-was-missing-during-an-import.md)
 - [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)

@@ -1,4 +1,4 @@
-# Full disks can take minutes to be freed (open)
+# Full disks could take minutes to be freed
 
 **How it showed.** All three disks were full, and the servers were restarted with a small `--retention-bytes`. In five runs the cluster took samples again after 38, 92, 98 and 103 s, and once not within 120 s.
 `d8b5a065` took 55 s once, and over 120 s once.
@@ -6,6 +6,7 @@
 **Cause,** from the logs and by reading. A segment is dropped 20 s after its replica has announced that. On a full disk a checkpoint fails, the shard is opened again, and the 20 s begin again.
 The test's backups ask for a checkpoint every few seconds. The segments go once the log is stuck too, since nothing then asks for one.
 
-**Not tried.** Keeping each segment's time of notice when its shard is opened again. The notice must really have reached the peers.
+**Fix.** A replica remembers when its horizon first passed each time, and hands that to each DB that it opens. So that the notice does reach the peers, a server's inventory now has its horizon even while the shard is closed.
+A shard that has failed also applies the retention as it opens, since it may fail again before its turn to compact.
 
-**Test.** None.
+**Test.** `TestANoticeRunsOutThoughAFullDiskKeepsReopeningTheDB` in `storage/rawstore`.

@@ -228,7 +228,7 @@ func (r *Roster) LoseUntil(restored int64) {
 	r.tellLanes()
 	for _, p := range r.producers {
 		for s := range p.lanes {
-			s.LoseUntil(restored, p.seal)
+			s.LoseUntil(restored, p.seal, p.excusedNow())
 		}
 		p.Foreign = max(p.Foreign, restored)
 		r.addUp(p)

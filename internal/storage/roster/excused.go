@@ -18,6 +18,8 @@ import (
 //	                                       code="500"           ●──●──●        steadyTurns in a row   code="500"  ●──●  ·  ·  ●  ·
 //
 // This follows from a lane's absences and lives, so no series has any state for it.
+//
+// In time that a restore has lost, the samples show only what was sent again. So an absence that begins there is never excused.
 
 const steadyTurns = 12
 
@@ -97,6 +99,26 @@ func (e *excuser) divide(a *Absence) (excused, rest absence.Set) {
 	return excused, rest
 }
 
+// lostIn returns the series of which a restore may have lost a sample in some time.
+func (e *excuser) lostIn(span batch.Span) (series absence.Set) {
+	for _, a := range e.absences {
+		if a.Reason == absence.Lost && a.Overlaps(span) {
+			series = series.Union(a.Series)
+		}
+	}
+	return series
+}
+
+// excusedNow returns the series that are silent and excused.
+func (p *Producer) excusedNow() (series absence.Set) {
+	for _, a := range p.verdict {
+		if a.Open() && a.Reason == absence.Excused {
+			series = series.Union(a.Series)
+		}
+	}
+	return series
+}
+
 func (e *excuser) keyOf(column int32) metricKey {
 	l := e.Labels.Shapes()[column]
 	return metricKey{l.Get(model.MetricNameLabel), e.Members.Key(l)}
@@ -113,6 +135,10 @@ func (e *excuser) look(key metricKey, a *Absence) (carriesOn, tookTurn bool) {
 		}
 	}
 	due := a.From + absence.Jitter(a.Interval)
+	lost := e.lostIn(batch.Span{From: due - a.Interval - 1, To: due}) // A series that has lost the turn before would seem to come back.
+	if slices.ContainsFunc(e.metrics[key], lost.Has) {
+		return false, false
+	}
 	turn := batch.Span{From: due - a.Interval/2, To: due + a.Interval/2}
 	for _, other := range e.metrics[key] {
 		if a.Series.Has(other) || e.Standing(other).Last <= turn.From {

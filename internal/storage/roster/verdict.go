@@ -240,6 +240,15 @@ func (c claim) mayHaveSpooled(others []claim, column int32, part absence.Extent)
 	return !slices.ContainsFunc(others, func(other claim) bool { return part.To-part.From <= other.Standing(column).Interval*3/2 })
 }
 
+// Life is the lane's, but for a series that was ended between two turns, as by a drop. The lane takes that to last until the second.
+func (c claim) Life(column int32) batch.Span {
+	life := c.sender.Life(column)
+	if c.splice != nil && life.From < life.To && life.To != batch.Forever {
+		life.To = min(life.To, c.splice.EndedAt(c.number, column)-1)
+	}
+	return life
+}
+
 // lives returns the steps for which a series had not ended for the lane.
 func (c claim) lives(column int32) spans {
 	if life := c.Life(column); life.From < life.To {

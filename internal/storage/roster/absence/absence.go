@@ -43,6 +43,7 @@ const (
 	Conflict           // a Gap in which two sources have written the series by turns
 	Excused            // its sender has shown that it leaves such series out, so it counts only in the groups that its member no longer feeds
 	Finished           // its sender is a job that has finished, so it does not count against coverage
+	Lost               // a Gap that a restore has left. Its sender may have sent every sample
 )
 
 // An Absence says that some of a producer's series lack samples for a time. It never changes once published.
@@ -105,6 +106,9 @@ func (e Extent) Hull(o Extent) Extent {
 		e.Reason.and(o.Reason)}
 }
 
+// IsSilence reports whether nothing more is known of the sender than that its samples are not there.
+func (r Reason) IsSilence() bool { return r == Plain || r == Lost }
+
 // and is the reason for an absence that stands for two.
 func (r Reason) and(o Reason) Reason {
 	switch {
@@ -112,6 +116,8 @@ func (r Reason) and(o Reason) Reason {
 		return r
 	case r == Conflict || o == Conflict:
 		return Conflict
+	case r == Lost || o == Lost:
+		return Lost
 	}
 	return Plain
 }

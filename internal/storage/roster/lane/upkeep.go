@@ -62,13 +62,17 @@ func (l *Lane) SignOff() {
 func (s *series) slack() int64 { return rounding * int64(bit(s.has(stamped))) }
 
 // LoseUntil is for a lane from a backup. Its sender may have had samples acknowledged since, which it will not send again.
-func (l *Lane) LoseUntil(restored, sealed int64) {
+// leftOut are the series that it had already been seen to leave out.
+func (l *Lane) LoseUntil(restored, sealed int64, leftOut absence.Set) {
 	for i, s := range l.all {
 		if s.status == ended {
 			continue
 		}
 		e := l.missingOf(i, absence.Gap, restored)
 		e.OnlyImported = s.imported()
+		if !leftOut.Has(i) {
+			e.Reason = absence.Lost
+		}
 		if !l.steady(s) { // Its interval may be a pause, and says neither when a sample was due nor which makes that good.
 			e.From = min(e.From, max(s.last, min(sealed, l.Clock)))
 			e.Interval = 0

@@ -136,6 +136,14 @@ func (set laneSet) list() (lanes []Lane) {
 	return lanes
 }
 
+// EndedAt returns the time of the End that has followed a lane's last sample of a column, or batch.Forever.
+func (s *Splice) EndedAt(lane Lane, i int32) int64 {
+	if int(i) >= len(s.columns) || !s.WasEnded(lane, i) {
+		return batch.Forever
+	}
+	return s.columns[i].track(lane).closed
+}
+
 // WasEnded reports whether an End has followed a lane's last sample of a column.
 func (s *Splice) WasEnded(lane Lane, i int32) bool {
 	own := s.columns[i].track(lane)
