@@ -173,6 +173,9 @@ func TestCopiesOfACollectorsScrapesCarryItsSeriesOn(t *testing.T) {
 
 func TestAPusherWithNoScheduleHidesNoSilence(t *testing.T) { passes(t, 40000027) }
 
+// A wrong clock has left a hole in all of a host's series. No turn in that hole shows that one of them had ended.
+func TestAScrapeThatNeverCameEndsNoSeries(t *testing.T) { passes(t, 40000028, 40000292, 40000354) }
+
 func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
 
 // The oracle knows what happened, and the cluster only what was sent. So these seeds end at a limit of docs/known-issues.md, and at nothing else.

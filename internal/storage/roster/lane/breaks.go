@@ -29,6 +29,17 @@ func (f facts) Label(column int32, name string) string { return f.lane.Labels.Ge
 
 func (f facts) Member(column int32) uint64 { return f.lane.memberOf(column) }
 
+func (f facts) MissedUntil(column int32, at int64) (until int64, missed bool) {
+	for _, list := range [...][]*absence.Absence{f.lane.absences, f.lane.noted} {
+		for _, a := range list {
+			if a.Lacks(column, at) {
+				return a.To, true
+			}
+		}
+	}
+	return 0, false
+}
+
 func (f facts) Life(column int32) scrapes.Life {
 	if !f.lane.Has(column) {
 		return scrapes.Life{First: batch.Forever, Last: batch.Never}

@@ -19,6 +19,8 @@ type Source interface {
 	Labels(Column) labels.Labels
 	Label(c Column, name string) string // unlike Labels, it allocates nothing
 	Life(Column) Life
+	// MissedUntil returns the end of a hole in a series that a time lies in.
+	MissedUntil(c Column, at int64) (until int64, missed bool)
 	Member(Column) uint64 // see package member
 }
 

@@ -329,7 +329,7 @@ func (j *Judge) witnessed(last int64, wasBeside func(Column) bool) (_ Lack, foun
 			lack.Outcome, _ = j.lane.targets[place].turns.at(lack.At)
 			break
 		} else if !life.Marked && !IsReport(j.src.Labels(w).Get(model.MetricNameLabel)) {
-			lack.At = min(lack.At, j.lane.firstWhole(life, last))
+			lack.At = min(lack.At, j.firstWitnessed(w, life, last))
 		}
 	}
 	if j.witnesses == nil {
@@ -337,6 +337,22 @@ func (j *Judge) witnessed(last int64, wasBeside func(Column) bool) (_ Lack, foun
 	}
 	j.witnesses[last] = lack
 	return lack, lack.At != batch.Forever
+}
+
+// firstWitnessed is firstWhole for the scrapes that a witness really has. A turn in one of its own holes shows nothing.
+func (j *Judge) firstWitnessed(w Column, life Life, last int64) int64 {
+	if _, missed := j.src.MissedUntil(w, last); missed {
+		return batch.Forever
+	}
+	at := j.lane.firstWhole(life, last)
+	for at != batch.Forever {
+		until, missed := j.src.MissedUntil(w, at)
+		if !missed {
+			break
+		}
+		at = j.lane.firstWhole(life, min(until, life.Last))
+	}
+	return at
 }
 
 // firstWhole returns the first of a series' scrapes after a time that is whole, going back from its newest by its interval.

@@ -84,6 +84,8 @@ func (r *receiver) Label(c Column, name string) string { return r.names[c].Get(n
 
 func (r *receiver) Member(Column) uint64 { return 0 }
 
+func (r *receiver) MissedUntil(Column, int64) (int64, bool) { return 0, false }
+
 func (r *receiver) Life(c Column) Life {
 	if had := r.had[c]; len(had) > 0 {
 		return Life{First: had[0], Last: had[len(had)-1], Interval: interval}
