@@ -22,7 +22,7 @@ import (
 	"vouch/internal/durable"
 	"vouch/internal/log/placement"
 	"vouch/internal/sched/pause"
-	"vouch/internal/server/api"
+	"vouch/internal/server/api/clusterapi"
 	"vouch/internal/wire/format"
 )
 
@@ -47,7 +47,7 @@ func Join(ctx context.Context, cfg Config, addresses []string, inherit func(flag
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return cfg, fmt.Errorf("the other servers cannot reach this one at %s; say where with --advertise", self.Addr)
 	}
-	j := joining{cfg: cfg, joiner: api.Joiner{Format: format.Current, Name: self.Name, Zone: cfg.Zone}, addresses: addresses, inherit: inherit, log: log}
+	j := joining{cfg: cfg, joiner: clusterapi.Joiner{Format: format.Current, Name: self.Name, Zone: cfg.Zone}, addresses: addresses, inherit: inherit, log: log}
 	if j.joiner.LogAddr, err = logAddr(self.Addr); err != nil {
 		return cfg, err
 	}
@@ -55,7 +55,7 @@ func Join(ctx context.Context, cfg Config, addresses []string, inherit func(flag
 	j.client.Timeout = joinTimeout / 6
 	defer j.client.CloseIdleConnections()
 
-	var ticket api.JoinReply
+	var ticket clusterapi.JoinReply
 	switch err = readJSON(j.path(), &ticket); {
 	case err != nil:
 		ticket, err = j.apply(ctx, err)
@@ -73,7 +73,7 @@ func Join(ctx context.Context, cfg Config, addresses []string, inherit func(flag
 // A joining is a server's way into its cluster.
 type joining struct {
 	cfg       Config
-	joiner    api.Joiner
+	joiner    clusterapi.Joiner
 	addresses []string
 	inherit   func(flags []string) (Config, error)
 	client    *http.Client
@@ -82,13 +82,13 @@ type joining struct {
 
 func (j joining) path() string { return filepath.Join(j.cfg.Dir, "joined.json") }
 
-func (j joining) hasJoined(ticket api.JoinReply) bool {
+func (j joining) hasJoined(ticket clusterapi.JoinReply) bool {
 	m := ticket.Placement.Member(j.joiner.Name)
 	return m != nil && m.Addr == j.joiner.LogAddr
 }
 
 // under returns the configuration that a ticket would give the server, and what would keep it from starting with that.
-func (j joining) under(ticket api.JoinReply) (Config, error) {
+func (j joining) under(ticket clusterapi.JoinReply) (Config, error) {
 	cfg, err := j.inherit(ticket.Flags)
 	if err != nil {
 		return cfg, err
@@ -102,7 +102,7 @@ func (j joining) under(ticket api.JoinReply) (Config, error) {
 
 // apply gets a ticket, where the folder has none that can be read. A member that is down keeps the cluster
 // from settling, so all that could stop the server is checked before it is admitted.
-func (j joining) apply(ctx context.Context, unread error) (ticket api.JoinReply, err error) {
+func (j joining) apply(ctx context.Context, unread error) (ticket clusterapi.JoinReply, err error) {
 	if err := durable.MkdirAll(j.cfg.Dir, 0o755); err != nil {
 		return ticket, fmt.Errorf("cannot use --dir: %w", err)
 	}
@@ -153,7 +153,7 @@ func (j joining) checkMachine() error {
 
 // refresh puts the flags that a founder has now into the ticket, so that a rolling restart changes them on this server too.
 // It keeps the old ones if no founder answers, or if the server could not start with the new.
-func (j joining) refresh(ctx context.Context, ticket api.JoinReply) api.JoinReply {
+func (j joining) refresh(ctx context.Context, ticket clusterapi.JoinReply) clusterapi.JoinReply {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	addresses := slices.Clone(j.addresses)
@@ -162,13 +162,13 @@ func (j joining) refresh(ctx context.Context, ticket api.JoinReply) api.JoinRepl
 			addresses = append(addresses, j.cfg.memberOf(m).Addr)
 		}
 	}
-	replies := make([]api.JoinReply, len(addresses))
+	replies := make([]clusterapi.JoinReply, len(addresses))
 	var asking sync.WaitGroup
 	for i, address := range addresses {
 		asking.Go(func() { replies[i], _, _ = j.ask(ctx, http.MethodGet, j.urlOf(address)) })
 	}
 	asking.Wait()
-	i := slices.IndexFunc(replies, func(r api.JoinReply) bool { return r.Founder && j.hasJoined(r) })
+	i := slices.IndexFunc(replies, func(r clusterapi.JoinReply) bool { return r.Founder && j.hasJoined(r) })
 	if i < 0 || slices.Equal(replies[i].Flags, ticket.Flags) {
 		return ticket
 	}
@@ -194,7 +194,7 @@ func (j joining) urlOf(address string) string {
 }
 
 // insist asks each address in turn, until one answers or refuses.
-func (j joining) insist(ctx context.Context, method string) (api.JoinReply, error) {
+func (j joining) insist(ctx context.Context, method string) (clusterapi.JoinReply, error) {
 	for i, deadline := 0, time.Now().Add(joinTimeout); ; i++ {
 		url := j.urlOf(j.addresses[i%len(j.addresses)])
 		reply, final, err := j.ask(ctx, method, url)
@@ -208,12 +208,12 @@ func (j joining) insist(ctx context.Context, method string) (api.JoinReply, erro
 	}
 }
 
-func (j joining) ask(ctx context.Context, method, url string) (reply api.JoinReply, final bool, err error) {
+func (j joining) ask(ctx context.Context, method, url string) (reply clusterapi.JoinReply, final bool, err error) {
 	var body []byte
 	if method == http.MethodPost {
 		body, _ = json.Marshal(j.joiner) // Strings cannot fail.
 	}
-	req, err := http.NewRequestWithContext(ctx, method, url+api.JoinPath, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, method, url+clusterapi.JoinPath, bytes.NewReader(body))
 	if err != nil {
 		return reply, true, err
 	}

@@ -5,7 +5,7 @@ import (
 
 	"vouch/internal/log/placement"
 	"vouch/internal/promql/program"
-	"vouch/internal/server/api"
+	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/slabs"
@@ -20,7 +20,7 @@ func (s *server) pressureOnShards() roster.Pressure {
 	return s.pressure()
 }
 
-func (s *server) keepCapacity(ctx context.Context, b *api.Backend) {
+func (s *server) keepCapacity(ctx context.Context, b *dispatch.Backend) {
 	const reserveShare = 12 // of the hard limit
 	s.capacity.Run(ctx, capacity.Config{
 		Rosters: b.Store.Rosters,

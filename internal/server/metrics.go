@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/server/api"
+	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
 )
@@ -60,7 +60,7 @@ func (r reading) counter(name, help string, v uint64, label ...string) {
 	r.add(prometheus.CounterValue, name, help, float64(v), label)
 }
 
-func (r reading) shards(b *api.Backend) {
+func (r reading) shards(b *dispatch.Backend) {
 	status, log := b.Store.Status(), b.Log.Status()
 	r.gauge("vouch_log_connected_members", "Servers that this one's log is connected to, itself included.", float64(log.Connected))
 	for _, s := range log.Streams {
@@ -82,7 +82,7 @@ func (r reading) shards(b *api.Backend) {
 	}
 }
 
-func (r reading) members(b *api.Backend) {
+func (r reading) members(b *dispatch.Backend) {
 	in, health := b.Log.Placement(), b.Log.Health(b.Keepers)
 	for _, m := range in.Members {
 		r.gauge("vouch_server_slow", "1 while a server is much slower than the others, and has handed over what it leads.", bit(m.Slow != ""), "server", m.Name)
@@ -120,7 +120,7 @@ func (r reading) replica(s apiv1.ShardStatus, shard []string) {
 	r.gauge("vouch_shard_retention_horizon_seconds", "The time before which samples may have been dropped, or 0.", float64(s.Horizon)/1000, shard...)
 }
 
-func (r reading) plan(b *api.Backend) {
+func (r reading) plan(b *dispatch.Backend) {
 	ctx, cancel := context.WithTimeout(context.Background(), rolloutWait)
 	defer cancel()
 	rollout, err := b.Engine.Rollout(ctx)
@@ -136,7 +136,7 @@ func (r reading) plan(b *api.Backend) {
 	r.gauge("vouch_plan_memory_bytes", "One copy of all shards' summaries.", float64(rollout.Bytes))
 }
 
-func (r reading) exact(b *api.Backend) {
+func (r reading) exact(b *dispatch.Backend) {
 	u := b.Engine.ExactUsage()
 	r.gauge("vouch_exact_running", "Exact queries that are running.", float64(u.Running))
 	r.gauge("vouch_exact_slots", "Exact queries that may run at once.", float64(u.Slots))

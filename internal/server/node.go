@@ -9,7 +9,7 @@ import (
 
 	"vouch/internal/log/placement"
 	"vouch/internal/sched/pause"
-	"vouch/internal/server/api"
+	"vouch/internal/server/api/dispatch"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
@@ -20,7 +20,7 @@ import (
 const longestBackfill = 30 * time.Minute
 
 // Backend implements api.Node.
-func (s *server) Backend() *api.Backend { return s.backend.Load() }
+func (s *server) Backend() *dispatch.Backend { return s.backend.Load() }
 
 // Ready implements api.Node.
 func (s *server) Ready() bool { return s.state() == apiv1.Ready }
@@ -42,7 +42,7 @@ func (s *server) state() apiv1.State {
 }
 
 // shardsFor also doubts a server that has not read the plan, or a declared query would be turned away as unplanned.
-func shardsFor(b *api.Backend) func(context.Context, shard.Need) ([]shard.Reader, string, error) {
+func shardsFor(b *dispatch.Backend) func(context.Context, shard.Need) ([]shard.Reader, string, error) {
 	return func(ctx context.Context, need shard.Need) ([]shard.Reader, string, error) {
 		shards, doubt, err := b.Store.ShardsFor(ctx, need)
 		switch {
@@ -55,7 +55,7 @@ func shardsFor(b *api.Backend) func(context.Context, shard.Need) ([]shard.Reader
 	}
 }
 
-func shardsOf(b *api.Backend) func(context.Context) ([]shard.Reader, error) {
+func shardsOf(b *dispatch.Backend) func(context.Context) ([]shard.Reader, error) {
 	return func(ctx context.Context) ([]shard.Reader, error) {
 		shards, _, err := shardsFor(b)(ctx, shard.Need{All: true})
 		return shards, err
@@ -74,7 +74,7 @@ func (s *server) dispensable() bool {
 }
 
 // Peers implements api.Node. Those that are backfilling will do if this server cannot answer at all.
-func (s *server) Peers() []api.Peer {
+func (s *server) Peers() []dispatch.Peer {
 	if s.state() == apiv1.Backfilling && !s.relieved() {
 		return nil
 	}
@@ -82,9 +82,9 @@ func (s *server) Peers() []api.Peer {
 	if len(peers) == 0 {
 		peers = s.peersIn(apiv1.Backfilling)
 	}
-	var shuffled []api.Peer
+	var shuffled []dispatch.Peer
 	for _, i := range rand.Perm(len(peers)) {
-		shuffled = append(shuffled, api.Peer{URL: peers[i].url, Alive: peers[i].answering()})
+		shuffled = append(shuffled, dispatch.Peer{URL: peers[i].url, Alive: peers[i].answering()})
 	}
 	return shuffled
 }
@@ -141,7 +141,7 @@ func (s *server) stateOf(member string) (_ apiv1.State, itsFormat int) {
 }
 
 // warmUp follows a server that has just started until it is ready for the first time.
-func (s *server) warmUp(ctx context.Context, b *api.Backend) {
+func (s *server) warmUp(ctx context.Context, b *dispatch.Backend) {
 	const poll = 50 * time.Millisecond
 	began := time.Now()
 	for s.state() != apiv1.Backfilling {
@@ -164,7 +164,7 @@ func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 
 // canAnswer reports whether a dashboard would be answered from summaries, and not be refused as stale. After an outage of
 // all servers, that waits for the producers' backlogs. If a peer is ready, stale producers are no fault of this server's.
-func (s *server) canAnswer(ctx context.Context, b *api.Backend, planVersion uint64) bool {
+func (s *server) canAnswer(ctx context.Context, b *dispatch.Backend, planVersion uint64) bool {
 	if r, err := b.Engine.Rollout(ctx); err != nil || r.Active < planVersion || r.Backfilling {
 		return false
 	} else if len(s.peersIn(apiv1.Ready)) > 0 {

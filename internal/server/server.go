@@ -40,6 +40,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/spare"
 	"vouch/internal/server/api"
+	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/filestore"
@@ -60,7 +61,7 @@ type server struct {
 	restore  *backup.Backup    // nil without --restore, like the next
 	bases    map[string]uint64 // its position in each stream
 
-	backend    atomic.Pointer[api.Backend]
+	backend    atomic.Pointer[dispatch.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
 	backfilled atomic.Bool
 	calm       atomic.Bool // see note
@@ -200,7 +201,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) runBackend(ctx context.Context) (err error) {
-	cfg, b := s.cfg, &api.Backend{Clock: s.clock}
+	cfg, b := s.cfg, &dispatch.Backend{Clock: s.clock}
 	if b.Log, err = s.openLog(ctx); err != nil {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}

@@ -20,7 +20,7 @@ import (
 
 	"vouch/internal/cli/client"
 	"vouch/internal/sched/pause"
-	"vouch/internal/server/api"
+	"vouch/internal/server/api/clusterapi"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
@@ -228,7 +228,7 @@ func TestOnlyAServersCredentialsCanJoinASecureCluster(t *testing.T) {
 	admin := c.FolderOf(access.ForRole(access.Admin))
 	credentials, err := access.Load(admin)
 	harness.Must(t, err)
-	resp, err := credentials.Client().Post(c.Query[0]+api.JoinPath, "application/json", strings.NewReader(`{"name":"x","log_addr":"127.0.0.1:1"}`))
+	resp, err := credentials.Client().Post(c.Query[0]+clusterapi.JoinPath, "application/json", strings.NewReader(`{"name":"x","log_addr":"127.0.0.1:1"}`))
 	harness.Must(t, err)
 	resp.Body.Close()
 	if resp.StatusCode != 403 {

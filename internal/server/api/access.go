@@ -1,19 +1,19 @@
 package api
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 
 	"vouch/internal/certificate"
+	"vouch/internal/server/api/call"
+	"vouch/internal/server/api/clusterapi"
+	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/web"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
-	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 	"vouch/internal/wire/refusal"
 )
@@ -30,9 +30,9 @@ func roleFor(pattern string) access.Role {
 		return access.Write
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone
-	case "GET " + JoinPath, "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:
+	case "GET " + clusterapi.JoinPath, "POST " + clusterapi.JoinPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:
 		return access.Member
-	case backupRoute:
+	case clusterapi.BackupRoute:
 		return access.Admin
 	case "GET /metrics", "POST /api/v1/query", "POST /api/v1/query_range", "POST /api/v1/query_exemplars", "POST /api/v1/format_query",
 		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain", "POST /api/v1/rules/diff", "POST /api/v1/read":
@@ -48,39 +48,18 @@ func roleFor(pattern string) access.Role {
 // A request is forwarded under the forwarding server's own certificate, after it has passed here.
 func guard(port access.Port, room int64, routes *router, next http.Handler) http.Handler {
 	needs := func(r *http.Request) access.Role {
-		if r.Header.Get(forwardedHeader) != "" {
+		if r.Header.Get(dispatch.ForwardedHeader) != "" {
 			return access.Member
 		}
 		_, pattern := routes.mux.Handler(r)
 		return routes.roleFor(pattern)
 	}
-	return port.Guard(holdBodies(room, next), needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
+	return port.Guard(call.HoldBodies(room, next), needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
 		if status == http.StatusTooManyRequests {
 			busy := &certificate.Certificate{Refused: refusal.Overloaded, Error: certificate.NoError}
-			classify(refusal.New(refusal.Overloaded, "%v", why)).send(&call{w: w, r: r}, busy)
+			call.Classify(refusal.New(refusal.Overloaded, "%v", why)).Send(call.New(w, r), busy)
 		} else {
-			denied(status, why).send(&call{w: w, r: r}, nil)
+			call.Denied(status, why).Send(call.New(w, r), nil)
 		}
 	})
-}
-
-func denied(status int, why error) *failure {
-	return &failure{status: status, kind: strings.ToLower(http.StatusText(status)), message: why.Error()}
-}
-
-// maySubmit needs only a batch's header: its shard refuses series that are not that producer's.
-func maySubmit(g access.Grant, encoded []byte) error {
-	if g.Has(access.Member) {
-		return nil
-	}
-	h, err := batch.HeaderOf(encoded)
-	switch {
-	case err != nil:
-		return fmt.Errorf("cannot decode batch: %w", err)
-	case h.Kind == batch.Retire && h.Epoch == 0 && !g.Has(access.Admin):
-		return errors.New("retiring a producer needs an admin token")
-	case h.Imported && !g.Has(access.Write):
-		return errors.New("importing needs the write token")
-	}
-	return g.MayWrite(h.Producer)
 }

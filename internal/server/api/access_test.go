@@ -6,12 +6,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vouch/internal/query"
+	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/access"
-	"vouch/internal/wire/batch"
 )
 
 func TestOnlyWhatHasPassedTheGuardIsForwardedAsAMember(t *testing.T) {
@@ -30,7 +31,7 @@ func TestOnlyWhatHasPassedTheGuardIsForwardedAsAMember(t *testing.T) {
 		return c
 	}
 	node, port := &starting{}, access.Port{Credentials: load(server)}
-	a := New(Config{Node: node, Defaults: query.Defaults(), Timeout: changeTimeout, Registry: prometheus.NewRegistry(), Port: port})
+	a := New(Config{Node: node, Defaults: query.Defaults(), Timeout: 30 * time.Second, Registry: prometheus.NewRegistry(), Port: port})
 	arrivals := make(chan bool, 10)
 	self := &httptest.Server{Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		arrivals <- true
@@ -38,7 +39,7 @@ func TestOnlyWhatHasPassedTheGuardIsForwardedAsAMember(t *testing.T) {
 	})}}
 	self.Listener, err = port.Listen("127.0.0.1:0")
 	must(err)
-	node.peer = Peer{URL: "https://" + self.Listener.Addr().String(), Alive: t.Context()}
+	node.peer = dispatch.Peer{URL: "https://" + self.Listener.Addr().String(), Alive: t.Context()}
 	self.Start()
 	defer self.Close()
 
@@ -55,16 +56,4 @@ func TestOnlyWhatHasPassedTheGuardIsForwardedAsAMember(t *testing.T) {
 	}
 	f(access.Read, http.StatusForbidden, 1)
 	f(access.Admin, http.StatusServiceUnavailable, 3) // The second hop is let in, and is still starting.
-}
-
-func TestAHostsPushReachesTheLogConfined(t *testing.T) {
-	for role, want := range map[access.Role]bool{access.Host: true, access.Write: false} {
-		for _, replica := range []batch.HAReplica{0, 300} {
-			b := batch.Batch{Producer: "a", HAReplica: replica}
-			permitted, _ := permit(access.Grant{Role: role, Producer: "a"}, [][]byte{b.AppendTo(nil)})
-			if err := b.Decode(permitted[0]); err != nil || b.Confined != want || b.HAReplica != replica {
-				t.Errorf("with a %s token it is %+v, %v", role, b, err)
-			}
-		}
-	}
 }

@@ -13,6 +13,8 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler"
+	"vouch/internal/server/api/call"
+	"vouch/internal/server/api/dispatch"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )
@@ -20,24 +22,24 @@ import (
 // A member is a server whose state a test sets.
 type member struct {
 	starting
-	backend *Backend
+	backend *dispatch.Backend
 	ready   bool
 }
 
-func (m *member) Backend() *Backend { return m.backend }
-func (m *member) Ready() bool       { return m.ready }
+func (m *member) Backend() *dispatch.Backend { return m.backend }
+func (m *member) Ready() bool                { return m.ready }
 
 // A server that said that the backfill is over spoke for the summaries that it knew of. It may then come to read others.
 func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 	const at = querytest.Epoch
 	declared := plan.Query{Expr: "sum(x)"}
-	backend := func(change func(*querytest.Rig)) *Backend {
+	backend := func(change func(*querytest.Rig)) *dispatch.Backend {
 		r := querytest.New(t, 1, at+60_000)
 		r.Push(querytest.Series(t, at, time.Minute, `x{instance="a"} 1 1`)...)
 		change(r)
-		return &Backend{Ruler: new(ruler.Ruler), Engine: r.Engine}
+		return &dispatch.Backend{Ruler: new(ruler.Ruler), Engine: r.Engine}
 	}
-	backends := map[string]*Backend{
+	backends := map[string]*dispatch.Backend{
 		"done":      backend(func(r *querytest.Rig) { r.Declare(declared) }),
 		"old plan":  backend(func(*querytest.Rig) {}),
 		"no tables": backend(func(r *querytest.Rig) { r.Declare(declared); r.Shards[0].Summaries().SetPlan(&plan.Plan{}) }),
@@ -54,7 +56,7 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 			peer.Close()
 		}
 		w := httptest.NewRecorder()
-		serve(&member{starting{Peer{URL: peer.URL, Alive: t.Context()}}, backends[own], ready}).
+		serve(&member{starting{dispatch.Peer{URL: peer.URL, Alive: t.Context()}}, backends[own], ready}).
 			ServeHTTP(w, httptest.NewRequest("GET", fmt.Sprint("/api/v1/query?query=sum(x)&source=summary&time=", at/1000), nil))
 		if got := w.Header().Get(apiv1.RefusedHeader); got != want || want == "" && w.Code != 200 {
 			t.Errorf("ready %t with %s, and a peer with %s: refused as %q, want %q: %.200s", ready, own, peers, got, want, w.Body)
@@ -75,11 +77,11 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 func TestAPeerIsToldWhoseRequestItServes(t *testing.T) {
 	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header.Get(apiv1.TeamHeader)) }))
 	defer peer.Close()
-	a := New(Config{Node: &starting{Peer{URL: peer.URL, Alive: t.Context()}}, Registry: prometheus.NewRegistry()})
+	a := New(Config{Node: &starting{dispatch.Peer{URL: peer.URL, Alive: t.Context()}}, Registry: prometheus.NewRegistry()})
 	ours, _ := team.New(apiv1.Team{Name: "ours", Selector: `{team="ours"}`})
 	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(team.With(t.Context(), ours), "GET", "/api/v1/labels", nil)
 	r.Header.Set(apiv1.TeamHeader, "theirs")
-	if !a.forward(t.Context(), &call{w: w, r: r}) || w.Body.String() != "ours" {
+	if !a.router.dispatcher.Forward(t.Context(), call.New(w, r)) || w.Body.String() != "ours" {
 		t.Errorf("it is served as %q", w.Body)
 	}
 }

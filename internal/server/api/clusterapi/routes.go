@@ -1,0 +1,32 @@
+package clusterapi
+
+import (
+	"vouch/internal/server/api/call"
+	"vouch/internal/server/api/dispatch"
+)
+
+// Terms are what a server tells those that join.
+type Terms struct {
+	Flags   []string // the tuning that they take over
+	Founder bool     // this server did not join
+}
+
+type handler struct {
+	*dispatch.Dispatcher
+	Terms
+}
+
+// Register adds the package's routes.
+func Register(mux dispatch.Routes, d *dispatch.Dispatcher, terms Terms) {
+	a := &handler{Dispatcher: d, Terms: terms}
+	mux.Handle("GET /api/v1/status/cluster", call.Handle(a.status))
+	mux.Handle("GET /api/v1/status/servers", call.Handle(a.serverStatuses))
+	mux.Handle("POST /api/v1/servers/{name}/drain", a.Once(a.drain))
+	mux.Handle("DELETE /api/v1/servers/{name}", a.Once(a.remove))
+	mux.Handle("POST /api/v1/recover", call.Handle(a.recover))
+	mux.Handle(BackupRoute, call.Handle(a.backup))
+	mux.Handle("GET "+JoinPath, call.Handle(a.joinTerms))
+	mux.Handle("POST "+JoinPath, a.Once(a.join))
+	mux.Handle("GET /-/healthy", call.Handle(healthy))
+	mux.Handle("GET /-/ready", call.Handle(a.ready))
+}

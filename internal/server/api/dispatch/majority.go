@@ -1,0 +1,39 @@
+package dispatch
+
+import (
+	"context"
+
+	"vouch/internal/query"
+	"vouch/internal/server/api/call"
+	"vouch/internal/wire/refusal"
+)
+
+// Explain puts first, in the refusal of a server that is unavailable, the lost majority that no retry will mend.
+func (d *Dispatcher) Explain(err error) error {
+	if err == nil || call.Classify(err).Refused != refusal.Unavailable {
+		return err
+	}
+	if outages := d.Node.Status().Outages; outages != nil {
+		return refusal.New(refusal.Unavailable, "%s. Until then, %v", outages, err)
+	}
+	return err
+}
+
+// Allowing returns the context for a call's reads, under which they may be unconfirmed if its client allows that.
+func (d *Dispatcher) Allowing(ctx context.Context, c *call.Call) context.Context {
+	if !c.Unconfirmed {
+		return ctx
+	}
+	ctx, doubt := query.AllowUnconfirmed(ctx)
+	c.Warning = func() string {
+		warning := doubt.Warning()
+		if warning == "" {
+			return ""
+		}
+		if outages := d.Node.Status().Outages; outages != nil {
+			warning += " " + outages.Sentence()
+		}
+		return warning
+	}
+	return ctx
+}

@@ -1,0 +1,33 @@
+package promapi
+
+import (
+	"encoding/json"
+	"net/http/httptest"
+	"testing"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/server/api/call"
+	"vouch/internal/server/api/dispatch"
+	"vouch/internal/wire/batch"
+)
+
+func TestMetadataTakesMinusOneForNoLimit(t *testing.T) {
+	r := querytest.New(t, 1, querytest.Epoch)
+	for _, host := range []string{"a", "b"} {
+		b := &batch.Batch{Producer: host, Kind: batch.Push, Metadata: []batch.Metadata{{Metric: "x", Type: "gauge", Help: host}, {Metric: "y", Type: "gauge"}}}
+		for _, s := range querytest.Series(t, r.Now(), 0, `x{instance="`+host+`"} 1`) {
+			b.Samples.Add(s.Metric, s.Floats, nil)
+		}
+		r.Send(b)
+	}
+	for form, want := range map[string]int{"": 3, "limit=-1": 3, "limit_per_metric=-1": 3, "limit=1": 2, "limit_per_metric=1": 2} {
+		w := httptest.NewRecorder()
+		if err := metadata(t.Context(), &call.Call{W: w, R: httptest.NewRequest("GET", "/?"+form, nil)}, &dispatch.Backend{Engine: r.Engine}); err != nil {
+			t.Fatalf("%s: %v", form, err)
+		}
+		var reply struct{ Data map[string][]any }
+		if err := json.Unmarshal(w.Body.Bytes(), &reply); err != nil || len(reply.Data["x"])+len(reply.Data["y"]) != want {
+			t.Errorf("%s: got %s, want %d entries", form, w.Body, want)
+		}
+	}
+}

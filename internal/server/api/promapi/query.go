@@ -1,0 +1,125 @@
+package promapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/clock"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/server/api/call"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
+)
+
+var replies = sync.Pool{New: func() any { return new([]byte) }}
+
+// queries serves instant or range queries, as grid reads them. It is the hot path: the engine
+// appends its data to a pooled buffer, the rest follows it there, and one write sends it.
+func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		began, c := time.Now(), call.New(w, r)
+		early := !a.Node.Ready()
+		req, timeout, err := a.readQuery(c, grid)
+		if err != nil {
+			a.Fail(c, call.Classify(err), blankCertificate(req.Options))
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		defer cancel()
+		if early && (req.Cut == "" && a.Forward(ctx, c) || req.Cut != "" && a.ForwardOldCut(ctx, c)) {
+			return
+		}
+
+		if early { // The server may have learned the time only since.
+			req, _, _ = a.parseQuery(c, grid)
+		}
+
+		buf := replies.Get().(*[]byte)
+		defer replies.Put(buf)
+		req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
+		answer, err := a.answer(ctx, c, req)
+		if a.misdated(c) {
+			req, _, _ = a.parseQuery(c, grid)
+			req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
+			answer, err = a.answer(ctx, c, req)
+		}
+		if err != nil {
+			f := call.Classify(err)
+			if early && f.Lagging { // It may have passed on a peer's word that the backfill is over.
+				f = call.Classify(refusal.New(refusal.Unavailable, "this server is still catching up, and %s", f.Message))
+			}
+			passedOn := !early && ((f.Refused == refusal.Unavailable || f.Lagging && req.Cut == "") && a.Forward(ctx, c) ||
+				f.Refused == refusal.CutExpired && a.ForwardOldCut(ctx, c))
+			if f.Refused == refusal.CutExpired && a.PeersMayKeepCut(c) {
+				f = call.Classify(refusal.New(refusal.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))
+			}
+			if !passedOn {
+				a.Fail(c, call.Classify(a.Explain(f)), answer.Certificate)
+			}
+			return
+		}
+		body := call.EndAnswer(answer)
+		c.Send(http.StatusOK, call.JsonType, body)
+		a.answers.WithLabelValues(string(answer.Certificate.Source)).Observe(time.Since(began).Seconds())
+		if cap(body) <= call.MaxPooled {
+			*buf = body
+		}
+	}
+}
+
+func (a *handler) readQuery(c *call.Call, grid func(*call.Params) engine.Grid) (query.Request, time.Duration, error) {
+	if err := c.ReadBody(); err != nil {
+		return query.Request{Options: a.defaults}, 0, err
+	}
+	return a.parseQuery(c, grid)
+}
+
+func (a *handler) parseQuery(c *call.Call, grid func(*call.Params) engine.Grid) (query.Request, time.Duration, error) {
+	p := c.Params()
+	p.Require("query")
+	takeCoverageComment(&p)
+	c.Parsed = time.Now()
+	c.Now = a.Clock.Now()
+	p.Now = c.Now.UnixMilli()
+	req := query.Request{Expr: p.Get("query"), Grid: grid(&p), Options: readOptions(&p, a.defaults)}
+	c.Unconfirmed = p.AllowsUnconfirmed() && req.Cut == "" // An answer at a cut is the same for ever.
+	timeout := call.Param(&p, "timeout", 0, apiv1.ParseDuration)
+	if timeout == 0 || timeout > a.Timeout {
+		timeout = a.Timeout
+	}
+	return req, timeout, p.Err
+}
+
+// misdated reports whether the cluster's time has jumped since a query was parsed, as it does on a server that has
+// been suspended. The query's default time and its staleness then went by a present that was long past.
+func (a *handler) misdated(c *call.Call) bool {
+	return a.Clock.Now().Sub(c.Now)-time.Since(c.Parsed) > clock.Tolerance/4
+}
+
+func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (*query.Answer, error) {
+	b := a.Node.Backend()
+	if b == nil {
+		return &query.Answer{Certificate: blankCertificate(req.Options)}, call.ErrStarting
+	}
+	req.Expr = engine.WithSubqueryStep(req.Expr, b.Ruler.Defaults().Interval)
+	var err error
+	if req.Expr, err = c.Team().Confine(req.Expr); err != nil {
+		return &query.Answer{Certificate: blankCertificate(req.Options)}, call.BadRequest("%v", err)
+	}
+	ctx = a.QueryLog.Begin(ctx, &c.Logged, c.R, req.Expr)
+	defer a.QueryLog.End(&c.Logged)
+	answer, err := query.KeepingStarts(a.Allowing(ctx, c), b.Engine, req)
+	if err == nil && answer.Certificate.Certified != nil {
+		answer.Warnings[0] = c.Warning()
+	}
+	return answer, err
+}
+
+// blankCertificate goes with a query that never reached the engine. It vouches for nothing.
+func blankCertificate(o query.Options) certificate.Certificate {
+	return certificate.Certificate{MaxStaleness: o.MaxStaleness.Seconds(), Error: certificate.NoError}
+}

@@ -1,0 +1,189 @@
+package promapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"vouch/internal/sched/meter"
+	"vouch/internal/server/api/call"
+	"vouch/internal/server/api/dispatch"
+	"vouch/internal/wire/apiv1"
+)
+
+const (
+	// maxReadRequest is inflated.
+	maxReadRequest = 1 << 20
+	// maxReadFields bounds its queries, matchers and texts, each of which may take two bytes there and a hundred decoded.
+	maxReadFields = 10_000
+	// readSampleBytes is what a sample takes as a struct, encoded and compressed, all at once.
+	readSampleBytes = 128
+)
+
+var protobufType = []string{"application/x-protobuf"}
+
+// remoteRead gives every acknowledged sample, stale markers included. The protocol has no room for a certificate.
+func remoteRead(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
+	size, _ := snappy.DecodedLen(c.Body)
+	if err := meter.Charge(ctx, meter.Cost{Bytes: 8 * int64(min(size, maxReadRequest))}); err != nil {
+		return err
+	}
+	request, err := decodeRead(c.Body)
+	if err != nil {
+		return call.BadRequest("cannot read the request as remote read: %v", err)
+	}
+	if types := request.AcceptedResponseTypes; len(types) > 0 && !slices.Contains(types, prompb.ReadRequest_SAMPLES) {
+		return call.BadRequest("Vouch does not stream chunks; accept the response type SAMPLES")
+	}
+	var through int64
+	for _, q := range request.Queries {
+		through = max(through, q.EndTimestampMs)
+	}
+	b.Store.AdmitGathered(ctx, through)
+	var reply prompb.ReadResponse
+	for _, q := range request.Queries {
+		result, err := readSelector(ctx, b, q)
+		if err != nil {
+			return err
+		}
+		reply.Results = append(reply.Results, result)
+	}
+	body, err := reply.Marshal()
+	if err != nil {
+		return err
+	}
+	c.R.Header.Del("Accept-Encoding")
+	c.W.Header().Set("Content-Encoding", "snappy")
+	c.Send(http.StatusOK, protobufType, snappy.Encode(nil, body))
+	return nil
+}
+
+func decodeRead(body []byte) (request prompb.ReadRequest, err error) {
+	if size, _ := snappy.DecodedLen(body); size > maxReadRequest {
+		return request, fmt.Errorf("it inflates to over %d bytes", maxReadRequest)
+	}
+	if body, err = snappy.Decode(nil, body); err != nil {
+		return request, err
+	}
+	if countFields(body, 2) > maxReadFields {
+		return request, fmt.Errorf("it has over %d fields", maxReadFields)
+	}
+	err = request.Unmarshal(body)
+	if len(request.Queries) > call.MaxSelectors {
+		return request, fmt.Errorf("it has over %d queries", call.MaxSelectors)
+	}
+	return request, err
+}
+
+// countFields counts those of a message, and of the messages so many levels inside it.
+// Where it cannot go on, a more lenient decoder might, so each byte of the rest counts.
+func countFields(message []byte, levels int) (fields int) {
+	for len(message) > 0 {
+		number, kind, tag := protowire.ConsumeTag(message)
+		size := protowire.ConsumeFieldValue(number, kind, message[max(0, tag):])
+		if tag < 0 || size < 0 {
+			return fields + len(message)
+		}
+		if kind == protowire.BytesType && levels > 0 {
+			inner, _ := protowire.ConsumeBytes(message[tag:])
+			fields += countFields(inner, levels-1)
+		}
+		fields, message = fields+1, message[tag+size:]
+	}
+	return fields
+}
+
+// matchersOf goes by way of PromQL, so that regular expressions have the same limits as in a query.
+func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error) {
+	operators := map[prompb.LabelMatcher_Type]string{prompb.LabelMatcher_EQ: "=", prompb.LabelMatcher_NEQ: "!=", prompb.LabelMatcher_RE: "=~", prompb.LabelMatcher_NRE: "!~"}
+	var each []string
+	for _, m := range q.Matchers {
+		each = append(each, fmt.Sprintf("%q%s%q", m.Name, operators[m.Type], m.Value))
+	}
+	return call.ParseMatch(ctx, "{"+strings.Join(each, ",")+"}")
+}
+
+func readSelector(ctx context.Context, b *dispatch.Backend, q *prompb.Query) (*prompb.QueryResult, error) {
+	matchers, err := matchersOf(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	result := &prompb.QueryResult{}
+	span := storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
+	return result, eachSeries(ctx, b, matchers, span, true, func(s storage.Series) error {
+		series, err := readSeries(ctx, s, span)
+		if len(series.Samples)+len(series.Histograms) > 0 {
+			result.Timeseries = append(result.Timeseries, series)
+		}
+		return err
+	})
+}
+
+// eachSeries visits the series that match in a span. Their labels last until it returns.
+func eachSeries(ctx context.Context, b *dispatch.Backend, matchers []*labels.Matcher, span storage.SelectHints, sorted bool, visit func(storage.Series) error) error {
+	raw, err := b.Engine.Samples(ctx, matchers, span.Start, span.End)
+	if err != nil {
+		return err
+	}
+	querier, err := raw.Querier(span.Start, span.End)
+	if err != nil {
+		return err
+	}
+	defer querier.Close()
+	set := querier.Select(ctx, sorted, &span, matchers...)
+	for set.Next() {
+		if err := visit(set.At()); err != nil {
+			return err
+		}
+	}
+	return set.Err()
+}
+
+func readSeries(ctx context.Context, s storage.Series, span storage.SelectHints) (*prompb.TimeSeries, error) {
+	series, it := &prompb.TimeSeries{Labels: prompb.FromLabels(s.Labels().Copy(), nil)}, s.Iterator(nil)
+	cost := meter.Cost{Bytes: call.ListedBytes*int64(s.Labels().ByteSize()) + 64*int64(len(series.Labels))}
+	for kind := it.Seek(span.Start); kind != chunkenc.ValNone && it.AtT() <= span.End; kind = it.Next() {
+		if kind == chunkenc.ValFloat {
+			t, v := it.At()
+			series.Samples = append(series.Samples, prompb.Sample{Timestamp: t, Value: v})
+		} else {
+			t, h := it.AtFloatHistogram(nil)
+			series.Histograms = append(series.Histograms, prompb.FromFloatHistogram(t, h))
+			cost.Bytes += 4 * int64(h.Size())
+		}
+		cost.Bytes, cost.Work = cost.Bytes+readSampleBytes, cost.Work+4
+		if cost.Bytes > 1<<20 { // One long series must not get ahead of the budget.
+			if err := meter.Charge(ctx, cost); err != nil {
+				return series, err
+			}
+			cost = meter.Cost{}
+		}
+	}
+	markAsHistograms(series)
+	return series, cmp.Or(it.Err(), meter.Charge(ctx, cost))
+}
+
+// markAsHistograms gives a series of histograms its stale markers as histograms, as Prometheus stores them. A collector
+// writes them as floats, and a Prometheus that reads both kinds in one series skips a sample, which may be the marker.
+func markAsHistograms(series *prompb.TimeSeries) {
+	if len(series.Histograms) == 0 || slices.ContainsFunc(series.Samples, func(s prompb.Sample) bool { return !value.IsStaleNaN(s.Value) }) {
+		return
+	}
+	for _, marker := range series.Samples {
+		series.Histograms = append(series.Histograms, prompb.FromFloatHistogram(marker.Timestamp, &histogram.FloatHistogram{Sum: marker.Value}))
+	}
+	series.Samples = nil
+	slices.SortFunc(series.Histograms, func(a, b prompb.Histogram) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+}

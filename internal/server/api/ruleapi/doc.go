@@ -1,0 +1,2 @@
+// Package ruleapi lists rules and alerts, and changes rule files.
+package ruleapi

@@ -1,0 +1,26 @@
+package ruleapi
+
+import (
+	"vouch/internal/server/api/call"
+	"vouch/internal/server/api/dispatch"
+)
+
+type handler struct {
+	*dispatch.Dispatcher
+}
+
+// Register adds the package's routes.
+func Register(mux dispatch.Routes, d *dispatch.Dispatcher) {
+	a := &handler{Dispatcher: d}
+	mux.HandleForTeams("GET /api/v1/rules", a.Anywhere(listRules))
+	mux.HandleForTeams("GET /api/v1/alerts", a.Anywhere(listAlerts))
+	mux.HandleForTeams("GET /api/v1/alerts/overview", a.Anywhere(alertsOverview))
+	mux.Handle("GET /api/v1/alerts/corrections", a.Anywhere(withLedger(listCorrections)))
+	mux.HandleForTeams("GET /api/v1/rules/basis", a.Anywhere(withLedger(rulesBasis)))
+	mux.HandleForTeams("GET /api/v1/rules/files", a.Anywhere(withLedger(listRuleFiles)))
+	mux.HandleForTeams("POST /api/v1/rules/diff", a.Anywhere(diffRuleFiles))
+	mux.HandleForTeams("POST /api/v1/rules/files", a.Once(putRuleFiles))
+	mux.HandleForTeams("PUT /api/v1/rules/files/{name}", a.Once(putRuleFile))
+	mux.HandleForTeams("DELETE /api/v1/rules/files/{name}", a.Once(deleteRuleFile))
+	mux.Handle("POST /-/reload", call.Handle(a.reloadRules))
+}

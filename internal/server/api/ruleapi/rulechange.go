@@ -1,0 +1,84 @@
+package ruleapi
+
+import (
+	"context"
+
+	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/meter"
+	"vouch/internal/server/api/call"
+	"vouch/internal/server/api/dispatch"
+	"vouch/internal/wire/apiv1"
+)
+
+// maxRuleFiles is the most in one request.
+const maxRuleFiles = 100_000
+
+// ruleChange reads an apiv1.RuleChange, and returns the cluster's names for its files.
+func ruleChange(c *call.Call) (contents map[string][]byte, remove []string, _ error) {
+	var counted struct{ Files, Delete call.ItemCount }
+	if err := c.Count(&counted); err != nil {
+		return nil, nil, err
+	} else if files := counted.Files + counted.Delete; files == 0 || files > maxRuleFiles {
+		return nil, nil, call.BadRequest(`the body must be like {"files": [{"name": "alerts.yml", "content": "<base64>"}]}, with 1 to %d files`, maxRuleFiles)
+	}
+	var change apiv1.RuleChange
+	if err := c.Decode(&change); err != nil {
+		return nil, nil, err
+	}
+	contents = map[string][]byte{}
+	for i, f := range change.Files {
+		name := c.Team().Prefix() + f.Name
+		if _, twice := contents[name]; twice || f.Name == "" || f.Content == nil { // Any could drop rules by a slip.
+			return nil, nil, call.BadRequest("file %d needs a name of its own and a content", i+1)
+		}
+		contents[name] = f.Content
+	}
+	for _, f := range change.Delete {
+		name := c.Team().Prefix() + f.Name
+		if contents[name] != nil {
+			return nil, nil, call.BadRequest("%.256q is both given and deleted; choose one", f.Name)
+		}
+		remove = append(remove, name)
+	}
+	return contents, remove, nil
+}
+
+func putRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
+	contents, remove, err := ruleChange(c)
+	if err != nil {
+		return err
+	}
+	return RulesChanged(c, b.Ruler.PutAll(ctx, contents, remove...))
+}
+
+// diffRuleFiles says what putRuleFiles would do. Any reader may ask, so it is metered.
+func diffRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
+	const parsedBytes, parsingWork = 100, 30 // for each byte of a file
+	contents, remove, err := ruleChange(c)
+	if err != nil {
+		return err
+	}
+	l, err := b.Ruler.Current(ctx)
+	if err != nil {
+		return err
+	}
+	var cost meter.Cost
+	for _, content := range contents {
+		cost.Bytes = max(cost.Bytes, parsedBytes*int64(len(content)))
+		cost.Work += parsingWork * int64(len(content))
+	}
+	if err := meter.Of(ctx).Admit(ctx, cost.Work); err != nil {
+		return err
+	} else if err := meter.Charge(ctx, cost); err != nil {
+		return err
+	}
+	files, err := b.Ruler.ParseAll(ctx, contents)
+	if err != nil {
+		return RulesChanged(c, err)
+	}
+	diffs := rule.Diff(l.Rules(), l.Rules().With(files, remove))
+	for i := range diffs {
+		diffs[i].File = c.ShownName(diffs[i].File)
+	}
+	return c.SendData(map[string]any{"rules": diffs})
+}
