@@ -118,8 +118,8 @@ func (p *pacer) pace(h heap) {
 		return
 	}
 	// Left alone, the runtime takes a minute to give back what a backfill has used. But doing so keeps a core
-	// for some 100 ms without a break, and a burst would take the memory again at once.
-	if h.free > spare/2 && garbage < 1.5*spare {
+	// for some 100 ms without a break, splits nearly every huge page, and a burst would take the memory again at once.
+	if h.free > max(spare, h.live)/2 && garbage < 1.5*spare {
 		debug.FreeOSMemory()
 	} else {
 		runtime.GC()

@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,6 +120,7 @@ func (f *Feeds) Forget(reach int64) {
 // AppendSeals appends, for each producer, the time up to which it is complete. That is batch.Forever unless it is waited for.
 func (f *Feeds) AppendSeals(seals []int64) []int64 {
 	all, _, _ := f.roster.since(-1)
+	seals = slices.Grow(seals, len(all))
 	for _, p := range all {
 		if p == nil {
 			seals = append(seals, batch.Forever)

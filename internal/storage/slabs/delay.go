@@ -14,12 +14,11 @@ const overdueAfter = 20_000
 // fallShort tells a reader what to expect of the steps that it needs, and tells the writer that they are wanted.
 func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs []need, x *ReadResponse) {
 	clock, first := s.Clock(), needs[0].grid.Start
-	s.mu.RLock()
+	v.mu.Lock()
 	class, shed, resting := v.class, v.shed, v.restUntil > clock
 	extras := slices.DeleteFunc(slices.Clone(needs), func(n need) bool { return v.owes(n, clock) })
-	unscheduled := !v.pending && !s.Copying() && v.newest()+v.step <= s.schedule.limit
-	slow := v.tooSlowToWaitFor(extras)
-	s.mu.RUnlock()
+	unscheduled := !v.pending && !s.Copying() && v.newest()+v.step <= s.schedule.limit.Load()
+	v.mu.Unlock()
 	missing := slices.ContainsFunc(needs, need.missing)
 	awaitsRound := !missing && len(extras) == 0 && position > s.Served()
 	if awaitsRound {
@@ -46,7 +45,7 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 	case class == unplanned:
 		delay = Distant
 		x.Work += max(1, workOf(s.Feeds, needs))
-	case resting || slow || workOf(s.Feeds, extras) > mostWanted:
+	case resting || s.tooSlowToWaitFor(v, extras) || workOf(s.Feeds, extras) > mostWanted:
 		delay = Distant
 		s.askFor(v, req.Grid)
 	case slices.ContainsFunc(needs, func(n need) bool { return n.after(position) }):
@@ -67,7 +66,7 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 	}
 }
 
-// owes reports whether a need is among the writer's new steps and rounds. The caller holds the lock.
+// owes reports whether a need is among the writer's new steps and rounds. The caller holds the view's lock, or the shard's.
 func (v *view) owes(n need, clock int64) bool {
 	switch {
 	case !v.eager(clock) || v.restUntil > clock || len(v.extents) == 0:
@@ -78,9 +77,13 @@ func (v *view) owes(n need, clock int64) bool {
 	return n.grid.Start >= clock-newFor && n.grid.Start > v.extents[0].Grid.Start
 }
 
-// tooSlowToWaitFor needs the lock too.
-func (v *view) tooSlowToWaitFor(needs []need) bool {
+func (s *Summaries) tooSlowToWaitFor(v *view, needs []need) bool {
 	const longest = 200 * time.Millisecond
+	if len(needs) == 0 {
+		return false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	var measured time.Duration
 	for _, n := range needs {
 		measured += time.Duration(n.grid.Len()) * v.cost

@@ -9,7 +9,7 @@ import (
 )
 
 // The editor alone adds extents, pins them or joins them. Its lock keeps a sweep from passing over an extent that is
-// on its way in, and is held without Summaries.mu for the most part, so that readers do not wait. Its holder never waits for a turn.
+// on its way in. Its holder never waits for a turn.
 type editor struct {
 	s *Summaries
 
@@ -24,7 +24,7 @@ type editor struct {
 func (e *editor) install(from slab) (steps int) {
 	e.Lock()
 	defer e.Unlock()
-	x := e.s.validatorForMany(e.s.checked)
+	x := e.s.validatorForMany(e.s.checked.Load())
 	for one := range from.all {
 		if one.mark <= tooCostly {
 			steps += e.installEntry(from, one, x)
@@ -35,9 +35,7 @@ func (e *editor) install(from slab) (steps int) {
 
 func (e *editor) installEntry(from slab, one entry, x *validator) (steps int) {
 	s := e.s
-	s.mu.RLock()
-	v := s.views.byID[one.view]
-	s.mu.RUnlock()
+	v := s.views.find(one.view)
 	if v == nil {
 		return 0
 	}
@@ -75,7 +73,9 @@ func (e *editor) store(v *view, r extent) bool {
 	case v.closed || r.Grid.Start > r.Grid.End:
 		return false
 	case v.newest() < r.Grid.Start:
+		v.mu.Lock()
 		v.extents = append(v.extents, r)
+		v.mu.Unlock()
 		s.views.grow(v, sizeOf([]extent{r}))
 	case e.has(v, r):
 		return false
@@ -97,7 +97,7 @@ func (e *editor) store(v *view, r extent) bool {
 func (e *editor) has(v *view, r extent) bool {
 	steps := 0
 	for _, old := range overlapping(v.extents, r.Grid.Start, r.Grid.End) {
-		if old.since <= r.since && old.last(e.s.checked) >= r.last(e.s.checked) {
+		if old.since <= r.since && old.last(e.s.checked.Load()) >= r.last(e.s.checked.Load()) {
 			steps += old.Within(r.Grid.Start, r.Grid.End).Grid.Len()
 		}
 	}
@@ -107,20 +107,20 @@ func (e *editor) has(v *view, r extent) bool {
 // overwrite stores an extent among others. At each step the later position wins, and the other becomes a version.
 func (e *editor) overwrite(v *view, r extent) {
 	s := e.s
-	lost := version{appendWithin(nil, v.extents, r.Grid.Start, r.Grid.End), r.last(s.checked)}
+	lost := version{appendWithin(nil, v.extents, r.Grid.Start, r.Grid.End), r.last(s.checked.Load())}
 	extents := replace(append(e.scratch[:0], v.extents...), r)
 	for i := range lost.extents {
 		loser := &lost.extents[i]
-		if old := *loser; old.last(s.checked) > r.last(s.checked) {
+		if old := *loser; old.last(s.checked.Load()) > r.last(s.checked.Load()) {
 			extents = replace(extents, old)
-			lost.until = max(lost.until, old.last(s.checked))
+			lost.until = max(lost.until, old.last(s.checked.Load()))
 			*loser = r
 			loser.Block = r.Within(old.Grid.Start, old.Grid.End)
 		}
-		loser.pin(s.checked)
+		loser.pin(s.checked.Load())
 		loser.leaveSlab()
 	}
+	s.versions.add(v, lost, s.Clock(), s.views.budget) // First, so that a reader always finds those steps in one place or the other.
 	s.views.setExtents(v, extents)
-	s.versions.add(v, lost, s.Clock(), s.views.budget)
 	e.scratch = slices.Delete(extents, 0, len(extents))
 }

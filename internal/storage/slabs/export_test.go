@@ -21,3 +21,12 @@ func (s *Summaries) LetWorkTake(each time.Duration) {
 		return time.Duration(now.Add(int64(each)))
 	}
 }
+
+// WhileEditing calls a function with the locks held that installing a slab takes.
+func (s *Summaries) WhileEditing(do func()) {
+	s.editor.Lock()
+	defer s.editor.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}

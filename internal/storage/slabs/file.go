@@ -69,7 +69,7 @@ func (e *editor) takeSnapshot(whole bool) snapshot {
 	s.mu.Lock()
 	all := s.views.inOrder()
 	s.mu.Unlock()
-	taken := snapshot{position: s.checked, views: make([]viewSnapshot, 0, len(all))}
+	taken := snapshot{position: s.checked.Load(), views: make([]viewSnapshot, 0, len(all))}
 	for some := range slices.Chunk(all, slabViews) {
 		s.mu.Lock()
 		for _, v := range some {
@@ -203,7 +203,7 @@ func (s *Summaries) Load(saved []byte, history string) (horizon int64, _ error) 
 	maps.Copy(s.views.loaded, l.before) // A crash may have cut the last save short.
 	maps.Copy(s.views.loaded, l.last)
 	for id, extents := range s.views.loaded {
-		extents = slices.DeleteFunc(extents, func(r extent) bool { return r.since < s.checked })
+		extents = slices.DeleteFunc(extents, func(r extent) bool { return r.since < s.checked.Load() })
 		for i := range extents {
 			extents[i].leaveSlab()
 		}

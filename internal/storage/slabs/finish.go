@@ -149,7 +149,7 @@ func (j *Job) settleFailure(n *need, p *cells.Patch) {
 		j.err = err
 	default:
 		j.err = err
-		v.restUntil = s.Clock() + restAfterError
+		v.rest(s.Clock())
 	}
 }
 

@@ -137,10 +137,13 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 
 // open takes the view that a request is for, and returns the first step that it keeps. It returns nil if the view is closed or unknown.
 func (x *validator) open(req *ReadRequest, clock int64) (_ *view, oldest int64) {
-	x.s.mu.RLock()
-	defer x.s.mu.RUnlock()
-	v := x.s.views.byID[req.View]
-	if v == nil || v.closed {
+	v := x.s.views.find(req.View)
+	if v == nil {
+		return nil, 0
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.closed {
 		return nil, 0
 	}
 	x.take(v, req.Grid.Start, req.Grid.End)
@@ -181,8 +184,8 @@ func (x *validator) sortForReader(g engine.Grid) {
 // versions returns those that may meet a need.
 func (x *validator) versions() (found [][]extent) {
 	from, to := x.needs[0].grid.Start, x.needs[len(x.needs)-1].grid.End
-	x.s.mu.RLock()
-	defer x.s.mu.RUnlock()
+	x.view.mu.Lock()
+	defer x.view.mu.Unlock()
 	for _, old := range x.view.versions {
 		if old.until > x.position && len(overlapping(old.extents, from, to)) > 0 {
 			found = append(found, old.extents)

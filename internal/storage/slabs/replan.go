@@ -6,8 +6,7 @@ import (
 	"vouch/internal/promql/plan"
 )
 
-// changePlan applies the differences between the views' plan and another. Every few learned queries make a new plan,
-// and readers wait meanwhile.
+// changePlan applies the differences between the views' plan and another. Every few learned queries make a new plan.
 func (all *views) changePlan(p *plan.Plan) {
 	clock, ordered := all.feeds.Clock(), all.inOrder()
 	changed, gone := p.Since(all.plan)
@@ -55,7 +54,8 @@ func (all *views) takeUp(e plan.Entry, clock int64) *view {
 	if e.Learned && e.History > v.history || e.Declared > v.declared || classOf(e) < v.class {
 		all.markUnfilled(v)
 	}
-	v.history, v.declared, v.class = e.History, e.Declared, classOf(e)
+	v.keep(e.History, classOf(e))
+	v.declared = e.Declared
 	all.feeds.ReachBack(v.input, v.reach())
 	return v
 }

@@ -44,7 +44,7 @@ func (w *Work) takeStale() []span {
 	defer s.mu.Unlock()
 	spans := make([]span, 0, len(s.stale))
 	// A save may have swept beyond this round. What that has pinned is then for the next.
-	overtaken := s.checked > w.now.Position
+	overtaken := s.checked.Load() > w.now.Position
 	for _, v := range s.stale {
 		v.stale = overtaken
 		first := slices.IndexFunc(v.extents, isPinned)

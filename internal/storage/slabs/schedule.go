@@ -3,6 +3,7 @@ package slabs
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
@@ -27,9 +28,10 @@ type schedule struct {
 	unshared bool    // a probe has found a cost since the cores were shared out
 	shed     int     // views
 
-	limit   int64   // the grids' steps up to this time have fallen due
-	pending []*view // they may lack such a step
+	limit   atomic.Int64 // the grids' steps up to this time have fallen due; readers look without the lock
+	pending []*view      // they may lack such a step
 
+	lookedAt           int64 // at the producers' seals
 	reviewAt, tidiedAt int64
 	historyAt          int64 // when to look for history again, unless some views have yet to be filled
 }
@@ -38,18 +40,23 @@ type schedule struct {
 func (s *schedule) lookAt(v *view) {
 	v.unfedAt = batch.Never
 	if !v.pending {
-		v.pending = true
+		v.setPending(true)
 		s.pending = append(s.pending, v)
 	}
 }
 
 func (s *schedule) setShed(v *view, so bool) {
-	if so && !v.shed {
+	if so == v.shed {
+		return
+	}
+	if so {
 		s.shed++
-	} else if v.shed && !so {
+	} else {
 		s.shed--
 		s.lookAt(v)
 	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	v.shed = so
 }
 
@@ -114,14 +121,15 @@ func (w *Work) anyDue() bool {
 	defer s.mu.Unlock()
 	if s.Copying() {
 		for _, v := range s.schedule.pending {
-			v.pending = false
+			v.setPending(false)
 		}
 		s.schedule.pending = nil
 		return false
 	}
-	due := len(s.schedule.pending) > 0 || w.now.Clock >= s.summarized.Load()+1000
+	awaitsBaseStep := cells.Floor(w.now.Clock, plan.BaseStep.Milliseconds()) > s.summarized.Load()
+	due := len(s.schedule.pending) > 0 || awaitsBaseStep || w.now.Clock >= s.schedule.lookedAt+1000
 	for step := range s.views.byGrid() {
-		due = due || cells.Floor(w.now.Clock, step) > s.schedule.limit
+		due = due || cells.Floor(w.now.Clock, step) > s.schedule.limit.Load()
 	}
 	return due || !s.tended.Load()
 }
@@ -133,16 +141,18 @@ func (w *Work) takePending(limit int64) []*view {
 	defer s.mu.Unlock()
 	grids := s.views.byGrid()
 	for _, step := range slices.Sorted(maps.Keys(grids)) {
-		if cells.Floor(limit, step) > s.schedule.limit || !s.tended.Load() {
+		if cells.Floor(limit, step) > s.schedule.limit.Load() || !s.tended.Load() {
 			for _, v := range grids[step] {
 				s.schedule.lookAt(v)
 			}
 		}
 	}
-	s.schedule.limit = limit
+	s.schedule.limit.Store(limit)
+	s.schedule.lookedAt = clock
 	var taken []*view
 	s.schedule.pending = slices.DeleteFunc(s.schedule.pending, func(v *view) bool {
-		v.pending = v.eager(clock) && !v.newborn() && v.newest()+v.step <= limit && v.unfedAt+v.step <= limit
+		lacksStep := max(v.newest(), v.unfedAt)+v.step <= limit
+		v.setPending(lacksStep && v.eager(clock) && !v.newborn())
 		if v.pending && v.restUntil <= clock {
 			taken = append(taken, v)
 		}
@@ -167,7 +177,7 @@ func (w *Work) findSteps(views []*view, seals *seals) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, v := range failed {
-		v.restUntil = clock + restAfterError
+		v.rest(clock)
 	}
 	found := w.needs[first:]
 	w.needs = w.needs[:first]

@@ -21,6 +21,7 @@ type seals struct {
 // gather spares few producers, since repairing one costs many times what its step does.
 func gather(f *feeds.Feeds, clock int64) seals {
 	s := seals{byProducer: f.AppendSeals(nil)}
+	s.late = make([]int64, 0, len(s.byProducer))
 	for _, seal := range s.byProducer {
 		if seal < clock {
 			s.late = append(s.late, seal)

@@ -90,6 +90,30 @@ func TestApplyingABatchComputesNothing(t *testing.T) {
 	}
 }
 
+// A read that waited would hang this test.
+func TestAReadDoesNotWaitWhileOtherViewsAreEdited(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`))
+	stored := f.Now()
+	f.scrape()
+	view := plan.Build(1, []plan.Query{panel(`sum(x)`)}, querytest.Label, nil).Entries[0].ID
+	read := func(at int64) (x slabs.ReadResponse) {
+		x.Reset()
+		req := slabs.ReadRequest{View: view, Grid: engine.Grid{Start: at, End: at, Step: step}, MayDefer: stored}
+		if err := f.summaries().Read(&req, f.Shards[0].Position(), &x); err != nil {
+			t.Error(err)
+		}
+		return x
+	}
+	f.summaries().WhileEditing(func() {
+		if x := read(stored); !x.Whole() || len(x.Blocks) != 1 {
+			t.Errorf("a stored step gives %+v", x)
+		}
+		if x := read(stored + step); x.Deferred != stored+step {
+			t.Errorf("the step that is due gives %+v", x)
+		}
+	})
+}
+
 func TestALateSampleCostsOnlyItsProducer(t *testing.T) {
 	f := newFleet(t, panel(`sum(x)`), panel(`max(x)`), panel(`sum(x{instance="h2"})`))
 	f.Push(querytest.Series(t, f.Now()-3*step-1000, time.Second, `x{instance="h9",n="9"} 0`)...)

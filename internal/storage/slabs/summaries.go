@@ -33,10 +33,10 @@ type Summaries struct {
 	outbox      outbox
 	doingAll    sync.Mutex
 
-	editor editor // its lock is taken before the next
+	checked atomic.Uint64 // only the editor moves it, once it has pinned what does not hold there
+	editor  editor        // its lock is taken before the next
 
 	mu       sync.RWMutex // guards the rest, and each view
-	checked  uint64       // changed only by the editor
 	views    views
 	stale    []*view // they may have pinned steps
 	schedule schedule
@@ -46,7 +46,8 @@ type Summaries struct {
 
 // New returns empty summaries for a shard that stands at a position.
 func New(cfg feeds.Config, position uint64, clock int64) *Summaries {
-	s := &Summaries{Feeds: feeds.New(cfg, position, clock), roster: cfg.Roster, checked: position}
+	s := &Summaries{Feeds: feeds.New(cfg, position, clock), roster: cfg.Roster}
+	s.checked.Store(position)
 	s.editor = editor{s: s, sweptAt: clock}
 	s.views = views{feeds: s.Feeds, newestRead: batch.Never, budget: DefaultBudget(), byID: map[plan.ID]*view{}, loaded: map[plan.ID][]extent{}}
 	s.schedule.tidiedAt = clock

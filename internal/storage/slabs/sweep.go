@@ -32,7 +32,7 @@ func (e *editor) sweepLocked(position uint64) {
 	s.mu.RLock()
 	waitsForPlan := len(s.views.loaded) > 0 // Those extents would be passed over.
 	s.mu.RUnlock()
-	if position < s.checked || waitsForPlan {
+	if position < s.checked.Load() || waitsForPlan {
 		return
 	}
 	x := s.validatorForMany(position)
@@ -40,19 +40,17 @@ func (e *editor) sweepLocked(position uint64) {
 		e.check(v, x)
 	}
 	e.sweptAt = s.Clock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.checked = position
+	s.checked.Store(position)
 }
 
 // reached returns at least the views that have a step which has changed since the checked position.
 func (e *editor) reached(position uint64) []*view {
 	s := e.s
 	s.mu.RLock()
-	search := between(s.checked, position, s.views.newestRead)
+	search := between(s.checked.Load(), position, s.views.newestRead)
 	s.mu.RUnlock()
 	changes, known := s.Changes(search)
-	if known && s.roster.Retains(s.checked) == nil {
+	if known && s.roster.Retains(s.checked.Load()) == nil {
 		if changes.Empty() {
 			return nil
 		}

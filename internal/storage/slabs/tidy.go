@@ -53,7 +53,7 @@ func (e *editor) tidy(v *view, clock int64, x *validator) {
 	anyPinned := slices.ContainsFunc(v.extents, isPinned)
 	s.mu.RUnlock()
 	if anyPinned {
-		x.position = s.checked
+		x.position = s.checked.Load()
 		e.check(v, x)
 	}
 	s.mu.RLock()
@@ -128,7 +128,7 @@ func (e *editor) firstToJoin(extents []extent, clock int64) []extent {
 	const longest = 64
 	first := extents[0].Grid
 	joinable := func(r *extent) bool {
-		return !r.pinned && r.since <= e.s.checked && r.Grid.End <= clock-settledAfter && r.Grid.End < first.Start+longest*first.Step
+		return !r.pinned && r.since <= e.s.checked.Load() && r.Grid.End <= clock-settledAfter && r.Grid.End < first.Start+longest*first.Step
 	}
 	n := 1
 	for n < len(extents) && joinable(&extents[0]) && joinable(&extents[n]) && extents[n].Grid.Start == extents[n-1].Grid.End+first.Step {

@@ -25,7 +25,7 @@ func (s *Summaries) Propose(e plan.Entry) bool {
 		v = s.views.create(e.View)
 	}
 	if v != nil && v.class == unplanned {
-		v.history = max(v.history, e.History)
+		v.keep(max(v.history, e.History), unplanned)
 		s.ReachBack(v.input, v.reach())
 	}
 	return v != nil && !v.closed

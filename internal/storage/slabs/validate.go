@@ -32,9 +32,9 @@ func (s *Summaries) validatorForMany(position uint64) *validator {
 	return &validator{s: s, position: position, asked: map[feeds.Search]feeds.Changes{}}
 }
 
-// take copies a view's extents between two times. The caller holds the lock.
+// take copies a view's extents between two times. The caller holds its lock, or the shard's.
 func (x *validator) take(v *view, from, to int64) {
-	x.begin(v, x.s.checked)
+	x.begin(v, x.s.checked.Load())
 	x.extents = append(x.extents[:0], overlapping(v.extents, from, to)...)
 }
 

@@ -31,7 +31,9 @@ func (q *versionQueue) add(v *view, lost version, clock int64, b Budget) {
 	for _, r := range lost.extents {
 		entry.bytes += extentBytes + int64(len(r.Data))
 	}
+	v.mu.Lock()
 	v.versions = append(v.versions, lost)
+	v.mu.Unlock()
 	q.entries = append(q.entries, entry)
 	q.bytes += entry.bytes
 	q.expire(clock, b)
@@ -40,10 +42,12 @@ func (q *versionQueue) add(v *view, lost version, clock int64, b Budget) {
 func (q *versionQueue) expire(clock int64, b Budget) {
 	for len(q.entries) > 0 && q.bytes > b.forVersions(clock-q.entries[0].clock) {
 		v := q.entries[0].view
+		v.mu.Lock()
 		v.versions[0] = version{}
 		if v.versions = v.versions[1:]; len(v.versions) == 0 {
 			v.versions = nil
 		}
+		v.mu.Unlock()
 		q.bytes -= q.entries[0].bytes
 		q.entries[0] = versionEntry{}
 		q.entries = q.entries[1:]

@@ -2,6 +2,7 @@ package slabs
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,29 +27,33 @@ type view struct {
 	reads  atomic.Int32                // lately
 	number int32                       // as in cells.View
 
-	// The rest is guarded by Summaries.mu.
+	// A Read takes only this lock, since Summaries.mu is taken for each of a step's many thousand views.
+	// The next fields are changed with both locks held, and may be read with either.
+	mu        sync.Mutex
 	class     class
 	closed    bool
+	pending   bool      // it is in schedule.pending
+	shed      bool      // there is no time to keep it up to date
+	extents   []extent  // in order, and apart
+	versions  []version // the oldest first
+	history   int64
+	restUntil int64
+
+	// The rest is guarded by Summaries.mu.
 	stale     bool // it is in Summaries.stale
-	pending   bool // it is in schedule.pending
 	behind    bool // it lacks history, or some is out of date
 	missed    bool // the writer may have repaired it while this replica was not listening
 	unfilled  bool // it has never had all the history that the plan asks for
-	shed      bool // there is no time to keep it up to date
 	tooCostly bool // the writer has said so
 
-	extents  []extent // in order, and apart
-	bytes    int64
-	unsaved  batch.Span // has every step that was stored since the last save
-	versions []version  // the oldest first
-	sibling  *view      // the next with the same input
+	bytes   int64
+	unsaved batch.Span // has every step that was stored since the last save
+	sibling *view      // the next with the same input
 
-	history    int64
-	declared   int64 // the part of that which declared queries need
+	declared   int64 // the part of its history which declared queries need
 	shortUntil int64 // it keeps no more than that, as the rest did not fit
 	due        int64 // its newest step that has been found worth computing
 	unfedAt    int64 // the last step at which no producer fed it
-	restUntil  int64
 	askAfter   int64 // for its history
 	closedAt   int64
 	why        string // it is over budget
@@ -135,6 +140,27 @@ func (v *view) costly() bool { return v.cost > v.plainCost }
 
 // goesWithoutHistory reports whether filling that would take hours, and leave it out of date at once.
 func (v *view) goesWithoutHistory() bool { return v.shed && (v.costly() || v.tooCostly) }
+
+// rest keeps work from it for a while after an error.
+func (v *view) rest(clock int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.restUntil = clock + restAfterError
+}
+
+func (v *view) setPending(so bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.pending = so
+}
+
+// keep sets how much history it has, and for whom.
+func (v *view) keep(history int64, c class) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.history = history
+	v.class = c
+}
 
 // fallBehind has History look at it.
 func (v *view) fallBehind() { v.behind = v.class != unplanned && !v.closed }

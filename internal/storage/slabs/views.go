@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,6 +23,7 @@ type views struct {
 	plan   *plan.Plan
 	budget Budget
 
+	idMu    sync.RWMutex // is also held to change byID, and is enough to read it
 	byID    map[plan.ID]*view
 	byInput []*view              // by its number: the first of the siblings
 	ordered []*view              // nil if it is out of date
@@ -50,7 +52,6 @@ func (all *views) create(planned *plan.View) *view {
 		v.number = all.free[n-1]
 		all.free = all.free[:n-1]
 	}
-	all.byID[v.ID] = v
 	all.byInput = append(all.byInput, make([]*view, max(0, int(v.input.Number)+1-len(all.byInput)))...)
 	v.sibling = all.byInput[v.input.Number]
 	all.byInput[v.input.Number] = v
@@ -59,13 +60,25 @@ func (all *views) create(planned *plan.View) *view {
 	}
 	all.setExtents(v, slices.DeleteFunc(all.loaded[v.ID], func(r extent) bool { return !v.onGrid(r.Grid) }))
 	all.newestRead = max(all.newestRead, v.newest()-v.Def.Lag)
+	all.idMu.Lock()
+	defer all.idMu.Unlock()
+	all.byID[v.ID] = v
 	return v
+}
+
+// find returns a view or nil. It is the one method that does not need Summaries.mu.
+func (all *views) find(id plan.ID) *view {
+	all.idMu.RLock()
+	defer all.idMu.RUnlock()
+	return all.byID[id]
 }
 
 // remove leaves it to the caller to take the view out of ordered.
 func (all *views) remove(v *view) {
 	all.close(v, "")
+	all.idMu.Lock()
 	delete(all.byID, v.ID)
+	all.idMu.Unlock()
 	link := &all.byInput[v.input.Number]
 	for *link != v {
 		link = &(*link).sibling
@@ -80,9 +93,12 @@ func (all *views) close(v *view, why string) {
 	if v.closed {
 		return
 	}
-	all.setExtents(v, nil)
-	all.markFilled(v)
+	v.mu.Lock()
 	v.closed = true
+	v.extents = nil
+	v.mu.Unlock()
+	all.grow(v, -v.bytes)
+	all.markFilled(v)
 	v.closedAt = all.feeds.Clock()
 	v.why = why
 	v.forgetGroups()
@@ -95,7 +111,7 @@ func (all *views) shorten(v *view) bool {
 		return false
 	}
 	clock := all.feeds.Clock()
-	v.history = v.declared
+	v.keep(v.declared, v.class)
 	v.shortUntil = clock + retryClosed
 	all.setExtents(v, appendWithin(nil, v.extents, v.oldest(clock), batch.Forever))
 	return true
@@ -107,6 +123,8 @@ func (all *views) setExtents(v *view, extents []extent) {
 		return
 	}
 	all.grow(v, sizeOf(extents)-v.bytes)
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	if cap(v.extents) > 2*len(extents)+8 {
 		v.extents = nil
 	}

@@ -96,7 +96,7 @@ func (w *Work) look(x *validator, at span, narrow func([]need) []need) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if x.err != nil {
-		v.restUntil = w.now.Clock + restAfterError
+		v.rest(w.now.Clock)
 		return
 	}
 	needs := slices.DeleteFunc(x.needs, func(n need) bool { return n.after(x.position) })

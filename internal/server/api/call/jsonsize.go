@@ -25,8 +25,9 @@ func jsonSize(v reflect.Value) (bytes int64) {
 			return jsonSize(v.Elem())
 		}
 	case reflect.Struct:
-		for _, field := range v.Fields() {
-			bytes += jsonSize(field)
+		fields := v.NumField() // v.Fields would allocate for each.
+		for i := range fields {
+			bytes += jsonSize(v.Field(i))
 		}
 	case reflect.Slice:
 		if v.Type().Elem().Kind() == reflect.Uint8 {
