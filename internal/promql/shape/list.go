@@ -12,17 +12,22 @@ import (
 type List struct {
 	common []labels.Label
 	shapes []labels.Labels
+	index  *index // or nil
+}
+
+func listOf(common []labels.Label, shapes []labels.Labels) List {
+	return List{common: common, shapes: shapes}.indexed()
 }
 
 // NewList keeps the shapes, of which none may have a label that is named in common.
 func NewList(common labels.Labels, shapes []labels.Labels) List {
-	l := List{shapes: shapes}
+	l := listOf(nil, shapes)
 	common.Range(func(label labels.Label) { l.common = append(l.common, label) })
 	return l
 }
 
 // Of returns a list that keeps whole labels, and so saves nothing.
-func Of(series ...labels.Labels) List { return List{shapes: series} }
+func Of(series ...labels.Labels) List { return listOf(nil, series) }
 
 // Len counts the series.
 func (l List) Len() int { return len(l.shapes) }
@@ -37,7 +42,12 @@ func (l List) CommonLabels() []labels.Label { return slices.Clip(l.common) }
 func (l List) Shapes() []labels.Labels { return slices.Clip(l.shapes) }
 
 // Slice returns the list of the series from one place up to another.
-func (l List) Slice(from, to int) List { return List{l.common, l.shapes[from:to]} }
+func (l List) Slice(from, to int) List {
+	if from == 0 {
+		return List{l.common, l.shapes[:to], l.index}
+	}
+	return List{common: l.common, shapes: l.shapes[from:to]}
+}
 
 // Extends reports whether the list is known to begin with another. It may not be, if its common labels are fewer.
 func (l List) Extends(o List) bool {
@@ -71,7 +81,7 @@ func (l List) After(series []labels.Labels) List {
 		}
 		shapes = append(shapes, b.Labels())
 	}
-	return List{l.common, append(shapes, l.shapes...)}
+	return listOf(l.common, append(shapes, l.shapes...))
 }
 
 // Union returns the list, and then those series of another that it lacks. It reports false if one of those lacks a common label.
@@ -95,18 +105,18 @@ func (l List) Union(o List) (_ List, ok bool) {
 		delete(lacked, shape)
 	}
 	more := slices.DeleteFunc(slices.Clone(theirs), func(shape labels.Labels) bool { return !lacked[shape] })
-	return List{l.common, slices.Concat(l.shapes, more)}, true
+	return listOf(l.common, slices.Concat(l.shapes, more)), true
 }
 
 // Extended returns the list with more shapes at its end. Like append, it may be called only once for a list.
 func (l List) Extended(shapes []labels.Labels) List {
-	return List{l.common, append(l.shapes, shapes...)}
+	return List{l.common, append(l.shapes, shapes...), l.index}.indexed()
 }
 
 // With returns the list with one more common label, which none of its series has.
 func (l List) With(label labels.Label) List {
 	i, _ := slices.BinarySearchFunc(l.common, label, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
-	return List{slices.Insert(slices.Clip(l.common), i, label), l.shapes}
+	return List{slices.Insert(slices.Clip(l.common), i, label), l.shapes, l.index}
 }
 
 // At returns all the labels of a series. It allocates them.

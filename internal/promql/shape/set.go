@@ -104,6 +104,7 @@ func (s *Set) Add(series labels.Labels) int32 {
 		s.sharesSlots = false
 	}
 	s.shapes = append(s.shapes, s.pool.Share(shape))
+	s.List = s.indexed()
 	if !hasAll || 4*s.Len() > 3*len(s.slots) {
 		s.slots = make([]int32, 1<<bits.Len(uint(4*s.Len()/3)))
 		for i, shape := range s.shapes {
@@ -135,6 +136,7 @@ func (s *Set) narrow(series labels.Labels) {
 	moved := slices.DeleteFunc(slices.Clone(s.common), has)
 	s.common = slices.DeleteFunc(slices.Clone(s.common), func(l labels.Label) bool { return !has(l) })
 	s.shapes = slices.Clone(s.shapes)
+	s.index = nil
 	for i, shape := range s.shapes {
 		s.shapes[i] = s.pool.Share(Join(&s.pool.builder, shape, moved))
 	}

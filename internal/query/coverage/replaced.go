@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -121,6 +120,7 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 	if len(pool.kinds) == 0 {
 		return nil
 	}
+	leavers = slices.DeleteFunc(leavers, func(a *roster.Absentee) bool { return max(a.Through+handover, a.Gone) < first })
 	slices.SortFunc(leavers, func(a, b *roster.Absentee) int {
 		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Key(), b.Key()))
 	})
@@ -144,129 +144,6 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 // firstSuccessor is the earliest time at which a producer can have started in order to replace a.
 func firstSuccessor(a *roster.Absentee) int64 {
 	return max(a.Through-handover, a.Born/2+a.Through/2, a.Born+generation) + a.Delay // A late sender only seems to have begun earlier.
-}
-
-// A pool is the newcomers that have not replaced anybody yet.
-type pool struct {
-	producerLabel string
-	kinds         []*kind
-	fitting       map[string][]*kind // by the key of an absentee's kind
-	roles         map[string]role    // by label name
-	stopped       map[string]int64   // by ID, the last samples of those that are silent or retired
-}
-
-// A kind is producers that differ only in personal labels.
-type kind struct {
-	jobs []labels.Labels   // the other labels that the series of each job share
-	free []*roster.Catalog // oldest first
-}
-
-func byBirth(a, b *roster.Catalog) int {
-	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.Key(), b.Key()))
-}
-
-func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
-	p, byKey := &pool{producerLabel, nil, map[string][]*kind{}, map[string]role{}, map[string]int64{}}, map[string]*kind{}
-	var newcomers []*roster.Catalog
-	for _, list := range r.Lists {
-		for _, c := range list.Catalogs { // Absent ones too: the next deploy may have replaced them in turn.
-			if c.Born >= since {
-				newcomers = append(newcomers, c)
-			}
-		}
-		for _, a := range list.Absentees {
-			if a.Born >= since && a.State != roster.Live {
-				p.stopped[a.Key()] = a.Through
-				if a.OnlyUnlisted {
-					newcomers = append(newcomers, a.Catalog)
-				}
-			}
-		}
-	}
-	slices.SortFunc(newcomers, byBirth)
-	for _, c := range newcomers {
-		jobs, key := p.kindOf(c)
-		k := byKey[key]
-		if k == nil {
-			k = &kind{jobs: jobs}
-			byKey[key], p.kinds = k, append(p.kinds, k)
-		}
-		k.free = append(k.free, c)
-	}
-	return p
-}
-
-// A role is what a label's name says.
-type role struct{ personal, ofPod, ofPlace bool }
-
-func (p *pool) roleOf(name string) role {
-	r, known := p.roles[name]
-	if !known {
-		r = role{name == p.producerLabel || schema.IsMetadataLabel(name) || personal.MatchString(name), ofPod.MatchString(name), ofPlace.MatchString(name)}
-		p.roles[name] = r
-	}
-	return r
-}
-
-func (p *pool) kindOf(c *roster.Catalog) (jobs []labels.Labels, key string) {
-	for _, shared := range c.Jobs() {
-		b := labels.NewScratchBuilder(shared.Len())
-		pod := false
-		shared.Range(func(l labels.Label) { pod = pod || p.roleOf(l.Name).ofPod })
-		shared.Range(func(l labels.Label) {
-			if role := p.roleOf(l.Name); !role.personal && !(pod && role.ofPlace) {
-				b.Add(l.Name, l.Value)
-			}
-		})
-		own := b.Labels()
-		jobs, key = append(jobs, own), key+own.String()
-	}
-	return jobs, key
-}
-
-// take removes the oldest newcomer that can have replaced a, and that had started by a time. It may return nil.
-func (p *pool) take(a *roster.Absentee, by int64) (taken *roster.Catalog) {
-	jobs, key := p.kindOf(a.Catalog)
-	fitting, known := p.fitting[key]
-	if !known {
-		fits := func(own, other labels.Labels) bool {
-			return own.Get(model.JobLabel) == other.Get(model.JobLabel) && !patternOf(own).contradicts(other)
-		}
-		fitting = slices.DeleteFunc(slices.Clone(p.kinds), func(k *kind) bool { return !slices.EqualFunc(jobs, k.jobs, fits) })
-		p.fitting[key] = fitting
-	}
-	var from *kind
-	var place int
-	for _, k := range fitting {
-		i, _ := slices.BinarySearchFunc(k.free, &roster.Catalog{Born: firstSuccessor(a)}, byBirth)
-		for ; i < len(k.free) && k.free[i].Born <= by && (taken == nil || byBirth(k.free[i], taken) < 0); i++ {
-			// One that went before the absentee, or along with it, has taken over nothing.
-			if last, stopped := p.stopped[k.free[i].Key()]; (!stopped || last > a.Through) && k.hasLabels(k.free[i], jobs) {
-				taken, from, place = k.free[i], k, i
-			}
-		}
-	}
-	if taken != nil {
-		from.free = slices.Delete(from.free, place, place+1)
-	}
-	return taken
-}
-
-// hasLabels reports whether one of the kind has, in each job, a series with each of some labels. They need not be
-// common to all: the old pod may have had only code="200", and the new one an error too.
-func (k *kind) hasLabels(c *roster.Catalog, jobs []labels.Labels) bool {
-	for i, wanted := range jobs {
-		for _, l := range patternOf(wanted) {
-			if k.jobs[i].Has(l.Name) {
-				continue
-			}
-			job := labels.MustNewMatcher(labels.MatchEqual, model.JobLabel, wanted.Get(model.JobLabel))
-			if !roster.NewSelector([]*labels.Matcher{job, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value)}).Has(c) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // contradicts reports whether no series that has all the common labels can fit the pattern. A label that

@@ -1,6 +1,8 @@
 package capacity
 
 import (
+	"unique"
+
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster"
 	"vouch/internal/team"
@@ -12,6 +14,7 @@ const seriesBytes, labelCopies = 300, 2
 // A counter follows the rosters' catalogs. A pass costs one comparison for each producer, and a look at each new series.
 type counter struct {
 	bytes    map[owner]int64
+	changed  map[owner]int64 // the same of those that the last update has counted again, with 0 for one that has gone
 	teams    []*team.Team
 	series   map[string]int // active ones, by team
 	shards   [][]counted    // by producer
@@ -26,7 +29,7 @@ type counted struct {
 }
 
 type ownerBytes struct {
-	owner owner
+	owner unique.Handle[owner] // Without a job, each producer has one for each metric.
 	bytes int64
 }
 
@@ -37,6 +40,7 @@ func (c *counter) update(rosters []*roster.Roster) {
 		c.series = map[string]int{}
 		c.shards = make([][]counted, len(rosters))
 	}
+	c.changed = map[owner]int64{}
 	for i, r := range rosters {
 		if r == nil {
 			continue
@@ -66,51 +70,60 @@ func namesOf(catalog *roster.Catalog) shape.List {
 
 func (c *counter) recount(p *counted, catalog *roster.Catalog) {
 	before, names := namesOf(p.catalog), namesOf(catalog)
-	c.add(p, -1)
+	c.addTeams(p, -1)
 	known := before.Len()
 	if !names.Extends(before) {
+		c.addBytes(p, -1)
 		*p = counted{}
 		known = 0
 	}
 	p.catalog = catalog
-	p.weigh(names.Slice(known, names.Len()))
+	if known < names.Len() {
+		c.addBytes(p, -1)
+		p.weigh(names.Slice(known, names.Len()))
+		c.addBytes(p, +1)
+	}
 	p.sort(c.teams, names, known)
-	c.add(p, +1)
+	c.addTeams(p, +1)
 }
 
-func (c *counter) add(p *counted, sign int) {
+func (c *counter) addTeams(p *counted, sign int) {
 	for _, part := range p.teams {
 		c.series[part.team] += sign * part.active
 	}
+}
+
+func (c *counter) addBytes(p *counted, sign int) {
 	for _, part := range p.bytes {
-		c.bytes[part.owner] += int64(sign) * part.bytes
-		if c.bytes[part.owner] == 0 {
-			delete(c.bytes, part.owner)
+		o := part.owner.Value()
+		bytes := c.bytes[o] + int64(sign)*part.bytes
+		c.bytes[o] = bytes
+		c.changed[o] = bytes
+		if bytes == 0 {
+			delete(c.bytes, o)
 		}
 	}
 }
 
 // weigh adds some series to their owners.
 func (p *counted) weigh(added shape.List) {
-	if added.Len() == 0 {
-		return
-	}
 	bytes := map[owner]int64{}
 	for _, part := range p.bytes {
-		bytes[part.owner] = part.bytes
+		bytes[part.owner.Value()] = part.bytes
 	}
 	common := owner{}.with(added.Common())
-	run := ownerBytes{owner: common.with(added.Shapes()[0])} // Most series have the owner of the one before.
+	last, run := common.with(added.Shapes()[0]), int64(0) // Most series have the owner of the one before.
 	for _, series := range added.Shapes() {
-		if next := common.with(series); next != run.owner {
-			bytes[run.owner] += run.bytes
-			run = ownerBytes{owner: next}
+		if next := common.with(series); next != last {
+			bytes[last] += run
+			last = next
+			run = 0
 		}
-		run.bytes += seriesBytes + labelCopies*int64(series.ByteSize())
+		run += seriesBytes + labelCopies*int64(series.ByteSize())
 	}
-	bytes[run.owner] += run.bytes
+	bytes[last] += run
 	p.bytes = make([]ownerBytes, 0, len(bytes))
 	for o, n := range bytes {
-		p.bytes = append(p.bytes, ownerBytes{o, n})
+		p.bytes = append(p.bytes, ownerBytes{unique.Make(o), n})
 	}
 }

@@ -71,7 +71,11 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 			spare.owners = nil
 		}
 		starting = starting && slices.Contains(rosters, nil)
-		spare.observe(count.bytes)
+		if spare.owners == nil {
+			spare.observe(count.bytes)
+		} else {
+			spare.observe(count.changed)
+		}
 		excess := cfg.Excess()
 		refused, exhausted := spare.decide(excess > 0)
 		if heap.isPassed(excess, cfg.Reserve*3/2, time.Now()) {

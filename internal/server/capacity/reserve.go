@@ -1,9 +1,6 @@
 package capacity
 
-import (
-	"maps"
-	"math"
-)
+import "math"
 
 // shares is how many the reserve has.
 const shares = 4
@@ -13,16 +10,18 @@ const shares = 4
 type reserve struct {
 	size   int64
 	owners map[owner]*standing // nil before the first count
+	added  int64               // by all owners, ever
 	open   bool
 }
 
 type standing struct {
-	bytes  int64
-	growth float64 // lately
-	floor  int64   // while the reserve is open, what it has beyond this is from there
+	bytes   int64
+	growth  float64 // lately,
+	fadedAt int64   // as of when the reserve's added was this
+	floor   int64   // while the reserve is open, what it has beyond this is from there
 }
 
-// observe takes a new count of every owner's bytes.
+// observe takes the new counts of some owners' bytes. The first time, it needs them all.
 func (r *reserve) observe(bytes map[owner]int64) {
 	if r.owners == nil { // What a server starts with is nobody's growth.
 		r.owners = map[owner]*standing{}
@@ -30,20 +29,28 @@ func (r *reserve) observe(bytes map[owner]int64) {
 			r.owners[o] = &standing{bytes: n}
 		}
 	}
-	maps.DeleteFunc(r.owners, func(o owner, _ *standing) bool { return bytes[o] == 0 })
-	var added int64
 	for o, n := range bytes {
 		if r.owners[o] == nil {
 			r.owners[o] = new(standing)
 		}
-		added += max(0, n-r.owners[o].bytes)
+		r.added += max(0, n-r.owners[o].bytes)
 	}
-	fading := math.Exp(-float64(added) / float64(2*r.size))
-	for o, s := range r.owners {
-		s.growth = max(0, s.growth*fading+float64(bytes[o]-s.bytes))
-		s.bytes = bytes[o]
-		s.floor = min(s.floor, s.bytes)
+	for o, n := range bytes {
+		s := r.owners[o]
+		r.fade(s)
+		s.growth = max(0, s.growth+float64(n-s.bytes))
+		s.bytes = n
+		s.floor = min(s.floor, n)
+		if n == 0 {
+			delete(r.owners, o)
+		}
 	}
+}
+
+// fade brings an owner's growth up to date.
+func (r *reserve) fade(s *standing) {
+	s.growth *= math.Exp(-float64(r.added-s.fadedAt) / float64(2*r.size))
+	s.fadedAt = r.added
 }
 
 // decide returns the owners that get no new series, and whether nobody does.
@@ -75,6 +82,7 @@ func (r *reserve) begin() {
 	most := new(standing)
 	for _, s := range r.owners {
 		s.floor = s.bytes
+		r.fade(s)
 		if s.growth > most.growth {
 			most = s
 		}

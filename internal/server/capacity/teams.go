@@ -28,10 +28,10 @@ func (c *counter) setTeams(teams []*team.Team) {
 	for _, producers := range c.shards {
 		for i := range producers {
 			p := &producers[i]
-			c.add(p, -1)
+			c.addTeams(p, -1)
 			p.teams = nil
 			p.sort(teams, namesOf(p.catalog), 0)
-			c.add(p, +1)
+			c.addTeams(p, +1)
 		}
 	}
 }

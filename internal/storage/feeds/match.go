@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
@@ -56,10 +54,9 @@ func (in *Input) match(series []int32, list *seriesList, timer *matchTimer) []in
 		if !possible {
 			continue
 		}
-		metric := engine.MetricName(open)
-		hash, hashes := hashOfMetric(metric), list.metricHashes()
-		for i, l := range list.names.Shapes() {
-			if (metric == "" || hashes[i] == hash) && timer.tick() && engine.Matches(open, l) {
+		shapes := list.names.Shapes()
+		for i := range list.names.Candidates(open) {
+			if timer.tick() && engine.Matches(open, shapes[i]) {
 				series = append(series, int32(i))
 			}
 		}
@@ -68,18 +65,4 @@ func (in *Input) match(series []int32, list *seriesList, timer *matchTimer) []in
 		slices.Sort(series)
 	}
 	return slices.Compact(series)
-}
-
-func hashOfMetric(name string) byte { return byte(xxhash.Sum64String(name)) }
-
-// metricHashes has a byte for each series. After a start every view is matched with every producer, and need
-// then look only at the few series that may be of its metric.
-func (s *seriesList) metricHashes() []byte {
-	s.hashed.Do(func() {
-		s.hashes = make([]byte, s.names.Len())
-		for i, l := range s.names.Shapes() {
-			s.hashes[i] = hashOfMetric(l.Get(model.MetricNameLabel))
-		}
-	})
-	return s.hashes
 }

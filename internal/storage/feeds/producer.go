@@ -67,9 +67,6 @@ type seriesList struct {
 	reordered bool  // names is not simply the catalog's list
 	common    labels.Labels
 	lineage   *lineage
-
-	hashed sync.Once
-	hashes []byte
 }
 
 // A lineage is the lists of which each only adds to the one before. A series has the same number in all of them.

@@ -135,8 +135,12 @@ func (c *Catalog) Jobs() []labels.Labels {
 		}
 		byJob[job] = l
 	}
-	for i := range c.names.Len() {
-		add(c.names.At(i))
+	if c.names.Len() > 0 && c.Common.Has(model.JobLabel) {
+		add(c.Common)
+	} else {
+		for i := range c.names.Len() {
+			add(c.names.At(i))
+		}
 	}
 	for _, a := range c.absences {
 		if c.names.Len() == 0 && a.Unlisted != nil {

@@ -58,7 +58,7 @@ func TestUnderPressureChurnLevelsOff(t *testing.T) {
 		if n := r.producers[0].columns.size; n < want[0] || n > want[1] {
 			t.Errorf("at pressure %d the roster has %d series, want from %d to %d", pressure, n, want[0], want[1])
 		}
-		whole := slices.DeleteFunc(slices.Clone(r.producers[0].undos), func(u catalogUndo) bool { return u.whole == nil })
+		whole := slices.DeleteFunc(slices.Clone(r.producers[0].undos), func(u catalogUndo) bool { return !u.forgets() })
 		if len(whole) > 4 {
 			t.Errorf("at pressure %d the roster keeps %d old catalogs", pressure, len(whole))
 		}

@@ -58,6 +58,7 @@ type derived struct {
 	absentee     *Absentee
 	transitionAt uint64 // the position of its last transition
 	revisedAt    uint64
+	lastChange   int // its last place in the roster's log of changes
 }
 
 // transitioned reports whether a producer has done anything but carry on. While it does, its seal rises, and no
@@ -92,6 +93,17 @@ func (l *changeLog) trim(producers int) {
 	if extra := len(l.producers) - producers; extra > producers {
 		*l = changeLog{l.dropped + extra, slices.Clone(l.producers[extra:])}
 	}
+}
+
+// changedSince appends the producers in the log of changes from a place on, each once. One that begins is
+// there for every piece of its first scrape. The caller holds the lock.
+func (r *Roster) changedSince(changed []int32, seen int) []int32 {
+	for i, producer := range r.changes.producers[seen-r.changes.dropped:] {
+		if r.published[producer].lastChange == seen+i {
+			changed = append(changed, producer)
+		}
+	}
+	return changed
 }
 
 // An update is what one position changes for readers.
@@ -226,11 +238,12 @@ func (r *Roster) derive(was, now *published, position uint64) {
 	}
 	if old != now.catalog {
 		if !now.catalog.follow(old) {
+			now.lastChange = r.changes.end()
 			r.changes.producers = append(r.changes.producers, int32(p.Index))
 		}
 		if old != nil {
 			p.undos = append(p.undos, newCatalogUndo(position, old, now.catalog))
-			r.newEndings += len(p.undos[len(p.undos)-1].endings)
+			r.newEndings += p.undos[len(p.undos)-1].countEndings()
 			if old.renumbered != now.catalog.renumbered {
 				r.forgotAt = position
 				r.noteOrphans(now)

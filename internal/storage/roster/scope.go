@@ -101,11 +101,7 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 		return
 	}
 	shapes := c.names.Shapes()
-	first, end := 0, len(c.entries)
-	if s.named {
-		first, end = c.placesOf(s.metric)
-	}
-	for i := first; i < end; i++ {
+	for i := range c.names.Candidates(rest) {
 		if s.named && c.entries[i].metric != s.metric || among != nil && !among.Series.Has(int32(i)) {
 			continue
 		}
@@ -361,7 +357,7 @@ func (s *Scope) refreshWithin(r *Roster, timer *meter.Timer) {
 	if s.roster != r || s.seen < r.changes.dropped {
 		s.roster, s.members, s.series, s.joined, s.unmatched, changed = r, members{}, nil, 0, nil, r.candidates(s.selectors)
 	} else {
-		changed = r.changes.producers[s.seen-r.changes.dropped:]
+		changed = r.changedSince(make([]int32, 0, 64), s.seen)
 	}
 	candidates := append(make([]candidate, 0, 16), s.unmatched...)
 	for _, producer := range changed {

@@ -11,15 +11,29 @@ import (
 // at an earlier cut must name and withhold what it did then, and under churn whole catalogs
 // would be too many to keep.
 type catalogUndo struct {
-	replaced uint64 // the position
-	series   int
-	common   labels.Labels
-	born     int64
-	endings  []ending // as they were, of the series that have ended, come back or gained older samples
-	absences []*Absence
-	pauses   []*earlierPause
-	times    traits
-	whole    *Catalog // instead of the rest, if series were forgotten
+	replaced    uint64 // the position
+	absences    []*Absence
+	*seriesUndo // nil if only the absences have changed, as they do many times while a backlog drains
+}
+
+// A seriesUndo is the rest of a catalogUndo.
+type seriesUndo struct {
+	series  int
+	common  labels.Labels
+	born    int64
+	endings []ending // as they were, of the series that have ended, come back or gained older samples
+	pauses  []*earlierPause
+	times   traits
+	whole   *Catalog // instead of the rest, if series were forgotten
+}
+
+func (u catalogUndo) forgets() bool { return u.seriesUndo != nil && u.whole != nil }
+
+func (u catalogUndo) countEndings() int {
+	if u.seriesUndo == nil {
+		return 0
+	}
+	return len(u.endings)
 }
 
 // An ending is a series' catalogEntry.ended, began and pause.
@@ -53,11 +67,19 @@ func setEndings(entries []catalogEntry, all []ending) {
 }
 
 func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
-	if old.renumbered != now.renumbered {
-		return catalogUndo{replaced: position, whole: old}
+	undo := catalogUndo{replaced: position, absences: old.absences}
+	switch {
+	case old.renumbered != now.renumbered:
+		undo.seriesUndo = &seriesUndo{whole: old}
+	case old.Base() != now.Base():
+		undo.seriesUndo = old.undoTo(endings(old.entries, now.entries))
 	}
-	return catalogUndo{replaced: position, series: len(old.entries), common: old.Common, born: old.Born,
-		endings: endings(old.entries, now.entries), absences: old.absences, pauses: old.pauses, times: old.times}
+	return undo
+}
+
+// undoTo returns what leads back to the catalog, from a later one in which some endings differ.
+func (c *Catalog) undoTo(differing []ending) *seriesUndo {
+	return &seriesUndo{series: len(c.entries), common: c.Common, born: c.Born, endings: differing, pauses: c.pauses, times: c.times}
 }
 
 // A sender that keeps ending and resuming its series makes an ending of each sample. So a shard keeps leastEndings, and
@@ -83,7 +105,7 @@ func (r *Roster) hasTooManyEndings() bool {
 	for i := range r.published {
 		room += endingsPerSeries * len(r.published[i].catalog.entries)
 		for _, undo := range r.published[i].producer.undos {
-			room -= len(undo.endings)
+			room -= undo.countEndings()
 		}
 	}
 	return room < 0
@@ -107,9 +129,12 @@ func (p *published) catalogAt(position uint64) *Catalog {
 	}
 	c, copied := p.catalog, false
 	for _, e := range slices.Backward(undos) {
-		if e.whole != nil {
+		if e.forgets() {
 			c, copied = e.whole, false
 			continue
+		}
+		if e.seriesUndo == nil {
+			e.seriesUndo = c.undoTo(nil)
 		}
 		c = &Catalog{ID: c.ID, names: c.names.Slice(0, e.series), entries: c.entries[:e.series], births: c.births, absences: e.absences, pauses: e.pauses,
 			times: e.times, Common: e.common, Born: e.born, forgotten: c.forgotten}
@@ -137,7 +162,7 @@ func (s *Scope) membersAt(r *Roster, position uint64) members {
 			return
 		} else if _, known := p.at(position); !known {
 			earlier = append(earlier, candidate{producer, &Catalog{}})
-		} else if slices.ContainsFunc(p.producer.undos, func(e catalogUndo) bool { return e.replaced > position && (!forgot || e.whole != nil) }) {
+		} else if slices.ContainsFunc(p.producer.undos, func(e catalogUndo) bool { return e.replaced > position && (!forgot || e.forgets()) }) {
 			earlier = append(earlier, candidate{producer, p.catalogAt(position)})
 		}
 	}

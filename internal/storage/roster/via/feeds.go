@@ -26,6 +26,28 @@ type feed []batch.Turn
 type Feeds struct {
 	mu    sync.RWMutex
 	feeds map[uint64]feed
+	// byPhase lists at least the targets that have a turn at each millisecond of the second. A scraper keeps each target to one.
+	byPhase map[int64][]uint64
+}
+
+func phaseOf(at int64) int64 { return at % 1000 }
+
+// file lists a turn's target under its phase, unless one of some other turns has done so.
+func (f *Feeds) file(t batch.Turn, filed feed) {
+	phase := phaseOf(t.At)
+	if !slices.ContainsFunc(filed, func(other batch.Turn) bool { return phaseOf(other.At) == phase }) {
+		f.byPhase[phase] = append(f.byPhase[phase], t.Target)
+	}
+}
+
+// refile leaves out the turns that have been dropped.
+func (f *Feeds) refile() {
+	clear(f.byPhase)
+	for _, turns := range f.feeds {
+		for i, t := range turns {
+			f.file(t, turns[:i])
+		}
+	}
 }
 
 // Add takes turns in any order.
@@ -37,9 +59,12 @@ func (f *Feeds) Add(turns []batch.Turn) {
 	defer f.mu.Unlock()
 	if f.feeds == nil {
 		f.feeds = map[uint64]feed{}
+		f.byPhase = map[int64][]uint64{}
 	}
 	for _, t := range turns {
-		f.feeds[t.Target] = f.feeds[t.Target].with(t)
+		known := f.feeds[t.Target]
+		f.file(t, known)
+		f.feeds[t.Target] = known.with(t)
 	}
 	if len(f.feeds) > maxFeeds {
 		f.dropStalest()
@@ -75,6 +100,7 @@ func (f *Feeds) dropStalest() {
 	for _, stale := range byAge[:len(byAge)-maxFeeds*3/4] {
 		delete(f.feeds, stale[0].Target)
 	}
+	f.refile()
 }
 
 // Expire drops the feeds that no stale marker can be on its way for.
@@ -84,6 +110,7 @@ func (f *Feeds) Expire(now int64) {
 	maps.DeleteFunc(f.feeds, func(_ uint64, turns feed) bool {
 		return turns.last().At < now-life && turns.last().Outcome != batch.ScrapeFailed
 	})
+	f.refile()
 }
 
 // All returns the turns from which Add makes the same feeds, in a fixed order.

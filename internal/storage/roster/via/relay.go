@@ -95,11 +95,7 @@ func (s *Listeners) Relay(shards []*Feeds, since int64) (batches []batch.Batch) 
 		return nil
 	}
 	for _, shard := range shards {
-		shard.mu.RLock()
-		for _, f := range shard.feeds {
-			r.offer(f)
-		}
-		shard.mu.RUnlock()
+		r.search(shard)
 	}
 	for l, turns := range r.lacking {
 		if turns = l.fitting(turns); len(turns) > 0 {
@@ -146,6 +142,26 @@ func appendOnce(all []*Listener, l *Listener) []*Listener {
 		return all
 	}
 	return append(all, l)
+}
+
+// search offers those of a shard's feeds that some listener has heard of, or may share a time with.
+func (r round) search(shard *Feeds) {
+	shard.mu.RLock()
+	defer shard.mu.RUnlock()
+	targets := slices.Collect(maps.Keys(r.byTarget))
+	phases := map[int64]bool{}
+	for at := range r.byTime {
+		if phase := phaseOf(at); !phases[phase] {
+			phases[phase] = true
+			targets = append(targets, shard.byPhase[phase]...)
+		}
+	}
+	slices.Sort(targets)
+	for _, target := range slices.Compact(targets) {
+		if f := shard.feeds[target]; f != nil {
+			r.offer(f)
+		}
+	}
 }
 
 func (r round) offer(f feed) {
