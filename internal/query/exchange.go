@@ -177,11 +177,24 @@ func (a *attempt) evaluateSides(ctx context.Context, h markedPlaceholder, g engi
 	if err != nil || g.Len() == 0 {
 		return err
 	}
-	saved, err := overlay.Theirs(a.rawAtCut(a.holding(overlay.Producers())))
+	if !plan.Local(h.expr, a.cfg.ProducerLabel) {
+		return a.evaluateBatch(ctx, h, g, overlay, take)
+	}
+	for some := range overlay.Batches() {
+		if err := a.evaluateBatch(ctx, h, g, some, take); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *attempt) evaluateBatch(ctx context.Context, h markedPlaceholder, g engine.Grid, overlay *reading.Overlay, take func(still.Side, promql.Series)) error {
+	sides, err := overlay.Sides(a.rawAtCut(a.holding(overlay.Producers())))
 	if err != nil {
 		return err
 	}
-	for side, from := range [...]storage.Queryable{still.Saved: saved, still.Filled: overlay.OnTheirs(saved)} {
+	defer sides.Release(ctx)
+	for side, from := range [...]storage.Queryable{still.Saved: sides.Saved, still.Filled: sides.Filled} {
 		value, _, err := engine.Eval(ctx, h.expr, g, engine.Input{Raw: from, MaxSamples: maxExactSamples})
 		if err != nil {
 			return err

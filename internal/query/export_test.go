@@ -46,3 +46,6 @@ func (e *Engine) FillWithWaiters() {
 		e.cfg.Gate.Arrive()
 	}
 }
+
+// ForgetExchanges drops those that queries share.
+func (e *Engine) ForgetExchanges() { e.shares.sweep(e.Now() + 2*sharesLife) }

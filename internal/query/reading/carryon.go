@@ -2,6 +2,7 @@ package reading
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -34,21 +35,51 @@ func (p *patch) carryOn(buffer, saved []promql.Sample, reads batch.Span) []promq
 			all = append(all, s)
 		}
 	}
-	values := slices.DeleteFunc(saved, isMarker)
-	earliest := slices.MinFunc(p.gaps, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
-	firstInGap, _ := slices.BinarySearchFunc(values, promql.Sample{T: earliest.From}, byTime)
-	for i := max(0, firstInGap-1); i < len(values); i++ {
-		last := values[i]
-		next := promql.Sample{T: batch.Forever}
-		if i+1 < len(values) {
-			next = values[i+1]
-		}
-		isBetween := func(gap batch.Span) bool { return gap.From < next.T && last.T < gap.To }
-		if next.T > reads.From && slices.ContainsFunc(p.gaps, isBetween) {
-			all = p.appendTurns(all, p.courseOf(values[:i+1], next), reads)
-		}
+	for c := range p.courses(slices.DeleteFunc(saved, isMarker), reads) {
+		all = p.appendTurns(all, c, reads)
 	}
 	return inOrder(all)
+}
+
+// courses yields one for each of a series' values that a gap follows, as far as a query reads them.
+func (p *patch) courses(values []promql.Sample, reads batch.Span) iter.Seq[course] {
+	return func(yield func(course) bool) {
+		firstInGap, _ := slices.BinarySearchFunc(values, promql.Sample{T: p.firstGap()}, byTime)
+		for i := max(0, firstInGap-1); i < len(values); i++ {
+			last := values[i]
+			next := promql.Sample{T: batch.Forever}
+			if i+1 < len(values) {
+				next = values[i+1]
+			}
+			isBetween := func(gap batch.Span) bool { return gap.From < next.T && last.T < gap.To }
+			isRead := next.T > reads.From && slices.ContainsFunc(p.gaps, isBetween)
+			if isRead && !yield(p.courseOf(values[:i+1], next)) {
+				return
+			}
+		}
+	}
+}
+
+func (p *patch) firstGap() int64 {
+	return slices.MinFunc(p.gaps, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) }).From
+}
+
+// trendFrom returns the time of the oldest sample that can bear on carrying a series on, given all its samples
+// since before its gaps. It is batch.Never if those cannot tell.
+func (p *patch) trendFrom(recent []promql.Sample, reads batch.Span) int64 {
+	if slices.ContainsFunc(recent, isMarker) {
+		recent = slices.DeleteFunc(slices.Clone(recent), isMarker)
+	}
+	if len(recent) == 0 || recent[0].T > p.firstGap() {
+		return batch.Never
+	}
+	from := batch.Forever
+	for c := range p.courses(recent, reads) {
+		if c.looksFar {
+			from = min(from, c.last.T-trendWithin)
+		}
+	}
+	return from
 }
 
 // appendTurns appends a sample for each of a course's turns that is in a gap, and a marker where it no longer counts as missing.
@@ -98,6 +129,7 @@ type course struct {
 	from, to   promql.Sample   // whose slope it keeps
 	repeats    []promql.Sample // instead, if it has none
 	joins      bool            // it can have gone straight to the next
+	looksFar   bool            // the last trendSamples did not settle it
 }
 
 // courseOf returns the course after the last of some values. A gauge that is not rising keeps a slope only if its change is
@@ -108,11 +140,14 @@ func (p *patch) courseOf(values []promql.Sample, next promql.Sample) course {
 	recent := values[oldest:]
 	sloped := p.sloped && !p.counter
 	c.every, c.from, c.to = trendOf(recent[max(0, len(recent)-trendSamples):], p.counter)
+	c.looksFar = len(recent) < trendSamples
 	switch {
 	case c.last.H != nil:
 	case sloped && c.from.T == c.to.T:
+		c.looksFar = true
 		c.from, c.to = slopeOf(recent)
 	case p.counter && c.from.F == c.to.F: // It may count something that happens every minute or two.
+		c.looksFar = true
 		if early, late := slopeOf(recent); rises(early, late) {
 			c.from, c.to = early, late
 		}
@@ -120,6 +155,7 @@ func (p *patch) courseOf(values []promql.Sample, next promql.Sample) course {
 	if p.serves {
 		c.repeats = []promql.Sample{{F: 1}}
 	} else if p.varies && !p.counter && c.from.T == c.to.T {
+		c.looksFar = true
 		c.repeats = recent
 	}
 	c.joins = next.T != batch.Forever && (rises(c.last, next) || sloped && rises(next, c.last))

@@ -12,8 +12,8 @@
 // package decide pages by that. This package knows nothing of alerts.
 //
 // An [Overlay] is one [Reading] for one query. It has a patch for each series that the roster names and the reading
-// changes, and applies the patch while the series is read. So a reading costs what the missing series do, and
-// holds one of them in memory at a time.
+// changes, and applies the patch while the series is read. So a reading costs what the missing series do.
+// To change a summary, those series are needed as they are saved too. [Sides] gives both from one read.
 //
 // What must hold:
 //

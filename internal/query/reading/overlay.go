@@ -32,10 +32,17 @@ type Overlay struct {
 	reading   Reading
 	reads     batch.Span
 	patches   map[string]*patch // by the labels' bytes
-	producers map[string]bool
+	producers map[string]*extent
+	label     string // that tells the producers apart
 	theirs    func() (*labels.Matcher, error)
 	// The patches need the saved samples between these times, which may be more than the query does.
 	readsBackTo, readsOnTo int64
+}
+
+// An extent is how much of a producer an overlay changes.
+type extent struct {
+	series   int
+	firstGap int64 // of those that are carried on
 }
 
 // A use is a selector in its place.
@@ -55,7 +62,7 @@ func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet, loads []Loa
 	if r.Kind == Fuller || r.Kind == Emptied {
 		r.Kind = Gone
 	}
-	o := &Overlay{reading: r, reads: reads, readsBackTo: batch.Forever, readsOnTo: batch.Never}
+	o := &Overlay{reading: r, reads: reads, label: f.ProducerLabel, readsBackTo: batch.Forever, readsOnTo: batch.Never}
 	ups, others := usesOf(marked, f)
 	if r.Kind == Gone {
 		o.addMarkers(others, f)
@@ -77,8 +84,12 @@ func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet, loads []Loa
 	if len(o.patches) == 0 {
 		return nil
 	}
-	o.theirs = sync.OnceValues(func() (*labels.Matcher, error) { return Among(f.ProducerLabel, slices.Sorted(o.Producers())) })
+	o.theirs = sync.OnceValues(o.matcher)
 	return o
+}
+
+func (o *Overlay) matcher() (*labels.Matcher, error) {
+	return Among(o.label, slices.Sorted(o.Producers()))
 }
 
 func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
@@ -174,6 +185,8 @@ func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matc
 func (o *Overlay) carry(producer string, m roster.Missing, l labels.Labels) *patch {
 	series := o.patchOf(producer, l)
 	series.addGap(m.Span)
+	its := o.producers[producer]
+	its.firstGap = min(its.firstGap, max(m.From, 0))
 	o.readsBackTo = min(o.readsBackTo, max(m.From, 0)-2*trendWithin)
 	o.readsOnTo = max(o.readsOnTo, min(m.To, batch.Forever-joinWithin)+joinWithin)
 	if at := o.reading.At; at != 0 && covers(m.Span, at) {
@@ -194,11 +207,14 @@ func (o *Overlay) patchOf(producer string, series labels.Labels) *patch {
 	}
 	if o.patches == nil {
 		o.patches = map[string]*patch{}
-		o.producers = map[string]bool{}
+		o.producers = map[string]*extent{}
 	}
 	p := &patch{series: series, awaySince: batch.Forever}
 	o.patches[string(series.Bytes(nil))] = p
-	o.producers[producer] = true
+	if o.producers[producer] == nil {
+		o.producers[producer] = &extent{firstGap: batch.Forever}
+	}
+	o.producers[producer].series++
 	return p
 }
 

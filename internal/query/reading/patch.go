@@ -70,6 +70,17 @@ func (p *patch) apply(buffer, saved []promql.Sample, kind Kind, reads batch.Span
 	return p.carryOn(buffer, saved, reads)
 }
 
+// needsFrom is trendFrom for any reading.
+func (p *patch) needsFrom(recent []promql.Sample, kind Kind, reads batch.Span) int64 {
+	switch fate := p.fate(kind); {
+	case p.endsAt != 0, p.failing, fate == LeftOut:
+		return batch.Never
+	case fate == CarriedOn:
+		return p.trendFrom(recent, reads)
+	}
+	return batch.Forever
+}
+
 // isAlwaysOne is true of a series that carries labels, or says that its host is there. It has no value to leave out.
 func isAlwaysOne(saved []promql.Sample) bool {
 	return !slices.ContainsFunc(saved, func(s promql.Sample) bool { return s.F != 1 && !isMarker(s) })

@@ -7,6 +7,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 
@@ -44,12 +45,6 @@ func Narrowed(saved storage.Queryable, by *labels.Matcher) storage.Queryable {
 	})
 }
 
-// Theirs narrows a store to the overlay's producers.
-func (o *Overlay) Theirs(saved storage.Queryable) (storage.Queryable, error) {
-	theirs, err := o.theirs()
-	return Narrowed(saved, theirs), err
-}
-
 // A narrowedQuerier adds a matcher to each selector.
 type narrowedQuerier struct {
 	storage.Querier
@@ -67,9 +62,6 @@ func (o *Overlay) On(saved storage.Queryable) storage.Queryable {
 	}
 	return o.on(saved, false)
 }
-
-// OnTheirs is On for what Theirs has returned.
-func (o *Overlay) OnTheirs(saved storage.Queryable) storage.Queryable { return o.on(saved, true) }
 
 func (o *Overlay) on(saved storage.Queryable, onlyTheirs bool) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
@@ -169,15 +161,20 @@ func (s *patchedSet) At() storage.Series {
 		if it.Err() != nil {
 			return it
 		}
-		spare := sampleBuffers.Get().(*[]promql.Sample)
-		defer sampleBuffers.Put(spare)
-		*spare = slices.Grow((*spare)[:0], len(samples)+usuallyMadeUp)
-		samples = p.apply(*spare, samples, s.kind, s.reads)
-		if s.zeros && len(p.silences) > 0 {
-			samples = p.withZeros(samples, s.reads)
-		}
-		return iterate(samples, s.reads)
+		return iterate(p.filled(samples, s.kind, s.zeros, s.reads))
 	}}
+}
+
+// filled returns the series in a reading. It spoils the saved samples.
+func (p *patch) filled(saved []promql.Sample, kind Kind, zeros bool, reads batch.Span) promql.Series {
+	spare := sampleBuffers.Get().(*[]promql.Sample)
+	defer sampleBuffers.Put(spare)
+	*spare = slices.Grow((*spare)[:0], len(saved)+usuallyMadeUp)
+	samples := p.apply(*spare, saved, kind, reads)
+	if zeros && len(p.silences) > 0 {
+		samples = p.withZeros(samples, reads)
+	}
+	return pointsOf(samples, reads)
 }
 
 // usuallyMadeUp is room enough for the samples that most series gain.
@@ -199,18 +196,37 @@ func drain(all []promql.Sample, it chunkenc.Iterator) []promql.Sample {
 	return all
 }
 
-func iterate(samples []promql.Sample, reads batch.Span) chunkenc.Iterator {
+func within(samples []promql.Sample, span batch.Span) []promql.Sample {
+	after := func(t int64) int { return sort.Search(len(samples), func(i int) bool { return samples[i].T > t }) }
+	return samples[after(min(span.From, span.To)):after(span.To)]
+}
+
+// pointsOf copies the samples that a query reads.
+func pointsOf(samples []promql.Sample, reads batch.Span) promql.Series {
+	samples = within(samples, reads)
 	series := promql.Series{Floats: make([]promql.FPoint, 0, len(samples))}
 	for _, s := range samples {
-		switch {
-		case !covers(reads, s.T):
-		case s.H == nil:
+		if s.H == nil {
 			series.Floats = append(series.Floats, promql.FPoint{T: s.T, F: s.F})
-		default:
+		} else {
 			series.Histograms = append(series.Histograms, promql.HPoint{T: s.T, H: s.H})
 		}
 	}
-	return promql.NewStorageSeries(series).Iterator(nil)
+	return series
+}
+
+func iterate(s promql.Series) chunkenc.Iterator {
+	return pointIterator{promql.NewStorageSeries(s).Iterator(nil), s}
+}
+
+// A pointIterator is an engine.FloatAppender.
+type pointIterator struct {
+	chunkenc.Iterator
+	points promql.Series
+}
+
+func (it pointIterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
+	return append(dst, it.points.Floats...), len(it.points.Histograms) == 0
 }
 
 func marker(t int64) promql.Sample {
