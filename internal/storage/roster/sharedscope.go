@@ -137,33 +137,50 @@ func (c *sharedScope) trail(position uint64, maxDelay int64) *sharedScope {
 	return c.trailing
 }
 
-// advance looks again at the members that have had a transition, or at all if that is quicker.
+// advance looks again at the members that have had a transition.
 func (c *sharedScope) advance(r *Roster, to publication, maxDelay int64) {
 	edit := listEdit{from: c.list}
 	if c.memberStates == nil {
 		c.memberStates, c.maxDelay = make([]memberState, len(c.producers)), math.MaxInt64
 		edit.from = &ProducerList{Producers: c.producers, Catalogs: make([]*Catalog, len(c.producers)), Newest: batch.Never}
 	}
-	everybody := c.list == nil || maxDelay < c.maxDelay || c.seen < r.transitions.dropped || 4*(to.transitions-c.seen) > len(c.producers)
-	c.position, c.maxDelay = to.position, min(c.maxDelay, maxDelay)
+	everybody := c.list == nil || maxDelay < c.maxDelay || c.seen < r.transitions.dropped
+	from := c.position
+	c.position = to.position
+	c.maxDelay = min(c.maxDelay, maxDelay)
 	if everybody {
 		c.seals = c.seals[:0]
 		for place := range c.producers {
 			c.recount(r, place, &edit)
 		}
 	} else {
-		places := make([]int, 0, 32)
-		for _, producer := range r.transitions.producers[c.seen-r.transitions.dropped : to.transitions-r.transitions.dropped] {
-			if place, in := slices.BinarySearch(c.producers, producer); in {
-				places = append(places, place)
-			}
-		}
-		slices.Sort(places)
-		for _, place := range slices.Compact(places) {
+		for _, place := range c.appendTransitioned(make([]int, 0, 32), r, from, to) {
 			c.recount(r, place, &edit)
 		}
 	}
-	c.seen, c.list = to.transitions, edit.done()
+	c.seen = to.transitions
+	c.list = edit.done()
+}
+
+// appendTransitioned appends the places of the members that may have had a transition between a position and a publication.
+// It asks the log or the members, whichever is quicker.
+func (c *sharedScope) appendTransitioned(places []int, r *Roster, from uint64, to publication) []int {
+	logged := r.transitions.producers[c.seen-r.transitions.dropped : to.transitions-r.transitions.dropped]
+	if 4*len(logged) > len(c.producers) {
+		for place, producer := range c.producers {
+			if r.published[producer].transitionAt > from {
+				places = append(places, place)
+			}
+		}
+		return places
+	}
+	for _, producer := range logged {
+		if place, in := slices.BinarySearch(c.producers, producer); in {
+			places = append(places, place)
+		}
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
 }
 
 func (c *sharedScope) recount(r *Roster, place int, edit *listEdit) {
