@@ -12,6 +12,7 @@ import (
 	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 )
 
@@ -77,8 +78,10 @@ func (r *Ruler) schedule(ctx context.Context) {
 		}
 		c.wake(shards)
 		began := time.Now()
-		c.poll(shards)
-		pause.For(ctx, min(max(shortestPoll, pollRest*time.Since(began)), longestPoll))
+		ready := c.poll(shards)
+		rest := min(max(shortestPoll, pollRest*time.Since(began)), longestPoll)
+		c.handOut(ctx, ready, shards)
+		pause.For(ctx, rest)
 		pause.Until(ctx, r.freed, c.idleTime())
 	}
 }
@@ -171,12 +174,8 @@ func (c *scheduler) wake(shards []shard.Reader) {
 	}
 }
 
-// poll hands out the waiting slots whose producers have reached their step.
-func (c *scheduler) poll(shards []shard.Reader) {
-	queue := c.fast
-	if query.AnyElsewhere(shards) {
-		queue = c.far
-	}
+// poll takes out the waiting slots whose producers have reached their step.
+func (c *scheduler) poll(shards []shard.Reader) (ready []*slot) {
 	now, summarized := c.now(), query.Summarized(shards)
 	for key, p := range c.waiting {
 		if !p.vigil.Complete(shards, key.step) {
@@ -189,7 +188,7 @@ func (c *scheduler) poll(shards []shard.Reader) {
 			s.completed = cmp.Or(s.completed, now)
 			tooEarly := beingComputed && now < s.completed+computedWithin
 			if !tooEarly && s.task.Watch.Repaired(shards, key.step) && c.inTurn(s, key.step) {
-				c.begin(queue, s)
+				ready = append(ready, s)
 			} else {
 				left = append(left, s)
 			}
@@ -198,6 +197,22 @@ func (c *scheduler) poll(shards []shard.Reader) {
 		if len(left) == 0 {
 			delete(c.waiting, key)
 		}
+	}
+	return ready
+}
+
+// handOut waits for the other servers' echo once, where each worker would otherwise wait for itself.
+func (c *scheduler) handOut(ctx context.Context, ready []*slot, shards []shard.Reader) {
+	queue, dispatched := c.fast, time.Now()
+	if query.AnyElsewhere(shards) {
+		queue = c.far
+	}
+	if len(ready) > 1 && c.cfg.Awake != nil {
+		c.cfg.Awake(lease.AskedAt(ctx, dispatched), rulesTerm)
+	}
+	for _, s := range ready {
+		s.dispatched = dispatched
+		c.hand(queue, s)
 	}
 }
 

@@ -106,9 +106,7 @@ func takeSlot(ctx context.Context, queue, other <-chan *slot) (s *slot) {
 func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source) {
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
-	if source == certificate.Summary {
-		ctx = lease.AskedAt(ctx, s.dispatched) // Thousands are ready at once, and a few workers cannot wait for an echo for each.
-	}
+	ctx = lease.AskedAt(ctx, s.dispatched) // Thousands are ready at once, and a few workers cannot wait for an echo for each.
 	watch, state := s.watch.Load(), r.state(s.rule.ID)
 	if watch == nil || state == nil {
 		r.prepare(ctx, s)
