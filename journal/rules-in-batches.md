@@ -69,6 +69,28 @@ These were reckoned, and not built.
 - Steps ahead are wasted on a host that is sending its backlog, so it no longer gets them. That was not measured. Before it, second readings took up to 37% of starved servers' CPU under a large backlog.
 - A fuzz test holds the kept shares to readings from raw samples. It fails if revisions are ignored, but not if deletions are, so that guard is untested.
 
+## Reading less of a missing host
+
+On the bad day at a quarter, on six servers, rules took 1.4 cores. Two fifths of that went into the missing hosts' raw samples, in bursts. They were read twice, once as saved and once with 20 minutes before the gap.
+Yet most series are carried on from their last five samples. The least that a step must read is the rule's window, once.
+
+Now both sides come from one read, which begins 100 s before the gap. A series whose course that does not settle, such as a counter that was standing still, is read further back by a second, narrower request. No decision changes.
+`BenchmarkAnExchange` lacks 1,200 series that were scraped every second, and over a third of its counters need that second request. Old and new ran alternately on one core, at a load of about 100:
+
+| ms | before | after | MB allocated |
+| --- | --- | --- | --- |
+| `sum(rate(x[1m]))` | 175, 135, 147 | 66, 34, 41 | 88, then 7 |
+| `sum(rate(x[5m]))` | 174, 135, 218 | 89, 56, 65 | 93, then 17 |
+| `sum(avg_over_time(x[1m]))` | 178, 169, 188 | 28, 19, 24 | 88, then 4 |
+
+The price is that series are held in memory, so hosts are taken in batches of about a million samples. Windows of over two hours, a silent `up` and selections of over 64 MiB are still streamed twice.
+We did not shorten the 10 minutes from which a slow counter takes its slope, since that would change pages. Sending the patches to the shard's owner would have saved only the encoding, about a third.
+
+Two smaller costs in the same profiles went with it:
+
+- A scope of a few hosts counted them all again whenever the shard's log of transitions was longer than itself, which on a bad day is always (8%). It now asks each member for its last transition.
+- Each of 96 workers waited for the other servers' echo, and woke at each one's (3%). The scheduler now waits once for a batch.
+
 ## What is still dear
 
 - **The aim of 100 µs is missed.** `fleet.yaml` always has a few late hosts, and for a time a dark depot. At a quarter and a load of 40 to 100, a decision took 520 µs: 175 for second readings, 180 for the first, 65 for the scheduler and 50 for rechecks.
