@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +44,7 @@ type scan struct {
 	call      *parser.Call // nil for a bare selector
 	function  promql.FunctionCall
 	per       float64 // what an increase is divided by, in rate and increase
+	kind      window.Kind
 	keepsName bool
 	scalars   []promql.Vector
 	helper    promql.EvalNodeHelper
@@ -57,7 +57,6 @@ type scan struct {
 
 	checkedName string
 	rates       rateWindows
-	extreme     float64 // 1 for max_over_time, and -1 for min_over_time
 
 	samples    []promql.FPoint // of one series
 	points     []promql.FPoint // of all results, one after another
@@ -118,16 +117,13 @@ func (s *scan) bind(call *parser.Call) {
 	}
 	s.selector, s.span = over.VectorSelector.(*parser.VectorSelector), over.Range.Milliseconds()
 	s.call, s.function, s.helper.Out = call, Function(name), make(promql.Vector, 0, 1)
+	s.kind = window.KindOf(name)
 	s.keepsName = function.KeepsName.In(call)
 	switch name {
 	case "rate":
 		s.per = over.Range.Seconds()
 	case "increase":
 		s.per = 1
-	case "max_over_time":
-		s.extreme = 1
-	case "min_over_time":
-		s.extreme = -1
 	}
 }
 
@@ -270,6 +266,7 @@ func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 	} else if s.call != nil {
 		samples = slices.DeleteFunc(samples, isMarker)
 	}
+	var slider window.Slider
 	first, end, reset, offset := 0, 0, 0, s.selector.Offset.Milliseconds()
 	for t, steps := s.grid.Start, s.grid.Len(); steps > 0 && first < len(samples); t, steps = t+s.grid.Step, steps-1 {
 		for ; end < len(samples) && samples[end].T <= t-offset; end++ {
@@ -286,6 +283,13 @@ func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 			// Prometheus searches each window for resets. Without any, only the two ends matter.
 			rise := samples[end-1].F - samples[first].F
 			s.points = append(s.points, promql.FPoint{T: t, F: rise * s.extrapolation(samples[first:end], t, rise)})
+		case s.kind.IsRunning():
+			result, entered := slider.To(s.kind, samples, first, end)
+			if entered > manySamples && ctx.Err() != nil {
+				return ctx.Err()
+			}
+			s.points = append(s.points, promql.FPoint{T: t, F: result})
+			s.windowed += int64(entered)
 		case s.call != nil:
 			if end-first > manySamples && ctx.Err() != nil {
 				return ctx.Err()
@@ -316,16 +320,6 @@ func (s *scan) rise(points []promql.HPoint, counter bool, end int64) *histogram.
 func isMarker(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
 
 func (s *scan) apply(t int64, points []promql.FPoint) {
-	if s.extreme != 0 {
-		best := points[0].F
-		for _, p := range points {
-			if s.extreme*p.F > s.extreme*best || math.IsNaN(best) {
-				best = p.F
-			}
-		}
-		s.points = append(s.points, promql.FPoint{T: t, F: best})
-		return
-	}
 	s.input[0].Floats, s.helper.Ts = points, t
 	result, annos := s.function(s.scalars, s.input[:], s.call.Args, &s.helper)
 	if len(result) > 0 {

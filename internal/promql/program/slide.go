@@ -149,32 +149,18 @@ func (m *machine) slopeOfEach(results []float64, kind window.Kind, points []prom
 }
 
 func (m *machine) runningOfEach(results []float64, kind window.Kind, points []promql.FPoint, t *timing) {
-	var running window.Running
-	var was span
+	var slider window.Slider
 	for step, s := range t.spans {
-		overlaps := s.from < was.to
-		if overlaps {
-			for _, p := range points[was.to:s.to] {
-				running.Enter(kind, p.F)
-			}
-			for _, p := range points[was.from:s.from] {
-				running.Leave(kind, p.F)
-			}
-		}
-		if !overlaps || running.Unsure(kind) {
-			running = window.Running{}
-			for _, p := range points[s.from:s.to] {
-				running.Enter(kind, p.F)
-			}
-			if !m.spend(int(s.to - s.from)) {
-				return
-			}
-		}
 		results[step] = window.None()
-		if s.from < s.to {
-			results[step] = running.Value(kind, int(s.to-s.from), points[s.from].F)
+		if s.from == s.to {
+			continue
 		}
-		was = s
+		result, entered := slider.To(kind, points, int(s.from), int(s.to))
+		results[step] = result
+		beganAfresh := entered == int(s.to-s.from)
+		if beganAfresh && !m.spend(entered) {
+			return
+		}
 	}
 }
 

@@ -85,11 +85,19 @@ func (t *total) addSquare(f float64) {
 	}
 	mantissa, exponent := split(f)
 	high, low := bits.Mul64(mantissa, mantissa)
-	shift := 2 * exponent & 63
+	t.addScaled(low, high, 2*exponent, false)
+}
+
+// addScaled adds or subtracts two words times 2^exponent.
+func (t *total) addScaled(low, high uint64, exponent int, negative bool) {
+	if low|high == 0 {
+		return
+	}
+	shift := exponent & 63
 	words := []uint64{low << shift, high<<shift | low>>(64-shift), high >> (64 - shift)}
-	n := number{false, int32(2 * exponent >> 6), words}.trimmed()
+	n := number{negative, int32(exponent >> 6), words}.trimmed()
 	if i := int(n.place - windowPlace); i >= 0 && i+len(n.words) <= windowTerms {
-		addWords(t.window[i:], n.words, false)
+		addWords(t.window[i:], n.words, negative)
 	} else {
 		t.needSpill().add(n)
 	}

@@ -65,9 +65,7 @@ func (f *Function) OfSamples(points []promql.FPoint) float64 {
 	c := calls.Get().(*Call)
 	defer calls.Put(c)
 	c.sum.Reset(f.Needs.kind())
-	for _, p := range points {
-		c.sum.Add(p.F)
-	}
+	c.sum.AddPoints(points)
 	v, _ := f.value(c)
 	return v
 }

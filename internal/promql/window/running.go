@@ -3,6 +3,8 @@ package window
 import (
 	"math"
 
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/promql/summary"
 )
 
@@ -86,4 +88,35 @@ func (r *Running) Value(k Kind, samples int, oldest float64) float64 {
 		return float64(r.count - k.between(r.left, oldest))
 	}
 	return r.value
+}
+
+// A Slider moves a Running along the samples of one series. The zero value is before the first.
+type Slider struct {
+	running  Running
+	from, to int
+}
+
+// To returns the result for points[from:to], which are some, and not before those of the last call. It also counts the samples that it has had to take in.
+func (s *Slider) To(k Kind, points []promql.FPoint, from, to int) (result float64, entered int) {
+	overlaps := from < s.to
+	if overlaps {
+		entered = s.enter(k, points[s.to:to])
+		for _, p := range points[s.from:from] {
+			s.running.Leave(k, p.F)
+		}
+	}
+	if !overlaps || s.running.Unsure(k) {
+		s.running = Running{}
+		entered = s.enter(k, points[from:to])
+	}
+	s.from = from
+	s.to = to
+	return s.running.Value(k, to-from, points[from].F), entered
+}
+
+func (s *Slider) enter(k Kind, points []promql.FPoint) int {
+	for _, p := range points {
+		s.running.Enter(k, p.F)
+	}
+	return len(points)
 }

@@ -239,21 +239,43 @@ func (s *Series) skips(f float64) bool { return value.IsStaleNaN(f) && s.Needs&M
 
 // addRun adds as many points as go into one aggregate, and counts them.
 func (s *Series) addRun(points []promql.FPoint, through int64) int {
-	n, rising := 1, s.Needs&Rising != 0
-	for n < len(points) && points[n].T <= through && !s.skips(points[n].F) && !(rising && points[n].F < points[n-1].F) {
-		n++
-	}
-	a := Aggregate{First: points[0], Last: points[n-1], Min: points[0].F, Max: points[0].F, Count: int32(n)}
-	for i := 1; i < n && s.Needs&(Steps|Extremes) != 0; i++ {
-		a.step(points[i-1].F, points[i].F)
-		a.Widen(points[i].F, points[i].F)
+	rising := s.Needs&Rising != 0
+	a := aggregateOfNumbers(points, through, rising)
+	for _, p := range points[a.Count:] {
+		if p.T > through || s.skips(p.F) || rising && p.F < a.Last.F {
+			break
+		}
+		a.Append(&Aggregate{First: p, Last: p, Min: p.F, Max: p.F, Count: 1})
 	}
 	s.Add(&a)
 	if s.Needs&Sum != 0 {
-		total := s.Total()
-		for _, p := range points[:n] {
-			total.Add(p.F)
-		}
+		s.Total().AddPoints(points[:a.Count])
 	}
-	return n
+	return int(a.Count)
+}
+
+// aggregateOfNumbers covers the first point, and goes on until it meets a NaN or, if they must be rising, a fall.
+func aggregateOfNumbers(points []promql.FPoint, through int64, rising bool) Aggregate {
+	last := points[0].F
+	least, greatest := last, last
+	var rises, falls int32
+	n := 1
+	for ; n < len(points) && points[n].T <= through; n++ {
+		f := points[n].F
+		if f > last {
+			rises++
+			if f > greatest {
+				greatest = f
+			}
+		} else if f < last && !rising {
+			falls++
+			if f < least {
+				least = f
+			}
+		} else if f != last {
+			break
+		}
+		last = f
+	}
+	return Aggregate{First: points[0], Last: points[n-1], Min: least, Max: greatest, Count: int32(n), Resets: falls, Changes: rises + falls}
 }

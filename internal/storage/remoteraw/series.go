@@ -2,23 +2,24 @@ package remoteraw
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/chunk"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
-// chunkHeader is the count of samples that an XOR chunk starts with.
-const chunkHeader = 2
+var encoders = sync.Pool{New: func() any { return new(chunk.Encoder) }}
 
 // appendSeries appends four fields, each after its length: the labels' names and values, the
-// floats as Prometheus's XOR chunks, the histograms' times, and the histograms. Those are not in
+// floats as the raw store's chunks, the histograms' times, and the histograms. Those are not in
 // Prometheus's chunks or protos, because the first rewrite hints and spans, and the second lose -0.
 func appendSeries(dst []byte, s promql.Series) []byte {
 	dst = appendField(dst, func(dst []byte) []byte {
@@ -26,15 +27,9 @@ func appendSeries(dst []byte, s promql.Series) []byte {
 		return dst
 	})
 	dst = appendField(dst, func(dst []byte) []byte {
-		for points := range slices.Chunk(s.Floats, math.MaxUint16) {
-			chunk := chunkenc.NewXORChunk()
-			appender, _ := chunk.Appender() // It fails only on a chunk that has samples.
-			for _, p := range points {
-				appender.Append(0, p.T, p.F)
-			}
-			dst = appendText(dst, chunk.Bytes())
-		}
-		return dst
+		e := encoders.Get().(*chunk.Encoder)
+		defer encoders.Put(e)
+		return e.AppendFloats(dst, 0, s.Floats)
 	})
 	if len(s.Histograms) == 0 {
 		return dst
@@ -85,36 +80,17 @@ const maxLabels = 1 << 24
 
 // unpack decodes the samples. It appends the floats to buffer.
 func (s *packedSeries) unpack(buffer []promql.FPoint) (series promql.Series, err error) {
-	series = promql.Series{Metric: s.labels, Floats: buffer}
 	d := codec.NewDecoder(s.samples)
-	for chunks := codec.NewDecoder(d.Bytes()); chunks.Len() > 0; {
-		// A length that is damaged gives no bytes, which are no chunk.
-		if series.Floats, err = appendChunk(series.Floats, chunks.Bytes()); err != nil {
-			return series, err
-		}
-	}
-	if d.Err() != nil {
+	points := bundle.Points{Floats: buffer}
+	var floats chunk.Decoder
+	if floats.Decode(&points, d.Bytes(), 0, bundle.Always) != nil || d.Err() != nil {
 		return series, errDamaged
 	}
+	series = promql.Series{Metric: s.labels, Floats: points.Floats}
 	if d.Len() > 0 {
 		series.Histograms, err = decodeHistograms(d.Rest())
 	}
 	return series, err
-}
-
-func appendChunk(points []promql.FPoint, data []byte) ([]promql.FPoint, error) {
-	if len(data) < chunkHeader {
-		return nil, errDamaged
-	}
-	var chunk chunkenc.XORChunk
-	chunk.Reset(data)
-	points = slices.Grow(points, chunk.NumSamples())
-	it := chunk.Iterator(nil)
-	for it.Next() != chunkenc.ValNone {
-		t, f := it.At()
-		points = append(points, promql.FPoint{T: t, F: f})
-	}
-	return points, it.Err()
 }
 
 func decodeHistograms(data []byte) (points []promql.HPoint, err error) {

@@ -63,6 +63,16 @@ func (e *Encoder) Append(dst []byte, base int64, p *bundle.Points) ([]byte, erro
 	return e.out, err
 }
 
+// AppendFloats is Append without aggregates, for samples that will only be decoded.
+func (e *Encoder) AppendFloats(dst []byte, base int64, points []promql.FPoint) []byte {
+	e.out = dst
+	e.previous = base
+	e.chunks(points)
+	dst = e.out
+	e.out = nil
+	return dst
+}
+
 func (e *Encoder) emit(h header, body []byte) {
 	e.out = binary.AppendVarint(append(e.out, h.kind, byte(h.count)), h.span.First-e.previous)
 	e.out = binary.AppendVarint(e.out, h.span.Last-h.span.First)

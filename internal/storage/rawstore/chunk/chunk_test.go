@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -107,6 +108,31 @@ func BenchmarkHalfAnHour(b *testing.B) {
 		p.Reset()
 		if err := d.Decode(&p, data, 1000, bundle.Always); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+// BenchmarkMerge is what a merge does with each series: one of half an hour, and one long enough to get sums.
+func BenchmarkMerge(b *testing.B) {
+	for name, valueOf := range map[string]func(int) float64{
+		"counter": func(i int) float64 { return 1e11 + float64(i*100+rand.IntN(100)) },
+		"gauge":   func(int) float64 { return float64(120+rand.IntN(40)) / 100 },
+	} {
+		for _, samples := range []int{300, 5000} {
+			b.Run(name+"-"+strconv.Itoa(samples), func(b *testing.B) {
+				data := encode(b, series(samples, valueOf))
+				var p bundle.Points
+				var d Decoder
+				var e Encoder
+				for b.Loop() {
+					p.Reset()
+					if err := d.Decode(&p, data, 1000, bundle.Always); err != nil {
+						b.Fatal(err)
+					}
+					data, _ = e.Append(data[:0], 1000, &p)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*samples), "ns/sample")
+			})
 		}
 	}
 }
