@@ -24,8 +24,7 @@ func (e *editor) tidySome(task *turns.Task) {
 	if overdue {
 		e.sweep(now.Position, task)
 	}
-	x := e.s.validatorForMany(0)
-	x.unpins = true
+	x := &validator{s: e.s, unpins: true} // Each view was pinned at a position of its own, so they would share no search.
 	for _, v := range e.untidy(now.Clock) {
 		task.Yield()
 		e.tidy(v, now.Clock, x)
