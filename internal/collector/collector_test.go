@@ -22,7 +22,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/collector/shardtest"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
@@ -99,20 +99,20 @@ func TestScrapedTargetsAreSavedAndSignOffOnlyWhenRemoved(t *testing.T) {
 		Servers: []string{"http://" + serve(t, cluster)}, Dir: dir, ConfigFile: writeFile(t, filepath.Join(dir, "scrape.yml"), fileJob),
 	})
 	eventually(t, "both are live", func() bool {
-		return cluster.Member("kept").State == roster.Live && cluster.Member("removed").State == roster.Live
+		return cluster.Member("kept").State == rosterview.Live && cluster.Member("removed").State == rosterview.Live
 	})
 
 	writeFile(t, filepath.Join(dir, "targets.yml"), "%s", keptLine)
 	eventually(t, "the removed one signs off", func() bool {
 		return slices.ContainsFunc(cluster.Admitted(), func(a shardtest.Admission) bool { return a.Kind == batch.Retire && a.Producer == "removed" })
 	})
-	if state := cluster.Member("kept").State; state == roster.Retired {
+	if state := cluster.Member("kept").State; state == rosterview.Retired {
 		t.Errorf("the other is %v", state)
 	}
 	stop()
 	for host, scrapes := range map[string]int64{"kept": kept.Load(), "removed": removed.Load()} {
 		expectEveryScrape(t, cluster, fmt.Sprintf(`{__name__="scrapes_total", depot="d7", host=%q, instance="i", job="j"}`, host), scrapes)
-		if state := cluster.Member(host).State; (state == roster.Retired) != (host == "removed") {
+		if state := cluster.Member(host).State; (state == rosterview.Retired) != (host == "removed") {
 			t.Errorf("%s is %v", host, state)
 		}
 	}
@@ -141,14 +141,14 @@ func TestOnlySigningOffLeavesStaleMarkers(t *testing.T) {
 		cfg := staticConfig(t, cluster, "1s", target(t, &scrapes))
 		cfg.SignOff = signOff
 		stop := start(t, cfg)
-		eventually(t, "it is live", func() bool { return cluster.Member("i").State == roster.Live && len(cluster.Saved()) > 0 })
+		eventually(t, "it is live", func() bool { return cluster.Member("i").State == rosterview.Live && len(cluster.Saved()) > 0 })
 		stop()
 		for name, series := range cluster.Saved() {
 			if marked := value.IsStaleNaN(series.Floats[len(series.Floats)-1].F); marked != signOff {
 				t.Errorf("with SignOff %v, %s is saved as %v", signOff, name, series.Floats)
 			}
 		}
-		if state := cluster.Member("i").State; (state == roster.Retired) != signOff {
+		if state := cluster.Member("i").State; (state == rosterview.Retired) != signOff {
 			t.Errorf("with SignOff %v, it is %v", signOff, state)
 		}
 	}
@@ -168,7 +168,7 @@ func TestAFailingTargetDoesNotEndTheProducersThatItSpeaksFor(t *testing.T) {
 	dir, cluster := t.TempDir(), shardtest.New(t, "instance")
 	const job = "scrape_configs: [{job_name: j, scrape_interval: 1s, honor_labels: true, static_configs: [{targets: [%q]}]}]"
 	start(t, Config{Servers: []string{"http://" + serve(t, cluster)}, Dir: dir, ConfigFile: writeFile(t, filepath.Join(dir, "scrape.yml"), job, address)})
-	eventually(t, "it is live", func() bool { return cluster.Member("other").State == roster.Live })
+	eventually(t, "it is live", func() bool { return cluster.Member("other").State == rosterview.Live })
 	failing.Store(true)
 	eventually(t, "it is named", func() bool { return cluster.Named("other") == "failing" })
 	failing.Store(false)
@@ -206,7 +206,7 @@ func TestAWrongGuessAtTheProducerLabelNeverReachesTheCluster(t *testing.T) {
 	start(t, staticConfig(t, cluster, "1s", target(t, &scrapes)))
 	eventually(t, "it scrapes", func() bool { return scrapes.Load() >= 2 })
 	cluster.SetFault(shardtest.None)
-	eventually(t, "the host is live", func() bool { return cluster.Member("h").State == roster.Live })
+	eventually(t, "the host is live", func() bool { return cluster.Member("h").State == rosterview.Live })
 	for _, a := range cluster.Admitted() {
 		if a.Producer != "h" {
 			t.Errorf("a batch came for producer %q", a.Producer)
@@ -330,7 +330,7 @@ func TestADamagedLabelFileDoesNotCostTheSpool(t *testing.T) {
 	}
 	cluster.SetFault(shardtest.None)
 	start(t, cfg)
-	eventually(t, "the host is live", func() bool { return cluster.Member("i").State == roster.Live })
+	eventually(t, "the host is live", func() bool { return cluster.Member("i").State == rosterview.Live })
 	if up := cluster.Saved()[`{__name__="up", host="h", instance="i", job="j"}`].Floats; len(up) == 0 || up[0].T > spooled {
 		t.Errorf("nothing is saved from before %d: %v", spooled, up)
 	}

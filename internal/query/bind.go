@@ -12,7 +12,7 @@ import (
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 
@@ -119,7 +119,7 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 }
 
 func (e *Engine) stateOf(inputs [][]*labels.Matcher) *scopes.State {
-	selectors := make([]roster.Selector, len(inputs))
+	selectors := make([]rosterview.Selector, len(inputs))
 	for i, matchers := range inputs {
 		selectors[i] = producersOf(matchers)
 	}
@@ -135,7 +135,7 @@ func (q *prepared) own() *prepared {
 }
 
 // awaitedScopes are those of all the producers that the query waits for. A rule is evaluated whole, whatever is selected of it.
-func (q *prepared) awaitedScopes(shards int) []*roster.Scope {
+func (q *prepared) awaitedScopes(shards int) []*rosterview.Scope {
 	if q.awaited != nil {
 		return q.awaited.ByShard(shards)
 	}

@@ -20,7 +20,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 
@@ -224,7 +224,7 @@ func TestMatchingIsChargedAndGoesOnWhereItStopped(t *testing.T) {
 		r.Push(querytest.Series(t, epoch, time.Second, fmt.Sprintf(`x{instance="%s%d"} 1`, strings.Repeat("a", 200), host))...)
 	}
 	matchers, _ := engine.ParseSelector(`x{instance=~"` + strings.Repeat(".*[ab]", 100) + `.*[1-5]"}`)
-	scope := roster.NewScope([]roster.Selector{roster.NewSelector(matchers)})
+	scope := rosterview.NewScope([]rosterview.Selector{rosterview.NewSelector(matchers)})
 	stingy := &meter.Context{Context: t.Context(), Meter: meter.Meter{Limit: meter.Cost{Work: 1}}}
 	if err := scope.Fill(stingy, r.Shards[0].Roster()); !errors.Is(err, meter.ErrLimit) {
 		t.Errorf("got %v", err)

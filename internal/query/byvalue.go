@@ -11,7 +11,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 
@@ -53,7 +53,7 @@ func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid)
 	req.Cut, req.MinCoverage, req.MaxError, req.Limit = at.String(), 0, 0, 0
 	answer, err := a.Engine.answer(ctx, req)
 	if answer.Certificate.Refused == refusal.CutExpired { // The client may have given no cut, and then only has to retry.
-		err = a.expired(roster.ErrExpired)
+		err = a.expired(rosterview.ErrExpired)
 	}
 	if err != nil {
 		return nil, err

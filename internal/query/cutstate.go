@@ -12,7 +12,7 @@ import (
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/cut"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/slabs/block"
@@ -31,7 +31,7 @@ const (
 type cutState struct {
 	shards       []shard.Reader
 	cut          cut.Cut
-	completeness *roster.Completeness
+	completeness *rosterview.Completeness
 	scratch      *scratch
 	carriedFrom  int64 // see holdForRules; 0 unless the query reads the cluster's own state
 	narrowed     bool  // the completeness report is for the attempt's grid
@@ -39,7 +39,7 @@ type cutState struct {
 
 // scratch is the memory that an attempt borrows.
 type scratch struct {
-	completeness roster.Completeness
+	completeness rosterview.Completeness
 	matched      []bool // by shard: some producer there may have samples for the query
 	requests     []slabs.ReadRequest
 	responses    []slabs.ReadResponse // by placeholder
@@ -81,7 +81,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		reads.From = min(reads.From, a.reads(engine.Grid{Start: a.cut.Taken, End: a.cut.Taken}).From)
 	}
 	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
-	demand := roster.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.Taken), Staleness: a.req.MaxStaleness.Milliseconds(), Taken: a.cut.Taken}
+	demand := rosterview.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.Taken), Staleness: a.req.MaxStaleness.Milliseconds(), Taken: a.cut.Taken}
 	if a.req.Grid.End <= a.cut.Taken+clockSkew { // By the client's clock, that time may have come.
 		demand.Time = a.req.Grid.End
 	}
@@ -162,8 +162,8 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 	if a.cut.History != a.history {
 		return refusal.New(refusal.CutExpired, "that cut is from another cluster, or from before this one was restored or recovered; ask again without cut").ForGood()
 	}
-	if a.now-a.cut.Taken > roster.CutLife.Milliseconds() {
-		return a.expired(roster.ErrExpired)
+	if a.now-a.cut.Taken > rosterview.CutLife.Milliseconds() {
+		return a.expired(rosterview.ErrExpired)
 	}
 	if err := a.omitAlike(); err != nil {
 		return err
@@ -192,12 +192,12 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 // expired turns the roster's word that a position is gone into a refusal.
 func (a *attempt) expired(err error) error {
 	switch {
-	case !errors.Is(err, roster.ErrExpired):
+	case !errors.Is(err, rosterview.ErrExpired):
 		return err
 	case a.req.Cut == "":
 		return refusal.New(refusal.Unavailable, "this server is catching up; retry, or ask another")
 	}
-	return refusal.New(refusal.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart or a deletion of samples that the query reads; ask again without cut", roster.CutLife).ForGood()
+	return refusal.New(refusal.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart or a deletion of samples that the query reads; ask again without cut", rosterview.CutLife).ForGood()
 }
 
 // setWatermark leaves off the steps after t, or moves an instant back to it.

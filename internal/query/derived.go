@@ -14,7 +14,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 
@@ -88,12 +88,12 @@ func builtins(expr parser.Expr) (n int) {
 }
 
 // producersOf returns what finds a selector's producers in a roster.
-func producersOf(matchers []*labels.Matcher) roster.Selector {
+func producersOf(matchers []*labels.Matcher) rosterview.Selector {
 	if saved := savedPart(matchers); saved != nil {
-		return roster.NewSelector(saved)
+		return rosterview.NewSelector(saved)
 	}
 	// No series has two names.
-	return roster.NewSelector(append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, engine.MetricName(matchers))))
+	return rosterview.NewSelector(append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, engine.MetricName(matchers))))
 }
 
 // holdForRules keeps a client's watermark short of the first step that a rule has yet to decide, from which on ALERTS may change. A

@@ -19,7 +19,7 @@ import (
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/apiv1"
@@ -141,13 +141,13 @@ type cost struct {
 // estimate takes each series to keep its labels, and to pass no threshold.
 func estimate(s shard.Reader, entry plan.Entry, timer *meter.Timer) (c cost) {
 	const rowBytes, binBytes, itemBytes = 20, 2, 9
-	var selectors []roster.Selector
+	var selectors []rosterview.Selector
 	for _, matchers := range entry.Selectors() {
-		selectors = append(selectors, roster.NewSelector(matchers).Timed(timer))
+		selectors = append(selectors, rosterview.NewSelector(matchers).Timed(timer))
 	}
-	var completeness roster.Completeness
+	var completeness rosterview.Completeness
 	completeness.Reset()
-	if _, err := s.Roster().Read(roster.NewScope(selectors), s.Position(), roster.Demand{Staleness: math.MaxInt32}, &completeness); err != nil {
+	if _, err := s.Roster().Read(rosterview.NewScope(selectors), s.Position(), rosterview.Demand{Staleness: math.MaxInt32}, &completeness); err != nil {
 		return c
 	}
 	groups := map[uint64]bool{}

@@ -20,7 +20,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/mirror/mirrortest"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -195,10 +195,10 @@ func BenchmarkListOf40000Hosts(b *testing.B) {
 type restartingMirror struct {
 	shard.Reader
 	reads    int
-	snapshot *roster.Roster
+	snapshot *rosterview.View
 }
 
-func (m *restartingMirror) Roster() *roster.Roster {
+func (m *restartingMirror) Roster() *rosterview.View {
 	if m.reads--; m.reads < 0 {
 		return m.snapshot
 	}

@@ -21,7 +21,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
 	"vouch/internal/sched/exact"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -40,7 +40,7 @@ const (
 // prepared is all that is worth keeping about an expression from one request to the next.
 type prepared struct {
 	forms.Query
-	selectors      []roster.Selector
+	selectors      []rosterview.Selector
 	selectorState  *scopes.State
 	up             [][]*labels.Matcher // those of them that name `up`
 	need           shard.Need
@@ -99,7 +99,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 			q.mayMatchAlerts = q.mayMatchAlerts || AlertsByPattern(s.LabelMatchers) != nil
 		} else if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" {
 			target := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")
-			q.selectors = append(q.selectors, roster.NewSelector([]*labels.Matcher{target}))
+			q.selectors = append(q.selectors, rosterview.NewSelector([]*labels.Matcher{target}))
 		}
 		return nil
 	})
@@ -113,7 +113,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	return q, nil
 }
 
-func (q *prepared) scopesFor(shards int) []*roster.Scope { return q.selectorState.ByShard(shards) }
+func (q *prepared) scopesFor(shards int) []*rosterview.Scope { return q.selectorState.ByShard(shards) }
 
 // A cache holds prepared queries by their text, or by its digest if it is long.
 type cache struct {

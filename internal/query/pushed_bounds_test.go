@@ -209,7 +209,7 @@ func TestAFullShardNamesOneStandInForMostNewProducers(t *testing.T) {
 			t.Fatalf("pod %d: %+v", i, v)
 		}
 	}
-	if n := len(r.Shards[0].Roster().Producers()); n > 1100 {
+	if n := len(r.Shards[0].WorkingRoster().Producers()); n > 1100 {
 		t.Errorf("it keeps %d producers", n)
 	}
 	if named := r.limited(`x{instance="pod-2999"}`); len(named) != 1 || !strings.HasSuffix(named[0], "and other producers") {
@@ -233,7 +233,7 @@ func TestTheLimitsOfAHostAreForAllItsPorts(t *testing.T) {
 		}
 		taken += 1 - r.Send(r.one(fmt.Sprint("a:", port), "x", "pad", strings.Repeat("x", 10_000))).Refused
 	}
-	if n := len(r.Shards[0].Roster().Producers()); taken != 10 || n > 2100 {
+	if n := len(r.Shards[0].WorkingRoster().Producers()); taken != 10 || n > 2100 {
 		t.Errorf("it took %d series, and keeps %d producers", taken, n)
 	}
 	if v := r.Send(&batch.Batch{Producer: "a:9100", Kind: batch.Open}); v.Outcome != batch.Busy {
@@ -275,7 +275,7 @@ func TestAHostsPortsInAllShardsCountTogether(t *testing.T) {
 	for port := range 100 {
 		rosters = rosters[:0]
 		for _, s := range r.Shards {
-			rosters = append(rosters, s.Roster())
+			rosters = append(rosters, s.WorkingRoster())
 		}
 		r.Limits.FullHosts = roster.FindFullHosts(rosters, r.Limits.MaxLabelBytes)
 		r.Advance(time.Second)

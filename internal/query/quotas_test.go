@@ -33,7 +33,7 @@ func TestAQuotaRefusesAndNamesOnlyItsOwnNewSeries(t *testing.T) {
 			t.Errorf("%s: %+v", b.Producer, v)
 		}
 	}
-	if n := len(r.Shards[0].Roster().Producers()); n > 1030 {
+	if n := len(r.Shards[0].WorkingRoster().Producers()); n > 1030 {
 		t.Errorf("it keeps %d producers", n)
 	}
 	if named := r.limited(`x{instance="pod-7"}`); !slices.Contains(named, "pod-7") {

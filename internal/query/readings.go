@@ -11,7 +11,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -98,7 +98,7 @@ func (a *attempt) fleet() *reading.Fleet {
 		Completeness:  a.completeness,
 		Replacements:  replacements,
 		Excused:       coverage.Excuse(a.completeness, replacements),
-		Silence: func(p roster.Absentee, m roster.Missing) roster.Silence {
+		Silence: func(p rosterview.Absentee, m rosterview.Missing) rosterview.Silence {
 			return a.shards[batch.ShardOf(p.ID, len(a.shards))].Roster().Silence(p, m)
 		},
 		Stores: func(matchers []*labels.Matcher) bool { return !SelectsBuiltin(matchers) },
@@ -107,7 +107,7 @@ func (a *attempt) fleet() *reading.Fleet {
 }
 
 // excused is the completeness report as a reading sees it: nobody misses a pod that has a successor.
-func (a *attempt) excused() *roster.Completeness {
+func (a *attempt) excused() *rosterview.Completeness {
 	if a.completeness.Count() == 0 {
 		return a.completeness
 	}
@@ -161,12 +161,14 @@ type Few struct {
 }
 
 // missedIn returns the producers that count against coverage at some time in a span.
-func missedIn(c *roster.Completeness, span batch.Span) (missed Few) {
+func missedIn(c *rosterview.Completeness, span batch.Span) (missed Few) {
 	const kept = 5
 	for _, list := range c.Lists {
 		listed := 0
 		for _, p := range list.Absentees {
-			counts := func(m roster.Missing) bool { return max(m.From, span.From) < min(m.To, span.To) && c.Concerns(p, m) }
+			counts := func(m rosterview.Missing) bool {
+				return max(m.From, span.From) < min(m.To, span.To) && c.Concerns(p, m)
+			}
 			if !slices.ContainsFunc(p.Missing, counts) {
 				continue
 			}

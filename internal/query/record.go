@@ -15,7 +15,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/spread"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 // stepsOf returns a request for the steps of one rule, as a client with some options reads them.
@@ -91,7 +91,7 @@ func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
 	return a.expired(a.completeness.Err)
 }
 
-func entryOf(p roster.Absentee) certificate.Absent {
+func entryOf(p rosterview.Absentee) certificate.Absent {
 	state, only := p.Describe()
 	return certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only, Member: p.Member, Advice: p.Advice()}
 }

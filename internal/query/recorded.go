@@ -21,7 +21,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/sched/exact"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 
@@ -66,11 +66,11 @@ func (a *attempt) fromRules(ctx context.Context) error {
 }
 
 // awaitRules holds the watermark to the producers that the query does not name, but whose samples go into the rules that it reads.
-func (a *attempt) awaitRules(ctx context.Context, demand roster.Demand) error {
+func (a *attempt) awaitRules(ctx context.Context, demand rosterview.Demand) error {
 	if a.query.awaited == nil || a.nested {
 		return nil
 	}
-	var all roster.Completeness
+	var all rosterview.Completeness
 	all.Reset()
 	for i, scope := range a.query.awaitedScopes(len(a.shards)) {
 		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
@@ -200,7 +200,7 @@ func (a *attempt) lostAtCut() error {
 			continue
 		}
 		if reads := a.reads(a.grid); gone.From < reads.To && gone.To > reads.From {
-			return a.expired(roster.ErrExpired)
+			return a.expired(rosterview.ErrExpired)
 		}
 	}
 	return nil

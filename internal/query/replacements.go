@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"vouch/internal/query/coverage"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -16,7 +16,7 @@ const replacementsLife = 1000
 // fleetReplacements remembers who has replaced whom.
 type fleetReplacements struct {
 	mu     sync.Mutex
-	scopes []*roster.Scope // of everybody, by shard
+	scopes []*rosterview.Scope // of everybody, by shard
 	at     int64
 	found  map[string]coverage.Replacement
 
@@ -36,7 +36,7 @@ func (f *fleetReplacements) lacksNewcomer(shards []shard.Reader, cut []uint64) b
 }
 
 // note reports whether a producer has fallen silent that was not known to have.
-func (f *fleetReplacements) note(c *roster.Completeness) (news bool) {
+func (f *fleetReplacements) note(c *rosterview.Completeness) (news bool) {
 	if f.silent == nil {
 		f.silent = map[string]bool{}
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"vouch/internal/query/coverage"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -45,15 +45,15 @@ func (a *attempt) withRosters(ctx context.Context) context.Context {
 }
 
 // fleetAt makes one pass over the whole fleet. The caller holds the lock of the replacements.
-func (e *Engine) fleetAt(shards []shard.Reader, positions []uint64, now int64) (*roster.Completeness, error) {
+func (e *Engine) fleetAt(shards []shard.Reader, positions []uint64, now int64) (*rosterview.Completeness, error) {
 	f := &e.replacements
-	var completeness roster.Completeness
+	var completeness rosterview.Completeness
 	completeness.Reset()
 	for i, s := range shards {
 		if i == len(f.scopes) {
-			f.scopes = append(f.scopes, roster.NewScope([]roster.Selector{roster.NewSelector(nil)}))
+			f.scopes = append(f.scopes, rosterview.NewScope([]rosterview.Selector{rosterview.NewSelector(nil)}))
 		}
-		if _, err := s.Roster().Read(f.scopes[i], positions[i], roster.Demand{Reads: batch.Span{From: now, To: now}, Staleness: batch.Forever}, &completeness); err != nil {
+		if _, err := s.Roster().Read(f.scopes[i], positions[i], rosterview.Demand{Reads: batch.Span{From: now, To: now}, Staleness: batch.Forever}, &completeness); err != nil {
 			return nil, err
 		}
 	}

@@ -19,7 +19,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -155,7 +155,7 @@ func (s *ruleSource) run(ctx context.Context, r *rulebook.Rule, g engine.Grid, l
 func (s *ruleSource) finish(ctx context.Context, a *attempt, work func(context.Context, *attempt) error) error {
 	err := a.within(ctx, func(ctx context.Context) error { return work(ctx, a) })
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.CutExpired {
-		return s.outer.expired(roster.ErrExpired) // The client may have given no cut, and then only has to retry.
+		return s.outer.expired(rosterview.ErrExpired) // The client may have given no cut, and then only has to retry.
 	} else if err == nil && a.grid != a.req.Grid {
 		return refusal.New(refusal.Stale, "the samples behind a recording rule are complete only up to %s; retry", timeText(a.evidence.Watermark))
 	}
@@ -261,7 +261,7 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 }
 
 // lackOf returns the times at which samples are missing.
-func lackOf(m roster.Missing) batch.Span {
+func lackOf(m rosterview.Missing) batch.Span {
 	if m.Of != nil && m.Of.From != batch.Never {
 		return m.Of.Span
 	}

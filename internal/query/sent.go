@@ -13,7 +13,7 @@ import (
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/spread"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -81,18 +81,18 @@ func (s *sentSeries) like(series labels.Labels) recording.Sent {
 			return false
 		}
 		var origins []uint32
-		s.someRoster(exactly, func(r *roster.Roster, scope *roster.Scope) bool {
+		s.someRoster(exactly, func(r *rosterview.View, scope *rosterview.Scope) bool {
 			origins = r.OriginsOf(scope, s.span, series)
 			return origins != nil
 		})
-		return origins == nil || s.someRoster(matchers, func(r *roster.Roster, scope *roster.Scope) bool { return r.MayHaveFrom(scope, s.span, origins) })
+		return origins == nil || s.someRoster(matchers, func(r *rosterview.View, scope *rosterview.Scope) bool { return r.MayHaveFrom(scope, s.span, origins) })
 	}
 }
 
 // someRoster reports whether a test is true of a selector's scope in any shard.
-func (s *sentSeries) someRoster(matchers []*labels.Matcher, test func(*roster.Roster, *roster.Scope) bool) (found bool) {
+func (s *sentSeries) someRoster(matchers []*labels.Matcher, test func(*rosterview.View, *rosterview.Scope) bool) (found bool) {
 	if s.err == nil {
-		_, s.err = s.eachScope(rulebook.Selector(matchers), func(r shard.Reader, scope *roster.Scope) bool {
+		_, s.err = s.eachScope(rulebook.Selector(matchers), func(r shard.Reader, scope *rosterview.Scope) bool {
 			found = test(r.Roster(), scope)
 			return !found
 		})
@@ -101,7 +101,7 @@ func (s *sentSeries) someRoster(matchers []*labels.Matcher, test func(*roster.Ro
 }
 
 // eachScope visits a selector's scope in each shard that may have its series, until told to stop.
-func (s *sentSeries) eachScope(selector string, visit func(shard.Reader, *roster.Scope) bool) (*prepared, error) {
+func (s *sentSeries) eachScope(selector string, visit func(shard.Reader, *rosterview.Scope) bool) (*prepared, error) {
 	q, err := s.cache.get(s.ctx, selector, s.cfg.ProducerLabel, s.now, nil)
 	if err == nil && (s.readers == nil || q.lacks(s.readers)) {
 		s.readers, err = s.shardsFor(s.ctx, q.need)
@@ -124,7 +124,7 @@ func (s *sentSeries) eachScope(selector string, visit func(shard.Reader, *roster
 func (s *sentSeries) list(selector string, visit func(labels.Labels) bool) error {
 	var stores spread.Union
 	stopped := false
-	q, err := s.eachScope(selector, func(r shard.Reader, scope *roster.Scope) bool {
+	q, err := s.eachScope(selector, func(r shard.Reader, scope *rosterview.Scope) bool {
 		if stopped = !r.Roster().Series(scope, s.span, visit); stopped {
 			return false
 		}

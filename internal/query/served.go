@@ -10,7 +10,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
@@ -129,7 +129,7 @@ func (a *attempt) awaitServed(ctx context.Context) error {
 	return nil
 }
 
-func (a *attempt) awaitShard(ctx context.Context, i int, scope *roster.Scope) error {
+func (a *attempt) awaitShard(ctx context.Context, i int, scope *rosterview.Scope) error {
 	for s := a.shards[i]; hasUnserved(s); {
 		moved, served := s.NextServed(), s.Served()
 		if served >= a.wait.arrived[i] {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
@@ -32,9 +32,9 @@ func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
 }
 
 // Fleet returns every producer, sorted by ID.
-func (e *Engine) Fleet(ctx context.Context) ([]roster.Member, error) {
+func (e *Engine) Fleet(ctx context.Context) ([]rosterview.Member, error) {
 	shards, err := e.Shards(ctx)
-	var all []roster.Member
+	var all []rosterview.Member
 	for _, s := range shards {
 		had := len(all)
 		all = s.Roster().Members(all)
@@ -42,7 +42,7 @@ func (e *Engine) Fleet(ctx context.Context) ([]roster.Member, error) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(all, func(a, b roster.Member) int { return strings.Compare(a.ID, b.ID) })
+	slices.SortFunc(all, func(a, b rosterview.Member) int { return strings.Compare(a.ID, b.ID) })
 	return all, err
 }
 

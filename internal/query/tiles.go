@@ -9,7 +9,7 @@ import (
 
 	"vouch/internal/query/recording"
 	"vouch/internal/sched/exact"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 )
 
@@ -28,8 +28,8 @@ type tiles struct {
 
 	mu      sync.Mutex
 	cache   *recording.Cache
-	rosters map[int]weak.Pointer[roster.Roster] // whose revisions it has followed
-	swept   int64                               // the cache's mark
+	rosters map[int]weak.Pointer[rosterview.View] // whose revisions it has followed
+	swept   int64                                 // the cache's mark
 }
 
 // cacheFor returns the cache, and whether it may be used with some shards. A roster that has been restored
@@ -54,7 +54,7 @@ func (t *tiles) cacheFor(shards []shard.Reader, current bool) (_ *recording.Cach
 
 func (t *tiles) init(limit int64) {
 	t.limit, t.cache = limit, recording.NewCache(limit)
-	t.rosters, t.unfinished = map[int]weak.Pointer[roster.Roster]{}, make(chan Request, lateFills)
+	t.rosters, t.unfinished = map[int]weak.Pointer[rosterview.View]{}, make(chan Request, lateFills)
 }
 
 // TileBytes is the memory that the steps of recording rules take.

@@ -11,7 +11,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -103,7 +103,7 @@ func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 type Vigil struct {
 	query     *prepared
 	staleness int64
-	scopes    []*roster.Scope
+	scopes    []*rosterview.Scope
 	laggard   int // the shard that was last found incomplete
 }
 

@@ -136,7 +136,7 @@ func TestProducersThatHaveLeftMakeRoomForNewOnes(t *testing.T) {
 			r.Restart()
 		}
 	}
-	if n := len(r.Shards[0].Roster().Producers()) + len(r.Shards[1].Roster().Producers()); n > 6*20 {
+	if n := len(r.Shards[0].WorkingRoster().Producers()) + len(r.Shards[1].WorkingRoster().Producers()); n > 6*20 {
 		t.Errorf("the rosters have %d producers", n)
 	}
 }

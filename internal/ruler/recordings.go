@@ -16,7 +16,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 
@@ -63,7 +63,7 @@ func (r *Ruler) publishRecordings() {
 	}
 	all.newest.Store(now)
 	all.kept = append(all.kept, now)
-	for len(all.kept) > maxRecordings || len(all.kept) > 1 && all.kept[1].at < l.Now-roster.CutLife.Milliseconds() {
+	for len(all.kept) > maxRecordings || len(all.kept) > 1 && all.kept[1].at < l.Now-rosterview.CutLife.Milliseconds() {
 		all.kept = slices.Delete(all.kept, 0, 1)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 )
 
@@ -38,11 +38,11 @@ func (r *Ruler) watchRefusals(ctx context.Context) {
 // shard's owners know why, or that a sample was refused whose time lies far from the present.
 func (r *Ruler) noteRefusals(shards []shard.Reader, now int64) {
 	var producers []string
-	var last roster.Refusal
+	var last rosterview.Refusal
 	for _, s := range shards {
 		// A refused sample is missing for a lookback, unless its series has ended or been taken since.
-		s.Roster().Absences(s.Position(), now-refusedFor+engine.Lookback.Milliseconds(), func(c *roster.Catalog, a *roster.Absence) {
-			if a.Cause == roster.Limited && !a.Open() {
+		s.Roster().Absences(s.Position(), now-refusedFor+engine.Lookback.Milliseconds(), func(c *rosterview.Catalog, a *rosterview.Absence) {
+			if a.Cause == rosterview.Limited && !a.Open() {
 				producers = append(producers, c.ID)
 			}
 		})

@@ -18,7 +18,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 	"vouch/tools/sim/oracle"
 )
@@ -157,7 +157,7 @@ func (s *server) again(x exchange, source certificate.Source) exchange {
 		s.reached["cuts of another history"]++
 		return y
 	}
-	expired := s.now-x.at > roster.CutLife.Milliseconds()
+	expired := s.now-x.at > rosterview.CutLife.Milliseconds()
 	for i, r := range s.replicas {
 		expired = expired || r.opened > x.Positions[i]
 	}

@@ -167,7 +167,7 @@ func (r *replica) others() (all []*replica) {
 // holder returns the copy that the mirror reads from: if it can, one that is a little ahead of it.
 func (r *replica) holder() *shard.Shard {
 	for _, o := range r.others() {
-		ahead := o.core.Roster().Clock() - r.core.Roster().Clock()
+		ahead := o.core.WorkingRoster().Clock() - r.core.WorkingRoster().Clock()
 		if !r.server.waited && ahead > 0 && ahead < 2*second && o.plan == r.plan && !o.core.Status().Backfilling {
 			return o.core
 		}

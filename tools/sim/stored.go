@@ -23,7 +23,7 @@ func (r *replica) noteEffect(e evidence.Effect) {
 func (r *replica) stored() (all []promql.Series) {
 	r.server.must(r.core.Publish())
 	for _, e := range r.effects {
-		producer := labels.MustNewMatcher(labels.MatchEqual, producerLabel, r.core.Roster().Producers()[e.Producer].ID)
+		producer := labels.MustNewMatcher(labels.MatchEqual, producerLabel, r.core.WorkingRoster().Producers()[e.Producer].ID)
 		q, err := r.raw.Querier(e.Span.From+1, e.Span.To)
 		r.server.must(err)
 		set := q.Select(context.Background(), true, nil, producer)

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs"
 )
 
@@ -33,7 +33,7 @@ func (r *replica) summarize() {
 		case r.jobs[i] != nil:
 			for r.jobs[i] != nil && chance(0.5) {
 				if !r.jobs[i].Step() {
-					if err := r.jobs[i].Err(); !errors.Is(err, roster.ErrExpired) { // Time may have leapt.
+					if err := r.jobs[i].Err(); !errors.Is(err, rosterview.ErrExpired) { // Time may have leapt.
 						s.must(err)
 					}
 					r.jobs[i] = nil
@@ -58,7 +58,7 @@ func (s *server) serveReaders() {
 	s.reached["waits for summaries"]++
 	for _, r := range s.replicas {
 		t := r.core.Summaries()
-		if err := errors.Join(t.NewSteps().Do(), t.ServeReaders()); !errors.Is(err, roster.ErrExpired) {
+		if err := errors.Join(t.NewSteps().Do(), t.ServeReaders()); !errors.Is(err, rosterview.ErrExpired) {
 			s.must(err)
 		}
 	}

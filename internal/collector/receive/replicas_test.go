@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -93,7 +93,7 @@ func TestAPairIsCountedOnceThroughFailovers(t *testing.T) {
 						g.scrapes(metric, 1, 2*turn, 4*turn, every, 0))
 				}
 				g.play(4*turn, func(at time.Duration) {
-					if state := g.cluster.Member("h").State; at > turn/2 && state != roster.Live {
+					if state := g.cluster.Member("h").State; at > turn/2 && state != rosterview.Live {
 						t.Fatalf("the producer is %v at %v", state, at)
 					}
 				}, pushes...)

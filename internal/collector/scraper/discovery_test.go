@@ -32,7 +32,7 @@ import (
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/tools/testkit"
 )
 
@@ -54,7 +54,7 @@ func TestATargetThatDiscoveryDroppedWhileItsCollectorWasDownEnds(t *testing.T) {
 		s.expectMarkers("x", 0)
 		time.Sleep(15 * time.Second)
 		s.expectMarkers("x", 1)
-		if state := s.cluster.Member("h").State; state != roster.Retired {
+		if state := s.cluster.Member("h").State; state != rosterview.Retired {
 			t.Errorf("it is %v", state)
 		}
 	})

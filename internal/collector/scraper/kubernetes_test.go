@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/discovery"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/tools/testkit"
 )
 
@@ -60,7 +60,7 @@ func TestTheLastTargetOfAKubernetesSourceEndsIfItGoesDuringARestart(t *testing.T
 				s.start()
 				s.sources()["j"][0].hearAgain(answered.answers)
 				time.Sleep(25 * time.Second) // It would page after 30.
-				if state := s.cluster.Member("h").State; state != roster.Retired {
+				if state := s.cluster.Member("h").State; state != rosterview.Retired {
 					s.Errorf("it is %v", state)
 				}
 			})

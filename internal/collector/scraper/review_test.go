@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/collector/shardtest"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -177,7 +177,7 @@ func TestACopyOfAFolderEndsNoSeriesOfTheCollectorThatItCameFrom(t *testing.T) {
 		clone.start()
 		time.Sleep(30 * time.Second)
 		s.expectMarkers("x", 0)
-		if state := s.cluster.Member("h").State; state != roster.Live {
+		if state := s.cluster.Member("h").State; state != rosterview.Live {
 			t.Errorf("it is %v", state)
 		}
 	})

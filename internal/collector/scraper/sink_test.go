@@ -18,7 +18,7 @@ import (
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/stream"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -192,7 +192,7 @@ func TestARestartBetweenTwoScrapesMakesNobodyAbsent(t *testing.T) {
 			l = s.discover("2m", "/")
 			for range 55 {
 				time.Sleep(time.Second)
-				if state := s.cluster.Member("h").State; state != roster.Live || s.cluster.Watermark() < ago(10*time.Second) {
+				if state := s.cluster.Member("h").State; state != rosterview.Live || s.cluster.Watermark() < ago(10*time.Second) {
 					t.Fatalf("it is %v, and complete to %d ms ago", state, ago(0)-s.cluster.Watermark())
 				}
 			}
@@ -231,7 +231,7 @@ func TestARemovedTargetEndsAndLeavesNoFile(t *testing.T) {
 			s.expectMarkers("x", 1)
 			for _, producer := range []string{"h", "pod"} {
 				s.expectEverNamed(producer, "")
-				if state := s.cluster.Member(producer).State; state != roster.Retired {
+				if state := s.cluster.Member(producer).State; state != rosterview.Retired {
 					t.Errorf("%s is %v", producer, state)
 				}
 			}
@@ -310,7 +310,7 @@ func TestASlowScrapeMakesNobodyAbsent(t *testing.T) {
 		}()
 		for range 160 {
 			time.Sleep(time.Second)
-			if state := s.cluster.Member("h").State; state != roster.Live {
+			if state := s.cluster.Member("h").State; state != rosterview.Live {
 				t.Errorf("it is %v", state)
 				break
 			}
@@ -415,7 +415,7 @@ func TestSigningOffEndsATargetUnlessItHasMoved(t *testing.T) {
 			s.sink.signOff()
 			s.stop()
 			s.expectMarkers("x", c.markers)
-			if state := s.cluster.Member("h").State; (state == roster.Retired) == c.moved {
+			if state := s.cluster.Member("h").State; (state == rosterview.Retired) == c.moved {
 				t.Errorf("%+v: it is %v", c, state)
 			}
 			s.expectEverNamed("h", map[bool]string{true: "failing"}[c.fails])

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
@@ -220,7 +221,7 @@ func (c *Cluster) relay() {
 	if c.noRelay {
 		return
 	}
-	for _, b := range c.shard.Roster().RelayTurns([]*roster.Roster{c.shard.Roster()}, batch.Never) {
+	for _, b := range c.shard.Roster().RelayTurns([]*rosterview.View{c.shard.Roster()}, batch.Never) {
 		c.apply([][]byte{b.AppendTo(nil)})
 	}
 }
@@ -316,7 +317,7 @@ func (c *Cluster) Admitted() []Admission {
 }
 
 // Member returns a producer's line of the roster, or the zero Member.
-func (c *Cluster) Member(producer string) roster.Member {
+func (c *Cluster) Member(producer string) rosterview.Member {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.shard.Roster().Members(nil) {
@@ -324,7 +325,7 @@ func (c *Cluster) Member(producer string) roster.Member {
 			return m
 		}
 	}
-	return roster.Member{}
+	return rosterview.Member{}
 }
 
 // Repaired reports whether the shard, and not a collector, computed the latest partials of any live producer.
@@ -332,14 +333,14 @@ func (c *Cluster) Repaired() bool { return c.read(always).Repaired > 0 }
 
 var always = batch.Span{From: batch.Never, To: batch.Forever}
 
-func (c *Cluster) read(times batch.Span) roster.Completeness { return c.readOf(everything, times) }
+func (c *Cluster) read(times batch.Span) rosterview.Completeness { return c.readOf(everything, times) }
 
-func (c *Cluster) readOf(series *labels.Matcher, times batch.Span) roster.Completeness {
+func (c *Cluster) readOf(series *labels.Matcher, times batch.Span) rosterview.Completeness {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	reading := roster.Completeness{Watermark: batch.Forever}
-	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{series})})
-	_, err := c.shard.Roster().Read(scope, c.shard.Position(), roster.Demand{Reads: times}, &reading)
+	reading := rosterview.Completeness{Watermark: batch.Forever}
+	scope := rosterview.NewScope([]rosterview.Selector{rosterview.NewSelector([]*labels.Matcher{series})})
+	_, err := c.shard.Roster().Read(scope, c.shard.Position(), rosterview.Demand{Reads: times}, &reading)
 	c.check(err)
 	return reading
 }

@@ -16,7 +16,7 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -96,7 +96,7 @@ func (h *host) taken(kind batch.Kind) []shardtest.Admission {
 
 func (h *host) epochs() uint64 { return h.taken(batch.Open)[len(h.taken(batch.Open))-1].Verdict.Epoch }
 
-func (h *host) expectState(want roster.State) {
+func (h *host) expectState(want rosterview.State) {
 	h.Helper()
 	synctest.Wait()
 	if got := h.cluster.Member(h.name).State; got != want {

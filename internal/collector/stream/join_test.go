@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/collector/shardtest"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -26,7 +26,7 @@ func TestAnOutageOfMinutesCostsTheShardAFewBatchesAndNoRepair(t *testing.T) {
 			if came > 7 || before > 25 || h.epochs() != 1 || h.cluster.Repaired() {
 				h.Errorf("fault %d: %d batches came before its end and %d after; epoch %d; repaired: %v", fault, before, came, h.epochs(), h.cluster.Repaired())
 			}
-			h.expectState(roster.Live)
+			h.expectState(rosterview.Live)
 			h.stop()
 			h.expectAllSaved()
 			h.expectHonestSeals()

@@ -18,7 +18,7 @@ import (
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -27,7 +27,7 @@ func TestAHealthyHostSealsEveryBoundaryAndSignsOff(t *testing.T) {
 		h.scrape(0)
 		time.Sleep(30 * time.Second) // as a target with a long interval would
 		h.run(30 * time.Second)
-		h.expectState(roster.Live)
+		h.expectState(rosterview.Live)
 		batches := h.taken(batch.Sequenced)
 		for i, a := range batches {
 			if lag := a.At.Sub(time.UnixMilli(a.Seal)); a.Seal != batches[0].Seal+5000*int64(i) || a.Seal%5000 != 0 || lag > cutDelay(1, 0) {
@@ -43,7 +43,7 @@ func TestAHealthyHostSealsEveryBoundaryAndSignsOff(t *testing.T) {
 		h.scrape(0)
 		h.stop()
 		h.expectAllSaved()
-		h.expectState(roster.Retired)
+		h.expectState(rosterview.Retired)
 	})
 }
 
@@ -149,7 +149,7 @@ func TestARestartDuringAnOutageLosesNothing(t *testing.T) {
 		h.run(time.Minute)
 		h.cluster.SetFault(shardtest.None)
 		h.run(12 * time.Second)
-		h.expectState(roster.Live)
+		h.expectState(rosterview.Live)
 		if signOffs := len(h.taken(batch.Retire)); h.epochs() != 2 || signOffs > 0 {
 			h.Errorf("epoch %d, after %d sign-offs", h.epochs(), signOffs)
 		}
@@ -256,7 +256,7 @@ func TestTwoCollectorsForOneHostDoNotFenceEachOther(t *testing.T) {
 		}
 		twin.stop()
 		h.run(20 * time.Second)
-		h.expectState(roster.Live)
+		h.expectState(rosterview.Live)
 		h.stop()
 		if opened := len(h.taken(batch.Open)); opened != 2 {
 			h.Errorf("two collectors opened %d epochs", opened)
@@ -286,7 +286,7 @@ func TestTwoCollectorsWithCopiesOfOneFolderBothSaveAndSeldomReopen(t *testing.T)
 		}
 		twin.stop()
 		h.run(16 * time.Minute)
-		h.expectState(roster.Live)
+		h.expectState(rosterview.Live)
 		h.stop()
 		h.expectAllSaved()
 		twin.expectAllSaved()
@@ -299,7 +299,7 @@ func TestAShardThatKnowsNothingGetsANewEpoch(t *testing.T) {
 		h.cluster.Wipe()
 		h.scraped = nil
 		h.run(15 * time.Second)
-		h.expectState(roster.Live)
+		h.expectState(rosterview.Live)
 		h.stop()
 		h.expectAllSaved()
 	})
@@ -337,9 +337,9 @@ func TestARemovedTargetSignsOffAndMayComeBack(t *testing.T) {
 		if signOffs := len(h.taken(batch.Retire)); signOffs != 1 || len(h.cluster.Admitted()) != sent {
 			h.Errorf("%d sign-offs, and %d batches after them", signOffs, len(h.cluster.Admitted())-sent)
 		}
-		h.expectState(roster.Retired)
+		h.expectState(rosterview.Retired)
 		h.run(9 * time.Second)
-		h.expectState(roster.Live)
+		h.expectState(rosterview.Live)
 		h.stop()
 		h.expectAllSaved()
 	})
@@ -394,7 +394,7 @@ func FuzzSealsStayHonestThroughFaultsAndRestarts(f *testing.F) {
 			h.stop()
 			h.expectHonestSeals()
 			h.expectHonestPartials()
-			h.expectState(roster.Retired)
+			h.expectState(rosterview.Retired)
 			if !small {
 				h.expectAllSaved()
 			}

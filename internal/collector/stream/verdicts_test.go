@@ -10,7 +10,7 @@ import (
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -86,6 +86,6 @@ func TestAnUpThatIsNoTargetsOwnDoesNotKeepItsStreamRunning(t *testing.T) {
 	withHost(t, func(h *host) {
 		h.commit(h.set.Hold(nil), h.sample("up", time.Now().UnixMilli(), 1))
 		time.Sleep(quietAfter + time.Minute)
-		h.expectState(roster.Retired)
+		h.expectState(rosterview.Retired)
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -53,13 +53,13 @@ func (m *Cache) Sweep() {
 
 // A pairing is the Replacements of a completeness report, with all that they depend on.
 type pairing struct {
-	lists []*roster.ProducerList
+	lists []*rosterview.ProducerList
 	since int64 // the first successor of the retired producers that it names
 	found map[string]Replacement
 }
 
 // pairing returns nil if nobody can have been replaced.
-func (m *Cache) pairing(r *roster.Completeness, producerLabel string) *pairing {
+func (m *Cache) pairing(r *rosterview.Completeness, producerLabel string) *pairing {
 	if !mayBeReplaced(r) {
 		return nil
 	}
@@ -76,8 +76,8 @@ func (m *Cache) pairing(r *roster.Completeness, producerLabel string) *pairing {
 }
 
 // of is for a pairing that may be nil. By is nil for one who has not been replaced.
-func (p *pairing) of(a *roster.Absentee) Replacement {
-	if p == nil || a.State == roster.Live {
+func (p *pairing) of(a *rosterview.Absentee) Replacement {
+	if p == nil || a.State == rosterview.Live {
 		return Replacement{}
 	}
 	return p.found[a.Key()]

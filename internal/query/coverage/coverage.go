@@ -11,7 +11,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 // Withheld says that the results that fit Pattern are left out at the steps from From to To.
@@ -91,18 +91,18 @@ func children(e parser.Expr) (all []parser.Expr) {
 
 // Withhold returns what is withheld on g if groups need the share least of their producers. blank
 // says that some operand has no group left at any step.
-func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (r *Rule) Withhold(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	return r.withhold(cache, completeness, least, g, false)
 }
 
 // FallingShort returns the groups that lack too many producers at the steps of g themselves. Withhold
 // also has those that are computed from earlier steps of a subquery, at which they did.
-func (r *Rule) FallingShort(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid) []Withheld {
+func (r *Rule) FallingShort(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid) []Withheld {
 	short, _ := r.withhold(cache, completeness, least, g, true)
 	return short
 }
 
-func (r *Rule) withhold(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid, latest bool) (withheld []Withheld, blank bool) {
+func (r *Rule) withhold(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid, latest bool) (withheld []Withheld, blank bool) {
 	if least == 0 {
 		return nil, false
 	}

@@ -11,7 +11,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -152,7 +152,7 @@ func (s *source) stepsWith(life batch.Span) batch.Span {
 // It looks up the other operand of a join in the catalogs.
 type follower struct {
 	producerLabel string
-	catalogs      func(yield func(*roster.Catalog) bool)
+	catalogs      func(yield func(*rosterview.Catalog) bool)
 	fleet         *follower // for joins across producers; nil if this is that one
 
 	indexes map[*hop]map[uint64][]trail // the partners by their key; nil if some are not known
@@ -191,8 +191,8 @@ type passage struct {
 
 const creditPerSeries = 256
 
-func followFleet(r *roster.Completeness, producerLabel string) *follower {
-	return &follower{producerLabel: producerLabel, effort: &effort{allowance: math.MaxInt64}, catalogs: func(yield func(*roster.Catalog) bool) {
+func followFleet(r *rosterview.Completeness, producerLabel string) *follower {
+	return &follower{producerLabel: producerLabel, effort: &effort{allowance: math.MaxInt64}, catalogs: func(yield func(*rosterview.Catalog) bool) {
 		for _, list := range r.Lists {
 			for _, c := range list.Catalogs {
 				if !yield(c) {
@@ -204,8 +204,8 @@ func followFleet(r *roster.Completeness, producerLabel string) *follower {
 }
 
 // of returns a follower for one producer's series.
-func (f *follower) of(c *roster.Catalog) *follower {
-	return &follower{producerLabel: f.producerLabel, catalogs: slices.Values([]*roster.Catalog{c}), fleet: f, effort: f.effort}
+func (f *follower) of(c *rosterview.Catalog) *follower {
+	return &follower{producerLabel: f.producerLabel, catalogs: slices.Values([]*rosterview.Catalog{c}), fleet: f, effort: f.effort}
 }
 
 // used reports whether anything has been worked out from other producers' series.

@@ -13,7 +13,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -181,10 +181,10 @@ func TestFollowingAJoinIsInsideTheRequestsBudget(t *testing.T) {
 		t.Fatal(err)
 	}
 	ask := func(cache *coverage.Cache, budget int64) (withheld int, blank bool, paid int64) {
-		var c roster.Completeness
+		var c rosterview.Completeness
 		c.Reset()
 		for _, s := range f.Shards {
-			if _, err := s.Roster().Read(roster.NewScope([]roster.Selector{roster.NewSelector(nil)}), s.Position(), roster.Demand{Reads: batch.Span{From: epoch, To: f.Now()}}, &c); err != nil {
+			if _, err := s.Roster().Read(rosterview.NewScope([]rosterview.Selector{rosterview.NewSelector(nil)}), s.Position(), rosterview.Demand{Reads: batch.Span{From: epoch, To: f.Now()}}, &c); err != nil {
 				t.Fatal(err)
 			}
 		}

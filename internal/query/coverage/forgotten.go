@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -29,14 +29,14 @@ func runIn(g engine.Grid, span batch.Span) (_ run, some bool) {
 // An uncertainty is some steps at which it takes a lookup to say which groups lacked a producer.
 type uncertainty struct {
 	run
-	questions []roster.Question
+	questions []rosterview.Question
 	withholds bool    // no count has allowed for it, so until they are answered,
 	pattern   Pattern // these results are withheld
 }
 
 // withholdRecalling judges an operand for a report that can look forgotten series up.
-func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
-	judge := func(report *roster.Completeness) {
+func (o *operand) withholdRecalling(cache *Cache, r *rosterview.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+	judge := func(report *rosterview.Completeness) {
 		counts, pairings := cache, cache
 		if report != r { // Its copies of catalogs are of no use to the next.
 			pairings = new(Cache)
@@ -53,7 +53,7 @@ func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least 
 	uncertain := o.aboutPartners(r, g)
 	uncertain = append(uncertain, o.aboutMissing(r, stepsInDoubt(withheld, uncertain), g)...)
 	slices.SortStableFunc(uncertain, func(a, b uncertainty) int { return cmp.Compare(b.last, a.last) })
-	var questions []roster.Question
+	var questions []rosterview.Question
 	for _, u := range uncertain {
 		questions = append(questions, u.questions...)
 	}
@@ -78,7 +78,7 @@ func (o *operand) withholdRecalling(cache *Cache, r *roster.Completeness, least 
 }
 
 // mostlyCopies reports whether counting all members anew is less work than exchanging the copies in a count that is kept, and back again.
-func mostlyCopies(r *roster.Completeness) bool {
+func mostlyCopies(r *rosterview.Completeness) bool {
 	members := 0
 	for _, list := range r.Lists {
 		members += len(list.Catalogs)
@@ -87,7 +87,7 @@ func mostlyCopies(r *roster.Completeness) bool {
 }
 
 // putBack takes a report's copies of catalogs out again, with the pairing that was made of them. No budget has room for keeping them.
-func (t *producerCount) putBack(r *roster.Completeness, start int64, was *pairing) {
+func (t *producerCount) putBack(r *rosterview.Completeness, start int64, was *pairing) {
 	if t.fleet.used() || t.fleet.effort.overrun() { // Nothing else is kept.
 		t.pairing = was
 		return
@@ -98,7 +98,7 @@ func (t *producerCount) putBack(r *roster.Completeness, start int64, was *pairin
 }
 
 // missedRun returns the steps of g at which something that an absentee lacks may count against a source's groups, if there are some.
-func (s *source) missedRun(a *roster.Absentee, m roster.Missing, g engine.Grid) (_ run, some bool) {
+func (s *source) missedRun(a *rosterview.Absentee, m rosterview.Missing, g engine.Grid) (_ run, some bool) {
 	m, _ = a.Unexcused(m)
 	return runIn(g, s.steps(m.Span))
 }
@@ -115,11 +115,11 @@ func stepsInDoubt(withheld []Withheld, uncertain []uncertainty) (steps []batch.S
 }
 
 // aboutMissing asks for the forgotten series that are missing at some steps, unless it is plain which group they feed.
-func (o *operand) aboutMissing(r *roster.Completeness, steps []batch.Span, g engine.Grid) (all []uncertainty) {
+func (o *operand) aboutMissing(r *rosterview.Completeness, steps []batch.Span, g engine.Grid) (all []uncertainty) {
 	if len(steps) == 0 {
 		return nil
 	}
-	r.EachForgotten(func(list int, a *roster.Absentee, m roster.Missing) {
+	r.EachForgotten(func(list int, a *rosterview.Absentee, m rosterview.Missing) {
 		for i := range o.sources {
 			s := &o.sources[i]
 			missed, counts := s.missedRun(a, m, g)
@@ -139,7 +139,7 @@ func (r run) meets(spans []batch.Span) bool {
 }
 
 // aboutAbsence asks for each source's series. The absence is settled only by the last answer.
-func (o *operand) aboutAbsence(list int, a *roster.Absentee, m roster.Missing) (questions []roster.Question) {
+func (o *operand) aboutAbsence(list int, a *rosterview.Absentee, m rosterview.Missing) (questions []rosterview.Question) {
 	for _, s := range o.sources {
 		questions = append(questions, s.selector.AboutOne(list, a, m.Around()))
 	}
@@ -148,7 +148,7 @@ func (o *operand) aboutAbsence(list int, a *roster.Absentee, m roster.Missing) (
 }
 
 // feedOneGroup reports whether the unlisted series of an absence all have the same labels of those that the source picks.
-func (s *source) feedOneGroup(a *roster.Absence) bool {
+func (s *source) feedOneGroup(a *rosterview.Absence) bool {
 	values, more := s.selector.Refused(a)
 	return s.by != nil && !slices.ContainsFunc(s.by, func(by labels.Label) bool {
 		of, known := values[by.Name]
@@ -157,7 +157,7 @@ func (s *source) feedOneGroup(a *roster.Absence) bool {
 }
 
 // aboutGroups asks for the series that feed what is withheld, the newest first.
-func (o *operand) aboutGroups(r *roster.Completeness, withheld []Withheld, least float64) (questions []roster.Question) {
+func (o *operand) aboutGroups(r *rosterview.Completeness, withheld []Withheld, least float64) (questions []rosterview.Question) {
 	if least == 1 { // They can make nothing good.
 		return nil
 	}
@@ -175,7 +175,7 @@ func (o *operand) aboutGroups(r *roster.Completeness, withheld []Withheld, least
 	for _, w := range old {
 		for i := range sources {
 			span := sources[i].around(run{w.From, w.To})
-			if span.To = min(span.To, r.Forgotten); span.From < span.To && len(questions) <= roster.MostQuestions {
+			if span.To = min(span.To, r.Forgotten); span.From < span.To && len(questions) <= rosterview.MostQuestions {
 				questions = append(questions, sources[i].about(w.Pattern, span))
 			}
 		}
@@ -184,7 +184,7 @@ func (o *operand) aboutGroups(r *roster.Completeness, withheld []Withheld, least
 }
 
 // about returns the question for a source's series in a group.
-func (s *source) about(group Pattern, span batch.Span) roster.Question {
+func (s *source) about(group Pattern, span batch.Span) rosterview.Question {
 	q := s.selector.About(span)
 	q.Alike = s.by != nil && len(s.by) == len(group)
 	for _, l := range group {

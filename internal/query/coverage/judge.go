@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -16,7 +16,7 @@ func covered(complete, missing int, least float64) bool {
 func share(complete, missing int) float64 { return float64(complete) / float64(complete+missing) }
 
 // withhold returns the operand's groups that fall short. blank says that none is left at any step.
-func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (t *producerCount) withhold(r *rosterview.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	for allowance := int64(firstAllowance); ; allowance *= 4 {
 		e := &effort{allowance: allowance}
 		withheld, blank = t.withholdWithin(e, r, replacements, least, g)
@@ -29,7 +29,7 @@ func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pa
 }
 
 // withholdWithin gives nothing of use if it overruns.
-func (t *producerCount) withholdWithin(e *effort, r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.fleet = followFleet(r, t.producerLabel)
@@ -119,7 +119,7 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, old
 }
 
 // lit reports whether some producer that is not gone by the first step feeds a group that is not dark.
-func (t *producerCount) lit(r *roster.Completeness, dark map[uint64]bool, start int64) bool {
+func (t *producerCount) lit(r *rosterview.Completeness, dark map[uint64]bool, start int64) bool {
 	shown := func(g *group) bool { return !dark[g.pattern.hash()] }
 	fed := func(c *class) bool {
 		h, _ := c.timeline.at(start)

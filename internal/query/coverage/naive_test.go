@@ -6,17 +6,17 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
 // NaiveWithhold is the twin of Withhold. It works everything out anew, from just what the certificate names.
-func (r *Rule) NaiveWithhold(completeness *roster.Completeness, least float64, g engine.Grid) ([]Withheld, bool) {
-	l := &listing{slices.Collect(completeness.Absent), slices.Collect(completeness.Complete()), nil, map[string]*roster.Absentee{}}
+func (r *Rule) NaiveWithhold(completeness *rosterview.Completeness, least float64, g engine.Grid) ([]Withheld, bool) {
+	l := &listing{slices.Collect(completeness.Absent), slices.Collect(completeness.Complete()), nil, map[string]*rosterview.Absentee{}}
 	for _, list := range completeness.Lists {
 		for _, a := range list.Absentees {
 			l.Whole[a.ID] = a
-			if a.State == roster.Retired && !completeness.Names(a) {
+			if a.State == rosterview.Retired && !completeness.Names(a) {
 				l.Retired = append(l.Retired, *a)
 			}
 		}
@@ -28,10 +28,10 @@ func (r *Rule) NaiveWithhold(completeness *roster.Completeness, least float64, g
 }
 
 type listing struct {
-	Absent   []roster.Absentee
-	Complete []*roster.Catalog
-	Retired  []roster.Absentee
-	Whole    map[string]*roster.Absentee // with all that they lack, also outside the query's windows
+	Absent   []rosterview.Absentee
+	Complete []*rosterview.Catalog
+	Retired  []rosterview.Absentee
+	Whole    map[string]*rosterview.Absentee // with all that they lack, also outside the query's windows
 }
 
 type twin struct {
@@ -44,7 +44,7 @@ type feeding struct {
 	patterns []Pattern
 }
 
-func (o twin) fed(c *roster.Catalog) []uint64 { return o.feeding(part{catalog: c}).groups }
+func (o twin) fed(c *rosterview.Catalog) []uint64 { return o.feeding(part{catalog: c}).groups }
 
 func (o twin) feeding(p part) (f feeding) {
 	f.groups, f.patterns = o.feeds(p, o.fleet)
@@ -78,7 +78,7 @@ type doubt struct {
 
 // An absence is an absentee's part in one group, as positions in the grid.
 type absence struct {
-	of      *roster.Absentee
+	of      *rosterview.Absentee
 	missing [][2]int
 	excused [][2]int // where it is missing after all if nobody is complete
 	away    [][2]int // where it is not complete in between
@@ -96,7 +96,7 @@ func (o twin) after(g engine.Grid, t int64) int {
 }
 
 // born returns the first position in g at which a producer has had a sample in a group.
-func (o twin) born(g engine.Grid, c *roster.Catalog, group uint64) int {
+func (o twin) born(g engine.Grid, c *rosterview.Catalog, group uint64) int {
 	first := -1
 	for _, s := range o.sources {
 		s.selector.Lifetimes(c, func(l labels.Labels, life batch.Span) {
@@ -114,7 +114,7 @@ func (o twin) born(g engine.Grid, c *roster.Catalog, group uint64) int {
 }
 
 // away returns the stretches of g in which a producer had left a group that it came back to.
-func (o twin) away(g engine.Grid, c *roster.Catalog, group uint64) (runs [][2]int) {
+func (o twin) away(g engine.Grid, c *rosterview.Catalog, group uint64) (runs [][2]int) {
 	var stays []batch.Span
 	o.eachStay(c, o.fleet.of(c), func(p Pattern, steps batch.Span) {
 		if p.hash() == group && !o.owns(p) {
@@ -176,7 +176,7 @@ func (o twin) naiveWithhold(r *listing, replacements func() map[string]Replaceme
 			dark[results] = dark[results] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
 		}
 	}
-	lit := func(c *roster.Catalog) bool {
+	lit := func(c *rosterview.Catalog) bool {
 		return slices.ContainsFunc(o.feeding(part{catalog: c}).patterns, func(p Pattern) bool { return !dark[unmarked(p).hash()] })
 	}
 	blank = len(dark) > 0 && !slices.ContainsFunc(r.Complete, lit)
@@ -207,8 +207,8 @@ func (o twin) doubts(r *listing, g engine.Grid) map[uint64]*doubt {
 
 // enter adds an absentee to the doubts that it bears on. It is missing only from the groups of the series
 // concerned, and complete in its others.
-func (o twin) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.Grid) {
-	if gone := o.after(g, a.Gone); gone > 0 && a.State != roster.Retired {
+func (o twin) enter(doubts map[uint64]*doubt, a *rosterview.Absentee, g engine.Grid) {
+	if gone := o.after(g, a.Gone); gone > 0 && a.State != rosterview.Retired {
 		for _, group := range o.fed(a.Catalog) {
 			if d := doubts[group]; d != nil {
 				d.absentees = append(d.absentees, &absence{of: a, born: o.born(g, a.Catalog, group), gone: gone})
@@ -238,7 +238,7 @@ func (o twin) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.Grid)
 }
 
 // carriesOn reports whether a producer has series in a group that had begun by a time, and have not stopped.
-func (o twin) carriesOn(c *roster.Catalog, group uint64, by int64) (found bool) {
+func (o twin) carriesOn(c *rosterview.Catalog, group uint64, by int64) (found bool) {
 	for _, s := range o.sources {
 		s.selector.CarriedOn(c, func(l labels.Labels, first int64) {
 			o.groupsOf(&s, l, o.fleet.of(c), nil, func(p Pattern) {
@@ -249,7 +249,7 @@ func (o twin) carriesOn(c *roster.Catalog, group uint64, by int64) (found bool) 
 	return found
 }
 
-func (o twin) count(doubts map[uint64]*doubt, complete []*roster.Catalog, g engine.Grid) {
+func (o twin) count(doubts map[uint64]*doubt, complete []*rosterview.Catalog, g engine.Grid) {
 	for _, c := range complete {
 		for _, group := range o.fed(c) {
 			if d := doubts[group]; d != nil {
@@ -308,7 +308,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 func (o twin) former(r *listing, group uint64, d *doubt, g engine.Grid) {
 	all := slices.Clone(r.Absent)
 	for _, c := range r.Complete {
-		all = append(all, roster.Absentee{Catalog: c})
+		all = append(all, rosterview.Absentee{Catalog: c})
 	}
 	for _, a := range all {
 		gone := 0
@@ -342,7 +342,7 @@ func (o twin) former(r *listing, group uint64, d *doubt, g engine.Grid) {
 // retired adds to a doubt the producers that fed it and have left since.
 func (o twin) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
 	for _, a := range slices.Concat(r.Retired, r.Absent) {
-		if a.State != roster.Retired {
+		if a.State != rosterview.Retired {
 			continue
 		} else if groups, _ := o.feeds(part{catalog: a.Catalog, ended: true}, o.fleet); !slices.Contains(groups, group) {
 			continue

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -35,15 +35,15 @@ type operand struct {
 
 // A part is the series of a catalog that an absence is about, or with none, all that have not ended.
 type part struct {
-	catalog *roster.Catalog
-	absence *roster.Absence
+	catalog *rosterview.Catalog
+	absence *rosterview.Absence
 	ended   bool // with no absence: those that have, too
 	// missed is the time that they lack, if that bears on the series that they are joined to. Otherwise only present ones count.
 	missed batch.Span
 }
 
 // partOf returns the part that something missing is about.
-func (o *operand) partOf(c *roster.Catalog, m roster.Missing) part {
+func (o *operand) partOf(c *rosterview.Catalog, m rosterview.Missing) part {
 	if m.Of != nil && c.LacksAll(m.Of) { // All such absences of a producer are then one part.
 		m.Of = nil
 	}
@@ -67,7 +67,7 @@ func (p part) meets(s *source, during batch.Span) bool {
 
 // A source is one selector of an operand.
 type source struct {
-	selector roster.Selector
+	selector rosterview.Selector
 	beside   []source // if not nil, it feeds nothing at steps where its producer has none of these
 	first    *hop     // on the way from its series to the operand's results
 	by       Pattern  // stands for the hops where they only pick labels: those with a value here, and "" for the rest
@@ -113,7 +113,7 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 		s.window += n.Range.Milliseconds()
 	case *parser.VectorSelector:
 		s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
-		s.selector, s.presence = roster.NewSelector(n.LabelMatchers), engine.MetricName(n.LabelMatchers) == "up"
+		s.selector, s.presence = rosterview.NewSelector(n.LabelMatchers), engine.MetricName(n.LabelMatchers) == "up"
 		o.sources = append(o.sources, s)
 	}
 	own = true
@@ -156,7 +156,7 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 // queries slow, but a producer that has only one of the two is no part of any group.
 func setBeside(sources, others []source) {
 	const fewBeside = 4 // Each is a pass over a catalog.
-	var selectors []roster.Selector
+	var selectors []rosterview.Selector
 	for _, s := range others {
 		selectors = append(selectors, s.selector)
 	}
@@ -306,7 +306,7 @@ func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 	if !s.selector.SelectsRefused(p.absence) || !s.selector.Accompanied(p.catalog, p.absence) {
 		return
 	}
-	if p.absence.Cause != roster.Limited {
+	if p.absence.Cause != rosterview.Limited {
 		o.eachForgotten(s, p.absence, visit)
 		return
 	}
@@ -334,7 +334,7 @@ func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 }
 
 // eachForgotten visits every group that the forgotten series of an absence may have fed.
-func (o *operand) eachForgotten(s *source, a *roster.Absence, visit func(Pattern)) {
+func (o *operand) eachForgotten(s *source, a *rosterview.Absence, visit func(Pattern)) {
 	groups, exact := s.refusedGroups(a, o.merges)
 	for _, group := range groups {
 		hasAllLabels := s.plain() || o.grouped && len(unmarked(group)) == len(o.by)
@@ -347,7 +347,7 @@ func (o *operand) eachForgotten(s *source, a *roster.Absence, visit func(Pattern
 
 // refusedGroups returns the groups of the series that a limit refused, or that have been forgotten: one for each combination of the values of the
 // labels that bear on them. Unless they are exact, they leave out a label that had too many values.
-func (s *source) refusedGroups(a *roster.Absence, merged bool) (groups []Pattern, exact bool) {
+func (s *source) refusedGroups(a *rosterview.Absence, merged bool) (groups []Pattern, exact bool) {
 	const most = 256
 	values, more := s.selector.Refused(a)
 	for _, by := range s.by {

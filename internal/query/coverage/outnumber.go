@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -31,7 +31,7 @@ func (s shortfall) enough(least float64) int {
 }
 
 // outnumber takes out of what is withheld the steps at which the raw store has enough producers. It reports whether there were any.
-func (o *operand) outnumber(withheld []Withheld, r *roster.Completeness, least float64, g engine.Grid) (rest []Withheld, found bool) {
+func (o *operand) outnumber(withheld []Withheld, r *rosterview.Completeness, least float64, g engine.Grid) (rest []Withheld, found bool) {
 	s := &o.sources[0]
 	oneSeriesShowsIt := len(o.selected) == 1 && s.plain() && !s.pinned // that its producer feeds the group, and the index finds it
 	if !oneSeriesShowsIt || least == 1 {
@@ -54,7 +54,7 @@ func (o *operand) outnumber(withheld []Withheld, r *roster.Completeness, least f
 		return cmp.Or(cmp.Compare(b.last, a.last), withheld[a.of].Pattern.compare(withheld[b.of].Pattern))
 	})
 	hasEnough, shown := r.Recall.RawCount(), make([][]batch.Span, len(withheld))
-	groups := map[uint64]*roster.Group{}
+	groups := map[uint64]*rosterview.Group{}
 	for _, c := range claims {
 		pattern := withheld[c.of].Pattern
 		hash := pattern.hash()
@@ -83,9 +83,9 @@ func (o *operand) outnumber(withheld []Withheld, r *roster.Completeness, least f
 }
 
 // seriesOf describes the series that feed one group of an operand with one source.
-func (o *operand) seriesOf(group Pattern) *roster.Group {
+func (o *operand) seriesOf(group Pattern) *rosterview.Group {
 	s := &o.sources[0]
-	return &roster.Group{
+	return &rosterview.Group{
 		Name:     fmt.Sprintf("%s %q", o.identity(), group),
 		Matchers: s.about(group, batch.Span{}).Matchers,
 		Has:      func(l labels.Labels) bool { return slices.Equal(s.groupOf(l, nil).spelled(o.by), group) },

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -25,14 +25,14 @@ const (
 type missedSource struct {
 	*source
 	list     int
-	absentee *roster.Absentee
-	absence  *roster.Absence
+	absentee *rosterview.Absentee
+	absence  *rosterview.Absence
 	run      run
 	whole    run // that, and the steps just beside it that a finer grid would have, since [part.meets] goes by those
 }
 
 // eachMissed visits those that count at some steps of g, if any of some partners may be forgotten there.
-func (s *source) eachMissed(r *roster.Completeness, g engine.Grid, partners []source, visit func(missedSource)) {
+func (s *source) eachMissed(r *rosterview.Completeness, g engine.Grid, partners []source, visit func(missedSource)) {
 	if !readBefore(partners, g.Start, r.Forgotten) {
 		return
 	}
@@ -70,7 +70,7 @@ func readBefore(sources []source, step, t int64) bool {
 }
 
 // aboutPartners returns the steps at which a missing series may have had a partner that is forgotten.
-func (o *operand) aboutPartners(r *roster.Completeness, g engine.Grid) (all []uncertainty) {
+func (o *operand) aboutPartners(r *rosterview.Completeness, g engine.Grid) (all []uncertainty) {
 	for i := range o.sources {
 		s := &o.sources[i]
 		if s.beside != nil {
@@ -153,7 +153,7 @@ func (h *hop) keeps(name string) bool {
 }
 
 // aboutOthersPartners asks for the partners in a join between producers, by the matching labels of the missing series.
-func (s *source) aboutOthersPartners(r *roster.Completeness, g engine.Grid, h *hop) (all []uncertainty) {
+func (s *source) aboutOthersPartners(r *rosterview.Completeness, g engine.Grid, h *hop) (all []uncertainty) {
 	together := map[int64][]missedSource{}
 	s.eachMissed(r, g, h.join.partners, func(m missedSource) {
 		together[m.run.first/missedTogether] = append(together[m.run.first/missedTogether], m)

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 // A pool is the newcomers that have not replaced anybody yet.
@@ -24,19 +24,19 @@ type pool struct {
 
 // A kind is producers that differ only in personal labels.
 type kind struct {
-	jobs []labels.Labels   // the other labels that the series of each job share
-	free []*roster.Catalog // oldest first
+	jobs []labels.Labels       // the other labels that the series of each job share
+	free []*rosterview.Catalog // oldest first
 
 	fitting []*kind // those that can replace it; nil until asked for
 }
 
-func byBirth(a, b *roster.Catalog) int {
+func byBirth(a, b *rosterview.Catalog) int {
 	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.Key(), b.Key()))
 }
 
-func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
+func newPool(r *rosterview.Completeness, since int64, producerLabel string) *pool {
 	p := &pool{producerLabel: producerLabel, byKey: map[string]*kind{}, byLabel: map[string]map[string][]*kind{}, roles: map[string]role{}, stopped: map[string]int64{}}
-	var newcomers []*roster.Catalog
+	var newcomers []*rosterview.Catalog
 	for _, list := range r.Lists {
 		for _, c := range list.Catalogs { // Absent ones too: the next deploy may have replaced them in turn.
 			if c.Born >= since {
@@ -44,7 +44,7 @@ func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
 			}
 		}
 		for _, a := range list.Absentees {
-			if a.Born >= since && a.State != roster.Live {
+			if a.Born >= since && a.State != rosterview.Live {
 				p.stopped[a.Key()] = a.Through
 				if a.OnlyUnlisted {
 					newcomers = append(newcomers, a.Catalog)
@@ -86,7 +86,7 @@ func (p *pool) eachLasting(job labels.Labels, visit func(labels.Label)) {
 	})
 }
 
-func (p *pool) kindOf(c *roster.Catalog) *kind {
+func (p *pool) kindOf(c *rosterview.Catalog) *kind {
 	p.key = p.key[:0]
 	for _, job := range c.Jobs() {
 		p.eachLasting(job, func(l labels.Label) {
@@ -159,12 +159,12 @@ func (p *pool) kindsBy(label string) map[string][]*kind {
 }
 
 // take removes the oldest newcomer that can have replaced a, and that had started by a time. It may return nil.
-func (p *pool) take(a *roster.Absentee, by int64) (taken *roster.Catalog) {
+func (p *pool) take(a *rosterview.Absentee, by int64) (taken *rosterview.Catalog) {
 	own := p.kindOf(a.Catalog)
 	var from *kind
 	var place int
 	for _, k := range p.fitting(own) {
-		i, _ := slices.BinarySearchFunc(k.free, &roster.Catalog{Born: firstSuccessor(a)}, byBirth)
+		i, _ := slices.BinarySearchFunc(k.free, &rosterview.Catalog{Born: firstSuccessor(a)}, byBirth)
 		for ; i < len(k.free) && k.free[i].Born <= by && (taken == nil || byBirth(k.free[i], taken) < 0); i++ {
 			// One that went before the absentee, or along with it, has taken over nothing.
 			if last, stopped := p.stopped[k.free[i].Key()]; (!stopped || last > a.Through) && k.hasLabels(k.free[i], own.jobs) {
@@ -180,14 +180,14 @@ func (p *pool) take(a *roster.Absentee, by int64) (taken *roster.Catalog) {
 
 // hasLabels reports whether one of the kind has, in each job, a series with each of some labels. They need not be
 // common to all: the old pod may have had only code="200", and the new one an error too.
-func (k *kind) hasLabels(c *roster.Catalog, jobs []labels.Labels) bool {
+func (k *kind) hasLabels(c *rosterview.Catalog, jobs []labels.Labels) bool {
 	for i, wanted := range jobs {
 		for _, l := range patternOf(wanted) {
 			if k.jobs[i].Has(l.Name) {
 				continue
 			}
 			job := labels.MustNewMatcher(labels.MatchEqual, model.JobLabel, wanted.Get(model.JobLabel))
-			if !roster.NewSelector([]*labels.Matcher{job, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value)}).Has(c) {
+			if !rosterview.NewSelector([]*labels.Matcher{job, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value)}).Has(c) {
 				return false
 			}
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -37,7 +37,7 @@ type producerCount struct {
 // entered is the producer list that a producer count has of one shard. Members are counted only until no group needs more, and
 // while few are absent, that is after the first few.
 type entered struct {
-	*roster.ProducerList
+	*rosterview.ProducerList
 	counted int
 }
 
@@ -65,7 +65,7 @@ type class struct {
 func (c *class) steady() int { return max(0, c.members-c.aside) }
 
 // follow brings the producer count to a completeness report, for the steps from start on.
-func (t *producerCount) follow(r *roster.Completeness, start int64) {
+func (t *producerCount) follow(r *rosterview.Completeness, start int64) {
 	size := 256
 	var divided []string
 	for _, list := range r.Lists {
@@ -77,24 +77,24 @@ func (t *producerCount) follow(r *roster.Completeness, start int64) {
 		t.shards, t.divided = nil, divided
 	}
 	if len(t.shards) != len(r.Lists) || len(t.known)+len(t.classes)+len(t.signed) > size { // Old catalogs pile up.
-		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{ProducerList: &roster.ProducerList{}}}, len(r.Lists)), batch.Forever, nil
+		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{ProducerList: &rosterview.ProducerList{}}}, len(r.Lists)), batch.Forever, nil
 		t.byHash, t.classes, t.known = map[uint64]*group{}, map[uint64]*class{}, map[part]*class{}
 		t.signed = map[uint64]*class{}
 	}
 	earlier := start < t.horizon
 	if earlier {
 		for i, s := range t.shards {
-			roster.Changes(s.Absentees, nil, t.enter)
-			t.shards[i].counted = t.recount(s, &roster.ProducerList{})
+			rosterview.Changes(s.Absentees, nil, t.enter)
+			t.shards[i].counted = t.recount(s, &rosterview.ProducerList{})
 		}
 		t.horizon = start - 60_000 // Viewers' clocks differ.
 	}
 	for i, list := range r.Lists {
 		s := &t.shards[i]
 		if earlier {
-			roster.Changes(nil, list.Absentees, t.enter)
+			rosterview.Changes(nil, list.Absentees, t.enter)
 		} else {
-			roster.Changes(s.Absentees, list.Absentees, t.enter)
+			rosterview.Changes(s.Absentees, list.Absentees, t.enter)
 		}
 		s.ProducerList, s.counted = list, t.recount(*s, list)
 	}
@@ -120,7 +120,7 @@ func (t *producerCount) leave() {
 }
 
 // recount follows the counted members into a new producer list, and returns how many they are there.
-func (t *producerCount) recount(old entered, now *roster.ProducerList) (counted int) {
+func (t *producerCount) recount(old entered, now *rosterview.ProducerList) (counted int) {
 	if len(old.Catalogs) == len(now.Catalogs) && (old.counted == 0 || &old.Catalogs[0] == &now.Catalogs[0]) {
 		return old.counted
 	}
@@ -150,7 +150,7 @@ func (t *producerCount) countMore() (more bool) {
 }
 
 // count adds a member, or with a sign of -1 takes it out again.
-func (t *producerCount) count(c *roster.Catalog, sign int) {
+func (t *producerCount) count(c *rosterview.Catalog, sign int) {
 	own := t.find(part{catalog: c})
 	own.members += sign
 	l := t.lifetimeOf(c, own)
@@ -176,7 +176,7 @@ type lifetime struct {
 	alone  []batch.Span            // see [operand.alone]; away has them for the groups that it feeds or has left
 }
 
-func (t *producerCount) lifetimeOf(c *roster.Catalog, own *class) lifetime {
+func (t *producerCount) lifetimeOf(c *rosterview.Catalog, own *class) lifetime {
 	l := lifetime{born: t.lastStep(c.Born - 1), former: t.former(c, own), alone: t.alone(c)}
 	l.joined, l.away = t.joined(c)
 	for _, steps := range l.alone {
@@ -209,7 +209,7 @@ func (l lifetime) during(g *group) batch.Span {
 	return batch.Span{From: l.from(g), To: to}
 }
 
-func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64, away map[*group][]batch.Span) {
+func (t *producerCount) joined(c *rosterview.Catalog) (joined map[*group]int64, away map[*group][]batch.Span) {
 	if !t.joins && !slices.ContainsFunc(t.sources, func(s source) bool { return s.selector.BeganSince(c, t.since(&s)) }) {
 		return nil, nil
 	}
@@ -234,7 +234,7 @@ func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64, away
 }
 
 // eachStay visits, for each of a producer's series, the groups that it has fed, and at which steps.
-func (o *operand) eachStay(c *roster.Catalog, f *follower, visit func(Pattern, batch.Span)) {
+func (o *operand) eachStay(c *rosterview.Catalog, f *follower, visit func(Pattern, batch.Span)) {
 	for i := range o.sources {
 		s := &o.sources[i]
 		s.selector.Stays(c, func(l labels.Labels, life batch.Span) {
@@ -257,7 +257,7 @@ func between(stays []batch.Span) (pauses []batch.Span) {
 }
 
 // alone returns the steps at which a producer fed nothing because it had only one of two operands that match on all their labels.
-func (o *operand) alone(c *roster.Catalog) (pauses []batch.Span) {
+func (o *operand) alone(c *rosterview.Catalog) (pauses []batch.Span) {
 	changed := func(s source) bool { return s.selector.BeganSince(c, 0) || s.selector.EndedBefore(c, batch.Forever) }
 	if !slices.ContainsFunc(o.sources, func(s source) bool { return slices.ContainsFunc(s.beside, changed) }) {
 		return nil
@@ -279,7 +279,7 @@ func (o *operand) alone(c *roster.Catalog) (pauses []batch.Span) {
 }
 
 // stepsReading returns, in order, the steps at which some sources read series of a producer.
-func stepsReading(c *roster.Catalog, sources []source) (steps []batch.Span) {
+func stepsReading(c *rosterview.Catalog, sources []source) (steps []batch.Span) {
 	for _, s := range sources {
 		s.selector.Stays(c, func(_ labels.Labels, life batch.Span) {
 			steps = append(steps, s.stepsWith(life))
@@ -313,7 +313,7 @@ func (t *producerCount) since(s *source) int64 {
 
 // former returns the last steps at which a producer fed the groups in which all its series, or their partners, have ended since. It was
 // complete there, or else a label that changes would take steps out of a graph that had been shown.
-func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]int64) {
+func (t *producerCount) former(c *rosterview.Catalog, own *class) (fed map[*group]int64) {
 	f := t.fleet.of(c)
 	for i := range t.sources {
 		s := &t.sources[i]
@@ -342,7 +342,7 @@ func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]in
 const endingTogether = 2 * 60_000
 
 // left is former for a retired producer, of the groups that it had left before it stopped.
-func (t *producerCount) left(a *roster.Absentee) (fed map[*group]int64) {
+func (t *producerCount) left(a *rosterview.Absentee) (fed map[*group]int64) {
 	stopped := a.Through - endingTogether
 	if !t.joins && !slices.ContainsFunc(t.sources, func(s source) bool { return s.selector.EndedBefore(a.Catalog, stopped) }) {
 		return nil
@@ -457,17 +457,17 @@ func (t *producerCount) excuse(now *pairing) {
 	t.pairing = now
 }
 
-func (t *producerCount) enter(a *roster.Absentee, sign int) { t.enterAs(a, t.pairing.of(a), sign) }
+func (t *producerCount) enter(a *rosterview.Absentee, sign int) { t.enterAs(a, t.pairing.of(a), sign) }
 
 // A lack is something that an absentee is missing, with the groups that it would have fed.
 type lack struct {
-	roster.Missing
+	rosterview.Missing
 	from *class
 }
 
 // enterAs adds an absentee to the groups that it bears on. It is missing only from those of the series
 // concerned, and complete in its others.
-func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
+func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, sign int) {
 	lacks := make([]lack, 0, 8)
 	for _, m := range a.Missing {
 		if unexcused, excused := a.Unexcused(m); excused {
@@ -476,7 +476,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 			lacks = append(lacks, lack{m, t.remember(t.partOf(a.Base(), m))})
 		}
 	}
-	if len(lacks) == 0 && a.State == roster.Live {
+	if len(lacks) == 0 && a.State == rosterview.Live {
 		return
 	}
 	own := t.remember(part{catalog: a.Base()})
@@ -485,7 +485,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 	t.countLifetime(life, own, -sign)
 	feeds := batch.Span{From: life.born, To: t.lastStep(a.Gone)}
 	var left map[*group]int64
-	if a.State != roster.Retired {
+	if a.State != rosterview.Retired {
 		own.timeline.add(batch.Span{From: batch.Never, To: feeds.To}, stepCount{present: 1}, sign)
 	} else if len(lacks) > 0 || t.reaches(a.Through) {
 		// It was complete while it lasted, or else a scale-down would take steps out of a graph that had been shown.
@@ -534,11 +534,11 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 }
 
 // appendExcused has series that their sender leaves out count only in the groups that it has not fed with others. Or else those would seem to be zero.
-func (t *producerCount) appendExcused(lacks []lack, a *roster.Absentee, m roster.Missing) []lack {
+func (t *producerCount) appendExcused(lacks []lack, a *rosterview.Absentee, m rosterview.Missing) []lack {
 	if !t.reaches(m.To) {
 		return lacks
 	}
-	fed := t.find(t.partOf(a.Base(), roster.Missing{Span: m.Span, Of: a.Beside(m.Of)}))
+	fed := t.find(t.partOf(a.Base(), rosterview.Missing{Span: m.Span, Of: a.Beside(m.Of)}))
 	starved := slices.DeleteFunc(slices.Clone(t.remember(t.partOf(a.Base(), m)).groups), fed.has)
 	if len(starved) == 0 {
 		return lacks
@@ -547,7 +547,7 @@ func (t *producerCount) appendExcused(lacks []lack, a *roster.Absentee, m roster
 }
 
 // carried returns the groups that an absentee goes on feeding though some of its series have stopped, with the steps after which it has.
-func (t *producerCount) carried(a *roster.Absentee, lacks []lack) (since map[*group]int64) {
+func (t *producerCount) carried(a *rosterview.Absentee, lacks []lack) (since map[*group]int64) {
 	if !slices.ContainsFunc(lacks, func(l lack) bool { return l.Of != nil && l.Of.Open() && l.To != batch.Forever }) {
 		return nil
 	}

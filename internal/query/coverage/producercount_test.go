@@ -14,6 +14,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/rostertest"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -21,7 +22,7 @@ import (
 type panel struct {
 	expr   parser.Expr
 	rule   *coverage.Rule
-	scopes []*roster.Scope
+	scopes []*rosterview.Scope
 }
 
 func newPanel(t testing.TB, text string, shards int) *panel {
@@ -33,22 +34,22 @@ func newPanel(t testing.TB, text string, shards int) *panel {
 		t.Fatal(err)
 	}
 	p := &panel{expr: expr, rule: coverage.NewRule(expr, "instance")}
-	var selectors []roster.Selector
+	var selectors []rosterview.Selector
 	for _, matchers := range parser.ExtractSelectors(expr) {
-		selectors = append(selectors, roster.NewSelector(matchers))
+		selectors = append(selectors, rosterview.NewSelector(matchers))
 	}
 	for range shards {
-		p.scopes = append(p.scopes, roster.NewScope(selectors))
+		p.scopes = append(p.scopes, rosterview.NewScope(selectors))
 	}
 	return p
 }
 
-func (p *panel) read(t testing.TB, rosters []*roster.Roster, back uint64, g engine.Grid, staleness int64, completeness *roster.Completeness) {
+func (p *panel) read(t testing.TB, rosters []*roster.Roster, back uint64, g engine.Grid, staleness int64, completeness *rosterview.Completeness) {
 	from, to := engine.Span(p.expr, g, 0)
 	completeness.Reset()
 	for i, r := range rosters {
-		d := roster.Demand{Reads: batch.Span{From: from - 1, To: to}, Time: g.End, Staleness: staleness}
-		if _, err := r.Read(p.scopes[i], r.Position()-min(back, r.Position()-1), d, completeness); err != nil {
+		d := rosterview.Demand{Reads: batch.Span{From: from - 1, To: to}, Time: g.End, Staleness: staleness}
+		if _, err := r.View().Read(p.scopes[i], r.Position()-min(back, r.Position()-1), d, completeness); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -89,7 +90,7 @@ func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 			i := rng.IntN(len(panels))
 			p, g := panels[i], engine.Grid{End: fleet.Now - rng.Int64N(30_000), Step: rng.Int64N(3) * 7000}
 			g.Start = g.End - g.Step*rng.Int64N(20)
-			completeness := new(roster.Completeness)
+			completeness := new(rosterview.Completeness)
 			p.read(t, fleet.Rosters, []uint64{0, 0, 0, 1, 30}[rng.IntN(5)], g, []int64{60_000, 8000}[rng.IntN(30)/29], completeness)
 			if rng.IntN(8) == 0 {
 				completeness = coverage.Excuse(completeness, coverage.Replacements(completeness, "instance"))

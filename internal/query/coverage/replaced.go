@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -35,28 +35,28 @@ var (
 
 // A Replacement is a new producer that has taken the place of an absent one.
 type Replacement struct {
-	By *roster.Catalog
+	By *rosterview.Catalog
 	// From is when the absentee ceased to be missed. It is batch.Never if one followed the other closely.
 	From int64
 }
 
 // gone returns the time after which a replaced producer counts neither for nor against. It stays complete for as long as it
 // lacks nothing, or being excused would withhold more than being missed.
-func (r Replacement) gone(a *roster.Absentee) int64 {
+func (r Replacement) gone(a *rosterview.Absentee) int64 {
 	excused, complete := max(a.Through, r.From), a.Gone
 	for _, m := range a.Missing {
 		if m.To > excused {
 			complete = min(complete, m.From)
 		}
 	}
-	if a.State == roster.Retired { // It lacks nothing more because it has left.
+	if a.State == rosterview.Retired { // It lacks nothing more because it has left.
 		complete = excused
 	}
 	return min(a.Gone, max(excused, complete))
 }
 
 // excuse returns the absentee as one that is gone from the time that it was replaced.
-func (r Replacement) excuse(a roster.Absentee) roster.Absentee {
+func (r Replacement) excuse(a rosterview.Absentee) rosterview.Absentee {
 	if a.Gone == batch.Forever {
 		return a
 	}
@@ -68,12 +68,12 @@ func (r Replacement) excuse(a roster.Absentee) roster.Absentee {
 }
 
 // Excuse returns a completeness report in which those who have been replaced count against no group.
-func Excuse(r *roster.Completeness, replacements map[string]Replacement) *roster.Completeness {
+func Excuse(r *rosterview.Completeness, replacements map[string]Replacement) *rosterview.Completeness {
 	if len(replacements) == 0 {
 		return r
 	}
-	return r.With(func(a *roster.Absentee) *roster.Absentee {
-		if a.State != roster.Live && len(a.Missing) > 0 {
+	return r.With(func(a *rosterview.Absentee) *rosterview.Absentee {
+		if a.State != rosterview.Live && len(a.Missing) > 0 {
 			if by, ok := replacements[a.Key()]; ok {
 				return new(by.excuse(*a))
 			}
@@ -83,7 +83,7 @@ func Excuse(r *roster.Completeness, replacements map[string]Replacement) *roster
 }
 
 // mayBeReplaced is false if nobody is new enough, as in most outages.
-func mayBeReplaced(r *roster.Completeness) bool {
+func mayBeReplaced(r *rosterview.Completeness) bool {
 	newest, silent := batch.Never, batch.Forever
 	for _, list := range r.Lists {
 		newest, silent = max(newest, list.Newest), min(silent, list.FirstSilent)
@@ -94,17 +94,17 @@ func mayBeReplaced(r *roster.Completeness) bool {
 // Replacements pairs silent producers, by ID, with the newcomers that replaced them. Each newcomer
 // stands for one, and only for one with the same jobs and labels, of an older generation, which it has outlived.
 // So growth in another service excuses nobody, and neither do the hosts that a dead one started beside.
-func Replacements(r *roster.Completeness, producerLabel string) map[string]Replacement {
+func Replacements(r *rosterview.Completeness, producerLabel string) map[string]Replacement {
 	if !mayBeReplaced(r) {
 		return nil
 	}
-	var leavers []*roster.Absentee
+	var leavers []*rosterview.Absentee
 	since := batch.Forever
 	for _, list := range r.Lists {
 		for _, a := range list.Absentees {
 			if a.Gone != batch.Forever && r.Names(a) {
 				leavers, since = append(leavers, a), min(since, firstSuccessor(a))
-			} else if a.State == roster.Retired && !a.OnlyUnlisted { // A pod that signed off has used up its successor too.
+			} else if a.State == rosterview.Retired && !a.OnlyUnlisted { // A pod that signed off has used up its successor too.
 				leavers = append(leavers, a)
 			}
 		}
@@ -120,8 +120,8 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 	if len(pool.kinds) == 0 {
 		return nil
 	}
-	leavers = slices.DeleteFunc(leavers, func(a *roster.Absentee) bool { return max(a.Through+handover, a.Gone) < first })
-	slices.SortFunc(leavers, func(a, b *roster.Absentee) int {
+	leavers = slices.DeleteFunc(leavers, func(a *rosterview.Absentee) bool { return max(a.Through+handover, a.Gone) < first })
+	slices.SortFunc(leavers, func(a, b *rosterview.Absentee) int {
 		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Key(), b.Key()))
 	})
 	found := map[string]Replacement{}
@@ -131,7 +131,7 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 		}
 	}
 	for _, a := range leavers {
-		if _, done := found[a.Key()]; done || a.State == roster.Retired {
+		if _, done := found[a.Key()]; done || a.State == rosterview.Retired {
 			continue
 		}
 		if by := pool.take(a, a.Gone); by != nil {
@@ -142,7 +142,7 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 }
 
 // firstSuccessor is the earliest time at which a producer can have started in order to replace a.
-func firstSuccessor(a *roster.Absentee) int64 {
+func firstSuccessor(a *rosterview.Absentee) int64 {
 	return max(a.Through-handover, a.Born/2+a.Through/2, a.Born+generation) + a.Delay // A late sender only seems to have begun earlier.
 }
 
@@ -153,7 +153,7 @@ func (p Pattern) contradicts(common labels.Labels) bool {
 }
 
 // rulesOut reports whether a successor can never feed a group that its absentee did.
-func (p Pattern) rulesOut(absentee, successor *roster.Catalog) bool {
+func (p Pattern) rulesOut(absentee, successor *rosterview.Catalog) bool {
 	return slices.ContainsFunc(p, func(l labels.Label) bool {
 		return Pattern{l}.contradicts(successor.Common) && !shareAnother(l, absentee, successor)
 	})
@@ -161,7 +161,7 @@ func (p Pattern) rulesOut(absentee, successor *roster.Catalog) bool {
 
 // setsApart reports whether the pattern has a label that some series of an absentee has, and none of its successor, such as
 // service="db" on a host of another service. code="500" does not, if they both have code="200" in the same metric.
-func (p Pattern) setsApart(absentee, successor *roster.Catalog) bool {
+func (p Pattern) setsApart(absentee, successor *rosterview.Catalog) bool {
 	return slices.ContainsFunc(p, func(l labels.Label) bool {
 		with := having(l.Name, l.Value)
 		return with.Has(absentee) && !with.Has(successor) && !shareAnother(l, absentee, successor)
@@ -169,7 +169,7 @@ func (p Pattern) setsApart(absentee, successor *roster.Catalog) bool {
 }
 
 // shareAnother reports whether, in a metric in which an absentee has a label, both have the same other value of it.
-func shareAnother(l labels.Label, absentee, successor *roster.Catalog) (share bool) {
+func shareAnother(l labels.Label, absentee, successor *rosterview.Catalog) (share bool) {
 	metrics := map[string]bool{}
 	having(l.Name, l.Value).All(absentee, func(series labels.Labels) { metrics[series.Get(model.MetricNameLabel)] = true })
 	for metric := range metrics {
@@ -180,6 +180,6 @@ func shareAnother(l labels.Label, absentee, successor *roster.Catalog) (share bo
 	return share
 }
 
-func having(name, value string) roster.Selector {
-	return roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, name, value)})
+func having(name, value string) rosterview.Selector {
+	return rosterview.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, name, value)})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 // The groups of count_values go by their members' values, which no roster has. Withhold takes all of them for one, and so
@@ -28,7 +28,7 @@ const mostByValue = 4
 func (r *Rule) CountsValues() bool { return r.countsValues }
 
 // ByValue returns what must be withheld besides what Withhold gives.
-func (r *Rule) ByValue(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid, evaluate Evaluator) (_ []Withheld, err error) {
+func (r *Rule) ByValue(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid, evaluate Evaluator) (_ []Withheld, err error) {
 	evaluated := 0
 	withheld, _ := r.spread(g, false, func(o *operand, g engine.Grid) (found []Withheld, _ bool) {
 		if !isCountValues(o.expr) || err != nil {

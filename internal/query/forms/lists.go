@@ -19,7 +19,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -39,8 +39,8 @@ type Lists struct {
 	held    []*list
 
 	mu      sync.Mutex
-	scopes  []*roster.Scope // of the strays, by shard
-	cleared []clearance     // by shard
+	scopes  []*rosterview.Scope // of the strays, by shard
+	cleared []clearance         // by shard
 }
 
 // A clearance is a span in which none of a shard's forgotten series was a stray, at a position.
@@ -199,15 +199,15 @@ func (l *Lists) Picks(group labels.Labels, apart []string) bool {
 	return !slices.ContainsFunc(apart, func(name string) bool { return !l.byLabel[name].Matches(group.Get(name)) })
 }
 
-func (l *Lists) scopesFor(shards int) []*roster.Scope {
+func (l *Lists) scopesFor(shards int) []*rosterview.Scope {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.scopes) < shards {
-		var selectors []roster.Selector
+		var selectors []rosterview.Selector
 		for _, matchers := range l.strays {
-			selectors = append(selectors, roster.NewSelector(matchers))
+			selectors = append(selectors, rosterview.NewSelector(matchers))
 		}
-		l.scopes, l.cleared = append(l.scopes, roster.NewScope(selectors)), append(l.cleared, clearance{})
+		l.scopes, l.cleared = append(l.scopes, rosterview.NewScope(selectors)), append(l.cleared, clearance{})
 	}
 	return l.scopes
 }
@@ -270,7 +270,7 @@ const (
 )
 
 // ShortFit is for lists that fall short. listed are the query's own scopes.
-func (l *Lists) ShortFit(shards []shard.Reader, listed []*roster.Scope) Fit {
+func (l *Lists) ShortFit(shards []shard.Reader, listed []*rosterview.Scope) Fit {
 	balance := 0 // of listed series over the others
 	strays := l.scopesFor(len(shards))
 	for i, s := range shards {

@@ -26,6 +26,7 @@ import (
 	"vouch/internal/storage/mirror/mirrortest"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
@@ -158,7 +159,7 @@ func (r *Rig) Send(b *batch.Batch) batch.Verdict {
 func (r *Rig) MatchFailures() (sent int) {
 	readers, err := r.mixed(context.Background())
 	r.must(err)
-	var rosters []*roster.Roster
+	var rosters []*rosterview.View
 	for _, reader := range readers {
 		rosters = append(rosters, reader.Roster())
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -15,8 +15,8 @@ import (
 
 // A Load is something that a host lacks, which has a selected series other than `up` that is carried on.
 type Load struct {
-	host    *roster.Catalog
-	missing roster.Missing
+	host    *rosterview.Catalog
+	missing rosterview.Missing
 	jobs    []string // of those series
 }
 
@@ -25,15 +25,15 @@ func (r Reading) Loads(selectors [][]*labels.Matcher, reads batch.Span, f *Fleet
 	if r.Kind != CarriedOn && r.Kind != Survivors {
 		return nil
 	}
-	var others []roster.Selector
+	var others []rosterview.Selector
 	for _, matchers := range selectors {
 		if !isUp(matchers) {
-			others = append(others, roster.NewSelector(matchers))
+			others = append(others, rosterview.NewSelector(matchers))
 		}
 	}
 	var unloaded []Load // these gaps have no such series, but may have an `up`
 	ofHost := map[string][]Load{}
-	f.eachGap(reads, func(p roster.Absentee, m roster.Missing) {
+	f.eachGap(reads, func(p rosterview.Absentee, m rosterview.Missing) {
 		load := Load{host: p.Catalog, missing: m}
 		for _, selector := range others {
 			selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
@@ -86,7 +86,7 @@ func (o *Overlay) addCounted(ups []use, loads []Load) {
 				target := o.carry(load.host.ID, load.missing, l)
 				target.serves = target.serves || isOfLoad(l)
 			})
-			if of := load.missing.Of; of == nil || of.Cause != roster.Failing {
+			if of := load.missing.Of; of == nil || of.Cause != rosterview.Failing {
 				continue
 			}
 			up.selector.Active(load.host, func(l labels.Labels) {

@@ -9,17 +9,17 @@ import (
 
 	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
 // A Fleet is what the rosters say of a query's producers at its cut.
 type Fleet struct {
 	ProducerLabel string
-	Completeness  *roster.Completeness
+	Completeness  *rosterview.Completeness
 	Replacements  map[string]coverage.Replacement
-	Excused       *roster.Completeness // without those that have been replaced
-	Silence       func(roster.Absentee, roster.Missing) roster.Silence
+	Excused       *rosterview.Completeness // without those that have been replaced
+	Silence       func(rosterview.Absentee, rosterview.Missing) rosterview.Silence
 	// Stores reports whether a selector reads the producers' series at all.
 	Stores func([]*labels.Matcher) bool
 	Now    int64
@@ -48,7 +48,7 @@ type extent struct {
 // A use is a selector in its place.
 type use struct {
 	matchers []*labels.Matcher
-	selector roster.Selector
+	selector rosterview.Selector
 	marked   bool // it asks about presence
 	ranged   bool
 	counter  bool // the rate of its series is asked for
@@ -100,7 +100,7 @@ func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
 		}
 		u := use{
 			matchers: s.LabelMatchers,
-			selector: roster.NewSelector(s.LabelMatchers),
+			selector: rosterview.NewSelector(s.LabelMatchers),
 			marked:   slices.ContainsFunc(s.LabelMatchers, isMark),
 			ranged:   slices.ContainsFunc(path, isRange),
 			counter:  slices.ContainsFunc(path, function.OfCounter.In),
@@ -123,7 +123,7 @@ func isRange(n parser.Node) bool {
 }
 
 // eachGap visits what is missing from the time that the query reads. Nobody misses a pod that has a successor.
-func (f *Fleet) eachGap(reads batch.Span, visit func(roster.Absentee, roster.Missing)) {
+func (f *Fleet) eachGap(reads batch.Span, visit func(rosterview.Absentee, rosterview.Missing)) {
 	for p := range f.Excused.Absent {
 		if !f.misses(p) {
 			continue
@@ -139,14 +139,14 @@ func (f *Fleet) eachGap(reads batch.Span, visit func(roster.Absentee, roster.Mis
 	}
 }
 
-func isRead(m roster.Missing, reads batch.Span) bool {
+func isRead(m rosterview.Missing, reads batch.Span) bool {
 	return m.From < min(m.To, reads.To) && m.To > reads.From
 }
 
-func isOpen(m roster.Missing) bool { return m.Of == nil || m.Of.Open() }
+func isOpen(m rosterview.Missing) bool { return m.Of == nil || m.Of.Open() }
 
 // isBack reports whether series have gone on after a gap.
-func isBack(m roster.Missing) bool { return !isOpen(m) && m.Of.Cause != roster.Overdue }
+func isBack(m rosterview.Missing) bool { return !isOpen(m) && m.Of.Cause != rosterview.Overdue }
 
 // addMarkers patches the silent series whose last values a selector would find in its lookback. A failed scrape has
 // left markers of its own, and a sender that is known to be late has not gone.
@@ -155,7 +155,7 @@ func (o *Overlay) addMarkers(uses []use, f *Fleet) {
 		if u.marked || u.ranged {
 			continue
 		}
-		f.eachGap(o.reads, func(p roster.Absentee, m roster.Missing) {
+		f.eachGap(o.reads, func(p rosterview.Absentee, m rosterview.Missing) {
 			if isSilence(p, m) && m.From > o.reads.From {
 				u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.patchOf(p.ID, l).addGap(m.Span) })
 			}
@@ -166,7 +166,7 @@ func (o *Overlay) addMarkers(uses []use, f *Fleet) {
 // addCarried patches every missing series, and returns the selectors that see them.
 func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matcher) {
 	others = slices.DeleteFunc(slices.Clone(others), func(u use) bool { return u.marked })
-	f.eachGap(o.reads, func(p roster.Absentee, m roster.Missing) {
+	f.eachGap(o.reads, func(p rosterview.Absentee, m rosterview.Missing) {
 		for _, u := range others {
 			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
 				series := o.carry(p.ID, m, l)
@@ -182,7 +182,7 @@ func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matc
 	return selectors
 }
 
-func (o *Overlay) carry(producer string, m roster.Missing, l labels.Labels) *patch {
+func (o *Overlay) carry(producer string, m rosterview.Missing, l labels.Labels) *patch {
 	series := o.patchOf(producer, l)
 	series.addGap(m.Span)
 	its := o.producers[producer]

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -40,7 +40,7 @@ func (u Uses) AreSeparateIn(kind Kind) bool {
 }
 
 // IsStill reports whether a whole producer is silent and lacks nothing else, and a kind of reading changes what a query reads of it.
-func (f *Fleet) IsStill(p *roster.Absentee, kind Kind, reads batch.Span) bool {
+func (f *Fleet) IsStill(p *rosterview.Absentee, kind Kind, reads batch.Span) bool {
 	if !whollySilent(*p) || p.IsMember() || len(p.Missing) != 1 || p.Missing[0].Of != nil {
 		return false
 	} else if _, replaced := f.Replacements[p.Key()]; replaced {
@@ -57,4 +57,4 @@ func (f *Fleet) Only(missed func(id string) bool) *Fleet {
 	return &only
 }
 
-func (f *Fleet) misses(p roster.Absentee) bool { return f.only == nil || f.only(p.ID) }
+func (f *Fleet) misses(p rosterview.Absentee) bool { return f.only == nil || f.only(p.ID) }

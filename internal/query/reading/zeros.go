@@ -9,17 +9,17 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
 // A target that dies with its collector has no `up`, where a Prometheus would have recorded 0. What is here makes up those zeros.
 
-var selectsUp = roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")})
+var selectsUp = rosterview.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")})
 
 // A silence is a time in which an `up` is 0.
 type silence struct {
-	roster.Silence
+	rosterview.Silence
 	ends bool // with a stale marker
 }
 
@@ -45,18 +45,20 @@ func (o *Overlay) addZeros(ups []use, f *Fleet) {
 	}
 }
 
-func whollySilent(p roster.Absentee) bool { return p.State == roster.Absent || p.State == roster.Down }
+func whollySilent(p rosterview.Absentee) bool {
+	return p.State == rosterview.Absent || p.State == rosterview.Down
+}
 
 // isSilence reports whether nothing comes of some series, or came for a time, though they have not ended.
-func isSilence(p roster.Absentee, m roster.Missing) bool {
+func isSilence(p rosterview.Absentee, m rosterview.Missing) bool {
 	if m.Of == nil {
 		return whollySilent(p)
 	}
-	return !m.Of.Imported() && (m.Of.Cause == roster.Gap || m.Of.Cause == roster.Overdue && m.Of.Open())
+	return !m.Of.Imported() && (m.Of.Cause == rosterview.Gap || m.Of.Cause == rosterview.Overdue && m.Of.Open())
 }
 
 // silentUps returns the selected `up` series of the targets of which nothing came.
-func silentUps(ups []use, p roster.Absentee, m roster.Missing) (silent []labels.Labels) {
+func silentUps(ups []use, p rosterview.Absentee, m rosterview.Missing) (silent []labels.Labels) {
 	selectsUp.Missing(p.Catalog, m.Of, func(up labels.Labels) {
 		switch {
 		case !slices.ContainsFunc(ups, func(u use) bool { return engine.Matches(u.matchers, up) }):
@@ -73,18 +75,18 @@ func silentUps(ups []use, p roster.Absentee, m roster.Missing) (silent []labels.
 }
 
 // targetOf selects the series that come with an `up`, and itself.
-func targetOf(up labels.Labels) roster.Selector {
+func targetOf(up labels.Labels) rosterview.Selector {
 	var matchers []*labels.Matcher
 	engine.DropName(up).Range(func(l labels.Label) {
 		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})
-	return roster.NewSelector(matchers)
+	return rosterview.NewSelector(matchers)
 }
 
 // overdueAlone reports whether an `up` stopped before the rest of its producer did.
-func overdueAlone(p roster.Absentee, up labels.Labels) (found bool) {
+func overdueAlone(p rosterview.Absentee, up labels.Labels) (found bool) {
 	for _, absence := range p.Absences() {
-		if absence.Open() && absence.Cause == roster.Overdue {
+		if absence.Open() && absence.Cause == rosterview.Overdue {
 			selectsUp.Missing(p.Catalog, absence, func(l labels.Labels) { found = found || labels.Equal(l, up) })
 		}
 	}
@@ -92,11 +94,11 @@ func overdueAlone(p roster.Absentee, up labels.Labels) (found bool) {
 }
 
 // carriesOn reports whether any series of a target still comes. If so, its `up` is only in a queue that is stuck.
-func carriesOn(p roster.Absentee, up labels.Labels) bool {
+func carriesOn(p rosterview.Absentee, up labels.Labels) bool {
 	target, coming := targetOf(up), 0
 	target.Active(p.Catalog, func(labels.Labels) { coming++ })
 	for _, absence := range p.Absences() {
-		if absence.Open() && absence.Cause != roster.Delayed {
+		if absence.Open() && absence.Cause != rosterview.Delayed {
 			target.Missing(p.Catalog, absence, func(labels.Labels) { coming-- })
 		}
 	}
@@ -104,11 +106,11 @@ func carriesOn(p roster.Absentee, up labels.Labels) bool {
 }
 
 // carriedOn is carriesOn for a gap. It goes by most of the series, since a target that is back may have new ones.
-func carriedOn(p roster.Absentee, up labels.Labels, gap *roster.Absence) bool {
+func carriedOn(p rosterview.Absentee, up labels.Labels, gap *rosterview.Absence) bool {
 	target, active, lacking := targetOf(up), 0, 0
 	target.Active(p.Catalog, func(labels.Labels) { active++ })
 	for _, absence := range p.Absences() {
-		if absence.From < gap.To && gap.From < absence.To && absence.Cause != roster.Delayed {
+		if absence.From < gap.To && gap.From < absence.To && absence.Cause != rosterview.Delayed {
 			target.Missing(p.Catalog, absence, func(labels.Labels) { lacking++ })
 		}
 	}
@@ -116,7 +118,7 @@ func carriedOn(p roster.Absentee, up labels.Labels, gap *roster.Absence) bool {
 }
 
 // silence ends when the producer is replaced, and has nothing to say of the future.
-func (f *Fleet) silence(p roster.Absentee, m roster.Missing) silence {
+func (f *Fleet) silence(p rosterview.Absentee, m rosterview.Missing) silence {
 	s := silence{Silence: f.Silence(p, m)}
 	if by, replaced := f.Replacements[p.Key()]; replaced && s.To == batch.Forever {
 		s.To, s.ends = by.From, true

@@ -9,7 +9,7 @@ import (
 
 	"vouch/internal/promql/partial"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -29,7 +29,7 @@ type rawCount struct {
 }
 
 type groupSlice struct {
-	group *roster.Group
+	group *rosterview.Group
 	times batch.Span
 }
 
@@ -39,11 +39,11 @@ type producersFound struct {
 	others    [][]batch.Span // if it is all, the times of those that were there for a part, by shard
 }
 
-func (r *Recaller) RawCount() roster.RawCount {
+func (r *Recaller) RawCount() rosterview.RawCount {
 	return (&rawCount{Recaller: r, found: map[groupSlice]producersFound{}}).hasEnough
 }
 
-func (c *rawCount) hasEnough(g *roster.Group, at int64, enough int) (batch.Span, bool) {
+func (c *rawCount) hasEnough(g *rosterview.Group, at int64, enough int) (batch.Span, bool) {
 	start := partial.Floor(at-1, sliceWidth)
 	of := groupSlice{g, batch.Span{From: start, To: start + sliceWidth}}
 	if known := c.found[of]; !known.isAll && known.producers < enough {
@@ -86,11 +86,11 @@ func (c *rawCount) count(of groupSlice, enough int) (n producersFound) {
 }
 
 // countProducers counts those that have series of a group throughout some times.
-func (r *Recaller) countProducers(key sliceKey, g *roster.Group, times batch.Span) (slice, error) {
+func (r *Recaller) countProducers(key sliceKey, g *rosterview.Group, times batch.Span) (slice, error) {
 	reader := lifeReader{Recaller: r}
 	counted := map[string]bool{}
-	partly := map[string][]roster.Recalled{}
-	spansIt := func(life roster.Recalled) bool { return life.First <= times.From && life.Last > times.To }
+	partly := map[string][]rosterview.Recalled{}
+	spansIt := func(life rosterview.Recalled) bool { return life.First <= times.From && life.Last > times.To }
 	var visited int64
 	err := r.eachInSlice(key, g.Matchers, func(series storage.Series) (bool, error) {
 		visited++

@@ -18,7 +18,7 @@ import (
 	"vouch/internal/query/forms"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -31,7 +31,7 @@ const (
 	// mostRecalled bounds the work of one call for an operand: a sample counts 1, and so does a byte that is kept.
 	// Slices that are already known count too, so that all servers decide alike.
 	mostRecalled = 16 << 20
-	sliceCost    = mostRecalled / roster.MostQuestions
+	sliceCost    = mostRecalled / rosterview.MostQuestions
 	// SeriesCost is what listing a series takes, in the exact budget's unit of one sample.
 	SeriesCost = 30
 	// recalledBytes is about what a life takes, without its labels.
@@ -55,10 +55,10 @@ type Payer interface {
 type Recaller struct {
 	Payer
 	Context       *meter.Context
-	Report        *roster.Completeness
+	Report        *rosterview.Completeness
 	Shards        []shard.Reader
 	Cut           []uint64
-	Scopes        []*roster.Scope
+	Scopes        []*rosterview.Scope
 	Known         *Known
 	ProducerLabel string
 	Most          func() int64 // if not nil, it lowers mostRecalled
@@ -84,7 +84,7 @@ type lookup struct {
 	question int // the first that needs it
 }
 
-func (r *Recaller) Answer(report *roster.Completeness, questions []roster.Question) (*roster.Completeness, int) {
+func (r *Recaller) Answer(report *rosterview.Completeness, questions []rosterview.Question) (*rosterview.Completeness, int) {
 	if len(questions) == 0 || r.HasFailed() {
 		return report, 0
 	}
@@ -97,7 +97,7 @@ func (r *Recaller) Answer(report *roster.Completeness, questions []roster.Questi
 	return fuller, answered
 }
 
-func (r *Recaller) answerQuestions(report *roster.Completeness, questions []roster.Question) (_ *roster.Completeness, answered int, _ error) {
+func (r *Recaller) answerQuestions(report *rosterview.Completeness, questions []rosterview.Question) (_ *rosterview.Completeness, answered int, _ error) {
 	lookups, answered := r.lookupsFor(questions)
 	var found []slice
 	var work int64
@@ -113,15 +113,15 @@ func (r *Recaller) answerQuestions(report *roster.Completeness, questions []rost
 		found = append(found, s)
 	}
 	for ; ; answered /= 2 { // until the copies of their producers' catalogs fit
-		byShard := make([][]roster.Recalled, len(r.Shards))
+		byShard := make([][]rosterview.Recalled, len(r.Shards))
 		for i := 0; i < len(found) && lookups[i].question < answered; i++ {
 			shard := lookups[i].key.shard
 			byShard[shard] = append(byShard[shard], found[i].series...)
 		}
-		if !slices.ContainsFunc(byShard, func(series []roster.Recalled) bool { return len(series) > 0 }) {
+		if !slices.ContainsFunc(byShard, func(series []rosterview.Recalled) bool { return len(series) > 0 }) {
 			return report, answered, nil
 		}
-		series := make([]map[string][]roster.Recalled, len(byShard))
+		series := make([]map[string][]rosterview.Recalled, len(byShard))
 		for i := range byShard {
 			series[i] = r.byProducer(byShard[i])
 		}
@@ -132,8 +132,8 @@ func (r *Recaller) answerQuestions(report *roster.Completeness, questions []rost
 }
 
 // lookupsFor returns, in order, the lookups for as many of the first questions as there is room for.
-func (r *Recaller) lookupsFor(questions []roster.Question) (lookups []lookup, covered int) {
-	span := roster.SpanOf(questions)
+func (r *Recaller) lookupsFor(questions []rosterview.Question) (lookups []lookup, covered int) {
+	span := rosterview.SpanOf(questions)
 	forgetful := make([][]string, len(r.Shards))
 	among := make([][]*labels.Matcher, len(r.Shards))
 	for shard := range r.Shards {
@@ -152,7 +152,7 @@ func (r *Recaller) lookupsFor(questions []roster.Question) (lookups []lookup, co
 			}
 			key := sliceKey{shard: shard, matchers: forms.Digest(fmt.Sprint(matchers)), alike: q.Alike}
 			for key.Span = range slicesOf(batch.Span{From: max(q.From, 0), To: min(q.To, r.Report.Forgotten)}) {
-				if len(lookups) == roster.MostQuestions || i >= roster.MostQuestions {
+				if len(lookups) == rosterview.MostQuestions || i >= rosterview.MostQuestions {
 					return slices.DeleteFunc(lookups, func(l lookup) bool { return l.question == i }), i
 				}
 				if !listed[key] {
@@ -182,9 +182,9 @@ func slicesOf(span batch.Span) iter.Seq[batch.Span] {
 }
 
 // byProducer has each life of a series once, with the time of all its slices.
-func (r *Recaller) byProducer(series []roster.Recalled) map[string][]roster.Recalled {
-	slices.SortFunc(series, func(a, b roster.Recalled) int { return labels.Compare(a.Labels, b.Labels) })
-	all := map[string][]roster.Recalled{}
+func (r *Recaller) byProducer(series []rosterview.Recalled) map[string][]rosterview.Recalled {
+	slices.SortFunc(series, func(a, b rosterview.Recalled) int { return labels.Compare(a.Labels, b.Labels) })
+	all := map[string][]rosterview.Recalled{}
 	for len(series) > 0 {
 		n := 1
 		for n < len(series) && labels.Equal(series[0].Labels, series[n].Labels) {
@@ -198,8 +198,8 @@ func (r *Recaller) byProducer(series []roster.Recalled) map[string][]roster.Reca
 }
 
 // joinLives makes one of those that no pause divides, in place. The result is the same in any order.
-func joinLives(lives []roster.Recalled) []roster.Recalled {
-	slices.SortFunc(lives, func(a, b roster.Recalled) int { return cmp.Compare(a.First, b.First) })
+func joinLives(lives []rosterview.Recalled) []rosterview.Recalled {
+	slices.SortFunc(lives, func(a, b rosterview.Recalled) int { return cmp.Compare(a.First, b.First) })
 	joined := lives[:1]
 	for _, next := range lives[1:] {
 		last := &joined[len(joined)-1]
@@ -221,14 +221,14 @@ func joinLives(lives []roster.Recalled) []roster.Recalled {
 }
 
 // appendLives reads a series' samples in a span. The lives have no labels yet.
-func appendLives(lives []roster.Recalled, it chunkenc.Iterator, first, last int64) (_ []roster.Recalled, samples int64) {
+func appendLives(lives []rosterview.Recalled, it chunkenc.Iterator, first, last int64) (_ []rosterview.Recalled, samples int64) {
 	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 		t := it.AtT()
 		if t < first || t > last {
 			continue
 		}
 		if samples == 0 || !lives[len(lives)-1].Reaches(t) {
-			lives = append(lives, roster.Recalled{First: t})
+			lives = append(lives, rosterview.Recalled{First: t})
 		}
 		samples++
 		life := &lives[len(lives)-1]

@@ -11,7 +11,7 @@ import (
 
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -27,7 +27,7 @@ type sliceKey struct {
 // A slice is what that found.
 type slice struct {
 	read, position uint64 // from and up to which it is known to hold
-	series         []roster.Recalled
+	series         []rosterview.Recalled
 	producers      int          // of a raw count: those that were there throughout,
 	others         []batch.Span // and if they are not enough, the times of the rest
 	work, bytes    int64
@@ -101,11 +101,11 @@ func (r *Recaller) eachInSlice(key sliceKey, matchers []*labels.Matcher, visit f
 type lifeReader struct {
 	*Recaller
 	it    chunkenc.Iterator
-	lives []roster.Recalled
+	lives []rosterview.Recalled
 }
 
 // read returns a series' lives in a span, until the next call.
-func (r *lifeReader) read(series storage.Series, span batch.Span) (_ []roster.Recalled, samples int64, _ error) {
+func (r *lifeReader) read(series storage.Series, span batch.Span) (_ []rosterview.Recalled, samples int64, _ error) {
 	r.it = series.Iterator(r.it)
 	r.lives, samples = appendLives(r.lives[:0], r.it, span.From+1, span.To)
 	return r.lives, samples, cmp.Or(r.it.Err(), r.charge(meter.Cost{Work: SeriesCost + samples}))
@@ -113,7 +113,7 @@ func (r *lifeReader) read(series storage.Series, span batch.Span) (_ []roster.Re
 
 func (r *Recaller) readSlice(key sliceKey, matchers []*labels.Matcher) (s slice, _ error) {
 	reader := lifeReader{Recaller: r}
-	alike := map[string][]roster.Recalled{} // by producer
+	alike := map[string][]rosterview.Recalled{} // by producer
 	err := r.eachInSlice(key, matchers, func(series storage.Series) (bool, error) {
 		lives, samples, err := reader.read(series, key.Span)
 		if err != nil || samples == 0 {

@@ -14,27 +14,27 @@ import (
 	"vouch/internal/query/forms"
 	"vouch/internal/query/wording"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 // A State is what the queries with the same selectors know about their producers. Rules that differ
 // in a window or a threshold have the same, and so do a panel and every one-off variation on it.
 type State struct {
-	Selectors []roster.Selector
-	scopes    atomic.Pointer[[]*roster.Scope] // by shard
+	Selectors []rosterview.Selector
+	scopes    atomic.Pointer[[]*rosterview.Scope] // by shard
 	Coverage  coverage.Cache
 	Wording   wording.Memory
 }
 
-func (a *State) ByShard(shards int) []*roster.Scope {
+func (a *State) ByShard(shards int) []*rosterview.Scope {
 	for {
 		known := a.scopes.Load()
 		if known != nil && len(*known) >= shards {
 			return *known
 		}
-		scopes := make([]*roster.Scope, shards)
+		scopes := make([]*rosterview.Scope, shards)
 		for i := range scopes {
-			scopes[i] = roster.NewScope(a.Selectors)
+			scopes[i] = rosterview.NewScope(a.Selectors)
 		}
 		a.scopes.CompareAndSwap(known, &scopes)
 	}
@@ -52,9 +52,9 @@ type States struct {
 
 // OfLookup is like Of. It keeps no selectors that may be large.
 func (all *States) OfLookup(selectors [][]*labels.Matcher) *State {
-	var ready []roster.Selector
+	var ready []rosterview.Selector
 	for _, matchers := range selectors {
-		ready = append(ready, roster.NewSelector(matchers))
+		ready = append(ready, rosterview.NewSelector(matchers))
 	}
 	if len(selectors) != 1 || meter.MayBeSlow(selectors[0]) {
 		return &State{Selectors: ready}
@@ -69,7 +69,7 @@ func (all *States) OfLookup(selectors [][]*labels.Matcher) *State {
 	return state
 }
 
-func (all *States) Of(selectors []roster.Selector) *State {
+func (all *States) Of(selectors []rosterview.Selector) *State {
 	text := forms.Digest(fmt.Sprint(selectors))
 	all.mu.Lock()
 	defer all.mu.Unlock()

@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/certificate"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -34,7 +34,7 @@ type candidate struct {
 }
 
 // findGroup returns the label that most of the missing have, and no complete producer. Of several it takes the broadest, which has the fewest other values.
-func findGroup(report *roster.Completeness, missing int) *certificate.Group {
+func findGroup(report *rosterview.Completeness, missing int) *certificate.Group {
 	var complete []labels.Labels
 	for c := range report.Complete() {
 		if complete = append(complete, c.Common); len(complete) > mostCompared {
@@ -63,7 +63,7 @@ func findGroup(report *roster.Completeness, missing int) *certificate.Group {
 	return &best.Group
 }
 
-func propose(report *roster.Completeness, missing int, complete []labels.Labels) (all []candidate) {
+func propose(report *rosterview.Completeness, missing int, complete []labels.Labels) (all []candidate) {
 	tried, place := map[labels.Label]bool{}, 0
 	try := func(l labels.Label) {
 		if tried[l] || strings.HasPrefix(l.Name, "__") {
@@ -92,7 +92,7 @@ func propose(report *roster.Completeness, missing int, complete []labels.Labels)
 	return all
 }
 
-func include(g *certificate.Group, p *roster.Absentee) {
+func include(g *certificate.Group, p *rosterview.Absentee) {
 	state, _ := p.Describe()
 	if g.Count > 0 && g.State != state {
 		state = "missing"
@@ -102,7 +102,7 @@ func include(g *certificate.Group, p *roster.Absentee) {
 	g.Count++
 }
 
-func missingSince(p *roster.Absentee) int64 {
+func missingSince(p *rosterview.Absentee) int64 {
 	since := batch.Never
 	for _, m := range p.Missing {
 		since = max(since, m.From+1)

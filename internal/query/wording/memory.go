@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/certificate"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 const (
@@ -36,7 +36,7 @@ type finding struct {
 
 // Group returns what most of an answer's missing producers have in common, or nil. named is its certificate's account of the report.
 // A refusal also says since when, which differs between answers that name the same producers. So for one, Since is either fresh or zero.
-func (m *Memory) Group(report *roster.Completeness, named certificate.Producers, refused bool, budget *Budget, now int64) *certificate.Group {
+func (m *Memory) Group(report *rosterview.Completeness, named certificate.Producers, refused bool, budget *Budget, now int64) *certificate.Group {
 	if named.AbsentCount < 2 {
 		return nil
 	}

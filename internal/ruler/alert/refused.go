@@ -6,11 +6,11 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 // SamplesRefused returns the one alert for all the producers whose samples were refused lately. last is zero if it is not known.
-func SamplesRefused(producers []string, last roster.Refusal, externalURL string) Alert {
+func SamplesRefused(producers []string, last rosterview.Refusal, externalURL string) Alert {
 	description := "The senders' logs say by which limit."
 	if last.Why != "" {
 		description = fmt.Sprintf("The last was of %q: %s.", last.Producer, last.Why)

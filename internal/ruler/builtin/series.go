@@ -13,7 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 const (
@@ -34,8 +34,8 @@ func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.
 	var group []byte
 	replaced := rosters.Replacements()
 	liveSince := map[string]int64{} // by group
-	visit := func(c *roster.Catalog, changes []roster.Change) {
-		stands := underMax && len(changes) == 1 && changes[0].State == roster.Live
+	visit := func(c *rosterview.Catalog, changes []rosterview.Change) {
+		stands := underMax && len(changes) == 1 && changes[0].State == rosterview.Live
 		if stands {
 			group = c.Common.BytesWithLabels(group, by...)
 			if since, ok := liveSince[string(group)]; ok && since <= changes[0].At {
@@ -64,24 +64,24 @@ func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.
 }
 
 // untilReplaced ends the last absence of a producer that has a successor. Nobody is to be paged for it.
-func untilReplaced(changes []roster.Change, at int64) []roster.Change {
+func untilReplaced(changes []rosterview.Change, at int64) []rosterview.Change {
 	last := changes[len(changes)-1]
-	if last.State != roster.Absent {
+	if last.State != rosterview.Absent {
 		return changes
 	}
-	return append(slices.Clip(changes), roster.Change{At: max(at, last.At), State: roster.Retired})
+	return append(slices.Clip(changes), rosterview.Change{At: max(at, last.At), State: rosterview.Retired})
 }
 
-func presenceTimeline(name string, changes []roster.Change) (t Timeline) {
+func presenceTimeline(name string, changes []rosterview.Change) (t Timeline) {
 	for i, c := range changes {
 		s := valueSpan{from: c.At, until: ongoing, every: presenceEvery}
 		if i+1 < len(changes) {
 			s.until = changes[i+1].At
 		}
-		if (name == query.ProducerUp) == (c.State == roster.Live) {
+		if (name == query.ProducerUp) == (c.State == rosterview.Live) {
 			s.value = 1
 		}
-		if c.State == roster.Absent || c.State == roster.Live && name == query.ProducerUp {
+		if c.State == rosterview.Absent || c.State == rosterview.Live && name == query.ProducerUp {
 			t.add(s)
 		}
 	}
@@ -147,15 +147,15 @@ func Alerts(l *alert.Ledger, mint int64) []Timeline {
 }
 
 // states has the certificate's word for each cause.
-var states = map[roster.Cause]string{
-	roster.Overdue: "absent", roster.Delayed: "late", roster.Failing: "failing", roster.Limited: "limited", roster.Gap: "gap",
+var states = map[rosterview.Cause]string{
+	rosterview.Overdue: "absent", rosterview.Delayed: "late", rosterview.Failing: "failing", rosterview.Limited: "limited", rosterview.Gap: "gap",
 }
 
 // Incomplete has the times at which a producer lacks some of its series, by their state.
 func Incomplete(rosters *query.Rosters, mint int64) []Timeline {
 	var phases []phase
 	for i, s := range rosters.Shards {
-		s.Roster().Absences(rosters.Positions[i], mint, func(c *roster.Catalog, a *roster.Absence) {
+		s.Roster().Absences(rosters.Positions[i], mint, func(c *rosterview.Catalog, a *rosterview.Absence) {
 			b := labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, query.ProducerIncomplete).Set("state", states[a.Cause])
 			phases = append(phases, phase{b.Labels(), valueSpan{max(a.From+1, 0), a.To + 1, presenceEvery, 1}})
 		})

@@ -4,7 +4,7 @@ import (
 	"unique"
 
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 )
 
@@ -18,12 +18,12 @@ type counter struct {
 	teams    []*team.Team
 	series   map[string]int // active ones, by team
 	shards   [][]counted    // by producer
-	catalogs []*roster.Catalog
+	catalogs []*rosterview.Catalog
 }
 
 // counted is one producer, as of a catalog.
 type counted struct {
-	catalog *roster.Catalog
+	catalog *rosterview.Catalog
 	bytes   []ownerBytes
 	teams   []teamPart
 }
@@ -34,7 +34,7 @@ type ownerBytes struct {
 }
 
 // update keeps the last count of a shard whose roster is nil.
-func (c *counter) update(rosters []*roster.Roster) {
+func (c *counter) update(rosters []*rosterview.View) {
 	if c.shards == nil {
 		c.bytes = map[owner]int64{}
 		c.series = map[string]int{}
@@ -61,14 +61,14 @@ func (c *counter) update(rosters []*roster.Roster) {
 	}
 }
 
-func namesOf(catalog *roster.Catalog) shape.List {
+func namesOf(catalog *rosterview.Catalog) shape.List {
 	if catalog == nil {
 		return shape.List{}
 	}
 	return catalog.Names()
 }
 
-func (c *counter) recount(p *counted, catalog *roster.Catalog) {
+func (c *counter) recount(p *counted, catalog *rosterview.Catalog) {
 	before, names := namesOf(p.catalog), namesOf(catalog)
 	c.addTeams(p, -1)
 	known := before.Len()

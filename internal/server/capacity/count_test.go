@@ -8,6 +8,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -20,7 +21,7 @@ func TestFollowingTheCatalogsGivesWhatCountingAnewDoes(t *testing.T) {
 		rig.Advance(time.Second)
 		var anew counter
 		for _, c := range []*counter{&followed, &anew} {
-			c.update([]*roster.Roster{rig.Shards[0].Roster()})
+			c.update([]*rosterview.View{rig.Shards[0].Roster()})
 		}
 		if len(anew.bytes) != owners || !maps.Equal(followed.bytes, anew.bytes) {
 			t.Errorf("got %v and %v, want %d owners", followed.bytes, anew.bytes, owners)

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/quota"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 )
 
@@ -18,10 +18,10 @@ const countEvery = 250 * time.Millisecond
 
 // Config ties a keeper to its server.
 type Config struct {
-	Rosters func() []*roster.Roster // by shard; nil where the server has none yet
-	Policy  func() *team.Policy     // nil until the server knows it
-	Excess  func() int64            // bytes by which its memory is over the limit; positive while it is full
-	Reserve int64                   // bytes that new series may take even then
+	Rosters func() []*rosterview.View // by shard; nil where the server has none yet
+	Policy  func() *team.Policy       // nil until the server knows it
+	Excess  func() int64              // bytes by which its memory is over the limit; positive while it is full
+	Reserve int64                     // bytes that new series may take even then
 }
 
 // A Keeper makes one server's quotas. The zero value has no opinion until Run. It is safe for concurrent use.

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )
@@ -66,7 +66,7 @@ func (l *loss) concerns(r *Reader) (ever, now bool) {
 }
 
 // Effect says what would change if the series that some matchers select were no longer taken.
-func Effect(producers []roster.Member, matchers []*labels.Matcher, readers Readers) apiv1.DropEffect {
+func Effect(producers []rosterview.Member, matchers []*labels.Matcher, readers Readers) apiv1.DropEffect {
 	effect := apiv1.DropEffect{Selector: team.Selector(matchers), Changed: []apiv1.Changed{}}
 	byMetric := map[string]*loss{}
 	for _, p := range producers {
@@ -96,7 +96,7 @@ func Effect(producers []roster.Member, matchers []*labels.Matcher, readers Reade
 }
 
 // addLosses includes the series that have ended, since their like may come again. It counts the others.
-func addLosses(byMetric map[string]*loss, c *roster.Catalog, matchers []*labels.Matcher) (active int) {
+func addLosses(byMetric map[string]*loss, c *rosterview.Catalog, matchers []*labels.Matcher) (active int) {
 	open, possible := c.Names().Open(nil, matchers)
 	if !possible {
 		return 0

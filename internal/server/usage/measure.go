@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )
@@ -23,9 +23,9 @@ const (
 
 // A Survey is what Measure goes by.
 type Survey struct {
-	Producers []roster.Member   // all of them
-	DiskBytes int64             // that their samples take
-	Matchers  []*labels.Matcher // of the series to report on
+	Producers []rosterview.Member // all of them
+	DiskBytes int64               // that their samples take
+	Matchers  []*labels.Matcher   // of the series to report on
 	Teams     []*team.Team
 	Work      map[string]apiv1.Work // by team
 	Readers   Readers
@@ -40,7 +40,7 @@ func (u uses) of(name string) *apiv1.Use {
 	return u[name]
 }
 
-func (u uses) add(name string, series int, p *roster.Member) {
+func (u uses) add(name string, series int, p *rosterview.Member) {
 	use := u.of(name)
 	use.Series += series
 	use.Samples += float64(series) * 1000 / float64(cmp.Or(p.Interval, usualInterval))
@@ -74,7 +74,7 @@ func Measure(s Survey) (teams, metrics []apiv1.Use) {
 }
 
 // eachActive counts the matching series that have not ended, and visits their shapes unless visit is nil.
-func eachActive(c *roster.Catalog, matchers []*labels.Matcher, visit func(shape labels.Labels)) (count int) {
+func eachActive(c *rosterview.Catalog, matchers []*labels.Matcher, visit func(shape labels.Labels)) (count int) {
 	open, possible := c.Names().Open(nil, matchers)
 	if !possible {
 		return 0

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )
 
-func fleet(t *testing.T) []roster.Member {
+func fleet(t *testing.T) []rosterview.Member {
 	rig := querytest.New(t, 1, 1_800_000_000_000)
 	for range 5 {
 		rig.Push(querytest.Series(t, rig.Now(), 0, `calls{instance="a",team="a",code="200"} 1

@@ -7,7 +7,7 @@ import (
 	"sort"
 	"sync"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -111,7 +111,7 @@ func (j *changeLog) add(l changeEntry, clock int64) {
 	for i := len(j.pages) - 1; i >= 0 && j.pages[i].floor > l.First; i-- {
 		j.pages[i].floor = l.First
 	}
-	for j.pages[0].clock < clock-roster.CutLife.Milliseconds() {
+	for j.pages[0].clock < clock-rosterview.CutLife.Milliseconds() {
 		j.start = j.pages[0].repeated
 		j.pages[0], j.pages, j.dropped = page{}, j.pages[1:], j.dropped+pageEntries
 	}

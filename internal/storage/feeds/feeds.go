@@ -14,14 +14,14 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/program"
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
 // Config gives access to a shard's raw samples. Any goroutine may call its functions.
 type Config struct {
 	ProducerLabel string
-	Roster        *roster.Roster // for its deletions
+	Roster        *rosterview.View // for its deletions
 	// Samples reads a producer's series as they were at a position. It keeps refs up to date, and need not notice deletions.
 	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (Samples, error)
 	// Series lists those of a producer's that may have samples in a span, and pass any matchers.

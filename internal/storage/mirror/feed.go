@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 )
 
@@ -20,7 +20,7 @@ const feedEvery = 100 * time.Millisecond
 // Feed writes a roster's deltas after a position, each behind its length, until ctx ends or a write fails. A length of zero
 // is followed by the shard's served position. revised returns a channel that is closed at the next revision.
 func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, revised func() <-chan struct{}) error {
-	var deltas []roster.Delta
+	var deltas []rosterview.Delta
 	var buffer []byte
 	var told uint64
 	timer := time.NewTimer(0)

@@ -19,7 +19,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/remoteraw"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 )
@@ -36,8 +36,8 @@ type Config struct {
 // A Shard is a shard.Reader. One goroutine applies deltas to it.
 type Shard struct {
 	cfg      Config
-	mirror   *roster.Mirror
-	roster   atomic.Pointer[roster.Roster]
+	mirror   *rosterview.Mirror
+	roster   atomic.Pointer[rosterview.View]
 	position atomic.Uint64
 
 	served      atomic.Uint64
@@ -46,13 +46,13 @@ type Shard struct {
 
 // New returns a mirror at position 0, where it cannot be read.
 func New(cfg Config) *Shard {
-	s := &Shard{cfg: cfg, mirror: roster.NewMirror(cfg.ProducerLabel)}
+	s := &Shard{cfg: cfg, mirror: rosterview.NewMirror(cfg.ProducerLabel)}
 	s.roster.Store(s.mirror.Roster())
 	return s
 }
 
 // Frozen returns a mirror of a roster that has stopped, for the cuts that it still keeps.
-func Frozen(cfg Config, r *roster.Roster, position uint64) *Shard {
+func Frozen(cfg Config, r *rosterview.View, position uint64) *Shard {
 	s := &Shard{cfg: cfg}
 	s.roster.Store(r)
 	s.position.Store(position)
@@ -60,17 +60,17 @@ func Frozen(cfg Config, r *roster.Roster, position uint64) *Shard {
 }
 
 // Apply publishes a delta. After an error, nothing has changed.
-func (s *Shard) Apply(d roster.Delta) error {
+func (s *Shard) Apply(d rosterview.Delta) error {
 	err := s.mirror.Apply(d)
 	s.roster.Store(s.mirror.Roster())
 	s.position.Store(s.mirror.Position())
 	return err
 }
 
-func (s *Shard) Position() uint64       { return s.position.Load() }
-func (s *Shard) Roster() *roster.Roster { return s.roster.Load() }
-func (s *Shard) Status() shard.Status   { return s.cfg.Status() }
-func (s *Shard) Budget() slabs.Budget   { return s.cfg.Budget }
+func (s *Shard) Position() uint64         { return s.position.Load() }
+func (s *Shard) Roster() *rosterview.View { return s.roster.Load() }
+func (s *Shard) Status() shard.Status     { return s.cfg.Status() }
+func (s *Shard) Budget() slabs.Budget     { return s.cfg.Budget }
 
 // Served is that of the owner that feeds it.
 func (s *Shard) Served() uint64              { return s.served.Load() }

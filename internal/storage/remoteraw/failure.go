@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 
@@ -21,7 +21,7 @@ type failure struct {
 }
 
 func newFailure(err error) failure {
-	f := failure{Message: []byte(err.Error()), Expired: errors.Is(err, roster.ErrExpired)}
+	f := failure{Message: []byte(err.Error()), Expired: errors.Is(err, rosterview.ErrExpired)}
 	f.Refusal, _ = errors.AsType[*refusal.Error](err)
 	if place, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
 		f.Message, f.TooMany = []byte(place), true
@@ -35,7 +35,7 @@ func newFailure(err error) failure {
 func (f failure) err() error {
 	switch {
 	case f.Expired:
-		return roster.ErrExpired
+		return rosterview.ErrExpired
 	case f.TooMany:
 		return promql.ErrTooManySamples(f.Message)
 	case f.Refusal != nil:
@@ -74,14 +74,14 @@ func (f failures) verdict(shard, owners int) error {
 	for _, err := range f {
 		if _, ok := errors.AsType[ownerError](err); ok {
 			return err
-		} else if errors.Is(err, roster.ErrExpired) {
+		} else if errors.Is(err, rosterview.ErrExpired) {
 			expired++
 		} else {
 			last = err
 		}
 	}
 	if expired > 0 && expired == owners {
-		return roster.ErrExpired
+		return rosterview.ErrExpired
 	}
 	return refusal.New(refusal.Unavailable,
 		"no server that holds the raw samples of shard %d can be read (%v); retry shortly, or see `vouch status`", shard, last)

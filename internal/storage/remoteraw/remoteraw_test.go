@@ -21,7 +21,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/remoteraw"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -235,11 +235,11 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 		t.Errorf("the engine's error is %v, want %v", ask(bad, behind, good), want)
 	}
 
-	rig.Advance(2 * roster.CutLife)
-	if err := ask(e, good, good); !errors.Is(err, roster.ErrExpired) {
+	rig.Advance(2 * rosterview.CutLife)
+	if err := ask(e, good, good); !errors.Is(err, rosterview.ErrExpired) {
 		t.Errorf("at an old position: %v", err)
 	}
-	if _, err := dump(t.Context(), clientOf(t, good).At(0, e.Position, end), nil, everything); !errors.Is(err, roster.ErrExpired) {
+	if _, err := dump(t.Context(), clientOf(t, good).At(0, e.Position, end), nil, everything); !errors.Is(err, rosterview.ErrExpired) {
 		t.Errorf("a select at an old position: %v", err)
 	}
 	if err := ask(e, good, behind); !refusedAs(err, refusal.Unavailable) {

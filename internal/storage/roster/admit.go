@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -216,12 +217,14 @@ func (in *intake) passToLane() {
 }
 
 // slow reports whether the producer's usual delay is long enough for a request to leave it behind.
-func (p *Producer) slow() bool { return p.state == Live && p.delay.millis() > leastDelay }
+func (p *Producer) slow() bool {
+	return p.state == Live && p.delay.Millis() > rosterview.LeastDelay
+}
 
 // LoseUntil is for a roster from a backup. Any producer may have had samples acknowledged since, which
 // it will not send again, so no series is complete from where it had got to until the restore.
 func (r *Roster) LoseUntil(restored int64) {
-	r.lost.sure = withLost(r.lost.sure, r.lostUntil(restored))
+	r.lost.Sure = withLost(r.lost.Sure, r.lostUntil(restored))
 	// No epoch may be given out twice. A batch of the first use would take a place in the sequence,
 	// and the rightful one then be acknowledged as a replay. None has counted as fast as the clock.
 	r.epochFloor = max(r.epochFloor, uint64(max(restored, 0)))

@@ -21,7 +21,7 @@ type sharedPast struct {
 
 // releaseDeparted drops the lanes that have had no series for as long as a sample may be late, while another carries on.
 func (r *Roster) releaseDeparted(p *Producer) {
-	before := r.clock - max(r.limits.Late, CutLife).Milliseconds()
+	before := r.clock - max(r.limits.Late, cutLife).Milliseconds()
 	for s := range p.lanes {
 		if g := s.Progress(); g.State == lane.Retired && max(g.Heard, g.Complete) < before && p.hasLiveLane(s) {
 			epoch, _, _ := s.Sequence()

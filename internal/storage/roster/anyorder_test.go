@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -164,12 +165,12 @@ func (h *pushedHistory) steadyStart(rng *rand.Rand) (chunks []pushedChunk, ok bo
 type pushedShard struct {
 	*Roster
 	t      *testing.T
-	mirror *Mirror
+	mirror *rosterview.Mirror
 	saved  map[int32][]promql.FPoint
 }
 
 func newPushedShard(t *testing.T) *pushedShard {
-	s := &pushedShard{Roster: New("instance"), t: t, mirror: NewMirror("instance"), saved: map[int32][]promql.FPoint{}}
+	s := &pushedShard{Roster: New("instance"), t: t, mirror: rosterview.NewMirror("instance"), saved: map[int32][]promql.FPoint{}}
 	s.Begin(1, start)
 	s.Publish()
 	return s
@@ -209,7 +210,7 @@ func (s *pushedShard) restart() {
 	}
 	r.Attach(s.store(), nil)
 	r.Publish()
-	s.Roster, s.mirror = r, NewMirror("instance")
+	s.Roster, s.mirror = r, rosterview.NewMirror("instance")
 }
 
 // named returns a row for each series, with the first letter of the cause for each turn that the mirror has as missing.
@@ -222,7 +223,7 @@ func (s *pushedShard) named(h *pushedHistory) (rows [][]byte) {
 			if known && !h.healthy && isAwaited(s.producers[0].senders[0], i, h.time(n)) {
 				row[n] = 'w' // It is still waited for.
 			}
-			for _, a := range s.mirror.Roster().published[0].catalog.absences {
+			for _, a := range s.mirror.Roster().AppendCatalogs(nil)[0].Absences() {
 				if known && a.Cause != Delayed && a.Series.Has(i) && a.From < h.time(n) && h.time(n) <= a.To && (a.Cause != Overdue || row[n] == ' ') {
 					row[n] = "odflg"[a.Cause]
 				}

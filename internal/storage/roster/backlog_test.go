@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -80,8 +81,8 @@ func TestShortcutsChangeNothingInABacklog(t *testing.T) {
 			}
 			s.Publish()
 			twin.Publish()
-			got, _ := s.Deltas(nil, s.position-1)
-			want, _ := twin.Deltas(nil, s.position-1)
+			got, _ := s.View().Deltas(nil, s.position-1)
+			want, _ := twin.View().Deltas(nil, s.position-1)
 			if !bytes.Equal(got[0], want[0]) || s.position%8 == 0 && !bytes.Equal(s.Checkpoint(), twin.Checkpoint()) {
 				t.Fatalf("seed %d: the replicas differ at %d", seed, now-start)
 			}
@@ -89,7 +90,7 @@ func TestShortcutsChangeNothingInABacklog(t *testing.T) {
 		if !maps.EqualFunc(s.saved, twin.saved, func(a, b []promql.FPoint) bool { return fmt.Sprint(a) == fmt.Sprint(b) }) {
 			t.Fatalf("seed %d: the replicas have other samples", seed)
 		}
-		for position := s.position; position > s.oldest+20; position -= 20 {
+		for position := s.position; position > s.view.Oldest()+20; position -= 20 {
 			if !slices.Equal(s.shownAt(position, queues[0].series), twin.shownAt(position, queues[0].series)) {
 				t.Fatalf("seed %d: the masks of position %d differ", seed, position)
 			}
@@ -108,10 +109,10 @@ func (s *queuedShard) shownAt(position uint64, series []labels.Labels) (shown []
 	return shown
 }
 
-// Each catalog is a transition for every reader, and is kept for a CutLife.
+// Each catalog is a transition for every reader, and is kept for a cutLife.
 func TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence(t *testing.T) {
 	const interval, pieces = 10_000, 10
-	s, catalogs := newSplitTarget(), map[*Catalog]bool{}
+	s, catalogs := newSplitTarget(), map[*rosterview.Catalog]bool{}
 	next := slices.Repeat([]int64{s.clock}, pieces)
 	s.until(s.clock + 600_000)
 	drain := func() {
@@ -123,10 +124,11 @@ func TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence(t *testing.T) {
 			}
 		}
 		s.Publish()
-		catalogs[s.published[0].catalog] = true
+		shown := s.view.Members(nil)[0]
+		catalogs[shown.Catalog] = true
 		for i := range s.series {
 			lacks := func(a *Absence) bool { return a.Lacks(int32(i), next[i%pieces]) }
-			if p := &s.published[0]; next[i%pieces] <= p.Seal && !slices.ContainsFunc(p.catalog.absences, lacks) {
+			if next[i%pieces] <= shown.Seal && !slices.ContainsFunc(shown.Catalog.Absences(), lacks) {
 				t.Fatalf("at %d, clean answers lack a sample of %v", s.clock-start, s.series[i])
 			}
 		}
@@ -141,7 +143,7 @@ func TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence(t *testing.T) {
 		drain()
 	}
 	s.until(s.clock + longestWait + 1000)
-	if p := &s.published[0]; !p.waited || len(p.catalog.absences) > 0 {
-		t.Errorf("it has caught up, and is %v with %d absences", p.State, len(p.catalog.absences))
+	if p := s.view.Members(nil)[0]; !s.view.IsLive(p.ID) || len(p.Catalog.Absences()) > 0 {
+		t.Errorf("it has caught up, and is %v with %d absences", p.State, len(p.Catalog.Absences()))
 	}
 }

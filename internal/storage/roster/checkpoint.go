@@ -14,6 +14,7 @@ import (
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/member"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
@@ -39,7 +40,7 @@ func (l *Limits) durations() []*time.Duration {
 
 // Checkpoint encodes all that later records depend on. Replicas give the same bytes at a position.
 func (r *Roster) Checkpoint() []byte {
-	e := labelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
+	e := rosterview.LabelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
 	e.PutByte(checkpointFormat)
 	e.PutUvarintStr(r.label)
 	e.PutUvarint64(r.position)
@@ -56,9 +57,9 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutVarint64(r.pressedUntil[PressureHigh])
 	e.PutVarint64(r.pressedUntil[PressureCritical])
 	e.PutUvarint64(r.epochFloor)
-	putRevisedMinutes(&e.Encbuf, r.minutes)
-	putOutages(&e.Encbuf, r.outages)
-	putLosses(&e.Encbuf, r.lost)
+	rosterview.PutRevisedMinutes(&e.Encbuf, r.minutes)
+	rosterview.PutOutages(&e.Encbuf, r.outages)
+	rosterview.PutLosses(&e.Encbuf, r.lost)
 	e.PutUvarint64(r.doubtFloor)
 	e.PutUvarintStr(string(r.limits.Members))
 	e.PutUvarintStr(string(r.limits.Hosts))
@@ -67,7 +68,7 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
 		e.PutUvarintStr(p.ID)
-		e.putNames(p.Labels.List)
+		e.PutNames(p.Labels.List)
 		p.encode(&e.Encbuf)
 	}
 	r.encodePostponed(&e)
@@ -95,7 +96,7 @@ var errDamaged = errors.New("the checkpoint is damaged")
 // Restore returns the roster that wrote a checkpoint, not yet published.
 func Restore(label string, checkpoint []byte) (*Roster, error) {
 	r := New(label)
-	d := labelDecoder{Decoder: codec.NewDecoder(checkpoint), pool: &r.shapes}
+	d := rosterview.LabelDecoder{Decoder: codec.NewDecoder(checkpoint), Pool: &r.shapes}
 	format := d.Byte()
 	if !slices.Contains([]byte{checkpointFormat, checkpointOfFormat5, checkpointOfFormat4, oldCheckpointFormat}, format) {
 		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
@@ -116,9 +117,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.epochFloor = d.Uvarint64()
 	}
 	if sinceFormat5 {
-		r.minutes = readRevisedMinutes(&d.Decoder)
-		r.outages = readOutages(&d.Decoder)
-		r.lost, r.doubtFloor = readLosses(&d.Decoder), d.Uvarint64()
+		r.minutes = rosterview.ReadRevisedMinutes(&d.Decoder)
+		r.outages = rosterview.ReadOutages(&d.Decoder)
+		r.lost, r.doubtFloor = rosterview.ReadLosses(&d.Decoder), d.Uvarint64()
 	}
 	if format == checkpointFormat {
 		limits.Members = member.Labels(d.Text())
@@ -143,7 +144,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	r.findImportCut()
 	r.decodeLate(&d, format == checkpointFormat)
 	if sinceFormat5 && d.Len() > 0 {
-		r.savedSilences = readOutages(&d.Decoder)
+		r.savedSilences = rosterview.ReadOutages(&d.Decoder)
 	}
 	if d.End() != nil {
 		return nil, errDamaged
@@ -155,16 +156,16 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 // the store to judge receipts by, and are here so that they go wherever the checkpoint does.
 func (r *Roster) AppendSilences(checkpoint []byte, spans []batch.Span) []byte {
 	e := encoding.Encbuf{B: checkpoint}
-	putOutages(&e, spans)
+	rosterview.PutOutages(&e, spans)
 	return e.Get()
 }
 
 // SavedSilences returns those of the checkpoint that the roster was restored from.
 func (r *Roster) SavedSilences() []batch.Span { return r.savedSilences }
 
-func (r *Roster) decodeProducers(d *labelDecoder) {
+func (r *Roster) decodeProducers(d *rosterview.LabelDecoder) {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
-		r.decodeProducer(r.add(d.Text(), len(r.producers)), d.names(), &d.Decoder)
+		r.decodeProducer(r.add(d.Text(), len(r.producers)), d.Names(), &d.Decoder)
 	}
 	r.decodePostponed(d)
 	r.decodeHosts(&d.Decoder)
@@ -188,7 +189,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	p.encodeReborn(e)
 	e.PutUvarint(len(p.refused))
 	for _, s := range p.refused {
-		putLabels(e, s.labels)
+		rosterview.PutLabels(e, s.labels)
 		e.PutVarint64(s.first)
 		e.PutVarint64(s.last)
 	}
@@ -280,8 +281,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {
 	p.revisedAt = d.Uvarint64()
 	p.lastCollector = batch.Stream(d.Uvarint32())
-	p.delay = centis(d.Uvarint())
-	p.lateDelay = centis(d.Uvarint())
+	p.delay = rosterview.Centis(d.Uvarint())
+	p.lateDelay = rosterview.Centis(d.Uvarint())
 	head := d.Byte()
 	p.untimed = head&2 != 0
 	p.partly = head&1 != 0
@@ -291,7 +292,7 @@ func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {
 
 func (r *Roster) decodeRefused(p *Producer, d *codec.Decoder) {
 	for range d.Count() {
-		s := refusedSeries{readLabels(d), d.Varint64(), d.Varint64()}
+		s := refusedSeries{rosterview.ReadLabels(d), d.Varint64(), d.Varint64()}
 		p.refused = append(p.refused, s)
 		r.refusedBytes += labelBytes(s.labels)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -20,10 +21,10 @@ func exercise(r *Roster, now int64) {
 		admit(r, &b, testStore{})
 		r.Publish()
 	}
-	scope := NewScope([]Selector{NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")})})
-	_, _ = r.Read(scope, r.Position()-1, Demand{Reads: batch.Span{From: 0, To: now}}, new(Completeness)) // It may have expired.
-	scope.Size(r)
-	for _, m := range r.Members(nil) {
+	scope := rosterview.NewScope([]rosterview.Selector{rosterview.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")})})
+	_, _ = r.View().Read(scope, r.Position()-1, rosterview.Demand{Reads: batch.Span{From: 0, To: now}}, new(rosterview.Completeness)) // It may have expired.
+	scope.Size(r.View())
+	for _, m := range r.View().Members(nil) {
 		_ = m.State.String()
 	}
 }

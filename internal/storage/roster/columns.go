@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/storage/alike"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -33,10 +34,10 @@ type columnTable struct {
 	size   int
 	refs   references
 	bounds alike.List[bounds]
-	added  births
+	added  rosterview.Births
 }
 
-func (t *columnTable) at(i int32) column { return column{t.refs.at(i), t.bounds.At(i), t.added.of(i)} }
+func (t *columnTable) at(i int32) column { return column{t.refs.at(i), t.bounds.At(i), t.added.Of(i)} }
 
 func (t *columnTable) first(i int32) int64 { return t.bounds.At(i).first }
 
@@ -47,7 +48,7 @@ func (t *columnTable) add(c column) {
 	t.size++
 	t.refs.set(i, c.ref)
 	t.bounds.Set(i, c.bounds)
-	t.added = t.added.add(i, c.added)
+	t.added = t.added.Add(i, c.added)
 }
 
 func (t *columnTable) all(yield func(int, column) bool) {
@@ -102,7 +103,7 @@ func (r references) compact() { alike.List[storage.SeriesRef](r).Compact() }
 func (t *columnTable) encode(e *encoding.Encbuf) {
 	var before column
 	for i := range int32(t.size) {
-		c := column{bounds: t.bounds.At(i), added: t.added.of(i)}
+		c := column{bounds: t.bounds.At(i), added: t.added.Of(i)}
 		e.PutByte(bit(c != before))
 		if c != before {
 			e.PutVarint64(c.first - before.first)

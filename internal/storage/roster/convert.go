@@ -9,6 +9,7 @@ import (
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -17,14 +18,14 @@ import (
 // sent it last, with its absences. The samples that were held for a standby become batches of that standby, which the next record admits.
 
 // convertProducers reads the producers of an older checkpoint.
-func (r *Roster) convertProducers(d *labelDecoder, format byte) {
+func (r *Roster) convertProducers(d *rosterview.LabelDecoder, format byte) {
 	var all []*lane.Merged
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		p := r.add(d.Text(), len(r.producers))
 		if format == oldCheckpointFormat {
 			all = append(all, r.readOldestProducer(p, &d.Decoder))
 		} else {
-			all = append(all, r.readMergedProducer(p, d.names(), &d.Decoder, format))
+			all = append(all, r.readMergedProducer(p, d.Names(), &d.Decoder, format))
 		}
 	}
 	if format == checkpointOfFormat5 {
@@ -56,7 +57,7 @@ func (r *Roster) readMergedProducer(p *Producer, names []labels.Labels, d *codec
 	r.decodeRefused(p, d)
 	failures := d.Count()
 	for range failures {
-		merged.SetFailure(readLabels(d), d.Varint64(), d.Varint64())
+		merged.SetFailure(rosterview.ReadLabels(d), d.Varint64(), d.Varint64())
 	}
 	merged.ReadAbsences(d)
 	p.readOldLists(d)
@@ -108,14 +109,14 @@ func (p *Producer) newMerged(names []labels.Labels, due int64) *lane.Merged {
 		p.addColumn(l, column{})
 	}
 	g := lane.Progress{State: lane.State(p.state), Complete: p.complete, Heard: p.heard, Interval: p.interval,
-		Delay: p.delay.millis(), LateDelay: p.lateDelay.millis(), LateSeal: p.lateSeal, Untimed: p.untimed}
+		Delay: p.delay.Millis(), LateDelay: p.lateDelay.Millis(), LateSeal: p.lateSeal, Untimed: p.untimed}
 	return lane.NewMerged(&p.Common, g, p.earliest, due)
 }
 
 func (p *Producer) setAdded(positions []uint64) {
 	p.columns.added = nil
 	for i, position := range positions {
-		p.columns.added = p.columns.added.add(int32(i), position)
+		p.columns.added = p.columns.added.Add(int32(i), position)
 	}
 }
 

@@ -13,3 +13,11 @@ func (r *Roster) Disbelieve(id string) *Producer {
 	}
 	return p
 }
+
+// Distrust refuses the collectors' partials that read samples up to a time, as some of those may be deleted.
+func (r *Roster) Distrust(through int64) {
+	for _, p := range r.producers {
+		p.Foreign = max(p.Foreign, min(through, p.Through))
+		p.lists.forgetSaved()
+	}
+}

@@ -36,36 +36,17 @@
 // A query names the absences that its selectors and windows touch. Only the steps inside one count against
 // coverage, and only the first Limits.Down of them.
 //
-// # A completeness report costs what has changed
-//
-// Thousands of queries a second ask how complete their producers are, and in an incident thousands of those
-// are absent. Nearly every batch only raises a seal. Anything else that a producer does is a transition: it falls
-// silent, comes back, gets a gap or a new series. At a transition the roster describes the producer in an Absentee,
-// which every reader shares, and notes the transition in a log. From there:
-//
-//	Scope         the producers that some selectors can match; it follows changes of series
-//	sharedScope   one for all the scopes that have the same members; it follows transitions, and keeps the seals in a heap
-//	ProducerList  a shared scope's absentees at one position, by ID, less those that the scope does not select
-//	Completeness  the report to a query: a producer list for each shard, and the query's window of time
-//
-// So the twenty panels of a dashboard pay once for a host that falls silent, and nothing while it stays so.
-// Only senders that are later than a request will wait are judged one by one, as that depends on the request.
-//
 // # What must hold
 //
 //  1. Replicas at one position have the same roster. The only clock is the log's.
 //  2. Summaries may hold a producer up to Producer.Settled. A value at or before a watermark changes only
 //     by a Revision, or for a slow sender that a request chose not to wait for, which Completeness.Unsummarized
-//     sends to raw samples. The acks of both wait for every query node. So do those of a deletion, which Roster.Deleted reports,
+//     sends to raw samples. The acks of both wait for every query node. So do those of a deletion, which View.Deleted reports,
 //     and of any producer that has an absence, since a certificate that names it gives its newest sample.
 //  3. No sample that was due is missing under a seal, unless an absence covers it. Merging absences, and
 //     keeping only the common labels of series that are forgotten, only ever covers more.
 //  4. The time in which the log was away, or senders were turned away, is held against nobody.
-//  5. A Catalog and its absences never change. A healthy producer gets a new one only when a series comes
-//     or goes, and so does one that falls silent as a whole.
-//  6. Whatever an absentee is made from, and any fall of a seal, is a transition. A completeness report is then the same as if every
-//     producer had been looked at, which naive_test.go does.
 //
-// One goroutine changes a roster and publishes it at log positions. Any goroutine may read it as it was at
-// a published position of the last CutLife. All times are Unix milliseconds.
+// One goroutine changes a roster and publishes it at log positions. Queries read only what it has published,
+// which is package rosterview. All times are Unix milliseconds.
 package roster

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -23,7 +24,7 @@ func TestAServerWithAStalledMirrorSaysNothingOfARecovery(t *testing.T) {
 		t.Run(story, func(t *testing.T) {
 			marked, first, second, stalled := newPushedShard(t), newPushedShard(t), newPushedShard(t), newPushedShard(t)
 			tell := func(last *pushedShard) int {
-				words := marked.RelayTurns([]*Roster{marked.Roster, first.Roster, last.Roster}, batch.Never)
+				words := marked.View().RelayTurns([]*rosterview.View{marked.View(), first.View(), last.View()}, batch.Never)
 				for i := range words {
 					marked.admit(&words[i])
 				}

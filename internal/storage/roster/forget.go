@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 // A life is what forgetting needs to know of a series, over all of its senders.
@@ -38,7 +39,7 @@ func (r *Roster) forget(p *Producer) {
 	if p.Active() == p.columns.size {
 		return
 	}
-	recent := r.clock - CutLife.Milliseconds()
+	recent := r.clock - cutLife.Milliseconds()
 	horizon, heavy := recent-max(r.limits.Late, p.Times.Retire).Milliseconds(), r.isHeavy(p, recent)
 	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an absence of unlisted series.
 	if !heavy && p.state == Retired && p.complete > recent {
@@ -137,7 +138,7 @@ func (r *Roster) witnesses(p *Producer, old absence.Set) (kept absence.Set) {
 		}
 	}
 	for i, s := range p.columns.all {
-		if j, known := longest[kindOf(i)]; known && !old.Has(int32(i)) && s.first <= p.columns.last(int32(j))+startingTogether {
+		if j, known := longest[kindOf(i)]; known && !old.Has(int32(i)) && s.first <= p.columns.last(int32(j))+rosterview.StartingTogether {
 			delete(longest, kindOf(i))
 		}
 	}

@@ -83,7 +83,7 @@ func (r *Roster) noteKept(p *Producer, through int64) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for len(p.late.kept) > 1 && p.late.kept[1].position <= r.oldest {
+	for len(p.late.kept) > 1 && p.late.kept[1].position <= r.view.Oldest() {
 		p.late.kept = p.late.kept[1:]
 	}
 	p.late.kept = append(p.late.kept, keptMark{r.position, through})

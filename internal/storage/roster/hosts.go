@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -19,8 +20,6 @@ import (
 const (
 	// maxUnsavedOfHost is far more than the targets that one host's collector opens at once in a shard.
 	maxUnsavedOfHost = 2048
-	// maxUnsavedWhenFull is for a whole shard, while a server's memory is full.
-	maxUnsavedWhenFull = 1024
 )
 
 // A usage is what some producers take: one, those of a host, or all.
@@ -123,7 +122,7 @@ func (r *Roster) decodeHosts(d *codec.Decoder) {
 // noRoomFor says why a new producer cannot be added, or returns "".
 func (r *Roster) noRoomFor(b *batch.Batch) string {
 	switch {
-	case r.total.unsaved >= maxUnsavedWhenFull && r.lacksMemoryForProducer(b):
+	case r.total.unsaved >= rosterview.MaxUnsavedWhenFull && r.lacksMemoryForProducer(b):
 		return memoryIsFull
 	case r.hostOf(b.Producer).unsaved >= maxUnsavedOfHost:
 		return fmt.Sprintf("its host already has %d producers that have had no sample saved, the limit; see why those were refused", maxUnsavedOfHost)
@@ -140,19 +139,8 @@ func (r *Roster) standInFor(producer string) *Producer {
 	return r.standIn
 }
 
-const andOthers = " and other producers"
-
-// StandsFor is how many producers it counts as where it is missing. Nobody knows that of a stand-in, and to take it for
-// one would show a group that lacks most of its hosts. So it counts as many as were refused before it.
-func (c *Catalog) StandsFor() int {
-	if strings.Contains(c.ID, andOthers) {
-		return maxUnsavedWhenFull
-	}
-	return 1
-}
-
 func (r *Roster) addOthers(like string, index int) *Producer {
-	id := strings.ToValidUTF8(batch.Shorten(like, 200), "?") + andOthers
+	id := strings.ToValidUTF8(batch.Shorten(like, 200), "?") + rosterview.AndOthers
 	for base, n := id, len(r.producers); r.byID[id] != nil; n++ {
 		id = fmt.Sprint(base, " ", n)
 	}

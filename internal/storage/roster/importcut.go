@@ -28,6 +28,3 @@ func (r *Roster) findImportCut() {
 		r.importCut = max(r.importCut, p.importCut)
 	}
 }
-
-// ImportCut is the time before which an import has left out some producer's history, or zero.
-func (r *Roster) ImportCut() int64 { return r.shownImportCut.Load() }

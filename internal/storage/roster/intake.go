@@ -109,7 +109,7 @@ func (in *intake) sift() {
 				brief = absence.Brief(l)
 			}
 			if in.refused == 0 && !harmless {
-				r.refusal.Store(&Refusal{r.clock, in.batch.Producer, why})
+				r.view.NoteRefusal(r.clock, in.batch.Producer, why)
 			}
 			in.refuse(l, s.T, why)
 			if s.T > newest {

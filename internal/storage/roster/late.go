@@ -152,8 +152,8 @@ func (r *Roster) trimLate(limit int) {
 	}
 	var largest *lateLog
 	for _, p := range r.producers {
-		r.dropLate(&p.late, func(b *lateBatch) bool { return b.position <= min(r.oldest, r.lateWanted) })
-		p.late.pieces.expire(min(r.oldest, r.lateWanted))
+		r.dropLate(&p.late, func(b *lateBatch) bool { return b.position <= min(r.view.Oldest(), r.lateWanted) })
+		p.late.pieces.expire(min(r.view.Oldest(), r.lateWanted))
 		if largest == nil || p.late.bytes > largest.bytes {
 			largest = &p.late
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -25,7 +26,7 @@ func (r *Roster) LateMask(id string, position uint64) (*Mask, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if position < r.lendsFrom.Load() {
-		return nil, ErrExpired
+		return nil, rosterview.ErrExpired
 	}
 	return &Mask{Through: batch.Forever, roster: r, producer: r.byID[id], position: position, lends: true}, nil
 }
@@ -34,7 +35,7 @@ func (r *Roster) LateMask(id string, position uint64) (*Mask, error) {
 // Unlike the checkpoint, it differs from one replica to the next.
 func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 	r.lateWanted = from
-	e := labelEncoder{Encbuf: encoding.Encbuf{B: checkpoint}}
+	e := rosterview.LabelEncoder{Encbuf: encoding.Encbuf{B: checkpoint}}
 	e.PutUvarint(len(r.producers)) // No producer has this index, so it ended the last list of an older checkpoint.
 	e.PutUvarint64(max(from, r.lendsFrom.Load()))
 	for _, p := range r.producers {
@@ -66,7 +67,7 @@ func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 			e.PutByte(bit(renamed))
 			if renamed {
 				names = b.names
-				e.putNames(names)
+				e.PutNames(names)
 			}
 		}
 	}
@@ -74,13 +75,13 @@ func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 }
 
 // decodeLate reads what AppendLate added, if it was called.
-func (r *Roster) decodeLate(d *labelDecoder, hasSenders bool) {
+func (r *Roster) decodeLate(d *rosterview.LabelDecoder, hasSenders bool) {
 	if d.Len() == 0 {
 		r.lendsFrom.Store(r.position)
 		return
 	}
 	d.Require(d.Uvarint() == len(r.producers))
-	d.spelled, r.lateWanted = nil, d.Uvarint64()
+	d.Spelled, r.lateWanted = nil, d.Uvarint64()
 	r.lendsFrom.Store(r.lateWanted)
 	for _, p := range r.producers {
 		l := &p.late
@@ -92,7 +93,7 @@ func (r *Roster) decodeLate(d *labelDecoder, hasSenders bool) {
 				b.sender = d.Text()
 			}
 			if d.Byte() == 1 {
-				names = d.list()
+				names = d.List()
 			}
 			b.names = names
 			l.batches, l.bytes = append(l.batches, b), l.bytes+b.size()

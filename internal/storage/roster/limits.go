@@ -15,9 +15,9 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/member"
 	"vouch/internal/storage/roster/quota"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
@@ -79,15 +79,10 @@ func DefaultLimits() Limits {
 		Members: member.Default, Hosts: member.DefaultHosts}
 }
 
-// times are the limits that may differ by label.
-type times = lane.Times
-
-func fieldsOf(t *times) []*time.Duration { return []*time.Duration{&t.Overdue, &t.Down, &t.Retire} }
-
 // An override gives other times to the producers that have a series which its selector matches.
 type override struct {
 	matchers []*labels.Matcher
-	times
+	rosterview.Times
 }
 
 // CheckByLabel says what is wrong with ByLabel, whose settings are like
@@ -109,15 +104,15 @@ func (l Limits) overrides() (all []override, err error) {
 		}
 		all = append(all, o)
 	}
-	return append(all, override{times: usual}), err
+	return append(all, override{Times: usual}), err
 }
 
-func parseOverride(line string, usual times) (o override, err error) {
+func parseOverride(line string, usual rosterview.Times) (o override, err error) {
 	end := strings.LastIndex(line, "}") + 1
 	if o.matchers, err = parser.NewParser(parser.Options{}).ParseMetricSelector(line[:end]); err != nil {
 		return o, err
 	}
-	o.times = usual
+	o.Times = usual
 	fields := map[string]*time.Duration{"overdue": &o.Overdue, "down-after": &o.Down, "retire-after": &o.Retire}
 	for setting := range strings.FieldsSeq(line[end:]) {
 		name, text, _ := strings.Cut(setting, "=")
@@ -158,7 +153,7 @@ func (r *Roster) classify(p *Producer, names shape.List) {
 			break
 		}
 	}
-	t, members := r.overrides[p.override].times, member.For(p.ID, r.limits.Members, r.limits.Hosts)
+	t, members := r.overrides[p.override].Times, member.For(p.ID, r.limits.Members, r.limits.Hosts)
 	if t != p.Times || members != p.Members {
 		p.Times = t
 		p.Members = members
@@ -202,7 +197,9 @@ func (p *Producer) laneBytes() int {
 	return max(copies, 0) * seriesOverhead
 }
 
-func (l Limits) times() times { return times{Overdue: l.Overdue, Down: l.Down, Retire: l.Retire} }
+func (l Limits) times() rosterview.Times {
+	return rosterview.Times{Overdue: l.Overdue, Down: l.Down, Retire: l.Retire}
+}
 
 // longestSpool bounds how old a collector's spooled samples may be under a long retention. Older ones come of a wrong clock.
 const longestSpool = 30 * 24 * time.Hour

@@ -170,16 +170,14 @@ func (p *Producer) prefetch(r *Roster, columns []int32, depth int) {
 		prefetch.Of(p)
 		prefetch.Slice(p.gatherings[0].samples)
 		prefetch.Of(&r.restsUntil[p.Index])
-		if p.Index < len(r.published) {
-			prefetch.Of(&r.published[p.Index])
-		}
+		r.view.Prefetch(p.Index)
 	case 1:
 		prefetch.Slice(p.senders)
 		prefetch.Slice(p.Lanes)
 		prefetch.Slice(p.origins.all)
 		prefetch.Slice(p.columns.refs)
 		prefetch.Slice(p.columns.bounds)
-		prefetch.Tail(p.history.entries, 1)
+		p.trail.Prefetch()
 	default:
 		if depth == 2 && len(p.origins.all) > 0 {
 			prefetch.Slice(p.origins.all[0].series)

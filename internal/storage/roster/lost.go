@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/prometheus/prometheus/tsdb/encoding"
-
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/codec"
 )
 
 // A restore or a recovery may lose series, and whole producers, that the roster has never seen. No absence can
@@ -18,16 +16,10 @@ import (
 //
 // Nothing that the roster decides depends on it.
 
-// maxLost bounds the spans. Beyond it the two oldest are merged.
-const maxLost = 32
-
-// losses are a shard's spans. The lists are replaced, never changed.
-type losses struct{ sure, doubted []batch.Span }
-
 // Doubt comes before the first record after a point at which the log may have lost some, with that record's time.
 // Nobody is named for it. If samples are gone, their series show that as they show any hole, and a collector's receipt leads to Lose.
 func (r *Roster) Doubt(until int64) {
-	r.lost.doubted = withLost(r.lost.doubted, r.lostUntil(until))
+	r.lost.Doubted = withLost(r.lost.Doubted, r.lostUntil(until))
 	r.doubtFloor = max(r.doubtFloor, uint64(max(until, 0)))
 	for _, p := range r.producers {
 		p.Foreign = max(p.Foreign, until)
@@ -54,19 +46,19 @@ func (r *Roster) lostUntil(restored int64) batch.Span {
 
 // Lose notes a loss that has come to light later. The span is the time in which the lost samples were acknowledged.
 func (r *Roster) Lose(span batch.Span) {
-	if slices.ContainsFunc(r.lost.sure, func(known batch.Span) bool { return known.From <= span.From && span.To <= known.To }) {
+	if slices.ContainsFunc(r.lost.Sure, func(known batch.Span) bool { return known.From <= span.From && span.To <= known.To }) {
 		return // Several servers may have found it out.
 	}
 	if span.From != batch.Never {
 		span.From -= r.nextSamples()
 	}
 	span.To += r.nextSamples()
-	r.lost.sure = withLost(r.lost.sure, span)
+	r.lost.Sure = withLost(r.lost.Sure, span)
 }
 
 func withLost(spans []batch.Span, lost batch.Span) []batch.Span {
 	all := append(slices.Clone(spans), lost) // Readers hold the old list.
-	if len(all) > maxLost {
+	if len(all) > rosterview.MaxLost {
 		all[1] = batch.Span{From: min(all[0].From, all[1].From), To: max(all[0].To, all[1].To)}
 		all = all[1:]
 	}
@@ -75,7 +67,7 @@ func withLost(spans []batch.Span, lost batch.Span) []batch.Span {
 
 // endLost comes with each record that has a time.
 func (r *Roster) endLost() {
-	for _, spans := range [...]*[]batch.Span{&r.lost.sure, &r.lost.doubted} {
+	for _, spans := range [...]*[]batch.Span{&r.lost.Sure, &r.lost.Doubted} {
 		for i, lost := range *spans {
 			if lost.To == batch.Forever {
 				*spans = slices.Clone(*spans)
@@ -92,45 +84,4 @@ func (r *Roster) nextSamples() int64 {
 		longest = max(longest, min(p.interval, lane.FirstInterval))
 	}
 	return cmp.Or(longest, lane.FirstInterval)
-}
-
-// Lost lists the times for which a restore or a recovery may have lost samples of any series. The list is shared.
-func (r *Roster) Lost() []batch.Span { return r.shownLost().sure }
-
-// Doubted is Lost for the times of Doubt.
-func (r *Roster) Doubted() []batch.Span { return r.shownLost().doubted }
-
-func (r *Roster) shownLost() losses {
-	if lost := r.publishedLost.Load(); lost != nil {
-		return *lost
-	}
-	return losses{}
-}
-
-func (r *Roster) showLost(lost losses) {
-	if !slices.Equal(lost.sure, r.Lost()) || !slices.Equal(lost.doubted, r.Doubted()) {
-		r.publishedLost.Store(new(lost))
-	}
-}
-
-func putLosses(e *encoding.Encbuf, l losses) {
-	putSpans(e, l.sure)
-	putSpans(e, l.doubted)
-}
-
-func readLosses(d *codec.Decoder) losses { return losses{readSpans(d), readSpans(d)} }
-
-func putSpans(e *encoding.Encbuf, spans []batch.Span) {
-	e.PutUvarint(len(spans))
-	for _, s := range spans {
-		e.PutVarint64(s.From)
-		e.PutVarint64(s.To)
-	}
-}
-
-func readSpans(d *codec.Decoder) (spans []batch.Span) {
-	for range d.UpTo(maxLost) {
-		spans = append(spans, batch.Span{From: d.Varint64(), To: d.Varint64()})
-	}
-	return spans
 }

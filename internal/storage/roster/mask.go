@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -19,7 +20,7 @@ type Mask struct {
 	Through int64
 	kept    int64 // the same for senders' hidden series
 	// Guard, if not nil, says which deletions matter to its reader. Otherwise all do.
-	Guard *Guard
+	Guard *rosterview.Guard
 
 	roster   *Roster
 	producer *Producer
@@ -53,17 +54,15 @@ type maskedSeries struct {
 func (r *Roster) Mask(id string, position uint64) (*Mask, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if position < r.oldest {
-		return nil, ErrExpired
-	}
-	m := &Mask{Through: batch.Never, kept: batch.Never, roster: r, producer: r.byID[id], position: position}
-	if m.producer != nil && m.producer.Index < len(r.published) {
-		if s, ok := r.published[m.producer.Index].at(position); ok {
-			m.Through = s.Through
-		}
-	}
+	m := &Mask{kept: batch.Never, roster: r, producer: r.byID[id], position: position}
+	var trail *rosterview.Trail
 	if m.producer != nil {
+		trail = &m.producer.trail
 		m.kept = m.producer.late.keptAt(position)
+	}
+	var err error
+	if m.Through, err = r.view.Through(trail, position); err != nil {
+		return nil, err
 	}
 	return m, nil
 }
@@ -135,7 +134,7 @@ func (m *Mask) Err() error {
 	} else if m.Guard != nil {
 		return m.Guard.Err()
 	}
-	return m.roster.Retains(m.position)
+	return m.roster.view.Retains(m.position)
 }
 
 func (m *Mask) catchUp() error {
@@ -144,7 +143,7 @@ func (m *Mask) catchUp() error {
 	batches, count, dropped := l.batches, l.count.Load(), l.dropped
 	m.roster.mu.RUnlock()
 	if m.position < dropped {
-		return ErrExpired
+		return rosterview.ErrExpired
 	}
 	batches, m.seen = batches[len(batches)-int(min(uint64(len(batches)), count-m.seen)):], count
 	for i := len(batches) - 1; i >= 0 && batches[i].position > m.position; i-- {
@@ -162,7 +161,7 @@ func (m *Mask) catchUpPieces() error {
 	if newest > m.position {
 		batches, dropped := l.batches(max(m.position, m.piecesTo), max(m.Through, m.kept))
 		if m.position < dropped {
-			return ErrExpired
+			return rosterview.ErrExpired
 		}
 		for i := range batches {
 			batches[i].each(m.hide)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -139,7 +140,7 @@ func FuzzALenderKnowsWhatCameLaterAfterRestarts(f *testing.F) {
 					t.Fatal(err)
 				}
 				d.Publish()
-				if _, err := d.LateMask("a", trimmed-1); !errors.Is(err, ErrExpired) {
+				if _, err := d.LateMask("a", trimmed-1); !errors.Is(err, rosterview.ErrExpired) {
 					t.Fatalf("seed %d: it lends from before what it saved", seed)
 				}
 			}
@@ -177,7 +178,7 @@ func TestLateSamplesExpireNoCut(t *testing.T) {
 
 	// Beyond the bound on memory, the producer that caused it pays alone, and no answer is wrong.
 	d.trimLate(1000)
-	if err := d.checkAt(3, "b"); !errors.Is(err, ErrExpired) || d.lateBytes > 1000 {
+	if err := d.checkAt(3, "b"); !errors.Is(err, rosterview.ErrExpired) || d.lateBytes > 1000 {
 		t.Errorf("%d bytes are kept, and the read says: %v", d.lateBytes, err)
 	}
 	if err := errors.Join(d.checkAt(2, "a"), d.checkAt(4, "b")); err != nil {

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
-	"sync"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -24,57 +23,13 @@ const (
 	variantLife = 30 * 60_000
 )
 
-func compareMetadata(a, b batch.Metadata) int {
-	return cmp.Or(strings.Compare(a.Metric, b.Metric), strings.Compare(a.Type, b.Type), strings.Compare(a.Unit, b.Unit), strings.Compare(a.Help, b.Help))
-}
-
-// A metadataSet holds the descriptions of each metric, in order.
-type metadataSet map[string][]batch.Metadata
-
-func (s metadataSet) add(m batch.Metadata) {
-	if i, found := slices.BinarySearchFunc(s[m.Metric], m, compareMetadata); !found {
-		s[m.Metric] = slices.Insert(s[m.Metric], i, m)
-	}
-}
-
-func (s metadataSet) remove(m batch.Metadata) {
-	if s[m.Metric] = slices.DeleteFunc(s[m.Metric], func(o batch.Metadata) bool { return o == m }); len(s[m.Metric]) == 0 {
-		delete(s, m.Metric)
-	}
-}
-
-func (s metadataSet) list() (all []batch.Metadata) {
-	for _, variants := range s {
-		all = append(all, variants...)
-	}
-	return all
-}
-
-// follow is for a mirror.
-func (s metadataSet) follow(b *update) {
-	for _, m := range b.undescribed {
-		s.remove(m)
-	}
-	for _, m := range b.metadata {
-		s.add(m)
-	}
-}
-
 // descriptions are those of a shard's metrics.
 type descriptions struct {
-	mu    *sync.RWMutex // the roster's, which guards the next
-	set   metadataSet
+	set   rosterview.MetadataSet
 	heard map[batch.Metadata]int64 // when each last was
 	bytes int
 
 	added, dropped []batch.Metadata // since the last Publish
-}
-
-// Metadata returns the descriptions of the metric families, in no order.
-func (r *Roster) Metadata() []batch.Metadata {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.metadata.list()
 }
 
 func (s *descriptions) describe(metadata []batch.Metadata, clock int64) {
@@ -98,22 +53,18 @@ func (s *descriptions) add(m batch.Metadata, heard int64) {
 	s.heard[m] = heard
 	s.bytes += m.Bytes() + descriptionOverhead
 	s.added = append(s.added, m)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.set.add(m)
+	s.set.Add(m)
 }
 
 func (s *descriptions) drop(m batch.Metadata) {
 	delete(s.heard, m)
 	s.bytes -= m.Bytes() + descriptionOverhead
 	s.dropped = append(s.dropped, m)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.set.remove(m)
+	s.set.Remove(m)
 }
 
 func (s *descriptions) byHearing(a, b batch.Metadata) int {
-	return cmp.Or(cmp.Compare(s.heard[a], s.heard[b]), compareMetadata(a, b))
+	return cmp.Or(cmp.Compare(s.heard[a], s.heard[b]), rosterview.CompareMetadata(a, b))
 }
 
 // trim frees a quarter of the room at a time, so that it seldom has to sort.
@@ -129,7 +80,9 @@ func (s *descriptions) trim() {
 	for m, at := range s.heard {
 		all = append(all, heard{m, at})
 	}
-	slices.SortFunc(all, func(a, b heard) int { return cmp.Or(cmp.Compare(a.at, b.at), compareMetadata(a.Metadata, b.Metadata)) })
+	slices.SortFunc(all, func(a, b heard) int {
+		return cmp.Or(cmp.Compare(a.at, b.at), rosterview.CompareMetadata(a.Metadata, b.Metadata))
+	})
 	for ; s.bytes > maxMetadataBytes/4*3; all = all[1:] {
 		s.drop(all[0].Metadata)
 	}
@@ -147,7 +100,7 @@ func (s *descriptions) encode(e *encoding.Encbuf) {
 	e.PutUvarint(len(s.heard))
 	for _, name := range slices.Sorted(maps.Keys(s.set)) {
 		for _, m := range s.set[name] {
-			putMetadata(e, m)
+			rosterview.PutMetadata(e, m)
 			e.PutVarint64(s.heard[m])
 		}
 	}
@@ -155,7 +108,7 @@ func (s *descriptions) encode(e *encoding.Encbuf) {
 
 func (s *descriptions) decode(d *codec.Decoder, current bool) {
 	for range d.Count() {
-		m, heard := readMetadata(d), int64(0)
+		m, heard := rosterview.ReadMetadata(d), int64(0)
 		if current {
 			heard = d.Varint64()
 		}

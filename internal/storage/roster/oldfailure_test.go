@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/rostertest"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -38,13 +39,13 @@ func TestAFailureLastsThroughAnUpgradeUntilItsTargetRecovers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")})})
+	scope := rosterview.NewScope([]rosterview.Selector{rosterview.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")})})
 	want := func(at int64, named bool) {
 		t.Helper()
-		var g roster.Completeness
+		var g rosterview.Completeness
 		g.Reset()
 		times := batch.Span{From: at - 1, To: at}
-		if _, err := r.Read(scope, r.Position(), roster.Demand{Reads: times}, &g); err != nil {
+		if _, err := r.View().Read(scope, r.Position(), rosterview.Demand{Reads: times}, &g); err != nil {
 			t.Fatal(err)
 		}
 		g.Narrow(times, at)

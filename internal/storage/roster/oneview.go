@@ -277,7 +277,9 @@ func (c *comparison) headStart(v *view, place int, hidden batch.Span) batch.Span
 	from := hidden.From
 	follows := hidden.To == batch.Forever || slices.ContainsFunc(c.shown[place], func(shown batch.Span) bool { return shown.From == hidden.To })
 	begins := slices.ContainsFunc(v.lives(c.compared[place]), func(life batch.Span) bool { return life.From == from })
-	failedThen := func(a *Absence) bool { return a.Cause == Failing && a.From < from && from <= a.To }
+	failedThen := func(a *Absence) bool {
+		return a.Cause == Failing && a.From < from && from <= a.To
+	}
 	wasFailing := slices.ContainsFunc(c.views, func(other view) bool { return slices.ContainsFunc(other.absences, failedThen) })
 	if !begins || !follows || wasFailing {
 		return batch.Span{}

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -35,11 +35,8 @@ type origin struct {
 // origins are those of one producer.
 type origins struct {
 	all    []origin
-	packed packedOrigins // or "" if they have changed since
+	packed rosterview.PackedOrigins // or "" if they have changed since
 }
-
-// packedOrigins has the id and the series of each, for readers.
-type packedOrigins string
 
 func originOf(b *batch.Batch) uint32 {
 	if b.Kind != batch.Push {
@@ -100,7 +97,7 @@ func (s *origins) renumber(places []int32) {
 	s.packed = ""
 }
 
-func (s *origins) pack() packedOrigins {
+func (s *origins) pack() rosterview.PackedOrigins {
 	if s.packed != "" {
 		return s.packed
 	}
@@ -122,23 +119,8 @@ func (s *origins) pack() packedOrigins {
 		}
 		e.PutByte(0)
 	}
-	s.packed = packedOrigins(e.Get())
+	s.packed = rosterview.PackedOrigins(e.Get())
 	return s.packed
-}
-
-func (p packedOrigins) unpack() (all []origin, ok bool) {
-	d := codec.NewDecoder([]byte(p))
-	for d.Len() > 0 && d.Err() == nil {
-		o := origin{id: d.Uvarint32()}
-		for n := d.Byte(); n > 0; n = d.Byte() {
-			word := d.Uvarint64() - 1
-			for range n {
-				o.series = append(o.series, word)
-			}
-		}
-		all = append(all, o)
-	}
-	return all, d.Err() == nil
 }
 
 func (s *origins) encode(e *encoding.Encbuf) {
@@ -149,44 +131,14 @@ func (s *origins) encode(e *encoding.Encbuf) {
 }
 
 func decodeOrigins(d *codec.Decoder, columns int) origins {
-	all, ok := packedOrigins(d.Text()).unpack()
+	sent, ok := rosterview.PackedOrigins(d.Text()).Unpack()
 	d.Require(ok)
-	for i := range all {
-		all[i].heard = d.Varint64()
+	var all []origin
+	for i, from := range sent {
+		all = append(all, origin{id: from.ID, series: from.Series, heard: d.Varint64()})
 		for column := range all[i].series.All {
 			d.Require(int(column) < columns)
 		}
 	}
 	return origins{all: all}
-}
-
-// OriginsOf returns a hash of each sender of one of a scope's series. It has none if the series
-// has not been sent since an upgrade, or only by origins beyond the bound.
-func (r *Roster) OriginsOf(s *Scope, span batch.Span, name labels.Labels) (ids []uint32) {
-	r.eachSeries(s, span, func(c *Catalog) bool { return c.ID == name.Get(r.label) }, func(c *Catalog, series int) bool {
-		if !labels.Equal(c.names.At(series), name) {
-			return true
-		}
-		all, _ := c.times.origins.unpack() // What is damaged is not known.
-		for _, o := range all {
-			if o.series.Has(int32(series)) {
-				ids = append(ids, o.id)
-			}
-		}
-		return false
-	})
-	return ids
-}
-
-// MayHaveFrom reports whether any of a scope's series has come from one of some origins, or from none that is known.
-func (r *Roster) MayHaveFrom(s *Scope, span batch.Span, ids []uint32) bool {
-	var theirs []origin
-	takes := func(c *Catalog) bool {
-		all, _ := c.times.origins.unpack()
-		theirs = slices.DeleteFunc(all, func(o origin) bool { return !slices.Contains(ids, o.id) })
-		return len(theirs) > 0 || len(all) == 0
-	}
-	return !r.eachSeries(s, span, takes, func(_ *Catalog, series int) (more bool) {
-		return len(theirs) > 0 && !slices.ContainsFunc(theirs, func(o origin) bool { return o.series.Has(int32(series)) })
-	})
 }

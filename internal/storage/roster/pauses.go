@@ -1,14 +1,12 @@
 package roster
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
-	"vouch/internal/storage/roster/absence"
-	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/codec"
 )
 
@@ -16,44 +14,19 @@ import (
 // latest is in its entry. Few have had more than one, and those mostly pause together, as a pod's do. So the earlier
 // ones are kept as absences are: each once, with its series, and shared by all the catalogs that have it.
 
-const (
-	// shortestPause is as short as any that coverage heeds.
-	shortestPause = lane.ShortestPause
-	// maxEarlierPauses is how many a catalog has. The oldest are left out.
-	maxEarlierPauses = 32
-)
-
-// An interlude is a long time in which a series had ended, and after which it came back. It has the times of the
-// samples around that, in seconds rounded up, or is zero. It is known only for as long as its lane has it.
-type interlude struct{ left, back uint32 }
-
-func (a interlude) compare(b interlude) int {
-	return cmp.Or(cmp.Compare(a.left, b.left), cmp.Compare(a.back, b.back))
-}
-
-// An earlierPause is one that is not the latest of any of its series. It never changes once published.
-type earlierPause struct {
-	interlude
-	series absence.Set
-}
-
-func (a *earlierPause) equal(b *earlierPause) bool {
-	return a == b || a.interlude == b.interlude && slices.Equal(a.series, b.series)
-}
-
 // interludes yields the long pauses of the producer's series: the times for which one sender had let a series go, and no other had it.
-func (p *Producer) interludes(yield func(int32, interlude) bool) {
+func (p *Producer) interludes(yield func(int32, rosterview.Interlude) bool) {
 	var claims []claim
 	for s := range p.lanes {
 		for i, between := range s.Away {
-			if between.To-between.From <= shortestPause {
+			if between.To-between.From <= rosterview.ShortestPause {
 				continue
 			}
 			if claims == nil && p.Shared {
 				claims = p.claims()
 			}
 			for _, pause := range (spans{between}).withoutCover(i, s, claims) {
-				if pause.To-pause.From > shortestPause && !yield(i, interlude{uint32((pause.From + 999) / 1000), uint32((pause.To + 999) / 1000)}) {
+				if pause.To-pause.From > rosterview.ShortestPause && !yield(i, rosterview.Interlude{Left: uint32((pause.From + 999) / 1000), Back: uint32((pause.To + 999) / 1000)}) {
 					return
 				}
 			}
@@ -73,15 +46,9 @@ func (all spans) withoutCover(column int32, except *sender, claims []claim) span
 	return all
 }
 
-// A seriesPause is one series' interlude.
-type seriesPause struct {
-	column int32
-	interlude
-}
-
-func (p *Producer) seriesPauses() (all []seriesPause) {
+func (p *Producer) seriesPauses() (all []rosterview.SeriesPause) {
 	for i, pause := range p.interludes {
-		all = append(all, seriesPause{i, pause})
+		all = append(all, rosterview.SeriesPause{Column: i, Interlude: pause})
 	}
 	return all
 }
@@ -89,32 +56,32 @@ func (p *Producer) seriesPauses() (all []seriesPause) {
 // forgetEarlierLives takes the pauses that a producer had before its lanes were tidied. A series must not seem to have been there
 // during one that has gone, or that its catalog will have no room for. So the roster forgets all of the series' life up to there, as it
 // forgets a series that has ended, and a reader who needs that time looks it up.
-func (p *Producer) forgetEarlierLives(before []seriesPause, clock int64) {
+func (p *Producer) forgetEarlierLives(before []rosterview.SeriesPause, clock int64) {
 	if len(before) == 0 {
 		return
 	}
-	stays := map[seriesPause]bool{}
-	var distinct []interlude
+	stays := map[rosterview.SeriesPause]bool{}
+	var distinct []rosterview.Interlude
 	for _, pause := range p.seriesPauses() {
 		stays[pause] = true
-		distinct = append(distinct, pause.interlude)
+		distinct = append(distinct, pause.Interlude)
 	}
-	slices.SortFunc(distinct, interlude.compare)
+	slices.SortFunc(distinct, rosterview.Interlude.Compare)
 	distinct = slices.Compact(distinct)
-	var oldestKept interlude
-	if extra := len(distinct) - maxEarlierPauses/2; extra > 0 { // The rest of the room is for those to come before the next time.
+	var oldestKept rosterview.Interlude
+	if extra := len(distinct) - rosterview.MaxEarlierPauses/2; extra > 0 { // The rest of the room is for those to come before the next time.
 		oldestKept = distinct[extra]
 	}
 	for _, pause := range before {
-		isKept := stays[pause] && pause.compare(oldestKept) >= 0
-		if isKept || pause.back <= p.reborn[pause.column] {
+		isKept := stays[pause] && pause.Compare(oldestKept) >= 0
+		if isKept || pause.Back <= p.reborn[pause.Column] {
 			continue
 		}
 		if p.reborn == nil {
 			p.reborn = map[int32]uint32{}
 		}
-		p.reborn[pause.column] = pause.back
-		p.Forgotten = max(p.Forgotten, min(int64(pause.left)*1000, clock-CutLife.Milliseconds()))
+		p.reborn[pause.Column] = pause.Back
+		p.Forgotten = max(p.Forgotten, min(int64(pause.Left)*1000, clock-cutLife.Milliseconds()))
 		p.Changed = true
 	}
 }
@@ -150,79 +117,4 @@ func (p *Producer) decodeReborn(d *codec.Decoder) {
 			p.reborn[int32(i)] = back
 		}
 	}
-}
-
-// addPauses gives a new catalog its producer's pauses, and uses the old one's where they have not changed.
-func (c *Catalog) addPauses(p *Producer, old []*earlierPause) {
-	for i, back := range p.reborn {
-		c.entries[i].began = back
-	}
-	listed := func(yield func(int32, interlude) bool) {
-		for i, pause := range p.interludes {
-			if pause.back > p.reborn[i] && !yield(i, pause) {
-				return
-			}
-		}
-	}
-	for i, pause := range listed {
-		if pause.left >= c.entries[i].pause.left {
-			c.entries[i].pause = pause
-		}
-	}
-	var kept []interlude
-	for i, pause := range listed {
-		if pause.left < c.entries[i].pause.left {
-			kept = append(kept, pause)
-		}
-	}
-	slices.SortFunc(kept, interlude.compare)
-	kept = slices.Compact(kept)
-	kept = kept[max(0, len(kept)-maxEarlierPauses):]
-	for _, pause := range kept {
-		c.pauses = append(c.pauses, &earlierPause{interlude: pause})
-	}
-	for i, pause := range listed {
-		if n, found := slices.BinarySearchFunc(kept, pause, interlude.compare); found && pause.left < c.entries[i].pause.left {
-			c.pauses[n].series.Add(i)
-		}
-	}
-	for n, pause := range c.pauses {
-		if same := slices.IndexFunc(old, pause.equal); same >= 0 {
-			c.pauses[n] = old[same]
-		}
-	}
-}
-
-// putPauses refers to a known one if it can.
-func putPauses(e *encoding.Encbuf, all, known []*earlierPause) {
-	e.PutUvarint(len(all))
-	for _, pause := range all {
-		place := slices.IndexFunc(known, pause.equal) + 1
-		e.PutUvarint(place)
-		if place > 0 {
-			continue
-		}
-		e.PutUvarint32(pause.left)
-		e.PutUvarint32(pause.back - pause.left)
-		e.PutUvarint(len(pause.series))
-		for _, word := range pause.series {
-			e.PutUvarint64(word)
-		}
-	}
-}
-
-func readPauses(d *codec.Decoder, known []*earlierPause) (all []*earlierPause) {
-	for range d.UpTo(maxEarlierPauses) {
-		if place := d.UpTo(uint64(len(known))); place > 0 {
-			all = append(all, known[place-1])
-			continue
-		}
-		pause := &earlierPause{interlude: interlude{left: d.Uvarint32()}}
-		pause.back = pause.left + d.Uvarint32()
-		for range d.Count() {
-			pause.series = append(pause.series, d.Uvarint64())
-		}
-		all = append(all, pause)
-	}
-	return all
 }

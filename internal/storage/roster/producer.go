@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 )
@@ -64,13 +65,9 @@ type Producer struct {
 	addedUp      bool // since its last catalog
 	repaired     bool
 
-	history        history // published, guarded by the roster's lock, like the next three
-	lastTransition uint64  // the position at which its state last changed
-	undos          []catalogUndo
-	rebuilt        atomic.Pointer[rebuiltCatalog] // the last that was made from those
-	decided        atomic.Pointer[decided]        // by the last request, if it is slow
-	late           lateLog
-	publishers     atomic.Pointer[publishers]
+	trail      rosterview.Trail
+	late       lateLog
+	publishers atomic.Pointer[publishers]
 }
 
 // A pieceState is all that a piece needs of its producer if it is gathered, in few cache lines.
@@ -83,7 +80,7 @@ type pieceState struct {
 
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 	common := lane.Common{Producer: id, Revived: true, Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
-	return &Producer{ID: id, Index: index, Common: common, recatalog: true, repaired: true, earliest: batch.Forever,
+	return &Producer{ID: id, Index: index, trail: rosterview.Trail{ID: id, Index: index}, Common: common, recatalog: true, repaired: true, earliest: batch.Forever,
 		seal: batch.Never, complete: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever}}
 }
 
@@ -138,7 +135,7 @@ func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 // needsTidying is true only once an hour of a producer that has long retired, since a day's pods can be many times those that are alive.
 // before is the time of the last record.
 func (r *Roster) needsTidying(p *Producer, before int64) bool {
-	settled := r.clock - CutLife.Milliseconds() - 5*tidyEvery
+	settled := r.clock - cutLife.Milliseconds() - 5*tidyEvery
 	gone := p.state == Retired && max(p.complete, p.heard) < settled
 	plain := p.splice == nil && len(p.absences)+len(p.verdict)+len(p.refused) == 0
 	hourOf := func(t int64) int64 { return (t/tidyEvery + int64(p.Index)) / 60 }
@@ -161,12 +158,12 @@ func (r *Roster) tidy(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
-	p.settleExcuses(r.clock - CutLife.Milliseconds())
-	p.settleAbsences(r.clock - CutLife.Milliseconds())
+	p.settleExcuses(r.clock - cutLife.Milliseconds())
+	p.settleAbsences(r.clock - cutLife.Milliseconds())
 	if p.splice != nil {
 		r.nameUnpublished(p, p.splice.CloseEnded(nil))
 	}
-	r.settleUnshown(p, r.clock-CutLife.Milliseconds())
+	r.settleUnshown(p, r.clock-cutLife.Milliseconds())
 	r.forget(p)
 	pauses := p.seriesPauses()
 	for s := range p.lanes {
@@ -186,7 +183,7 @@ func (r *Roster) tidy(p *Producer) {
 	}
 	p.dropSplice()
 	r.rest(p)
-	if p.state == Retired && max(p.complete, p.heard) < r.clock-CutLife.Milliseconds() {
+	if p.state == Retired && max(p.complete, p.heard) < r.clock-cutLife.Milliseconds() {
 		p.lists = seriesLists{}
 	}
 	for s := range p.lanes {

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
@@ -8,6 +9,7 @@ import (
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -34,11 +36,11 @@ const (
 
 // A postponement is a producer's wait to be added up.
 type postponement struct {
-	until    int64      // unless another piece of a backlog comes first,
-	latest   int64      // and then no longer than this
-	unjudged []*Absence // one at most; replaced, never changed
-	excuse   *excuse    // nil until it has been worked out
-	restored *Catalog   // what readers had at the checkpoint, until the first publication after that
+	until    int64               // unless another piece of a backlog comes first,
+	latest   int64               // and then no longer than this
+	unjudged []*Absence          // one at most; replaced, never changed
+	excuse   *rosterview.Excuse  // nil until it has been worked out
+	restored *rosterview.Catalog // what readers had at the checkpoint, until the first publication after that
 }
 
 func (r *Roster) isWaiting(p *Producer) bool {
@@ -117,7 +119,7 @@ func (r *Roster) coverUnjudged(p *Producer, events []lane.Event) {
 		before = min(before, e.T-1)
 	}
 	p.revisedAt = r.position
-	if p.state == Live && before > r.clock-furthestFall-p.delay.millis() {
+	if p.state == Live && before > r.clock-furthestFall-p.delay.Millis() {
 		p.complete = before
 		return
 	}
@@ -143,7 +145,7 @@ func (p *Producer) unjudgedAbsences() []*Absence {
 }
 
 // currentExcuse is excuse, which takes a pass too, and so is worked out once for each wait.
-func (p *Producer) currentExcuse() excuse {
+func (p *Producer) currentExcuse() rosterview.Excuse {
 	if p.postponed == nil {
 		return p.excuse()
 	}
@@ -154,23 +156,18 @@ func (p *Producer) currentExcuse() excuse {
 }
 
 // encodePostponed writes the waits, and those parts of their producers' catalogs that lag. Every replica must publish the same.
-func (r *Roster) encodePostponed(e *labelEncoder) {
+func (r *Roster) encodePostponed(e *rosterview.LabelEncoder) {
 	for _, p := range r.producers {
 		if p.postponed == nil {
 			continue
 		}
 		e.PutUvarint(p.Index + 1)
 		p.postponed.encode(&e.Encbuf)
-		shown := p.postponed.restored
-		if isPublished(r.published, p) {
-			shown = r.published[p.Index].catalog
-		}
+		shown := cmp.Or(r.view.CatalogOf(&p.trail), p.postponed.restored)
 		e.PutByte(bit(shown != nil))
 		if shown != nil {
-			e.putEndings(endings(shown.entries, p.withNewSeries(new(Catalog)).entries))
-			putPauses(&e.Encbuf, shown.pauses, nil)
-			e.PutByte(byte(shown.times.grade))
-			e.PutByte(bit(shown.times.finished))
+			draft := p.draft()
+			draft.EncodeLag(e, shown)
 		}
 	}
 	e.PutUvarint(0)
@@ -182,24 +179,21 @@ func (w *postponement) encode(e *encoding.Encbuf) {
 	absence.AppendAll(e, w.unjudged, nil)
 	e.PutByte(bit(w.excuse != nil))
 	if w.excuse != nil {
-		e.PutUvarint32(w.excuse.until)
-		e.PutByte(bit(w.excuse.fresh))
+		e.PutUvarint32(w.excuse.Until)
+		e.PutByte(bit(w.excuse.Fresh))
 	}
 }
 
-func (r *Roster) decodePostponed(d *labelDecoder) {
+func (r *Roster) decodePostponed(d *rosterview.LabelDecoder) {
 	for place := d.UpTo(uint64(len(r.producers))); place > 0; place = d.UpTo(uint64(len(r.producers))) {
 		p := r.producers[place-1]
 		w := &postponement{until: d.Varint64(), latest: d.Varint64(), unjudged: absence.ReadAll(&d.Decoder, nil, p.columns.size)}
 		if d.Byte() != 0 {
-			w.excuse = &excuse{until: d.Uvarint32(), fresh: d.Byte() != 0}
+			w.excuse = &rosterview.Excuse{Until: d.Uvarint32(), Fresh: d.Byte() != 0}
 		}
 		if d.Byte() != 0 && d.Err() == nil {
-			w.restored = p.withNewSeries(&Catalog{ID: p.ID, Born: p.earliest, renumbered: p.renumbered})
-			setEndings(w.restored.entries, d.endings(p.columns.size))
-			w.restored.pauses = readPauses(&d.Decoder, nil)
-			w.restored.times.grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
-			w.restored.times.finished = d.Byte() != 0
+			draft := p.draft()
+			w.restored = draft.DecodeLag(d)
 		}
 		p.postponed = w
 	}

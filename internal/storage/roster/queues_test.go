@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -156,11 +157,11 @@ func (s *queuedShard) shows(sample *queuedSample) bool {
 }
 
 // checkUnshown holds what a mirror says against a sample that is not published.
-func (s *queuedShard) checkUnshown(t *testing.T, p *published, sample *queuedSample) {
+func (s *queuedShard) checkUnshown(t *testing.T, p rosterview.Member, isLive bool, sample *queuedSample) {
 	describe := func() string {
 		return fmt.Sprintf("%v %v of %d, at %d with a seal of %d, %v", sample.series, sample.F, sample.T-start, s.clock-start, p.Seal-start, p.State)
 	}
-	if sample.owed == 0 && (sample.T <= p.Seal || !p.waited) {
+	if sample.owed == 0 && (sample.T <= p.Seal || !isLive) {
 		t.Fatal("every replica has had this acknowledged, and answers lack it:", describe())
 	}
 	// A series that only one replica has begun is not yet in the other's view. And a second sample may come at any time.
@@ -169,7 +170,7 @@ func (s *queuedShard) checkUnshown(t *testing.T, p *published, sample *queuedSam
 		return
 	}
 	column, _ := s.producers[0].Find(sample.series)
-	if !slices.ContainsFunc(p.catalog.absences, func(a *Absence) bool { return a.Lacks(column, sample.T) }) {
+	if !slices.ContainsFunc(p.Catalog.Absences(), func(a *Absence) bool { return a.Lacks(column, sample.T) }) {
 		t.Fatal("clean answers lack", describe())
 	}
 }
@@ -190,15 +191,15 @@ func TestQueuesThatStall(t *testing.T) {
 				series = 1100
 			}
 			scrapes := queuedScrapes(rng, series)
-			s, twin, mirror := newQueuedShard(), newQueuedShard(), NewMirror("instance")
+			s, twin, mirror := newQueuedShard(), newQueuedShard(), rosterview.NewMirror("instance")
 			twin.log.NoShortcuts = true
 			var unshown []*queuedSample
 			turn := 0
 			record := func(now int64, piece *queuedPiece) {
 				s.record(t, now, piece)
 				twin.record(t, now, piece)
-				own, _ := s.Deltas(nil, s.position-1)
-				if twins, _ := twin.Deltas(nil, s.position-1); !bytes.Equal(own[0], twins[0]) {
+				own, _ := s.View().Deltas(nil, s.position-1)
+				if twins, _ := twin.View().Deltas(nil, s.position-1); !bytes.Equal(own[0], twins[0]) {
 					t.Fatalf("at %d, a replica that has restarted publishes something else", now-start)
 				}
 				if err := mirror.Apply(own[0]); err != nil {
@@ -209,7 +210,9 @@ func TestQueuesThatStall(t *testing.T) {
 				}
 				unshown = slices.DeleteFunc(unshown, s.shows)
 				for _, sample := range unshown {
-					s.checkUnshown(t, &mirror.roster.published[0], sample)
+					shown := mirror.Roster().Members(nil)[0]
+					isLive := mirror.Roster().IsLive(shown.ID)
+					s.checkUnshown(t, shown, isLive, sample)
 				}
 			}
 			for _, piece := range queuedPieces(rng, scrapes, 1+int(seed%2)) {

@@ -95,7 +95,7 @@ func (r *Roster) ForgetDeleted(matchers []*labels.Matcher, deleted batch.Span) {
 		r.account(p)
 		r.conclude(p)
 		if lowMemory {
-			r.emptiedAt = r.clock
+			r.view.NoteEmptied(r.clock)
 		}
 	}
 }
@@ -107,18 +107,6 @@ func (p *Producer) isEmptiedBy(deleted batch.Span, column int32) bool {
 	}
 	waits := p.splice != nil && p.splice.Waits(column)
 	return deleted.From <= saved.From && saved.To <= deleted.To && !waits
-}
-
-// releaseEmptied gives up the cuts from before ForgetDeleted, whose catalogs hold the labels. The caller holds the lock.
-func (r *Roster) releaseEmptied(clock int64) {
-	if r.emptiedAt == 0 || clock < r.emptiedAt+leastCutLife {
-		return
-	}
-	r.expirePublications(r.emptiedAt + 1)
-	r.emptiedAt = 0
-	for i := range r.published {
-		r.published[i].producer.expire(r.oldest)
-	}
 }
 
 // dismiss ends some series in every lane, with or without a stale marker.
@@ -146,16 +134,3 @@ func (p *Producer) matching(matchers []*labels.Matcher) (series absence.Set) {
 	}
 	return series
 }
-
-// AppendCatalogs appends the newest published catalog of every producer, by Producer.Index. Any goroutine may call it.
-func (r *Roster) AppendCatalogs(all []*Catalog) []*Catalog {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	for i := range r.published {
-		all = append(all, r.published[i].catalog)
-	}
-	return all
-}
-
-// IsActive reports whether the series at a place in Names has not ended.
-func (c *Catalog) IsActive(series int) bool { return c.entries[series].active() }

@@ -6,17 +6,15 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
 // A refused series has no interval that could be relied on, and none is guessed. A selector would have
 // seen its sample for the whole lookback, so that is how long the sample is missing. Only the next sample of that very
 // series ends this sooner: a stale marker, or one that is taken. Whatever is not remembered thus names more.
-
-var lookback = engine.Lookback.Milliseconds()
 
 // These bound the refused series that are remembered: those of a producer, and the labels of a whole shard's.
 const maxRefusedSeries, maxRefusedBytes = 1024, 4 << 20
@@ -29,7 +27,7 @@ type refusedSeries struct {
 
 // missing is for a series whose next sample is at a time.
 func (s refusedSeries) missing(next int64) absence.Extent {
-	return absence.Extent{Cause: Limited, Span: batch.Span{From: s.first - 1, To: min(max(s.last, next-1), s.last+lookback)}}
+	return absence.Extent{Cause: Limited, Span: batch.Span{From: s.first - 1, To: min(max(s.last, next-1), s.last+rosterview.Lookback)}}
 }
 
 func (p *Producer) findRefused(abridged labels.Labels) (int, bool) {
@@ -55,21 +53,21 @@ func (in *intake) noteRefused(s Sample, l labels.Labels, next int64) {
 		r.noteEpisode(s.T, until).Series.Add(s.Series)
 		return
 	} else if s.Series >= 0 && s.T < p.columns.last(s.Series) { // Another sender has had it since.
-		r.noteEpisode(s.T, min(p.columns.last(s.Series)-1, next-1, s.T+lookback)).Series.Add(s.Series)
+		r.noteEpisode(s.T, min(p.columns.last(s.Series)-1, next-1, s.T+rosterview.Lookback)).Series.Add(s.Series)
 		return
 	}
-	if i, known := p.findRefused(l); known && s.T > p.refused[i].last+lookback {
+	if i, known := p.findRefused(l); known && s.T > p.refused[i].last+rosterview.Lookback {
 		r.endRefused(p, l, s.T)
 	}
 	switch i, known := p.findRefused(l); {
 	case known && s.T >= p.refused[i].first:
 		p.refused[i].last = max(p.refused[i].last, s.T)
-	case known && s.T+lookback >= p.refused[i].first:
+	case known && s.T+rosterview.Lookback >= p.refused[i].first:
 		p.refused[i].first = s.T
 	case !known && p != r.standIn && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
 		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, s.T, s.T}), r.refusedBytes+labelBytes(l)
 	default:
-		r.noteEpisode(s.T, s.T+lookback).Include(l)
+		r.noteEpisode(s.T, s.T+rosterview.Lookback).Include(l)
 	}
 	p.recatalog = true
 	r.touch(p)
@@ -101,7 +99,7 @@ func (r *Roster) reopenRefused(p *Producer, failed int64) {
 	for _, all := range [...][]*Absence{p.absences, r.noted} {
 		for _, a := range all {
 			if a.Followed && a.To == failed-1 {
-				longer := r.noted.Find(absence.Extent{Cause: Limited, Span: batch.Span{From: a.To, To: failed + lookback}})
+				longer := r.noted.Find(absence.Extent{Cause: Limited, Span: batch.Span{From: a.To, To: failed + rosterview.Lookback}})
 				longer.Unlisted = a.Unlisted.Clone().Union(longer.Unlisted)
 			}
 		}
@@ -167,7 +165,7 @@ func (r *Roster) endRefused(p *Producer, l labels.Labels, t int64) {
 
 func (r *Roster) closeRefused(s refusedSeries, next int64) {
 	e := s.missing(next)
-	e.Followed = e.To < s.last+lookback
+	e.Followed = e.To < s.last+rosterview.Lookback
 	r.noted.AddUnlisted(e, s.labels)
 	r.refusedBytes -= labelBytes(s.labels)
 }
@@ -176,7 +174,7 @@ func (r *Roster) closeRefused(s refusedSeries, next int64) {
 func (r *Roster) expireRefused(p *Producer) {
 	var kept []refusedSeries
 	for _, s := range p.refused {
-		if s.last+lookback+lane.MaxDelay < r.clock {
+		if s.last+rosterview.Lookback+lane.MaxDelay < r.clock {
 			r.closeRefused(s, batch.Forever)
 		} else {
 			kept = append(kept, s)
@@ -231,7 +229,9 @@ func (p *Producer) lastSeen() int64 {
 // hearUnsaved is for a producer that has had no sample saved, and so has no gap that could stand for a silence.
 func (r *Roster) hearUnsaved(p *Producer) {
 	all := p.absences
-	justEnded := func(s refusedSeries) bool { return p.heard < s.last+lookback && s.last+lookback <= r.clock }
+	justEnded := func(s refusedSeries) bool {
+		return p.heard < s.last+rosterview.Lookback && s.last+rosterview.Lookback <= r.clock
+	}
 	if slices.ContainsFunc(p.refused, justEnded) { // Describing them takes far longer than a small batch may.
 		all = slices.Concat(all, p.openRefusals())
 	}

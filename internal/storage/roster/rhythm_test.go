@@ -48,7 +48,7 @@ func evenTurns(from, interval int64, n int) (turns []int64) {
 
 // namedBetween reports whether the mirror has a gap between two samples.
 func (s *pushedShard) namedBetween(before, after int64) bool {
-	return slices.ContainsFunc(s.mirror.Roster().published[0].catalog.absences, func(a *Absence) bool {
+	return slices.ContainsFunc(s.mirror.Roster().AppendCatalogs(nil)[0].Absences(), func(a *Absence) bool {
 		return a.Overlaps(batch.Span{From: before, To: after - 1})
 	})
 }

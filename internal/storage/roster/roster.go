@@ -16,37 +16,21 @@ import (
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/storage/roster/quota"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/roster/sources"
-	"vouch/internal/storage/roster/via"
 	"vouch/internal/wire/batch"
 )
 
 const (
-	// CutLife is how long a published position can still be read.
-	CutLife = 15 * time.Minute
 	// outageGap is a silence of the whole log. Servers tick more often, so it means that we were away.
 	outageGap = 2500
 	// sweepEvery is how often the timers of all producers are looked at.
 	sweepEvery = 250
-	// tidyEvery is how often old series and old history are dropped.
-	tidyEvery = 60_000
 )
-
-// State is a producer's state in the roster.
-type State uint8
-
-// The states. Down is Absent for long enough, and is only ever reported.
-const (
-	Absent State = iota
-	Live
-	Retired
-	Down
-)
-
-func (s State) String() string { return [...]string{"absent", "live", "retired", "down"}[s] }
 
 // A Roster is the producers of one shard.
 type Roster struct {
+	view         *rosterview.View
 	label        string
 	limits       Limits
 	overrides    []override      // of the limits
@@ -56,17 +40,17 @@ type Roster struct {
 	pressedUntil [PressureCritical + 1]int64 // by pressure
 	listening    int64                       // timers count from here at the earliest
 	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
-	minutes      []revisedMinute             // see revisedminutes.go
+	minutes      []rosterview.RevisedMinute  // see revisedminutes.go
 	wholeFrom    int64                       // see SetWholeFrom
 	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
 	doubtFloor   uint64                      // likewise of the last Doubt, which is no restore otherwise
 	horizon      int64                       // see Horizon
-	lost         losses                      // see lost.go
+	lost         rosterview.Losses           // see lost.go
 	importCut    int64                       // the latest of the producers'
 	producers    []*Producer
 	restsUntil   []int64 // by producer; see sweep.go
 	shapes       shape.Pool
-	entries      shape.Arrays[catalogEntry]
+	entries      shape.Arrays[rosterview.CatalogEntry]
 	rivals       publish.Rivals
 	log          lane.Log      // see tellLanes
 	held         []batch.Batch // see convert.go
@@ -92,73 +76,35 @@ type Roster struct {
 	hosts     map[string]usage
 	fullUntil map[uint64]int64 // by the hashes in FullHosts
 	quotas    quota.Set
-	emptiedAt int64 // see releaseEmptied
 	total     usage
 	standIn   *Producer // or nil; see standInFor
 
 	descriptions descriptions
 
-	witnessRoom    int // what is left for the producers that have yet to be tidied; see witnesses
-	refusedBytes   int // see maxRefusedBytes
-	refusal        atomic.Pointer[Refusal]
-	publishedLost  atomic.Pointer[losses]
-	shownImportCut atomic.Int64
-	bornAt         atomic.Uint64
-	deletedAt      atomic.Uint64 // the position of the last deletion, published or not
-	deletionsNoted atomic.Uint64 // rises with each deletion, and again when that is published
-	lendsFrom      atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
-	lateWanted     uint64        // another replica may borrow as of this position, or a later one
-	savedSilences  []batch.Span  // see AppendSilences
+	witnessRoom   int           // what is left for the producers that have yet to be tidied; see witnesses
+	refusedBytes  int           // see maxRefusedBytes
+	lendsFrom     atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
+	lateWanted    uint64        // another replica may borrow as of this position, or a later one
+	savedSilences []batch.Span  // see AppendSilences
 
 	// Since the last Publish.
-	touched  []*Producer
-	revised  []Revision
-	deleting []deletion
-	turns    []batch.Turn // see elsewhere.go
-	items    []published  // its memory, for the next
+	touched []*Producer
+	revised []rosterview.Revision
+	turns   []batch.Turn // see elsewhere.go
 
-	mu           sync.RWMutex           // guards what follows, and the published fields of each Producer
-	largeHosts   map[string]int         // their bytes, for FindFullHosts
-	senderNames  map[string]*senderName // by their stored names
-	byID         map[string]*Producer
-	metadata     metadataSet
-	published    []published // by producer
-	changes      changeLog   // of those that other selectors may now match
-	transitions  changeLog   // of those that did anything but carry on
-	sharedScopes sharedScopes
-	forgotten    int64 // the newest sample of any series that is in no catalog any more
-	publications []publication
-	oldest       uint64     // the first position that can still be read
-	lateBytes    int        // of all producers
-	newEndings   int        // since boundUndos last looked
-	forgotAt     uint64     // the last at which series were forgotten
-	revisions    []Revision // only appended to, or cut from the front
-	orphans      []Revision // in no order: those that may be of series which have been forgotten since
-	unlisted     uint64     // the last position whose revisions may be missing there
-	deletions    []deletion // never empty once there is a publication
-	shownOutages []batch.Span
-	shownMinutes []revisedMinute
-	feeds        via.Feeds // these two have locks of their own
-	listeners    via.Listeners
-	deltas       deltaLog
-	index        index
-	unsteady     map[*Producer]struct{} // absent, or in another state at some position that is kept
-}
-
-// A publication is the shard at a published position.
-type publication struct {
-	position    uint64
-	clock       int64
-	importCut   int64
-	transitions int // the end of the log of transitions
+	mu          sync.RWMutex           // guards what follows, and the late batches of each Producer. It is taken before the view's
+	largeHosts  map[string]int         // their bytes, for FindFullHosts
+	senderNames map[string]*senderName // by their stored names
+	byID        map[string]*Producer
+	lateBytes   int // of all producers
 }
 
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
-	r := &Roster{label: label, forgotten: batch.Never, change: change{from: unrevised}, lateWanted: math.MaxUint64,
-		byID: map[string]*Producer{}, metadata: metadataSet{}, hosts: map[string]usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{},
-		unsteady: map[*Producer]struct{}{}, senderNames: map[string]*senderName{}}
-	r.descriptions = descriptions{mu: &r.mu, set: r.metadata, heard: map[batch.Metadata]int64{}}
+	r := &Roster{label: label, view: rosterview.New(label), change: change{from: unrevised}, lateWanted: math.MaxUint64,
+		byID: map[string]*Producer{}, hosts: map[string]usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{},
+		senderNames: map[string]*senderName{}}
+	r.descriptions = descriptions{set: rosterview.MetadataSet{}, heard: map[batch.Metadata]int64{}}
 	r.setLimits(DefaultLimits())
 	return r
 }
@@ -222,6 +168,9 @@ func (r *Roster) tellLanes() {
 		Wait: r.limits.Wait.Milliseconds(), Late: r.limits.Late.Milliseconds(), Ahead: r.limits.Ahead.Milliseconds(), MaxSeries: r.limits.MaxSeries,
 		NoShortcuts: r.log.NoShortcuts}
 }
+
+// View is what the roster has published. Any goroutine may read it.
+func (r *Roster) View() *rosterview.View { return r.view }
 
 // Position is that of the current record.
 func (r *Roster) Position() uint64 { return r.position }
@@ -300,4 +249,12 @@ func (r *Roster) setState(p *Producer, s State) {
 	}
 	p.state, p.recatalog = s, p.recatalog || p.hasRecentRefusals()
 	r.touch(p)
+}
+
+// Forgotten is [Producer.Forgotten] of any producer. It is for the goroutine that applies the log.
+func (r *Roster) Forgotten(id string) int64 {
+	if p := r.byID[id]; p != nil {
+		return p.Forgotten
+	}
+	return batch.Never
 }

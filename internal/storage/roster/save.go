@@ -12,6 +12,7 @@ import (
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -197,7 +198,7 @@ func (r *Roster) publishOwn(p *Producer, samples []Sample) {
 		p.endGatherings()
 	}
 	r.lookUpPublished(p, samples)
-	r.publishSamples(p, nil, samples, func(s *Sample, _ error) { r.noteEpisode(s.T, s.T+lookback).Series.Add(s.Series) })
+	r.publishSamples(p, nil, samples, func(s *Sample, _ error) { r.noteEpisode(s.T, s.T+rosterview.Lookback).Series.Add(s.Series) })
 }
 
 func (r *Roster) columnsOf(samples []Sample) []int32 {

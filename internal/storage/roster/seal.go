@@ -6,22 +6,20 @@ import (
 
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
-// centis is a short time in hundredths of a second.
-type centis uint16
-
-func centisOf(ms int64) centis { return centis(min(max(ms, 0)/10, math.MaxUint16)) }
-
-func (c centis) millis() int64 { return int64(c) * 10 }
+func centisOf(ms int64) rosterview.Centis {
+	return rosterview.Centis(min(max(ms, 0)/10, math.MaxUint16))
+}
 
 // An arrivalStats is how the series of a producer's lanes arrive.
 type arrivalStats struct {
-	delay     centis // the longest usual delay of those that hold its seal
-	lateDelay centis // the same of those that are delayed,
-	lateSeal  int64  // and how far they are complete
-	untimed   bool   // it is absent, and its interval is not known yet
+	delay     rosterview.Centis // the longest usual delay of those that hold its seal
+	lateDelay rosterview.Centis // the same of those that are delayed,
+	lateSeal  int64             // and how far they are complete
+	untimed   bool              // it is absent, and its interval is not known yet
 }
 
 // judge runs a producer's timers.

@@ -40,7 +40,7 @@ func (s spliceSource) Metric(column int32) string {
 
 func (s spliceSource) Type(column int32) model.MetricType {
 	kind := model.MetricTypeUnknown
-	for _, m := range s.roster.metadata[s.Metric(column)] {
+	for _, m := range s.roster.descriptions.set[s.Metric(column)] {
 		if kind != model.MetricTypeCounter {
 			kind = model.MetricType(m.Type)
 		}

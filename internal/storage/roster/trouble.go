@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/holdup"
 )
 
@@ -63,7 +64,7 @@ func (r *Roster) holdUp(p *Producer, s *sender, behind []holdup.Sender) {
 func (in *intake) noteBacklog() {
 	r := in.roster
 	p := in.producer
-	justAfterOutage := r.clock < r.listening+silentAfter && p.state == Live
+	justAfterOutage := r.clock < r.listening+rosterview.SilentAfter && p.state == Live
 	if in.sender.IsBehind() && !in.batch.Imported && (justAfterOutage || r.isExcused(p)) {
 		r.excuse(p)
 	}
@@ -77,14 +78,14 @@ func (r *Roster) isExcused(p *Producer) bool {
 	if neverLive := p.Arrived == p.heard; neverLive {
 		return false
 	}
-	silentFrom := p.seal + silentAfter
-	cleared := clearOf(r.outages, silentFrom)
+	silentFrom := p.seal + rosterview.SilentAfter
+	cleared := rosterview.ClearOf(r.outages, silentFrom)
 	return cleared > silentFrom && r.clock < cleared
 }
 
 func (r *Roster) excuse(p *Producer) {
 	shown := p.excusedUntil / 1000
-	p.excusedUntil = r.clock + silentAfter
+	p.excusedUntil = r.clock + rosterview.SilentAfter
 	if isShown := p.state == Absent || p.partly; isShown && shown != p.excusedUntil/1000 {
 		r.touch(p)
 	}
@@ -95,9 +96,9 @@ func (in *intake) noteOversized() {
 	r := in.roster
 	known := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, r.label, in.batch.Producer)}
 	sent := r.clock - in.producer.Times.Overdue.Milliseconds() // or a little later
-	episode := r.noteEpisode(sent, r.clock+lookback)
+	episode := r.noteEpisode(sent, r.clock+rosterview.Lookback)
 	episode.Unlisted = absence.Matching(known).Union(episode.Unlisted)
 	in.producer.recatalog = true
 	r.touch(in.producer)
-	r.refusal.Store(&Refusal{r.clock, in.batch.Producer, "a push was too large; send fewer samples at a time"})
+	r.view.NoteRefusal(r.clock, in.batch.Producer, "a push was too large; send fewer samples at a time")
 }

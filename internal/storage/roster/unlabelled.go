@@ -8,6 +8,7 @@ import (
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 )
@@ -26,7 +27,7 @@ func (in *intake) witnessed(yield func([]Sample) bool) {
 		if scrapes && !in.sender.IsUp(column) || i > 0 && in.samples[i-1].Series == column {
 			continue
 		}
-		if !scrapes && in.producer.Labels.Shapes()[column].Get(model.MetricNameLabel) == infoName { // It comes with each request of a resource.
+		if !scrapes && in.producer.Labels.Shapes()[column].Get(model.MetricNameLabel) == rosterview.InfoName { // It comes with each request of a resource.
 			continue
 		}
 		end := i + 1

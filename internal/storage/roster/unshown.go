@@ -72,7 +72,9 @@ func (p *Producer) plainlyShownBy(column int32, claims []claim) *sender {
 			continue
 		}
 		life := c.Life(column)
-		lacks := func(a *Absence) bool { return a.Cause != Delayed && a.To >= since && a.Series.Has(column) }
+		lacks := func(a *Absence) bool {
+			return a.Cause != Delayed && a.To >= since && a.Series.Has(column)
+		}
 		whole := life.To == batch.Forever && c.away[column] == nil && !slices.ContainsFunc(c.absences, lacks)
 		if whole && max(since-1, life.From) <= max(sentFrom-1, p.shownUntil) {
 			return c.sender
@@ -210,7 +212,7 @@ func (r *Roster) settleUnshown(p *Producer, before int64) {
 	old := slices.DeleteFunc(slices.Clone(p.unshownGaps), func(a *Absence) bool { return a.To > before })
 	p.shownUntil = max(p.shownUntil, before)
 	if p.splice != nil {
-		p.splice.ForgetBreaks(before - CutLife.Milliseconds()) // A gap that is still open may have begun with one.
+		p.splice.ForgetBreaks(before - cutLife.Milliseconds()) // A gap that is still open may have begun with one.
 	}
 	if len(old) > 0 {
 		r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, old), r.clock))

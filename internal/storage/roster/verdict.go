@@ -8,6 +8,7 @@ import (
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -214,7 +215,7 @@ func (c claim) shownAfter(marker int64, column int32, cover spans) spans {
 
 // isSeam reports whether what is left of an absence is only the step from one sender's times to another's. As within a lane, it takes
 // an interval and a half to miss a sample, or the first wait after a series' first. A failure leaves a marker, which shows however short it is.
-func isSeam(part absence.Extent, t times) bool {
+func isSeam(part absence.Extent, t rosterview.Times) bool {
 	length := part.To - part.From
 	switch {
 	case part.Cause == Failing:

@@ -71,7 +71,7 @@ func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64, tri
 	round := func() {
 		for _, record := range byRecord {
 			now += interval / records
-			s.Begin(s.Roster().Position()+1, now)
+			s.Begin(s.WorkingRoster().Position()+1, now)
 			for i := range record {
 				for range tries {
 					admitAt(b, s, &record[i], now-lag)
@@ -85,7 +85,7 @@ func benchmarkAdmit(b *testing.B, series, pieces, senders int, behind int64, tri
 	}
 	for ; lag < behind; lag += 1000 {
 		now += 1000
-		s.Begin(s.Roster().Position()+1, now)
+		s.Begin(s.WorkingRoster().Position()+1, now)
 	}
 	b.ReportAllocs()
 	for b.Loop() {
@@ -124,7 +124,7 @@ func benchmarkUpset(b *testing.B, dies bool) {
 			if now == upset {
 				b.StartTimer()
 			}
-			s.Begin(s.Roster().Position()+1, now)
+			s.Begin(s.WorkingRoster().Position()+1, now)
 			for i := range all {
 				q := &all[i]
 				if q.next > now || now >= upset+int64(i%3)*250 && now < q.free { // Some get one more scrape through.

@@ -23,7 +23,7 @@ func BenchmarkChurn(b *testing.B) {
 		for scrape := range hours * 60 {
 			for i := range pods {
 				now := start + int64(scrape*interval+i*interval/len(pods))
-				s.Begin(s.Roster().Position()+1, now)
+				s.Begin(s.WorkingRoster().Position()+1, now)
 				if replaced := (scrape+i)%scrapesOfPod == 0; replaced || scrape == 0 {
 					replacePod(b, s, &pods[i], scrape*len(pods)+i, now)
 				} else {

@@ -21,7 +21,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/sched/exact"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -125,7 +125,7 @@ func TestQueriesDuringDeletions(t *testing.T) {
 		readers.Go(func() {
 			for ; ctx.Err() == nil; answered.Add(1) {
 				m, _, err := r.Evaluate(t.Context(), shard.Evaluation{Position: r.Position(), Through: batch.Forever, Expr: expr, Grid: engine.Grid{Start: start + 600_000, End: start + 600_000}})
-				if err != nil && !errors.Is(err, roster.ErrExpired) || err == nil && m[0].Floats[0].F != 0 {
+				if err != nil && !errors.Is(err, rosterview.ErrExpired) || err == nil && m[0].Floats[0].F != 0 {
 					t.Errorf("got %v, %v", m, err)
 				}
 			}
@@ -152,7 +152,7 @@ func TestASeriesThatWasSelectedBeforeADeletionCannotBeReadAfterIt(t *testing.T) 
 	set.Next()
 	r.Begin(r.Position()+1, start)
 	must(0, r.Delete(a, batch.Span{From: batch.Never, To: batch.Forever}))
-	if it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone || !errors.Is(it.Err(), roster.ErrExpired) {
+	if it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone || !errors.Is(it.Err(), rosterview.ErrExpired) {
 		t.Errorf("got %v", it.Err())
 	}
 }

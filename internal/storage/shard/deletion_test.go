@@ -5,7 +5,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -25,7 +25,7 @@ func TestADeletionReachesSummariesThatHaveOutlivedTheirSamples(t *testing.T) {
 	must(0, s.Delete(must(engine.ParseSelector(`orders{customer="secret",depot=~"d.*"}`)), span))
 	must(0, s.Publish())
 	for selector, want := range map[string]bool{`orders`: true, `{job="shop",depot="d1"}`: true, `orders{customer="other"}`: false, `parcels`: false} {
-		deleted := s.Roster().Deleted([]roster.Selector{roster.NewSelector(must(engine.ParseSelector(selector)))}, 1)
+		deleted := s.Roster().Deleted([]rosterview.Selector{rosterview.NewSelector(must(engine.ParseSelector(selector)))}, 1)
 		if (deleted == span) != want {
 			t.Errorf("the summaries of %s are out of date for %v", selector, deleted)
 		}

@@ -175,7 +175,7 @@ func threadTime() time.Duration {
 }
 
 func (f *fleet) apply(record [][]byte) {
-	f.Begin(f.Roster().Position()+1, f.now)
+	f.Begin(f.WorkingRoster().Position()+1, f.now)
 	for b, err := range f.Decode(record) {
 		must(0, err)
 		if v, _, err := f.Admit(b); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {

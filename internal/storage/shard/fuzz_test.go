@@ -21,6 +21,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -276,7 +277,7 @@ func FuzzAnyLogReplaysAlike(f *testing.F) {
 		if a, b := one.dump(one.Position()), other.dump(other.Position()); a != b {
 			t.Fatalf("the replicas hold different samples:\n%s\n%s", a, b)
 		}
-		if now := other.dump(kept); kept > 0 && now != then && now != roster.ErrExpired.Error() {
+		if now := other.dump(kept); kept > 0 && now != then && now != rosterview.ErrExpired.Error() {
 			t.Fatalf("position %d held\n%s\nand now holds\n%s", kept, then, now)
 		}
 	})

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -42,7 +42,7 @@ func TestAFailoverIsTheSameAfterAnyCheckpoint(t *testing.T) {
 					t.Errorf("at %d s, the failover has revised %+v", second, e.Span)
 				}
 			}
-			r.Begin(r.Roster().Position()+1, start+1000*second)
+			r.Begin(r.WorkingRoster().Position()+1, start+1000*second)
 			for _, name := range []string{"a", "b"} {
 				if slices.Contains(sent[name], second) {
 					r.sendAs(t, name, second)
@@ -114,10 +114,10 @@ func TestAScrapeInPiecesIsReviewedOnceAndSealedByItsLastPiece(t *testing.T) {
 			for n := range b.Samples.Times {
 				b.Samples.Times[n] = at
 			}
-			r.Begin(r.Roster().Position()+1, now)
+			r.Begin(r.WorkingRoster().Position()+1, now)
 			r.admitOrFail(t, b)
 			b.Samples.SeriesList = nil // The shard must remember the lists of all the pieces.
-			p := r.Roster().Producers()[0]
+			p := r.WorkingRoster().Producers()[0]
 			if p.Lanes[0].Progress().Reviewed == now {
 				reviews++
 			}
@@ -140,7 +140,7 @@ func TestABacklogInPiecesIsAddedUpSeldomAndItsLossIsNeverClean(t *testing.T) {
 		for at := int64(start); at < start+scrapes*interval; at += interval {
 			for now < at || at > start+40_000 && now < start+120_000 {
 				now += 1000
-				r.Begin(r.Roster().Position()+1, now)
+				r.Begin(r.WorkingRoster().Position()+1, now)
 			}
 			for i := range pieces {
 				for n := range pieces[i].Samples.Times {
@@ -152,13 +152,13 @@ func TestABacklogInPiecesIsAddedUpSeldomAndItsLossIsNeverClean(t *testing.T) {
 					}
 				}
 				now += 10
-				r.Begin(r.Roster().Position()+1, now)
+				r.Begin(r.WorkingRoster().Position()+1, now)
 				if at != lost || i%25 != 3 {
 					r.admitOrFail(t, &pieces[i])
 				}
 				must(0, r.Publish())
-				named := slices.ContainsFunc(r.Roster().Catalog("h").Absences(), func(a *roster.Absence) bool { return a.From < lost && lost <= a.To })
-				if seal := r.Roster().Producers()[0].Awaited(); seal >= lost && seal != batch.Forever && !named {
+				named := slices.ContainsFunc(r.Roster().Catalog("h").Absences(), func(a *rosterview.Absence) bool { return a.From < lost && lost <= a.To })
+				if seal := r.WorkingRoster().Producers()[0].Awaited(); seal >= lost && seal != batch.Forever && !named {
 					t.Fatalf("%d ms after the start, the loss is under the seal and clean", now-start)
 				}
 				if restarts && i == 30 {
@@ -166,8 +166,8 @@ func TestABacklogInPiecesIsAddedUpSeldomAndItsLossIsNeverClean(t *testing.T) {
 				}
 			}
 		}
-		if r.Roster().Producers()[0].State() != roster.Live || verdicts > 4*scrapes {
-			t.Errorf("the producer is %v after %d verdicts", r.Roster().Producers()[0].State(), verdicts)
+		if r.WorkingRoster().Producers()[0].State() != rosterview.Live || verdicts > 4*scrapes {
+			t.Errorf("the producer is %v after %d verdicts", r.WorkingRoster().Producers()[0].State(), verdicts)
 		}
 		return r.Checkpoint()
 	}

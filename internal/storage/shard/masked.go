@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard/senders"
 	"vouch/internal/wire/batch"
 )
@@ -31,7 +32,7 @@ func (s *Shard) At(position uint64, through int64) storage.Queryable {
 		if err != nil {
 			return nil, err
 		}
-		guard := s.roster.Guard(position, batch.Span{From: max(mint, batch.Never+1) - 1, To: min(maxt, through)})
+		guard := s.roster.View().Guard(position, batch.Span{From: max(mint, batch.Never+1) - 1, To: min(maxt, through)})
 		return &maskedQuerier{q, s, position, through, guard, map[string]*roster.Mask{}}, nil
 	})
 	return senders.Over(masked, s.roster)
@@ -42,7 +43,7 @@ type maskedQuerier struct {
 	shard    *Shard
 	position uint64
 	through  int64
-	guard    *roster.Guard
+	guard    *rosterview.Guard
 	masks    map[string]*roster.Mask
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )
@@ -41,19 +42,19 @@ var Omitted Reader = newOmitted()
 // NoPosition is Omitted's position, which no log reaches.
 const NoPosition = math.MaxUint64
 
-type omitted struct{ roster *roster.Roster }
+type omitted struct{ roster *rosterview.View }
 
 func newOmitted() omitted {
 	r := roster.New("")
 	r.Begin(NoPosition, batch.Forever)
 	r.Publish()
-	return omitted{r}
+	return omitted{r.View()}
 }
 
 func (omitted) Position() uint64                     { return NoPosition }
 func (omitted) Served() uint64                       { return NoPosition }
 func (omitted) NextServed() <-chan struct{}          { return nil }
-func (o omitted) Roster() *roster.Roster             { return o.roster }
+func (o omitted) Roster() *rosterview.View           { return o.roster }
 func (omitted) Status() Status                       { return Status{} }
 func (omitted) Budget() slabs.Budget                 { return slabs.DefaultBudget() }
 func (omitted) Weigh(plan.ID) (int64, string)        { return 0, "" }

@@ -109,7 +109,7 @@ func (s *Shard) Prefetch(ctx context.Context, b *batch.Batch, span batch.Span) e
 		_, names[i], _ = batch.CutScope(name)
 	}
 	listed := len(names) == len(b.Samples.Ends)
-	if c := s.roster.Catalog(b.Producer); len(names) == 0 && c != nil && c.Names().Len() <= fewSeries { // The batch has only a digest.
+	if c := s.roster.View().Catalog(b.Producer); len(names) == 0 && c != nil && c.Names().Len() <= fewSeries { // The batch has only a digest.
 		names, err = c.Names().All(), nil
 	}
 	var windows []batch.Span

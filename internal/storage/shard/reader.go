@@ -11,7 +11,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs"
 )
 
@@ -21,7 +21,7 @@ type Reader interface {
 	Position() uint64
 	Served() uint64 // as in package slabs, like the next
 	NextServed() <-chan struct{}
-	Roster() *roster.Roster
+	Roster() *rosterview.View
 	Status() Status
 	Budget() slabs.Budget
 	Weigh(plan.ID) (bytes int64, overBudget string)

@@ -26,7 +26,7 @@ func TestSteadyScrapesReachTheirOwnSeriesThoughReferencesLapse(t *testing.T) {
 	}
 	for scrape := range int64(scrapes) {
 		now := start + scrape*fleetInterval
-		s.Begin(s.Roster().Position()+1, now)
+		s.Begin(s.WorkingRoster().Position()+1, now)
 		pieces := slices.Repeat([]batch.Batch{{Producer: "host-0"}}, 3)
 		for i, name := range names {
 			point := promql.FPoint{T: now, F: float64(1 + int64(i)*(1000+scrape))}

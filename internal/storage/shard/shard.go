@@ -13,6 +13,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )
@@ -78,11 +79,11 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 		db.SetForgotten(r.Forgotten)
 	}
 	s.collectors.plans = map[*roster.Producer]uint64{}
-	s.summaries = slabs.New(feeds.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r, CountSeries: s.CountSeries(context.Background()),
+	s.summaries = slabs.New(feeds.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r.View(), CountSeries: s.CountSeries(context.Background()),
 		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (feeds.Samples, error) {
 			samples, err := s.Samples(position, producer, names, refs)
 			if err == nil { // The summaries look for deletions view by view, so this guard covers nothing.
-				samples.mask.Guard = r.Guard(position, batch.Span{})
+				samples.mask.Guard = r.View().Guard(position, batch.Span{})
 			}
 			return samples, err
 		}}, r.Position(), r.Clock())
@@ -96,8 +97,11 @@ func (s *Shard) Summaries() *slabs.Summaries { return s.summaries }
 // Position is the last published one. Any goroutine may ask.
 func (s *Shard) Position() uint64 { return s.position.Load() }
 
-// Roster is for reading only.
-func (s *Shard) Roster() *roster.Roster { return s.roster }
+// Roster returns what the shard's roster has published.
+func (s *Shard) Roster() *rosterview.View { return s.roster.View() }
+
+// WorkingRoster returns the roster as the log is being applied to it.
+func (s *Shard) WorkingRoster() *roster.Roster { return s.roster }
 
 // Checkpoint encodes what Restore needs. It must follow Publish.
 func (s *Shard) Checkpoint() []byte { return s.roster.Checkpoint() }

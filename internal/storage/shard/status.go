@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs"
 )
 
@@ -28,7 +29,7 @@ func (s *Shard) Weigh(id plan.ID) (bytes int64, overBudget string) { return s.su
 
 // Views returns what a producer's collector should evaluate.
 func (s *Shard) Views(producer string) (version uint64, sent []*plan.View) {
-	if catalog := s.roster.Catalog(producer); catalog != nil {
+	if catalog := s.roster.View().Catalog(producer); catalog != nil {
 		return s.summaries.ViewsFor(catalog.Names().All())
 	}
 	return s.summaries.Version(), nil
@@ -49,9 +50,9 @@ func (c *collectors) count(version uint64, clock int64) {
 	}
 	var behind int64
 	for p, plan := range c.plans {
-		if p.State() == roster.Retired {
+		if p.State() == rosterview.Retired {
 			delete(c.plans, p)
-		} else if plan < version && p.State() == roster.Live {
+		} else if plan < version && p.State() == rosterview.Live {
 			behind++
 		}
 	}

@@ -121,7 +121,7 @@ func playUntidyLog(t *testing.T, seed uint64, r *replica, before func(record int
 		must(0, r.Publish())
 		out.Write(r.Checkpoint())
 		digests = append(digests, fmt.Sprintf("record %d: the checkpoint %.4x", record, out.Sum(nil)))
-		for _, p := range r.Roster().Producers() {
+		for _, p := range r.WorkingRoster().Producers() {
 			for _, a := range r.Roster().Catalog(p.ID).Absences() {
 				digests = append(digests, fmt.Sprintf("record %d: %s lacks %b for %+v", record, p.ID, a.Series, a.Extent))
 			}

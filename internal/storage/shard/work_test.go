@@ -169,7 +169,7 @@ type giant struct {
 
 func (g *giant) record(after int64, batches ...*batch.Batch) {
 	g.now += after
-	g.shard.Begin(g.shard.Roster().Position()+1, g.now)
+	g.shard.Begin(g.shard.WorkingRoster().Position()+1, g.now)
 	for _, b := range batches {
 		if v, _, err := g.shard.Admit(b); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
 			g.t.Fatal(v, err)

@@ -10,7 +10,7 @@ import (
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/storage/feeds"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs/block"
 )
 
@@ -82,7 +82,7 @@ func (j *Job) blockOf(i int, f *finisher) (block.Block, error) {
 	case fresh.Failed():
 		return block.Block{}, fresh.Err()
 	case s.deleted(n.view, n.grid, j.task.Position):
-		return block.Block{}, roster.ErrExpired
+		return block.Block{}, rosterview.ErrExpired
 	case !target.Repair:
 		return f.encoder.Encode(fresh), nil
 	}
@@ -145,7 +145,7 @@ func (j *Job) settleFailure(n *need, p *cells.Patch) {
 		v.plainCost = feeds.PlainCost(v.Def, n.feeders...)
 		v.cost = time.Duration(float64(times) * float64(v.plainCost))
 		s.schedule.unshared = true
-	case errors.Is(err, roster.ErrExpired): // The next job has a later position.
+	case errors.Is(err, rosterview.ErrExpired): // The next job has a later position.
 		j.err = err
 	default:
 		j.err = err

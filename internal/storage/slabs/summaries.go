@@ -8,14 +8,14 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/feeds"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
 // Summaries are those of one shard. The goroutine that applies the log talks only to their Feeds. Any goroutine may call the rest.
 type Summaries struct {
 	*feeds.Feeds
-	roster *roster.Roster
+	roster *rosterview.View
 
 	version    atomic.Uint64 // of the plan
 	summarized atomic.Int64  // see Status

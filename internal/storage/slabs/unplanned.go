@@ -10,7 +10,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/codec"
 )
 
@@ -67,7 +67,7 @@ func (s *Summaries) Supply(ctx context.Context, req *ReadRequest, position uint6
 				return ctx.Err()
 			}
 		}
-		if errors.Is(j.Err(), roster.ErrExpired) { // The Read that follows says so.
+		if errors.Is(j.Err(), rosterview.ErrExpired) { // The Read that follows says so.
 			return nil
 		} else if j.Err() != nil {
 			return j.Err()

@@ -5,7 +5,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/feeds"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -167,9 +167,9 @@ func (s *Summaries) deleted(v *view, g engine.Grid, after uint64) bool {
 	if s.roster.Retains(after) == nil {
 		return false
 	}
-	var selectors []roster.Selector
+	var selectors []rosterview.Selector
 	for _, matchers := range v.Selectors() {
-		selectors = append(selectors, roster.NewSelector(matchers))
+		selectors = append(selectors, rosterview.NewSelector(matchers))
 	}
 	span := s.roster.Deleted(selectors, after)
 	return span.From < span.To && feeds.StepsReading(v.Def, v.steps(g.Start, g.End), span.From+1, span.To).Len() > 0

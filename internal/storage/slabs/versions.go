@@ -1,6 +1,6 @@
 package slabs
 
-import "vouch/internal/storage/roster"
+import "vouch/internal/storage/roster/rosterview"
 
 // versionLife is how long replaced steps stay readable, in milliseconds. A query's cut is older than the newest round when its read arrives.
 // While they are few, they stay for as long as a cut can be repeated.
@@ -59,7 +59,7 @@ func (b Budget) forVersions(age int64) int64 {
 	switch {
 	case age <= versionLife:
 		return b.ShardBytes / 16
-	case age <= roster.CutLife.Milliseconds():
+	case age <= rosterview.CutLife.Milliseconds():
 		return b.ShardBytes / 256
 	}
 	return 0

@@ -63,8 +63,8 @@ func (c *checkpointer) start() error {
 	if err != nil {
 		return err
 	}
-	data := c.core.Roster().AppendLate(c.core.Checkpoint(), c.replica.trimmed.Load())
-	state := rawstore.State{Position: c.core.Position(), Format: format.Current, Data: c.core.Roster().AppendSilences(data, c.replica.silences.all())}
+	data := c.core.WorkingRoster().AppendLate(c.core.Checkpoint(), c.replica.trimmed.Load())
+	state := rawstore.State{Position: c.core.Position(), Format: format.Current, Data: c.core.WorkingRoster().AppendSilences(data, c.replica.silences.all())}
 	saving := make(chan error, 1)
 	go func() {
 		c.summaries.save(c.replica, c.core.Summaries())

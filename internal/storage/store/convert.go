@@ -160,7 +160,7 @@ func (f *follower) convert(ctx context.Context) error {
 	}
 
 	f.converting = true
-	f.lists = newListMemory(f.core.Roster())
+	f.lists = newListMemory(f.core.WorkingRoster())
 	f.core.Summaries().UnloadAfter(f.core.Position())
 	for next := f.core.Position() + 1; next <= end; {
 		entries, err := cfg.Log.Read(ctx, f.stream, next)

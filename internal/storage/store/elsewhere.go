@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -18,7 +18,7 @@ const (
 // matchFailures tells this server's shards of the scrapes in any shard that their stale markers may be from; see package via. Each replica's
 // server may do so, since a shard takes the news once.
 func (s *Store) matchFailures(ctx context.Context) {
-	rosters := make([]*roster.Roster, len(s.handles))
+	rosters := make([]*rosterview.View, len(s.handles))
 	for round := 0; pause.For(ctx, matchEvery); round++ {
 		clear(rosters)
 		for i, r := range *s.readers.Load() {

@@ -264,7 +264,7 @@ func (f *follower) mayHaveBeenSaved(now batch.Outcome) bool {
 
 // followsBlanks reports whether the current record is from before a recovery, and after entries that this has emptied.
 func (f *follower) followsBlanks() bool {
-	position := f.core.Roster().Position()
+	position := f.core.WorkingRoster().Position()
 	for blank := range f.blanks {
 		if blank < position && !slices.ContainsFunc(f.breaks, func(end uint64) bool { return blank < end && end < position }) {
 			return true

@@ -10,7 +10,7 @@ import (
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/mirror"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 )
 
@@ -106,7 +106,7 @@ func (t *handle) serves(r shard.Reader) bool {
 
 func (t *handle) keepFormer() {
 	frozen := mirror.Frozen(t.mirrorConfig(), t.reader.Roster(), t.reader.Position())
-	t.former = append(t.former, former{frozen, now() + roster.CutLife})
+	t.former = append(t.former, former{frozen, now() + rosterview.CutLife})
 }
 
 // Former returns a reader that this node had for a shard before it moved or was reopened, if one keeps the position.

@@ -31,7 +31,7 @@ func (r *replica) rereads(producer string, encoded []byte) bool {
 	if core == nil || from > r.store.cfg.Clock.Now().UnixMilli()-likelyCached {
 		return false
 	}
-	mask, err := core.Roster().Mask(producer, core.Position())
+	mask, err := core.WorkingRoster().Mask(producer, core.Position())
 	return err == nil && from+likelyCached < mask.Through
 }
 

@@ -84,7 +84,7 @@ func (l repairPeers) Through(series labels.Labels, position uint64) (int64, erro
 	if core == nil || core.Position() < position {
 		return 0, errNotHere
 	}
-	mask, err := core.Roster().Mask(series.Get(l.store.cfg.ProducerLabel), position)
+	mask, err := core.WorkingRoster().Mask(series.Get(l.store.cfg.ProducerLabel), position)
 	if err != nil {
 		return 0, err
 	}

@@ -186,11 +186,11 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 			r.peers.ticked(name)
 		}
 	}
-	if len(core.Roster().Producers()) > 0 { // Otherwise it may never have had a tick.
-		r.store.retention.saw(core.Roster().Keep())
+	if len(core.WorkingRoster().Producers()) > 0 { // Otherwise it may never have had a tick.
+		r.store.retention.saw(core.WorkingRoster().Keep())
 	}
 	r.loadExemplars(core)
-	r.silences.resume(core.Roster().LogTime(), core.Roster().SavedSilences())
+	r.silences.resume(core.WorkingRoster().LogTime(), core.WorkingRoster().SavedSilences())
 	r.loadSummaries(core)
 	if convert {
 		r.setState(apiv1.ShardConverting, nil)

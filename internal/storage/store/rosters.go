@@ -1,11 +1,11 @@
 package store
 
-import "vouch/internal/storage/roster"
+import "vouch/internal/storage/roster/rosterview"
 
 // Rosters returns those of all shards, owned or mirrored, without confirming that they are current. One that this
 // server does not have yet is nil.
-func (s *Store) Rosters() []*roster.Roster {
-	rosters := make([]*roster.Roster, len(s.handles))
+func (s *Store) Rosters() []*rosterview.View {
+	rosters := make([]*rosterview.View, len(s.handles))
 	for i, t := range s.handles {
 		t.mu.Lock()
 		reader := t.reader

@@ -226,7 +226,7 @@ func (s *Store) fullHosts() roster.FullHosts {
 	var rosters []*roster.Roster
 	for _, t := range s.handles {
 		if core := t.replica.core.Load(); core != nil {
-			rosters = append(rosters, core.Roster())
+			rosters = append(rosters, core.WorkingRoster())
 		}
 	}
 	return roster.FindFullHosts(rosters, s.cfg.Limits.MaxLabelBytes)

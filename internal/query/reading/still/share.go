@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -31,14 +31,14 @@ type Producer struct {
 
 // A silence is all that a share depends on, but for revisions and deletions.
 type silence struct {
-	roster  *roster.Roster
-	catalog *roster.Catalog
+	roster  *rosterview.View
+	catalog *rosterview.Catalog
 	through int64
 	missing batch.Span
 }
 
 // ProducerOf takes an absentee that lacks only the time since it fell silent, as a roster has it at a position.
-func ProducerOf(a *roster.Absentee, r *roster.Roster, position uint64) Producer {
+func ProducerOf(a *rosterview.Absentee, r *rosterview.View, position uint64) Producer {
 	return Producer{silence{r, a.Catalog, a.Through, a.Missing[0].Span}, position, r.RevisedAt(a)}
 }
 
@@ -95,7 +95,7 @@ func (s *Share) At(step int64, visit func(group string, _ Side, _ promql.Sample)
 }
 
 // holds reports whether it has a step of a producer as that is at some cut, for a query with some selectors.
-func (s *Share) holds(p Producer, selectors []roster.Selector, step int64) bool {
+func (s *Share) holds(p Producer, selectors []rosterview.Selector, step int64) bool {
 	g := s.grid
 	hasStep := g.Start <= step && step <= g.End && (step-g.Start)%max(g.Step, 1) == 0
 	if !hasStep || s.of.silence != p.silence {

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/reading"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 const (
@@ -47,7 +47,7 @@ type Shelf struct {
 }
 
 // Find returns the shares that it has of some producers at a step, and the other producers.
-func (s *Shelf) Find(producers map[string]Producer, selectors []roster.Selector, step int64) (found map[string]*Share, lacking map[string]Producer) {
+func (s *Shelf) Find(producers map[string]Producer, selectors []rosterview.Selector, step int64) (found map[string]*Share, lacking map[string]Producer) {
 	found, lacking = make(map[string]*Share, len(producers)), map[string]Producer{}
 	kept := *s.shares.Load()
 	for id, p := range producers {

@@ -11,17 +11,17 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/server/api/call"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
 // Each function here returns the part of something that the call's team may see, and all of it if the call has no team.
 
-func (b *Backend) Producers(ctx context.Context, c *call.Call) ([]roster.Member, error) {
+func (b *Backend) Producers(ctx context.Context, c *call.Call) ([]rosterview.Member, error) {
 	all, err := b.Engine.Fleet(ctx)
 	t := c.Team()
-	return slices.DeleteFunc(all, func(m roster.Member) bool { return !t.Owns(m.Labels) }), err
+	return slices.DeleteFunc(all, func(m rosterview.Member) bool { return !t.Owns(m.Labels) }), err
 }
 
 // BuiltinAlerts are about the whole cluster, and name anybody's rules.

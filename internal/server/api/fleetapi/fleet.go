@@ -8,13 +8,13 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
-func describeProducer(m *roster.Member, state string) apiv1.Producer {
+func describeProducer(m *rosterview.Member, state string) apiv1.Producer {
 	return apiv1.Producer{ID: m.ID, Labels: m.Labels, State: state, Seal: certificate.Seconds(max(m.Seal, 0)), Through: certificate.Seconds(max(m.Through, 0)), Series: m.Series, Lacking: m.Lacking}
 }
 
@@ -29,7 +29,7 @@ func fleet(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(members, func(a, b roster.Member) int {
+	slices.SortFunc(members, func(a, b rosterview.Member) int {
 		return cmp.Or(cmp.Compare(a.Seal, b.Seal), cmp.Compare(a.ID, b.ID))
 	})
 	f := apiv1.Fleet{States: map[string]int{}, Producers: []apiv1.Producer{}}

@@ -16,7 +16,7 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -41,15 +41,15 @@ const (
 
 var fleetStateNames = [...]string{absent: "absent", incomplete: "incomplete", late: "late", down: "down", live: "live", retired: "retired"}
 
-func fleetStateOf(m *roster.Member, now int64) fleetState {
+func fleetStateOf(m *rosterview.Member, now int64) fleetState {
 	switch {
-	case m.State == roster.Absent:
+	case m.State == rosterview.Absent:
 		return absent
-	case m.State == roster.Down:
+	case m.State == rosterview.Down:
 		return down
 	case m.Lacking != "":
 		return incomplete
-	case m.State == roster.Retired:
+	case m.State == rosterview.Retired:
 		return retired
 	case now-m.Seal > lateAfter.Milliseconds():
 		return late
@@ -86,8 +86,8 @@ type fleetCounts struct {
 	waits     bool // for some producer
 }
 
-func (t *fleetCounts) add(m *roster.Member, s fleetState) {
-	if m.State == roster.Live && m.Series > 0 && (!t.waits || m.Seal < t.watermark) {
+func (t *fleetCounts) add(m *rosterview.Member, s fleetState) {
+	if m.State == rosterview.Live && m.Series > 0 && (!t.waits || m.Seal < t.watermark) {
 		t.waits = true
 		t.watermark = m.Seal
 	}
@@ -112,17 +112,17 @@ type fleetFilter struct {
 	offset, groupOffset, limit int
 }
 
-func (v fleetFilter) admits(m *roster.Member) bool {
+func (v fleetFilter) admits(m *rosterview.Member) bool {
 	return strings.Contains(m.ID, v.search) && v.timer.Tick() && engine.Matches(v.matchers, m.Labels)
 }
 
 type memberState struct {
-	*roster.Member
+	*rosterview.Member
 	fleetState fleetState
 }
 
 // overview takes members in the order of their IDs.
-func (v fleetFilter) overview(members []roster.Member, now int64) FleetOverview {
+func (v fleetFilter) overview(members []rosterview.Member, now int64) FleetOverview {
 	var (
 		whole            fleetCounts
 		groups           = map[string]*fleetCounts{}

@@ -13,25 +13,25 @@ import (
 	"vouch/internal/server/api/apitest"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 )
 
 const overviewAt = 1_000_000_000
 
 // largeFleet has 40,000 hosts in 400 depots. Depot 7 is dark, and three hosts elsewhere are in trouble.
-func largeFleet() []roster.Member {
-	members := make([]roster.Member, 40_000)
+func largeFleet() []rosterview.Member {
+	members := make([]rosterview.Member, 40_000)
 	for i := range members {
 		id := fmt.Sprintf("host-%05d", i)
-		members[i] = roster.Member{ID: id, State: roster.Live, Seal: overviewAt - 3000, Series: 200,
+		members[i] = rosterview.Member{ID: id, State: rosterview.Live, Seal: overviewAt - 3000, Series: 200,
 			Labels: labels.FromStrings("instance", id, "depot", fmt.Sprintf("d%03d", i/100), "job", "node")}
 		if i/100 == 7 {
-			members[i].State, members[i].Seal = roster.Absent, overviewAt-60_000
+			members[i].State, members[i].Seal = rosterview.Absent, overviewAt-60_000
 		}
 	}
 	members[20_000].Seal, members[30_000].Seal = overviewAt-8000, overviewAt-9000
-	members[5].State, members[5].Seal = roster.Down, 1
+	members[5].State, members[5].Seal = rosterview.Down, 1
 	return members
 }
 

@@ -27,10 +27,11 @@ func Push(r *roster.Roster, t int64, series []labels.Labels, values func(labels.
 	for _, l := range series {
 		b.Samples.Add(l, []promql.FPoint{{T: t, F: values(l)}}, nil)
 	}
-	admit(r, &b)
+	Admit(r, &b)
 }
 
-func admit(r *roster.Roster, b *batch.Batch) {
+// Admit gives a batch to a roster, with a store that keeps nothing.
+func Admit(r *roster.Roster, b *batch.Batch) {
 	r.Attach(NoStore{}, nil)
 	r.Admit(b)
 }
@@ -144,7 +145,7 @@ func (f *Fleet) harm(i int) {
 	case 0:
 		h.trouble, h.troubleUntil = flooding, f.Now+f.rng.Int64N(2)
 		f.send(h)
-		admit(f.rosterOf(h), &batch.Batch{Producer: h.series[0].Get("instance"), Kind: batch.Retire})
+		Admit(f.rosterOf(h), &batch.Batch{Producer: h.series[0].Get("instance"), Kind: batch.Retire})
 		fallthrough
 	case 1, 2:
 		f.hosts[i] = f.newHost(h.series[0].Get("depot"))
@@ -190,4 +191,26 @@ func (f *Fleet) send(h *host) {
 		}
 	}
 	Push(f.rosterOf(h), h.next, series, values)
+}
+
+// Minute plays one in which a host sends a lasting series and one of a pod. Of two owners, one is under pressure.
+func Minute(r *roster.Roster, pressure roster.Pressure, host, pod string) {
+	for range 30 {
+		r.Begin(r.Position()+1, max(Start, r.Clock())+2000)
+		limits := roster.DefaultLimits()
+		limits.Pressure = pressure
+		r.Tick(limits, false)
+		r.Tick(roster.DefaultLimits(), false)
+		PushDescribed(r, r.Clock(), labels.FromStrings("__name__", "load", "instance", host), labels.FromStrings("__name__", "cpu", "instance", host, "pod", pod))
+		r.Publish()
+	}
+}
+
+// PushDescribed gives a roster a 1 for each of one host's series, and a description of the first.
+func PushDescribed(r *roster.Roster, t int64, series ...labels.Labels) {
+	b := batch.Batch{Producer: series[0].Get("instance"), Kind: batch.Push, Metadata: []batch.Metadata{{Metric: series[0].Get("__name__")}}}
+	for _, l := range series {
+		b.Samples.Add(l, []promql.FPoint{{T: t, F: 1}}, nil)
+	}
+	Admit(r, &b)
 }

@@ -1,0 +1,82 @@
+package rosterview
+
+import "encoding/binary"
+
+// A history is a producer's earlier progress, which cuts need for a CutLife. It gains an entry with every batch,
+// so an entry holds only what leads back from the progress after it, in about ten bytes:
+//
+//	distance in positions | a bit for each field that differs | those differences | the entry's length
+type history struct {
+	entries []byte
+	first   uint64 // the position of the oldest
+}
+
+func (g *Progress) fields() [8]int64 {
+	flags := byte(g.State)<<3 | bit(g.Waited)<<2 | bit(g.Untimed)<<1 | bit(g.Repaired)
+	return [...]int64{g.Seal, g.Through, g.Forgotten, int64(uint32(g.Interval)) | int64(g.Excuse.Until)<<32, int64(g.LateLag),
+		int64(g.Delay) | int64(bit(g.Excuse.Fresh))<<16, int64(g.LateDelay), int64(flags)}
+}
+
+func progressOf(position uint64, f [8]int64) Progress {
+	return Progress{Position: position, Seal: f[0], Through: f[1], Forgotten: f[2], Interval: int32(f[3]), LateLag: int32(f[4]),
+		Excuse: Excuse{Until: uint32(f[3] >> 32), Fresh: f[5]>>16 != 0},
+		Delay:  Centis(f[5]), LateDelay: Centis(f[6]), State: State(f[7] >> 3), Waited: f[7]&4 != 0, Untimed: f[7]&2 != 0, Repaired: f[7]&1 != 0}
+}
+
+// add keeps the progress that another replaces.
+func (h *history) add(was, now *Progress) {
+	start := len(h.entries)
+	if start == 0 {
+		h.first = was.Position
+	}
+	h.entries = append(binary.AppendUvarint(h.entries, now.Position-was.Position), 0)
+	differ, old := len(h.entries)-1, was.fields()
+	for i, field := range now.fields() {
+		if field != old[i] {
+			h.entries[differ] |= 1 << i
+			h.entries = binary.AppendVarint(h.entries, field-old[i])
+		}
+	}
+	h.entries = append(h.entries, byte(len(h.entries)+1-start))
+}
+
+// readEntry reads the one at the start of b.
+func readEntry(b []byte) (distance uint64, differences [8]int64, length int) {
+	distance, length = binary.Uvarint(b)
+	differ := b[length]
+	length++
+	for i := range differences {
+		if differ>>i&1 != 0 {
+			difference, n := binary.Varint(b[length:])
+			differences[i], length = difference, length+n
+		}
+	}
+	return distance, differences, length + 1
+}
+
+// expire drops the progress that had been replaced by a position.
+func (h *history) expire(oldest uint64) {
+	for len(h.entries) > 0 {
+		if distance, _ := binary.Uvarint(h.entries); h.first+distance > oldest {
+			return
+		}
+		distance, _, length := readEntry(h.entries)
+		h.first, h.entries = h.first+distance, h.entries[length:]
+	}
+	h.entries = nil
+}
+
+// earlier yields what the producer's progress was before, newest first. The caller holds the roster's lock.
+func (p *Row) earlier(yield func(Progress) bool) {
+	position, fields := p.Position, p.fields()
+	for rest := p.Producer.history.entries; len(rest) > 0; {
+		start := len(rest) - int(rest[len(rest)-1])
+		distance, differences, _ := readEntry(rest[start:])
+		for i := range fields {
+			fields[i] -= differences[i]
+		}
+		if position, rest = position-distance, rest[:start]; !yield(progressOf(position, fields)) {
+			return
+		}
+	}
+}

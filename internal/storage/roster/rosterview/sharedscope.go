@@ -1,0 +1,283 @@
+package rosterview
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"weak"
+
+	"vouch/internal/wire/batch"
+)
+
+// A sharedScope is a set of one shard's producers, shared by all the scopes that have just those members: the
+// panels of a dashboard and the rules about the same service mostly do. It is brought from one position
+// to the next by the roster's log of transitions, so reading it costs nothing for a member that only carries on.
+type sharedScope struct {
+	producers []int32 // in order
+
+	mu             sync.Mutex    // taken before the roster's lock
+	position       uint64        // that the rest is for
+	lastTransition uint64        // it is the same from this position on, but for the seals
+	seen           int           // of the roster's log of transitions
+	maxDelay       int64         // the least that any request has had with a usual delay
+	memberStates   []memberState // by place in producers; nil until it is first read
+
+	slow               []int32   // the places of the members whose absence depends on the request
+	decisions          decisions // about those, by the last request
+	seals              seals     // of the others that are required
+	required, repaired int       // if no series of theirs is overdue, or left out by the request
+	list               *ProducerList
+	revised            revisedSince
+
+	trailing *sharedScope // for earlier positions; nil unless one has been read lately
+	trailed  int64        // when that was, by the log
+}
+
+// trailFor is how long a trailing scope outlasts its last use, in milliseconds.
+const trailFor = 60_000
+
+// A memberState is what a shared scope has counted one member as.
+type memberState struct {
+	decided                  // with no decision, unless it is slow
+	slow, required, repaired bool
+}
+
+func (s *memberState) isInSeals() bool { return s.required && !s.slow }
+
+// sharedScopes finds a roster's shared scopes by their members. A shared scope lives as long as some scope has it.
+type sharedScopes struct {
+	mu     sync.Mutex
+	seed   maphash.Seed
+	byHash map[uint64]weak.Pointer[sharedScope]
+	swept  int // how many there were after the last sweep
+}
+
+// of returns nil for no producers.
+func (all *sharedScopes) of(producers []int32) *sharedScope {
+	if len(producers) == 0 {
+		return nil
+	}
+	text := make([]byte, 0, 4*len(producers))
+	for _, p := range producers {
+		text = binary.LittleEndian.AppendUint32(text, uint32(p))
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byHash == nil {
+		all.seed, all.byHash = maphash.MakeSeed(), map[uint64]weak.Pointer[sharedScope]{}
+	}
+	hash := maphash.Bytes(all.seed, text)
+	if c := all.byHash[hash].Value(); c != nil && slices.Equal(c.producers, producers) {
+		return c
+	}
+	if len(all.byHash) > 2*all.swept+64 {
+		maps.DeleteFunc(all.byHash, func(_ uint64, c weak.Pointer[sharedScope]) bool { return c.Value() == nil })
+		all.swept = len(all.byHash)
+	}
+	c := &sharedScope{producers: producers}
+	all.byHash[hash] = weak.Make(c)
+	return c
+}
+
+// A scopeState is a shared scope at one position.
+type scopeState struct {
+	seal               int64
+	required, repaired int
+	slow               []int32
+	decisions          decisions
+	list               *ProducerList
+}
+
+// read returns the state at a position. Without a demand, that has only the seal and the slow members. The shared scope may be nil.
+func (c *sharedScope) read(r *View, position uint64, maxDelay int64, d *Demand) (_ scopeState, clock int64, err error) {
+	if c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	now, ok := r.at(position)
+	switch {
+	case !ok:
+		return scopeState{}, 0, ErrExpired
+	case c == nil:
+		return scopeState{seal: batch.Forever, decisions: decisions{seal: batch.Forever}, list: emptyList}, now.Clock, nil
+	}
+	newest := r.publications[len(r.publications)-1].Clock
+	if c.isPast(position, maxDelay) {
+		c.trailed = newest
+		c = c.trail(position, maxDelay)
+	} else if newest > c.trailed+trailFor {
+		c.trailing = nil
+	}
+	if position >= c.position {
+		c.advance(r, now, maxDelay)
+	}
+	if d == nil {
+		return scopeState{seal: c.lowestSeal(r, position), slow: c.slow}, now.Clock, nil
+	}
+	c.decide(r, position, *d)
+	return scopeState{c.lowestSeal(r, position), c.required, c.repaired, c.slow, c.decisions, c.list}, now.Clock, nil
+}
+
+// isPast reports whether reading a position would set the shared scope back.
+func (c *sharedScope) isPast(position uint64, maxDelay int64) bool {
+	return position < c.position && (position < c.lastTransition || maxDelay < c.maxDelay || len(c.slow) > 0)
+}
+
+// trail returns a second shared scope of the same members, under the same lock. While late samples are being repaired, queries
+// cut a moment behind the position that rules watch. Each of the two then only moves forward.
+func (c *sharedScope) trail(position uint64, maxDelay int64) *sharedScope {
+	if c.trailing == nil || c.trailing.isPast(position, maxDelay) {
+		c.trailing = &sharedScope{producers: c.producers}
+	}
+	return c.trailing
+}
+
+// advance looks again at the members that have had a transition.
+func (c *sharedScope) advance(r *View, to Publication, maxDelay int64) {
+	edit := listEdit{from: c.list}
+	if c.memberStates == nil {
+		c.memberStates, c.maxDelay = make([]memberState, len(c.producers)), math.MaxInt64
+		edit.from = &ProducerList{Producers: c.producers, Catalogs: make([]*Catalog, len(c.producers)), Newest: batch.Never}
+	}
+	everybody := c.list == nil || maxDelay < c.maxDelay || c.seen < r.transitions.dropped
+	from := c.position
+	c.position = to.Position
+	c.maxDelay = min(c.maxDelay, maxDelay)
+	if everybody {
+		c.seals = c.seals[:0]
+		for place := range c.producers {
+			c.recount(r, place, &edit)
+		}
+	} else {
+		for _, place := range c.appendTransitioned(make([]int, 0, 32), r, from, to) {
+			c.recount(r, place, &edit)
+		}
+	}
+	c.seen = to.transitions
+	c.list = edit.done()
+}
+
+// appendTransitioned appends the places of the members that may have had a transition between a position and a publication.
+// It asks the log or the members, whichever is quicker.
+func (c *sharedScope) appendTransitioned(places []int, r *View, from uint64, to Publication) []int {
+	logged := r.transitions.producers[c.seen-r.transitions.dropped : to.transitions-r.transitions.dropped]
+	if 4*len(logged) > len(c.producers) {
+		for place, producer := range c.producers {
+			if r.published[producer].transitionAt > from {
+				places = append(places, place)
+			}
+		}
+		return places
+	}
+	for _, producer := range logged {
+		if place, in := slices.BinarySearch(c.producers, producer); in {
+			places = append(places, place)
+		}
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
+}
+
+func (c *sharedScope) recount(r *View, place int, edit *listEdit) {
+	producer := c.producers[place]
+	p := &r.published[producer]
+	progress, catalog, absentee := p.absenteeAt(c.position)
+	c.lastTransition = max(c.lastTransition, min(p.transitionAt, c.position))
+
+	was, now := c.memberStates[place], memberState{slow: absentee != nil && absentee.delayed || progress.Waited && progress.Delay.Millis() > c.maxDelay}
+	now.required = progress.Waited
+	now.repaired = progress.Waited && progress.Repaired
+	if !now.slow {
+		now.absentee = absentee
+	} else if was.slow {
+		now.decided = was.decided
+	}
+	c.memberStates[place] = now
+	c.required += int(bit(now.required)) - int(bit(was.required))
+	c.repaired += int(bit(now.repaired)) - int(bit(was.repaired))
+	if now.isInSeals() {
+		c.seals.push(sealOf{progress.Seal, int32(place)})
+	}
+	if now.slow && !was.slow {
+		c.slow = append(c.slow, int32(place))
+		c.decisions = decisions{}
+	} else if was.slow && !now.slow { // Readers hold the old list.
+		c.slow = slices.DeleteFunc(slices.Clone(c.slow), func(other int32) bool { return other == int32(place) })
+	}
+	edit.replace(was.absentee, now.absentee)
+	edit.setCatalog(place, catalog)
+}
+
+// lowestSeal is the least among the required members. Seals only rise between transitions, so one that was noted
+// earlier is a lower bound, and only the lowest of those need be looked up.
+func (c *sharedScope) lowestSeal(r *View, position uint64) int64 {
+	sealAt := func(place int32) int64 {
+		progress, _ := r.published[c.producers[place]].at(position)
+		return progress.Seal
+	}
+	for budget := len(c.memberStates)/16 + 1; budget > 0 && position == c.position && len(c.seals) <= 2*len(c.memberStates); budget-- {
+		switch {
+		case len(c.seals) == 0:
+			return batch.Forever
+		case !c.memberStates[c.seals[0].place].isInSeals():
+			c.seals.pop()
+		case c.seals[0].seal == sealAt(c.seals[0].place):
+			return c.seals[0].seal
+		default:
+			c.seals[0].seal = sealAt(c.seals[0].place)
+			c.seals.sink(0)
+		}
+	}
+	// Many have moved, or the position is a moment older than the shared scope's. Its seals are lower bounds too.
+	lowest := batch.Forever
+	c.seals = c.seals[:0]
+	for place, s := range c.memberStates {
+		if s.isInSeals() {
+			seal := sealAt(int32(place))
+			c.seals, lowest = append(c.seals, sealOf{seal, int32(place)}), min(lowest, seal)
+		}
+	}
+	for i := len(c.seals)/2 - 1; i >= 0; i-- {
+		c.seals.sink(i)
+	}
+	return lowest
+}
+
+// seals is a heap with the lowest first. A member may be in it twice, or after it has ceased to be required.
+// container/heap would allocate for each push.
+type seals []sealOf
+
+type sealOf struct {
+	seal  int64
+	place int32
+}
+
+func (h *seals) push(s sealOf) {
+	*h = append(*h, s)
+	for all, i := *h, len(*h)-1; i > 0 && all[i].seal < all[(i-1)/2].seal; i = (i - 1) / 2 {
+		all[i], all[(i-1)/2] = all[(i-1)/2], all[i]
+	}
+}
+
+func (h *seals) pop() {
+	last := len(*h) - 1
+	(*h)[0], *h = (*h)[last], (*h)[:last]
+	h.sink(0)
+}
+
+func (h seals) sink(i int) {
+	for child := 2*i + 1; child < len(h); i, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].seal < h[child].seal {
+			child++
+		}
+		if h[i].seal <= h[child].seal {
+			return
+		}
+		h[i], h[child] = h[child], h[i]
+	}
+}
