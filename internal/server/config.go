@@ -22,6 +22,7 @@ import (
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/store"
+	"vouch/internal/storage/store/retention"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
@@ -163,14 +164,14 @@ func (c Config) memberOf(m placement.Member) Member {
 }
 
 // originOf says where the value of a flag is from.
-func (c Config) originOf(flag string) store.Origin {
+func (c Config) originOf(flag string) retention.Origin {
 	switch {
 	case slices.ContainsFunc(c.Own, func(given string) bool { return strings.HasPrefix(given, flag+"=") }):
-		return store.Given
+		return retention.Given
 	case c.Joined != nil:
-		return store.Inherited
+		return retention.Inherited
 	}
-	return store.Defaulted
+	return retention.Defaulted
 }
 
 func (c Config) alone() bool { return len(c.Members) == 1 && c.Joined == nil }

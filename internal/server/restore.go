@@ -10,6 +10,7 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
+	"vouch/internal/storage/store/retention"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
 )
@@ -35,7 +36,7 @@ func (c Config) openBackup(ctx context.Context) (*backup.Backup, map[string]uint
 	if err := format.Check(b.Format, format.OldestBackup, whose); err != nil {
 		return nil, nil, err
 	}
-	divides := c.originOf("shards") == store.Given && b.Shards > 0 && c.Shards%b.Shards == 0 // That cannot be undone, so the default does not.
+	divides := c.originOf("shards") == retention.Given && b.Shards > 0 && c.Shards%b.Shards == 0 // That cannot be undone, so the default does not.
 	if c.Shards != b.Shards && !divides {
 		return nil, nil, fmt.Errorf("%s has %d shards, and this server was given %d; start it with --shards %[2]d, or a multiple of that", whose, b.Shards, c.Shards)
 	}

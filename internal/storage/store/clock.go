@@ -18,7 +18,7 @@ import (
 // checkClock refuses while the time is in doubt. Staleness cannot be judged then, and a timely sample
 // could be refused for good as too far ahead.
 func (s *Store) checkClock() error {
-	if doubt := cmp.Or(s.suspensions.doubt(s.cfg.Clock), s.cfg.Clock.Doubt(), s.overtaken()); doubt != nil {
+	if doubt := cmp.Or(s.suspensions.Doubt(s.cfg.Clock), s.cfg.Clock.Doubt(), s.overtaken()); doubt != nil {
 		return refusal.New(refusal.Unavailable, "%s does not know the time: %v; retry, or ask another server", s.cfg.Name, doubt)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
@@ -153,8 +154,8 @@ func (f *follower) convert(ctx context.Context) error {
 	} else if first > f.core.Position()+1 {
 		return shardlog.ErrTrimmed
 	}
-	conversion := record{flags: isConversion | fromMirror, time: cfg.Clock.Now().UnixMilli()} // It must not move the producers' timers.
-	end, err := cfg.Log.Append(limited, f.stream, conversion.appendHeader(nil))
+	conversion := logrecord.Record{Flags: logrecord.IsConversion | logrecord.FromMirror, Time: cfg.Clock.Now().UnixMilli()} // It must not move the producers' timers.
+	end, err := cfg.Log.Append(limited, f.stream, conversion.AppendHeader(nil))
 	if err != nil {
 		return fmt.Errorf("cannot begin the conversion: %w", err)
 	}

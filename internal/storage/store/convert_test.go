@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
@@ -35,7 +36,7 @@ func stopAsOlderFormat(t *testing.T) (nodes []*node, saved []sample) {
 }
 
 func (n *node) appendOlder(batches ...[]byte) {
-	_, err := n.cfg.Log.Append(n.t.Context(), Streams(1)[0], encodeRecord(record{older: true, time: time.Now().UnixMilli(), batches: batches}))
+	_, err := n.cfg.Log.Append(n.t.Context(), Streams(1)[0], (&logrecord.Record{Older: true, Time: time.Now().UnixMilli(), Batches: batches}).Encode())
 	must(n.t, err)
 }
 

@@ -6,40 +6,21 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/log/shardlog"
-	"vouch/internal/promql/engine"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
-	"vouch/internal/wire/batch"
+	"vouch/internal/storage/store/logrecord"
 )
-
-// A Selection is a span of the series that any of some selectors matches.
-type Selection struct {
-	Selectors []string
-	Span      batch.Span
-}
-
-func (s Selection) matchers() (all [][]*labels.Matcher, _ error) {
-	for _, text := range s.Selectors {
-		matchers, err := engine.ParseSelector(text)
-		if err != nil {
-			return nil, fmt.Errorf("cannot read a selector: %w", err)
-		}
-		all = append(all, matchers)
-	}
-	return all, nil
-}
 
 // deletionReach is by how many records a deletion may follow the barrier that comes before it. It is far more than a shard has in flight.
 const deletionReach = 64
 
 // Delete puts a deletion in every shard's log, and returns once no server can answer from before it, and no attempt that was
 // given up before the call can take effect. After an error, any number of the shards may have it.
-func (s *Store) Delete(ctx context.Context, d Selection) error {
+func (s *Store) Delete(ctx context.Context, d logrecord.Selection) error {
 	began := now()
 	if err := s.inEveryLog(func(stream string) error { return s.appendDeletion(ctx, stream, d, began) }); err != nil {
 		return err
@@ -70,7 +51,7 @@ func (s *Store) inEveryLog(write func(stream string) error) error {
 
 // appendDeletion gives up if its barrier is so late that the client may have had another attempt acknowledged.
 // A server that is cut off does not see a client hang up.
-func (s *Store) appendDeletion(ctx context.Context, stream string, d Selection, began time.Duration) error {
+func (s *Store) appendDeletion(ctx context.Context, stream string, d logrecord.Selection, began time.Duration) error {
 	for {
 		barrier, err := s.appendBarrier(ctx, stream)
 		if err != nil {
@@ -78,8 +59,8 @@ func (s *Store) appendDeletion(ctx context.Context, stream string, d Selection, 
 		} else if now() > began+lease.Term {
 			return fmt.Errorf("the log of %s has been too slow", stream)
 		}
-		r := record{flags: isDeletion | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), deletion: d} // It must not move the producers' timers.
-		if err := s.cfg.Log.AppendBy(ctx, stream, barrier+deletionReach, r.appendHeader(nil)); !errors.Is(err, shardlog.ErrConflict) {
+		r := logrecord.Record{Flags: logrecord.IsDeletion | logrecord.FromMirror, Time: s.cfg.Clock.Now().UnixMilli(), Deletion: d} // It must not move the producers' timers.
+		if err := s.cfg.Log.AppendBy(ctx, stream, barrier+deletionReach, r.AppendHeader(nil)); !errors.Is(err, shardlog.ErrConflict) {
 			return err
 		}
 	}
@@ -87,13 +68,13 @@ func (s *Store) appendDeletion(ctx context.Context, stream string, d Selection, 
 
 // appendBarrier adds a record that changes nothing, not even the producers' timers.
 func (s *Store) appendBarrier(ctx context.Context, stream string) (position uint64, err error) {
-	barrier := record{flags: fromMirror, time: s.cfg.Clock.Now().UnixMilli()}
-	return s.cfg.Log.Append(ctx, stream, barrier.appendHeader(nil))
+	barrier := logrecord.Record{Flags: logrecord.FromMirror, Time: s.cfg.Clock.Now().UnixMilli()}
+	return s.cfg.Log.Append(ctx, stream, barrier.AppendHeader(nil))
 }
 
 // applyDeletion stops the replica at a selector that it cannot read, since the others may be applying it.
-func applyDeletion(core *shard.Shard, d Selection) error {
-	selectors, err := d.matchers()
+func applyDeletion(core *shard.Shard, d logrecord.Selection) error {
+	selectors, err := d.Matchers()
 	for _, matchers := range selectors {
 		err = core.Delete(matchers, d.Span) // An error stays.
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
@@ -15,7 +16,7 @@ func TestADeletionThatIsHeldUpDoesNotOutliveTheNext(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3, func(c *Config) { c.Shards = 1 })
 	saved := nodes[1].save("h", 1)
-	all := Selection{Selectors: []string{"m"}, Span: batch.Span{From: batch.Never, To: batch.Forever}}
+	all := logrecord.Selection{Selectors: []string{"m"}, Span: batch.Span{From: batch.Never, To: batch.Forever}}
 
 	var looks atomic.Int32
 	held, woken := make(chan struct{}), make(chan struct{})

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/store/retention"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -39,9 +40,9 @@ type inventory struct {
 	Replicas map[int]replicaInfo   `json:"replicas"` // those that are open, by shard
 	Closed   map[int]closedReplica `json:"closed,omitempty"`
 
-	Retention *retentionFlags      `json:"retention,omitempty"`
-	Horizon   int64                `json:"horizon,omitempty"` // also of the replicas that are closed
-	Lost      map[int][]batch.Span `json:"lost,omitempty"`    // see unsavedLosses
+	Retention *retention.RetentionFlags `json:"retention,omitempty"`
+	Horizon   int64                     `json:"horizon,omitempty"` // also of the replicas that are closed
+	Lost      map[int][]batch.Span      `json:"lost,omitempty"`    // see unsavedLosses
 }
 
 type replicaInfo struct {
@@ -244,7 +245,7 @@ func (s *Store) Replicas(shard int) []string {
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.Beat(ctx, inventoryEvery) {
-		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Closed: map[int]closedReplica{}, Retention: s.retentionFlags(), Lost: s.unsavedLosses.all()}
+		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Closed: map[int]closedReplica{}, Retention: s.retention.Own(), Lost: s.unsavedLosses.all()}
 		own.Horizon = s.Horizon()
 		for i, t := range s.handles {
 			t.replica.tellLog()
@@ -313,3 +314,9 @@ func trueFirst(a, b bool) int {
 
 // route names the other stores to read a shard from, best first.
 func (s *Store) route(shard int) []string { return s.routes.Load().reads[shard] }
+
+// raiseTo sets v to a value, unless it is higher.
+func raiseTo(v *atomic.Int64, to int64) {
+	for had := v.Load(); had < to && !v.CompareAndSwap(had, to); had = v.Load() {
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/feeds"
+	"vouch/internal/storage/store/logrecord"
 )
 
 const (
@@ -35,8 +36,8 @@ func (s *Store) SettleDisputes(ctx context.Context, report Report) {
 func (s *Store) settle(ctx context.Context, stream string, d feeds.Dispute, report Report) {
 	ctx, cancel := context.WithTimeout(ctx, disputeTimeout)
 	defer cancel()
-	r := record{flags: isDistrust | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), distrusted: d.Producer}
-	if _, err := s.cfg.Log.Append(ctx, stream, r.appendHeader(nil)); err != nil {
+	r := logrecord.Record{Flags: logrecord.IsDistrust | logrecord.FromMirror, Time: s.cfg.Clock.Now().UnixMilli(), Distrusted: d.Producer}
+	if _, err := s.cfg.Log.Append(ctx, stream, r.AppendHeader(nil)); err != nil {
 		return
 	}
 	detail := fmt.Sprintf("The collector of %q sent a partial for %s that its samples do not give. The servers have computed its past steps again, "+

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/store/contact"
+	"vouch/internal/storage/store/uptime"
 )
 
 // awaitEchoes has clients on each node query it one time after another, and returns how many got all their echoes.
@@ -18,8 +20,8 @@ func awaitEchoes(t *testing.T, nodes []*node, clientsEach, queries int) int64 {
 		clients.Go(func() {
 			for range queries {
 				asked := now()
-				s.awaitEcho(t.Context(), asked)
-				if s.contacts.spans.Load().Echoed() >= asked {
+				s.contacts.AwaitEcho(t.Context(), asked)
+				if s.contacts.Spans().Echoed() >= asked {
 					confirmed.Add(1)
 				}
 			}
@@ -47,14 +49,14 @@ func countHeartbeats(t *testing.T, nodes []*node, ofKind func(lease.Heartbeat) b
 
 func TestManyServersShareRoundsOfEchoesAndOutlastTheirHub(t *testing.T) {
 	t.Parallel()
-	nodes := startCluster(t, hubFrom, nil)
+	nodes := startCluster(t, contact.HubFrom, nil)
 	hub, others := nodes[0], nodes[1:]
 	questions := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return h.Asks && h.From == hub.cfg.Name })
 	shared := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return h.Asks && len(h.Relayed) > 1 })
-	answers := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return !h.Asks && len(h.Relayed) == hubFrom/2 })
+	answers := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return !h.Asks && len(h.Relayed) == contact.HubFrom/2 })
 	began := now()
 	confirmed := awaitEchoes(t, others, 4, 200)
-	rounds := int64((now()-began)/restPerAsk) + 1
+	rounds := int64((now()-began)/contact.RestPerAsk) + 1
 	if most := int64(len(others)) * rounds; questions.Load() > most {
 		t.Errorf("the hub has asked %d questions, want up to %d", questions.Load(), most)
 	}
@@ -81,8 +83,8 @@ func (n *stampedNotes) HearNote(peer string, note []byte, asked time.Time) {
 		return
 	}
 	n.dated.Add(1)
-	if written, err := time.ParseDuration(string(note)); err != nil || written < asked.Sub(started) {
-		n.t.Errorf("%s wrote its note at %s, and it is taken to be from after %v", peer, note, asked.Sub(started))
+	if written, err := time.ParseDuration(string(note)); err != nil || written < uptime.Of(asked) {
+		n.t.Errorf("%s wrote its note at %s, and it is taken to be from after %v", peer, note, uptime.Of(asked))
 	}
 }
 
@@ -93,8 +95,8 @@ func TestANoteIsNeverTakenForNewerThanItIs(t *testing.T) {
 	eventually(t, "notes have come", func() bool { return notes.dated.Load() > 20 })
 
 	s, asked := nodes[0].store.Load(), now()
-	s.suspensions.gain(time.Minute)
-	if at := s.timeOf(asked); !at.IsZero() {
+	s.suspensions.Gain(time.Minute)
+	if at := s.contacts.TimeOf(asked); !at.IsZero() {
 		t.Errorf("a question from before a suspension is dated %v ago", time.Since(at))
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 	"vouch/internal/wire/refusal"
@@ -26,8 +27,8 @@ const exemplarsFile = "exemplars"
 const MaxExemplars = 50_000
 
 // Exemplars returns the newest that are selected, from one replica of each shard, in no order and with any repeats.
-func (s *Store) Exemplars(ctx context.Context, of Selection) (all []batch.Exemplar, truncated bool, _ error) {
-	selectors, err := of.matchers()
+func (s *Store) Exemplars(ctx context.Context, of logrecord.Selection) (all []batch.Exemplar, truncated bool, _ error) {
+	selectors, err := of.Matchers()
 	if err != nil {
 		return nil, false, err
 	}
@@ -60,14 +61,14 @@ func (s *Store) exemplarsOfShard() int { return MaxExemplars / len(s.handles) }
 
 func serveExemplars(w http.ResponseWriter, req *http.Request, r *replica) {
 	exchanges(func(ctx context.Context, request []byte) ([]byte, error) {
-		var of Selection
+		var of logrecord.Selection
 		core := r.core.Load()
 		if core == nil || !r.serving() {
 			return nil, errNotHere
 		} else if err := json.Unmarshal(request, &of); err != nil {
 			return nil, err
 		}
-		selectors, err := of.matchers()
+		selectors, err := of.Matchers()
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/store/logrecord"
 )
 
 // expire raises the shard's floor through the log, if the retention calls for that. Every replica then hides the same
@@ -19,8 +20,8 @@ func (r *replica) expire(ctx context.Context, db *rawstore.DB) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, appendWait)
 	defer cancel()
-	expiry := record{flags: isExpiry | fromMirror, time: r.store.cfg.Clock.Now().UnixMilli(), floor: floor, wholeFrom: wholeFrom} // It must not move the producers' timers.
-	_, _ = r.store.cfg.Log.Append(ctx, r.stream, expiry.appendHeader(nil))                                                        // The next compaction tries again.
+	expiry := logrecord.Record{Flags: logrecord.IsExpiry | logrecord.FromMirror, Time: r.store.cfg.Clock.Now().UnixMilli(), Floor: floor, WholeFrom: wholeFrom} // It must not move the producers' timers.
+	_, _ = r.store.cfg.Log.Append(ctx, r.stream, expiry.AppendHeader(nil))                                                                                      // The next compaction tries again.
 }
 
 // droppedByAll is how far every owner has dropped samples. Each has its own limit on size, and one small

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 )
@@ -40,7 +41,7 @@ type follower struct {
 	reportDue bool
 	ours      []applied // since the last Publish
 
-	record record
+	record logrecord.Record
 }
 
 // applied is the outcome of a record that bears this node's name.
@@ -149,26 +150,26 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 // What a build with other rules wrote is different: the others apply it, so this replica must stop.
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
-	err := r.decode(e.Data)
-	if errors.Is(err, format.ErrNewer) || errors.Is(err, errUnreleased) {
+	err := r.Decode(e.Data)
+	if errors.Is(err, format.ErrNewer) || errors.Is(err, logrecord.ErrUnreleased) {
 		return err
 	}
-	if err == nil && (r.older || r.has(isConversion)) && !f.converting {
+	if err == nil && (r.Older || r.Has(logrecord.IsConversion)) && !f.converting {
 		return errUnconverted
 	}
-	if r.has(isConversion) {
+	if r.Has(logrecord.IsConversion) {
 		f.conversions++
 	}
 	if until, blanked := f.blanks[e.Position-1]; blanked {
 		f.core.Restored(until)
 	}
 	if slices.Contains(f.breaks, e.Position-1) {
-		f.core.Restored(r.time)
+		f.core.Restored(r.Time)
 	} else if f.afterEmpty && len(e.Data) > 0 {
-		f.core.Doubt(r.time)
+		f.core.Doubt(r.Time)
 	}
-	listened := r.time
-	if err != nil || r.has(fromMirror) {
+	listened := r.Time
+	if err != nil || r.Has(logrecord.FromMirror) {
 		listened = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
 	}
 	f.core.Begin(e.Position, listened)
@@ -179,43 +180,43 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		}
 		return nil
 	}
-	if r.has(isDeletion) {
+	if r.Has(logrecord.IsDeletion) {
 		f.checkpointer.due = 0 // The raw store lets go of the labels at a checkpoint.
-		return applyDeletion(f.core, r.deletion)
+		return applyDeletion(f.core, r.Deletion)
 	}
-	if r.has(endsGathering) {
+	if r.Has(logrecord.EndsGathering) {
 		return f.core.AdmitGathered()
 	}
-	if r.has(isExpiry) {
-		f.core.Expire(r.floor, r.wholeFrom)
+	if r.Has(logrecord.IsExpiry) {
+		f.core.Expire(r.Floor, r.WholeFrom)
 		return nil
 	}
-	if r.has(isLoss) {
-		f.core.Lose(r.lost)
+	if r.Has(logrecord.IsLoss) {
+		f.core.Lose(r.Lost)
 		return nil
 	}
-	if r.has(isDistrust) {
-		f.core.Distrust(r.distrusted)
+	if r.Has(logrecord.IsDistrust) {
+		f.core.Distrust(r.Distrusted)
 		return nil
 	}
 	f.silences.hear(listened)
-	ours := r.writer == f.store.cfg.Name && !f.converting
+	ours := r.Writer == f.store.cfg.Name && !f.converting
 	if !ours && f.caughtUp {
-		f.othersTime.Store(r.time)
+		f.othersTime.Store(r.Time)
 	}
-	if r.has(isTick) {
-		f.store.retention.saw(r.limits.Keep)
+	if r.Has(logrecord.IsTick) {
+		f.store.retention.Saw(r.Limits.Keep)
 		if f.converting {
-			r.limits = loosened(r.limits)
+			r.Limits = loosened(r.Limits)
 		}
-		f.core.Tick(r.limits, r.has(isRefusing))
+		f.core.Tick(r.Limits, r.Has(logrecord.IsRefusing))
 		f.reportDue = true
 	}
-	if r.has(claimsLease) && !ours {
-		f.peers.ticked(r.writer)
+	if r.Has(logrecord.ClaimsLease) && !ours {
+		f.peers.ticked(r.Writer)
 	}
 	var decisions []decision
-	for b, undecoded := range f.core.Decode(r.batches) {
+	for b, undecoded := range f.core.Decode(r.Batches) {
 		d, err := f.admit(b, undecoded)
 		if err != nil {
 			return err
@@ -226,7 +227,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		}
 	}
 	if ours {
-		f.ours = append(f.ours, applied{nonce: r.nonce, position: e.Position, decisions: decisions})
+		f.ours = append(f.ours, applied{nonce: r.Nonce, position: e.Position, decisions: decisions})
 	}
 	return nil
 }
@@ -284,11 +285,11 @@ func (f *follower) settle() {
 			a.decisions = nil
 		}
 		p := f.writer.settle(a, hold)
-		if p != nil && (p.header.has(isTick) || f.store.cfg.BarrierReads) {
+		if p != nil && (p.header.Has(logrecord.IsTick) || f.store.cfg.BarrierReads) {
 			f.caughtUp = true
 			f.ticked.Store(int64(p.sent))
 		}
-		if p != nil && (p.header.has(claimsLease) || f.store.cfg.BarrierReads) {
+		if p != nil && (p.header.Has(logrecord.ClaimsLease) || f.store.cfg.BarrierReads) {
 			f.handle.confirm(f.core, p.sent)
 		}
 	}

@@ -6,13 +6,14 @@ import (
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/store/logrecord"
 )
 
 // AdmitGathered is for a reader of samples up to a time who keeps to no watermark. It has every shard store the pieces of
 // scrapes that it has acknowledged and is still gathering. A shard that cannot will lose its lease, and then refuses the read.
 func (s *Store) AdmitGathered(ctx context.Context, through int64) {
-	order := record{flags: endsGathering | fromMirror, time: s.cfg.Clock.Now().UnixMilli()}
-	if through < order.time-roster.GatheredWithin {
+	order := logrecord.Record{Flags: logrecord.EndsGathering | logrecord.FromMirror, Time: s.cfg.Clock.Now().UnixMilli()}
+	if through < order.Time-roster.GatheredWithin {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, readWait)
@@ -20,7 +21,7 @@ func (s *Store) AdmitGathered(ctx context.Context, through int64) {
 	var shards sync.WaitGroup
 	for i, t := range s.handles {
 		shards.Go(func() {
-			position, err := s.cfg.Log.Append(ctx, t.stream, order.appendHeader(nil))
+			position, err := s.cfg.Log.Append(ctx, t.stream, order.AppendHeader(nil))
 			isBehind := func() bool {
 				reader := (*s.readers.Load())[i]
 				return err == nil && reader != nil && reader.Position() < position

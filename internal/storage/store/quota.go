@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/log/shardlog"
+	"vouch/internal/storage/store/logrecord"
 )
 
 // Over-quota data is the batches beyond their producers' usual shares: history, a spool, a storm. It gets
@@ -80,7 +81,7 @@ func newOverQuotaTurns() chan struct{} {
 
 // applyInTurn applies a record, after waiting for a turn if it has over-quota data.
 func (f *follower) applyInTurn(e shardlog.Entry) error {
-	if !isOverQuota(e.Data) {
+	if !logrecord.IsOverQuota(e.Data) {
 		return f.applyRecord(e)
 	}
 	// The wait counts, since it is for other shards' over-quota data, and holds up this one's usual batches as much.

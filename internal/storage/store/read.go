@@ -11,6 +11,7 @@ import (
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/uptime"
 	"vouch/internal/wire/refusal"
 )
 
@@ -28,7 +29,7 @@ func (s *Store) Shards(ctx context.Context) ([]shard.Reader, error) {
 // ShardsFor is Shards for a read that can do with less. A shard that is neither confirmed nor needed is
 // shard.Omitted. If a needed one is given unconfirmed, doubt says why.
 func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reader, doubt string, _ error) {
-	if err := s.suspensions.outlast(ctx); err != nil {
+	if err := s.suspensions.Outlast(ctx); err != nil {
 		return nil, "", err
 	}
 	if err := s.checkClock(); err != nil && !need.Unconfirmed {
@@ -52,9 +53,9 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 }
 
 func (s *Store) confirmedShards(ctx context.Context, need shard.Need) (_ []shard.Reader, doubt string, _ error) {
-	began := lease.Asked(ctx).Sub(started)
-	if !need.Timely && s.needsEchoes() {
-		s.awaitEcho(ctx, began)
+	began := uptime.Of(lease.Asked(ctx))
+	if !need.Timely {
+		s.contacts.AwaitEcho(ctx, began)
 	}
 	readers, behind := s.confirmedSince(s.confirmAfter(began, need))
 	if behind == nil {
@@ -76,7 +77,7 @@ func (s *Store) confirmAfter(began time.Duration, need shard.Need) time.Duration
 	if s.cfg.BarrierReads || need.Timely {
 		return began
 	}
-	return s.tickAfter(began)
+	return s.contacts.TickAfter(began)
 }
 
 // confirmedSince returns the shards, and those among them that have published no record of ours that was sent after since.
@@ -115,7 +116,7 @@ func (s *Store) awaitConfirmed(ctx context.Context, began time.Duration, need sh
 			need.Includes(t.index, len(s.handles)) && !need.Unconfirmed && !t.lacksMajority())
 	}
 	for timeout := time.After(readWait); ; {
-		heartbeat := s.contacts.changed.Next()
+		heartbeat := s.contacts.NextHeartbeat()
 		since = min(since, s.confirmAfter(began, need))
 		i := slices.IndexFunc(s.handles, awaited)
 		if i < 0 {
@@ -184,4 +185,9 @@ func (t *handle) asItIs(r shard.Reader) shard.Reader {
 
 func (t *handle) lacksMajority() bool {
 	return t.store.cfg.LacksMajority != nil && t.store.cfg.LacksMajority(t.stream)
+}
+
+// Awake is contact.Contacts.Awake.
+func (s *Store) Awake(ctx context.Context, term time.Duration) time.Time {
+	return s.contacts.Awake(ctx, term)
 }

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/batch"
 )
 
@@ -220,7 +221,7 @@ func TestAnEmptyEntryIsHeldBackUntilTheNext(t *testing.T) {
 	defer reader.Wait()
 	defer cancel()
 	time.Sleep(100 * time.Millisecond) // If it has not read by then, the test shows less.
-	_, err = n.cfg.Log.Append(t.Context(), "shard-0", new(record).appendHeader(nil))
+	_, err = n.cfg.Log.Append(t.Context(), "shard-0", new(logrecord.Record).AppendHeader(nil))
 	must(t, err)
 	if entries := <-reads; len(entries) < 2 || entries[0].Position != empty {
 		t.Errorf("the follower gets %v", entries)

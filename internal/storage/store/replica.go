@@ -187,7 +187,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 		}
 	}
 	if len(core.WorkingRoster().Producers()) > 0 { // Otherwise it may never have had a tick.
-		r.store.retention.saw(core.WorkingRoster().Keep())
+		r.store.retention.Saw(core.WorkingRoster().Keep())
 	}
 	r.loadExemplars(core)
 	r.silences.resume(core.WorkingRoster().LogTime(), core.WorkingRoster().SavedSilences())

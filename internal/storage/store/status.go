@@ -9,7 +9,7 @@ import (
 // Ready reports whether every shard has a lease, and the time is known. Heartbeats that are a little late
 // do not count against it, since queries then only wait for the next tick.
 func (s *Store) Ready() bool {
-	_, behind := s.confirmedSince(max(s.tickAfter(now()-tickEvery), now()-lease.Term))
+	_, behind := s.confirmedSince(max(s.contacts.TickAfter(now()-tickEvery), now()-lease.Term))
 	return behind == nil && s.cfg.Clock.Doubt() == nil
 }
 

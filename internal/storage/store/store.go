@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
@@ -26,7 +25,6 @@ import (
 	"vouch/internal/sched/spare"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/backup"
-	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/remoteraw"
@@ -34,9 +32,14 @@ import (
 	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/store/contact"
+	"vouch/internal/storage/store/retention"
+	"vouch/internal/storage/store/uptime"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
+
+const heartbeatTopic = "heartbeat"
 
 // Config describes a node's store. Shards and ProducerLabel must be the same on every node.
 type Config struct {
@@ -58,7 +61,7 @@ type Config struct {
 	Peers func() map[string]string // each store's base URL by name, this node's included
 	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.
 	Answering func(name string) context.Context
-	Notes     Notes // may be nil
+	Notes     contact.Notes // may be nil
 	// Isolated, if not nil, reports whether the server is cut off from so much of the cluster that senders may not reach it.
 	Isolated func() bool
 	HoldUps  *holdup.Set // what gateways have reported; it may be nil
@@ -77,7 +80,7 @@ type Config struct {
 	ScrubRate       int64         // bytes a second, for all shards together; zero for the default
 	CheckpointEvery time.Duration // zero for two minutes
 
-	RetentionFrom, RetentionBytesFrom Origin
+	RetentionFrom, RetentionBytesFrom retention.Origin
 	Joined                            bool // the server is no founder
 
 	Restore *backup.Backup // that the log follows on from, if any
@@ -128,12 +131,11 @@ type Store struct {
 	letterhead    receipt
 	losses        chan batch.Span // that are yet to be put in the logs
 
-	retention       retention
-	sizeLimit       sizeLimit
+	retention       *retention.Policy
 	loggedRetention time.Duration // belongs to the compactions
 
-	contacts    contacts
-	suspensions *suspensions
+	contacts    *contact.Contacts
+	suspensions *contact.Suspensions
 	directory   directory
 	routes      atomic.Pointer[routes]
 	client      *http.Client
@@ -169,20 +171,18 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, errors.Join(err, lock.Release())
 	}
 	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
-	s.retention.age, s.loggedRetention = cfg.Retention, cfg.Retention
+	s.retention = retention.New(cfg.Dir, retention.RetentionFlags{Age: cfg.Retention, Bytes: cfg.RetentionBytes, AgeFrom: cfg.RetentionFrom, BytesFrom: cfg.RetentionBytesFrom, Joined: cfg.Joined})
+	s.loggedRetention = cfg.Retention
 	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
 	s.unsavedLosses.load(cfg.Dir)
-	s.sizeLimit.load(&cfg)
 	s.delegated = make(chan struct{}, s.summaryTurns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))
 		s.handles[i].replica.noteClosed()
 	}
-	s.suspensions = newSuspensions(clock.Machine())
-	s.contacts.known = lease.NewContacts(cfg.Name, now(), rand.N(time.Duration(1<<62)))
-	s.contacts.spans.Store(new(lease.Spans))
-	s.contacts.echoes.wanted = make(chan struct{}, 1)
+	s.suspensions = contact.NewSuspensions(clock.Machine())
+	s.contacts = contact.New(contact.Config{Name: cfg.Name, Log: cfg.Log, Topic: s.topic(heartbeatTopic), Notes: cfg.Notes, BarrierReads: cfg.BarrierReads, Revoke: s.revoke}, s.suspensions)
 	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))
 	s.routes.Store(new(s.chooseRoutes()))
 	s.mux = s.newMux()
@@ -202,7 +202,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	for topic, hear := range map[string]func([]byte){inventoryTopic: s.hearInventory, heartbeatTopic: s.hearHeartbeat} {
+	for topic, hear := range map[string]func([]byte){inventoryTopic: s.hearInventory, heartbeatTopic: s.contacts.HearHeartbeat} {
 		stopListening, err := s.cfg.Log.Listen(s.topic(topic), hear)
 		if err != nil {
 			return fmt.Errorf("cannot listen to the other stores: %w", err)
@@ -211,8 +211,7 @@ func (s *Store) Run(ctx context.Context) error {
 	}
 
 	var wg sync.WaitGroup
-	wg.Go(func() { s.sendHeartbeats(ctx) })
-	wg.Go(func() { s.askForEchoes(ctx) })
+	wg.Go(func() { s.contacts.Run(ctx) })
 	wg.Go(func() { s.takeInventory(ctx) })
 	s.awaitClock(ctx)
 	for _, t := range s.handles {
@@ -226,6 +225,12 @@ func (s *Store) Run(ctx context.Context) error {
 	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })
 	wg.Wait()
 	return nil
+}
+
+func (s *Store) revoke(peer string, through time.Duration) {
+	for _, t := range s.handles {
+		t.replica.peers.revoke(peer, through)
+	}
 }
 
 // inTurn does a chore for one shard at a time, going round once in each period.
@@ -261,10 +266,6 @@ func (s *Store) setReader(index int, r shard.Reader) {
 	s.readers.Store(&readers)
 }
 
-// never is earlier than any reading of the clock, with room to subtract.
-const never = time.Duration(math.MinInt64 / 2)
+const never = uptime.Never
 
-var started = time.Now()
-
-// now reads the monotonic clock, in a form that fits an atomic.
-func now() time.Duration { return time.Since(started) }
+func now() time.Duration { return uptime.Now() }

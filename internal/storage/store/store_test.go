@@ -19,6 +19,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -103,7 +104,7 @@ func TestAPromptVerdictOnARevisionIsHeldAndNeverEarly(t *testing.T) {
 		var leases []time.Duration // each lasts at least until then
 		dying := nodes[3].store.Load()
 		for _, h := range dying.handles {
-			end, tick, spans := time.Duration(h.confirmed.Load()), time.Duration(h.confirmed.Load()), dying.contacts.spans.Load()
+			end, tick, spans := time.Duration(h.confirmed.Load()), time.Duration(h.confirmed.Load()), dying.contacts.Spans()
 			for tick > spans.TickAfter(end+time.Millisecond) {
 				end += time.Millisecond
 			}
@@ -301,10 +302,10 @@ func TestACopyThatWasBeingDeletedIsGoneAfterARestart(t *testing.T) {
 func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
 	t.Parallel()
 	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 2 })[0]
-	newerRecord, newerBatch := encodeRecord(record{}), batch.Probe("a")
+	newerRecord, newerBatch := (&logrecord.Record{}).Encode(), batch.Probe("a")
 	newerRecord[0]++
 	newerBatch[0] = 99
-	for shard, data := range [][]byte{newerRecord, encodeRecord(record{batches: [][]byte{newerBatch}})} {
+	for shard, data := range [][]byte{newerRecord, (&logrecord.Record{Batches: [][]byte{newerBatch}}).Encode()} {
 		_, err := n.cfg.Log.Append(t.Context(), Streams(2)[shard], data)
 		must(t, err)
 		eventually(t, "the replica says why it has stopped", func() bool {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,19 +11,10 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/contact"
+	"vouch/internal/storage/store/uptime"
 	"vouch/tools/testkit"
 )
-
-// gain has the wall clock gain on the monotonic one, as it does while a machine is suspended.
-func (s *suspensions) gain(by time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	before := s.source
-	s.source = func() (wall, monotonic time.Duration) {
-		wall, monotonic = before()
-		return wall + by, monotonic
-	}
-}
 
 func TestANodeThatWasSuspendedNeedsANewTick(t *testing.T) {
 	t.Parallel()
@@ -35,32 +25,11 @@ func TestANodeThatWasSuspendedNeedsANewTick(t *testing.T) {
 		must(t, n.cfg.Log.Close())
 	}
 	s, woke := nodes[0].store.Load(), now()
-	s.suspensions.gain(10 * time.Second)
-	if after := s.tickAfter(now()); after < woke {
+	s.suspensions.Gain(10 * time.Second)
+	if after := s.contacts.TickAfter(now()); after < woke {
 		t.Errorf("a tick from %v before it woke gives a lease", woke-after)
 	}
 	wantUnavailable(t, nodes[0])
-}
-
-func TestSuspensionsAreNoticedHoweverTheWallClockWasSetBefore(t *testing.T) {
-	s := newSuspensions(func() (wall, monotonic time.Duration) { return 0, 0 })
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	s.gain(-time.Hour)
-	if s.last() != never || s.outlast(ended) != nil {
-		t.Fatal("a step back was taken for a suspension")
-	}
-	began := now()
-	for range 3 { // Short ones add up.
-		s.gain(leastSuspension / 2)
-		s.last()
-	}
-	if s.last() < began {
-		t.Fatal("it was not noticed")
-	}
-	if err := s.outlast(ended); !errors.Is(err, context.Canceled) && now() < began+lease.Silence {
-		t.Errorf("a query need not wait: %v", err)
-	}
 }
 
 func TestAWokenServerTakesNothingUntilItKnowsTheTime(t *testing.T) {
@@ -72,7 +41,7 @@ func TestAWokenServerTakesNothingUntilItKnowsTheTime(t *testing.T) {
 		c.Hear("b", clock.Reading{Wall: at, Time: at}, 0)
 		c.Steer(3)
 	}
-	s := &Store{cfg: Config{Clock: c}, suspensions: newSuspensions(source)}
+	s := &Store{cfg: Config{Clock: c}, suspensions: contact.NewSuspensions(source)}
 	poll()
 	slept = time.Hour
 	if s.checkClock() == nil {
@@ -81,23 +50,11 @@ func TestAWokenServerTakesNothingUntilItKnowsTheTime(t *testing.T) {
 	testkit.Within(timeout)(t, "it has the time from a peer", func() bool { poll(); return s.checkClock() == nil })
 }
 
-func TestAThreadThatIsHeldUpBetweenTwoClocksIsNoSuspension(t *testing.T) {
-	delays := []time.Duration{0, time.Second, 0, 0}
-	s := newSuspensions(func() (wall, monotonic time.Duration) {
-		monotonic, delays = delays[0], delays[1:]
-		return 0, monotonic
-	})
-	s.last()
-	if s.last() != never {
-		t.Error("queries have to wait")
-	}
-}
-
 func TestNotKnowingTheTimeIsSaidThoughAnotherShardIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
+		time.Sleep(time.Until(uptime.Time(0)) + time.Hour) // The fake clock begins before ours.
 		source := func() (wall, monotonic time.Duration) { return now(), now() }
-		s := &Store{cfg: Config{Name: "a", BarrierReads: true, Clock: clock.NewServer("a", source)}, suspensions: newSuspensions(source)}
+		s := &Store{cfg: Config{Name: "a", BarrierReads: true, Clock: clock.NewServer("a", source)}, suspensions: contact.NewSuspensions(source)}
 		s.handles = []*handle{{store: s, replica: &replica{writer: new(writer)}}}
 		s.readers.Store(&[]shard.Reader{nil})
 		if readers, doubt, err := s.ShardsFor(t.Context(), shard.Need{Unconfirmed: true}); err != nil || readers[0] != shard.Omitted || !strings.Contains(doubt, "time") {

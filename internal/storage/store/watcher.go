@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/mirror"
+	"vouch/internal/storage/store/logrecord"
 )
 
 const (
@@ -94,9 +95,9 @@ func (w *watcher) applied() {
 // All mirrors tick on the second, so that their ticks share messages and syncs.
 func (w *watcher) tick(ctx context.Context) {
 	cfg := &w.handle.store.cfg
-	header := record{flags: fromMirror, writer: cfg.Name}
+	header := logrecord.Record{Flags: logrecord.FromMirror, Writer: cfg.Name}
 	if !cfg.BarrierReads {
-		header.flags |= claimsLease
+		header.Flags |= logrecord.ClaimsLease
 	}
 	for ctx.Err() == nil {
 		sent, from := now(), w.Position()
@@ -105,8 +106,8 @@ func (w *watcher) tick(ctx context.Context) {
 			continue
 		}
 		limited, cancel := context.WithTimeout(ctx, appendWait)
-		header.time = cfg.Clock.Now().UnixMilli()
-		position, err := cfg.Log.Append(limited, w.handle.stream, header.appendHeader(nil))
+		header.Time = cfg.Clock.Now().UnixMilli()
+		position, err := cfg.Log.Append(limited, w.handle.stream, header.AppendHeader(nil))
 		cancel()
 		if err != nil || position <= from { // A log that has gone back is in another history, and gives no lease.
 			pause.For(ctx, appendBackoff)

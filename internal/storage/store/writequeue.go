@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 const (
@@ -211,7 +212,7 @@ func (l *writeQueue) fill(p *recordInFlight, overQuotaRoom int) {
 		}
 		k.recordInFlight, k.slot = p, p.batches
 		delete(l.refused, k.producer)
-		p.body = appendField(p.body, k.encoded)
+		p.body = codec.AppendField(p.body, k.encoded)
 		passes += k.series / seriesPerByte
 		p.size = len(p.body) + passes
 		p.batches++

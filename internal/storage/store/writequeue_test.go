@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/share"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
@@ -128,7 +129,7 @@ func TestTicksListAHostThatAloneIsRefusedAlsoOnceItIsAbsent(t *testing.T) {
 			}
 			time.Sleep(tickEvery)
 			p, _ := w.next()
-			listed = settle(w, p).header.limits.HeldUp
+			listed = settle(w, p).header.Limits.HeldUp
 			listsItAlone := lists(listed, "a") && len(slices.Collect(listed.All)) == 1
 			if second < 60 && !listsItAlone {
 				t.Fatalf("after %d s a tick lists %v", second, listed)
@@ -206,7 +207,7 @@ func lists(list holdup.List, producer string) bool {
 // wantAwaited checks for whom a tick has answers wait.
 func wantAwaited(t *testing.T, tick *recordInFlight, producers ...string) {
 	t.Helper()
-	got := slices.Collect(tick.header.limits.HeldUp.All)
+	got := slices.Collect(tick.header.Limits.HeldUp.All)
 	isLeftOut := func(id string) bool {
 		return !slices.Contains(got, holdup.Sender{Producer: holdup.HashOf(id), Awaited: true})
 	}
@@ -225,7 +226,7 @@ func TestManyHostsThatAreRefusedAllTheTimePauseAbsenceOnlyForThemselves(t *testi
 					w.writeQueue.refuse(&pendingBatch{producer: hosts[i]}, now())
 				}
 				time.Sleep(tickEvery)
-				wantAwaited(t, settle(w, wantSent(t, w, isTick|claimsLease, 0)), hosts...)
+				wantAwaited(t, settle(w, wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)), hosts...)
 			}
 		})
 	}
@@ -238,7 +239,7 @@ func TestALongListAndTheLargestBatchDoNotShareARecord(t *testing.T) {
 		}
 		time.Sleep(tickEvery)
 		offer(w, make([]byte, maxBatchBytes))
-		wantSent(t, w, isTick|claimsLease, 0)
+		wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)
 		if p, _ := w.next(); p == nil || p.batches != 1 {
 			t.Error("the batch does not follow")
 		}

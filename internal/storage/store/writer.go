@@ -15,6 +15,7 @@ import (
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
@@ -29,7 +30,7 @@ const (
 	appendBackoff = 100 * time.Millisecond
 
 	recordBytes   = 256 << 10 // a record is closed at this size, unless one batch is larger
-	maxBatchBytes = shardlog.MaxEntry - headerRoom - binary.MaxVarintLen32
+	maxBatchBytes = shardlog.MaxEntry - logrecord.HeaderRoom - binary.MaxVarintLen32
 
 	maxLag      = 2 * time.Second // from a record's append to its publication here, and in the write queue before
 	refusingFor = 3 * time.Second // after turning a producer away
@@ -42,7 +43,7 @@ type recordInFlight struct {
 	overQuota int    // bytes of it
 	batches   int
 
-	header   record
+	header   logrecord.Record
 	sent     time.Duration
 	appended time.Duration // zero until the log has it
 
@@ -211,33 +212,33 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	p = &recordInFlight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.cfg.Clock.Now().UnixMilli(), writer: w.cfg.Name, limits: w.cfg.Limits}}
+	p = &recordInFlight{done: make(chan struct{}), header: logrecord.Record{Nonce: rand.Uint64(), Time: w.cfg.Clock.Now().UnixMilli(), Writer: w.cfg.Name, Limits: w.cfg.Limits}}
 	ticks := t >= w.nextTick() && !w.tickInFlight()
 	if ticks && t >= w.nextList && w.cfg.Quotas != nil {
-		p.header.limits.Quotas = w.cfg.Quotas()
+		p.header.Limits.Quotas = w.cfg.Quotas()
 	}
 	if ticks {
-		p.header.limits.HeldUp = w.heldUp(t)
+		p.header.Limits.HeldUp = w.heldUp(t)
 	}
-	if w.sendable(t) && len(w.writeQueue.queue.First().encoded)+len(p.header.limits.HeldUp)+len(p.header.limits.Quotas) <= maxBatchBytes {
+	if w.sendable(t) && len(w.writeQueue.queue.First().encoded)+len(p.header.Limits.HeldUp)+len(p.header.Limits.Quotas) <= maxBatchBytes {
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t
 		w.groupCommit.begin(t)
 	}
 	if p.overQuota > 0 {
-		p.header.flags, w.window.out = hasOverQuota, append(w.window.out, p)
+		p.header.Flags, w.window.out = logrecord.HasOverQuota, append(w.window.out, p)
 	}
 	if ticks {
-		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
+		p.header.Flags, w.lastTick = p.header.Flags|w.tickFlags(t), t
 		w.tickedUntil = min(max(w.tickedUntil, t)+barrierEvery, t+(barrierBurst+1)*barrierEvery)
 		if w.keep != nil {
-			p.header.limits.Keep = w.keep()
+			p.header.Limits.Keep = w.keep()
 		}
 		if w.fullHosts != nil {
-			p.header.limits.FullHosts = w.fullHosts()
+			p.header.Limits.FullHosts = w.fullHosts()
 		}
 		if w.cfg.Pressure != nil {
-			p.header.limits.Pressure = w.cfg.Pressure()
+			p.header.Limits.Pressure = w.cfg.Pressure()
 		}
 	}
 	p.sent, w.lastSent = t, t
@@ -288,24 +289,24 @@ func (w *writer) nextTick() time.Duration {
 }
 
 func (w *writer) tickInFlight() bool {
-	return slices.ContainsFunc(w.recordsInFlight, func(p *recordInFlight) bool { return p.header.has(isTick) })
+	return slices.ContainsFunc(w.recordsInFlight, func(p *recordInFlight) bool { return p.header.Has(logrecord.IsTick) })
 }
 
-func (w *writer) tickFlags(t time.Duration) recordFlags {
-	flags := isTick
+func (w *writer) tickFlags(t time.Duration) logrecord.RecordFlags {
+	flags := logrecord.IsTick
 	isolated := w.cfg.Isolated != nil && w.cfg.Isolated()
 	if isolated || w.writeQueue.refusing(t) {
-		flags |= isRefusing
+		flags |= logrecord.IsRefusing
 	}
 	// A replica that has just opened or woken may have much to replay, and its lease would hold up revisions meanwhile.
 	if !w.cfg.BarrierReads && t < w.writeQueue.settled+lease.Term {
-		flags |= claimsLease
+		flags |= logrecord.ClaimsLease
 	}
 	return flags
 }
 
 func (w *writer) send(ctx context.Context, p *recordInFlight) {
-	data := append(p.header.appendHeader(nil), p.body...)
+	data := append(p.header.AppendHeader(nil), p.body...)
 	p.body = nil
 	limited, cancel := context.WithTimeout(ctx, appendWait)
 	defer cancel()
@@ -375,7 +376,7 @@ func (w *writer) stop() {
 func (w *writer) settle(a applied, hold lease.Hold) *recordInFlight {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	i := slices.IndexFunc(w.recordsInFlight, func(p *recordInFlight) bool { return p.header.nonce == a.nonce })
+	i := slices.IndexFunc(w.recordsInFlight, func(p *recordInFlight) bool { return p.header.Nonce == a.nonce })
 	if i < 0 {
 		return nil
 	}
@@ -388,10 +389,10 @@ func (w *writer) settle(a applied, hold lease.Hold) *recordInFlight {
 	}
 	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.
 	close(p.done)
-	if p.header.has(isTick) && !p.header.has(claimsLease) && !w.cfg.BarrierReads {
+	if p.header.Has(logrecord.IsTick) && !p.header.Has(logrecord.ClaimsLease) && !w.cfg.BarrierReads {
 		w.lastTick = never // It has caught up, so the next tick can claim one.
 	}
-	if p.header.has(isTick) || w.writeQueue.queue.Len() > 0 {
+	if p.header.Has(logrecord.IsTick) || w.writeQueue.queue.Len() > 0 {
 		pause.Nudge(w.wake)
 	}
 	return p

@@ -10,17 +10,19 @@ import (
 	"testing/synctest"
 	"time"
 
+	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/storage/store/uptime"
 	"vouch/internal/wire/batch"
 )
 
 // withWriter hands f a writer whose first tick is settled. The test plays the log and the follower.
 func withWriter(t *testing.T, f func(t *testing.T, w *writer)) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
+		time.Sleep(time.Until(uptime.Time(0)) + time.Hour) // The fake clock begins before ours.
 		w := newWriter(&Config{Name: "a"}, "s", &peers{}, new(groupCommit), func(p string) bool { return p == "absent" }, nil)
 		w.start(0)
-		settle(w, wantSent(t, w, isTick, 0))
-		settle(w, wantSent(t, w, isTick|claimsLease, 0))
+		settle(w, wantSent(t, w, logrecord.IsTick, 0))
+		settle(w, wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0))
 		f(t, w)
 	})
 }
@@ -41,17 +43,17 @@ func offerAs(w *writer, producer string, encoded ...[]byte) (batches []*pendingB
 }
 
 func settle(w *writer, p *recordInFlight) *recordInFlight {
-	return w.settle(applied{nonce: p.header.nonce, position: 1}, w.peers.hold())
+	return w.settle(applied{nonce: p.header.Nonce, position: 1}, w.peers.hold())
 }
 
-func wantSent(t *testing.T, w *writer, flags recordFlags, batches int) *recordInFlight {
+func wantSent(t *testing.T, w *writer, flags logrecord.RecordFlags, batches int) *recordInFlight {
 	t.Helper()
 	p, wait := w.next()
 	if p == nil {
 		t.Fatalf("nothing is due for %v", wait)
 	}
-	if p.header.flags != flags || p.batches != batches {
-		t.Fatalf("sent flags %03b with %d batches, want %03b with %d", p.header.flags, p.batches, flags, batches)
+	if p.header.Flags != flags || p.batches != batches {
+		t.Fatalf("sent flags %03b with %d batches, want %03b with %d", p.header.Flags, p.batches, flags, batches)
 	}
 	p.appended = now()
 	return p
@@ -82,14 +84,14 @@ func TestWriterSendsAtOnceWhenIdleAndGathersUnderLoad(t *testing.T) {
 
 		time.Sleep(tickEvery)
 		offer(w, []byte("4"))
-		wantSent(t, w, isTick|claimsLease, 1)
+		wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 1)
 	})
 }
 
 func TestWriterThatIsBehindStopsTickingAndTurnsProducersAway(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		time.Sleep(tickEvery)
-		tick := wantSent(t, w, isTick|claimsLease, 0)
+		tick := wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)
 		time.Sleep(maxLag + 1)
 		wantQuiet(t, w, tickEvery)
 		if _, taken := offer(w, []byte("1")); taken {
@@ -97,9 +99,9 @@ func TestWriterThatIsBehindStopsTickingAndTurnsProducersAway(t *testing.T) {
 		}
 
 		settle(w, tick)
-		settle(w, wantSent(t, w, isTick|claimsLease|isRefusing, 0))
+		settle(w, wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease|logrecord.IsRefusing, 0))
 		time.Sleep(refusingFor)
-		wantSent(t, w, isTick|claimsLease, 0)
+		wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)
 	})
 }
 
@@ -111,7 +113,7 @@ func TestAFullWriteQueueTurnsAwayTheHeaviest(t *testing.T) {
 		if modest[0].busy || storm[last-1].busy || !storm[last].busy || w.queuedBytes() > maxQueuedBytes {
 			t.Fatalf("it holds %d bytes, or turned away another than the storm's last", w.queuedBytes())
 		}
-		if p := wantSent(t, w, hasOverQuota, 1); modest[0].recordInFlight != p {
+		if p := wantSent(t, w, logrecord.HasOverQuota, 1); modest[0].recordInFlight != p {
 			t.Error("the lighter producer did not go first")
 		}
 	})
@@ -120,7 +122,7 @@ func TestAFullWriteQueueTurnsAwayTheHeaviest(t *testing.T) {
 func TestUsualBatchesPassOverQuotaWhichIsThenTurnedAway(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		storm, _ := offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minOverQuotaWindow)}, 3)...)
-		first := wantSent(t, w, hasOverQuota, 1)
+		first := wantSent(t, w, logrecord.HasOverQuota, 1)
 		time.Sleep(recordSpacing)
 		wantQuiet(t, w, peerPoll)
 		offer(w, make([]byte, 4*minOverQuotaWindow))
@@ -128,7 +130,7 @@ func TestUsualBatchesPassOverQuotaWhichIsThenTurnedAway(t *testing.T) {
 
 		time.Sleep(maxLag)
 		settle(w, first)
-		wantAwaited(t, wantSent(t, w, isTick|claimsLease, 0), "storm")
+		wantAwaited(t, wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0), "storm")
 		if !storm[1].busy || !storm[2].busy {
 			t.Error("over-quota data still waits")
 		}
@@ -152,11 +154,11 @@ func TestOverQuotaKeepsPaceWithTheSlowestCopy(t *testing.T) {
 		w.peers.ticked("b")
 		w.peers.heard(progress{Store: "b", Applied: new(uint64(0))})
 		offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minOverQuotaWindow)}, 3)...)
-		settle(w, wantSent(t, w, hasOverQuota, 1))
+		settle(w, wantSent(t, w, logrecord.HasOverQuota, 1))
 		time.Sleep(overQuotaDelay)
 		wantQuiet(t, w, peerPoll)
 		w.peers.heard(progress{Store: "b", Applied: new(uint64(1))})
-		wantSent(t, w, hasOverQuota, 1)
+		wantSent(t, w, logrecord.HasOverQuota, 1)
 	})
 }
 
@@ -170,7 +172,7 @@ func TestFailedAppendCannotBeOvertaken(t *testing.T) {
 		if batches[0].recordInFlight.decisions != nil || batches[1].recordInFlight != nil {
 			t.Error("a batch has a verdict without having been applied, or was sent after the failure")
 		}
-		wantSent(t, w, isTick|claimsLease|isRefusing, 0)
+		wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease|logrecord.IsRefusing, 0)
 		if n := w.queuedBytes(); n != 0 {
 			t.Errorf("%d bytes are still counted", n)
 		}
@@ -180,8 +182,8 @@ func TestFailedAppendCannotBeOvertaken(t *testing.T) {
 func TestAShardWhoseLogHasStoppedKeepsNoRequestWaiting(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		time.Sleep(tickEvery)
-		w.giveUp(wantSent(t, w, isTick|claimsLease, 0))
-		tick := wantSent(t, w, isTick|claimsLease, 0)
+		w.giveUp(wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0))
+		tick := wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)
 		if _, taken := offer(w, []byte("1")); taken {
 			t.Error("a batch waits for the next append to fail")
 		}
@@ -195,20 +197,20 @@ func TestAShardWhoseLogHasStoppedKeepsNoRequestWaiting(t *testing.T) {
 func TestAWriterThatWasAwayCatchesUpBeforeItClaimsALease(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		time.Sleep(time.Minute)
-		replaying := wantSent(t, w, isTick, 0)
+		replaying := wantSent(t, w, logrecord.IsTick, 0)
 		time.Sleep(time.Minute)
 		settle(w, replaying)
-		wantSent(t, w, isTick|claimsLease, 0)
+		wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)
 	})
 }
 
 func TestTickFromBeforeAReopeningGivesNoLease(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		time.Sleep(tickEvery)
-		old := wantSent(t, w, isTick|claimsLease, 0)
+		old := wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)
 		w.stop()
 		w.start(0)
-		wantSent(t, w, isTick, 0)
+		wantSent(t, w, logrecord.IsTick, 0)
 		if settle(w, old) != nil {
 			t.Fatal("the old tick was recognized")
 		}
@@ -238,7 +240,7 @@ func TestBacklogWaitsInTheQueueAndTicksPassIt(t *testing.T) {
 		first := wantSent(t, w, 0, 1)
 		wantQuiet(t, w, peerPoll)
 		time.Sleep(maxLag + 1)
-		settle(w, wantSent(t, w, isTick|claimsLease|isRefusing, 0))
+		settle(w, wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease|logrecord.IsRefusing, 0))
 
 		settle(w, first)
 		wantSent(t, w, 0, 1)
@@ -289,13 +291,13 @@ func TestAFewCollectorsAtATimeBringTheirBacklogs(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		fillAdmission(t, w)
 		offerAs(w, "0", make([]byte, minOverQuotaWindow), make([]byte, minOverQuotaWindow))
-		first := wantSent(t, w, hasOverQuota, 1)
+		first := wantSent(t, w, logrecord.HasOverQuota, 1)
 		if k := probe(w, "late"); k.granted || !k.busy {
 			t.Error("another was admitted while an admitted sender's backlog was still in line")
 		}
 		settle(w, first)
 		time.Sleep(recordSpacing)
-		wantSent(t, w, hasOverQuota, 1)
+		wantSent(t, w, logrecord.HasOverQuota, 1)
 		if !probe(w, "late").granted || probe(w, "later").granted {
 			t.Error("one admitted sender left, and not one came in")
 		}
@@ -337,13 +339,13 @@ func TestRefusingThoseWhoAreAbsentAlreadyLeavesAShardListening(t *testing.T) {
 		fillAdmission(t, w)
 		probe(w, "absent")
 		time.Sleep(tickEvery)
-		settle(w, wantSent(t, w, isTick|claimsLease, 0))
+		settle(w, wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0))
 		if w.writeQueue.turnedAway.areAwaited(now()) {
 			t.Error("answers wait")
 		}
 		probe(w, "live")
 		time.Sleep(tickEvery)
-		wantAwaited(t, wantSent(t, w, isTick|claimsLease, 0), "live", "absent")
+		wantAwaited(t, wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0), "live", "absent")
 	})
 }
 
@@ -384,8 +386,8 @@ func TestWritersAppendInOneGroupCommit(t *testing.T) {
 	withWriter(t, func(t *testing.T, a *writer) {
 		b := newWriter(a.cfg, "other", &peers{}, a.groupCommit, a.writeQueue.absent, nil)
 		b.start(0)
-		settle(b, wantSent(t, b, isTick, 0))
-		settle(b, wantSent(t, b, isTick|claimsLease, 0))
+		settle(b, wantSent(t, b, logrecord.IsTick, 0))
+		settle(b, wantSent(t, b, logrecord.IsTick|logrecord.ClaimsLease, 0))
 		offer(a, []byte("1"))
 		offer(b, []byte("2"))
 		settle(a, wantSent(t, a, 0, 1))

@@ -14,7 +14,7 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/storage/store"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/batch"
 )
 
@@ -39,7 +39,7 @@ func queryExemplars(ctx context.Context, c *call.Call, b *dispatch.Backend) erro
 	if _, err := call.ChargeParse(ctx, "query", p.Get("query")); err != nil {
 		return err
 	}
-	expr, of := call.Param(&p, "query", nil, engine.Parse), store.Selection{Span: readSpan(&p)}
+	expr, of := call.Param(&p, "query", nil, engine.Parse), logrecord.Selection{Span: readSpan(&p)}
 	if p.Err != nil {
 		return p.Err
 	}

@@ -19,7 +19,7 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/storage/store"
+	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/promjson"
@@ -105,7 +105,7 @@ func (a *handler) deleteSeries(ctx context.Context, c *call.Call, b *dispatch.Ba
 		p.Reject("match[]", "a series is deleted for all of its senders, so leave out %s", engine.SenderLabel)
 		return p.Err
 	}
-	if err := b.Store.Delete(ctx, store.Selection{Selectors: p.Values["match[]"], Span: span}); err != nil {
+	if err := b.Store.Delete(ctx, logrecord.Selection{Selectors: p.Values["match[]"], Span: span}); err != nil {
 		return refusal.New(refusal.Unavailable, "the series may be deleted in part: %v; send the request again", err)
 	}
 	c.W.WriteHeader(http.StatusNoContent)

@@ -1,0 +1,181 @@
+package contact
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
+	"vouch/internal/storage/store/uptime"
+)
+
+// Notes travel with a server's regular heartbeats. Neither method may wait, since the leases would.
+type Notes interface {
+	Note() []byte
+	// HearNote takes a peer's, which that wrote at some moment after asked. That is zero if nothing is known.
+	HearNote(peer string, note []byte, asked time.Time)
+}
+
+// Config ties Contacts to its server.
+type Config struct {
+	Name  string
+	Log   *shardlog.Log
+	Topic string // of the heartbeats
+	Notes Notes  // may be nil
+	// BarrierReads says that the server holds no leases.
+	BarrierReads bool
+	// Revoke hears of a peer whose ticks up to a time give it no lease any more.
+	Revoke func(peer string, through time.Duration)
+}
+
+// Contacts gives lease.Contacts its clock and its network.
+type Contacts struct {
+	cfg         Config
+	suspensions *Suspensions
+	spans       atomic.Pointer[lease.Spans]
+	changed     pause.Signal
+	echoes      echoes
+
+	mu    sync.Mutex // guards known, and orders the readings of the clock that it is given, and the heartbeats that are sent
+	known *lease.Contacts
+}
+
+// NewContacts returns those of a server that has heard from nobody yet.
+func New(cfg Config, suspensions *Suspensions) *Contacts {
+	c := &Contacts{cfg: cfg, suspensions: suspensions, known: lease.NewContacts(cfg.Name, uptime.Now(), rand.N(time.Duration(1<<62)))}
+	c.spans.Store(new(lease.Spans))
+	c.echoes.wanted = make(chan struct{}, 1)
+	return c
+}
+
+// Run sends heartbeats and asks for echoes until ctx ends.
+func (c *Contacts) Run(ctx context.Context) {
+	var asking sync.WaitGroup
+	asking.Go(func() { c.askForEchoes(ctx) })
+	c.sendHeartbeats(ctx)
+	asking.Wait()
+}
+
+// Spans says when the server has been in contact with its peers.
+func (c *Contacts) Spans() *lease.Spans { return c.spans.Load() }
+
+// NextHeartbeat returns a channel that is closed when one has been heard.
+func (c *Contacts) NextHeartbeat() <-chan struct{} { return c.changed.Next() }
+
+// TickAfter says after when a published tick must have been sent, to answer a query that began at a time.
+func (c *Contacts) TickAfter(began time.Duration) time.Duration {
+	after := began - lease.Term
+	if c.needsEchoes() {
+		after = c.spans.Load().Within(lease.Term, began)
+	} else if len(c.cfg.Log.Members()) != 1 {
+		after = c.spans.Load().TickAfter(began)
+	}
+	return max(after, c.suspensions.last())
+}
+
+func (c *Contacts) needsEchoes() bool {
+	return !c.cfg.BarrierReads && len(c.cfg.Log.Members()) != 1
+}
+
+// Awake is for other leases than the shards'. It returns a time from which on this machine's clock has not missed so much
+// in a pause that a lease of that term could be over. That is the time of the request if no other server answers.
+func (c *Contacts) Awake(ctx context.Context, term time.Duration) time.Time {
+	if !c.needsEchoes() {
+		return time.Time{}
+	}
+	began := uptime.Of(lease.Asked(ctx))
+	c.AwaitEcho(ctx, began)
+	return uptime.Time(c.spans.Load().Within(term, began))
+}
+
+// An errand is what a heartbeat that is sent out of turn is for. The zero one is an echo.
+type errand struct {
+	asks, delegates bool
+	relays          []string // the peers whose last heartbeats it carries
+}
+
+// sendHeartbeat returns when that was. No other was sent since then and before it.
+func (c *Contacts) sendHeartbeat(e errand, peers ...string) (sent time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	sent = uptime.Now()
+	heartbeat := c.known.Heartbeat(sent)
+	heartbeat.Asks = e.asks
+	heartbeat.Delegates = e.delegates
+	heartbeat.Relayed = c.known.Relay(e.relays)
+	topic, data := c.cfg.Topic, heartbeat.Encode()
+	for _, peer := range peers {
+		c.cfg.Log.TellNow(peer, topic, data)
+	}
+	return sent
+}
+
+func (c *Contacts) sendHeartbeats(ctx context.Context) {
+	for running := true; running; running = pause.Beat(ctx, lease.HeartbeatEvery) {
+		c.suspensions.last() // So that a query does not wait for one that is long past.
+		c.mu.Lock()
+		heartbeat := c.known.Heartbeat(uptime.Now())
+		if c.cfg.Notes != nil {
+			heartbeat.Note = c.cfg.Notes.Note()
+		}
+		c.cfg.Log.Announce(c.cfg.Topic, heartbeat.Encode())
+		c.mu.Unlock()
+	}
+}
+
+// TimeOf returns what time.Now was at a reading of now. That is zero if it is negative, or the wall clock has gained since.
+func (c *Contacts) TimeOf(reading time.Duration) time.Time {
+	at := time.Now()
+	if reading < 0 || reading <= c.suspensions.last() {
+		return time.Time{}
+	}
+	return at.Add(reading - uptime.Of(at))
+}
+
+// HearHeartbeat is given this node's own too.
+func (c *Contacts) HearHeartbeat(data []byte) {
+	var heartbeat lease.Heartbeat
+	if heartbeat.Decode(data) != nil {
+		return
+	}
+	// Others may not know yet of a member that is joining, and may already have forgotten one that is leaving.
+	all := c.cfg.Log.Members()
+	members := make([]string, 0, len(all))
+	settled := make([]string, 0, len(all))
+	for _, m := range all {
+		members = append(members, m.Name)
+		if !m.Joining && !m.Leaving {
+			settled = append(settled, m.Name)
+		}
+	}
+	revoked := map[string]time.Duration{}
+	echoed := uptime.Never
+	c.mu.Lock()
+	if heartbeat.From != c.cfg.Name {
+		echoed = c.known.Hear(heartbeat, uptime.Now())
+	}
+	spans := c.known.Spans(settled)
+	before := c.spans.Swap(&spans)
+	c.known.Revoked(members, uptime.Now(), func(name string, through time.Duration) { revoked[name] = through })
+	c.mu.Unlock()
+	if heartbeat.Asks {
+		c.sendHeartbeat(errand{}, heartbeat.From)
+	}
+	if heartbeat.Delegates {
+		c.echoes.addClient(heartbeat.From)
+	}
+	c.changed.Raise()
+	if spans.Echoed() != before.Echoed() {
+		c.echoes.came.Raise()
+	}
+	if len(heartbeat.Note) > 0 && c.cfg.Notes != nil {
+		c.cfg.Notes.HearNote(heartbeat.From, heartbeat.Note, c.TimeOf(echoed))
+	}
+	for name, through := range revoked {
+		c.cfg.Revoke(name, through)
+	}
+}

@@ -1,0 +1,171 @@
+// Package logrecord is the encoding of the entries of a shard's log.
+package logrecord
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+	"vouch/internal/wire/format"
+)
+
+// A Record is one entry of a shard's log. A field is a uvarint length and that many bytes.
+//
+//	version  flags  nonce  time  more flags  writer  limits, in a tick  batches
+//	1 byte   1      8      8     1           field   field, JSON       a field each, to the end
+//
+// A record with no batches that is not a tick is a barrier. A deletion or a loss has a field of JSON in place of the limits.
+// Records of older formats have one byte of flags.
+type Record struct {
+	Older            bool // it was written before the current format, and first applied by other rules
+	Flags            RecordFlags
+	Nonce            uint64 // random; by it a writer knows its own records from an earlier incarnation's
+	Time             int64  // when it was sent, by the cluster's clock
+	Writer           string
+	Limits           shard.Limits
+	Deletion         Selection
+	Lost             batch.Span
+	Distrusted       string // a producer
+	Floor, WholeFrom int64  // of an expiry
+	Batches          [][]byte
+}
+
+type RecordFlags uint16
+
+const (
+	IsTick       RecordFlags = 1 << iota
+	IsRefusing               // the tick's writer has lately turned producers away
+	ClaimsLease              // the tick's writer will answer queries on the strength of it
+	HasOverQuota             // some of the batches are beyond their producers' usual shares
+	FromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
+	IsDeletion
+	IsLoss        // a collector has shown that acknowledged samples are gone
+	IsDistrust    // an audit has found a collector's partial wrong
+	IsConversion  // see convert.go
+	IsExpiry      // the retention hides the samples before a time
+	EndsGathering // see AdmitGathered
+)
+
+const (
+	recordVersion                    = format.Current
+	recordOfFormat4, recordOfFormat5 = 2, 5
+	fixedHeader                      = 18
+	HeaderRoom                       = 4 << 10 // what a record leaves free for all that precedes its batches
+)
+
+var errBadRecord = errors.New("not a record of this version")
+
+func (r *Record) Has(flag RecordFlags) bool { return r.Flags&flag != 0 }
+
+// IsOverQuota tells without decoding whether a record has over-quota data.
+func IsOverQuota(src []byte) bool {
+	return len(src) >= fixedHeader && RecordFlags(src[1])&HasOverQuota != 0
+}
+
+// AppendHeader appends all but the batches, each of which follows as a codec.AppendField.
+func (r *Record) AppendHeader(dst []byte) []byte {
+	version := byte(recordVersion)
+	if r.Older { // Only tests write those.
+		version = recordOfFormat5
+	}
+	dst = append(dst, version, byte(r.Flags))
+	dst = binary.BigEndian.AppendUint64(dst, r.Nonce)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(r.Time))
+	if !r.Older {
+		dst = append(dst, byte(r.Flags>>8))
+	}
+	dst = codec.AppendField(dst, []byte(r.Writer))
+	if r.Has(IsTick) {
+		limits, _ := json.Marshal(r.Limits) // Plain numbers cannot fail.
+		dst = codec.AppendField(dst, limits)
+	} else if r.Has(IsDeletion) {
+		deletion, _ := json.Marshal(r.Deletion) // Nor can text.
+		dst = codec.AppendField(dst, deletion)
+	} else if r.Has(IsLoss) {
+		lost, _ := json.Marshal(r.Lost)
+		dst = codec.AppendField(dst, lost)
+	} else if r.Has(IsDistrust) {
+		dst = codec.AppendField(dst, []byte(r.Distrusted))
+	} else if r.Has(IsExpiry) {
+		dst = binary.AppendVarint(binary.AppendVarint(dst, r.Floor), r.WholeFrom)
+	}
+	return dst
+}
+
+// ErrUnreleased stops a replica, since to skip such a record would lose its samples.
+var ErrUnreleased = errors.New("an unreleased build between 0.2 and 0.3 wrote it; keep to that build")
+
+// Decode reuses r's memory. The batches alias src.
+func (r *Record) Decode(src []byte) error {
+	*r = Record{Batches: r.Batches[:0]}
+	if len(src) > 0 && src[0] == recordVersion+1 {
+		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
+	}
+	if len(src) > 0 && recordOfFormat4 < src[0] && src[0] < recordOfFormat5 {
+		return ErrUnreleased
+	}
+	if len(src) < fixedHeader || !slices.Contains([]byte{recordVersion, recordOfFormat5, recordOfFormat4}, src[0]) {
+		return errBadRecord
+	}
+	r.Flags, r.Nonce = RecordFlags(src[1]), binary.BigEndian.Uint64(src[2:])
+	r.Older = src[0] != recordVersion
+	r.Time = int64(binary.BigEndian.Uint64(src[10:]))
+	d := codec.NewDecoder(src[fixedHeader:])
+	if !r.Older {
+		r.Flags |= RecordFlags(d.Byte()) << 8
+	}
+	r.Writer = d.Text()
+	if r.Has(IsTick) {
+		d.Require(json.Unmarshal(d.Bytes(), &r.Limits) == nil)
+	} else if r.Has(IsDeletion) {
+		d.Require(json.Unmarshal(d.Bytes(), &r.Deletion) == nil)
+	} else if r.Has(IsLoss) {
+		d.Require(json.Unmarshal(d.Bytes(), &r.Lost) == nil)
+	} else if r.Has(IsDistrust) {
+		r.Distrusted = d.Text()
+	} else if r.Has(IsExpiry) {
+		r.Floor = d.Varint64()
+		r.WholeFrom = d.Varint64()
+	}
+	for d.Len() > 0 && d.Err() == nil {
+		r.Batches = append(r.Batches, d.Bytes())
+	}
+	if d.Err() != nil {
+		return errBadRecord
+	}
+	return nil
+}
+
+// A Selection is a span of the series that any of some selectors matches.
+type Selection struct {
+	Selectors []string
+	Span      batch.Span
+}
+
+func (s Selection) Matchers() (all [][]*labels.Matcher, _ error) {
+	for _, text := range s.Selectors {
+		matchers, err := engine.ParseSelector(text)
+		if err != nil {
+			return nil, fmt.Errorf("cannot read a selector: %w", err)
+		}
+		all = append(all, matchers)
+	}
+	return all, nil
+}
+
+// Encode returns the whole record.
+func (r *Record) Encode() []byte {
+	data := r.AppendHeader(nil)
+	for _, b := range r.Batches {
+		data = codec.AppendField(data, b)
+	}
+	return data
+}

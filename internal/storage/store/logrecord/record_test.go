@@ -1,0 +1,50 @@
+package logrecord
+
+import (
+	"reflect"
+	"testing"
+
+	"vouch/internal/storage/roster"
+)
+
+var sampleRecords = []Record{
+	{Nonce: 1, Writer: "barrier"},
+	{Flags: IsTick | IsRefusing | ClaimsLease, Nonce: 1 << 63, Writer: "a", Limits: roster.DefaultLimits()},
+	{Flags: IsTick, Writer: "b", Limits: roster.DefaultLimits(), Batches: [][]byte{[]byte("one"), {}, make([]byte, 300)}},
+}
+
+func TestRecordRoundTrip(t *testing.T) {
+	for _, want := range sampleRecords {
+		got := Record{Limits: roster.DefaultLimits(), Flags: IsRefusing} // Left over from another record.
+		if err := got.Decode(want.Encode()); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v; want %+v", got, err, want)
+		}
+	}
+}
+
+func FuzzRecordDecodesOrFails(f *testing.F) {
+	for _, r := range sampleRecords {
+		data := r.Encode()
+		f.Add(data)
+		f.Add(data[:len(data)-1])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Record
+		if first.Decode(data) != nil {
+			return
+		}
+		if err := second.Decode(first.Encode()); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
+}
+
+func TestARecordOfAnUnreleasedBuildIsNotTakenForDamage(t *testing.T) {
+	var r Record
+	data := r.AppendHeader(nil)
+	for _, data[0] = range []byte{3, 4} {
+		if err := r.Decode(data); err != ErrUnreleased {
+			t.Errorf("version %d gives %v", data[0], err)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"vouch/internal/clock"
+	"vouch/internal/wire/batch"
+)
+
+// maxSilences is ample, since collectors call within seconds of each.
+const maxSilences = 16
+
+// silences are the last times of which a replica has met no record. Unlike the roster's outages, they hold none at all.
+type silences struct {
+	mu     sync.Mutex // guards the rest
+	latest int64
+	spans  []batch.Span
+}
+
+// resume is for a replica that starts from a checkpoint, with the latest time and the silences in that.
+func (s *silences) resume(latest int64, spans []batch.Span) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.latest, s.spans = latest, slices.Clone(spans)
+}
+
+// all is for a checkpoint, since the collector that knows of a loss may call only after the next restart.
+func (s *silences) all() []batch.Span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.spans)
+}
+
+// hear takes the time of each record, or zero.
+func (s *silences) hear(t int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t > s.latest+clock.Tolerance.Milliseconds() {
+		s.spans = append(s.spans[max(0, len(s.spans)-maxSilences+1):], batch.Span{From: s.latest, To: t})
+	}
+	s.latest = max(s.latest, t)
+	for i, span := range s.spans { // A record may have been slow to land, or the last one's clock ahead.
+		if span.From < t && t < span.To {
+			s.spans[i].To = t
+		}
+	}
+}
+
+// around returns the silence that a span lies inside, or zero. If the replica has yet to get that far, known is false.
+func (s *silences) around(span batch.Span) (_ batch.Span, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, silence := range s.spans {
+		if silence.From < span.From && span.From <= span.To && span.To < silence.To {
+			// The silence may have been ended by a server whose clock is ahead, just before the record of this span.
+			if s.latest <= span.To+clock.Tolerance.Milliseconds()/2 {
+				return batch.Span{}, false
+			}
+			return silence, true
+		}
+	}
+	return batch.Span{}, s.latest >= span.From
+}
