@@ -31,6 +31,3 @@ func (m *Manual) Review(job *config.ScrapeConfig, active []*scrape.Target) {
 	m.sources = m.sources.next(jobs)
 	m.sink.review(jobs, func() map[string][]*scrape.Target { return map[string][]*scrape.Target{job.JobName: active} }, m.sources)
 }
-
-// SignOff ends the series of all targets.
-func (m *Manual) SignOff() { m.sink.signOff() }

@@ -136,13 +136,3 @@ func (p *Patch) Include(other *Patch) {
 
 // ByKey is a patch, for those that know its groups only by their keys.
 type ByKey struct{ Patch *Patch }
-
-// States returns a group's, from a step on.
-func (b ByKey) States(key string, from int64) []summary.State {
-	p := b.Patch
-	states := p.States(p.View.Group(key))
-	if from == p.Grid.Start {
-		return states
-	}
-	return states[(from-p.Grid.Start)/p.Grid.Step:]
-}

@@ -53,14 +53,6 @@ func (p *Points) Restart(start, step int64) {
 	*p = Points{grid: engine.Grid{Start: start, End: start - step, Step: step}, edits: p.edits + 1}
 }
 
-// TakeOver moves another's points here.
-func (p *Points) TakeOver(other *Points) {
-	edits := p.edits
-	*p = *other
-	p.edits = edits + 1
-	other.Restart(0, 1)
-}
-
 // Keep drops all but the steps from first up to end.
 func (p *Points) Keep(first, end int) {
 	if first == 0 && end == p.grid.Len() {

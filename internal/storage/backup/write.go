@@ -36,9 +36,6 @@ func Create(ctx context.Context, location string) (*Writer, error) {
 	return &Writer{at: at}, err
 }
 
-// Location is where the backup goes.
-func (w *Writer) Location() string { return w.at.String() }
-
 // Add saves what fill writes as a stream's piece, in place of any earlier attempt. Fill returns the
 // piece's position. Different streams may be added at once.
 func (w *Writer) Add(stream string, fill func(*PieceWriter) (uint64, error)) (Piece, error) {

@@ -161,10 +161,6 @@ func LastEnd(all []*Absence) int64 {
 	return last
 }
 
-func (e Extent) MayHaveMarkerIn(span batch.Span) bool {
-	return e.Overlaps(span) && (e.Merged || span.From <= e.From)
-}
-
 // Imported reports whether its series have come only by an import.
 func (e Extent) Imported() bool { return e.OnlyImported }
 
