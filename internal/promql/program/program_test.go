@@ -53,7 +53,7 @@ func randomSeries(rng *rand.Rand, id string) []promql.Series {
 
 // A collector may take one way and a repair another, so each must give the very same cells as the engine.
 func FuzzAProgramGivesWhatTheEngineDoes(f *testing.F) {
-	for seed := range uint64(12) {
+	for seed := range uint64(20) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

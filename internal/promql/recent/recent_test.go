@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -247,7 +248,7 @@ func TestALongRateReadsEachSampleTwiceAndKeepsFewBytes(t *testing.T) {
 			from.read = 0
 		}
 	}
-	if arrived := len(all) * steps * 15 / 6; from.read > arrived*23/10 {
+	if arrived := len(all) * steps * 15 / 6; from.read > arrived*21/10 {
 		t.Errorf("%d samples were read while %d arrived", from.read, arrived)
 	}
 }
@@ -286,6 +287,40 @@ func TestAStoreWithTooLittleRoomIsLeftEmpty(t *testing.T) {
 	if err := r.Advance(epoch, 10_000); !errors.Is(err, recent.ErrFull) || store.Bytes() > 0 {
 		t.Errorf("it says %v, and keeps %d bytes", err, store.Bytes())
 	}
+}
+
+// A program turns the panic into an error. Any result would be that of another series or window.
+func TestAskingForWhatWasNeverKeptPanics(t *testing.T) {
+	from, all := counters(10)
+	kept := window.Use{Kind: window.Rate, Span: 10 * minute, Offset: minute}
+	var wants recent.Wants
+	var r recent.Reader
+	wants.Add(kept, all[:1], 15_000)
+	r.Open(new(recent.Store), from, len(all))
+	r.Want(&wants, 1)
+	if err := r.Advance(epoch, plenty); err != nil {
+		t.Fatal(err)
+	}
+	compare(t, &r, from, want{"rate", kept, all[:1]}, epoch)
+	f := func(name string, series int32, use window.Use) {
+		for way, read := range map[string]func(){
+			"Evaluate": func() { r.Evaluate(make([]float64, len(all)), series, use) },
+			"Samples":  func() { r.Samples(series, use) },
+		} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				defer func() {
+					if got := fmt.Sprint(recover()); !strings.Contains(got, "not kept") {
+						t.Errorf("the panic is %s", got)
+					}
+				}()
+				read()
+			})
+		}
+	}
+	f("another series", 1, kept)
+	f("another use", 0, window.Use{Kind: window.Instant, Span: kept.Span, Offset: kept.Offset})
+	f("a longer window", 0, window.Use{Kind: kept.Kind, Span: 20 * minute, Offset: kept.Offset})
+	f("a later time", 0, window.Use{Kind: kept.Kind, Span: kept.Span})
 }
 
 func TestASourceThatHasLostItsSamplesIsAnError(t *testing.T) {
