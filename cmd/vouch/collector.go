@@ -46,8 +46,12 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	// This lets OpenTelemetry's senders keep their usual protocol. Its speed was not measured. It is off because an OpenTelemetry Collector on
 	// the same host may have the usual port. Turn it on where senders use gRPC: journal/what-people-have.md.
 	f.StringVar(&cfg.OTLPGRPC, "otlp-grpc", "", "with --listen: `host:port` on which to take OTLP over gRPC too, usually port 4317")
+	// This lets a collector that takes no pushes be scraped and probed. Nothing was measured. It is off so that a host opens no port unasked.
+	// Turn it on where something watches collectors, as Kubernetes does: journal/access.md.
 	f.StringVar(&cfg.Status, "status", "", "`host:port` for metrics, health, targets and reloading alone; --listen serves them too")
 	f.StringSliceVar((*[]string)(&cfg.ReplicaLabels), "replica-label", receive.DefaultReplicaLabels, "`labels` that tell apart senders of the same series, which are then counted once; the same on every gateway")
+	// This spares queries a join with target_info. Nothing was measured. It is off, as in Prometheus, because a series is replaced whenever
+	// such an attribute changes. Turn it on for attributes that dashboards group by: journal/sources.md.
 	f.StringSliceVar(&cfg.Promoted, "otlp-promote", nil, "`attributes` of an OTLP resource that become labels of its series; the same on every gateway")
 	// With the fallback, two hosts' counters had their true rate of 2, and without it 6,008. It is off in older clusters because it gives
 	// their series a new label. Turn it on there once dashboards and rules allow for that: journal/real-senders.md.

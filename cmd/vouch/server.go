@@ -68,6 +68,8 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for this server's data (required)")
 	f.StringVar(&cfg.Name, "name", "server-0", "this server's `name` among the members")
+	// With zones, a cluster outlives the loss of a whole one: in a test at a tenth of the fleet, no dashboard failed. It is off because a server
+	// cannot find out its zone. Give this or the next wherever servers are in three or more: journal/zones.md.
 	f.StringVar(&cfg.Zone, "zone", "", "the `name` of this server's availability zone, or of whatever else fails as one. With three or more, no shard has two replicas in one (default: the zone that it last had)")
 	f.StringVar(&node, "zone-of-node", "", "take --zone from the label topology.kubernetes.io/zone of the Kubernetes node of this `name`")
 	f.StringSliceVar(&members, "members", nil, "every founding server, as `name=host:port`; none for a single server with one replica. With --join: only servers whose address has changed")
@@ -75,6 +77,8 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.StringVar(&advertise, "advertise", "", "with --join: the `host:port` at which the others reach this server (default: --listen)")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
 	portFlags(f, &cfg.Port)
+	// This keeps a server from planning its work for cores that its neighbours use. No gain was measured for the flag. It is off because most
+	// servers have their machine or their control group to themselves. Set it where they do not: journal/bursts.md.
 	f.IntVar(&cores, "cores", 0, "the cores to plan its work for, on a machine that is shared; during long queries it runs twice as many threads (default: all)")
 	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
 	// Holding the format lets every server go back to the version before. It is off so that an upgrade has no last step to forget, and
@@ -162,6 +166,8 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.IntVar(&t.Limits.MaxLabelBytes, "max-label-bytes", t.Limits.MaxLabelBytes, "the most bytes in the labels of one producer's series, and of all the ports of one host")
 	f.StringVar((*string)(&t.Limits.Members), "member-labels", string(t.Limits.Members), "the `labels`, between commas, that tell apart sources which share an instance. Each source is missed and counted by itself")
 	f.StringVar((*string)(&t.Limits.Hosts), "host-labels", string(t.Limits.Hosts), "more such `labels`, for series that have no instance")
+	// This keeps slow or short-lived jobs from being named as absent between their runs. Nothing was measured. It is off because a longer time
+	// also delays their pages. Set it for jobs that push seldom: journal/produced.md.
 	f.StringVar(&t.Limits.ByLabel, "absence-for", "", "other times for the producers that a selector matches, as in '{job=\"batch\"} overdue=2m down-after=1h retire-after=2h'. Of several `settings`, between semicolons, the first that matches counts")
 
 	durationVar(f, &t.Defaults.MaxStaleness, "max-staleness", "a query's max_staleness, unless it gives one")
