@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/forms"
 	"vouch/internal/query/reading"
@@ -97,7 +98,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 				q.bySender++
 			}
 			q.mayMatchAlerts = q.mayMatchAlerts || AlertsByPattern(s.LabelMatchers) != nil
-		} else if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" {
+		} else if function.Selects.In(node) {
 			target := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")
 			q.selectors = append(q.selectors, rosterview.NewSelector([]*labels.Matcher{target}))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 )
 
 // maxConfinedBytes bounds the texts that are remembered for one team.
@@ -93,7 +94,7 @@ func (t *Team) check(confined string) error {
 		if s, ok := node.(*parser.VectorSelector); ok && !t.isAmong(s.LabelMatchers) {
 			err = errors.New("a selector cannot be confined to the team; add " + t.Selector + " to it")
 		}
-		if call, ok := node.(*parser.Call); ok && call.Func.Name == "info" {
+		if function.Selects.In(node) {
 			err = errInfo
 		}
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 )
 
 // Stamp returns the labels for a rule, such that all its results are the team's. The query is from Confine.
@@ -55,12 +56,9 @@ func keeps(expr parser.Expr, label string) bool {
 	case *parser.AggregateExpr:
 		chooses := e.Op == parser.TOPK || e.Op == parser.BOTTOMK || e.Op == parser.LIMITK || e.Op == parser.LIMIT_RATIO
 		groups := slices.Contains(e.Grouping, label) != e.Without
-		return (chooses || groups) && !names(e.Param, label) && keeps(e.Expr, label)
+		return (chooses || groups) && !function.Names(e.Param, label) && keeps(e.Expr, label)
 	case *parser.Call:
-		series := slices.IndexFunc(e.Args, isSeries)
-		writesAny := strings.HasPrefix(e.Func.Name, "absent") || e.Func.Name == "info"
-		writes := writesAny || len(e.Args) > 1 && names(e.Args[1], label)
-		return !writes && series >= 0 && keeps(e.Args[series], label)
+		return keeps(function.Passes(e, label), label)
 	case *parser.BinaryExpr:
 		return binaryKeeps(e, label)
 	}
@@ -91,13 +89,4 @@ func binaryKeeps(e *parser.BinaryExpr, label string) bool {
 
 func isSeries(e parser.Expr) bool {
 	return e.Type() == parser.ValueTypeVector || e.Type() == parser.ValueTypeMatrix
-}
-
-// names reports whether an argument is the label's name.
-func names(argument parser.Expr, label string) bool {
-	if inner, ok := argument.(*parser.ParenExpr); ok {
-		return names(inner.Expr, label)
-	}
-	text, ok := argument.(*parser.StringLiteral)
-	return ok && text.Val == label
 }

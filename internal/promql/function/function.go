@@ -36,6 +36,8 @@ const (
 	ReadsSelector
 	// ReadsLabels: it reads or makes up the values of labels.
 	ReadsLabels
+	// Selects: it finds further series while it runs, and may add any of their labels to its results.
+	Selects
 	// OfGrid: it gives the request's own start, end, step or range.
 	OfGrid
 

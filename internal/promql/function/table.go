@@ -42,7 +42,7 @@ var traits = map[string]Trait{
 	"hour":                         0,
 	"idelta":                       OfWindow | OfSlope,
 	"increase":                     OfWindow | OfCounter | Extrapolates | GrowsWithWindow,
-	"info":                         ReadsLabels | KeepsName,
+	"info":                         ReadsLabels | Selects | KeepsName,
 	"integral":                     GrowsWithWindow,
 	"irate":                        OfWindow | OfCounter,
 	"label_join":                   ReadsLabels | WritesLabel | KeepsName,

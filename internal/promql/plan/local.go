@@ -138,7 +138,7 @@ func summarizable(expr parser.Expr) (why error) {
 		case *parser.SubqueryExpr:
 			at, ahead = n.Timestamp, n.OriginalOffset < 0
 		case *parser.Call:
-			if n.Func.Name == "info" {
+			if function.Selects.In(n) {
 				why = errors.New("info() chooses its series while it runs")
 			} else if n.Func.Name == "resets" && slices.ContainsFunc(path, skipsBuckets.In) { // Unlike rate, it does not warn of a gauge.
 				why = errors.New("it counts resets under a function that has the engine read histograms without their buckets")

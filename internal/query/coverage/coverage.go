@@ -80,7 +80,7 @@ func merges(a *parser.AggregateExpr) bool {
 func children(e parser.Expr) (all []parser.Expr) {
 	if function.AsksPresence.In(e) {
 		return nil
-	} else if c, ok := e.(*parser.Call); ok && c.Func.Name == "info" {
+	} else if c, ok := e.(*parser.Call); ok && function.Selects.In(c) {
 		return c.Args[:1]
 	}
 	for child := range parser.ChildrenIter(e) {

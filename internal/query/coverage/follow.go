@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
@@ -60,7 +61,7 @@ func newHop(parent, child parser.Expr, next *hop) *hop {
 	h.up, h.plain = upward(parent, child)
 	switch n := parent.(type) {
 	case *parser.Call:
-		switch h.adds = n.Func.Name == "info"; n.Func.Name {
+		switch h.adds = function.Selects.In(n); n.Func.Name {
 		case "label_replace":
 			h.sets, h.reads, h.regexSize = text(n.Args[1]), texts(n.Args[3:4]), engine.PatternSize(text(n.Args[4]))
 		case "label_join":

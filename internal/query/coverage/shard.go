@@ -31,7 +31,7 @@ func (s Shard) upward(parent, child parser.Expr) Shard {
 			up = project(!n.Without, n.Grouping...)
 		}
 	case *parser.Call: // These may write the label, and whether they do depends on its value.
-		if n.Func.Name == "info" || (function.WritesLabel.In(n) && text(n.Args[1]) == s.ProducerLabel) {
+		if function.Selects.In(n) || (function.WritesLabel.In(n) && text(n.Args[1]) == s.ProducerLabel) {
 			return Shard{}
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 
-	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 )
 
 // filter returns e's results that m selects. Where it can, it adds m to e's selectors: a question
@@ -50,34 +50,13 @@ func origins(e parser.Expr, label string) (_ []*parser.VectorSelector, ok bool) 
 	case *parser.SubqueryExpr:
 		return origins(n.Expr, label)
 	case *parser.AggregateExpr:
-		if slices.Contains(n.Grouping, label) != n.Without && !names(n.Param, label) {
+		if slices.Contains(n.Grouping, label) != n.Without && !function.Names(n.Param, label) {
 			return origins(n.Expr, label)
 		}
 	case *parser.Call:
-		return callOrigins(n, label)
+		return origins(function.Passes(n, label), label)
 	case *parser.BinaryExpr:
 		return binaryOrigins(n, label)
-	}
-	return nil, false
-}
-
-func callOrigins(c *parser.Call, label string) ([]*parser.VectorSelector, bool) {
-	switch c.Func.Name {
-	case "absent", "absent_over_time", "info":
-		return nil, false
-	case "label_replace", "label_join":
-		if names(c.Args[1], label) {
-			return nil, false
-		}
-	case "histogram_quantile", "histogram_fraction", "histogram_quantiles":
-		if label == labels.BucketLabel || names(c.Args[1], label) {
-			return nil, false
-		}
-	}
-	for _, arg := range c.Args {
-		if t := arg.Type(); t == parser.ValueTypeVector || t == parser.ValueTypeMatrix {
-			return origins(arg, label)
-		}
 	}
 	return nil, false
 }
@@ -101,10 +80,4 @@ func binaryOrigins(b *parser.BinaryExpr, label string) ([]*parser.VectorSelector
 		return origins(b.RHS, label)
 	}
 	return nil, false
-}
-
-// names reports whether e is the label's name in quotes.
-func names(e parser.Expr, label string) bool {
-	s, ok := engine.Unwrap(e).(*parser.StringLiteral)
-	return ok && s.Val == label
 }

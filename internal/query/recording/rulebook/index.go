@@ -104,10 +104,10 @@ func mayHave(e parser.Expr, label string) (may bool) {
 	case *parser.AggregateExpr:
 		chooses := slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO}, n.Op)
 		if !chooses && slices.Contains(n.Grouping, label) == n.Without {
-			return names(n.Param, label)
+			return function.Names(n.Param, label)
 		}
 	case *parser.Call:
-		if n.Func.Name == "info" {
+		if function.Selects.In(n) {
 			return true
 		}
 	}
@@ -119,7 +119,7 @@ func mayHave(e parser.Expr, label string) (may bool) {
 
 // MakesLabel reports whether the rule's expression gives a label values that its series do not have, or any label if that is empty.
 func (r *Rule) MakesLabel(label string) (makes bool) {
-	is := func(e parser.Expr) bool { return label == "" || names(e, label) }
+	is := func(e parser.Expr) bool { return label == "" || function.Names(e, label) }
 	parser.Inspect(r.Query.Expr, func(node parser.Node, _ []parser.Node) error {
 		switch n := node.(type) {
 		case *parser.AggregateExpr:

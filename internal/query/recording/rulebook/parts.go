@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 )
 
@@ -33,7 +34,7 @@ func Apart(expr parser.Expr, g engine.Grid, take func(parser.Expr) bool) (rest p
 			g = engine.SubqueryGrid(g, n)
 			may = may && n.Timestamp == nil
 		case *parser.Call:
-			if n.Func.Name == "info" { // It selects as it runs, at the time of its argument's selectors.
+			if function.Selects.In(n) { // It selects as it runs, at the time of its argument's selectors.
 				may, onlyRules = false, false
 			}
 		case *parser.AggregateExpr:

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/partial"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
@@ -180,7 +181,7 @@ func (q *Query) Counts(matchers []*labels.Matcher) bool {
 // makesSeries reports whether an expression can have results where it selects nothing, as vector(1), hour() and absent(x) do.
 func makesSeries(e parser.Expr) (makes bool) {
 	if c, ok := e.(*parser.Call); ok && c.Type() == parser.ValueTypeVector {
-		makes = len(c.Args) == 0 || slices.Contains([]string{"vector", "absent", "absent_over_time"}, c.Func.Name)
+		makes = len(c.Args) == 0 || c.Func.Name == "vector" || function.Negates.In(c)
 	}
 	engine.EachChild(e, func(child *parser.Expr) { makes = makes || makesSeries(*child) })
 	return makes

@@ -35,7 +35,7 @@ func EachSelector(expr parser.Expr, g engine.Grid, visit func(Site)) {
 			descend(n.Expr, engine.SubqueryGrid(g, n), path)
 			return
 		case *parser.Call:
-			if n.Func.Name == "info" {
+			if function.Selects.In(n) {
 				descend(n.Args[0], g, path)
 				s := infoSelector(n)
 				visit(Site{Whole: s, Selector: s, Matchers: s.LabelMatchers, grid: g, Path: path, Info: true})
