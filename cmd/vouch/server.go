@@ -81,8 +81,6 @@ A server that joins a running cluster takes the other flags from it, and then it
 	// servers have their machine or their control group to themselves. Set it where they do not: journal/bursts.md.
 	f.IntVar(&cores, "cores", 0, "the cores to plan its work for, on a machine that is shared; during long queries it runs twice as many threads (default: all)")
 	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
-	// Holding the format lets every server go back to the version before. It is off so that an upgrade has no last step to forget, and
-	// since the fixes that need the new format wait for it. Turn it on while you try out an upgrade. Nothing was measured: journal/upgrades.md.
 	// With this, any two servers of three go on after a reboot, where they would wait for the third or for an operator. The time that
 	// saves was not measured. It is off because a volume that was rolled back could then vote acknowledged samples away. Turn it on
 	// if nobody and nothing ever restores the volumes from snapshots: journal/old-snapshots.md.
