@@ -451,15 +451,17 @@ func (s *oldSite) compare(questions []question) {
 
 // traceScrapes says which of Prometheus's scrapes Vouch lacks, and where they went missing.
 func (s *oldSite) traceScrapes() {
-	const series = `node_cpu_seconds_total{mode="idle",cpu="0",instance=%q%s}[1h]`
-	samples := func(base, node, matcher string) ([]model.SamplePair, client.Reply) {
-		reply, err := s.query(base, url.Values{"query": {fmt.Sprintf(series, node, matcher)}, "min_coverage": {"0"}})
+	samples := func(base, node, matcher string) (map[string][]model.SamplePair, client.Reply) {
+		query := fmt.Sprintf(`{job="node",__name__=~"node_.+|up",instance=%q%s}[1h]`, node, matcher)
+		reply, err := s.query(base, url.Values{"query": {query}, "min_coverage": {"0"}})
 		if err != nil {
 			s.t.Log(err)
 		}
-		var all []model.SamplePair
+		all := map[string][]model.SamplePair{}
 		for _, one := range reply.Data.Series {
-			all = append(all, one.Values...)
+			delete(one.Metric, "site")
+			delete(one.Metric, "__sender__")
+			all[one.Metric.String()] = append(all[one.Metric.String()], one.Values...)
 		}
 		return all, reply
 	}
@@ -468,10 +470,13 @@ func (s *oldSite) traceScrapes() {
 		published, reply := samples(gateway, node, "")
 		received, _ := samples(gateway, node, `,__sender__=~".*"`)
 		certificate, _ := json.Marshal(reply.Certificate)
-		s.t.Logf("Prometheus has %d scrapes of %s, and Vouch shows %d, with the certificate %s", len(scraped), node, len(published), certificate)
-		for _, sample := range scraped {
-			if !slices.Contains(published, sample) {
-				s.t.Logf("Vouch does not show %v. Saved under __sender__: %t", sample, slices.Contains(received, sample))
+		s.t.Logf("Prometheus has %d series of %s, and Vouch shows %d, with the certificate %s", len(scraped), node, len(published), certificate)
+		for name, all := range scraped {
+			for _, sample := range all {
+				isDue := float64(sample.Timestamp)/1000 <= reply.Certificate.Watermark
+				if isDue && !slices.Contains(published[name], sample) {
+					s.t.Logf("Vouch does not show %s %v. Saved under __sender__: %t", name, sample, slices.Contains(received[name], sample))
+				}
 			}
 		}
 	}
