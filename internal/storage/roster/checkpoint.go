@@ -74,7 +74,7 @@ func (r *Roster) Checkpoint() []byte {
 	r.encodePostponed(&e)
 	r.encodeHosts(&e.Encbuf)
 	r.rivals.Encode(&e.Encbuf)
-	r.encodeSenderNames(&e.Encbuf)
+	r.senderNames.Encode(&e.Encbuf)
 	e.PutUvarint(len(r.held))
 	for _, b := range r.held {
 		e.PutUvarintBytes(b.AppendTo(nil))
@@ -170,7 +170,7 @@ func (r *Roster) decodeProducers(d *rosterview.LabelDecoder) {
 	r.decodePostponed(d)
 	r.decodeHosts(&d.Decoder)
 	r.rivals.Decode(&d.Decoder)
-	r.decodeSenderNames(&d.Decoder)
+	r.senderNames.Decode(&d.Decoder)
 	r.held = make([]batch.Batch, d.Count())
 	for i := range r.held {
 		d.Require(r.held[i].Decode(bytes.Clone(d.Bytes())) == nil)

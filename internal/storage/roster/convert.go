@@ -10,6 +10,7 @@ import (
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/storage/roster/sendername"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -178,7 +179,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 		if s := p.senderOf(who); s != nil {
 			return s.Lane
 		}
-		return p.addLane(lane.New(&p.Common, who, storedNameOf(who), p.interval)).Lane
+		return p.addLane(lane.New(&p.Common, who, sendername.Stored(who), p.interval)).Lane
 	}))
 	var numbers []publish.Lane
 	for s := range p.lanes {

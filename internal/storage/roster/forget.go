@@ -68,7 +68,7 @@ func (r *Roster) isHeavy(p *Producer, recent int64) bool {
 	if p.bytes > many || longRetired && p.bytes > retiredLabelBytes {
 		return true
 	}
-	crowded := r.under(PressureHigh) || r.hostOf(p.ID).bytes > many || r.isFull(p.ID)
+	crowded := r.under(PressureHigh) || r.hosts.HostOf(p.ID).Bytes > many || r.hosts.IsFull(p.ID, r.clock)
 	return crowded && p.worthForgetting(recent)
 }
 
@@ -121,7 +121,7 @@ const witnessBytesOfOne, witnessBytesOfAll = 128 << 10, 4 << 20
 // witnesses picks the old series that a producer keeps after all, because nothing else would show that it fed their metric's
 // groups at old steps. That is one for each metric and job, the one that lasted longest, unless a series that stays had taken over from it.
 func (r *Roster) witnesses(p *Producer, old absence.Set) (kept absence.Set) {
-	if r.witnessRoom < witnessBytesOfOne || r.under(PressureHigh) || r.isFull(p.ID) {
+	if r.witnessRoom < witnessBytesOfOne || r.under(PressureHigh) || r.hosts.IsFull(p.ID, r.clock) {
 		return nil
 	}
 	type kind struct{ metric, job string }

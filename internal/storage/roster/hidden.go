@@ -1,20 +1,13 @@
 package roster
 
 import (
-	"maps"
-	"slices"
 	"sort"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/tsdb/encoding"
 
-	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/codec"
 )
 
 // This is what a selector on __sender__ needs of the roster. It is not in mirrors, since only a shard's replicas read its samples.
@@ -92,76 +85,23 @@ func (r *Roster) noteKept(p *Producer, through int64) {
 // Samples are stored under a name that follows from their sender's kind and number, such as replica-5f0c22d1. That is all that
 // older collectors and checkpoints tell. Once a sender has given a better one, all its samples are read under that.
 
-// maxSenderNames bounds a shard's. A sender beyond that keeps its stored name.
-const maxSenderNames = 1 << 16
-
-type senderName struct {
-	given string
-	heard int64 // the log time at which it last had a lane
-}
-
-// learnName takes the name that a batch gives its sender.
-func (r *Roster) learnName(from *sender, b *batch.Batch) {
-	if b.Sender == "" || from == nil || r.senderNames[from.Name] != nil || len(r.senderNames) >= maxSenderNames || !utf8.ValidString(b.Sender) {
-		return
-	}
-	name := b.Sender
-	switch kind, id, _ := strings.Cut(from.Name, "-"); {
-	case from.Sender.Kind == evidence.Collector: // One host may have several.
-		name = kind + "-" + name + "-" + id
-	case from.Sender.Kind != evidence.Replica, batch.HAReplicaOf([]byte(name)) != b.HAReplica:
-		return
-	case isStoredName(name): // It must not pass for another sender.
-		name = kind + "-" + name + "-" + id
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.senderNames[from.Name] = &senderName{name, r.clock}
-}
-
-func isStoredName(name string) bool {
-	const idDigits = 8
-	kind, rest, _ := strings.Cut(name, "-")
-	return slices.Contains(kindNames[:], kind) && (rest == "" || len(rest) >= idDigits)
-}
-
-// SenderName returns the name by which a sender is selected, given that under which its samples are stored. Any goroutine may call it.
-func (r *Roster) SenderName(stored string) string {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if name := r.senderNames[stored]; name != nil {
-		return name.given
-	}
-	return stored
-}
-
 // expireSenderNames drops those of which no sample is left.
 func (r *Roster) expireSenderNames() {
 	for _, p := range r.producers {
 		for s := range p.lanes {
-			if name := r.senderNames[s.Name]; name != nil {
-				name.heard = r.clock
-			}
+			r.senderNames.Hear(s.Name, r.clock)
 		}
 	}
-	before := r.clock - r.limits.Keep.Milliseconds() - lane.MaxGap
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.senderNames, func(_ string, name *senderName) bool { return r.limits.Keep > 0 && name.heard < before })
-}
-
-func (r *Roster) encodeSenderNames(e *encoding.Encbuf) {
-	e.PutUvarint(len(r.senderNames))
-	for _, stored := range slices.Sorted(maps.Keys(r.senderNames)) {
-		e.PutUvarintStr(stored)
-		e.PutUvarintStr(r.senderNames[stored].given)
-		e.PutVarint64(r.senderNames[stored].heard)
+	if r.limits.Keep > 0 {
+		r.senderNames.Expire(r.clock - r.limits.Keep.Milliseconds() - lane.MaxGap)
 	}
 }
 
-func (r *Roster) decodeSenderNames(d *codec.Decoder) {
-	for range d.Count() {
-		stored := d.Text()
-		r.senderNames[stored] = &senderName{d.Text(), d.Varint64()}
+// SenderName returns the name by which a sender is selected, given that under which its samples are stored. Any goroutine may call it.
+func (r *Roster) SenderName(stored string) string { return r.senderNames.Given(stored) }
+
+func (r *Roster) learnName(from *sender, b *batch.Batch) {
+	if from != nil {
+		r.senderNames.Learn(from.Name, from.Sender, b, r.clock)
 	}
 }

@@ -179,7 +179,7 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.Active()-ending)
 	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:
 		return fmt.Sprintf("its producer's labels already take %d KiB, the limit; drop some series or raise it", p.bytes>>10)
-	case (r.hostOf(p.ID).bytes+labelBytes(l) > r.limits.MaxLabelBytes || r.isFull(p.ID)):
+	case (r.hosts.HostOf(p.ID).Bytes+labelBytes(l) > r.limits.MaxLabelBytes || r.hosts.IsFull(p.ID, r.clock)):
 		return fmt.Sprintf("the labels of its host's ports already take %d KiB, the limit; drop some series or raise it", r.limits.MaxLabelBytes>>10)
 	}
 	return ""

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster/hostload"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/storage/roster/rosterview"
@@ -54,12 +55,12 @@ type Producer struct {
 	unshownGaps []*Absence // the end of that list, which is from unshown.go
 
 	// The rest follows from the above, or is not in checkpoints.
-	override     int    // where in the roster's overrides its times come from
-	bytes        int    // see labelBytes
-	charged      usage  // to its host; see account
-	missingUntil int64  // the end of the last of its absences
-	generation   uint64 // counts changes to its labels
-	renumbered   uint64 // counts the times that they lost some
+	override     int            // where in the roster's overrides its times come from
+	bytes        int            // see labelBytes
+	charged      hostload.Usage // to its host; see account
+	missingUntil int64          // the end of the last of its absences
+	generation   uint64         // counts changes to its labels
+	renumbered   uint64         // counts the times that they lost some
 	touched      bool
 	recatalog    bool
 	addedUp      bool // since its last catalog

@@ -13,10 +13,12 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/hostload"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/storage/roster/sendername"
 	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 )
@@ -73,11 +75,10 @@ type Roster struct {
 	columns   []int32
 	refs      []storage.SeriesRef
 
-	hosts     map[string]usage
-	fullUntil map[uint64]int64 // by the hashes in FullHosts
-	quotas    quota.Set
-	total     usage
-	standIn   *Producer // or nil; see standInFor
+	hosts       *hostload.Ledger
+	senderNames sendername.Book
+	quotas      quota.Set
+	standIn     *Producer // or nil; see standInFor
 
 	descriptions descriptions
 
@@ -92,18 +93,15 @@ type Roster struct {
 	revised []rosterview.Revision
 	turns   []batch.Turn // see elsewhere.go
 
-	mu          sync.RWMutex           // guards what follows, and the late batches of each Producer. It is taken before the view's
-	largeHosts  map[string]int         // their bytes, for FindFullHosts
-	senderNames map[string]*senderName // by their stored names
-	byID        map[string]*Producer
-	lateBytes   int // of all producers
+	mu        sync.RWMutex // guards what follows, and the late batches of each Producer. It is taken before the view's
+	byID      map[string]*Producer
+	lateBytes int // of all producers
 }
 
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
 	r := &Roster{label: label, view: rosterview.New(label), change: change{from: unrevised}, lateWanted: math.MaxUint64,
-		byID: map[string]*Producer{}, hosts: map[string]usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{},
-		senderNames: map[string]*senderName{}}
+		byID: map[string]*Producer{}, hosts: hostload.New()}
 	r.descriptions = descriptions{set: rosterview.MetadataSet{}, heard: map[batch.Metadata]int64{}}
 	r.setLimits(DefaultLimits())
 	return r
@@ -147,7 +145,7 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 	for level := PressureHigh; level <= min(limits.Pressure, PressureCritical); level++ {
 		r.pressedUntil[level] = r.clock + pressureLife
 	}
-	r.noteFullHosts(limits.FullHosts)
+	r.hosts.NoteFull(limits.FullHosts, r.clock, r.clock+pressureLife)
 	r.noteHoldUps(limits.HeldUp)
 	r.hearQuotas(limits.Quotas)
 	limits.Quotas = ""
@@ -214,7 +212,7 @@ func (r *Roster) add(id string, index int) *Producer {
 	old := r.producers[index]
 	if old != p {
 		r.ahead.drop(old)
-		r.charge(old, usage{})
+		r.charge(old, hostload.Usage{})
 		if old == r.standIn {
 			r.standIn = nil
 		}

@@ -2,13 +2,13 @@ package roster
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/sendername"
 	"vouch/internal/storage/roster/sources"
 	"vouch/internal/wire/batch"
 )
@@ -80,7 +80,7 @@ func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 	if p.splice == nil && len(p.senders) > 0 {
 		r.startSplice(p)
 	}
-	l := lane.New(&p.Common, who, storedNameOf(who), p.interval)
+	l := lane.New(&p.Common, who, sendername.Stored(who), p.interval)
 	l.Grow(min(len(b.Samples.Ends), modestSeries))
 	return p.addLane(l)
 }
@@ -113,16 +113,6 @@ func (p *Producer) listLanes() {
 		p.Lanes = append(p.Lanes, s.Lane)
 	}
 }
-
-// storedNameOf returns the name under which a sender's samples are stored; see hidden.go.
-func storedNameOf(who evidence.Sender) string {
-	if who.ID == 0 {
-		return kindNames[who.Kind]
-	}
-	return fmt.Sprintf("%s-%08x", kindNames[who.Kind], who.ID)
-}
-
-var kindNames = [...]string{evidence.Anonymous: "anonymous", evidence.Collector: "collector", evidence.Replica: "replica", evidence.Export: "otlp", evidence.Import: "import"}
 
 // makeRoom reports whether the producer has fewer than so many lanes that count, once it has released the quietest that it can do without.
 func (r *Roster) makeRoom(p *Producer, most int, counts func(*sender) bool) bool {
