@@ -22,15 +22,17 @@ const Timeout = 2 * time.Minute
 var binaries string // the folder that Main builds into
 
 // Main is a package's TestMain. If the tests have the race detector, so do the binaries.
-func Main(m *testing.M) { runBuilt(m, build) }
-
-// Built is the environment variable that spares a test which runs itself again from building the binaries twice.
-func Built() string { return "VOUCH_BUILT=" + binaries }
-
-func runBuilt(m *testing.M, build func() error) {
+func Main(m *testing.M) {
 	if binaries = os.Getenv("VOUCH_BUILT"); binaries != "" {
 		os.Exit(m.Run())
 	}
+	runBuilt(m, build)
+}
+
+// Built is the environment variable that spares a test which runs itself again from building the binaries twice. ./test sets it too.
+func Built() string { return "VOUCH_BUILT=" + binaries }
+
+func runBuilt(m *testing.M, build func() error) {
 	var err error
 	if binaries, err = os.MkdirTemp("", "vouch-bin"); err == nil {
 		err = build()

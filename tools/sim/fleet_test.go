@@ -14,7 +14,7 @@ import (
 )
 
 // defaultFleets is enough to reach every trouble.
-const defaultFleets = max(20, defaultSeeds/5)
+const defaultFleets = 20
 
 var (
 	fleets   = flag.Uint64("fleets", defaultFleets, "how many seeds of TestFleets to run")

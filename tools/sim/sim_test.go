@@ -13,6 +13,9 @@ import (
 	"testing"
 )
 
+// defaultSeeds reach everything that is rare. CI also plays 300, without the race detector, which has nothing to find in one goroutine.
+const defaultSeeds = 40
+
 var (
 	seeds = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
 	first = flag.Uint64("first", 0, "the first seed")
@@ -146,18 +149,18 @@ func TestOnRaft(t *testing.T) {
 
 // These seeds once failed. They mean other runs whenever the scenario changes, and then only add to the rest.
 func TestSeedsThatFoundBugs(t *testing.T) {
-	for _, seed := range []uint64{1520, 1809, 3046, 3288, 4256, 4950, 5484, 6267, 7420, 10481, 10547, 7701057, 7701442, 7800520, 8300071, 8400686, 8401408, 8401574, 8402661, 9900058, 16000754, 16001414, 16002215, 16003069, 29001621, 29001852, 91000541, 91000592, 92000842, 92001056, 92001540, 92002839, 93100242, 93101193} {
-		if _, err := runSeed(t, seed); err != nil {
-			t.Errorf("seed %d %v", seed, err)
-		}
-	}
+	passes(t, 1520, 1809, 3046, 3288, 4256, 4950, 5484, 6267, 7420, 10481, 10547, 7701057, 7701442, 7800520, 8300071, 8400686, 8401408, 8401574, 8402661, 9900058, 16000754, 16001414, 16002215, 16003069, 29001621, 29001852, 91000541, 91000592, 92000842, 92001056, 92001540, 92002839, 93100242, 93101193)
 }
 
 func passes(t *testing.T, seeds ...uint64) {
+	t.Parallel()
 	for _, seed := range seeds {
-		if _, err := runSeed(t, seed); err != nil {
-			t.Errorf("seed %d %v", seed, err)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := runSeed(t, seed); err != nil {
+				t.Errorf("seed %d %v", seed, err)
+			}
+		})
 	}
 }
 
