@@ -241,6 +241,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A target that a source on the network dropped while its collector was down stayed absent](an-empty-source-left-its-last-target-absent.md)
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](an-ending-in-a-backlog-hid-later-holes.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](an-ending-in-the-millisecond-of-a-failure.md)
+- [An import hid the scrapes just before remote write began, if the series had lately fallen](an-import-hid-scrapes-after-a-fall.md)
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](an-import-after-an-edit-is-not-archived.md)
 - [A new pusher whose history is imported before its second sample can be withheld for a moment](an-import-before-a-second-sample.md)
 - [An import brought back samples that were deleted from the end of a long block](an-import-brings-back-the-end-of-a-long-block.md)

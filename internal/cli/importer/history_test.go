@@ -60,6 +60,11 @@ func movedInSlices(t *testing.T, length int64, all, pushed []promql.Series, matc
 		}
 	}
 	check(t, appender.Commit())
+	for _, s := range pushed {
+		for _, point := range s.Floats {
+			end = max(end, point.T)
+		}
+	}
 	m := move{querytest.New(t, 1, end+1000), t, end}
 	m.Push(pushed...)
 	r := newReader(p, Job{Matchers: matchers}, querytest.Label)

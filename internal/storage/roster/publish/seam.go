@@ -55,7 +55,7 @@ func (r *round) doubt(i int32, interval int64) int64 {
 // joins reports whether one reading may follow another that is within doubt of it.
 func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	kind := KindOf(r.source, i, next.Sample)
-	if old.sender == next.sender || kind == model.MetricTypeGauge {
+	if old.sender == next.sender || kind == model.MetricTypeGauge || r.areBothImported(i, old, next) {
 		return true
 	}
 	if kind == model.MetricTypeUnknown && (r.isSuccession(i, old, next) || !r.actsLikeCounter(i, old, next, max(gaugeSamples*interval, doubt))) {
@@ -70,6 +70,21 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 		return false
 	}
 	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
+}
+
+// areBothImported reports whether an import has both readings. They are then one scraper's, and are dated in the right order.
+func (r *round) areBothImported(i int32, old, next reading) bool {
+	for _, t := range r.columns[i].tracks {
+		from := r.source.Sender(t.lane)
+		has := func(of reading) bool {
+			copied, found := sampleAt(r.sent(t.lane, i, around(of.T, 1)), of.T)
+			return found && copied.SameValue(of.Sample)
+		}
+		if from.Imports && has(old) && has(next) {
+			return true
+		}
+	}
+	return false
 }
 
 // isSuccession reports whether one reading is a collector's last and the other a collector's first, as when one comes back with a new folder.

@@ -36,6 +36,8 @@ type Sender struct {
 	Replica bool
 	// Collects says that it is a collector.
 	Collects bool
+	// Imports says that it brings the history of a Prometheus, which may be one of the other senders.
+	Imports bool
 	// Claimed says that it has let its targets go, and another collector is about to scrape them. Its markers wait for that.
 	Claimed bool
 	// Gone says that it is a collector that has fallen silent. None of its scrapes is worth waiting for.
