@@ -195,7 +195,7 @@ func TestADamagedReplicaThatMustReplayADeletionGetsACheckpoint(t *testing.T) {
 	must(t, os.Remove(segments[0]))
 	eventually(t, "one is sent again, which a replica must look up", func() bool { return nodes[1].offer(kept) })
 	eventually(t, "the other is deleted", func() bool {
-		return nodes[1].store.Load().Delete(t.Context(), logrecord.Selection{[]string{"m"}, batch.Span{From: kept.t, To: batch.Forever}}) == nil
+		return nodes[1].store.Load().Delete(t.Context(), logrecord.Selection{Selectors: []string{"m"}, Span: batch.Span{From: kept.t, To: batch.Forever}}) == nil
 	})
 	nodes[0].start()
 	eventually(t, "the replica is back", func() bool { return nodes[0].replicaOf("h").serving() })

@@ -55,6 +55,7 @@ func TestNotKnowingTheTimeIsSaidThoughAnotherShardIsBehind(t *testing.T) {
 		time.Sleep(time.Until(uptime.Time(0)) + time.Hour) // The fake clock begins before ours.
 		source := func() (wall, monotonic time.Duration) { return now(), now() }
 		s := &Store{cfg: Config{Name: "a", BarrierReads: true, Clock: clock.NewServer("a", source)}, suspensions: contact.NewSuspensions(source)}
+		s.contacts = contact.New(contact.Config{Name: "a", BarrierReads: true}, s.suspensions)
 		s.handles = []*handle{{store: s, replica: &replica{writer: new(writer)}}}
 		s.readers.Store(&[]shard.Reader{nil})
 		if readers, doubt, err := s.ShardsFor(t.Context(), shard.Need{Unconfirmed: true}); err != nil || readers[0] != shard.Omitted || !strings.Contains(doubt, "time") {
