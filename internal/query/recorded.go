@@ -282,7 +282,8 @@ func (a *attempt) warnOfRules() {
 	for _, n := range slices.Concat(a.viewed.Notes, a.view.Notes()) {
 		switch n.Kind {
 		case tile.Failed:
-			all = append(all, fmt.Sprintf("the series of the recording rule %s are left out where it fails: %s", n.Labels, n.Text))
+			rule, text := a.view.Quote(n.Note)
+			all = append(all, fmt.Sprintf("the series of the recording rule %s are left out where it fails: %s", rule, text))
 		case tile.LeftOut:
 			all = append(all, fmt.Sprintf(`samples that were sent as %s are left out, since a recording rule has that name, and they may be copies of its results. Select them with __sent__=""`, n.Text))
 		case tile.Pinned:

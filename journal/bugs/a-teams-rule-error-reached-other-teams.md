@@ -9,3 +9,6 @@
 **Fix.** A selector is not bound to a rule that has the label only from selectors which take other values. That is the test by which teams are kept apart, so it holds for any two. The checker wrote this fix.
 
 **Test.** `TestASelectorReadsNoRuleOfAnotherTeam` in `internal/query/recording/rulebook`.
+
+**A second reading** found that fix sound for teams' rules, and the same leak through the cluster's own: a join that failed on one team's series quoted them to every team that read the rule, or a rule above it.
+An error now quotes to a query only the series that fit one of its selectors, and `{...}` for the others. That needs no knowledge of teams, and so also holds for their alerts and templates. `TestTeamsShareACluster` shows it.

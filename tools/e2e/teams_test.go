@@ -116,12 +116,32 @@ func TestTeamsShareACluster(t *testing.T) {
 	}
 	t.Run("the log of queries", c.testQueryLog)
 	t.Run("every route", c.testEveryRoute)
+	t.Run("the cluster's failing rule", c.testSharedFailure)
 	t.Run("writing", c.testWriting)
 	t.Run("usage and drop", c.testDrop)
 	t.Run("rules sync", c.testSync)
 	t.Run("gRPC", c.testGRPC)
 	t.Run("limits", c.testLimits)
 	t.Run("a new selector", c.testNewSelector)
+}
+
+// The rule fails for want of one series on the right, and its error quotes both teams'.
+func (c shared) testSharedFailure(t *testing.T) {
+	rules := harness.File(t, "cluster.yml", `groups: [{name: g, interval: 1s, rules: [
+  {record: joined, expr: up * on () group_left common},
+  {record: above, expr: joined or up}]}]`)
+	harness.Must(t, lacks(c.vouch(t, "admin", "rules", "apply", rules), noError))
+	for _, expr := range []string{"joined", "above"} {
+		c.await(t, "admin", expr+" # min_coverage=0", "duplicate series", "zebra-host")
+		harness.Eventually(t, func() error {
+			_, reply := c.as(t, "teams/ours/read").do("GET", c.Push[0]+"/api/v1/query?min_coverage=0&query="+expr, nil)
+			if strings.Contains(reply, "zebra_label") {
+				t.Errorf("%s shows the other team's series: %s", expr, reply)
+			}
+			return lacks(reply, "duplicate series", "ours-host")
+		})
+	}
+	harness.Must(t, lacks(c.vouch(t, "admin", "rules", "delete", "cluster.yml"), noError))
 }
 
 // A probe is a request that would show zebra to a reader of the whole cluster, if the route has anything to show.

@@ -277,7 +277,7 @@ func (rd *read) isRange() bool {
 func (v *View) Failure() error {
 	for _, rd := range v.reads {
 		if rd != nil && engine.MetricName(rd.Use.Matchers) != "" && !rd.sent {
-			if err := rd.failure(); err != nil {
+			if err := v.failureOf(rd); err != nil {
 				return err
 			}
 		}
@@ -285,13 +285,15 @@ func (v *View) Failure() error {
 	return nil
 }
 
-func (rd *read) failure() (err error) {
+func (v *View) failureOf(rd *read) (err error) {
 	for _, p := range rd.parts {
 		for i := 0; i < len(p.pieces) && !p.rule.Sent; i++ {
 			sound := p.pieces[i].Steps
 			for n, steps := range p.pieces[i].Notes {
 				if p.rule.FailsIn(n) && !steps.And(sound).Empty() {
-					sound, err = sound.Without(steps), fmt.Errorf("the recording rule %s fails: %s", p.rule.Name, n.Text)
+					_, text := v.Quote(n)
+					sound = sound.Without(steps)
+					err = fmt.Errorf("the recording rule %s fails: %s", p.rule.Name, text)
 				}
 			}
 			if !sound.Empty() {
