@@ -56,5 +56,16 @@ on a machine whose cores were at times taken by others. The p99 in calm is in br
 | the flood alone | 26 (2.8) | 8.2 (2.3) | |
 | both, asked without the gateway | | 7.5 (2.2) | 6.4 (2.2) |
 
-So a leak at most doubles the p99, and the flood does the rest. A team's own line halves that harm, though only one of its queries runs at a time. `GOGC=800` gave 8.2 (3.2), so collection is not the whole cause, and we have not found it.
-The limit on raw samples never refused, since the team had saved up a minute of it. Having a flooding team rest between its queries is the next thing to try.
+So a leak at most doubles the p99, and the flood does the rest. A team's own line halves that harm, though only one of its queries runs at a time. `GOGC=800` gave 8.2 (3.2), so we ruled collection out, wrongly.
+The limit on raw samples never refused, since the team had saved up a minute of it.
+
+A profile on 13 quiet cores showed it: one query at a time made 1.2 GB of garbage a second, and the collector took 28% of the server's CPU. 94% of that garbage was from Prometheus's `quantile_over_time`.
+Mending that function would have passed the benchmark and left every other costly query as it was. So a flooding team's place now rests for nine times as long as each query took.
+
+| a flood begins | p99 in calm, ms | with noise | its queries, a second | |
+| --- | --- | --- | --- | --- |
+| never | 1.24 | 3.64 | 22 | |
+| after any backlog of 0.5 s | 1.03 | 1.21 | 4.6 | It would slow an ordinary dashboard tenfold |
+| after any backlog of 3 s | 1.47 | 1.46 | 5.9 | Rests would keep up the backlog of a team that uses over a tenth of its place, for ever |
+
+The design that was kept asks for eight queries waiting for 3 s, and for new ones that still come, so one dashboard never rests. After each 50 s it runs at full speed for 10 s, in which a team that uses up to half of its place recovers.

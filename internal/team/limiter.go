@@ -34,7 +34,7 @@ type share struct {
 // A line lets so many requests through at once, in order.
 type line struct {
 	places       chan struct{}
-	waiting      atomic.Int64
+	waiting      crowd
 	backlogSince atomic.Pointer[time.Time] // nil if the last request did not have to wait
 }
 
@@ -63,8 +63,8 @@ func (l *line) enter(ctx context.Context, t *Team, kind string) error {
 	default:
 	}
 	l.backlogSince.CompareAndSwap(nil, new(time.Now()))
-	defer l.waiting.Add(-1)
-	if l.waiting.Add(1) <= mostWaiting {
+	defer l.waiting.leave()
+	if l.waiting.join() <= mostWaiting {
 		select {
 		case l.places <- struct{}{}:
 			return nil
@@ -82,8 +82,9 @@ type Visit struct {
 	*share
 	left atomic.Bool // the first line
 
-	mu      sync.Mutex // guards readers
+	mu      sync.Mutex // guards the rest
 	readers int        // parts of the request that share its place in the second line
+	entered time.Time  // when it got that
 }
 
 // Enter waits until one of a team's requests may start. Any error is a *refusal.Error. Otherwise the caller calls Leave.
@@ -113,6 +114,7 @@ func (v *Visit) Pay(ctx context.Context, samples int64) (settle func(read bool),
 			return nil, refusal.New(refusal.Overloaded, "team %s has read more than its %d raw samples a second; retry later, "+
 				"declare the query so that summaries answer it, or raise the team's --max-exact-samples", v.team.Name, v.team.MaxExact)
 		}
+		v.entered = time.Now()
 	}
 	v.readers++
 	return func(read bool) {
@@ -123,9 +125,18 @@ func (v *Visit) Pay(ctx context.Context, samples int64) (settle func(read bool),
 		defer v.mu.Unlock()
 		v.readers--
 		if v.readers == 0 {
-			v.exact.leave()
+			v.leaveSecondLine()
 		}
 	}, nil
+}
+
+func (v *Visit) leaveSecondLine() {
+	rest := v.exact.waiting.restAfter(time.Since(v.entered))
+	if rest == 0 || v.team.MaxQueries > 0 { // Places that an admin has granted are the team's to fill.
+		v.exact.leave()
+		return
+	}
+	time.AfterFunc(rest, v.exact.leave)
 }
 
 // IsFlooding implements exact.Payer.
