@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"vouch/internal/wire/apiv1"
@@ -34,6 +35,9 @@ func Usage(w io.Writer, u apiv1.Usage) {
 		t.Flush()
 	}
 	fmt.Fprintf(w, "\nSamples and disk are estimates. Queries are known since %s.\n", local(u.QueriesSince))
+	if !slices.ContainsFunc(u.Teams, func(use apiv1.Use) bool { return use.DiskBytes > 0 }) {
+		fmt.Fprintln(w, "Disk counts samples once they have gone from the log into files, which takes two minutes.")
+	}
 }
 
 func amounts(u apiv1.Use) string {
