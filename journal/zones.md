@@ -50,11 +50,21 @@ Each stream's first owner leads it. When nothing is moving, leads are now passed
 
 On a real API server and scheduler (1.34.3, no kubelets) with 5, 3 and 3 nodes in three zones, six servers were placed two to a zone, and all 19 pods were admitted under `restricted`. A server read its zone with the token of the chart's service account.
 
-`restricted` forbids the `hostPath` in which collectors kept their spools. A new release now uses an `emptyDir`, which loses unsent samples if the pod is deleted during an outage. None of them was acknowledged, and answers name the gap.
+`restricted` forbids the `hostPath` in which collectors kept their spools. A plain `emptyDir` lost unsent samples whenever a pod was deleted during an outage, as by an upgrade.
+
+| option | why, or why not |
+| --- | --- |
+| a volume claim | A DaemonSet has no claim for each node, and an ephemeral claim goes with its pod |
+| one claim on a `hostPath` PersistentVolume | It would pass admission, but only by evading what the standard is for, and the folder would be root's |
+| a `preStop` hook | The image has no shell, and a hook cannot see what is spooled only as the collector stops |
+| **`--linger`, with a long grace period** | Chosen. A collector that is told to stop goes on scraping until its spool is empty. An `emptyDir` already outlasts a crash |
+
+The default of 15 minutes is a compromise, since after `helm uninstall` every collector waits that long for servers that are gone.
 An upgrade keeps the `hostPath` if the release has one.
 
 One ConfigMap held about 2,400 rules. Files now spill into 32 more by a hash of their names. Filling them in order would be tighter, but files would then move, and a kubelet may see one ConfigMap change before another.
-20,000 rules in 8.8 MB installed. They were copies of one file, and compressed to half of the 1 MiB that Helm can keep, so as many different ones would not fit in a release.
+20,000 rules in 8.8 MB installed. They were copies of one file, and compressed to half of the 1 MiB that Helm can keep, and 20,000 different ones were refused, where 5,000 fitted.
+No chart can get round that, since a release holds its values too. So `ruleConfigMaps` mounts ConfigMaps that Helm does not own, and five of them held the 20,000. Spare names in the projected volume would have needed no restart, but there two files of one name hide each other in silence.
 
 ## Losing a zone
 

@@ -71,6 +71,9 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	// a host that is rebooted and never comes back must page. Turn it on where every stop is for good, as on a machine that is made for
 	// one job: journal/bugs/a-newcomer-hides-a-death.md.
 	f.BoolVar(&cfg.SignOff, "sign-off", false, "on stopping, retire what it scrapes, as on a host that is not coming back")
+	// With this, a collector whose folder goes with its pod loses nothing to an outage that ends in time. It is off because a folder that lasts
+	// keeps the samples anyway, and a host should shut down quickly. Turn it on where --dir is an emptyDir, as the chart does: journal/zones.md.
+	f.DurationVar(&cfg.Linger, "linger", 0, "when told to stop, go on for up to this `duration` while samples wait in --dir; for a folder that will be deleted")
 	portFlags(f, &cfg.Port)
 	logs = newLogging(cmd)
 	return cmd

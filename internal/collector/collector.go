@@ -41,6 +41,8 @@ type Config struct {
 	Client     *http.Client // for reaching the servers; nil means one with the port's credentials
 	Logger     *slog.Logger
 
+	Linger time.Duration // how long it may go on scraping once it is told to stop, while samples wait in the spool
+
 	Pages map[string]http.Handler // by pattern, for anyone who reaches Listen
 
 	ConfigVars map[string]string // for each ${name} in ConfigFile
@@ -115,7 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	if cfg.ConfigFile != "" {
 		wg.Go(func() { status.targets.reportErrors(ctx, link) })
-		group.Go(func() error { return scrapeTargets(ctx, cfg, link, status) })
+		group.Go(func() error { return scrapeUntilDelivered(ctx, cfg, link, status) })
 	}
 	return group.Wait()
 }

@@ -179,12 +179,17 @@ func TestAFailingTargetDoesNotEndTheProducersThatItSpeaksFor(t *testing.T) {
 	}
 }
 
-func TestScrapingStartsWithoutTheClusterAndSurvivesARestart(t *testing.T) {
-	t.Parallel()
-	var scrapes atomic.Int64
+// withClusterAway returns a configuration with one target, and the count of its scrapes.
+func withClusterAway(t *testing.T) (Config, *shardtest.Cluster, *atomic.Int64) {
+	scrapes := new(atomic.Int64)
 	cluster := shardtest.New(t, "instance")
 	cluster.SetFault(shardtest.Away)
-	cfg := staticConfig(t, cluster, "1s", target(t, &scrapes))
+	return staticConfig(t, cluster, "1s", target(t, scrapes)), cluster, scrapes
+}
+
+func TestScrapingStartsWithoutTheClusterAndSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	cfg, cluster, scrapes := withClusterAway(t)
 	stop := start(t, cfg)
 	eventually(t, "it scrapes", func() bool { return scrapes.Load() >= 3 })
 	stop()

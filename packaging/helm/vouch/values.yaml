@@ -18,6 +18,9 @@ servers:
   storageClass: ""
   resources: {requests: {cpu: "1", memory: 4Gi}, limits: {memory: 4Gi}} # Its budgets follow the limit.
   flags: [] # such as --retention=30d or --alertmanager=http://alertmanager-0.alertmanager:9093, once for each pod
+  # A prometheus.yml, for its alerting section, external_labels and evaluation_interval. With kubernetes_sd_configs
+  # in it, servers are allowed to list pods, services and endpoints.
+  config: {}
   # Each server reads its zone from its node's label, for which it is allowed to get nodes.
   zoneFromNode: true
   # By default, pods are spread over zones as evenly as the nodes allow. A list takes the place of that.
@@ -39,6 +42,9 @@ servers:
 # Prometheus rule files, by name. Servers reload them when they change. An upgrade that leaves
 # this out while there are rules is refused: give {} to remove them all.
 rules:
+# The names of your own ConfigMaps of rule files, for more than the few thousand rules that Helm has room for in a release.
+# Servers reload their files too, but must be restarted for a change of this list. To remove them all, give [].
+ruleConfigMaps:
 
 gateways:
   replicas: 2
@@ -52,6 +58,8 @@ collectors:
   # because that takes root and a hostPath, which only the privileged Pod Security standard allows. Turn it on where the
   # namespace allows them: journal/zones.md. Left empty, an upgrade keeps what the release has.
   spoolOnNode:
+  # Otherwise, a pod that is deleted while the servers are away goes on scraping until they have its samples, for at most so long.
+  lingerSeconds: 900
   resources: {requests: {cpu: 10m, memory: 64Mi}}
   tolerations: [{operator: Exists}]
   flags: []

@@ -14,6 +14,7 @@
 {{- $asRoot := dict "runAsNonRoot" false "runAsUser" 0 }}
 {{- $_ := set .Values.collectors "podSecurityContext" (mergeOverwrite $asRoot (.Values.collectors.podSecurityContext | default dict)) }}
 {{- end }}
+{{- $linger := ternary 0 (dig "lingerSeconds" 900 .Values.collectors | int) (not (not $onNode)) }}
 {{ include "vouch.serviceAccount" (list . "collector") }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -47,6 +48,7 @@ spec:
     spec:
       {{- include "vouch.pod" (list . "collector") | nindent 6 }}
       affinity: {{ .Values.collectors.affinity | default dict | toJson }}
+      terminationGracePeriodSeconds: {{ add $linger 30 }}
       containers:
         - name: collector
           {{- include "vouch.container" (list . "collector") | nindent 10 }}
@@ -56,6 +58,7 @@ spec:
           args:
             - collector
             - --dir=/data
+            - --linger={{ $linger }}s
             - --config=/etc/vouch/config/prometheus.yml
             - --config-var=NODE=$(NODE)
             - --servers={{ include "vouch.urls" . }}

@@ -7,7 +7,7 @@ metadata: {name: {{ .Release.Name }}-gateway, labels: {{ $labels }}, annotations
 spec:
   type: {{ dig "service" "type" "ClusterIP" .Values.gateways }}
   selector: {{ $labels }}
-  ports: [{name: http, port: 9190}]
+  ports: [{name: http, port: 9190}, {name: otlp-grpc, port: 4317}]
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -30,13 +30,14 @@ spec:
           args:
             - collector
             - --listen=:9190
+            - --otlp-grpc=:4317
             - --servers={{ include "vouch.urls" . }}
             - --allowed-hosts={{ .Release.Name }}-gateway.{{ .Release.Namespace }}
             - {{ include "vouch.access" . }}
             {{- range .Values.gateways.flags }}
             - {{ quote . }}
             {{- end }}
-          ports: [{name: http, containerPort: 9190}]
+          ports: [{name: http, containerPort: 9190}, {name: otlp-grpc, containerPort: 4317}]
           readinessProbe: {httpGet: {path: /-/ready, port: http, scheme: {{ include "vouch.scheme" . }}}}
           volumeMounts:
             - {name: credentials, mountPath: /etc/vouch/credentials}

@@ -1,18 +1,33 @@
 {{- $labels := include "vouch.labels" (list . "server") }}
 {{ include "vouch.serviceAccount" (list . "server") }}
+{{- $allowed := list }}
 {{- if .Values.servers.zoneFromNode }}
+{{- $allowed = append $allowed `{apiGroups: [""], resources: [nodes], verbs: [get]}` }}
+{{- end }}
+{{- if contains "kubernetes_sd_configs" (toJson .Values.servers.config) }}
+{{- $allowed = append $allowed `{apiGroups: [""], resources: [pods, services, endpoints], verbs: [list, watch]}` }}
+{{- $allowed = append $allowed `{apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list, watch]}` }}
+{{- end }}
+{{- if $allowed }}
 {{- $role := printf "%s-%s-server" .Release.Namespace .Release.Name }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: {{ $role }}, labels: {{ $labels }}}
-rules: [{apiGroups: [""], resources: [nodes], verbs: [get]}]
+rules: [{{ join ", " $allowed }}]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
 metadata: {name: {{ $role }}, labels: {{ $labels }}}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: {{ $role }}}
 subjects: [{kind: ServiceAccount, name: {{ .Release.Name }}-server, namespace: {{ .Release.Namespace }}}]
+{{- end }}
+{{- with .Values.servers.config }}
+---
+apiVersion: v1
+kind: Secret # It may have an Alertmanager's password.
+metadata: {name: {{ $.Release.Name }}-server-config, labels: {{ $labels }}}
+data: {prometheus.yml: {{ toYaml . | b64enc }}}
 {{- end }}
 ---
 apiVersion: v1
@@ -71,6 +86,12 @@ metadata: {name: {{ $.Release.Name }}-rules-{{ $other }}, labels: {{ $labels }}}
 data: {{ toJson $its }}
 {{- end }}
 {{- range $set, $count := dict "server" .Values.servers.founders "added" .Values.servers.added }}
+{{- /* Each of these has a volume of its own, since in a projected one, files of the same name would hide each other. */}}
+{{- $outside := $.Values.ruleConfigMaps }}
+{{- $hadSome := lookup "apps/v1" "StatefulSet" $.Release.Namespace (print $.Release.Name "-server") | toJson | contains "/etc/vouch/rules*/" }}
+{{- if and $hadSome (not (kindIs "slice" $outside)) }}
+{{- fail "this upgrade would remove the rules of ruleConfigMaps; give the same values as before, or --set-json 'ruleConfigMaps=[]' if that is what you want" }}
+{{- end }}
 {{- $own := merge (dict "vouch/set" $set) (fromYaml $labels) | toJson }}
 {{- with $ }}
 ---
@@ -90,7 +111,7 @@ spec:
       annotations: {{ toJson .Values.servers.podAnnotations }}
     spec:
       {{- include "vouch.pod" (list . "server") | nindent 6 }}
-      automountServiceAccountToken: {{ .Values.servers.zoneFromNode | default false }}
+      automountServiceAccountToken: {{ not (empty $allowed) }}
       terminationGracePeriodSeconds: 120
       {{- /* Two replicas on one node would fail together. */}}
       {{- $apart := dict "topologyKey" "kubernetes.io/hostname" "labelSelector" (dict "matchLabels" (fromYaml $labels)) }}
@@ -118,7 +139,10 @@ spec:
             - --join={{ include "vouch.urls" . }}
             - --advertise=$(POD).{{ include "vouch.domain" . }}:9090
             {{- end }}
-            - --rules=/etc/vouch/rules/[^.]*
+            - --rules=/etc/vouch/rules{{ if $outside }}*{{ end }}/[^.]*
+            {{- if .Values.servers.config }}
+            - --alerting-config=/etc/vouch/config/prometheus.yml
+            {{- end }}
             {{- range .Values.servers.flags }}
             - {{ quote . }}
             {{- end }}
@@ -128,10 +152,22 @@ spec:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /etc/vouch/credentials}
             - {name: rules, mountPath: /etc/vouch/rules}
+            {{- range $n, $name := $outside }}
+            - {name: rules-{{ $n }}, mountPath: /etc/vouch/rules-{{ $name }}}
+            {{- end }}
+            {{- if .Values.servers.config }}
+            - {name: config, mountPath: /etc/vouch/config}
+            {{- end }}
             {{- include "vouch.items" .Values.servers.extraVolumeMounts | indent 12 }}
       volumes:
         {{- include "vouch.items" .Values.servers.extraVolumes | indent 8 }}
         - {{ include "vouch.credentials" (list . "server") }}
+        {{- if .Values.servers.config }}
+        - {name: config, secret: {secretName: {{ .Release.Name }}-server-config}}
+        {{- end }}
+        {{- range $n, $name := $outside }}
+        - {name: rules-{{ $n }}, configMap: {name: {{ quote $name }}}}
+        {{- end }}
         - name: rules
           projected:
             sources:
