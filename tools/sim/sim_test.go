@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"vouch/tools/testkit"
 )
 
 // defaultSeeds reach everything that is rare. CI also plays 300, without the race detector, which has nothing to find in one goroutine.
@@ -84,42 +86,13 @@ func TestASealHeldThroughASuspensionIsNoDelay(t *testing.T) {
 	}
 }
 
-// The same worlds, but for their raw stores, go back to a backup every minute or two.
-func TestRestores(t *testing.T) {
-	run := []uint64{13, 566, 996, 1138} // These once failed.
+// playVariant plays some seeds and a quarter of the usual ones, without their raw stores, and returns what they have reached.
+func playVariant(t *testing.T, vary func(*scenario), run ...uint64) map[string]int {
 	for i := range max(1, *seeds/4) {
 		run = append(run, *first+i)
 	}
-	var givenUp, cuts atomic.Int64
-	t.Run("seed", func(t *testing.T) {
-		for _, seed := range run {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				setup := setupOf(seed, t.TempDir())
-				setup.realStore = false
-				s := &scenario{world: newWorld(setup)}
-				s.keepRestoring()
-				if err := s.playAs(t.Name(), s.happen); err != nil {
-					t.Errorf("%v\n%s", err, strings.Join(s.story, "\n"))
-				}
-				givenUp.Add(int64(s.reached["samples given up"]))
-				cuts.Add(int64(s.reached["cuts of another history"]))
-			})
-		}
-	})
-	if *seeds >= defaultSeeds && (givenUp.Load() == 0 || cuts.Load() == 0) {
-		t.Errorf("the restores gave up %d samples, and outdated %d cuts", givenUp.Load(), cuts.Load())
-	}
-}
-
-// The same worlds, but for their raw stores, run on the real log, which has faults of its own on top of theirs.
-func TestOnRaft(t *testing.T) {
 	var mu sync.Mutex
 	reached := map[string]int{}
-	run := []uint64{4789, 7385, 7408} // These once failed.
-	for i := range max(1, *seeds/4) {
-		run = append(run, *first+i)
-	}
 	t.Run("seed", func(t *testing.T) {
 		for _, seed := range run {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -127,7 +100,7 @@ func TestOnRaft(t *testing.T) {
 				setup := setupOf(seed, t.TempDir())
 				setup.realStore = false
 				s := &scenario{world: newWorld(setup)}
-				s.useRaft()
+				vary(s)
 				if err := s.playAs(t.Name(), s.happen); err != nil {
 					t.Errorf("%v\n%s", err, strings.Join(s.story, "\n"))
 				}
@@ -139,6 +112,22 @@ func TestOnRaft(t *testing.T) {
 			})
 		}
 	})
+	return reached
+}
+
+// The same worlds, but for their raw stores, go back to a backup every minute or two.
+func TestRestores(t *testing.T) {
+	reached := playVariant(t, (*scenario).keepRestoring, 13, 566, 996, 1138) // These once failed.
+	givenUp := reached["samples given up"]
+	cuts := reached["cuts of another history"]
+	if *seeds >= defaultSeeds && (givenUp == 0 || cuts == 0) {
+		t.Errorf("the restores gave up %d samples, and outdated %d cuts", givenUp, cuts)
+	}
+}
+
+// The same worlds, but for their raw stores, run on the real log, which has faults of its own on top of theirs.
+func TestOnRaft(t *testing.T) {
+	reached := playVariant(t, (*scenario).useRaft, 4789, 7385, 7408) // These once failed.
 	t.Log(reached)
 	for _, name := range []string{"summary answers", "log: old disks", "log: power cuts", "log: lost majorities", "samples given up"} {
 		if reached[name] == 0 && *seeds >= defaultSeeds {
@@ -178,6 +167,21 @@ func TestAPusherWithNoScheduleHidesNoSilence(t *testing.T) { passes(t, 40000027)
 
 // A wrong clock has left a hole in all of a host's series. No turn in that hole shows that one of them had ended.
 func TestAScrapeThatNeverCameEndsNoSeries(t *testing.T) { passes(t, 40000028, 40000292, 40000354) }
+
+func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
+	t.Parallel()
+	const needless = "is said to have a gap, but lacks nothing"
+	for n, symptom := range map[uint64]string{
+		36: needless, 96: needless, 310: needless, 328: needless, 339: needless, 688: needless,
+		44: "is called absent, 1280341 ms after", 458: "producers should be required", 543: "shown is false", 689: "is held back by more",
+	} {
+		_, err := runSeed(t, 40000000+n)
+		if err != nil {
+			endsWith(t, 40000000+n, err, symptom)
+		}
+		testkit.KnownIssue(t, "a-disturbed-host-is-named-for-too-long", err)
+	}
+}
 
 func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
 
