@@ -100,7 +100,8 @@ func (in importing) job(source *importer.Source) (job importer.Job, err error) {
 			return job, fmt.Errorf("--until: %w", err)
 		}
 	}
-	job.From, job.To = max(job.From, source.First), min(job.To, source.Last)
+	job.From = max(job.From, source.First)
+	job.To = min(job.To, source.Last)
 	if in.match != "" {
 		job.Matchers, err = engine.ParseSelector(in.match)
 	}

@@ -47,7 +47,8 @@ func leaveCommand(leave func(client.Client, context.Context, string) error, cmd 
 	var wait time.Duration
 	durationVar(cmd.Flags(), &wait, "wait", "wait up to this long until it is removed, and fail if it is not")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, name := cmd.Context(), args[0]
+		ctx := cmd.Context()
+		name := args[0]
 		status, err := r.Status(ctx)
 		if err != nil {
 			return err
@@ -81,7 +82,8 @@ func leaveCommand(leave func(client.Client, context.Context, string) error, cmd 
 func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, problem func(apiv1.Status) string) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), limit+steady+waitPoll)
 	defer cancel()
-	told, lastProblem := "", time.Now()
+	told := ""
+	lastProblem := time.Now()
 	for {
 		why := ask(ctx, r, problem)
 		if why == "" && time.Since(lastProblem) >= steady {

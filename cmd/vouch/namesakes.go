@@ -136,7 +136,8 @@ func (n *namesakes) sameFolders(f *givenFile) (best string) {
 	most := 0
 	for _, name := range n.names {
 		if common := commonFolders(f.absolute, name); common > most {
-			best, most = name, common
+			best = name
+			most = common
 		} else if common == most {
 			best = ""
 		}

@@ -88,7 +88,8 @@ func queryCommand() *cobra.Command {
   vouch query --range 1h --min-coverage 1 'sum by (depot) (dispatch_queue_parcels)'
   vouch query --json --source exact up`,
 	}
-	r, q := newRemote(cmd), newQuestion(cmd.Flags())
+	r := newRemote(cmd)
+	q := newQuestion(cmd.Flags())
 	q.demand(cmd.Flags(), "unconfirmed", "`allow` takes an uncertified answer from a server that cannot confirm that it is current")
 	q.demand(cmd.Flags(), "source", "use only this `source`, summary or exact, or refuse")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -119,7 +120,8 @@ shows where they differ. It fails if they do so by more than the certificate's b
 rank, each value must lie between the exact answers for the ranks at the bound's two ends.`,
 		Example: `  vouch verify --range 5m 'sum by (region) (rate(http_requests_total[1m]))'`,
 	}
-	r, q := newRemote(cmd), newQuestion(cmd.Flags())
+	r := newRemote(cmd)
+	q := newQuestion(cmd.Flags())
 	q.onStep = true // Summaries exist only there.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		params, err := q.params(args[0])

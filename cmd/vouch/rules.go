@@ -51,7 +51,8 @@ func rulesCommand() *cobra.Command {
 				if unlisted != nil && (!replace || f.name != filepath.Base(f.path)) { // A namesake's name depends on what is loaded.
 					return fmt.Errorf("cannot see which rules the files would replace: %w", unlisted)
 				}
-				names, contents[f.name] = append(names, f.name), f.content
+				names = append(names, f.name)
+				contents[f.name] = f.content
 			}
 			if err := r.PutRuleFiles(cmd.Context(), contents); err != nil {
 				return fmt.Errorf("%w\nThe files are loaded all together or not at all", err)
@@ -99,7 +100,8 @@ func rulesCommand() *cobra.Command {
 // warnOfDropped names the rules that went when files were replaced.
 func warnOfDropped(w io.Writer, files []string, before, after loadedFiles) {
 	for _, file := range files {
-		had, has := before[file], after[file]
+		had := before[file]
+		has := after[file]
 		maps.DeleteFunc(had, func(name string, _ bool) bool { return has[name] })
 		if len(had) > 0 {
 			fmt.Fprintf(w, "vouch: %s has replaced a file of that name, and no longer has these rules: %s. If you meant to keep both files, rename one and apply them again.\n",

@@ -86,7 +86,9 @@ them all, and up on the same DIR resumes with its data.`,
 }
 
 func up(cmd *cobra.Command, cfg cluster.Config, browse bool) error {
-	ctx, out, log := cmd.Context(), cmd.OutOrStdout(), new(logging).logger(cmd)
+	ctx := cmd.Context()
+	out := cmd.OutOrStdout()
+	log := new(logging).logger(cmd)
 	fmt.Fprintf(out, "Starting %s, %s and %s in %s.\n",
 		render.Count(cfg.Nodes, "server"), render.Count(cfg.Gateways, "gateway"), render.Count(cfg.Hosts, "simulated host"), cfg.Dir)
 	c, err := cluster.Start(ctx, cfg, log)

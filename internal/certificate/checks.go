@@ -42,7 +42,8 @@ func (e *Evidence) Verify(dst []Check) ([]Check, *refusal.Error) {
 		}
 		outcome, failure := Check{Name: c.name, OK: true}, c.run(e)
 		if failure != nil {
-			outcome.OK, outcome.Detail = false, failure.Message
+			outcome.OK = false
+			outcome.Detail = failure.Message
 		} else if c.name == "complete" && e.Missing > 0 {
 			outcome.Detail = "but for the producers that are named"
 		}
@@ -169,7 +170,8 @@ func checkSequence(e *Evidence) *refusal.Error {
 }
 
 func checkAccuracy(e *Evidence) *refusal.Error {
-	b, most := e.Bound, e.Accepted
+	b := e.Bound
+	most := e.Accepted
 	why := e.Inexact
 	switch {
 	case b.Kind == "":

@@ -83,7 +83,8 @@ func count(n int, noun string) string {
 
 // Info says in one sentence where the answer came from and how fresh it is.
 func (c *Certificate) Info() string {
-	source, within := "summaries", ""
+	source := "summaries"
+	within := ""
 	if c.Source == Exact {
 		source = "exact data"
 	}

@@ -37,7 +37,8 @@ type Fault struct {
 
 // String is a sentence without its full stop.
 func (f Fault) String() string {
-	by, way := time.Duration(f.Skew*float64(time.Second)).Round(time.Second), "ahead of"
+	by := time.Duration(f.Skew * float64(time.Second)).Round(time.Second)
+	way := "ahead of"
 	if by < 0 {
 		way = "behind"
 	}

@@ -34,11 +34,13 @@ func (c *Clock) FollowTeller(by Teller, serverTime int64, roundTrip time.Duratio
 	correction := func(origin time.Duration) time.Duration {
 		return min(max(origin, earliest), earliest+roundTrip) - origin
 	}
-	jump, first := correction(c.origin), !c.followed
+	jump := correction(c.origin)
+	first := !c.followed
 	if first || jump >= -slack {
 		c.contradicted = false
 	} else if !c.contradicted {
-		c.contradicted, c.contradictedAt = true, monotonic
+		c.contradicted = true
+		c.contradictedAt = monotonic
 	}
 	// One that has been right may go forward on any server's word, since none is ever ahead.
 	c.unconfirmed = (jump < -slack || jump > slack && first) && !c.confirms(by, earliest+roundTrip, monotonic)
@@ -48,7 +50,8 @@ func (c *Clock) FollowTeller(by Teller, serverTime int64, roundTrip time.Duratio
 	if c.unconfirmed || c.contradicted && monotonic-c.contradictedAt < backAfter {
 		return
 	}
-	c.followed, c.contradicted = true, false
+	c.followed = true
+	c.contradicted = false
 	clear(c.claims)
 	if jump.Abs() <= slack {
 		return
@@ -60,7 +63,8 @@ func (c *Clock) FollowTeller(by Teller, serverTime int64, roundTrip time.Duratio
 	}
 	// To fall behind after having been right is to have been suspended, and then nothing was dated meanwhile.
 	if jump < -Misdating || jump > Misdating && first {
-		c.floor, c.startedOff = 0, 0
+		c.floor = 0
+		c.startedOff = 0
 		c.misdated++
 		if first {
 			c.startedOff = c.origin - was
@@ -77,7 +81,8 @@ func (c *Clock) tooSlow(earliest, roundTrip, monotonic time.Duration) bool {
 		return false
 	}
 	if monotonic-roundTrip >= c.slowAt {
-		c.slowTries, c.slowAt = c.slowTries+1, monotonic
+		c.slowTries++
+		c.slowAt = monotonic
 	}
 	return roundTrip > Tolerance+time.Duration(c.slowTries-1)*slack
 }

@@ -83,9 +83,12 @@ func (c *Clock) Steer(servers int) {
 	wall, monotonic := c.source()
 	c.noteGain(wall, monotonic)
 	maps.DeleteFunc(c.peers, func(_ string, p peer) bool { return monotonic-p.heard > readingLife })
-	walls, asked, agreed := []time.Duration{wall - monotonic}, []time.Duration{monotonic}, []time.Duration{monotonic}
+	walls := []time.Duration{wall - monotonic}
+	asked := []time.Duration{monotonic}
+	agreed := []time.Duration{monotonic}
 	for _, p := range c.peers {
-		walls, asked = append(walls, p.wall), append(asked, p.asked)
+		walls = append(walls, p.wall)
+		asked = append(asked, p.asked)
 		if p.estimate != 0 && agree(p.estimate, c.origin) {
 			agreed = append(agreed, p.asked)
 		}
@@ -102,7 +105,8 @@ func (c *Clock) Steer(servers int) {
 	if c.doubt == errJumped && c.contested() {
 		c.doubt = errContested
 	}
-	c.steered, c.servers = true, servers
+	c.steered = true
+	c.servers = servers
 	c.noteFaults(walls[0], monotonic)
 }
 
@@ -236,7 +240,8 @@ func (c *Clock) approach(voted time.Duration, servers int, monotonic time.Durati
 	case servers == 1 && c.steered:
 		// Going back means waiting, and one clock's word is too little for that. A restart confirms it.
 	case settled || servers == 1:
-		c.origin, c.outvoted = 0, false
+		c.origin = 0
+		c.outvoted = false
 		return errSetBack
 	}
 	return nil
@@ -249,7 +254,9 @@ func trialOf(jump time.Duration) time.Duration { return max(longestWait, jump/(f
 // is there already, it is we who were wrong, and need not wait: a suspended machine's monotonic clock stands still.
 func (c *Clock) settled(origin, while, monotonic time.Duration) bool {
 	if !c.outvoted || !agree(origin, c.proposed) {
-		c.outvoted, c.since, c.proposed = true, monotonic, origin
+		c.outvoted = true
+		c.since = monotonic
+		c.proposed = origin
 	}
 	return c.peerAt(origin) != nil || monotonic-c.since >= while && !c.contested()
 }
@@ -261,7 +268,8 @@ func (c *Clock) follow(origin, jump, monotonic time.Duration) {
 	} else if p == nil && jump > longestWait {
 		c.leaps.add(Leap{End: origin + monotonic, By: jump})
 	}
-	c.origin, c.outvoted = origin, false
+	c.origin = origin
+	c.outvoted = false
 }
 
 // peerAt returns one that is sure of an origin, or nil.

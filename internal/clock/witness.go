@@ -111,7 +111,8 @@ func (c *Clock) countWitnesses(monotonic time.Duration) {
 func (c *Clock) contested() bool {
 	all := c.testimony
 	for _, p := range c.peers {
-		all.For, all.Against = all.For+p.testimony.For, all.Against+p.testimony.Against
+		all.For += p.testimony.For
+		all.Against += p.testimony.Against
 	}
 	return all.Against > 0 && all.Against >= all.For
 }

@@ -75,7 +75,8 @@ func (d *dating) redate(encoded []byte, by int64) []byte {
 	}
 	for _, n := range was.Notes {
 		if place := places[n.Series]; place >= 0 {
-			n.T, n.Series = n.T+by, uint32(place)
+			n.T += by
+			n.Series = uint32(place)
 			b.Samples.Notes = append(b.Samples.Notes, n)
 		}
 	}

@@ -181,7 +181,8 @@ func recallLabel(dir string) string {
 	plain = bytes.TrimSuffix(plain, []byte("\n")) // An operator may have written it.
 	first := checked[min(len(checked), sumLength+1):]
 	for _, label := range []string{string(first), string(plain), model.InstanceLabel} {
-		sum, same := withChecksum(label), 0
+		sum := withChecksum(label)
+		same := 0
 		for i := range min(len(checked), sumLength) {
 			if checked[i] == sum[i] {
 				same++

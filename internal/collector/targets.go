@@ -130,7 +130,8 @@ func (t *targets) serveList(w http.ResponseWriter, r *http.Request) {
 	if s := t.scraper.Load(); s != nil {
 		all = s.Targets()
 	}
-	state, pool := r.URL.Query().Get("state"), r.URL.Query().Get("scrapePool")
+	state := r.URL.Query().Get("state")
+	pool := r.URL.Query().Get("scrapePool")
 	all.Active = slices.DeleteFunc(all.Active, func(t apiv1.Target) bool { return state == "dropped" || pool != "" && t.Pool != pool })
 	all.Dropped = slices.DeleteFunc(all.Dropped, func(t apiv1.DroppedTarget) bool { return state == "active" || pool != "" && t.Pool != pool })
 	all.Count = len(all.Active)

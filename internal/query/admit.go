@@ -52,7 +52,8 @@ func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 	if !a.req.isClients() {
 		return nil
 	}
-	open, kind := &a.query.own().open, admission.Refresh
+	open := &a.query.own().open
+	kind := admission.Refresh
 	if m != nil { // Others may have opened the same expression with another range.
 		open = &m.open
 	}

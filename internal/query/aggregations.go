@@ -59,7 +59,8 @@ func (a *attempt) evaluateAggregations(ctx context.Context, all []rulebook.Aggre
 		}
 		a.source.note(nested)
 		a.aggregations[each.Placeholder] = engine.ToMatrix(nested.answer.Value)
-		a.answer.Warnings, a.answer.Infos = append(a.answer.Warnings, nested.answer.Warnings...), append(a.answer.Infos, nested.answer.Infos...)
+		a.answer.Warnings = append(a.answer.Warnings, nested.answer.Warnings...)
+		a.answer.Infos = append(a.answer.Infos, nested.answer.Infos...)
 		if err := a.charge(meter.Cost{Bytes: engine.Size(nested.answer.Value)}); err != nil {
 			return err
 		}

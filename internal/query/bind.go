@@ -59,7 +59,8 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 	if rules == nil {
 		return written
 	}
-	book, cached := rules.Book(), &written.forRules
+	book := rules.Book()
+	cached := &written.forRules
 	if forClient {
 		cached = &written.forClients
 	}
@@ -103,7 +104,8 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 			q.awaited = awaited
 		}
 	}
-	q.selectors, q.inputs = q.selectorState.Selectors, append(q.inputs, alerts...)
+	q.selectors = q.selectorState.Selectors
+	q.inputs = append(q.inputs, alerts...)
 	for _, matchers := range q.inputs {
 		if engine.SelectsSenders(matchers) {
 			q.bySender++

@@ -66,7 +66,8 @@ func (a *attempt) charge(c meter.Cost) error {
 // payForCoverage is the completeness report's Pay. Coverage has no errors to give, so the attempt keeps its own for the end.
 func (a *attempt) payForCoverage(c meter.Cost) bool {
 	if a.unpaid == nil {
-		if a.unpaid = a.charge(c); a.unpaid == nil {
+		a.unpaid = a.charge(c)
+		if a.unpaid == nil {
 			a.metered.Meter.Refund(c.Bytes) // They were held only while it worked.
 		}
 	}

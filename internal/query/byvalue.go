@@ -23,7 +23,8 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 		return nil
 	}
 	a.narrow()
-	rule, least := a.coverageRule(), a.req.MinCoverage
+	rule := a.coverageRule()
+	least := a.req.MinCoverage
 	if a.inReading() {
 		least = a.shortBelow
 	}
@@ -48,9 +49,13 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 
 // askAtCut evaluates another expression as of the attempt's cut, with nothing withheld.
 func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid) (promql.Matrix, error) {
-	req, at := Request{Expr: engine.Print(expr), Grid: g, Options: a.req.Options, Quiet: true}, a.cut
+	req := Request{Expr: engine.Print(expr), Grid: g, Options: a.req.Options, Quiet: true}
+	at := a.cut
 	at.Ceiling = a.evidence.Watermark
-	req.Cut, req.MinCoverage, req.MaxError, req.Limit = at.String(), 0, 0, 0
+	req.Cut = at.String()
+	req.MinCoverage = 0
+	req.MaxError = 0
+	req.Limit = 0
 	answer, err := a.Engine.answer(ctx, req)
 	if answer.Certificate.Refused == refusal.CutExpired { // The client may have given no cut, and then only has to retry.
 		err = a.expired(rosterview.ErrExpired)

@@ -215,7 +215,9 @@ func (a *attempt) setWatermark(t int64) {
 	if g.Step != 0 && g.End > g.Start {
 		g.End -= (g.End - g.Start) % g.Step
 	}
-	a.grid, a.evidence.Watermark, a.narrowed = g, t, false
+	a.grid = g
+	a.evidence.Watermark = t
+	a.narrowed = false
 }
 
 // narrow leaves in the completeness report only what the answer's own steps touch, and counts that.
@@ -238,7 +240,9 @@ func (a *attempt) narrow() {
 
 // certify fills in the certificate from the evidence, and returns the first check that failed.
 func (a *attempt) certify() *refusal.Error {
-	c, r, source := &a.answer.Certificate, a.completeness, a.evidence.Source
+	c := &a.answer.Certificate
+	r := a.completeness
+	source := a.evidence.Source
 	a.narrow()
 	given := a.cut
 	given.Ceiling = a.evidence.Watermark
@@ -268,7 +272,8 @@ func (a *attempt) listAbsent() []certificate.Absent {
 	}
 	list := make([]certificate.Absent, 0, a.listed(a.evidence.Missing))
 	for p := range a.completeness.Absent {
-		if list = append(list, entryOf(p)); len(list) == cap(list) {
+		list = append(list, entryOf(p))
+		if len(list) == cap(list) {
 			break
 		}
 	}

@@ -96,7 +96,8 @@ func (a *attempt) exchanges(ctx context.Context) (map[string]*exchange, error) {
 		return nil, nil
 	}
 	fleet, silent, changing := a.divideReading()
-	if a.exchanged = changing != nil || len(silent) > 0; !a.exchanged {
+	a.exchanged = changing != nil || len(silent) > 0
+	if !a.exchanged {
 		return nil, nil
 	}
 	placeholders, err := a.markedPlaceholders()
@@ -146,7 +147,9 @@ func (a *attempt) admitExchange(ctx context.Context, overlay *reading.Overlay) (
 	if overlay == nil {
 		return ctx, nil
 	}
-	cost, holding, few := overlay.Cost(), a.holding(overlay.Producers()), int64(smallExchange)
+	cost := overlay.Cost()
+	holding := a.holding(overlay.Producers())
+	few := int64(smallExchange)
 	if a.req.Watch != nil && a.req.Source == certificate.Summary {
 		few = tinyExchange
 	}

@@ -72,15 +72,20 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 			if err := cmp.Or(timer.Err(), ctx.Err(), meter.Charge(ctx, meter.Cost{Work: recall.SeriesCost * int64(1+c.series)})); err != nil {
 				return x, err
 			}
-			producers, x.Series, x.RowsPerStep, x.Bytes = producers+c.producers, x.Series+c.series, x.RowsPerStep+c.rows, x.Bytes+c.bytes
+			producers += c.producers
+			x.Series += c.series
+			x.RowsPerStep += c.rows
+			x.Bytes += c.bytes
 			if c.overBudget != "" {
-				x.Source, x.Reason = string(certificate.Exact), "it is over the plan's budget: "+c.overBudget
+				x.Source = string(certificate.Exact)
+				x.Reason = "it is over the plan's budget: " + c.overBudget
 				return x, nil
 			}
 		}
 		x.Producers = max(x.Producers, producers)
 		if why, err := e.closedElsewhere(ctx, shards, entry.ID); why != "" {
-			x.Source, x.Reason = string(certificate.Exact), "it is over the plan's budget: "+why
+			x.Source = string(certificate.Exact)
+			x.Reason = "it is over the plan's budget: " + why
 			return x, nil
 		} else if unavailable == nil {
 			unavailable = err
@@ -161,12 +166,14 @@ func estimate(s shard.Reader, entry plan.Entry, timer *meter.Timer) (c cost) {
 				}
 			})
 		}
-		c.producers, c.series = c.producers+1, c.series+series
+		c.producers++
+		c.series += series
 		if c.overBudget == "" {
 			c.overBudget = s.Budget().CheckProducer(catalog.ID, entry.Def, series)
 		}
 	}
-	c.rows, c.bytes = len(groups), int64(len(groups))*rowBytes
+	c.rows = len(groups)
+	c.bytes = int64(len(groups)) * rowBytes
 	switch entry.Def.Merge.Kind {
 	case summary.Quantile:
 		c.bytes += int64(min(c.series, 1000*c.rows)) * binBytes

@@ -30,7 +30,8 @@ func KeepingStarts(ctx context.Context, e *Engine, req Request) (*Answer, error)
 		return e.Query(ctx, req)
 	}
 	// A query with the same selectors and no windows to speak of finds the watermark cheaply.
-	probe, cutting := req, windowCut{by: math.MaxInt64 / 2}
+	probe := req
+	cutting := windowCut{by: math.MaxInt64 / 2}
 	probe.Expr = cutting.text(expr)
 	if !cutting.changed || len(parser.ExtractSelectors(expr)) == 0 {
 		return e.Query(ctx, req)

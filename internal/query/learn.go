@@ -55,7 +55,8 @@ func (a *attempt) propose(key string, q plan.Query, failed bool) (why string) {
 		return fmt.Sprintf("it is longer than %d KiB", plan.MaxLearned>>10)
 	}
 	if failed && a.cfg.WhyDropped != nil {
-		if why = a.cfg.WhyDropped(key); why != "" {
+		why = a.cfg.WhyDropped(key)
+		if why != "" {
 			return "it was dropped from the plan: " + why
 		}
 	}

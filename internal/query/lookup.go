@@ -45,7 +45,8 @@ func (e *Engine) LookupWarnings(selectors [][]*labels.Matcher, label string, sta
 	if e.derived == nil {
 		return nil
 	}
-	book, onlyNames := e.derived.KnownRecordings().Book(), label == model.MetricNameLabel
+	book := e.derived.KnownRecordings().Book()
+	onlyNames := label == model.MetricNameLabel
 	if len(selectors) == 0 && !onlyNames { // What rules merely keep is among the saved labels, and their own are listed.
 		if i := slices.IndexFunc(book.Rules, func(r *rulebook.Rule) bool { return r.MakesLabel(label) }); i >= 0 {
 			return []string{fmt.Sprintf("Vouch: the labels that recording rules such as %s compute are left out, since no selector is given.", book.Rules[i].Name)}

@@ -129,14 +129,17 @@ func (a *attempt) admitSent(ctx context.Context) (err error) {
 	if a.query.builtins == 0 {
 		return nil
 	}
-	sent, expr, admitted := a.newSent(ctx), engine.Clone(a.query.Expr), false
+	sent := a.newSent(ctx)
+	expr := engine.Clone(a.query.Expr)
+	admitted := false
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
 		s, ok := n.(*parser.VectorSelector)
 		if !ok || savedPart(s.LabelMatchers) != nil {
 			return nil
 		}
 		if names := a.sentAlerts(sent, s.LabelMatchers); len(names) > 0 {
-			s.LabelMatchers, admitted = append(slices.Clip(s.LabelMatchers), labels.MustNewMatcher(labels.MatchRegexp, alsoSent, "|"+strings.Join(names, "|"))), true
+			s.LabelMatchers = append(slices.Clip(s.LabelMatchers), labels.MustNewMatcher(labels.MatchRegexp, alsoSent, "|"+strings.Join(names, "|")))
+			admitted = true
 		}
 		return nil
 	})
@@ -161,7 +164,8 @@ func (a *attempt) sentAlerts(sent *sentSeries, matchers []*labels.Matcher) []str
 		}
 		return a.derived.AlertNames()
 	})
-	names, leftOut := map[string]bool{}, false
+	names := map[string]bool{}
+	leftOut := false
 	sent.Series(append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, engine.SentOnly, "")), func(l labels.Labels) bool {
 		if name := l.Get(model.AlertNameLabel); isAlerts && name != "" && !ours()[name] && len(names) < maxSentAlerts {
 			names[regexp.QuoteMeta(name)] = true

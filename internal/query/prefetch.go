@@ -70,7 +70,9 @@ func (a *attempt) noteRecurrence(m *resultsCache) {
 	}
 	r := &recurring{watch: Watch{MaxStaleness: a.req.MaxStaleness, written: a.query}, every: a.every,
 		req: Request{Expr: a.req.Expr, Grid: a.req.Grid, Options: a.req.Options, Quiet: true, prefetch: true}}
-	r.req.Source, r.req.Class, r.req.Full = certificate.Summary, exact.Spare, false
+	r.req.Source = certificate.Summary
+	r.req.Class = exact.Spare
+	r.req.Full = false
 	r.askedAt.Store(a.now)
 	r.next.Store(a.grid.End + a.every)
 	m.recurring = r
@@ -121,7 +123,8 @@ func (e *Engine) Prefetch(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	ready, due := max(summarized(shards, now), now-summariesWait), make(chan *recurring, len(queries))
+	ready := max(summarized(shards, now), now-summariesWait)
+	due := make(chan *recurring, len(queries))
 	for _, r := range queries {
 		if next := r.next.Load(); next <= ready && r.retryAt <= now {
 			r.retryAt = now + prefetchRetry
@@ -156,7 +159,9 @@ func (e *Engine) prefetchOne(ctx context.Context, r *recurring, ready int64) {
 	req, next := r.req, r.next.Load()
 	step := next + partial.Floor(ready-next, r.every)
 	shift := step - req.Grid.At(req.Grid.Len()-1)
-	req.Grid.Start, req.Grid.End, req.Encode = req.Grid.Start+shift, req.Grid.End+shift, []byte{}
+	req.Grid.Start += shift
+	req.Grid.End += shift
+	req.Encode = []byte{}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	a := e.newAttempt(req)

@@ -106,7 +106,8 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	})
 	q.selectorState = c.selectorStates.Of(q.selectors)
 	q.selectors = q.selectorState.Selectors
-	if q.builtins = builtins(expr); q.builtins > 0 {
+	q.builtins = builtins(expr)
+	if q.builtins > 0 {
 		q.inputs = parser.ExtractSelectors(expr)
 		q.readsSaved = slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return savedPart(m) != nil })
 		q.onlyAlerts = !q.readsSaved && !slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return engine.MetricName(m) != Alerts })
@@ -166,7 +167,8 @@ func (c *cache) put(text string, q *prepared) *prepared {
 	if c.queries == nil {
 		c.queries = map[string]*prepared{}
 	}
-	if q.cached = c.bytes.Load() < c.limit; q.cached {
+	q.cached = c.bytes.Load() < c.limit
+	if q.cached {
 		c.queries[text] = q
 		c.bytes.Add(q.bytes.Load())
 	}

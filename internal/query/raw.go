@@ -26,7 +26,9 @@ const maxExactSamples = 25_000_000
 func (a *attempt) fromRaw(ctx context.Context) error {
 	c := &a.answer.Certificate
 	failed := slices.DeleteFunc(c.Checks, func(c certificate.Check) bool { return c.OK })
-	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
+	a.answer.Warnings = nil
+	a.answer.Infos = nil
+	a.withheld = nil
 	if err := a.enterToEstimate(ctx); err != nil {
 		c.Checks = failed
 		return err
@@ -144,7 +146,8 @@ func (a *attempt) sources(reads batch.Span) (all sources) {
 	}
 	known := a.query.Split != nil || !engine.CallsInfo(a.query.Expr) // It selects as it runs.
 	for i, scope := range a.query.own().scopesFor(len(a.shards)) {
-		s, position := a.shards[i], a.cut.Positions[i]
+		s := a.shards[i]
+		position := a.cut.Positions[i]
 		patched := a.overlay != nil && len(a.completeness.Lists[i].Absentees) > 0 // A reading may make samples up.
 		if known && !patched && s.Roster().Lacks(scope, position, reads) {
 			continue
@@ -175,7 +178,8 @@ func (a *attempt) refine(all sources, expr parser.Expr) {
 	}
 	for i := range all {
 		if s := &all[i]; s.elsewhere && before > 0 {
-			s.samples, s.points = int64(float64(s.samples)*after/before), int64(float64(s.points)*after/before)
+			s.samples = int64(float64(s.samples) * after / before)
+			s.points = int64(float64(s.points) * after / before)
 		}
 	}
 }
@@ -220,7 +224,8 @@ func (w withoutOwn) Querier(mint, maxt int64) (storage.Querier, error) {
 type withoutOwnQuerier struct{ storage.Querier }
 
 func (q withoutOwnQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if matchers = savedPart(matchers); matchers == nil {
+	matchers = savedPart(matchers)
+	if matchers == nil {
 		return storage.EmptySeriesSet()
 	}
 	return q.Querier.Select(ctx, sorted, hints, matchers...)

@@ -96,7 +96,8 @@ func (a *attempt) freshSteps() engine.Grid {
 
 // finishCached is finish for the value of the fresh steps.
 func (a *attempt) finishCached(value parser.Value, annos annotations.Annotations) {
-	m, r := a.results, results.Result{Value: value, Annotations: annos}
+	m := a.results
+	r := results.Result{Value: value, Annotations: annos}
 	if a.view.LackedPoints() {
 		return
 	}

@@ -73,7 +73,8 @@ func (a *attempt) layReading() (expr parser.Expr) {
 	if a.completeness.Count() == 0 && loads == nil {
 		return expr
 	}
-	fleet, reads := a.fleet(), a.readSoFar()
+	fleet := a.fleet()
+	reads := a.readSoFar()
 	if a.query.rules != nil && !a.nested {
 		a.loads = a.req.Reading.Loads(a.query.inputs, reads, fleet)
 		loads = a.loads
@@ -173,7 +174,8 @@ func missedIn(c *rosterview.Completeness, span batch.Span) (missed Few) {
 				continue
 			}
 			missed.Count++
-			if listed++; listed <= kept { // A list is by ID.
+			listed++
+			if listed <= kept { // A list is by ID.
 				missed.First = append(missed.First, p.ID)
 			}
 		}

@@ -75,7 +75,8 @@ func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
 	// An absence bears on the steps whose windows overlap it. The last step's say how far those reach.
 	last := a.grid.End
 	window, _ := a.windows(a.coverageRule(), engine.Grid{Start: last, End: last})
-	c.Back, c.Ahead = last-window.From, window.To-last
+	c.Back = last - window.From
+	c.Ahead = window.To - last
 	for p := range a.completeness.Absent {
 		entry := entryOf(p)
 		if entry.State == "absent" || entry.State == "down" {

@@ -23,7 +23,8 @@ func (a *attempt) warnOfRetention() {
 // droppedEarly returns the time whose samples the query reads, and which were dropped for room before their retention was
 // over. A rule whose window is longer than the retention makes do with what there is, as in Prometheus.
 func (a *attempt) droppedEarly() []coverage.Withheld {
-	horizon, due := a.gaps().Horizon(), int64(0)
+	horizon := a.gaps().Horizon()
+	due := int64(0)
 	if a.shortBelow == 0 || horizon <= 0 || !a.readsBefore(horizon) {
 		return nil
 	}

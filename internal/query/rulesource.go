@@ -109,7 +109,8 @@ func (s *ruleSource) Earliest() int64  { return s.earliest() }
 func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
 
 func (s *ruleSource) Revised(r *rulebook.Rule, after []uint64) (added int64, deleted batch.Span) {
-	added, deleted = batch.Forever, batch.Span{From: batch.Forever, To: batch.Never}
+	added = batch.Forever
+	deleted = batch.Span{From: batch.Forever, To: batch.Never}
 	q, err := s.outer.preparedOf(r).query()
 	if err != nil {
 		return added, deleted // It fails whatever the samples.
@@ -129,10 +130,16 @@ func (s *ruleSource) Revised(r *rulebook.Rule, after []uint64) (added int64, del
 func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recording.Lens) *attempt {
 	outer := s.outer
 	req := Request{Expr: text, Grid: g, Options: outer.req.Options, Quiet: true, Reading: lens.Reading, lens: &lens}
-	req.Cut, req.MinCoverage, req.MaxError = s.cutText(), lens.MinCoverage, 0
-	req.Limit, req.Lookback, req.Full = 0, 0, false
+	req.Cut = s.cutText()
+	req.MinCoverage = lens.MinCoverage
+	req.MaxError = 0
+	req.Limit = 0
+	req.Lookback = 0
+	req.Full = false
 	a := outer.Engine.newAttempt(req)
-	a.query, a.shards, a.now = q, outer.shards, outer.now
+	a.query = q
+	a.shards = outer.shards
+	a.now = outer.now
 	a.wait = waitState{left: outer.wait.left, fixed: outer.wait.fixed}
 	a.ruleState = ruleState{rules: outer.rules, source: s, nested: true}
 	return a

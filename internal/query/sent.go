@@ -125,7 +125,8 @@ func (s *sentSeries) list(selector string, visit func(labels.Labels) bool) error
 	var stores spread.Union
 	stopped := false
 	q, err := s.eachScope(selector, func(r shard.Reader, scope *rosterview.Scope) bool {
-		if stopped = !r.Roster().Series(scope, s.span, visit); stopped {
+		stopped = !r.Roster().Series(scope, s.span, visit)
+		if stopped {
 			return false
 		}
 		if _, forgotten := r.Roster().Overlaps(scope, r.Position(), s.span); forgotten > s.span.From {
@@ -144,7 +145,8 @@ func (s *sentSeries) list(selector string, visit func(labels.Labels) bool) error
 		return err
 	}
 	defer querier.Close()
-	set, empty := querier.Select(s.ctx, false, &storage.SelectHints{Start: s.span.From, End: s.now, Func: "series"}, parser.ExtractSelectors(q.Expr)[0]...), true
+	set := querier.Select(s.ctx, false, &storage.SelectHints{Start: s.span.From, End: s.now, Func: "series"}, parser.ExtractSelectors(q.Expr)[0]...)
+	empty := true
 	for more := true; more && set.Next(); empty = false {
 		more = visit(set.At().Labels())
 	}

@@ -53,12 +53,15 @@ func (e *Engine) Rollout(ctx context.Context) (apiv1.Rollout, error) {
 	shards, err := e.cfg.Shards(ctx)
 	for _, s := range shards {
 		status := s.Status()
-		r.Active, r.Backfilling = min(r.Active, status.Plan), r.Backfilling || status.Backfilling
+		r.Active = min(r.Active, status.Plan)
+		r.Backfilling = r.Backfilling || status.Backfilling
 		r.Shed = max(r.Shed, status.Shed)
-		r.CollectorsBehind, r.Bytes = r.CollectorsBehind+status.CollectorsBehind, r.Bytes+status.Bytes
+		r.CollectorsBehind += status.CollectorsBehind
+		r.Bytes += status.Bytes
 	}
 	if r.Active < p.Version {
-		r.RollingOut, r.Backfilling = &p.Version, true
+		r.RollingOut = &p.Version
+		r.Backfilling = true
 	}
 	return r, err
 }

@@ -41,9 +41,11 @@ func (a *attempt) mayKeepShares() bool {
 
 // findStill returns the producers that lack nothing but the time since they fell silent, and whose series the reading changes.
 func (a *attempt) findStill(f *reading.Fleet) stillProducers {
-	reads, found := a.reads(a.grid), stillProducers{}
+	reads := a.reads(a.grid)
+	found := stillProducers{}
 	for i, list := range a.completeness.Lists {
-		r, position := a.shards[i].Roster(), a.cut.Positions[i]
+		r := a.shards[i].Roster()
+		position := a.cut.Positions[i]
 		for _, p := range list.Absentees {
 			if f.IsStill(p, a.req.Reading.Kind, reads) && p.Through <= a.evidence.Watermark {
 				found[p.ID] = still.ProducerOf(p, r, position)
@@ -69,7 +71,8 @@ func (a *attempt) addStill(ctx context.Context, x *exchange, h markedPlaceholder
 func (a *attempt) stillShares(ctx context.Context, h markedPlaceholder, f *reading.Fleet, producers stillProducers) (map[string]*still.Share, error) {
 	const fewProducers = 8 // The series of more are not worth counting, to see whether the exchange is tiny.
 	key := still.Key{Uses: a.query.forReadings().uses, Part: h.Part.Key, Kind: a.req.Reading.Lasting().Kind, Every: a.req.Watch.Every}
-	shelf, ahead := a.shares.still.Shelf(key, a.now), key.Ahead(a.grid.End)
+	shelf := a.shares.still.Shelf(key, a.now)
+	ahead := key.Ahead(a.grid.End)
 	shares, lacking := shelf.Find(producers, a.query.selectors, a.grid.End)
 	if len(lacking) == 0 {
 		return shares, nil

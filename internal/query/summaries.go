@@ -62,7 +62,9 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	}
 	entered = true
 	defer a.pass.Leave()
-	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
+	a.answer.Warnings = nil
+	a.answer.Infos = nil
+	a.withheld = nil
 	if err := a.look(ctx, certificate.Summary); err != nil {
 		return nil, err
 	}
@@ -72,13 +74,15 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	if err := a.inspect(ctx, m); err != nil {
 		return nil, err
 	}
-	if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
+	_, failure = a.evidence.Verify(make([]certificate.Check, 0, 7))
+	if failure == nil {
 		if err := a.answerFrom(ctx, m); err != nil && err != fill.ErrCheck {
 			a.certify() // The cut lets a client see the same error again.
 			return nil, err
 		}
 	}
-	if failure = a.certify(); failure != nil && a.evidence.Blank {
+	failure = a.certify()
+	if failure != nil && a.evidence.Blank {
 		return nil, failure // The raw store lacks the same producers.
 	} else if failure == nil && m != nil {
 		a.noteRecurrence(m)
@@ -113,7 +117,8 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 // evaluate fills the placeholders from the read responses, and runs the rest of the query on the fresh steps.
 // It makes the exchanges, which are by the placeholders' names.
 func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[string]*exchange) (r results.Result, err error) {
-	split, g := a.variant.Split, a.fresh
+	split := a.variant.Split
+	g := a.fresh
 	var sketch *fill.Value
 	in := make(map[string]promql.Matrix, len(split.Placeholders))
 	for first, end := 0, 1; first < len(split.Placeholders); first, end = end, end+1 {

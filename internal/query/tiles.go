@@ -45,7 +45,8 @@ func (t *tiles) cacheFor(shards []shard.Reader, current bool) (_ *recording.Cach
 		case seen && !current:
 			return t.cache, false
 		case seen:
-			t.cache, t.swept = recording.NewCache(t.limit), 0
+			t.cache = recording.NewCache(t.limit)
+			t.swept = 0
 		}
 		t.rosters[i] = weak.Make(s.Roster())
 	}
@@ -54,7 +55,8 @@ func (t *tiles) cacheFor(shards []shard.Reader, current bool) (_ *recording.Cach
 
 func (t *tiles) init(limit int64) {
 	t.limit, t.cache = limit, recording.NewCache(limit)
-	t.rosters, t.unfinished = map[int]weak.Pointer[rosterview.View]{}, make(chan Request, lateFills)
+	t.rosters = map[int]weak.Pointer[rosterview.View]{}
+	t.unfinished = make(chan Request, lateFills)
 }
 
 // TileBytes is the memory that the steps of recording rules take.

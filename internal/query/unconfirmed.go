@@ -63,7 +63,8 @@ func (a *attempt) forgiveStaleness() {
 // disclaim takes back from an unconfirmed answer all that its certificate cannot stand for.
 func (a *attempt) disclaim() {
 	c := &a.answer.Certificate
-	c.Certified, c.Cut = new(false), ""
+	c.Certified = new(false)
+	c.Cut = ""
 	for i, check := range c.Checks {
 		if check.Name == "complete" || check.Name == "fresh" {
 			c.Checks[i] = certificate.Check{Name: check.Name, Detail: a.doubt.reason()}

@@ -87,9 +87,11 @@ func (e *Engine) weighDoubted(ctx context.Context, req Request, without *Answer)
 	} else if err != nil {
 		return with, err
 	}
-	ours, all := samplesOf(without.Value), samplesOf(with.Value)
+	ours := samplesOf(without.Value)
+	all := samplesOf(with.Value)
 	more := except(all, ours)
-	with.Value, with.Undecided = valueOf(slices.Concat(ours, more), req.Grid), append(with.Undecided, without.Undecided...)
+	with.Value = valueOf(slices.Concat(ours, more), req.Grid)
+	with.Undecided = append(with.Undecided, without.Undecided...)
 	with.Certificate.Watermark = min(with.Certificate.Watermark, without.Certificate.Watermark)
 	with.leaveUndecided(except(ours, all))
 	// A result that has a sender's mark is of that sender's series alone, and is true of them, copies or not.

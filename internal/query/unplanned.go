@@ -54,11 +54,14 @@ func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) 
 			}
 		}
 	}
-	real, checks := a.plan, a.answer.Certificate.Checks
-	a.plan, a.answer.Certificate.Checks = p, nil
+	real := a.plan
+	checks := a.answer.Certificate.Checks
+	a.plan = p
+	a.answer.Certificate.Checks = nil
 	a.adHoc = true
 	failure, err = a.try(ctx)
-	a.plan, a.adHoc = real, false
+	a.plan = real
+	a.adHoc = false
 	if failure != nil && err == nil {
 		a.answer.Certificate.Checks = checks
 		return false, nil

@@ -25,7 +25,8 @@ const (
 
 // Run keeps the cache small, and warm for newly planned queries, until ctx ends.
 func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
-	upkeep, sweep := time.NewTicker(upkeepEvery), time.NewTicker(sweepEvery)
+	upkeep := time.NewTicker(upkeepEvery)
+	sweep := time.NewTicker(sweepEvery)
 	defer upkeep.Stop()
 	defer sweep.Stop()
 	var prefetching sync.WaitGroup
@@ -66,7 +67,10 @@ func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Qu
 				req := Request{Expr: q.Expr, Options: Defaults(), Encode: []byte{}, Quiet: true}
 				req.Class = exact.Spare // A costly one is not worth a turn that somebody waits for.
 				b := q.Variant.Accepted()
-				req.Source, req.ErrorKind, req.MaxError, req.MinConfidence = certificate.Summary, b.Kind, b.Bound, b.Confidence
+				req.Source = certificate.Summary
+				req.ErrorKind = b.Kind
+				req.MaxError = b.Bound
+				req.MinConfidence = b.Confidence
 				step := max(q.Step, plan.MinStep).Milliseconds()
 				end := partial.Floor(e.cfg.Now().UnixMilli(), step)
 				req.Grid = (engine.Grid{Start: end, End: end})

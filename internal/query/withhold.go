@@ -55,7 +55,8 @@ func (a *attempt) finish(value parser.Value) {
 		a.quoted = wording.Quote(value)
 	}
 	value, empty := a.withheld.From(value, a.grid)
-	if a.evidence.Blank = empty && blank || value == nil; !a.evidence.Blank {
+	a.evidence.Blank = empty && blank || value == nil
+	if !a.evidence.Blank {
 		a.deliver(value)
 	}
 }
@@ -65,9 +66,11 @@ func (a *attempt) deliver(value parser.Value) {
 		cut := false
 		switch v := value.(type) {
 		case promql.Vector:
-			value, cut = v[:min(len(v), limit)], len(v) > limit
+			value = v[:min(len(v), limit)]
+			cut = len(v) > limit
 		case promql.Matrix:
-			value, cut = v[:min(len(v), limit)], len(v) > limit
+			value = v[:min(len(v), limit)]
+			cut = len(v) > limit
 		}
 		if cut {
 			a.answer.Warnings = append(a.answer.Warnings, "results truncated due to limit")

@@ -150,7 +150,8 @@ func (r *Ruler) leased(began, awake time.Time) bool {
 
 // awaitLease reports whether the rules now have every edit that was acknowledged before the request came.
 func (r *Ruler) awaitLease(ctx context.Context) bool {
-	began, awake := lease.Asked(ctx), time.Time{}
+	began := lease.Asked(ctx)
+	awake := time.Time{}
 	if r.cfg.Awake != nil {
 		awake = r.cfg.Awake(ctx, rulesTerm)
 	}
@@ -206,7 +207,8 @@ func (r *Ruler) renewLease(ctx context.Context) {
 func (r *Ruler) recordMembers(ctx context.Context) {
 	for r.cfg.Peers != nil && pause.For(ctx, rulesTerm/3) {
 		var record alert.Record
-		held, members := r.lease.held.Load(), slices.Sorted(slices.Values(r.cfg.Members()))
+		held := r.lease.held.Load()
+		members := slices.Sorted(slices.Values(r.cfg.Members()))
 		switch _, majority := r.spread(held.members.Changed); {
 		case !r.Ready():
 			continue
@@ -225,7 +227,8 @@ func (r *Ruler) recordMembers(ctx context.Context) {
 
 // spread returns the servers that may lack an edit which this one has, and whether a majority has it of every list that they are on.
 func (r *Ruler) spread(edited uint64) (behind []string, majority bool) {
-	lists, peers := r.lists(r.lease.held.Load()), r.cfg.Peers()
+	lists := r.lists(r.lease.held.Load())
+	peers := r.cfg.Peers()
 	r.lease.mu.Lock()
 	defer r.lease.mu.Unlock()
 	lacking := func(names []string) []string {

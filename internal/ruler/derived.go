@@ -62,7 +62,8 @@ func (r *Ruler) AlertNames() map[string]bool {
 
 // Undecided implements query.Derived.
 func (r *Ruler) Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64) {
-	timely, behind = batch.Forever, batch.Forever
+	timely = batch.Forever
+	behind = batch.Forever
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, matchers := range selectors {
@@ -100,7 +101,8 @@ func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 		return storage.EmptySeriesSet()
 	}
 	if hints != nil {
-		q.mint, q.maxt = hints.Start, hints.End
+		q.mint = hints.Start
+		q.maxt = hints.End
 	}
 	q.mint, q.maxt = max(q.mint, 0), min(q.maxt, q.ruler.now()+time.Minute.Milliseconds())
 	all, err := q.ruler.timelines(ctx, matchers, q.mint, hints)

@@ -48,7 +48,8 @@ func (r *Ruler) Put(ctx context.Context, name string, content []byte) error {
 
 // ParseAll returns the files that PutAll would load.
 func (r *Ruler) ParseAll(ctx context.Context, contents map[string][]byte) (map[string]rule.File, error) {
-	files, size := map[string]rule.File{}, 0
+	files := map[string]rule.File{}
+	size := 0
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
 		if name == "" || len(name) > maxFileName || !utf8.ValidString(name) {
@@ -58,7 +59,8 @@ func (r *Ruler) ParseAll(ctx context.Context, contents map[string][]byte) (map[s
 		}
 		file, err := r.Defaults().ParseFor(team.Of(ctx), contents[name])
 		if err != nil {
-			if errs = append(errs, inFile(name, err)); len(errs) == maxBadFiles {
+			errs = append(errs, inFile(name, err))
+			if len(errs) == maxBadFiles {
 				break
 			}
 		} else if size += file.TextBytes(); size > maxPutBytes {
@@ -246,10 +248,12 @@ func (r *Ruler) watchFiles(ctx context.Context) {
 			err := load(attempt)
 			cancel()
 			if _, refused := errors.AsType[Invalid](err); refused {
-				loaded, found.version = now, 0
+				loaded = now
+				found.version = 0
 				r.cfg.Logger.Error("refusing the rule files; the old rules keep running; see VouchRuleFilesRefused in the runbook", "err", err)
 			} else if err == nil {
-				loaded, found.version = now, 0
+				loaded = now
+				found.version = 0
 			} else if now != found.version {
 				found = foundFiles{Ruler: r, version: now}
 			}
@@ -315,7 +319,8 @@ func (r *Ruler) noteDisk(ctx context.Context, version uint64) (err error) {
 
 // fingerprint is the same on all servers that have the same files. It reads them, since an edit may keep a file's size and time.
 func fingerprint(patterns []string, defaults rule.Defaults) uint64 {
-	digest, top := xxhash.New(), root(patterns)
+	digest := xxhash.New()
+	top := root(patterns)
 	if defaults != (rule.Defaults{}) {
 		fmt.Fprintln(digest, defaults)
 	}

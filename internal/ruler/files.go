@@ -55,7 +55,8 @@ func (r *Ruler) tendFiles(ctx context.Context) {
 		if err != nil && !failing && ctx.Err() == nil {
 			r.cfg.Logger.Error("cannot keep up the files of the recording rules' archives; retrying; check that the disk is sound and has room", "err", err)
 		}
-		if failing = err != nil; !failing || tries >= catchUpTries {
+		failing = err != nil
+		if !failing || tries >= catchUpTries {
 			r.tended.Store(true)
 		}
 		pause.For(ctx, tendEvery)

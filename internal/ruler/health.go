@@ -42,7 +42,8 @@ func (r *Ruler) Health(written *rule.Rule) Health {
 	found, _ := r.health.Load(each)
 	h, _ := found.(Health)
 	if why, failing := r.unarchived.Load(each.Term); failing && h.Error == "" {
-		h.Known, h.Error = true, why.(string)
+		h.Known = true
+		h.Error = why.(string)
 	}
 	return h
 }

@@ -94,7 +94,8 @@ func (p *pinning) term() *pinned.Term {
 // advance reports whether it has added a block.
 func (p *pinning) advance(ctx context.Context) bool {
 	if through := p.term().Through(); through != p.through || !p.rule.IsPinned() {
-		p.through, p.notBefore = through, time.Time{}
+		p.through = through
+		p.notBefore = time.Time{}
 		p.unarchived.Delete(p.rule.Term)
 	}
 	if !p.rule.IsPinned() {
@@ -172,7 +173,8 @@ func (p *pinning) due() (engine.Grid, error) {
 	} else if err != nil {
 		return none, err
 	}
-	from, until := p.rule.Steps.From, p.rule.Steps.To
+	from := p.rule.Steps.From
+	until := p.rule.Steps.To
 	start := max(from, p.term().Through()+1)
 	if start+step <= first { // The margin keeps it from growing too old while it is evaluated.
 		start = first + min((last-first)/8, time.Hour.Milliseconds())

@@ -45,7 +45,8 @@ type recorded struct {
 
 // publishRecordings is called with the lock held, after the ledger has moved.
 func (r *Ruler) publishRecordings() {
-	all, l := &r.recordings, r.ledger
+	all := &r.recordings
+	l := r.ledger
 	old := all.newest.Load()
 	sameRules := old != nil && old.edited == l.Edited()
 	if sameRules && maps.Equal(old.terms, l.Terms) && maps.Equal(old.archives, l.Archives) {
@@ -57,7 +58,8 @@ func (r *Ruler) publishRecordings() {
 	if sameRules && maps.EqualFunc(old.Terms, now.Terms, sameSteps) {
 		now.Book = old.Book
 	} else if all.next != nil && all.next.edited == now.edited {
-		now.Book, all.next = all.next.Book, nil
+		now.Book = all.next.Book
+		all.next = nil
 	} else {
 		now.Book = all.lazyBook(l.Files, now)
 	}

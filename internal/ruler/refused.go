@@ -59,9 +59,11 @@ func (r *Ruler) noteRefusals(shards []shard.Reader, now int64) {
 	}
 	slices.Sort(producers)
 	a := alert.SamplesRefused(slices.Compact(producers), last, r.cfg.ExternalURL)
-	a.ActiveAt, a.FiredAt = now, now
+	a.ActiveAt = now
+	a.FiredAt = now
 	if before := r.refused.Load(); before != nil {
-		a.ActiveAt, a.FiredAt = before.ActiveAt, before.FiredAt
+		a.ActiveAt = before.ActiveAt
+		a.FiredAt = before.FiredAt
 	}
 	r.refused.Store(&a)
 }

@@ -42,7 +42,8 @@ func (p *pinning) reportRevisions(ctx context.Context) error {
 	if err != nil {
 		return nil // It fails whatever the samples.
 	}
-	term, newest := p.term(), make([]uint64, len(shards))
+	term := p.term()
+	newest := make([]uint64, len(shards))
 	for i, s := range shards {
 		newest[i] = s.Position()
 	}
@@ -65,9 +66,11 @@ func (p *pinning) reportRevisions(ctx context.Context) error {
 
 // redo evaluates the revised blocks again, as far as their samples have not expired. It commits a file at a time.
 func (p *pinning) redo(ctx context.Context) error {
-	term, now := p.term(), p.cfg.Engine.Now()
+	term := p.term()
+	now := p.cfg.Engine.Now()
 	if term.RevisedAt != p.seen || p.rule.ReadsRevised(p.KnownRecordings().Terms) {
-		p.seen, p.seenAt = term.RevisedAt, now
+		p.seen = term.RevisedAt
+		p.seenAt = now
 	}
 	first, _, err := p.final()
 	if term.Revised == 0 || now-p.seenAt < settleFor || err != nil {
@@ -124,10 +127,13 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block
 		return old, err
 	}
 	points := was.Series.TotalSamples()
-	if was.Series = rulebook.Complement(was.Series, c.Series); was.Series.TotalSamples() == points {
+	was.Series = rulebook.Complement(was.Series, c.Series)
+	if was.Series.TotalSamples() == points {
 		return old, nil
 	}
-	was.Absent, was.Usual, was.Strict = append(was.Absent, c.Absent...), append(was.Usual, c.Usual...), append(was.Strict, c.Strict...)
+	was.Absent = append(was.Absent, c.Absent...)
+	was.Usual = append(was.Usual, c.Usual...)
+	was.Strict = append(was.Strict, c.Strict...)
 	return blockOf(was, g, pinned.Origin{}) // No samples can stand for all of it now.
 }
 

@@ -118,7 +118,8 @@ func New(cfg Config) (*Ruler, error) {
 		evaluator: evaluate.New(cfg.Engine, cfg.Options, cfg.ExternalURL),
 		queues:    newQueues(), freed: make(chan struct{}, 1),
 	}
-	r.lease.reports, r.lease.wanted = map[string]report{}, make(chan struct{}, 1)
+	r.lease.reports = map[string]report{}
+	r.lease.wanted = make(chan struct{}, 1)
 	r.lease.held.Store(new(holding))
 	r.breaks = r.stream.Breaks()
 	r.share.Store(new([]*slot))
@@ -210,7 +211,8 @@ func (r *Ruler) state(id rule.ID) *alert.State {
 func (r *Ruler) await(ctx context.Context, ok func(*alert.Ledger) bool) error {
 	for {
 		r.mu.RLock()
-		done, applied := r.Ready() && ok(r.ledger), r.applied
+		done := r.Ready() && ok(r.ledger)
+		applied := r.applied
 		r.mu.RUnlock()
 		if done {
 			return ctx.Err()

@@ -113,7 +113,8 @@ func (c *scheduler) reshare() {
 	former := c.slots
 	c.slots = make(map[rule.ID]*slot, len(former))
 	var share []*slot
-	rankOf, isAble := alert.Ranks(c.cfg.Name, able), slices.Contains(able, c.cfg.Name)
+	rankOf := alert.Ranks(c.cfg.Name, able)
+	isAble := slices.Contains(able, c.cfg.Name)
 	for _, each := range rules.Rules {
 		rank := rankOf(each.Home)
 		if each.Records || !isAble || rank > standIns {
@@ -176,7 +177,8 @@ func (c *scheduler) wake(shards []shard.Reader) {
 
 // poll takes out the waiting slots whose producers have reached their step.
 func (c *scheduler) poll(shards []shard.Reader) (ready []*slot) {
-	now, summarized := c.now(), query.Summarized(shards)
+	now := c.now()
+	summarized := query.Summarized(shards)
 	for key, p := range c.waiting {
 		if !p.vigil.Complete(shards, key.step) {
 			continue
@@ -255,7 +257,8 @@ func (r *Ruler) inTurn(s *slot, step int64) bool {
 		if other.ID == s.rule.ID {
 			break
 		}
-		state, now := r.ledger.States[other.ID], r.ledger.Now
+		state := r.ledger.States[other.ID]
+		now := r.ledger.Now
 		if state == nil || other.File != s.rule.File || other.Group.Name != s.rule.Group.Name || state.Last >= step {
 			continue
 		}

@@ -90,7 +90,8 @@ func httpURL(text string) (*url.URL, error) {
 
 func alertmanagerAt(u *url.URL) *config.AlertmanagerConfig {
 	am := config.DefaultAlertmanagerConfig
-	am.Scheme, am.PathPrefix = u.Scheme, u.Path
+	am.Scheme = u.Scheme
+	am.PathPrefix = u.Path
 	am.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{{Targets: []model.LabelSet{{model.AddressLabel: model.LabelValue(u.Host)}}}}}
 	if password, ok := u.User.Password(); ok {
 		am.HTTPClientConfig.BasicAuth = &promconfig.BasicAuth{Username: u.User.Username(), Password: promconfig.Secret(password)}

@@ -33,7 +33,8 @@ func (r *Ruler) neglected(s *slot, shards []shard.Reader, now int64) bool {
 		return false
 	}
 	delay := time.Duration(s.rank) * (standInAfter + 2*time.Duration(state.Took)*time.Microsecond) // A costly rule is slow anywhere.
-	if s.due = s.rule.Next(state.Last) + s.rule.Group.Offset + delay.Milliseconds(); s.due > now {
+	s.due = s.rule.Next(state.Last) + s.rule.Group.Offset + delay.Milliseconds()
+	if s.due > now {
 		return false
 	} else if s.watch.Load() == nil {
 		return true // Only now is it worth finding its producers.

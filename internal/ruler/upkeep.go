@@ -36,7 +36,8 @@ func (r *Ruler) upkeep(ctx context.Context) {
 		return len(l.Files) > 0 || l.Rules() != declaredRules || r.snapshotIsDue()
 	}
 	for r.await(ctx, due) == nil && pause.For(ctx, upkeepEvery) {
-		rules, p := r.rules.Load(), r.cfg.Control.Plan()
+		rules := r.rules.Load()
+		p := r.cfg.Control.Plan()
 		if !r.cfg.Control.Ready() || len(rules.Alerting) > 0 && !r.notifying() {
 			continue
 		}
@@ -44,7 +45,8 @@ func (r *Ruler) upkeep(ctx context.Context) {
 		err := r.compact(round)
 		if err == nil && (rules != declaredRules || p != declaredPlan) {
 			if err = r.declare(round); err == nil {
-				declaredRules, declaredPlan = rules, p
+				declaredRules = rules
+				declaredPlan = p
 			}
 		}
 		cancel()
@@ -90,7 +92,8 @@ func planned(rules *rule.Set, book *rulebook.Book, sets map[string][]plan.Query)
 	seen := map[plan.Query]bool{}
 	add := func(q plan.Query) {
 		if !seen[q] {
-			queries, seen[q] = append(queries, q), true
+			queries = append(queries, q)
+			seen[q] = true
 		}
 	}
 	for _, r := range rules.Rules {

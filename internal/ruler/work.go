@@ -107,7 +107,8 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
 	ctx = lease.AskedAt(ctx, s.dispatched) // Thousands are ready at once, and a few workers cannot wait for an echo for each.
-	watch, state := s.watch.Load(), r.state(s.rule.ID)
+	watch := s.watch.Load()
+	state := r.state(s.rule.ID)
 	if watch == nil || state == nil {
 		r.prepare(ctx, s)
 		return

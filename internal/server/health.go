@@ -56,7 +56,8 @@ func (s *server) watchHealth(ctx context.Context, logs *shardlog.Log) {
 
 // takeTimings reports false if ctx has ended.
 func (p *physician) takeTimings(ctx context.Context) bool {
-	began, used := time.Now(), processorTime()
+	began := time.Now()
+	used := processorTime()
 	var late time.Duration
 	timings := 0
 	for ; timings == 0 || time.Since(began) < checkEvery-timeEvery/2; timings++ {

@@ -187,7 +187,8 @@ func (j joining) refresh(ctx context.Context, ticket clusterapi.JoinReply) clust
 }
 
 func (j joining) urlOf(address string) string {
-	if address = strings.TrimSuffix(address, "/"); strings.Contains(address, "://") {
+	address = strings.TrimSuffix(address, "/")
+	if strings.Contains(address, "://") {
 		return address
 	}
 	return j.cfg.Port.Credentials.Scheme() + address

@@ -59,7 +59,8 @@ func (s *server) lacksMajority(name string) bool {
 // isolated reports whether the server reaches no majority of all servers. Two in a zone that has lost its uplink are a majority
 // of the shards that they share, and those would otherwise take the silence for the death of all their hosts.
 func (s *server) isolated() bool {
-	peers, unreachable := s.members.others(), 0
+	peers := s.members.others()
+	unreachable := 0
 	for _, p := range peers {
 		if p.isUnreachable() {
 			unreachable++

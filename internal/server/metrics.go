@@ -61,7 +61,8 @@ func (r reading) counter(name, help string, v uint64, label ...string) {
 }
 
 func (r reading) shards(b *dispatch.Backend) {
-	status, log := b.Store.Status(), b.Log.Status()
+	status := b.Store.Status()
+	log := b.Log.Status()
 	r.gauge("vouch_log_connected_members", "Servers that this one's log is connected to, itself included.", float64(log.Connected))
 	for _, s := range log.Streams {
 		r.gauge("vouch_log_leading", "1 if this server leads the stream.", bit(s.Leading), "stream", s.Name)
@@ -83,7 +84,8 @@ func (r reading) shards(b *dispatch.Backend) {
 }
 
 func (r reading) members(b *dispatch.Backend) {
-	in, health := b.Log.Placement(), b.Log.Health(b.Keepers)
+	in := b.Log.Placement()
+	health := b.Log.Health(b.Keepers)
 	for _, m := range in.Members {
 		r.gauge("vouch_server_slow", "1 while a server is much slower than the others, and has handed over what it leads.", bit(m.Slow != ""), "server", m.Name)
 	}

@@ -101,10 +101,12 @@ func (s *server) peersIn(state apiv1.State) (peers []*peer) {
 // isHome reports whether gateways send an expression here while all servers answer.
 func (s *server) isHome(expr string) bool {
 	var heaviest uint64
-	home, key := "", apiv1.Hash(expr)
+	home := ""
+	key := apiv1.Hash(expr)
 	for _, m := range s.members.all() {
 		if w := apiv1.Weight(key, apiv1.Hash(s.members.urlOf(m))); w >= heaviest && !m.Joining && !m.Leaving && m.Slow == "" {
-			home, heaviest = m.Name, w
+			home = m.Name
+			heaviest = w
 		}
 	}
 	return home == s.cfg.Name

@@ -65,7 +65,8 @@ func (p *peer) answering() context.Context {
 // probe asks the peer for its state and its time. The only error is that it disagrees with our settings or format.
 // history is this server's, or empty while it has none.
 func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c *clock.Clock) (err error) {
-	last, asked := p.seen.Load(), time.Now()
+	last := p.seen.Load()
+	asked := time.Now()
 	if d, ok := p.directory(ctx); ok && !p.isStranger(d, history) {
 		if err = cmp.Or(p.checkFormat(d.Formats), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
@@ -115,10 +116,12 @@ func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {
 // gives way, so a wrong flag on a new server cannot stop a working cluster. None gives way to an older version.
 func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
-	answered, missed := time.Now(), false
+	answered := time.Now()
+	missed := false
 	for warned := false; p.pace.await(ctx, len(s.members.others())); {
 		var history string
-		b, asked := s.Backend(), time.Now()
+		b := s.Backend()
+		asked := time.Now()
 		if b != nil {
 			history = b.Log.History().String()
 		}
@@ -134,7 +137,8 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 			if missed {
 				s.log.Info("a peer answers again", "peer", p.Name, "after", time.Since(answered))
 			}
-			answered, missed = time.Now(), false
+			answered = time.Now()
+			missed = false
 		} else if !missed && time.Since(answered) > missedAfter {
 			s.log.Warn("a peer does not answer; check that it runs and can be reached, and stop no other server meanwhile", "peer", p.Name, "url", p.url)
 			missed = true

@@ -32,7 +32,8 @@ func (c Config) openBackup(ctx context.Context) (*backup.Backup, map[string]uint
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot --restore: %w; a cluster that has been restored needs the flag no more", err)
 	}
-	whose, theirs := "the backup in "+c.Restore, apiv1.Settings{ProducerLabel: b.ProducerLabel, Shards: c.Shards}
+	whose := "the backup in " + c.Restore
+	theirs := apiv1.Settings{ProducerLabel: b.ProducerLabel, Shards: c.Shards}
 	if err := format.Check(b.Format, format.OldestBackup, whose); err != nil {
 		return nil, nil, err
 	}
@@ -49,7 +50,8 @@ func (c Config) openBackup(ctx context.Context) (*backup.Backup, map[string]uint
 		if i < c.Shards {
 			piece = store.PieceFor(b, i)
 		}
-		if bases[stream] = piece.Position; bases[stream] == 0 {
+		bases[stream] = piece.Position
+		if bases[stream] == 0 {
 			return nil, nil, fmt.Errorf("the backup in %s lacks %s; use another", c.Restore, stream)
 		}
 	}

@@ -66,7 +66,9 @@ func keeps(expr parser.Expr, label string) bool {
 }
 
 func binaryKeeps(e *parser.BinaryExpr, label string) bool {
-	left, right, m := keeps(e.LHS, label), keeps(e.RHS, label), e.VectorMatching
+	left := keeps(e.LHS, label)
+	right := keeps(e.RHS, label)
+	m := e.VectorMatching
 	switch {
 	case !isSeries(e.LHS) || !isSeries(e.RHS):
 		return left || right

@@ -128,7 +128,8 @@ func excludes(a, b *labels.Matcher) bool {
 	case a.Type == labels.MatchRegexp && len(a.SetMatches()) > 0:
 		return !slices.ContainsFunc(a.SetMatches(), b.Matches)
 	case a.Type == labels.MatchRegexp && b.Type == labels.MatchRegexp:
-		one, other := beginningOf(a.Value), beginningOf(b.Value)
+		one := beginningOf(a.Value)
+		other := beginningOf(b.Value)
 		return !strings.HasPrefix(one, other) && !strings.HasPrefix(other, one)
 	}
 	return false

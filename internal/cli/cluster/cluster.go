@@ -131,7 +131,8 @@ func (c *Cluster) spawnAll(role string) error {
 // await returns once the process at url is ready. Replaying a long log takes as long as it takes,
 // so there is no limit, only a word now and then.
 func (c *Cluster) await(ctx context.Context, client *http.Client, url string) error {
-	poll, remind := time.NewTicker(50*time.Millisecond), time.NewTicker(15*time.Second)
+	poll := time.NewTicker(50 * time.Millisecond)
+	remind := time.NewTicker(15 * time.Second)
 	defer poll.Stop()
 	defer remind.Stop()
 	for slices.Contains(slices.Concat(c.Query, c.Push), url) && !ready(ctx, client, url) {

@@ -50,7 +50,8 @@ func addressOf(url string) string {
 }
 
 func handler(m cluster.Manifest, port access.Port) http.Handler {
-	page, hosts := web.Handler(overlay), hostsOf(m)
+	page := web.Handler(overlay)
+	hosts := hostsOf(m)
 	mux := http.NewServeMux()
 	mux.Handle(web.HomeRoute, page)
 	mux.Handle(web.FilesRoute, page)

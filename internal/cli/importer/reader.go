@@ -169,7 +169,8 @@ func addSeries(to *batch.Samples, name labels.Labels, one *batch.Samples, n int,
 // notes gives a series' interval at the first of n samples, wherever it changes, and wherever the series is back after
 // a stale marker. All of its samples up to a time are in one, and it reads on from there if it must.
 func (r *reader) notes(ctx context.Context, name labels.Labels, one *batch.Samples, n int, through int64) (notes []batch.Note, err error) {
-	key, readOn := name.Hash(), false
+	key := name.Hash()
+	readOn := false
 	interval := r.paces[key].interval
 	for i, t := range one.Times[:n] {
 		before := interval
@@ -209,7 +210,8 @@ func (r *reader) readOn(ctx context.Context, name labels.Labels, one *batch.Samp
 	name.Range(func(l labels.Label) {
 		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})
-	set, had := selectIn(ctx, r.far, after+1, until, matchers...), len(one.Times)
+	set := selectIn(ctx, r.far, after+1, until, matchers...)
+	had := len(one.Times)
 	for set.Next() {
 		if labels.Equal(set.At().Labels(), name) {
 			err = appendSamples(one, set.At().Iterator(nil), after+1, until, had+provingGaps)

@@ -77,7 +77,8 @@ func (r *reader) tryToRead(ctx context.Context, start, end int64) (*slice, error
 	if isShortest(start, end) {
 		return r.read(ctx, start, end)
 	}
-	paces, down := maps.Clone(r.paces), maps.Clone(r.down)
+	paces := maps.Clone(r.paces)
+	down := maps.Clone(r.down)
 	s, err := r.read(ctx, start, end)
 	if err == nil {
 		err = s.encodeWhole()

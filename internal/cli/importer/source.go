@@ -57,7 +57,8 @@ func measure(reader tsdb.BlockReader) (block, error) {
 			return b, err
 		}
 		for _, chunk := range metas {
-			b.first, b.last = min(b.first, chunk.MinTime), max(b.last, chunk.MaxTime)
+			b.first = min(b.first, chunk.MinTime)
+			b.last = max(b.last, chunk.MaxTime)
 		}
 	}
 	return b, series.Err()
@@ -115,7 +116,9 @@ func (s *Source) open(dir string) error {
 		if err != nil {
 			return fmt.Errorf("the index of the block %s: %w", filepath.Base(b.dir()), err)
 		}
-		s.blocks, s.First, s.Last = append(s.blocks, b), min(s.First, b.first), max(s.Last, b.last)
+		s.blocks = append(s.blocks, b)
+		s.First = min(s.First, b.first)
+		s.Last = max(s.Last, b.last)
 	}
 	if err := s.checkBlocks(dir); err != nil {
 		return err

@@ -104,7 +104,8 @@ func (c *Check) Report() Report {
 	for _, q := range c.queries {
 		c.checkQuery(q, book)
 	}
-	c.report.Rules, c.report.Queries = len(rules.Rules), len(c.queries)
+	c.report.Rules = len(rules.Rules)
+	c.report.Queries = len(c.queries)
 	found := c.report.Findings
 	c.report.Findings = []Finding{}
 	for _, blocks := range []bool{true, false} {

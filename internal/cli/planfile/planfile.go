@@ -91,7 +91,8 @@ func (f *Found) add(q apiv1.Declared) {
 		f.seen = map[apiv1.Declared]bool{}
 	}
 	if !f.seen[q] {
-		f.Queries, f.seen[q] = append(f.Queries, q), true
+		f.Queries = append(f.Queries, q)
+		f.seen[q] = true
 	}
 }
 

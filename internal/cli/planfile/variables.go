@@ -114,7 +114,8 @@ func referred(ref string) string { return cmp.Or(reference.FindStringSubmatch(re
 // expand returns the text for every combination of the variables in it. A variable's value may
 // refer to others, each of which is expanded once. One with no value is an error, unless it is to be left open.
 func (vars variables) expand(text string, leaveOpen bool) ([]string, error) {
-	all, done := []string{text}, map[string]bool{}
+	all := []string{text}
+	done := map[string]bool{}
 	for {
 		name := firstOpen(all, done)
 		if name == "" {

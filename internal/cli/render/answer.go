@@ -90,7 +90,8 @@ func result(w io.Writer, r promjson.Result) {
 }
 
 func last(s *model.SampleStream) string {
-	f, h := len(s.Values)-1, len(s.Histograms)-1
+	f := len(s.Values) - 1
+	h := len(s.Histograms) - 1
 	if h >= 0 && (f < 0 || s.Histograms[h].Timestamp > s.Values[f].Timestamp) {
 		return fmt.Sprintf("histogram of %s, with sum %s", s.Histograms[h].Histogram.Count, s.Histograms[h].Histogram.Sum)
 	}

@@ -16,7 +16,9 @@ func servers(w io.Writer, s apiv1.Status) {
 	defer t.Flush()
 	t.row("SERVER\tURL\tSTATE\tSAFE TO STOP\tSHARDS")
 	for _, server := range slices.SortedFunc(slices.Values(s.Servers), byNumberedName) {
-		state, safe, shards := string(server.State), "unknown", []string{}
+		state := string(server.State)
+		safe := "unknown"
+		shards := []string{}
 		if server.Joining {
 			state += ", joining"
 		}
@@ -39,7 +41,8 @@ func servers(w io.Writer, s apiv1.Status) {
 
 // byNumberedName puts server-2 before server-10.
 func byNumberedName(a, b apiv1.ServerStatus) int {
-	stemA, stemB := strings.TrimRight(a.Name, "0123456789"), strings.TrimRight(b.Name, "0123456789")
+	stemA := strings.TrimRight(a.Name, "0123456789")
+	stemB := strings.TrimRight(b.Name, "0123456789")
 	return cmp.Or(strings.Compare(stemA, stemB), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
 }
 

@@ -84,7 +84,9 @@ const longestShortLiteral = 60
 //
 //	size bytes of content | stride spare bytes | elements | stride spare bytes
 func expand(buffer []byte, size int) bool {
-	read, end, written := size+stride, len(buffer)-stride, 0
+	read := size + stride
+	end := len(buffer) - stride
+	written := 0
 	for {
 		read, written = expandUsual(buffer, read, written, size)
 		if read >= end || written >= size {

@@ -104,7 +104,8 @@ func MeasureProto(wire []byte) error {
 		}
 		m := codec.Message{Rest: wire}
 		for m.Next() {
-			fields, number := fieldsOf[kind], m.Tag>>3
+			fields := fieldsOf[kind]
+			number := m.Tag >> 3
 			if m.Tag&7 == codec.Nested && number < uint64(len(fields)) && fields[number] != noMessage {
 				m.Fail(walk(m.Bytes, fields[number], depth+1))
 			}
@@ -116,7 +117,9 @@ func MeasureProto(wire []byte) error {
 
 // measureJSON leaves the syntax to the unmarshaller. A null can stand for a message too.
 func measureJSON(text []byte) error {
-	messages, depth, quoted := 0, 0, false
+	messages := 0
+	depth := 0
+	quoted := false
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
 		case c == '"':
@@ -129,7 +132,8 @@ func measureJSON(text []byte) error {
 		case c == 'n':
 			messages++
 		case c == '{' || c == '[':
-			messages, depth = messages+1, depth+1
+			messages++
+			depth++
 		case c == '}' || c == ']':
 			depth = max(0, depth-1)
 			if depth == 0 { // The unmarshaller stops here.

@@ -180,7 +180,8 @@ func (s *Skimmer) addHistogram(h histogram) {
 
 func (s *Skimmer) summaryPoint(wire []byte) bool {
 	var p point
-	sumAt, countAt := len(s.Values), len(s.Values)+1
+	sumAt := len(s.Values)
+	countAt := len(s.Values) + 1
 	s.Values = append(s.Values, 0, 0)
 	m := codec.Message{Rest: wire}
 	for before := wire; m.Next(); before = m.Rest {

@@ -68,7 +68,8 @@ func New(list func() (urls []string, members int), credentials *access.Credentia
 }
 
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	q, control := newRequest(r), http.NewResponseController(w)
+	q := newRequest(r)
+	control := http.NewResponseController(w)
 	uploads := &p.changeRoom
 	if q.read {
 		uploads = &p.readRoom
@@ -128,10 +129,12 @@ func Refuse(w http.ResponseWriter, status int, why error) {
 	case http.StatusBadRequest:
 		body.ErrorType = "bad_data"
 	case http.StatusTooManyRequests:
-		body.ErrorType, body.Certificate.Refused = "unavailable", refusal.Overloaded
+		body.ErrorType = "unavailable"
+		body.Certificate.Refused = refusal.Overloaded
 		w.Header().Set("Retry-After", "1")
 	case http.StatusServiceUnavailable:
-		body.ErrorType, body.Certificate.Refused = "unavailable", refusal.Unavailable
+		body.ErrorType = "unavailable"
+		body.Certificate.Refused = refusal.Unavailable
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)

@@ -165,7 +165,8 @@ func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
 		return err
 	}
 	defer resp.Body.Close()
-	r.status, r.header = resp.StatusCode, resp.Header
+	r.status = resp.StatusCode
+	r.header = resp.Header
 	r.body, err = appendAll(r.body, resp.Body, resp.ContentLength, &r.claim)
 	return err
 }

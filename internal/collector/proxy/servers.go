@@ -63,7 +63,8 @@ func (p *Proxy) relist() {
 	}
 	for _, s := range p.servers {
 		if s.waiting > 0 && !slices.Contains(servers, s) { // It must be watched until nobody waits for it.
-			s.member, servers = false, append(servers, s)
+			s.member = false
+			servers = append(servers, s)
 		}
 	}
 	p.servers, p.listed = servers, time.Now()
@@ -86,7 +87,8 @@ func (p *Proxy) Run(ctx context.Context) {
 func (p *Proxy) watch(ctx context.Context, probes *sync.WaitGroup) (rest time.Duration, reading bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, changed := time.Now(), false
+	now := time.Now()
+	changed := false
 	if now.Sub(p.listed) >= probeEvery {
 		p.relist()
 	}

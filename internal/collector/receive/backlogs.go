@@ -135,7 +135,8 @@ func (b *backlogs) lateness(producer string, now, newest int64) time.Duration {
 		b.senders = map[uint64]delay{}
 	}
 	const far = int64(365 * 24 * time.Hour / time.Millisecond)
-	key, age := maphash.String(seed, producer), time.Duration(now-min(max(newest, now-far), now))*time.Millisecond
+	key := maphash.String(seed, producer)
+	age := time.Duration(now-min(max(newest, now-far), now)) * time.Millisecond
 	usual := age
 	if d, known := b.senders[key]; known {
 		usual = min(age, d.usual+time.Duration(now-d.at)*time.Millisecond/delayRisesSlower)

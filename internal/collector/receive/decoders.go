@@ -45,7 +45,8 @@ func (d *decoders) acquire(ctx context.Context, bytes int) (*push, error) {
 		return p, nil
 	}
 	defer context.AfterFunc(ctx, func() { d.leave(turn) })()
-	if p = <-turn; p == nil {
+	p = <-turn
+	if p == nil {
 		return nil, cmp.Or(ctx.Err(), errBusy)
 	}
 	return p, nil
@@ -56,7 +57,8 @@ func (d *decoders) join(bytes int) (p *push, turn chan *push) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if last := len(d.free) - 1; last >= 0 {
-		p, d.free = d.free[last], d.free[:last]
+		p = d.free[last]
+		d.free = d.free[:last]
 		return p, nil
 	}
 	if d.waiting.Len() == 0 {

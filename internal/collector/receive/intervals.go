@@ -44,7 +44,8 @@ func (j *jobIntervals) watch(p *push, now int64) {
 
 func (j *jobIntervals) note(p *push, up *upSeries, now int64) {
 	labels := p.dialect.labelsOf(&up.series)
-	name, target := labelOf(labels, model.JobLabel), maphash.Bytes(seed, labels)+uint64(up.replica)
+	name := labelOf(labels, model.JobLabel)
+	target := maphash.Bytes(seed, labels) + uint64(up.replica)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.now == nil || now > j.since+intervalsLife {

@@ -32,7 +32,8 @@ func withOrigin(req *http.Request) context.Context {
 // clientOf is the same through whichever proxies a request has come. A sender that lies about it can only have its own series named.
 func clientOf(req *http.Request) string {
 	client, _, _ := strings.Cut(req.Header.Get("X-Forwarded-For"), ",")
-	if client = strings.TrimSpace(client); client == "" {
+	client = strings.TrimSpace(client)
+	if client == "" {
 		client = req.RemoteAddr
 	}
 	if host, _, err := net.SplitHostPort(client); err == nil {

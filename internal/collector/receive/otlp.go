@@ -113,7 +113,8 @@ func (p *push) translate(resource pmetric.ResourceMetrics) error {
 		return nil
 	}
 	p.refuseDeltas(resource)
-	times, settings := p.screen(resource), translation
+	times := p.screen(resource)
+	settings := translation
 	markScopes(resource)
 	settings.ExternalLabels = fallbackLabels(resource.Resource(), p.InstanceFrom)
 	if len(p.Promoted) > 0 {
@@ -147,7 +148,8 @@ func thinned(times []pcommon.Timestamp) (millis []int64) {
 	var last pcommon.Timestamp
 	for i, t := range times {
 		if i == 0 || t-last >= infoEvery || i == len(times)-1 && t > last {
-			millis, last = append(millis, int64(t)/1e6), t
+			millis = append(millis, int64(t)/1e6)
+			last = t
 		}
 	}
 	return millis
@@ -225,7 +227,8 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 		set = takeThreshold(set, h)
 		ended = value.IsStaleNaN(h.Sum)
 	}
-	start, from := len(p.arena), len(p.samples.Times)
+	start := len(p.arena)
+	from := len(p.samples.Times)
 	set.Range(func(l labels.Label) { p.arena = appendLabel(p.arena, l.Name, l.Value) })
 	wire := p.arena[start:]
 	if !ended && hasStartZero(options.Metadata.Type, set, since, t) {

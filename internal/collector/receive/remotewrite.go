@@ -163,7 +163,8 @@ func (p *push) skipLabels(wire []byte) (o owner, length int) {
 	const tags, tagsMask = uint32(seriesLabel | labelName<<16), 0x00_ff_80_ff // The mask also has the bit of a long length.
 	for length+4 < len(wire) {
 		head := binary.LittleEndian.Uint32(wire[length : length+4])
-		end, nameEnd := length+2+int(head>>8&0xff), length+4+int(head>>24)
+		end := length + 2 + int(head>>8&0xff)
+		nameEnd := length + 4 + int(head>>24)
 		if head&tagsMask != tags || end > len(wire) || nameEnd+2 >= end || wire[nameEnd] != byte(labelValue) || nameEnd+2+int(wire[nameEnd+1]) != end {
 			break
 		}

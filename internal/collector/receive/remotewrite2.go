@@ -149,10 +149,12 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	var hash uint64
 	var producer, replica, metric string
 	for i := 0; i < len(d.refs); i += 2 {
-		name, value := d.refs[i], d.refs[i+1]
+		name := d.refs[i]
+		value := d.refs[i+1]
 		hash = fold(hash, fold(d.traits[name].hash, d.traits[value].hash))
 		d.labelBytes += leastLabelBytes + len(d.symbols[name]) + len(d.symbols[value])
-		role, text := d.traits[name].role, d.symbols[value]
+		role := d.traits[name].role
+		text := d.symbols[value]
 		if role == 0 || text == "" {
 			continue
 		}
@@ -279,9 +281,11 @@ func (d *decoder2) unpack(packed []byte) error {
 	refs := d.refs[:0]
 	var highest uint64
 	for len(packed) > 0 {
-		ref, n := uint64(packed[0]), 1
+		ref := uint64(packed[0])
+		n := 1
 		if ref >= 0x80 {
-			if ref, n = protowire.ConsumeVarint(packed); n < 0 {
+			ref, n = protowire.ConsumeVarint(packed)
+			if n < 0 {
 				return protowire.ParseError(n)
 			}
 		}

@@ -91,7 +91,8 @@ func sendPartialSuccess(w http.ResponseWriter, req *http.Request, points int, wh
 
 // sendOTLP replies in the encoding of the request.
 func sendOTLP(w http.ResponseWriter, req *http.Request, status int, asProtobuf []byte, asJSON any) {
-	media, body := protobufType, asProtobuf
+	media := protobufType
+	body := asProtobuf
 	if asked, _, _ := mime.ParseMediaType(req.Header.Get("Content-Type")); asked == jsonType {
 		media = jsonType
 		body, _ = json.Marshal(asJSON) // It is only text.

@@ -52,7 +52,8 @@ func partOf(get func(label string) string) part {
 // partByLabels is for a target of an earlier run, whose discovered labels are not kept. Most jobs copy its
 // namespace to a label. Without that, its end waits for all namespaces.
 func partByLabels(job *config.ScrapeConfig, target labels.Labels) part {
-	label, plain := "", relabel.DefaultRelabelConfig
+	label := ""
+	plain := relabel.DefaultRelabelConfig
 	for _, c := range job.RelabelConfigs {
 		if c.Action == relabel.Replace && slices.Equal(c.SourceLabels, model.LabelNames{namespaceLabel}) &&
 			c.Regex.String() == plain.Regex.String() && c.Replacement == plain.Replacement {
@@ -156,7 +157,8 @@ func filesOf(source discovery.Config) (files []string, lacking bool) {
 	if source, ok := source.(*file.SDConfig); ok {
 		for _, pattern := range source.Files {
 			matched, _ := filepath.Glob(pattern) // A bad pattern matches none.
-			files, lacking = append(files, matched...), lacking || len(matched) == 0
+			files = append(files, matched...)
+			lacking = lacking || len(matched) == 0
 		}
 	}
 	return files, lacking

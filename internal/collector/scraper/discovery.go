@@ -76,7 +76,8 @@ type watchedSources map[string][]jobSource
 func (w watchedSources) next(jobs []*config.ScrapeConfig) watchedSources {
 	next := watchedSources{}
 	for _, job := range jobs {
-		before, left := w[job.JobName], map[part]bool{}
+		before := w[job.JobName]
+		left := map[part]bool{}
 		for _, old := range before {
 			if !slices.ContainsFunc(job.ServiceDiscoveryConfigs, old.is) {
 				maps.Copy(left, old.inherited)

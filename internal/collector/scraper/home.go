@@ -26,7 +26,8 @@ func homeOf(dir string) uint64 {
 
 func homeOn(host, boot, dir string) uint64 {
 	dir, _ = filepath.Abs(dir)
-	byName, byInode := xxhash.Sum64String(host+dir), inodeSign(boot, filepath.Dir(dir))
+	byName := xxhash.Sum64String(host + dir)
+	byInode := inodeSign(boot, filepath.Dir(dir))
 
 	var home, hadName, hadInode uint64
 	path := dir + ".home"

@@ -46,7 +46,8 @@ func (s *sink) targetOf(scraped *scrape.Target) *target {
 			s.orphans = slices.Delete(s.orphans, i, i+1)
 			orphan.mu.Lock()
 			defer orphan.mu.Unlock()
-			t.job, t.tracks = orphan.job, orphan.tracks
+			t.job = orphan.job
+			t.tracks = orphan.tracks
 			s.passOn(orphan, t)
 		}
 	}
@@ -86,7 +87,9 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 
-	jobs, active, unknown := map[string]*config.ScrapeConfig{}, map[*target]bool{}, false
+	jobs := map[string]*config.ScrapeConfig{}
+	active := map[*target]bool{}
+	unknown := false
 	for _, job := range configured {
 		jobs[job.JobName] = job
 		for _, scraped := range pools[job.JobName] {
@@ -201,7 +204,9 @@ func (s *sink) passOn(t, successor *target) {
 	for _, state := range t.series {
 		dated = dated || state.stamped > 0
 	}
-	t.series, t.ended, successor.changed = nil, nil, true
+	t.series = nil
+	t.ended = nil
+	successor.changed = true
 	successor.usuallyDropped, successor.droppedBefore = t.usuallyDropped, max(t.usuallyDropped, t.droppedBefore)
 	s.save(t) // The successor's file may have the same name, and so is written after this one is deleted.
 	switch {
@@ -318,7 +323,8 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 		t.unsure = now
 	}
 	// As Prometheus does, we date the markers at the first scrape that was not made, and wait for the target to come back.
-	at, wait := t.last+t.interval, max(t.interval*11/10, leastWait)
+	at := t.last + t.interval
+	wait := max(t.interval*11/10, leastWait)
 	switch {
 	case t.last != 0:
 	case len(t.series) == 0, now > t.unsure+leastWait:
@@ -326,9 +332,14 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 	case now < t.orphaned+forgetAfter:
 		return false
 	default:
-		at, wait, t.series, t.changed = now, 0, nil, true
+		at = now
+		wait = 0
+		t.series = nil
+		t.changed = true
 	}
-	over, found, due := now >= at+wait, scrapes{}, batch.Never
+	over := now >= at+wait
+	found := scrapes{}
+	due := batch.Never
 	if over && t.waited == 0 {
 		t.waited = now
 	} else if over { // What is left has been failing until now.
@@ -359,7 +370,8 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 		case t.last == 0 && others.unscraped && !t.owns(l):
 		case !t.owns(l) && (moved || state.failedAt != 0 && (!over || judged <= t.waited)):
 			if state.failedAt == 0 {
-				state.failedAt, t.changed = at, true
+				state.failedAt = at
+				t.changed = true
 				t.lack(found.of(producer), l, at, batch.Failed)
 			}
 			due = batch.Forever // The streams must go on, or no verdict would come.
@@ -371,7 +383,8 @@ func (s *sink) end(t *target, sure bool, others survey) bool {
 			t.lack(found.of(producer), l, at, batch.Gone)
 		default: // Its marker waits like any other.
 			found.of(producer).Lacking = append(found.of(producer).Lacking, stream.Lack{Labels: l, Why: batch.Gone})
-			state.stamped, t.changed = 0, true
+			state.stamped = 0
+			t.changed = true
 		}
 	}
 	if !over && wait == leastWait {
@@ -414,7 +427,8 @@ func (s *sink) signOff() {
 		t.mu.Lock()
 		if t.next != nil || t.last != 0 {
 			hold := s.streams.Hold(t.producers)
-			at, found := max(s.streams.Clock().Now().UnixMilli(), t.last+1), scrapes{}
+			at := max(s.streams.Clock().Now().UnixMilli(), t.last+1)
+			found := scrapes{}
 			moved, _ := s.streams.FailsElsewhere(t.labels.Get(s.ProducerLabel))
 			for l, state := range t.series {
 				producer := l.Get(s.ProducerLabel)
@@ -425,7 +439,8 @@ func (s *sink) signOff() {
 				// Nobody else knows that it is of the failing target. It stays failing, as if this collector had died.
 				s.streams.Stay(producer)
 				if state.failedAt == 0 {
-					state.failedAt, t.changed = at, true
+					state.failedAt = at
+					t.changed = true
 					t.lack(found.of(producer), l, at, batch.Failed)
 				}
 			}

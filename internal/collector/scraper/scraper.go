@@ -137,7 +137,8 @@ func (s *Scraper) Run() error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { _ = s.discoverer.Run() }) // only ever returns the context's error
-	done, watched := make(chan struct{}), make(chan struct{})
+	done := make(chan struct{})
+	watched := make(chan struct{})
 	wg.Go(func() {
 		defer close(watched)
 		s.watch(done)

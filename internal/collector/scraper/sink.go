@@ -128,7 +128,8 @@ func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v 
 	}
 	switch set.Get(model.MetricNameLabel) {
 	case "up":
-		a.up, a.beforeUp = v, a.appended
+		a.up = v
+		a.beforeUp = a.appended
 	case "scrape_samples_post_metric_relabeling":
 		a.offered = v
 	}

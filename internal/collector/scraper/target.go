@@ -135,7 +135,8 @@ func (t *target) isBehind(s *series, stamp int64) bool {
 	if s.behind == nil || s.behind.stamp != stamp {
 		s.behind = &setback{stamp: stamp, first: t.last}
 	}
-	s.behind.last, s.stamped = t.last, stampedFor
+	s.behind.last = t.last
+	s.stamped = stampedFor
 	return t.last <= s.behind.first+lookback
 }
 
@@ -152,7 +153,8 @@ func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
 		case state.seen == t.last:
 		case t.failed || state.doubted || state.behind != nil && state.behind.last == t.last:
 			if !state.marked {
-				state.failedAt, t.changed = t.last, true
+				state.failedAt = t.last
+				t.changed = true
 			}
 			t.lack(found.of(l.Get(s.ProducerLabel)), l, t.last, batch.Failed)
 		default:
@@ -164,7 +166,8 @@ func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
 		t.droppedBefore = t.dropped
 	}
 	if !t.failed && !inDoubt && t.usuallyDropped != t.dropped {
-		t.usuallyDropped, t.changed = t.dropped, true
+		t.usuallyDropped = t.dropped
+		t.changed = true
 	}
 	s.handOver(t, hold, found, t.last, t.last+t.interval)
 }
@@ -178,7 +181,8 @@ func (t *target) giveWay(scrape *stream.Scrape, l labels.Labels) {
 		return
 	}
 	at := max(next.newest, cmp.Or(s.newest, next.newest)+1) // An earlier run may have had that very sample.
-	scrape.Samples, s.marked = append(scrape.Samples, stream.Sample{Labels: l, T: at, F: math.Float64frombits(value.StaleNaN)}), true
+	scrape.Samples = append(scrape.Samples, stream.Sample{Labels: l, T: at, F: math.Float64frombits(value.StaleNaN)})
+	s.marked = true
 }
 
 // lack gives a series that a scrape does not have its stale marker, or its note, or both. Unless it is failing, it has ended.
@@ -205,7 +209,9 @@ func (s *sink) handOver(t *target, hold *stream.Hold, found scrapes, at, due int
 		s.save(t)
 	}
 	for _, scrape := range found {
-		scrape.At, scrape.Interval, scrape.First = at, t.interval, t.first && at == t.last
+		scrape.At = at
+		scrape.Interval = t.interval
+		scrape.First = t.first && at == t.last
 	}
 	before := t.next
 	t.next = nil
@@ -223,7 +229,8 @@ func (s *sink) handOver(t *target, hold *stream.Hold, found scrapes, at, due int
 
 // tellFailures brings a target's producers and failures up to date with its series.
 func (s *sink) tellFailures(t *target, found scrapes) {
-	producers, failures := map[string]bool{t.labels.Get(s.ProducerLabel): true}, map[failure]bool{}
+	producers := map[string]bool{t.labels.Get(s.ProducerLabel): true}
+	failures := map[failure]bool{}
 	for l, state := range t.series {
 		producer := l.Get(s.ProducerLabel)
 		producers[producer] = true
@@ -241,5 +248,6 @@ func (s *sink) tellFailures(t *target, found scrapes) {
 			found.of(f.producer).Recovered = append(found.of(f.producer).Recovered, f.at)
 		}
 	}
-	t.producers, t.failures = slices.Collect(maps.Keys(producers)), failures
+	t.producers = slices.Collect(maps.Keys(producers))
+	t.failures = failures
 }

@@ -228,7 +228,8 @@ func (c *Cluster) relay() {
 
 // apply makes two records, a tick and the batches, and then lets the shard finish its background work.
 func (c *Cluster) apply(encoded [][]byte) (verdicts []batch.Verdict) {
-	now, position := time.Now(), c.shard.Position()
+	now := time.Now()
+	position := c.shard.Position()
 	c.shard.Begin(position+1, now.UnixMilli())
 	c.shard.Tick(roster.DefaultLimits(), false)
 	c.shard.Begin(position+2, now.UnixMilli())
@@ -382,7 +383,8 @@ func (c *Cluster) NamedFor(series *labels.Matcher, producer string, step int64) 
 
 // Pages reports whether the rules would now take a target of a producer to be down, for its silence.
 func (c *Cluster) Pages(producer string) bool {
-	reading, now := c.read(always), time.Now().UnixMilli()
+	reading := c.read(always)
+	now := time.Now().UnixMilli()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for a := range reading.Absent {

@@ -66,7 +66,8 @@ func (q *Queue) read(name string) (records []record, whole bool, _ error) {
 			break
 		}
 		span := batch.Span{From: int64(binary.LittleEndian.Uint64(b[8:])), To: int64(binary.LittleEndian.Uint64(b[16:]))}
-		records, b = append(records, record{span, b[headerBytes:end]}), b[end:]
+		records = append(records, record{span, b[headerBytes:end]})
+		b = b[end:]
 	}
 	return records, err == nil && len(b) == 0 && len(records) > 0, nil
 }

@@ -61,14 +61,16 @@ func (w *window) noteSample(i int, sample Sample, scrape *Scrape) {
 	switch off := sample.T - state.newest - interval; {
 	case sample.Stamped:
 		state.lag.follow(scrape.At-sample.T, sample.T > state.newest, state.newest == batch.Never)
-		state.interval, state.stale = 0, false
+		state.interval = 0
+		state.stale = false
 		w.note(i, batch.Stamped, scrape, state.lag.allowed(interval))
 	case sample.T < state.newest:
 	case moved || state.interval != interval || max(off, -off) > interval/10:
 		state.interval = interval
 		w.note(i, batch.Scraped, scrape, 0)
 	}
-	state.scraped, state.every = scrape.At, interval
+	state.scraped = scrape.At
+	state.every = interval
 }
 
 func (w *window) note(i int, kind batch.NoteKind, scrape *Scrape, lag int64) {

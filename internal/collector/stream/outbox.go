@@ -156,7 +156,9 @@ func (o *outbox) abandon() {
 	if o.epoch != 0 {
 		o.nonce = newNonce(o.random)
 	}
-	o.epoch, o.seq, o.seriesLists = 0, 0, nil
+	o.epoch = 0
+	o.seq = 0
+	o.seriesLists = nil
 }
 
 // next returns the request to send, or nil if there is none for now.
@@ -204,7 +206,10 @@ func (o *outbox) sequenced() *Request {
 	known := slices.Clone(o.seriesLists)
 	for i, size := 0, 0; i < len(o.queue) && size < maxRequestBytes; i++ {
 		b := o.queue[i].batch
-		b.Stream, b.Nonce, b.Epoch, b.Seq = o.spool.Stream(), o.nonce, o.epoch, o.seq+1+uint64(i)
+		b.Stream = o.spool.Stream()
+		b.Nonce = o.nonce
+		b.Epoch = o.epoch
+		b.Seq = o.seq + 1 + uint64(i)
 		if slices.Contains(known, b.Samples.Digest) {
 			b.Samples.SeriesList = nil
 		}

@@ -126,7 +126,8 @@ func (s *Sequencer) cut(now time.Time, seal, held int64) {
 	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Held: held, Plan: s.planner.version, Since: s.window.since}
 	b.Machine = s.machine
 	b.Samples, b.Metadata = s.window.cut(now)
-	b.Exemplars, s.window.exemplars = s.window.exemplars, nil
+	b.Exemplars = s.window.exemplars
+	s.window.exemplars = nil
 	if len(s.failing) > 0 {
 		b.Failing = slices.Sorted(maps.Keys(s.failing))
 		maps.DeleteFunc(s.failing, func(_ int64, goOn int) bool { return goOn <= 0 })

@@ -27,7 +27,10 @@ func fit(b batch.Batch, previous int64) []batch.Batch {
 		return []batch.Batch{b}
 	}
 	first := b
-	first.Seal, first.Metadata, first.Exemplars, first.Partials = previous, nil, nil, nil
+	first.Seal = previous
+	first.Metadata = nil
+	first.Exemplars = nil
+	first.Partials = nil
 	first.Samples, b.Samples = b.Samples.Halves()
 	first.Samples.Digest, b.Samples.Digest = first.Samples.SeriesList.Digest(), b.Samples.SeriesList.Digest()
 	return append(fit(first, previous), fit(b, previous)...)
@@ -35,7 +38,8 @@ func fit(b batch.Batch, previous int64) []batch.Batch {
 
 func within[T any](limit int, list []T, size func(T) int) []T {
 	for i, item := range list {
-		if limit -= size(item); limit < 0 {
+		limit -= size(item)
+		if limit < 0 {
 			return list[:i]
 		}
 	}

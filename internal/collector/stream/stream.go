@@ -60,7 +60,8 @@ func (s *stream) run() {
 	)
 	defer timer.Stop()
 	for {
-		now, last := s.set.Clock().Now(), s.set.stopped()
+		now := s.set.Clock().Now()
+		last := s.set.stopped()
 		s.SignOff, s.UnknownTarget = last && s.set.signsOff(s.inbox), s.set.UnknownTarget.Load()
 		s.delay = cutDelay(s.set.place, s.set.cluster.ProducersPerServer())
 		scrapes, limit := s.set.collect(s.inbox)
@@ -82,13 +83,15 @@ func (s *stream) run() {
 		case <-stopping:
 			stopping = nil
 			if retry != nil { // The wait may be longer than the time that is left, and the cluster back by now.
-				s.busy, retry = false, nil
+				s.busy = false
+				retry = nil
 			}
 		case <-ctx.Done():
 		case r := <-s.replies:
 			retry = s.settle(ctx, r)
 		case <-retry:
-			s.busy, retry = false, nil
+			s.busy = false
+			retry = nil
 		case p := <-s.plans:
 			s.adopt(p)
 		}

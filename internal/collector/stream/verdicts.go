@@ -118,7 +118,8 @@ func (o *outbox) settleSequenced(verdicts []batch.Verdict, now time.Time) error 
 
 func (o *outbox) acknowledge() {
 	o.seriesLists = withSeriesList(o.seriesLists, o.queue[0].batch.Samples.Digest)
-	o.seq, o.sent = o.seq+1, o.sent-1
+	o.seq++
+	o.sent--
 	o.queue = slices.Delete(o.queue, 0, 1)
 	if len(o.queue) == 0 || !o.queue[0].spooled {
 		o.spool.Clear() // it holds only copies of acknowledged batches, and losses that have been reported

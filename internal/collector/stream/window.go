@@ -69,7 +69,8 @@ func (w *window) add(scrape Scrape, now time.Time) {
 		if !ok {
 			continue
 		}
-		series, state := &w.series[i], &w.states[i]
+		series := &w.series[i]
+		state := &w.states[i]
 		state.seen = now
 		w.noteSample(i, sample, &scrape)
 		if sample.T <= state.newest {
@@ -90,7 +91,8 @@ func (w *window) add(scrape Scrape, now time.Time) {
 	}
 	for _, m := range scrape.Metadata {
 		if !w.described[m] {
-			w.metadata, w.described[m] = append(w.metadata, m), true
+			w.metadata = append(w.metadata, m)
+			w.described[m] = true
 		}
 	}
 }
@@ -115,8 +117,10 @@ func (w *window) find(l labels.Labels, add bool) (i int, ok bool) {
 		if !add {
 			return 0, false
 		}
-		i, w.index[string(w.key)] = len(w.series), len(w.series)
-		w.series, w.trimmed = append(w.series, promql.Series{Metric: l}), append(w.trimmed, batch.Never)
+		i = len(w.series)
+		w.index[string(w.key)] = len(w.series)
+		w.series = append(w.series, promql.Series{Metric: l})
+		w.trimmed = append(w.trimmed, batch.Never)
 		w.states = append(w.states, seriesState{newest: batch.Never, cut: batch.Never})
 		w.generation++
 	}
@@ -136,10 +140,12 @@ func (w *window) cut(now time.Time) (samples batch.Samples, metadata []batch.Met
 			}
 			fresh := after(series, state.cut)
 			samples.Add(series.Metric, fresh.Floats, fresh.Histograms)
-			state.cut, state.noted = state.newest, false
+			state.cut = state.newest
+			state.noted = false
 		}
 	}
-	samples.Notes, w.notes = w.notes, nil
+	samples.Notes = w.notes
+	w.notes = nil
 	for i := range samples.Notes {
 		samples.Notes[i].Series = places[samples.Notes[i].Series]
 	}
@@ -157,7 +163,8 @@ func (w *window) cut(now time.Time) (samples batch.Samples, metadata []batch.Met
 func (w *window) trim(horizon int64, now time.Time, through func(series int) int64) {
 	kept := 0
 	for i, series := range w.series {
-		rest, trimmed := after(series, through(i)), w.trimmed[i]
+		rest := after(series, through(i))
+		trimmed := w.trimmed[i]
 		if n := len(series.Floats) - len(rest.Floats); n > 0 {
 			trimmed = max(trimmed, series.Floats[n-1].T)
 		}
@@ -175,7 +182,9 @@ func (w *window) trim(horizon int64, now time.Time, through func(series int) int
 	if kept == len(w.series) {
 		return
 	}
-	w.series, w.states, w.trimmed = slices.Delete(w.series, kept, len(w.series)), w.states[:kept], w.trimmed[:kept]
+	w.series = slices.Delete(w.series, kept, len(w.series))
+	w.states = w.states[:kept]
+	w.trimmed = w.trimmed[:kept]
 	w.generation++
 	clear(w.index)
 	for i, series := range w.series {

@@ -131,7 +131,8 @@ func (u *Uplink) keepMembers(members []string) {
 	a := u.allegiance
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if members = slices.Sorted(slices.Values(trimmed(members))); slices.Equal(members, a.Members) {
+	members = slices.Sorted(slices.Values(trimmed(members)))
+	if slices.Equal(members, a.Members) {
 		return
 	}
 	a.Members = members
@@ -192,7 +193,8 @@ func (u *Uplink) choose(clusters map[string]string) (found bool) {
 		}
 		clusters = a.said
 	}
-	servers, replaced := map[string][]string{}, 0
+	servers := map[string][]string{}
+	replaced := 0
 	for _, url := range slices.Sorted(maps.Keys(clusters)) {
 		if cluster := clusters[url]; cluster != "" {
 			servers[cluster] = append(servers[cluster], url)
@@ -215,7 +217,8 @@ func (u *Uplink) choose(clusters map[string]string) (found bool) {
 		if a.Cluster != "" {
 			u.logger.Warn("the cluster has been founded anew at its servers' addresses; sending to the new one; nothing needs doing if that was meant", "was", a.Cluster, "is", names[0])
 		}
-		a.Cluster, a.Members = names[0], nil
+		a.Cluster = names[0]
+		a.Members = nil
 		clear(a.foreign)
 	}
 	if obstacle != nil && (a.obstacle == nil || a.obstacle.Error() != obstacle.Error()) {

@@ -123,7 +123,9 @@ func (r *route) exchangeEach(ctx context.Context, order []*server, req request, 
 				wg.Go(func() { r.probe(ctx, s) })
 			}
 		case <-again:
-			order, failed, again = slices.Concat(order, failed), nil, nil
+			order = slices.Concat(order, failed)
+			failed = nil
+			again = nil
 			tries = max(tries, 1)
 			tryNext()
 		case a := <-finished:

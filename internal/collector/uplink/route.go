@@ -80,7 +80,8 @@ func (u *Uplink) divide(encoded [][]byte) (legs []leg) {
 		shard := batch.ShardOf(string(producer), shards)
 		if legOf[shard] < 0 {
 			r := u.routeFor(string(producer))
-			if legOf[shard] = slices.IndexFunc(legs, func(l leg) bool { return l.route == r }); legOf[shard] < 0 {
+			legOf[shard] = slices.IndexFunc(legs, func(l leg) bool { return l.route == r })
+			if legOf[shard] < 0 {
 				legOf[shard] = len(legs)
 				legs = append(legs, leg{r, make([]int, 0, 2*len(encoded)/shards)})
 			}

@@ -65,7 +65,8 @@ func newServers(seeds []string) *servers {
 // learn replaces the learned servers. Those that stay keep their order. A seed that is not among them
 // has been drained, or is another name for one of them, so it comes last.
 func (s *servers) learn(urls []string, owners [][]string) {
-	members, seeds := trimmed(urls), trimmed(s.seeds)
+	members := trimmed(urls)
+	seeds := trimmed(s.seeds)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	list := slices.DeleteFunc(slices.Clone(s.list[:s.members]), func(old *server) bool { return !slices.Contains(members, old.url) })
@@ -197,7 +198,9 @@ func (s *servers) fromPreferred() []*server {
 // that must relay is no help when they are merely slow, and a fleet that drifted to those would double its load.
 func (s *servers) holdersFirst() []*server {
 	s.mu.Lock()
-	i, list, n := max(0, slices.Index(s.list, s.preferred)), s.list, s.holders
+	i := max(0, slices.Index(s.list, s.preferred))
+	list := s.list
+	n := s.holders
 	s.mu.Unlock()
 	if i >= n {
 		n = len(list)

@@ -45,7 +45,8 @@ func (n *Node) bestCheckpoint(stream int) (best Checkpoint, holder string) {
 	for _, m := range n.Placement().Members {
 		c := n.reported(m.Name, stream).Checkpoint
 		if c.Saved > best.Saved {
-			best.Saved, holder = c.Saved, m.Name
+			best.Saved = c.Saved
+			holder = m.Name
 		}
 		best.Applied = max(best.Applied, c.Applied)
 	}

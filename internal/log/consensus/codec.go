@@ -219,10 +219,19 @@ func decodeRaft(c *coder) *pb.Message {
 		raftFields
 		message pb.Message
 	})
-	f, m := &whole.raftFields, &whole.message
+	f := &whole.raftFields
+	m := &whole.message
 	f.code(c)
-	m.Type, m.To, m.From, m.Term, m.LogTerm = &f.kind, &f.to, &f.from, &f.term, &f.logTerm
-	m.Index, m.Commit, m.RejectHint, m.Reject, m.Context = &f.index, &f.commit, &f.hint, &f.reject, f.context
+	m.Type = &f.kind
+	m.To = &f.to
+	m.From = &f.from
+	m.Term = &f.term
+	m.LogTerm = &f.logTerm
+	m.Index = &f.index
+	m.Commit = &f.commit
+	m.RejectHint = &f.hint
+	m.Reject = &f.reject
+	m.Context = f.context
 	if f.snapshot != nil {
 		m.Snapshot = new(pb.Snapshot)
 		c.in.Require(proto.Unmarshal(f.snapshot, m.Snapshot) == nil)

@@ -157,11 +157,13 @@ func (n *Node) NextWrite() *Write {
 	n.bytesSinceWhole += n.backlog
 	s.whole = n.wholeDue || n.bytesSinceWhole >= restateBytes || n.ticksSinceWhole >= restateTicks
 	if s.whole {
-		n.bytesSinceWhole, n.ticksSinceWhole = 0, 0
+		n.bytesSinceWhole = 0
+		n.ticksSinceWhole = 0
 	}
 	for stream, r := range n.replicas {
 		if r != nil && (r.changed || s.whole) {
-			s.states, r.changed = append(s.states, streamState{stream, r.State}), false
+			s.states = append(s.states, streamState{stream, r.State})
+			r.changed = false
 		} else if s.whole {
 			s.states = append(s.states, streamState{stream: stream})
 		}
@@ -171,9 +173,14 @@ func (n *Node) NextWrite() *Write {
 	}
 	c := coder{buf: append(n.scratch[:0], trailerRecord)}
 	s.code(&c)
-	n.writing, n.scratch = &Write{Count: s.count, Release: n.release, Keep: n.keep, entries: n.queued, trailer: slices.Clone(c.buf)}, c.buf
+	n.writing = &Write{Count: s.count, Release: n.release, Keep: n.keep, entries: n.queued, trailer: slices.Clone(c.buf)}
+	n.scratch = c.buf
 	n.writing.Verified = !slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && (r.unverified || r.unwitnessed != 0) })
-	n.queued, n.wanted, n.wholeDue, n.release, n.ticksSinceWrite = nil, false, false, 0, 0
+	n.queued = nil
+	n.wanted = false
+	n.wholeDue = false
+	n.release = 0
+	n.ticksSinceWrite = 0
 	return n.writing
 }
 
@@ -188,7 +195,8 @@ func (n *Node) Written(at []Location) {
 			}
 		}
 	}
-	n.synced, n.writing = n.writing.Count, nil
+	n.synced = n.writing.Count
+	n.writing = nil
 	for r := range n.running {
 		r.release()
 	}
@@ -204,7 +212,9 @@ func (n *Node) Compact(segments []Segment) {
 	if len(segments) < 2 || !n.joined {
 		return
 	}
-	live, allLive, all := make([]uint64, segments[len(segments)-1].ID-segments[0].ID+1), uint64(0), uint64(0)
+	live := make([]uint64, segments[len(segments)-1].ID-segments[0].ID+1)
+	allLive := uint64(0)
+	all := uint64(0)
 	for _, r := range n.replicas {
 		for i := 0; r != nil && i < len(r.slots); i++ {
 			if at := r.slots[i].at; !r.slots[i].unread && at.Segment >= segments[0].ID && int(at.Segment-segments[0].ID) < len(live) {
@@ -216,13 +226,15 @@ func (n *Node) Compact(segments []Segment) {
 	for _, s := range segments[1:] {
 		all += uint64(s.Size)
 	}
-	keep, moved := 0, uint64(0)
+	keep := 0
+	moved := uint64(0)
 	for ; keep < len(segments)-1 && moved < maxMoved; keep++ {
 		left := live[segments[keep].ID-segments[0].ID]
 		if left > uint64(segments[keep].Size)/32 && all < 4*allLive {
 			break
 		}
-		moved, all = moved+left, all-uint64(segments[keep+1].Size)
+		moved += left
+		all -= uint64(segments[keep+1].Size)
 	}
 	if keep > 0 {
 		n.vacate(segments[keep].ID)
@@ -238,7 +250,8 @@ func (n *Node) vacate(before uint32) {
 	for _, r := range n.replicas {
 		for i := 0; r != nil && i < len(r.slots); i++ {
 			if s := &r.slots[i]; s.at != (Location{}) && s.at.Segment < before {
-				if s.entry = r.load(r.Base.Index + 1 + uint64(i)); s.entry != nil {
+				s.entry = r.load(r.Base.Index + 1 + uint64(i))
+				if s.entry != nil {
 					r.write(s.entry)
 					s.at = Location{}
 				} else if s.unread && !slices.Contains(n.keep, s.at.Segment) {

@@ -29,7 +29,10 @@ func (r Record) entry() *pb.Entry {
 		entry       pb.Entry
 	}{index: r.Index, term: r.Term, kind: r.Type}
 	e := &whole.entry
-	e.Index, e.Term, e.Type, e.Data = &whole.index, &whole.term, &whole.kind, r.Data
+	e.Index = &whole.index
+	e.Term = &whole.term
+	e.Type = &whole.kind
+	e.Data = r.Data
 	return e
 }
 
@@ -70,7 +73,8 @@ type slot struct {
 func slotOf(e *pb.Entry, previous uint64) slot {
 	s := slot{term: e.GetTerm(), position: previous, entry: e}
 	if h := headerOf(e); h.kind.takesPosition() {
-		s.position, s.id = h.position, h.id
+		s.position = h.position
+		s.id = h.id
 	}
 	return s
 }
@@ -121,7 +125,10 @@ func (l *entries) put(e *pb.Entry) {
 
 // reset leaves nothing but the point to carry on from.
 func (l *entries) reset(base Point) {
-	l.slots, l.damagedEntries, l.evicted, l.cached = nil, 0, base.Index, 0
+	l.slots = nil
+	l.damagedEntries = 0
+	l.evicted = base.Index
+	l.cached = 0
 	l.Base, l.Last, l.Commit, l.Applied = base, base, base.Index, base.Index
 }
 
@@ -180,7 +187,8 @@ func (l *entries) load(index uint64) *pb.Entry {
 	}
 	record, err := l.read(s.at)
 	if err != nil || record.Index != index || record.Term != s.term {
-		if s.unread = errors.Is(err, ErrUnreadable); !s.unread {
+		s.unread = errors.Is(err, ErrUnreadable)
+		if !s.unread {
 			s.at = Location{}
 		}
 		l.damagedEntries++
@@ -253,7 +261,8 @@ func (l *entries) Term(index uint64) (uint64, error) {
 // termAround returns a damaged entry's term if those on both sides have the same, as terms never fall. A leader needs it to
 // tell a follower that the entry is committed, and until then that follower would not supply what may be the only sound copy.
 func (l *entries) termAround(index uint64) (uint64, error) {
-	before, after := index, index
+	before := index
+	after := index
 	for before > l.Base.Index && l.slot(before).term == 0 {
 		before--
 	}
@@ -282,7 +291,8 @@ func (l *entries) Snapshot() (*pb.Snapshot, error) {
 }
 
 func (l *entries) install(snapshot *pb.Snapshot) {
-	meta, c := snapshot.GetMetadata(), decoder(snapshot.Data)
+	meta := snapshot.GetMetadata()
+	c := decoder(snapshot.Data)
 	base := Point{Index: meta.GetIndex(), Term: meta.GetTerm()}
 	l.Conf = confOf(0, meta.GetConfState())
 	c.numbers(&base.Position, &l.Conf.Index)

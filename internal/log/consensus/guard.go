@@ -43,7 +43,8 @@ func (n *Node) distrustDisk(why string) {
 
 // renameDisk leaves behind whatever the peers remember of this disk's writes.
 func (n *Node) renameDisk() {
-	n.run.Disk, n.copied = n.cfg.Rand(), false
+	n.run.Disk = n.cfg.Rand()
+	n.copied = false
 	n.restateAndQuiet()
 }
 
@@ -94,7 +95,12 @@ func (r *replica) doubt() {
 
 // rename makes a new replica of this one. It keeps its entries, which were some leader's and so can mislead none.
 func (r *replica) rename(id, former ID) {
-	r.ID, r.Former, r.Floor, r.unverified, r.rebooted, r.spared = id, former, Point{}, false, false, false
+	r.ID = id
+	r.Former = former
+	r.Floor = Point{}
+	r.unverified = false
+	r.rebooted = false
+	r.spared = false
 	r.promise()
 	if r.raft != nil {
 		r.start()
@@ -130,7 +136,8 @@ func (r *replica) verify() {
 		if r.mustReach == nil {
 			r.rebooted = r.rebooted && !group.wentOnWithout(r)
 			if term > r.State.Term || r.Vote == 0 {
-				r.State.Term, r.Vote = term, r.ID
+				r.State.Term = term
+				r.Vote = r.ID
 			}
 			r.promise()
 			r.start()
@@ -140,7 +147,8 @@ func (r *replica) verify() {
 		}
 	}
 	if r.mustReach != nil && r.Last.compare(*r.mustReach) >= 0 {
-		r.unverified, n.reportDue = false, true
+		r.unverified = false
+		n.reportDue = true
 	} else if len(group.silent) > 0 && n.ticks%complainTicks == 2*joinTicks {
 		n.cfg.Logger.Warn("this machine has rebooted, so its disk might be an old snapshot; it votes once the other owners are back",
 			"stream", n.streams[r.stream], "missing", group.silent)
@@ -153,13 +161,18 @@ func (n *Node) Wake() {
 	if n.cfg.TrustVolume || n.cfg.Trusting || n.alone() {
 		return
 	}
-	n.run.Boot, n.bootCount, n.caughtUp, n.reportDue = n.cfg.Rand()|1, n.synced, false, true
+	n.run.Boot = n.cfg.Rand() | 1
+	n.bootCount = n.synced
+	n.caughtUp = false
+	n.reportDue = true
 	for _, p := range n.peers {
 		p.silence = reportLife
 	}
 	for r := range n.running {
 		r.woken = r.woken || !r.unverified
-		r.unverified, r.rebooted, r.mustReach = true, true, nil
+		r.unverified = true
+		r.rebooted = true
+		r.mustReach = nil
 		r.start()
 	}
 	n.settle()
@@ -169,7 +182,9 @@ func (n *Node) Wake() {
 func (n *Node) NeverSlept() {
 	for r := range n.running {
 		if r.woken && r.unverified {
-			r.unverified, r.rebooted, n.reportDue = false, false, true
+			r.unverified = false
+			r.rebooted = false
+			n.reportDue = true
 		}
 	}
 }

@@ -227,7 +227,8 @@ func (n *Node) settleHistory() {
 	if n.Placement().HasRemoved(n.cfg.Name) {
 		n.err = ErrRemoved
 	} else if !n.joined {
-		n.err, n.joined = n.checkBases(&n.clusterMetadata), true
+		n.err = n.checkBases(&n.clusterMetadata)
+		n.joined = true
 		n.place()
 	}
 }
@@ -268,7 +269,8 @@ func (n *Node) yieldsTo(theirs *clusterMetadata) bool {
 	if !own.rivals(theirs) {
 		return n.isOutvoted(theirs)
 	}
-	ours, their := n.progressOf(own, theirs), n.progressOf(theirs, own)
+	ours := n.progressOf(own, theirs)
+	their := n.progressOf(theirs, own)
 	if ours == used && their == used && n.ticks%complainTicks == 2*joinTicks {
 		n.cfg.Logger.Error("a peer belongs to another history, and is ignored; empty the folders of those on the wrong one", "peer", theirs.Member)
 	}
@@ -340,7 +342,8 @@ func (n *Node) isOutvoted(theirs *clusterMetadata) bool {
 	if n.clusterMetadata.descendsFrom(theirs.id()) {
 		return false
 	}
-	others, gone := len(n.Placement().Members)-1, 0
+	others := len(n.Placement().Members) - 1
+	gone := 0
 	for _, p := range n.peers {
 		if p.fresh() && p.history == theirs.id() && n.Placement().Member(p.name) != nil {
 			gone++
@@ -374,7 +377,8 @@ func (n *Node) found() {
 	c.Born, c.Steps = n.now, []step{{ID: n.cfg.Rand() | 1}}
 	for _, p := range n.peers {
 		if len(c.Bases) == 0 && p.clusterMetadata != nil {
-			c.Cluster, c.Bases = p.clusterMetadata.Cluster, p.clusterMetadata.Bases
+			c.Cluster = p.clusterMetadata.Cluster
+			c.Bases = p.clusterMetadata.Bases
 		}
 	}
 	c.Placement = c.Placement.Zoned(n.foundersZones())
@@ -406,7 +410,8 @@ func (n *Node) adopt(next clusterMetadata) {
 	if n.err != nil {
 		return
 	}
-	shared, rival := was.shared(&next), was.rivals(&next)
+	shared := was.shared(&next)
+	rival := was.rivals(&next)
 	related := shared > 0
 	next.Left = was.Left
 	if rival {
@@ -428,12 +433,14 @@ func (n *Node) adopt(next clusterMetadata) {
 	if was.id() != 0 {
 		n.cfg.Logger.Warn("the cluster has a new history, after a restore or a recovery; nothing needs doing", "was", was.history(len(was.Steps)-1), "is", n.History())
 	}
-	n.pending, n.cfg.Consent = nil, n.cfg.Consent && !related
+	n.pending = nil
+	n.cfg.Consent = n.cfg.Consent && !related
 	if was.id() != 0 {
 		n.forgetCheckpoints()
 	}
 	for stream, name := range n.streams {
-		generation, r := next.generation(name), n.replicas[stream]
+		generation := next.generation(name)
+		r := n.replicas[stream]
 		switch {
 		case !related:
 			n.replicas[stream] = nil
@@ -456,7 +463,12 @@ func (n *Node) adopt(next clusterMetadata) {
 
 // lie takes the replica out of its group. It stays until the new group has a leader, in case another recovery needs it.
 func (r *replica) lie() {
-	r.raft, r.held, r.whole, r.unverified, r.rebooted, r.unwitnessed = nil, nil, false, false, false, 0
+	r.raft = nil
+	r.held = nil
+	r.whole = false
+	r.unverified = false
+	r.rebooted = false
+	r.unwitnessed = 0
 }
 
 // fork begins a stream's new group, if this member is the one to do it.
@@ -495,15 +507,20 @@ func (r *replica) seed(base uint64) {
 		r.reset(Point{Index: 1, Term: 1, Position: base})
 	}
 	r.blankDamaged()
-	r.Generation, r.Former, r.Floor = r.node.clusterMetadata.generation(r.node.streams[r.stream]), 0, Point{}
-	r.State.Term, r.Vote, r.Commit = max(r.State.Term, r.Last.Term)+1, 0, r.Last.Index
+	r.Generation = r.node.clusterMetadata.generation(r.node.streams[r.stream])
+	r.Former = 0
+	r.Floor = Point{}
+	r.State.Term = max(r.State.Term, r.Last.Term) + 1
+	r.Vote = 0
+	r.Commit = r.Last.Index
 	r.Conf = Conf{Index: r.Last.Index, Voters: []ID{r.ID}}
 	r.promise()
 }
 
 func (n *Node) setClusterMetadata(c clusterMetadata) {
 	c.Member = n.cfg.Name
-	n.clusterMetadata, n.members = c, map[uint64]string{}
+	n.clusterMetadata = c
+	n.members = map[uint64]string{}
 	n.encoded, _ = json.Marshal(c) // Plain values cannot fail.
 	for _, m := range c.Placement.Members {
 		n.members[tagOf(m.Name)] = m.Name
@@ -523,6 +540,7 @@ func (n *Node) adoptPlacement(next placement.Map) {
 		c.Placement = next
 		n.setClusterMetadata(c)
 		n.restate()
-		n.reportDue, n.clusterMetadataDue = true, true
+		n.reportDue = true
+		n.clusterMetadataDue = true
 	}
 }

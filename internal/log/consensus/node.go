@@ -97,7 +97,9 @@ type Effects struct {
 // Reset empties the effects once they are carried out, which must be before the next call to the node.
 func (e *Effects) Reset() {
 	clear(e.Messages)
-	e.Messages, e.Results, e.Advanced = e.Messages[:0], e.Results[:0], e.Advanced[:0]
+	e.Messages = e.Messages[:0]
+	e.Results = e.Results[:0]
+	e.Advanced = e.Advanced[:0]
 }
 
 // A Node is one member's part in all the streams. It is not safe for concurrent use.
@@ -218,7 +220,8 @@ func (n *Node) Receive(from string, m *Message) {
 // and there is no need to wait for its heartbeats. If it has not, the pre-vote fails and no harm is done.
 func (n *Node) Unreachable(name string) {
 	p := n.peerOrNew(name)
-	p.silence, p.Boot = reportLife, 0
+	p.silence = reportLife
+	p.Boot = 0
 	for r := range n.running {
 		if r.leader != r.ID && belongsTo(r.leader, name) {
 			r.forgetLeader()
@@ -229,7 +232,8 @@ func (n *Node) Unreachable(name string) {
 
 // Greet has a whole report sent, for a peer that has just begun to listen.
 func (n *Node) Greet() {
-	n.reportDue, n.clusterMetadataDue = true, true
+	n.reportDue = true
+	n.clusterMetadataDue = true
 	n.settle()
 }
 
@@ -249,7 +253,8 @@ func (n *Node) KeepBeat() { n.sinceBeat = beatTicks - 1 }
 // Tick tells the node that TickEvery has passed. now, in Unix ms, sets no timer: it dates a recovery's losses for
 // people, and helps to tell which of two unrelated histories is the later.
 func (n *Node) Tick(now int64) {
-	n.ticks, n.now = n.ticks+1, now
+	n.ticks++
+	n.now = now
 	n.sinceBeat = (n.sinceBeat + 1) % beatTicks
 	for _, p := range n.peers {
 		p.silence = min(p.silence+1, reportLife)
@@ -320,9 +325,11 @@ func (n *Node) review() {
 // place keeps a replica of each stream that this member owns, and drops the others once their groups can spare them.
 func (n *Node) place() {
 	for stream, r := range n.replicas {
-		owned, generation := slices.Contains(n.owners(stream), n.cfg.Name), n.clusterMetadata.generation(n.streams[stream])
+		owned := slices.Contains(n.owners(stream), n.cfg.Name)
+		generation := n.clusterMetadata.generation(n.streams[stream])
 		if r != nil && (!owned || r.Generation != generation) && n.hasGoneOnWithout(r) {
-			r, n.replicas[stream] = nil, nil
+			r = nil
+			n.replicas[stream] = nil
 			n.restate()
 			n.advance(stream)
 		}

@@ -59,7 +59,8 @@ func (n *Node) Standing() []byte {
 // the recovery is as a rule on old disks, which give way as soon as they hear a member. But if it has removed some who
 // are members here, it has gone on as a cluster of its own, though it has never needed a recovery.
 func (n *Node) HearOutsider(name string, standing []byte) {
-	own, theirs := &n.clusterMetadata, new(clusterMetadata)
+	own := &n.clusterMetadata
+	theirs := new(clusterMetadata)
 	if json.Unmarshal(standing, theirs) != nil || own.shared(theirs) == 0 {
 		return
 	}
@@ -69,5 +70,6 @@ func (n *Node) HearOutsider(name string, standing []byte) {
 	if n.ticks >= n.outsiderUntil {
 		n.cfg.Logger.Error("a removed server is at work in another history of this cluster; stop the servers of one side, and empty their folders", "peer", name)
 	}
-	n.outsider, n.outsiderUntil = name, n.ticks+standingLife
+	n.outsider = name
+	n.outsiderUntil = n.ticks + standingLife
 }

@@ -61,9 +61,12 @@ func (r *replica) refs(from uint64) (refs []Ref) {
 		}
 		ref := Ref{Position: from, At: s.at, index: index}
 		if s.entry != nil {
-			ref.Data, ref.At = s.entry.Data[headerSize:], Location{}
+			ref.Data = s.entry.Data[headerSize:]
+			ref.At = Location{}
 		}
-		refs, from, size = append(refs, ref), from+1, size+len(ref.Data)+int(ref.At.Size)
+		refs = append(refs, ref)
+		from++
+		size = size + len(ref.Data) + int(ref.At.Size)
 	}
 	return refs
 }

@@ -108,16 +108,22 @@ func (n *Node) lossOf(stream int, g group) Loss {
 	case loss.Stream == PlacementStream: // Each of its entries is whole, and the members pass on the newest.
 		f.Last = n.Placement().Version
 	case saved > f.Last || n.beginsAfter(stream, log, saved):
-		f, loss.Survivor, loss.Through = fork{Sure: saved, Last: saved, Rebased: true, Base: saved}, holder, 0
+		f = fork{Sure: saved, Last: saved, Rebased: true, Base: saved}
+		loss.Survivor = holder
+		loss.Through = 0
 	default:
 		if saved > f.Sure {
-			f.Sure, f.Rebased, f.Base = saved, true, saved
+			f.Sure = saved
+			f.Rebased = true
+			f.Base = saved
 		}
 		if log.Damaged > f.Sure {
-			f.BlankUntil, loss.Blanked = max(1, int64(log.Appended)), f.Sure+1
+			f.BlankUntil = max(1, int64(log.Appended))
+			loss.Blanked = f.Sure + 1
 		}
 	}
-	f.Member, f.Boot = cmp.Or(loss.Survivor, n.Health().Up[0]), n.run.Boot
+	f.Member = cmp.Or(loss.Survivor, n.Health().Up[0])
+	f.Boot = n.run.Boot
 	if f.Member != n.cfg.Name {
 		f.Boot = n.peer(f.Member).Boot
 	}
@@ -148,7 +154,8 @@ func (n *Node) checkLoss(stream int, loss Loss) error {
 // Recover begins a new history, in which each lost stream goes on from its survivor. The other members follow as
 // they hear of it, in any order. losses must be what PlanRecovery has just returned.
 func (n *Node) Recover(losses []Loss) {
-	next, forks := n.clusterMetadata, map[string]fork{}
+	next := n.clusterMetadata
+	forks := map[string]fork{}
 	var without []string
 	for _, loss := range losses {
 		forks[loss.Stream], without = loss.fork, loss.without
@@ -175,7 +182,8 @@ const (
 func (n *Node) repeatRecovery() {
 	last := n.clusterMetadata.Steps[len(n.clusterMetadata.Steps)-1]
 	unbegun := func(name string) bool {
-		stream, generation := slices.Index(n.streams, name), n.clusterMetadata.generation(name)
+		stream := slices.Index(n.streams, name)
+		generation := n.clusterMetadata.generation(name)
 		_, forked := last.Forks[name]
 		return forked && stream >= 0 && !slices.ContainsFunc(n.Placement().Members, func(m placement.Member) bool {
 			r := n.reported(m.Name, stream)

@@ -111,7 +111,8 @@ func (r *replica) repair(records []Record) {
 	}
 	r.countDamaged()
 	if r.damagedEntries < before {
-		r.unrepaired, r.stuck = 0, false
+		r.unrepaired = 0
+		r.stuck = false
 		r.node.cfg.Logger.Info("repaired entries of the log from a peer", "stream", r.node.streams[r.stream], "entries", before-r.damagedEntries, "left", r.damagedEntries)
 		r.node.advance(r.stream)
 		r.seekRepair()
@@ -129,7 +130,8 @@ func (r *replica) fill(record Record) {
 func (r *replica) blankDamaged() {
 	for r.damagedEntries > 0 {
 		from, through := r.firstDamaged()
-		at, last := r.point(from-1), r.positionOfDamaged(through)
+		at := r.point(from - 1)
+		last := r.positionOfDamaged(through)
 		for at.Index++; at.Index <= through; at.Index++ {
 			record := Record{Point: at, Type: pb.EntryNormal}
 			if at.Position < last {
@@ -180,7 +182,8 @@ func (n *Node) Scrub() (stream int, refs []Ref) {
 	for size := 0; r.checked < r.evicted && size < scrubBytes; {
 		r.checked++
 		if s := r.slot(r.checked); s.at != (Location{}) {
-			refs, size = append(refs, Ref{At: s.at, index: r.checked}), size+int(s.at.Size)+4*entryOverhead
+			refs = append(refs, Ref{At: s.at, index: r.checked})
+			size = size + int(s.at.Size) + 4*entryOverhead
 		}
 	}
 	return n.scrubbing, slices.Clip(refs)

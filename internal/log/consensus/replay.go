@@ -72,7 +72,8 @@ func (p *Replay) commit(s trailer) {
 		p.broken = true
 		for _, r := range p.streams { // The missing writes may have replaced any entry that was not committed.
 			r.drop(r.Commit+1, r.Last.Index)
-			r.Last.Index, r.gap = min(r.Last.Index, r.Commit), true
+			r.Last.Index = min(r.Last.Index, r.Commit)
+			r.gap = true
 		}
 	}
 	for _, next := range s.states {
@@ -92,7 +93,8 @@ func (p *Replay) commit(s trailer) {
 	}
 	p.count = s.count
 	if s.whole {
-		p.last, p.broken = s, false
+		p.last = s
+		p.broken = false
 		p.last.clusterMetadata = slices.Clone(s.clusterMetadata)
 	}
 }
@@ -122,8 +124,11 @@ func (n *Node) load(saved *Replay) error {
 	}
 	n.setClusterMetadata(c)
 	n.run = diskProgress{Member: tagOf(n.cfg.Name), Disk: saved.last.disk, Boot: n.cfg.Rand() | 1}
-	n.bootCount, n.synced, n.seen = saved.count, saved.count, saved.last.seen
-	lost, damagedEntries := saved.broken || saved.count < saved.Count || c.id() != 0 && saved.count < saved.Remembered, 0
+	n.bootCount = saved.count
+	n.synced = saved.count
+	n.seen = saved.last.seen
+	lost := saved.broken || saved.count < saved.Count || c.id() != 0 && saved.count < saved.Remembered
+	damagedEntries := 0
 	// A process may end before its last write is remembered, and the next before its first. A disk that is further on was written elsewhere.
 	remembered := saved.Remembered > 0 && saved.count <= saved.Remembered+2
 	for stream := range n.streams {
@@ -176,7 +181,8 @@ func (r *replica) restore(was *replayed) (complete bool, _ error) {
 		r.slots[i] = was.slots[r.Base.Index+1+uint64(i)]
 	}
 	if s := r.slot(r.Last.Index); s != nil && s.isDamaged() && !was.gap {
-		s.term, s.position = r.Last.Term, r.Last.Position
+		s.term = r.Last.Term
+		s.position = r.Last.Position
 	}
 	end := r.Applied
 	for ; end < r.Last.Index; end++ {
@@ -190,7 +196,8 @@ func (r *replica) restore(was *replayed) (complete bool, _ error) {
 	}
 	complete = end == r.Last.Index
 	for end > r.Base.Index && r.slot(end).term == 0 {
-		end, complete = end-1, false
+		end--
+		complete = false
 	}
 	r.Last, r.slots = r.point(end), r.slots[:end-r.Base.Index]
 	r.Commit, r.Applied, r.evicted = min(r.Commit, end), min(r.Applied, end), min(r.Applied, end)

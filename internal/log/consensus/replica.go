@@ -125,14 +125,17 @@ func (r *replica) drain() {
 
 func (r *replica) follow(leader ID, role raft.StateType) {
 	if role != r.role {
-		r.waiting, r.changing, r.calm = nil, r.Last.Index+1, 0
+		r.waiting = nil
+		r.changing = r.Last.Index + 1
+		r.calm = 0
 		r.node.reportDue = r.node.reportDue || role == raft.StateLeader // Members without a replica learn of it so.
 		r.becomes(role)
 		if role == raft.StateLeader && r.unwitnessed != 0 {
 			r.markLoss()
 		}
 	}
-	r.leader, r.role = leader, role
+	r.leader = leader
+	r.role = role
 	r.node.resendDue = true
 	r.node.advance(r.stream)
 }
@@ -216,10 +219,12 @@ func (r *replica) acksAgain(m *pb.Message) bool {
 }
 
 func (r *replica) apply(e *pb.Entry) {
-	r.Applied, r.changed = e.GetIndex(), true
+	r.Applied = e.GetIndex()
+	r.changed = true
 	r.cached += len(e.Data)
 	if r.unwitnessed != 0 && r.Applied > r.unwitnessed && len(e.Data) > 0 { // It is the mark, or its leader had no need of one.
-		r.unwitnessed, r.rebooted = 0, false
+		r.unwitnessed = 0
+		r.rebooted = false
 	}
 	switch h := headerOf(e); {
 	case e.GetType() == pb.EntryConfChangeV2 && r.Applied > r.Conf.Index:

@@ -54,7 +54,8 @@ func (n *Node) peer(name string) *peer {
 func (n *Node) peerOrNew(name string) *peer {
 	i := slices.IndexFunc(n.peers, func(p *peer) bool { return p.name == name })
 	if i < 0 {
-		i, n.peers = len(n.peers), append(n.peers, &peer{name: name})
+		i = len(n.peers)
+		n.peers = append(n.peers, &peer{name: name})
 	}
 	return n.peers[i]
 }
@@ -76,7 +77,8 @@ func (n *Node) report() {
 	if n.clusterMetadataDue || !n.joined || routinely || slices.ContainsFunc(n.peers, differs) {
 		r.ClusterMetadata = n.encoded
 	}
-	n.reportDue, n.clusterMetadataDue = false, false
+	n.reportDue = false
+	n.clusterMetadataDue = false
 	n.Out.Messages = append(n.Out.Messages, Message{kind: reportMessage, history: n.clusterMetadata.id(), report: r})
 }
 
@@ -86,8 +88,10 @@ func (r *replica) describe() Replica {
 	}
 	d := Replica{State: r.State, Position: r.position(), Sure: r.position(), Leading: r.leading(), Whole: r.whole, Unverified: r.unverified}
 	if from, _ := r.firstDamaged(); from != 0 {
-		d.Sure, d.Whole = r.point(from-1).Position, false
-		d.Damaged, d.Stuck = r.lastDamaged(), r.stuck
+		d.Sure = r.point(from - 1).Position
+		d.Whole = false
+		d.Damaged = r.lastDamaged()
+		d.Stuck = r.stuck
 	}
 	return d
 }
@@ -95,7 +99,8 @@ func (r *replica) describe() Replica {
 func (n *Node) hear(name string, r *report, history uint64) {
 	p := n.peerOrNew(name)
 	if history != p.history || r.Boot != p.Boot {
-		p.clusterMetadata, n.reportDue = nil, true
+		p.clusterMetadata = nil
+		n.reportDue = true
 	}
 	p.report, p.history, p.silence = *r, history, 0
 	n.compareRuns(p)

@@ -87,9 +87,11 @@ func (l *listener) queue(class Class, encode func([]byte) []byte) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	lane, limit := &l.urgent, maxUrgent
+	lane := &l.urgent
+	limit := maxUrgent
 	if class == Bulky {
-		lane, limit = &l.bulky, maxBulky
+		lane = &l.bulky
+		limit = maxBulky
 	}
 	if start := len(*lane); start < limit {
 		*lane = encode(append(*lane, 0, 0, 0, 0))

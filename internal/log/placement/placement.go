@@ -62,7 +62,8 @@ func First(members []Member, streams, light []string) Map {
 
 // deal gives the streams out three members at a time, round and round. So a number of members that three divides falls into disjoint triples.
 func (l *Map) deal(members []Member) {
-	n, replicas := len(members), min(Replicas, len(members))
+	n := len(members)
+	replicas := min(Replicas, len(members))
 	for i := range l.Streams {
 		turn := 0
 		if n%replicas == 0 {

@@ -88,7 +88,8 @@ func (g geography) use(owners []string) (sharing, free int) {
 // Three zones of one size fall into disjoint triples.
 func (l Map) Zoned(zoneOf map[string]string) Map {
 	l = l.Clone()
-	sizes, ranks := map[string]int{}, map[string]int{}
+	sizes := map[string]int{}
+	ranks := map[string]int{}
 	for i, m := range l.Members {
 		zone := cmp.Or(zoneOf[m.Name], m.Zone)
 		l.Members[i].Zone = zone

@@ -46,7 +46,8 @@ func (l *Log) tell(member, topic string, data []byte, class mesh.Class) {
 // Listen calls f with each announcement on the topic, one at a time, until stop or Close.
 // Calls for what has come by then may outlast them. f may keep data, and must not change it.
 func (l *Log) Listen(topic string, f func(data []byte)) (stop func(), err error) {
-	g, pending := &l.gossip, make(chan []byte, maxPendingGossip)
+	g := &l.gossip
+	pending := make(chan []byte, maxPendingGossip)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
@@ -98,5 +99,6 @@ func (g *gossip) close() {
 			close(pending)
 		}
 	}
-	g.topics, g.closed = nil, true
+	g.topics = nil
+	g.closed = true
 }

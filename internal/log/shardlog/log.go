@@ -187,7 +187,8 @@ func (l *Log) do(input func()) {
 // unlock first carries out what the node wants done. None of that waits.
 func (l *Log) unlock() {
 	defer l.mu.Unlock()
-	n, out := l.node, &l.node.Out
+	n := l.node
+	out := &l.node.Out
 	l.followHistory()
 	if was := l.placement.Load(); was == nil || was.Version != n.Placement().Version {
 		l.setPlacement(n.Placement())

@@ -38,7 +38,8 @@ func (l *Log) Read(ctx context.Context, name string, from uint64) ([]Entry, erro
 		p, sources, err := l.readOwn(ctx, stream, from)
 		if err == nil && len(sources) > 0 {
 			var answered bool
-			if p, answered = l.fetch(ctx, sources[turn%len(sources)], stream, from, grace); !answered && turn%len(sources) == len(sources)-1 {
+			p, answered = l.fetch(ctx, sources[turn%len(sources)], stream, from, grace)
+			if !answered && turn%len(sources) == len(sources)-1 {
 				grace = min(2*grace, maxFetchGrace)
 			}
 		}
@@ -60,7 +61,8 @@ func (l *Log) Read(ctx context.Context, name string, from uint64) ([]Entry, erro
 func (l *Log) readOwn(ctx context.Context, stream int, from uint64) (p page, sources []string, err error) {
 	for {
 		l.mu.Lock()
-		own, closed := l.node.Read(stream, from), l.open.Err() != nil
+		own := l.node.Read(stream, from)
+		closed := l.open.Err() != nil
 		if len(own.Refs) == 0 && l.advanced[stream] == nil {
 			l.advanced[stream] = make(chan struct{})
 		}
@@ -102,7 +104,8 @@ func (l *Log) load(stream int, refs []consensus.Ref) []Entry {
 //	fetch:  id  stream  from
 //	page:   id  from  1 if trimmed  [length data]...
 func (l *Log) fetch(ctx context.Context, peer string, stream int, from uint64, grace time.Duration) (_ page, answered bool) {
-	id, reply := rand.Uint64(), make(chan page, 1)
+	id := rand.Uint64()
+	reply := make(chan page, 1)
 	l.do(func() { l.fetches[id] = reply })
 	defer l.do(func() { delete(l.fetches, id) })
 	l.mesh.Send(peer, mesh.Urgent, func(dst []byte) []byte { return appendNumbers(l.wrap(dst, fetchFrame), id, uint64(stream), from) })
@@ -135,7 +138,8 @@ func (l *Log) serveFetch(peer string, request []byte) {
 
 func (l *Log) takePage(reply []byte) {
 	d := codec.NewDecoder(reply)
-	id, position := d.Uvarint64(), d.Uvarint64()
+	id := d.Uvarint64()
+	position := d.Uvarint64()
 	p := page{trimmed: d.Byte() == 1}
 	for ; d.Len() > 0 && d.Err() == nil; position++ {
 		p.entries = append(p.entries, Entry{position, d.Bytes()})

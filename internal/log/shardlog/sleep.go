@@ -45,13 +45,16 @@ func (w *sleepWatch) check(n sleeper) {
 	switch {
 	// Without an estimate, the first would pass for a leap. And a server that lacks one is waiting for just this: a clock that is put right.
 	case w.timed && wall-monotonic >= w.lead+longSleep:
-		w.unexplained, w.woke = true, monotonic
+		w.unexplained = true
+		w.woke = monotonic
 		n.Wake()
 	case !w.unexplained, clusterLead > w.clusterLead+longSleep/2: // The cluster's time has leapt too, so it did sleep.
-		w.unexplained, w.clusterLead = false, clusterLead
+		w.unexplained = false
+		w.clusterLead = clusterLead
 	case confirmed:
 		w.unexplained = false
 		n.NeverSlept()
 	}
-	w.lead, w.timed = wall-monotonic, estimate != 0
+	w.lead = wall - monotonic
+	w.timed = estimate != 0
 }

@@ -25,7 +25,8 @@ func (l *Log) Votes() bool {
 // Progress is the share of a stream's entries that a member has.
 func (l *Log) Progress(stream, member string) float64 {
 	replicas := l.Stream(stream).Replicas
-	own, most := replicas[member], uint64(1)
+	own := replicas[member]
+	most := uint64(1)
 	if own.Whole {
 		return 1
 	}

@@ -79,7 +79,8 @@ func Barrier(ctx context.Context, write func() (uint64, error), found func(posit
 			pause.For(ctx, retryAfter)
 			continue
 		}
-		if written++; written == 1 {
+		written++
+		if written == 1 {
 			found(position)
 		}
 	}
@@ -95,7 +96,8 @@ func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) {
 		if err != nil && !failing {
 			logger.Warn("cannot follow a log; retrying; if this lasts, see `vouch status`", "stream", s.Name, "err", err)
 		}
-		if failing = err != nil; failing && !pause.For(ctx, retryAfter) {
+		failing = err != nil
+		if failing && !pause.For(ctx, retryAfter) {
 			return
 		}
 	}
@@ -130,7 +132,8 @@ func (s Stream) WriteSnapshot(ctx context.Context, position uint64, snapshot []b
 
 // RestoreSnapshot is WriteSnapshot for the state in a backup, which has no records to fall back on, and so may be of any size.
 func (s Stream) RestoreSnapshot(ctx context.Context, position uint64, snapshot []byte) error {
-	id, chunks := rand.Uint64(), slices.Collect(slices.Chunk(snapshot, PartBytes))
+	id := rand.Uint64()
+	chunks := slices.Collect(slices.Chunk(snapshot, PartBytes))
 	for i, data := range chunks {
 		p := Part{Snapshot: id, Position: position, Index: i, Count: len(chunks), Data: data}
 		if _, err := s.Log.Append(ctx, s.Name, Encode(partRecord{&p})); err != nil {
@@ -168,7 +171,8 @@ func (s Stream) findSnapshot(ctx context.Context, logger *slog.Logger) ([]byte, 
 				logger.Error("a log's snapshot was lost to damage, and with it the declared queries or the rules; declare them again", "stream", s.Name)
 				return Encode(struct{ Position uint64 }{first - 1}), nil
 			}
-			next, blanked = entry.Position+1, blanked || len(entry.Data) == 0
+			next = entry.Position + 1
+			blanked = blanked || len(entry.Data) == 0
 			var r partRecord
 			if Decode(entry.Data, &r) != nil || r.Part == nil {
 				continue

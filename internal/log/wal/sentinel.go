@@ -58,7 +58,8 @@ func (s *sentinel) raise(count uint64) {
 func (l *Log) RenewSentinel() error {
 	s := &l.sentinel
 	s.mu.Lock()
-	count, first := s.count, s.file == nil
+	count := s.count
+	first := s.file == nil
 	s.mu.Unlock()
 	if count == s.renewed {
 		return nil
@@ -81,7 +82,9 @@ func (l *Log) RenewSentinel() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err = s.close()
-	s.file, s.identity, s.renewed = file, identity, count
+	s.file = file
+	s.identity = identity
+	s.renewed = count
 	return err
 }
 

@@ -92,7 +92,8 @@ func (l *Log) replay() (*consensus.Replay, error) {
 		l.segments = append(l.segments, s)
 		content.Reset()
 		if _, err := content.ReadFrom(s.file); err != nil {
-			replay.Unread, s.unread = fmt.Errorf("%w: %w", consensus.ErrUnreadable, err), true
+			replay.Unread = fmt.Errorf("%w: %w", consensus.ErrUnreadable, err)
+			s.unread = true
 		}
 		s.Size = uint32(content.Len())
 		for start := 0; start < content.Len(); replay.Break() {
@@ -107,7 +108,8 @@ func (l *Log) replay() (*consensus.Replay, error) {
 
 // scan replays the records from a block on. It returns the block after the first damage, or the end.
 func scan(id uint32, content []byte, start int, replay *consensus.Replay) (next int) {
-	reader, data := record.NewReader(bytes.NewReader(content[start:]), 0), new(bytes.Buffer)
+	reader := record.NewReader(bytes.NewReader(content[start:]), 0)
+	data := new(bytes.Buffer)
 	for {
 		data.Reset()
 		r, err := reader.Next()

@@ -111,7 +111,8 @@ func (ev *evaluation) mapPoints(operand promql.Matrix, onlyFilters bool, apply f
 }
 
 func (ev *evaluation) join(b *parser.BinaryExpr, left, right promql.Matrix) (promql.Matrix, error) {
-	matching, apply := operator.MatchingOf(b.VectorMatching), operator.Of(b)
+	matching := operator.MatchingOf(b.VectorMatching)
+	apply := operator.Of(b)
 	var signature []byte
 	places := make(map[string]int, len(right))
 	for i, s := range right {

@@ -44,7 +44,8 @@ func runnersUp(operand promql.Matrix, g Grid, k int, sign float64) []float64 {
 	best := make([][]float64, g.Len()) // ascending, from the runner-up
 	for _, s := range operand {
 		for _, p := range s.Floats {
-			scores, score := &best[g.index(p.T)], sign*p.F
+			scores := &best[g.index(p.T)]
+			score := sign * p.F
 			if math.IsNaN(score) || len(*scores) > k && score <= (*scores)[0] {
 				continue
 			} else if len(*scores) > k {

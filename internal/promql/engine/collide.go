@@ -118,7 +118,8 @@ func distinctHashes(expr parser.Expr) (sets []labels.Labels, err error) {
 }
 
 func groupedSets(agg *parser.AggregateExpr, members []labels.Labels) ([]labels.Labels, error) {
-	names, buffer := slices.Sorted(slices.Values(agg.Grouping)), make([]byte, 0, 256)
+	names := slices.Sorted(slices.Values(agg.Grouping))
+	buffer := make([]byte, 0, 256)
 	groups := mapSets(slices.Clone(members), func(l labels.Labels) labels.Labels { return l.MatchLabels(!agg.Without, names...) })
 	groups, err := withoutRepeats(groups, func(l labels.Labels) uint64 {
 		hash, _ := l.HashForLabels(buffer, names...) // The engine's key for a group differs from Labels.Hash.
@@ -144,7 +145,8 @@ func mapSets(sets []labels.Labels, change func(labels.Labels) labels.Labels) []l
 }
 
 func withoutRepeats(sets []labels.Labels, hash func(labels.Labels) uint64) ([]labels.Labels, error) {
-	seen, kept := make(map[uint64]int, len(sets)), sets[:0]
+	seen := make(map[uint64]int, len(sets))
+	kept := sets[:0]
 	for _, l := range sets {
 		key := hash(l)
 		if i, ok := seen[key]; !ok {

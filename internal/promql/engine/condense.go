@@ -94,7 +94,8 @@ func (e *expansion) appendTo(m promql.Matrix, op parser.ItemType) promql.Matrix 
 
 // add uses sum up.
 func (e *expansion) add(t int64, sum *summary.State) {
-	members, terms := sum.Count(), 0
+	members := sum.Count()
+	terms := 0
 	emit := func(f float64) {
 		if terms == len(e.terms) {
 			e.terms = append(e.terms, promql.Series{Metric: e.labels})

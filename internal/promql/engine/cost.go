@@ -48,7 +48,9 @@ type shape struct {
 
 func (s *shape) add(l labels.Labels) {
 	size := float64(l.ByteSize())
-	s.series, s.labels, s.widest = s.series+1, s.labels+size, max(s.widest, size)
+	s.series++
+	s.labels += size
+	s.widest = max(s.widest, size)
 }
 
 func (s shape) bytes() float64 { return s.series*seriesBytes + s.labels + s.points*pointBytes }
@@ -122,18 +124,22 @@ func (e *estimate) node(expr parser.Expr, g Grid) (out shape) {
 		inner := SubqueryGrid(g, n)
 		out = e.node(n.Expr, inner)
 		window := min(float64(inner.Len()), float64(n.Range.Milliseconds()/inner.Step))
-		e.work, e.slow = e.work+out.series*steps*window/windowShare, e.slow || steps*window > slowSeries
+		e.work += out.series * steps * window / windowShare
+		e.slow = e.slow || steps*window > slowSeries
 		e.hold(2 * pointBytes * max(0, float64(inner.Len()))) // Its statistics, and one window.
 		return out
 	case *parser.VectorSelector:
-		out, reserved = e.leaf(n), 0
+		out = e.leaf(n)
+		reserved = 0
 	case *parser.StepInvariantExpr:
 		if t := n.Expr.Type(); t == parser.ValueTypeMatrix || t == parser.ValueTypeString {
 			return e.node(n.Expr, Grid{g.Start, min(g.Start, g.End), g.Step})
 		}
-		out, reserved = e.node(n.Expr, Grid{g.Start, min(g.Start, g.End), g.Step}), 0
+		out = e.node(n.Expr, Grid{g.Start, min(g.Start, g.End), g.Step})
+		reserved = 0
 	case *parser.UnaryExpr:
-		out, reserved = e.node(n.Expr, g), 0
+		out = e.node(n.Expr, g)
+		reserved = 0
 	case *parser.BinaryExpr:
 		out = binaryShape(n, e.node(n.LHS, g), e.node(n.RHS, g))
 	case *parser.AggregateExpr:
@@ -180,7 +186,8 @@ func binaryShape(b *parser.BinaryExpr, left, right shape) shape {
 	}
 	out := left
 	if b.Op == parser.LOR || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
-		out.series, out.labels = left.series+right.series, left.labels+right.labels
+		out.series = left.series + right.series
+		out.labels = left.labels + right.labels
 		out.widest, out.written = max(left.widest, right.widest), union(left.written, right.written)
 	}
 	if len(m.Include) > 0 { // Together they are no more than one series of the other side has.
@@ -201,7 +208,8 @@ func (e *estimate) aggregate(a *parser.AggregateExpr, g Grid) shape {
 	}
 	out := e.node(a.Expr, g)
 	groups, counted := e.groups[a]
-	series, all := out.series, !a.Without && len(a.Grouping) == 0
+	series := out.series
+	all := !a.Without && len(a.Grouping) == 0
 	switch k, fixed := number(a.Param); {
 	case a.Op == parser.TOPK || a.Op == parser.BOTTOMK || a.Op == parser.LIMITK:
 		if fixed && all {
@@ -268,13 +276,16 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 	case "absent", "absent_over_time":
 		out = shape{series: 1, labels: float64(TextBytes(c)), widest: float64(TextBytes(c))}
 	case "label_replace":
-		replacement, source, pattern := literal(c.Args[2]), out.value(literal(c.Args[3])), literal(c.Args[4])
+		replacement := literal(c.Args[2])
+		source := out.value(literal(c.Args[3]))
+		pattern := literal(c.Args[4])
 		size, captures := float64(PatternSize(pattern)), float64(strings.Count(pattern, "("))
 		matching := size * out.series * (1 + source) / 16 * (1 + captures/4) // Each state of a match has a copy of all its captures.
 		if size > 100 || source > out.widest {                               // For the others, matching is many times too high.
 			out.relabeling += matching
 		}
-		e.work, e.unbroken = e.work+size*compileWork+matching, max(e.unbroken, matching, out.relabeling)
+		e.work = e.work + size*compileWork + matching
+		e.unbroken = max(e.unbroken, matching, out.relabeling)
 		e.hold(size * captures * 8)
 		out.write(literal(c.Args[1]), float64(len(replacement))+float64(strings.Count(replacement, "$"))*source)
 	case "label_join":
@@ -285,7 +296,8 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 		e.work += out.series * float64(len(c.Args))
 		out.write(literal(c.Args[1]), bytes)
 	case "histogram_quantiles":
-		out.series, out.labels = out.series*float64(len(c.Args)-2), out.labels*float64(len(c.Args)-2)
+		out.series = out.series * float64(len(c.Args)-2)
+		out.labels = out.labels * float64(len(c.Args)-2)
 		out.write(literal(c.Args[1]), numberBytes)
 	case "sort_by_label", "sort_by_label_desc":
 		var bytes float64 // Each comparison splits both values into digits and letters.
@@ -293,7 +305,8 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 			bytes += out.value(literal(name))
 		}
 		sorting := out.series * math.Log2(out.series+2) * bytes
-		e.work, e.unbroken = e.work+sorting*float64(max(1, g.Len())), max(e.unbroken, sorting)
+		e.work += sorting * float64(max(1, g.Len()))
+		e.unbroken = max(e.unbroken, sorting)
 	case "info":
 		out.labels += out.series * 4 * typicalLabels
 	}
@@ -366,7 +379,8 @@ func (r *runCost) raise(ctx context.Context) error {
 	if err := r.meter.Charge(ctx, more); err != nil {
 		return err
 	}
-	r.slow, r.charged = e.slow, meter.Cost{Bytes: r.charged.Bytes + more.Bytes, Work: r.charged.Work + more.Work}
+	r.slow = e.slow
+	r.charged = meter.Cost{Bytes: r.charged.Bytes + more.Bytes, Work: r.charged.Work + more.Work}
 	return nil
 }
 
@@ -394,7 +408,8 @@ func (s *meteredSet) Next() bool {
 	if s.SeriesSet.Next() {
 		s.at = s.SeriesSet.At()
 		s.found.add(s.at.Labels())
-		if s.err = meter.DefaultLimit.Allows(meter.Cost{Bytes: int64(s.found.bytes())}); s.err == nil {
+		s.err = meter.DefaultLimit.Allows(meter.Cost{Bytes: int64(s.found.bytes())})
+		if s.err == nil {
 			return true
 		}
 	} else if s.err = s.SeriesSet.Err(); s.err == nil {

@@ -145,11 +145,16 @@ func settle(expr *parser.Expr) {
 	case *parser.StepInvariantExpr:
 		*expr = n.Expr
 	case *parser.VectorSelector:
-		n.OriginalOffsetExpr, n.StartOrEnd, n.SkipHistogramBuckets = nil, 0, false
+		n.OriginalOffsetExpr = nil
+		n.StartOrEnd = 0
+		n.SkipHistogramBuckets = false
 	case *parser.MatrixSelector:
 		n.RangeExpr = nil
 	case *parser.SubqueryExpr:
-		n.OriginalOffsetExpr, n.RangeExpr, n.StepExpr, n.StartOrEnd = nil, nil, nil, 0
+		n.OriginalOffsetExpr = nil
+		n.RangeExpr = nil
+		n.StepExpr = nil
+		n.StartOrEnd = 0
 	}
 }
 

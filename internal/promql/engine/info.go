@@ -51,9 +51,11 @@ func (r reference) under(timestamp *int64, offset int64) reference {
 
 // placeholder returns a placeholder that has this reference and yet yields m on g. It modifies m.
 func (r reference) placeholder(m promql.Matrix, g Grid) *parser.VectorSelector {
-	placeholder, shift := Placeholder(""), r.at
+	placeholder := Placeholder("")
+	shift := r.at
 	if r.fixed {
-		placeholder.Timestamp, shift = &r.at, r.at-g.Start
+		placeholder.Timestamp = &r.at
+		shift = r.at - g.Start
 	} else {
 		placeholder.OriginalOffset = time.Duration(-r.at) * time.Millisecond
 	}

@@ -25,7 +25,8 @@ func copyPoints(m promql.Matrix) promql.Matrix {
 			floats = make([]promql.FPoint, 0, min(left, max(1, slabPoints/len(s.Floats))*len(s.Floats)))
 		}
 		if len(s.Floats) > 0 {
-			floats, left = append(floats, s.Floats...), left-len(s.Floats)
+			floats = append(floats, s.Floats...)
+			left -= len(s.Floats)
 			s.Floats = slices.Clip(floats[len(floats)-len(s.Floats):])
 		}
 		s.Histograms = slices.Clone(s.Histograms)

@@ -25,9 +25,11 @@ type memoryQuerier struct {
 }
 
 func (q *memoryQuerier) Select(_ context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	mint, maxt := q.mint, q.maxt
+	mint := q.mint
+	maxt := q.maxt
 	if hints != nil {
-		mint, maxt = hints.Start, hints.End
+		mint = hints.Start
+		maxt = hints.End
 	}
 	found := q.match(matchers, mint, maxt)
 	if sorted {
@@ -41,7 +43,8 @@ func (q *memoryQuerier) match(matchers []*labels.Matcher, mint, maxt int64) (fou
 		if !Matches(matchers, s.Metric) {
 			continue
 		}
-		if s = clip(s, mint, maxt); !isEmpty(s) {
+		s = clip(s, mint, maxt)
+		if !isEmpty(s) {
 			found = append(found, s)
 		}
 	}
@@ -89,7 +92,8 @@ func (*seriesSet) Warnings() annotations.Annotations { return nil }
 
 // clip returns the part of s from mint to maxt, both included, sharing its points.
 func clip(s promql.Series, mint, maxt int64) promql.Series {
-	floats, histograms := s.Floats, s.Histograms
+	floats := s.Floats
+	histograms := s.Histograms
 	floats = floats[sort.Search(len(floats), func(i int) bool { return floats[i].T >= mint }):]
 	floats = floats[:sort.Search(len(floats), func(i int) bool { return floats[i].T > maxt })]
 	histograms = histograms[sort.Search(len(histograms), func(i int) bool { return histograms[i].T >= mint }):]

@@ -48,7 +48,9 @@ func (ev *evaluation) merge(agg *parser.AggregateExpr, g Grid) (promql.Matrix, e
 	if streamed, err := ev.aggregateStream(agg, g); streamed != nil || err != nil {
 		return streamed, err
 	}
-	position, held, kept := agg.Expr.PositionRange(), ev.held, ev.kept
+	position := agg.Expr.PositionRange()
+	held := ev.held
+	kept := ev.kept
 	ev.aggregating = agg
 	operand, recycle, err := ev.matrix(agg.Expr, g)
 	if err != nil {
@@ -99,7 +101,8 @@ func addFloats(op parser.ItemType, group group, g Grid, block []summary.State) [
 		members := int64(state.Count())
 		for i, others := range group.seriesCounts {
 			if len(others) > 0 && others[0].T == t {
-				members, group.seriesCounts[i] = members+int64(others[0].F), others[1:]
+				members += int64(others[0].F)
+				group.seriesCounts[i] = others[1:]
 			}
 		}
 		points = append(points, promql.FPoint{T: t, F: state.SumOver(uint64(members))})

@@ -30,7 +30,8 @@ func roundedOnce(f *window.Function, stock promql.FunctionCall) promql.FunctionC
 			result[0].F = f.OfSamples(m[0].Floats)
 		} else if len(result) > 0 {
 			if exact := f.OfHistograms(m[0].Histograms); exact != nil {
-				exact.CounterResetHint, result[0].H = result[0].H.CounterResetHint, exact
+				exact.CounterResetHint = result[0].H.CounterResetHint
+				result[0].H = exact
 			}
 		}
 		return result, annos

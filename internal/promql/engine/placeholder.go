@@ -49,7 +49,8 @@ func markGaps(s promql.Series, g Grid) []promql.FPoint {
 		return s.Floats
 	}
 	marked := make([]promql.FPoint, 0, len(s.Floats)+1)
-	floats, histograms := s.Floats, s.Histograms
+	floats := s.Floats
+	histograms := s.Histograms
 	at := func(t int64) bool {
 		return len(floats) > 0 && floats[0].T == t || len(histograms) > 0 && histograms[0].T == t
 	}
@@ -58,7 +59,8 @@ func markGaps(s promql.Series, g Grid) []promql.FPoint {
 		if len(histograms) == 0 || len(floats) > 0 && floats[0].T < histograms[0].T {
 			t, marked, floats = floats[0].T, append(marked, floats[0]), floats[1:]
 		} else {
-			t, histograms = histograms[0].T, histograms[1:]
+			t = histograms[0].T
+			histograms = histograms[1:]
 		}
 		if next := t + g.Step; next > t && next <= g.End && !at(next) {
 			marked = append(marked, promql.FPoint{T: next, F: math.Float64frombits(value.StaleNaN)})
@@ -79,7 +81,8 @@ type placeholderQuerier struct {
 }
 
 func (q *placeholderQuerier) Querier(mint, maxt int64) (storage.Querier, error) {
-	q.mint, q.maxt = mint, maxt
+	q.mint = mint
+	q.maxt = maxt
 	return q, nil
 }
 

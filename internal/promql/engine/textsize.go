@@ -61,7 +61,10 @@ func ParseCost(text string) (none meter.Cost, _ error) {
 	if len(text) > maxText {
 		return none, fmt.Errorf("the expression is longer than %d MiB; split it", maxText>>20)
 	}
-	lexer, operations, inflation, inBraces := parser.Lex(text), 0, 0, false
+	lexer := parser.Lex(text)
+	operations := 0
+	inflation := 0
+	inBraces := false
 	var item, previous parser.Item
 	for range maxTokens {
 		previous = item
@@ -78,14 +81,16 @@ func ParseCost(text string) (none meter.Cost, _ error) {
 		case item.Typ == parser.STRING && (!inBraces || previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX):
 			// Outside braces it may be the pattern of a label_replace.
 			pattern, _ := strutil.Unquote(item.Val)
-			if inflation += PatternSize(pattern) - len(pattern); inflation > maxInflation {
+			inflation += PatternSize(pattern) - len(pattern)
+			if inflation > maxInflation {
 				return none, fmt.Errorf("the expression's regular expressions would compile to more than %d instructions beyond their text; use fewer counted repeats and Unicode classes, or split it", maxInflation)
 			}
 			if inBraces && liveWildcards(pattern) > maxLiveWildcards {
 				return none, fmt.Errorf("a selector's regular expression could follow more than %d wildcards and repeats at once; use fewer, or list literal values", maxLiveWildcards)
 			}
 		case !inBraces && (item.Typ.IsOperator() || item.Typ == parser.LEFT_PAREN || item.Typ == parser.LEFT_BRACKET):
-			if operations++; operations > maxOperations {
+			operations++
+			if operations > maxOperations {
 				return none, fmt.Errorf("the expression has more than %d operators, parentheses and ranges; split it, or select with a regular expression", maxOperations)
 			}
 		}

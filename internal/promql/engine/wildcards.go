@@ -14,7 +14,8 @@ func liveWildcards(pattern string) int {
 	if all == 0 {
 		return 0
 	}
-	repeats, list := PatternSize(pattern)-len(pattern), pattern
+	repeats := PatternSize(pattern) - len(pattern)
+	list := pattern
 	if strings.HasPrefix(list, "(") && strings.HasSuffix(list, ")") {
 		list = list[1 : len(list)-1]
 	}
@@ -22,7 +23,8 @@ func liveWildcards(pattern string) int {
 		return all + repeats
 	}
 	const longestPrefix = 64
-	byPrefix, most := map[string]int{}, 0
+	byPrefix := map[string]int{}
+	most := 0
 	for item := range strings.SplitSeq(list, "|") {
 		prefix := strings.ReplaceAll(item[:min(len(item), longestPrefix)], `\.`, "\x00")
 		if end := strings.IndexAny(prefix, `.\^$*+?{`); end >= 0 && prefix[end] == '.' {

@@ -20,7 +20,9 @@ func (p *Program) binary(e *parser.BinaryExpr) node {
 	if number, ok := constant(e.LHS); ok {
 		return mapped(p.compile(e.RHS), operator.Filters(e), func(f float64) (float64, bool) { return apply(number, f) })
 	}
-	left, right, m := p.compile(e.LHS), p.compile(e.RHS), e.VectorMatching
+	left := p.compile(e.LHS)
+	right := p.compile(e.RHS)
+	m := e.VectorMatching
 	switch {
 	case left == nil || right == nil || m == nil || m.FillValues.LHS != nil || m.FillValues.RHS != nil:
 		return nil
@@ -82,9 +84,11 @@ func having(m operator.Matching, partner bool, samples, others promql.Vector) pr
 }
 
 func setOperation(e *parser.BinaryExpr, left, right node) node {
-	m, op := operator.MatchingOf(e.VectorMatching), e.Op
+	m := operator.MatchingOf(e.VectorMatching)
+	op := e.Op
 	return func(r *run) promql.Vector {
-		a, b := left(r), right(r)
+		a := left(r)
+		b := right(r)
 		if op == parser.LOR {
 			return append(a, having(m, false, b, a)...)
 		}
@@ -93,15 +97,18 @@ func setOperation(e *parser.BinaryExpr, left, right node) node {
 }
 
 func oneToOne(e *parser.BinaryExpr, left, right node) node {
-	m, apply := operator.MatchingOf(e.VectorMatching), operator.Of(e)
+	m := operator.MatchingOf(e.VectorMatching)
+	apply := operator.Of(e)
 	listed, keepsNames := e.VectorMatching.MatchingLabels, operator.Filters(e)
 	return func(r *run) promql.Vector {
-		a, b := left(r), right(r)
+		a := left(r)
+		b := right(r)
 		places, unique := partners(m, a, b)
 		if !unique {
 			return r.decline()
 		}
-		results, taken := a[:0], make([]bool, len(b))
+		results := a[:0]
+		taken := make([]bool, len(b))
 		for i, s := range a {
 			place := places[i]
 			if place < 0 {

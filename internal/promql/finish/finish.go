@@ -38,7 +38,8 @@ func (r *run) decline() promql.Vector {
 // Compile takes an expression all of whose selectors are placeholders. It returns nil if only the engine can evaluate it.
 func Compile(expr parser.Expr) *Program {
 	p := new(Program)
-	if p.root = p.compile(expr); p.root == nil {
+	p.root = p.compile(expr)
+	if p.root == nil {
 		return nil
 	}
 	return p

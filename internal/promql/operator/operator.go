@@ -34,7 +34,8 @@ type Function func(a, b float64) (_ float64, kept bool)
 
 // Of returns nil for one that is not between floats.
 func Of(e *parser.BinaryExpr) Function {
-	compute, holds := arithmetic[e.Op], comparisons[e.Op]
+	compute := arithmetic[e.Op]
+	holds := comparisons[e.Op]
 	switch {
 	case compute != nil:
 		return func(a, b float64) (float64, bool) { return compute(a, b), true }

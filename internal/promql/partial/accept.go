@@ -47,7 +47,8 @@ func (r *Reader) Reset(p *batch.Partials) {
 
 	d := codec.NewDecoder(p.Rows)
 	for d.Len() > 0 {
-		head, left := d.Uvarint64(), len(r.views)/viewBytes-len(r.spans)
+		head := d.Uvarint64()
+		left := len(r.views)/viewBytes - len(r.spans)
 		switch n, form := head>>partialBits, head&(1<<partialBits-1); {
 		case form == noPartial && n <= uint64(left):
 			r.spans = append(r.spans, make([]span, n)...)
@@ -93,7 +94,8 @@ type listedGroup struct {
 
 // Expect returns that of each feed.
 func Expect(feeds []program.Feed) []Expected {
-	all, total := make([]Expected, len(feeds)), 0
+	all := make([]Expected, len(feeds))
+	total := 0
 	for _, feed := range feeds {
 		total += len(feed.Keys)
 	}
@@ -138,7 +140,8 @@ func (a *Acceptor) Accept(x *Expected, s Sent, mine func(labels.Labels) bool, in
 	if !a.decode(x, s, mine) {
 		return false
 	}
-	step, floats := (s.step-into.Grid.Start)/into.Grid.Step, false
+	step := (s.step - into.Grid.Start) / into.Grid.Step
+	floats := false
 	for i, g := range a.groups {
 		if g.number < 0 {
 			g.number = x.View.Group(g.key)
@@ -154,7 +157,8 @@ func (a *Acceptor) Accept(x *Expected, s Sent, mine func(labels.Labels) bool, in
 
 func (a *Acceptor) decode(x *Expected, s Sent, mine func(labels.Labels) bool) bool {
 	*a = Acceptor{a.groups[:0], a.states[:0], a.encoded[:0]}
-	d, hashes := codec.NewDecoder(s.rows), codec.NewDecoder(s.hashes)
+	d := codec.NewDecoder(s.rows)
+	hashes := codec.NewDecoder(s.hashes)
 	var members uint64
 	for d.Len() > 0 {
 		head := d.Uvarint64()
@@ -162,7 +166,8 @@ func (a *Acceptor) decode(x *Expected, s Sent, mine func(labels.Labels) bool) bo
 			hashes.Take(d.UpTo(uint64(hashes.Len()/hashBytes)) * hashBytes)
 			head = d.Uvarint64()
 		}
-		group, known := claimedGroup{number: -1}, false
+		group := claimedGroup{number: -1}
+		known := false
 		if head == nameGroup {
 			group.key, known = x.named(d.Text(), mine)
 			head = d.Uvarint64()

@@ -96,7 +96,8 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 	w.frame.Deadline = time.Now().Add(collectorTime)
 	w.frame.RunOver(&e.program, e.names, series, &w.sheet)
 
-	steps, cluttered := map[int64]*stepWriter{}, false
+	steps := map[int64]*stepWriter{}
+	cluttered := false
 	for n, patch := range w.sheet.Patches() {
 		if errors.Is(patch.Err(), cells.ErrOverrun) {
 			e.overrun[patch.View.ID] = patch.Err()
@@ -133,7 +134,8 @@ func (e *Evaluator) Reaches(generation uint64) []int64 {
 }
 
 func (e *Evaluator) bind(w *workspace, series []promql.Series, generation uint64) {
-	names, whole := shape.NewSet(&w.shapes), make([]labels.Labels, len(series))
+	names := shape.NewSet(&w.shapes)
+	whole := make([]labels.Labels, len(series))
 	for i, s := range series {
 		names.Add(s.Metric)
 		whole[i] = s.Metric
@@ -205,7 +207,8 @@ func (a *ViewListFilter) Abridge(partials []batch.Partials) {
 		if p.Digest == a.digest && p.Step < a.step+relistEvery {
 			partials[i].ViewList = nil
 		} else {
-			a.digest, a.step = p.Digest, p.Step
+			a.digest = p.Digest
+			a.step = p.Step
 		}
 	}
 }

@@ -87,7 +87,8 @@ func (w *stepWriter) add(view int, rows []byte) {
 		return
 	}
 	head(len(rows), ownPartial)
-	w.data, w.written[string(rows)] = append(w.data, rows...), view
+	w.data = append(w.data, rows...)
+	w.written[string(rows)] = view
 }
 
 // A rowWriter takes the states of one partial: first those of listed groups, in order.

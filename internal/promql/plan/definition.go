@@ -74,7 +74,8 @@ type Part struct {
 func newPart(expr parser.Expr, merge Merge, filter Filter) *Part {
 	selectors := selectorsOf(expr)
 	for _, s := range selectors {
-		s.LabelMatchers, s.Offset = simplify(s.LabelMatchers), s.OriginalOffset
+		s.LabelMatchers = simplify(s.LabelMatchers)
+		s.Offset = s.OriginalOffset
 	}
 	parser.Inspect(expr, shieldInfinity)
 	p := &Part{Text: engine.Print(expr), Merge: merge, Filter: filter, expr: expr}
@@ -253,7 +254,8 @@ func lift(selectors []*parser.VectorSelector) (names, values []string) {
 		if m.Type != labels.MatchEqual || m.Name == model.MetricNameLabel || slices.ContainsFunc(selectors, lacks) {
 			continue
 		}
-		names, values = append(names, m.Name), append(values, m.Value)
+		names = append(names, m.Name)
+		values = append(values, m.Value)
 		for _, s := range selectors {
 			s.LabelMatchers = slices.DeleteFunc(s.LabelMatchers, same)
 		}

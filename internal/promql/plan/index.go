@@ -71,7 +71,8 @@ func (ix *Index) Match(series []labels.Labels) (matches []Match) {
 			for _, s := range wanted {
 				at, ok := positions[s]
 				if !ok {
-					at, positions[s] = len(matches), len(matches)
+					at = len(matches)
+					positions[s] = len(matches)
 					matches = append(matches, Match{View: s})
 				}
 				if m := &matches[at]; !ok || m.Series[len(m.Series)-1] != i {

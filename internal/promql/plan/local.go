@@ -131,12 +131,14 @@ func summarizable(expr parser.Expr) (why error) {
 		var ahead bool
 		switch n := node.(type) {
 		case *parser.VectorSelector:
-			at, ahead = n.Timestamp, n.Smoothed || n.OriginalOffset < 0
+			at = n.Timestamp
+			ahead = n.Smoothed || n.OriginalOffset < 0
 			if engine.SelectsSenders(n.LabelMatchers) {
 				why = errors.New("it selects by " + engine.SenderLabel + ", and summaries have each scrape only once")
 			}
 		case *parser.SubqueryExpr:
-			at, ahead = n.Timestamp, n.OriginalOffset < 0
+			at = n.Timestamp
+			ahead = n.OriginalOffset < 0
 		case *parser.Call:
 			if function.Selects.In(n) {
 				why = errors.New("info() chooses its series while it runs")

@@ -117,7 +117,8 @@ func (h *Placeholder) Entry(q Query, shared map[ID]*Definition) Entry {
 	if q.Range == 0 && step%BaseStep == 0 {
 		// An instant query is answered at the newest complete step, which must not be old. But a panel
 		// may round its time down to its own step.
-		reach, step = min(step, time.Hour), BaseStep
+		reach = min(step, time.Hour)
+		step = BaseStep
 		if q.Urgent {
 			reach = step
 		}

@@ -44,15 +44,20 @@ func Demands(selector []*labels.Matcher) iter.Seq2[string, []string] {
 // Add files an item under a selector.
 func (s *Sieve[T]) Add(selector []*labels.Matcher, item T) {
 	metric := engine.MetricName(selector)
-	label, values, fewest := "", []string{""}, math.MaxInt
+	label := ""
+	values := []string{""}
+	fewest := math.MaxInt
 	for name, demanded := range Demands(selector) {
-		byValue, items := s.shelf(metric, name), len(demanded)
+		byValue := s.shelf(metric, name)
+		items := len(demanded)
 		for _, v := range demanded {
 			items += len(byValue[v])
 		}
 		narrows := metric == "" || name != model.MetricNameLabel
 		if narrows && items < fewest {
-			label, values, fewest = name, demanded, items
+			label = name
+			values = demanded
+			fewest = items
 		}
 	}
 	byValue := s.shelf(metric, label)

@@ -134,7 +134,8 @@ func (s *splitter) split(e parser.Expr, t tolerance) parser.Expr {
 		n.Expr = s.split(n.Expr, noBound)
 		s.subqueries = s.subqueries[:len(s.subqueries)-1]
 	case *parser.BinaryExpr:
-		t, s.boolean = through(n, t), s.boolean || n.ReturnBool
+		t = through(n, t)
+		s.boolean = s.boolean || n.ReturnBool
 		n.LHS, n.RHS = s.split(n.LHS, t), s.split(n.RHS, t)
 	case *parser.Call:
 		return s.call(n, t)
@@ -149,7 +150,8 @@ func (s *splitter) split(e parser.Expr, t tolerance) parser.Expr {
 // through returns the tolerance of a binary operator's operands.
 func through(b *parser.BinaryExpr, t tolerance) tolerance {
 	fixed := func(e parser.Expr) bool { return e.Type() == parser.ValueTypeScalar && constant(e) }
-	left, right := fixed(b.LHS), fixed(b.RHS)
+	left := fixed(b.LHS)
+	right := fixed(b.RHS)
 	switch b.Op {
 	case parser.ADD, parser.SUB, parser.MUL:
 		if left || right {
@@ -176,7 +178,8 @@ func (s *splitter) call(c *parser.Call, t tolerance) parser.Expr {
 		t = noBound
 	case function.StatsOnly.In(c):
 		defer func(was bool) { s.statsOnly = was }(s.statsOnly)
-		s.statsOnly, t = true, noBound
+		s.statsOnly = true
+		t = noBound
 	case function.SortsByValue.In(c):
 	default:
 		t = noBound
@@ -258,7 +261,8 @@ func (s *splitter) shortlist(a *parser.AggregateExpr) {
 		return
 	}
 	if h := s.placeholders[len(s.placeholders)-1]; h.Name == placeholder.Name && h.Op == 0 && (a.Op == parser.TOPK || a.Op == parser.BOTTOMK) {
-		h.Best, h.Lowest = int(k.Val), a.Op == parser.BOTTOMK
+		h.Best = int(k.Val)
+		h.Lowest = a.Op == parser.BOTTOMK
 	}
 }
 
@@ -300,7 +304,8 @@ func (s *splitter) placeholder(e parser.Expr, merge Merge, filter Filter, op par
 		all = pieces(e)
 	}
 	for i, piece := range all {
-		h.Part, h.Sibling = newPart(piece, merge, filter), i > 0
+		h.Part = newPart(piece, merge, filter)
+		h.Sibling = i > 0
 		s.placeholders = append(s.placeholders, new(h))
 	}
 	return engine.Placeholder(h.Name, keep...)

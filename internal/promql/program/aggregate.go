@@ -58,7 +58,8 @@ func (m *machine) reduce(groups *lists, result func(operand vector, members []in
 	out := m.push(len(groups.ends))
 	for i := range out {
 		out[i] = m.allocate()
-		results, members := m.at(out[i]), groups.at(i)
+		results := m.at(out[i])
+		members := groups.at(i)
 		for step := range results {
 			results[step] = result(operand, members, step)
 		}

@@ -119,7 +119,8 @@ func (b *binder) draft(view *cells.View, names shape.List, series []int32) draft
 func (b *binder) layOut(names shape.List) Program {
 	b.series = b.series[:0]
 	b.placeOf = make(map[uint64]int, len(b.drafts)/2)
-	groups, order := 0, make([]*draft, len(b.drafts))
+	groups := 0
+	order := make([]*draft, len(b.drafts))
 	for i := range b.drafts {
 		d := &b.drafts[i]
 		order[i] = d

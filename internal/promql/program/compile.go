@@ -55,7 +55,8 @@ func compile(def *plan.Definition, names shape.List, series []int32, common []la
 		return r
 	}
 	groups := partitionBy(outputs, def.Merge.Group)
-	c.members, c.ends = groups.members, groups.ends
+	c.members = groups.members
+	c.ends = groups.ends
 	for _, l := range groups.labels {
 		c.groups = append(c.groups, groupOf(l, common))
 	}

@@ -46,7 +46,8 @@ func (f *Frame) runUntilBug(tasks []*task, through int64) (rest []*task) {
 		for n < len(rest) && rest[n].isTwinOf(rest[0]) {
 			n++
 		}
-		twins, rest = rest[:n], rest[n:]
+		twins = rest[:n]
+		rest = rest[n:]
 		f.runTwins(twins, through)
 	}
 	return nil
@@ -58,7 +59,8 @@ func (t *task) isTwinOf(o *task) bool {
 }
 
 func (f *Frame) runTwins(twins []*task, through int64) {
-	m, first := &f.machine, twins[0]
+	m := &f.machine
+	first := twins[0]
 	for !first.done() && first.grid.Start <= through {
 		g := first.grid
 		g.End = min(g.End, through)
@@ -79,7 +81,8 @@ func (f *Frame) runTwins(twins []*task, through int64) {
 }
 
 func (f *Frame) runSteps(twins []*task, g engine.Grid) {
-	m, r := &f.machine, twins[0].routine
+	m := &f.machine
+	r := twins[0].routine
 	var outputs vector
 	if f.isPastDeadline() {
 		m.err = errNoTime
@@ -114,7 +117,8 @@ func (t *task) annotate(m *machine, g engine.Grid) {
 
 // deliver adds a routine's outputs to the cells of each of its tasks.
 func (f *Frame) deliver(twins []*task, outputs vector) {
-	r, from := twins[0].routine, int32(0)
+	r := twins[0].routine
+	from := int32(0)
 	for group, to := range r.ends {
 		members := r.members[from:to]
 		from = to

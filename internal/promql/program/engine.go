@@ -44,7 +44,9 @@ func (f *Frame) runEngine(t *task, g engine.Grid) {
 }
 
 func (t *task) addResult(result *promql.Series, g engine.Grid) {
-	merge, filter, all := t.def.Merge, t.view.Filter, t.patch.Grid
+	merge := t.def.Merge
+	filter := t.view.Filter
+	all := t.patch.Grid
 	var states []summary.State
 	var item uint64
 	add := func(at int64, v float64, h *histogram.FloatHistogram) {

@@ -26,7 +26,9 @@ func (m *machine) loadFromAggregates(c *call, o *functionCache) {
 		m.loadFarSamples(c, o)
 		return
 	}
-	far, g, offset := &m.far, m.grid, c.use.Offset
+	far := &m.far
+	g := m.grid
+	offset := c.use.Offset
 	far.Start(c.aggregated, g.Start-offset, g.End-offset, g.Step, c.use.Span)
 	far.Recur(offset)
 	far.FloatsOnly = true
@@ -35,7 +37,8 @@ func (m *machine) loadFromAggregates(c *call, o *functionCache) {
 			return
 		}
 		r := nothing // Over weeks most series have come and gone.
-		if m.points, _ = far.Slide(m.points[:0], offset); len(m.points) > 0 {
+		m.points, _ = far.Slide(m.points[:0], offset)
+		if len(m.points) > 0 {
 			r = m.allocate()
 			spread(m.at(r), m.points, g.Start, g.Step)
 		}

@@ -77,10 +77,12 @@ func (in *join) run(m *machine) {
 	if in.swapped {
 		many, one = one, many
 	}
-	out, taken := m.push(in.outputs), m.unmarked(in.outputs*m.steps)
+	out := m.push(in.outputs)
+	taken := m.unmarked(in.outputs * m.steps)
 	clash := m.anyClash(in.manyRivals, many) || m.anyClash(in.oneRivals, one)
 	for _, p := range in.pairs {
-		left, right := many[p.many], one[p.one]
+		left := many[p.many]
+		right := one[p.one]
 		if left == nothing || right == nothing {
 			continue
 		}

@@ -25,7 +25,8 @@ func (t *task) hasFewSteps() bool {
 
 // runFromRecent does the steps that the first pass's store can serve, in order of time.
 func (f *Frame) runFromRecent() {
-	m, pass := &f.machine, &f.passes[0]
+	m := &f.machine
+	pass := &f.passes[0]
 	earliest := pass.Recent.Earliest()
 	for i := range f.tasks {
 		t := &f.tasks[i]
@@ -64,7 +65,8 @@ func (f *Frame) isTooSoon(store *recent.Store, step int64) bool {
 	if store.Earliest() == step || store.Earliest() < step-longestWait {
 		return false
 	}
-	from, gain := briefTime(store.Earliest()), int64(0)
+	from := briefTime(store.Earliest())
+	gain := int64(0)
 	for _, t := range f.waiting {
 		gain += t.costOfReading()
 	}
@@ -137,7 +139,8 @@ func (f *Frame) preload(tasks []*task) {
 		}
 	}
 	for _, t := range tasks {
-		rows, groups := t.patch.Rows(), f.program.groupsOf(t.binding)
+		rows := t.patch.Rows()
+		groups := f.program.groupsOf(t.binding)
 		for i := range groups {
 			if row := uint(groups[i].Load() - 1); row < uint(len(rows)) && rows[row] != nil {
 				sum += int(rows[row][0].Floats())

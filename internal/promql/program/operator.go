@@ -118,7 +118,8 @@ type withScalar struct {
 }
 
 func (in *withScalar) run(m *machine) {
-	operand, scalar := m.pop(), in.scalar
+	operand := m.pop()
+	scalar := in.scalar
 	out := m.push(len(operand))
 	for i, r := range operand {
 		if r == nothing {

@@ -164,7 +164,8 @@ func (f *Frame) begin(p *Program, names shape.List, passes ...Pass) {
 
 // StepsReading returns the steps of g at which a definition reads a time in a span.
 func StepsReading(def *plan.Definition, g engine.Grid, s batch.Span) engine.Grid {
-	after, through := s.From+def.Lag, s.To+def.Reach-1
+	after := s.From + def.Lag
+	through := s.To + def.Reach - 1
 	if after < g.Start && g.End <= through {
 		return g
 	}
@@ -231,7 +232,9 @@ func (f *Frame) runFromSamples() {
 	slices.SortStableFunc(f.waiting, func(a, b *task) int { return cmp.Compare(age(a), age(b)) })
 	for rest := f.waiting; len(rest) > 0; {
 		f.machine.askNothing()
-		n, asked, through := 0, int64(0), int64(math.MinInt64)
+		n := 0
+		asked := int64(0)
+		through := int64(math.MinInt64)
 		for ; n < len(rest) && age(rest[n]) == age(rest[0]) && asked < mostRead*usualInterval; n++ {
 			asked += f.ask(rest[n])
 			through = max(through, rest[n].grid.End-rest[n].def.Lag)
@@ -246,7 +249,8 @@ const mostRead = 1 << 19
 
 // ask has the next read take what a task needs, and returns how many milliseconds of series that adds.
 func (f *Frame) ask(t *task) (more int64) {
-	after, through := t.grid.Start-t.def.Reach, t.grid.End-t.def.Lag
+	after := t.grid.Start - t.def.Reach
+	through := t.grid.End - t.def.Lag
 	for _, i := range f.program.seriesOf(t.binding) {
 		if had := min(f.machine.after[i], through); after < had {
 			f.machine.after[i] = after

@@ -188,7 +188,8 @@ func hashOfScrapes(points []promql.FPoint) (hash uint64) {
 
 // found makes a band of the first series and those after it that are like it, and counts them.
 func (r *Reader) found(some []homeless) int {
-	s, first := r.store, some[0]
+	s := r.store
+	first := some[0]
 	like := r.samples[first.series].Floats
 	r.members = r.members[:0]
 	for _, h := range some[:min(len(some), widest)] {

@@ -54,7 +54,8 @@ func (o overlap) dropFrom(s *promql.Series, c *band) bool {
 	if o.after >= c.newest.t {
 		return true
 	}
-	had, markers := window.Count(s.Floats, c.newest.t), 0
+	had := window.Count(s.Floats, c.newest.t)
+	markers := 0
 	for _, p := range s.Floats[:had] {
 		if value.IsStaleNaN(p.F) {
 			markers++

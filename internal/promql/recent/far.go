@@ -59,7 +59,8 @@ type refill struct {
 
 // readFarOnce reads on for one window, and for those of other bands that will soon need the same times.
 func (r *Reader) readFarOnce(c *band, s *slider) error {
-	step, had := r.store.step, s.far.read.count
+	step := r.store.step
+	had := s.far.read.count
 	after, _ := s.use.At(step)
 	r.refills = append(r.refills[:0], refill{c, s.far})
 	for n := range r.store.bands {

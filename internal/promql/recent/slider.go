@@ -77,7 +77,8 @@ func (c *band) moveEnd(s *slider, through int64) {
 }
 
 func (c *band) moveStart(s *slider, after int64) {
-	values, queue := c.valuesOf(&s.start), c.trackOfStart(s).queue
+	values := c.valuesOf(&s.start)
+	queue := c.trackOfStart(s).queue
 	for s.start.floatsT <= after {
 		if s.start.count != s.left {
 			s.left = s.start.count
@@ -95,7 +96,8 @@ func (c *band) moveStart(s *slider, after int64) {
 // evaluate gives each column's result for a window that has slid to a step, or window.None.
 func (c *band) evaluate(results []float64, s *slider, step int64) {
 	after, _ := s.use.At(step)
-	kind, end := s.use.Kind, &c.newest
+	kind := s.use.Kind
+	end := &c.newest
 	if s.hasEnd() {
 		end = &s.end
 	}

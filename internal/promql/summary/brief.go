@@ -46,7 +46,8 @@ func (s *State) appendBriefFloat(dst []byte, bits uint64) []byte {
 
 func (s *State) appendBriefSum(dst []byte) []byte {
 	var buf scratch
-	n, form := s.sum.finite(&buf), uint64(briefPlus)
+	n := s.sum.finite(&buf)
+	form := uint64(briefPlus)
 	if n.negative {
 		form = briefMinus
 	}

@@ -76,7 +76,8 @@ func (c *cells[T]) insertKeys(in cells[T]) {
 	for j := len(in) - 1; missing > 0; j-- {
 		if i, found := all[:end].search(0, in[j].key); !found {
 			copy(all[i+missing:], all[i:end])
-			end, missing = i, missing-1
+			end = i
+			missing--
 			all[i+missing] = cell[T]{key: in[j].key}
 		}
 	}
@@ -98,7 +99,8 @@ func (c cells[T]) contains(in cells[T]) bool {
 
 // retract undoes a merge of cells that c contains.
 func (c *cells[T]) retract(in cells[T], subtract func(sum, term *T)) {
-	next, emptied := 0, false
+	next := 0
+	emptied := false
 	for j := range in {
 		i, _ := c.search(next, in[j].key)
 		(*c)[i].count -= in[j].count

@@ -105,7 +105,8 @@ func (b *extras) appendDistinct(dst []byte) []byte {
 	next := 0
 	for i, level := range b.registers {
 		if level > 0 {
-			dst, next = binary.AppendUvarint(dst, uint64(i-next)<<levelBits|uint64(level)), i+1
+			dst = binary.AppendUvarint(dst, uint64(i-next)<<levelBits|uint64(level))
+			next = i + 1
 		}
 	}
 	return append(dst, 0)
@@ -128,7 +129,8 @@ func (b *extras) readDistinct(r *codec.Decoder, floats uint64) {
 	filled := 0
 	for next := uint64(0); ; filled++ {
 		word := r.UpTo(registerCount << levelBits)
-		if next += word >> levelBits; word&maxLevel == 0 || next >= registerCount {
+		next += word >> levelBits
+		if word&maxLevel == 0 || next >= registerCount {
 			r.Require(word == 0 && filled >= fewest)
 			return
 		}

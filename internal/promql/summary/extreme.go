@@ -33,7 +33,8 @@ func (s *State) Extreme() float64 {
 func (s *State) mergeExtreme(rank, copies uint64) {
 	switch {
 	case rank > s.word:
-		s.word, s.copies = rank, copies
+		s.word = rank
+		s.copies = copies
 	case rank == s.word:
 		s.copies += copies
 	}

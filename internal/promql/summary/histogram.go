@@ -43,9 +43,11 @@ func (s *State) HistogramSum() (h *histogram.FloatHistogram, plain bool) {
 // coarsened adds the layouts up exactly, in the coarsest schema and with the widest zero bucket of their
 // histograms. Those must add up in any order, so that no other bucket falls into the zero bucket.
 func (ls layouts) coarsened(terms []*histogram.FloatHistogram) *layout {
-	schema, threshold := histogram.ExponentialSchemaMax, 0.0
+	schema := histogram.ExponentialSchemaMax
+	threshold := 0.0
 	for _, h := range terms {
-		schema, threshold = min(schema, h.Schema), max(threshold, h.ZeroThreshold)
+		schema = min(schema, h.Schema)
+		threshold = max(threshold, h.ZeroThreshold)
 	}
 	sum := &layout{bounds: binary.BigEndian.AppendUint64([]byte{byte(schema)}, math.Float64bits(threshold))}
 	for _, l := range ls {
@@ -65,7 +67,8 @@ func (ls layouts) coarsened(terms []*histogram.FloatHistogram) *layout {
 
 // HistogramAvg is like HistogramSum. It also gives up on a sum that is infinite, since the mean may not be.
 func (s *State) HistogramAvg() (h *histogram.FloatHistogram, plain bool) {
-	if h, plain = s.HistogramSum(); h == nil {
+	h, plain = s.HistogramSum()
+	if h == nil {
 		return nil, plain
 	}
 	for _, fields := range [][]float64{{h.Count, h.Sum, h.ZeroCount}, h.PositiveBuckets, h.NegativeBuckets} {
@@ -80,12 +83,14 @@ func (s *State) HistogramAvg() (h *histogram.FloatHistogram, plain bool) {
 // They may not if a wider zero bucket cuts into another's buckets: how far it then
 // grows depends on which schemas Prometheus has met by that time.
 func addUpInAnyOrder(terms []*histogram.FloatHistogram) bool {
-	coarsest, widest := histogram.ExponentialSchemaMax, 0.0
+	coarsest := histogram.ExponentialSchemaMax
+	widest := 0.0
 	for _, h := range terms {
 		if !rescalable(h) {
 			return false
 		}
-		coarsest, widest = min(coarsest, h.Schema), max(widest, h.ZeroThreshold)
+		coarsest = min(coarsest, h.Schema)
+		widest = max(widest, h.ZeroThreshold)
 	}
 	if !slices.ContainsFunc(terms, func(h *histogram.FloatHistogram) bool { return h.ZeroThreshold != widest }) {
 		return true
@@ -95,7 +100,8 @@ func addUpInAnyOrder(terms []*histogram.FloatHistogram) bool {
 		if err != nil {
 			return true
 		}
-		positive, negative := h.PositiveBucketIterator(), h.NegativeBucketIterator()
+		positive := h.PositiveBucketIterator()
+		negative := h.NegativeBucketIterator()
 		return positive.Next() && positive.At().Lower < widest || negative.Next() && negative.At().Upper > -widest
 	})
 }
@@ -113,7 +119,8 @@ func withinFloats(spans []histogram.Span, schema int32) bool {
 	var index int64
 	for _, span := range spans {
 		first := index + int64(span.Offset)
-		if index = first + int64(span.Length); first < -limit || index > limit {
+		index = first + int64(span.Length)
+		if first < -limit || index > limit {
 			return false
 		}
 	}
@@ -132,7 +139,8 @@ func (ls layouts) search(bounds []byte) (i int, found bool) {
 func (ls *layouts) next() *layout {
 	*ls = slices.Grow(*ls, 1)[:len(*ls)+1]
 	l := &(*ls)[len(*ls)-1]
-	l.bounds, l.fields = l.bounds[:0], l.fields[:0]
+	l.bounds = l.bounds[:0]
+	l.fields = l.fields[:0]
 	return l
 }
 

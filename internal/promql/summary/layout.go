@@ -63,7 +63,8 @@ func (l *layout) setBuckets(side int64, spans []histogram.Span, buckets []float6
 		index += span.Offset
 		for range min(int(span.Length), len(buckets)) {
 			l.setField(uint64(side+int64(index)), buckets[0])
-			index, buckets = index+1, buckets[1:]
+			index++
+			buckets = buckets[1:]
 		}
 	}
 }

@@ -16,12 +16,14 @@ func (s *State) Variance() (v float64, ok bool) {
 		return math.NaN(), true
 	}
 	var bufs [2]scratch
-	sum, squares := s.sum.finite(&bufs[0]), s.extras.squares.finite(&bufs[1])
+	sum := s.sum.finite(&bufs[0])
+	squares := s.extras.squares.finite(&bufs[1])
 
 	// (n*Σx² - (Σx)²) / n². The cancellation does no harm, as nothing is rounded before it.
 	place := min(sum.place, squares.place>>1)
 	n := new(big.Int).SetUint64(s.floats)
-	left, right := squares.inUnitsOf(2*place), sum.inUnitsOf(place)
+	left := squares.inUnitsOf(2 * place)
+	right := sum.inUnitsOf(place)
 	left.Sub(left.Mul(left, n), right.Mul(right, right))
 	if left.Sign() < 0 {
 		return math.NaN(), false
@@ -33,7 +35,8 @@ func (s *State) Variance() (v float64, ok bool) {
 
 // inUnitsOf returns n as a multiple of the word at place, which must not be above n's.
 func (n number) inUnitsOf(place int32) *big.Int {
-	z, word := new(big.Int), new(big.Int)
+	z := new(big.Int)
+	word := new(big.Int)
 	for i := range n.words {
 		z.Lsh(z, 64).Add(z, word.SetUint64(n.words[len(n.words)-1-i]))
 	}

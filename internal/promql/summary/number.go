@@ -27,7 +27,8 @@ func numberOf(place int32, words []uint64) number {
 
 // trimmed drops the zero words at both ends. Zero has no words.
 func (n number) trimmed() number {
-	from, to := 0, len(n.words)
+	from := 0
+	to := len(n.words)
 	for to > 0 && n.words[to-1] == 0 {
 		to--
 	}
@@ -53,14 +54,17 @@ func (n number) quotient(divisor uint64) float64 {
 	// Three words leave at least 64 bits after any division. Of the rest it
 	// matters only whether it is zero, and the lowest word never is.
 	last := len(n.words) - 1
-	high, middle, low := n.words[last], uint64(0), uint64(0)
+	high := n.words[last]
+	middle := uint64(0)
+	low := uint64(0)
 	if last >= 1 {
 		middle = n.words[last-1]
 	}
 	if last >= 2 {
 		low = n.words[last-2]
 	}
-	place, inexact := int(n.place)+last, last >= 3
+	place := int(n.place) + last
+	inexact := last >= 3
 	if divisor != 1 {
 		var rest uint64
 		high, rest = bits.Div64(0, high, divisor)
@@ -68,7 +72,10 @@ func (n number) quotient(divisor uint64) float64 {
 		low, rest = bits.Div64(rest, low, divisor)
 		inexact = inexact || rest != 0
 		if high == 0 {
-			high, middle, low, place = middle, low, 0, place-1
+			high = middle
+			middle = low
+			low = 0
+			place--
 		}
 	}
 	shift := uint(bits.LeadingZeros64(high))
@@ -93,7 +100,8 @@ func round(top uint64, exponent int) float64 {
 	if dropped > 64 {
 		return 0
 	}
-	mantissa, rest := top>>dropped, top<<(64-dropped)
+	mantissa := top >> dropped
+	rest := top << (64 - dropped)
 	if rest|mantissa&1 > 1<<63 {
 		mantissa++
 	}

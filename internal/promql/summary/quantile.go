@@ -135,7 +135,8 @@ func (s *State) valueAt(index uint64) (v, lo, hi float64) {
 func (s *State) binAt(index uint64) (key, first, last uint64) {
 	bins := s.extras.bins
 	for index >= first+bins[0].count {
-		first, bins = first+bins[0].count, bins[1:]
+		first += bins[0].count
+		bins = bins[1:]
 	}
 	return bins[0].key, first, first + bins[0].count - 1
 }

@@ -25,10 +25,13 @@ func (s *State) Thin() (lost bool) {
 	if s.kind != Ranks || s.lossy() || s.floats <= thinness || len(s.extras.bins) <= fewFloats {
 		return s.lossy()
 	}
-	thinned, rest, passed := borrowExtras(), s.extras.bins, uint64(0)
+	thinned := borrowExtras()
+	rest := s.extras.bins
+	passed := uint64(0)
 	keep := func(index, copies uint64) {
 		for index >= passed+rest[0].count {
-			passed, rest = passed+rest[0].count, rest[1:]
+			passed += rest[0].count
+			rest = rest[1:]
 		}
 		thinned.bins.at(rest[0].key).count += copies
 	}

@@ -57,7 +57,11 @@ func (s *State) needExtras() *extras {
 
 // Reset empties s and gives it a kind. It keeps the memory.
 func (s *State) Reset(kind Kind) {
-	s.kind, s.floats, s.histograms, s.word, s.copies = kind, 0, 0, 0, 0
+	s.kind = kind
+	s.floats = 0
+	s.histograms = 0
+	s.word = 0
+	s.copies = 0
 	s.sum.reset()
 	if s.extras != nil {
 		s.extras.reset()

@@ -57,7 +57,8 @@ func split(f float64) (mantissa uint64, exponent int) {
 
 func (t *total) add(f float64) {
 	mantissa, exponent := split(f)
-	low, high := mantissa<<(exponent&63), mantissa>>(64-exponent&63)
+	low := mantissa << (exponent & 63)
+	high := mantissa >> (64 - exponent&63)
 	i, negative := exponent>>6-windowPlace, math.Signbit(f)
 	switch {
 	case i == 0:
@@ -110,7 +111,10 @@ func (t *total) addToWindow(w0, w1, w2, w3 uint64, subtract bool) {
 		carry = 1
 	}
 	flip := -carry
-	w0, w1, w2, w3 = w0^flip, w1^flip, w2^flip, w3^flip
+	w0 = w0 ^ flip
+	w1 = w1 ^ flip
+	w2 = w2 ^ flip
+	w3 = w3 ^ flip
 	t.window[0], carry = bits.Add64(t.window[0], w0, carry)
 	t.window[1], carry = bits.Add64(t.window[1], w1, carry)
 	t.window[2], carry = bits.Add64(t.window[2], w2, carry)
@@ -123,7 +127,8 @@ func (t *total) merge(in *total, subtract bool) {
 	if in.spill == nil || len(in.spill.words) == 0 && !in.spill.hasSpecials() {
 		return
 	}
-	s, sign := t.needSpill(), uint64(1)
+	s := t.needSpill()
+	sign := uint64(1)
 	if subtract {
 		sign = -sign
 	}
@@ -139,7 +144,8 @@ func (t *total) merge(in *total, subtract bool) {
 
 // contains reports whether t has all the NaNs and infinities of in.
 func (t *total) contains(in *total) bool {
-	s, i := t.spill, in.spill
+	s := t.spill
+	i := in.spill
 	return !i.hasSpecials() || s != nil && s.nans >= i.nans && s.posInfs >= i.posInfs && s.negInfs >= i.negInfs
 }
 
@@ -235,11 +241,16 @@ func (t *total) addBytes(magnitude []byte, exponent int, negative bool) {
 		return
 	}
 	var buf scratch
-	words, word, shift := buf[:0], uint64(0), exponent&7*8
+	words := buf[:0]
+	word := uint64(0)
+	shift := exponent & 7 * 8
 	for _, b := range magnitude {
 		word |= uint64(b) << (shift & 63)
-		if shift += 8; shift == 64 {
-			words, word, shift = append(words, word), 0, 0
+		shift += 8
+		if shift == 64 {
+			words = append(words, word)
+			word = 0
+			shift = 0
 		}
 	}
 	if word != 0 {

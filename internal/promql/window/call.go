@@ -96,7 +96,11 @@ type Call struct {
 func (c *Call) Start(f *Function, first, last, step, width int64) {
 	step = max(step, 1)
 	last -= (last - first) % step
-	c.function, c.first, c.last, c.step, c.width = f, first, last, step, width
+	c.function = f
+	c.first = first
+	c.last = last
+	c.step = step
+	c.width = width
 	panes := c.all[:0]
 	for opens, closes, edge := first-width, first, first-width; closes <= last; {
 		next := closes
@@ -167,7 +171,8 @@ func (c *Call) count(i, joint int, sign int32) {
 		default:
 			steps.step(c.Aggregates[joint-1].Last.F, c.Aggregates[joint].First.F)
 		}
-		c.inside.Resets, c.inside.Changes = c.inside.Resets+sign*steps.Resets, c.inside.Changes+sign*steps.Changes
+		c.inside.Resets += sign * steps.Resets
+		c.inside.Changes += sign * steps.Changes
 	} else if c.Needs&Sum != 0 && sign > 0 {
 		c.sum.Include(&c.Sums[i])
 	} else if c.Needs&Sum != 0 {
@@ -213,7 +218,8 @@ func (c *Call) breaks(at func(i int) bool) []int {
 }
 
 func (c *Call) increase(counter bool, per float64) (_ float64, ok bool) {
-	oldest, newest := c.oldest(), c.newest()
+	oldest := c.oldest()
+	newest := c.newest()
 	rise := newest.F - oldest.F
 	if counter {
 		for _, i := range c.breaks(func(i int) bool { return c.Aggregates[i].First.F < c.Aggregates[i-1].Last.F }) {
@@ -236,7 +242,8 @@ func Extrapolation(oldest promql.FPoint, newest int64, samples int, rise float64
 		}
 		return usual / 2 // The series begins or ends within the window.
 	}
-	before, after := unseen(oldest.T-from), unseen(to-newest)
+	before := unseen(oldest.T - from)
+	after := unseen(to - newest)
 	if rise > 0 && oldest.F >= 0 {
 		if sinceZero := seen * (oldest.F / rise); sinceZero < before {
 			before = sinceZero

@@ -20,7 +20,8 @@ func (s *Series) AddHistogramPoints(points []promql.HPoint) {
 		} else if p.T < pane.First || s.skips(p.H.Sum) {
 			continue
 		}
-		h, end := unhinted(p.H), promql.FPoint{T: p.T, F: p.H.Count}
+		h := unhinted(p.H)
+		end := promql.FPoint{T: p.T, F: p.H.Count}
 		s.AddHistograms(&Aggregate{First: end, Last: end, Count: 1}, Ends{h, h})
 		if s.Needs&Sum != 0 {
 			s.Total().AddHistogram(h)
@@ -47,7 +48,8 @@ func isGauge(h *histogram.FloatHistogram) bool { return h.CounterResetHint == hi
 // AddHistograms is Add of histograms.
 func (s *Series) AddHistograms(a *Aggregate, ends Ends) {
 	n := len(s.Ends)
-	s.added, s.histograms = a.Last.T, true
+	s.added = a.Last.T
+	s.histograms = true
 	if n == 0 || n != len(s.Aggregates) || a.First.T > s.open || !s.follows(s.Ends[n-1].Last, ends.First) {
 		s.Ends = append(s.Ends, ends)
 		s.begin(a)
@@ -115,7 +117,8 @@ func (c *Call) histogramIncrease(counter bool, per float64) *histogram.FloatHist
 		return nil
 	}
 	oldest := c.oldest()
-	points, kept := append(c.points[:0], promql.HPoint{T: c.end - c.width, H: c.Ends[c.from].First}), oldest.T
+	points := append(c.points[:0], promql.HPoint{T: c.end - c.width, H: c.Ends[c.from].First})
+	kept := oldest.T
 	keepLast := func(i int) {
 		h := c.Ends[i].Last
 		if c.Aggregates[i].Last.T != kept {
@@ -127,7 +130,8 @@ func (c *Call) histogramIncrease(counter bool, per float64) *histogram.FloatHist
 	}
 	for _, i := range c.breaks(func(i int) bool { return !c.follows(c.Ends[i-1].Last, c.Ends[i].First) }) {
 		keepLast(i - 1)
-		points, kept = append(points, promql.HPoint{T: c.end, H: c.Ends[i].First}), c.Aggregates[i].First.T
+		points = append(points, promql.HPoint{T: c.end, H: c.Ends[i].First})
+		kept = c.Aggregates[i].First.T
 	}
 	keepLast(c.to - 1)
 	c.points = points

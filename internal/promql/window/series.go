@@ -32,7 +32,8 @@ type Aggregate struct {
 
 // Append makes an aggregate cover the one that follows it too.
 func (a *Aggregate) Append(b *Aggregate) {
-	a.Resets, a.Changes = a.Resets+b.Resets, a.Changes+b.Changes
+	a.Resets += b.Resets
+	a.Changes += b.Changes
 	a.step(a.Last.F, b.First.F)
 	a.Widen(b.Min, b.Max)
 	a.Last, a.Count = b.Last, a.Count+b.Count
@@ -86,16 +87,24 @@ type Series struct {
 
 // Start begins to collect series for some panes, which are in order and which it does not change.
 func (s *Series) Start(needs Needs, panes []Pane) {
-	s.Needs, s.Recurring, s.all = needs, Recurring{}, panes
+	s.Needs = needs
+	s.Recurring = Recurring{}
+	s.all = panes
 	s.Rewind()
 }
 
 // Rewind begins the next series.
 func (s *Series) Rewind() {
-	s.Aggregates, s.Sums, s.panes = s.Aggregates[:0], s.Sums[:0], s.all
+	s.Aggregates = s.Aggregates[:0]
+	s.Sums = s.Sums[:0]
+	s.panes = s.all
 	clear(s.Ends)
-	s.Ends, s.histograms, s.irregular = s.Ends[:0], false, false
-	s.through, s.added, s.open = math.MaxInt64-1, math.MinInt64, math.MinInt64
+	s.Ends = s.Ends[:0]
+	s.histograms = false
+	s.irregular = false
+	s.through = math.MaxInt64 - 1
+	s.added = math.MinInt64
+	s.open = math.MinInt64
 }
 
 // Span bounds the panes.
@@ -198,7 +207,8 @@ func (s *Series) Add(a *Aggregate) {
 }
 
 func (s *Series) begin(a *Aggregate) {
-	s.Aggregates, s.open = append(s.Aggregates, *a), s.panes[0].Last
+	s.Aggregates = append(s.Aggregates, *a)
+	s.open = s.panes[0].Last
 	if s.Needs&Sum != 0 {
 		if len(s.Sums) == cap(s.Sums) {
 			s.Sums = append(s.Sums, summary.State{})
@@ -257,7 +267,8 @@ func (s *Series) addRun(points []promql.FPoint, through int64) int {
 // aggregateOfNumbers covers the first point, and goes on until it meets a NaN or, if they must be rising, a fall.
 func aggregateOfNumbers(points []promql.FPoint, through int64, rising bool) Aggregate {
 	last := points[0].F
-	least, greatest := last, last
+	least := last
+	greatest := last
 	var rises, falls int32
 	n := 1
 	for ; n < len(points) && points[n].T <= through; n++ {

@@ -105,7 +105,8 @@ func Within(points []promql.FPoint, after, through int64) []promql.FPoint {
 
 // Count counts the points at or before a time. The points are in order.
 func Count(points []promql.FPoint, t int64) int {
-	lo, hi := 0, len(points)
+	lo := 0
+	hi := len(points)
 	for lo < hi {
 		if mid := int(uint(lo+hi) >> 1); points[mid].T <= t {
 			lo = mid + 1

@@ -136,7 +136,9 @@ func (c *Canary) check(ctx context.Context, e *query.Engine, s sample, report Re
 		return work
 	}
 	c.checks.WithLabelValues(differed).Inc()
-	first, expr, cut := v.Differences[0], s.request.Expr, s.certificate.Cut
+	first := v.Differences[0]
+	expr := s.request.Expr
+	cut := s.certificate.Cut
 	detail := fmt.Sprintf("%d of %d points differ. At %s, %s is %s from summaries and %s from exact data.",
 		len(v.Differences), v.Points, first.Time, first.Series, first.Summary, first.Exact)
 	c.log.Error("a summary answer differs from exact data; see VouchSummaryWrong in the runbook",

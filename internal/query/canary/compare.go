@@ -32,7 +32,10 @@ func (s sample) verify(ctx context.Context, e *query.Engine) (*verify.Verificati
 		req.Grid = g
 		keep(summary, g)
 	}
-	req.Source, req.Cut, req.Class, req.Quiet = certificate.Exact, s.certificate.Cut, exact.Spare, true
+	req.Source = certificate.Exact
+	req.Cut = s.certificate.Cut
+	req.Class = exact.Spare
+	req.Quiet = true
 	req.EverySample = true
 	return verify.Answer(req.Expr, s.certificate, summary, func(expr string) (model.Matrix, error) {
 		req.Expr = expr

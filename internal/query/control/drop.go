@@ -94,7 +94,8 @@ func (c *Control) Blame(expr string) {
 // audit drops the learned queries that are blamed, or of which a shard has given up some view. They cannot be answered
 // from summaries, and would be tried again at every start.
 func (c *Control) audit(ctx context.Context) error {
-	planned, blamed := map[keyID]plan.Query{}, map[string]bool{}
+	planned := map[keyID]plan.Query{}
+	blamed := map[string]bool{}
 	c.mu.Lock()
 	for range len(c.blamed) {
 		blamed[<-c.blamed] = true
@@ -112,7 +113,8 @@ func (c *Control) audit(ctx context.Context) error {
 	if err != nil {
 		return nil // The shards say so themselves, and the next audit will do.
 	}
-	p, drops := c.Plan(), map[keyID]drop{}
+	p := c.Plan()
+	drops := map[keyID]drop{}
 	for id, q := range planned {
 		if blamed[q.Expr] {
 			drops[id] = drop{"answering it meets a bug, which the server's log has", budgetBan}

@@ -130,7 +130,8 @@ func (c *Control) edit(ctx context.Context, e edit) (version uint64, err error) 
 func (c *Control) attempt(ctx context.Context, e edit) outcome {
 	met := make(chan outcome, 1)
 	c.mu.Lock()
-	e.ID, e.Basis = rand.Uint64(), c.state.Position
+	e.ID = rand.Uint64()
+	e.Basis = c.state.Position
 	if basis, given := access.Basis(ctx); given {
 		e.Basis = min(e.Basis, basis)
 	}

@@ -70,7 +70,8 @@ func (c *Control) publish(urgency int) {
 	c.publishing.Lock()
 	defer c.publishing.Unlock()
 	c.waiting += urgency
-	previous, wasReady := c.Plan(), c.Ready()
+	previous := c.Plan()
+	wasReady := c.Ready()
 	position, version, change, due := c.nextPlan(previous, wasReady)
 	if !due {
 		return
@@ -101,7 +102,8 @@ func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, versio
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.state
-	changed, rest := !wasReady || s.Version != previous.Version, time.Duration(len(s.owners))*restPerQuery
+	changed := !wasReady || s.Version != previous.Version
+	rest := time.Duration(len(s.owners)) * restPerQuery
 	if c.waiting >= manyLearned {
 		rest /= 8
 	}
@@ -113,7 +115,8 @@ func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, versio
 	if s.Position < c.barrier.Load() || wasReady && s.Position == c.published.Load() || resting {
 		return 0, 0, change{}, false
 	}
-	known, dropped := make(map[keyID]bool, len(s.Learned)), map[keyID]string{}
+	known := make(map[keyID]bool, len(s.Learned))
+	dropped := map[keyID]string{}
 	for id, l := range s.Learned {
 		known[id] = true
 		if l.Status == Dropped {

@@ -71,7 +71,8 @@ func (s *state) learn(r *learn) {
 			l.Keep = max(l.Keep, min(pauseFactor*pause, longestKept.Milliseconds()))
 		}
 		l.Renewed = l.Renewed || s.Now-l.Used >= renewAfter.Milliseconds()
-		l.Used, l.Status = s.Now, Planned
+		l.Used = s.Now
+		l.Status = Planned
 		return l
 	}
 	for _, id := range r.Renew {
@@ -181,7 +182,8 @@ func (s *state) sweep() {
 		case s.Now-l.Used < l.lifetime():
 		case l.Status == Planned:
 			s.hold(owners{keys: -1}, l.Query)
-			l.Status, l.Keep = Idle, 0
+			l.Status = Idle
+			l.Keep = 0
 			s.Learned[id] = l
 		default:
 			s.forget(id)

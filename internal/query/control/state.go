@@ -69,7 +69,8 @@ func (s *state) clone() *state {
 
 // apply takes in the next record, and reports whether it was an edit that took effect.
 func (s *state) apply(position uint64, logTime int64, r record) (edited bool) {
-	s.Position, s.Now = position, max(s.Now, logTime)
+	s.Position = position
+	s.Now = max(s.Now, logTime)
 	s.before = map[plan.Query]bool{}
 	switch {
 	case r.Edit != nil && r.Edit.Policy != nil:

@@ -74,11 +74,14 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 	if s.recurs && (s.round != round || roundUp(q.Range) > roundUp(s.longest)) {
 		s.due = now
 	}
-	s.last, s.longest = now, max(s.longest, q.Range)
+	s.last = now
+	s.longest = max(s.longest, q.Range)
 
 	q.Range = s.longest
 	if now >= s.due && st.offer(id, q) {
-		s.due, s.round, s.recurs = now+offerEvery, round, true
+		s.due = now + offerEvery
+		s.round = round
+		s.recurs = true
 	}
 	if len(st.young) >= generationSize {
 		clear(st.old)
@@ -111,7 +114,8 @@ func (w *watcher) drain() map[keyID]plan.Query {
 		st := &w.stripes[i]
 		st.mu.Lock()
 		offered := st.offered
-		st.offered, st.offeredBytes = nil, 0
+		st.offered = nil
+		st.offeredBytes = 0
 		st.mu.Unlock()
 		maps.Copy(all, offered)
 	}

@@ -47,7 +47,8 @@ func (m *Cache) Sweep() {
 		return t.idle > idleSweeps
 	})
 	if len(m.counts) == 0 {
-		m.counts, m.paired = nil, nil
+		m.counts = nil
+		m.paired = nil
 	}
 }
 

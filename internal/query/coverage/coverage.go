@@ -130,7 +130,8 @@ func (r *Rule) spread(g engine.Grid, latest bool, judge func(*operand, engine.Gr
 			return nil, o != nil
 		}
 		found, none := judge(o, g)
-		operands, total = operands+1, total+len(found)
+		operands++
+		total += len(found)
 		blank = blank || none
 		if e != engine.Unwrap(r.expr) && slices.Contains(o.by, model.MetricNameLabel) { // The name comes and goes further up.
 			for i := range found {
@@ -218,7 +219,8 @@ func keepsBare(e parser.Expr) bool {
 func outOfSubquery(inner []Withheld, sq *parser.SubqueryExpr, g engine.Grid) (outer []Withheld) {
 	offset := sq.OriginalOffset.Milliseconds()
 	for _, w := range inner {
-		first, last := 0, g.Len()-1
+		first := 0
+		last := g.Len() - 1
 		if sq.Timestamp == nil {
 			first, last = stepsIn(g, w.From+offset-1, w.To+offset+sq.Range.Milliseconds()-1)
 		}

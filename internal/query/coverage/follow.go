@@ -231,7 +231,8 @@ func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
 		joined := h.join != nil && t.whole && (named || h.adds || h.join.personal) && f.index(h) != nil
 		// It is a result itself. Passing the hop says as much, if that leaves it all its labels, but its partners do not.
 		if h.hides && (joined || len(h.up(t.Pattern)) < len(t.Pattern)) {
-			if f.credit--; f.credit < 0 {
+			f.credit--
+			if f.credit < 0 {
 				return f.pay(nil)
 			}
 			ends = append(ends, f.climb(t, h.next, until)...)
@@ -274,7 +275,8 @@ func (h *hop) pass(t trail) trail {
 	}
 	t.Pattern = h.up(t.Pattern)
 	if _, known := t.find(h.sets); !known {
-		t.whole, t.blind = false, true
+		t.whole = false
+		t.blind = true
 	} else if t.whole {
 		t.Pattern = slices.DeleteFunc(slices.Clone(t.Pattern), func(l labels.Label) bool { return l.Value == "" })
 	}
@@ -283,16 +285,19 @@ func (h *hop) pass(t trail) trail {
 
 // across takes a whole trail through a join, once for each series that matches it. With none, it feeds nothing.
 func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
-	index, own := f.index(h), h.up(t.Pattern)
+	index := f.index(h)
+	own := h.up(t.Pattern)
 	at := passage{h, until, own.hash()}
 	if ends, done := f.beyond[at]; done {
 		return f.pay(ends), true
 	}
-	partners, seen := index[h.join.key(own).hash()], map[uint64]int{}
+	partners := index[h.join.key(own).hash()]
+	seen := map[uint64]int{}
 	if len(partners) > creditPerSeries/2 && !h.join.within { // It is one of a crowd, as in `and on (job)`, and is judged with that.
 		return nil, false
 	}
-	if f.credit -= len(partners); f.credit < 0 {
+	f.credit -= len(partners)
+	if f.credit < 0 {
 		return f.pay(nil), true
 	}
 	for _, partner := range partners {
@@ -330,7 +335,8 @@ func keepsApart(trails []trail, same int, steps batch.Span) bool {
 // pay returns some trails, or one that knows nothing if they cannot be afforded.
 func (f *follower) pay(ends []trail) []trail {
 	f.effort.spend(nil, 32*len(ends))
-	if f.credit -= len(ends); f.credit < 0 {
+	f.credit -= len(ends)
+	if f.credit < 0 {
 		f.credit = 0
 		return []trail{{blind: true, during: always}}
 	}
@@ -344,13 +350,16 @@ func (f *follower) index(h *hop) map[uint64][]trail {
 	} else if index, done := f.indexes[h]; done {
 		return index
 	}
-	index, seen, known := map[uint64][]trail{}, map[uint64]int{}, true
+	index := map[uint64][]trail{}
+	seen := map[uint64]int{}
+	known := true
 	for c := range f.catalogs {
 		for i := 0; i < len(h.join.partners) && f.effort.spend(nil, c.Names().Len()/16); i++ {
 			s := &h.join.partners[i]
 			s.selector.Stays(c, func(l labels.Labels, life batch.Span) {
 				for _, t := range f.follow(s, l, h.join.other) {
-					p, during := h.join.other.up(t.Pattern), overlap(t.during, s.stepsWith(life))
+					p := h.join.other.up(t.Pattern)
+					during := overlap(t.during, s.stepsWith(life))
 					known = known && t.whole
 					key := h.join.key(p).hash()
 					if at, twice := seen[p.hash()]; twice && !keepsApart(index[key], at, during) {

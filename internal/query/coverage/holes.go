@@ -14,13 +14,15 @@ func (r *Rule) FromHoles(holes Holes, g engine.Grid) []Withheld {
 	return joinRuns(climber{leaf: func(e parser.Expr, g engine.Grid) (found []Withheld, taken bool) {
 		sq := new(parser.SubqueryExpr)
 		if m, ok := e.(*parser.MatrixSelector); ok {
-			e, sq.Range = m.VectorSelector, m.Range
+			e = m.VectorSelector
+			sq.Range = m.Range
 		}
 		s, ok := e.(*parser.VectorSelector)
 		if !ok {
 			return nil, false
 		}
-		sq.OriginalOffset, sq.Timestamp = s.OriginalOffset, s.Timestamp
+		sq.OriginalOffset = s.OriginalOffset
+		sq.Timestamp = s.Timestamp
 		return weighed(holes(s), sq, g), true
 	}}.climb(r.expr, g), g.Step)
 }

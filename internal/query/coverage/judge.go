@@ -48,7 +48,8 @@ func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, re
 	dark := map[uint64]bool{} // by the pattern of the results
 	for _, group := range doubts {
 		before := len(withheld)
-		if withheld = group.judge(withheld, least, g, old); len(withheld) == before+1 {
+		withheld = group.judge(withheld, least, g, old)
+		if len(withheld) == before+1 {
 			hash := group.pattern.hash()
 			dark[hash] = dark[hash] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
 		}
@@ -61,7 +62,8 @@ func (t *producerCount) doubts(least float64) (doubts []*group) {
 	safe := func(g *group) bool {
 		steady, lacking := 0, 0
 		for _, c := range g.classes {
-			steady, lacking = steady+c.steady()-c.young, lacking+c.lacking
+			steady = steady + c.steady() - c.young
+			lacking += c.lacking
 		}
 		return covered(max(steady, 0), lacking, g.needs(least))
 	}
@@ -88,10 +90,15 @@ func (group *group) needs(least float64) float64 {
 func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, old int64) []Withheld {
 	running := false
 	for at, next := 0, 0; at < g.Len(); at = next {
-		complete, missing, replaced, through := 0, 0, 0, batch.Forever
+		complete := 0
+		missing := 0
+		replaced := 0
+		through := batch.Forever
 		for _, c := range group.classes {
 			h, same := c.timeline.at(g.At(at))
-			complete, missing, through = complete+c.steady()+int(h.complete), missing+int(h.missing), min(through, same)
+			complete = complete + c.steady() + int(h.complete)
+			missing += int(h.missing)
+			through = min(through, same)
 			replaced += int(h.replaced)
 		}
 		next, _ = stepsIn(g, max(through, g.At(at)), batch.Forever)

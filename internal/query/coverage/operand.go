@@ -61,7 +61,8 @@ func (p part) meets(s *source, during batch.Span) bool {
 		return during.To == batch.Forever
 	}
 	// The partner may have been in the same outage, so its samples need only be near.
-	steps, near := s.steps(p.missed), engine.Lookback.Milliseconds()
+	steps := s.steps(p.missed)
+	near := engine.Lookback.Milliseconds()
 	return during.From < steps.To+near+s.window && steps.From < during.To+near
 }
 
@@ -81,14 +82,16 @@ type source struct {
 func newOperand(e parser.Expr, producerLabel string) *operand {
 	o := &operand{producerLabel: producerLabel, expr: e}
 	a, merges := e.(*parser.AggregateExpr)
-	if o.merges, o.grouped = merges, merges && !a.Without; o.grouped {
+	o.merges, o.grouped = merges, merges && !a.Without
+	if o.grouped {
 		_, named := engine.Unwrap(a.Expr).(*parser.VectorSelector) // Otherwise the name may have been dropped or changed.
 		o.by = slices.DeleteFunc(slices.Clone(a.Grouping), func(name string) bool {
 			return schema.IsMetadataLabel(name) && !(named && name == model.MetricNameLabel)
 		})
 	}
 	o.descend(e, source{})
-	o.selected, o.sources = slices.Clone(o.sources), nil
+	o.selected = slices.Clone(o.sources)
+	o.sources = nil
 	for i := range o.selected {
 		s := &o.selected[i]
 		if o.grouped && s.plain() {
@@ -117,12 +120,15 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 		o.sources = append(o.sources, s)
 	}
 	own = true
-	hops, starts := []*hop{}, []int{len(o.sources)}
+	hops := []*hop{}
+	starts := []int{len(o.sources)}
 	for _, child := range children(e) {
-		h, below := newHop(e, child, s.first), s
+		h := newHop(e, child, s.first)
+		below := s
 		below.first = h
 		ownBelow := o.descend(child, below)
-		hops, starts = append(hops, h), append(starts, len(o.sources))
+		hops = append(hops, h)
+		starts = append(starts, len(o.sources))
 		if selects := o.sources[starts[len(starts)-2]:]; len(selects) > 0 {
 			_, kept := h.up(Pattern{{Name: o.producerLabel, Value: "any"}}).find(o.producerLabel)
 			own = own && ownBelow && kept && h.sets != o.producerLabel
@@ -138,7 +144,9 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 		for i, other := range []parser.Expr{b.RHS, b.LHS} {
 			if j := joinOf(b, i == 0, other); j != nil {
 				j.other, j.partners, j.within = hops[1-i], sides[1-i], own
-				hops[i].join, o.joins, o.relabels = j, true, o.relabels || !own
+				hops[i].join = j
+				o.joins = true
+				o.relabels = o.relabels || !own
 			} else if own && b.Op != parser.LOR && needs(b, i == 0, other) {
 				setBeside(sides[i], sides[1-i])
 			}
@@ -198,7 +206,8 @@ func (s *source) group(p Pattern) Pattern {
 func (s *source) shift(offset int64, at *int64) {
 	s.lag += offset
 	if at != nil {
-		s.lag, s.pinned = offset-*at, true
+		s.lag = offset - *at
+		s.pinned = true
 	}
 }
 
@@ -391,9 +400,11 @@ func (o *operand) sign(dst []byte, of part) (_ []byte, ok bool) {
 		return dst, false
 	}
 	for _, s := range o.sources {
-		names, values := make([]string, 0, 8), make([]string, 0, 8)
+		names := make([]string, 0, 8)
+		values := make([]string, 0, 8)
 		for _, by := range s.by {
-			names, values = append(names, by.Name), append(values, "")
+			names = append(names, by.Name)
+			values = append(values, "")
 		}
 		s.selector.Values(of.catalog, of.absence, names, values, func() {
 			dst = append(dst, 1)

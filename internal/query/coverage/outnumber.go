@@ -53,7 +53,8 @@ func (o *operand) outnumber(withheld []Withheld, r *rosterview.Completeness, lea
 	slices.SortFunc(claims, func(a, b claim) int {
 		return cmp.Or(cmp.Compare(b.last, a.last), withheld[a.of].Pattern.compare(withheld[b.of].Pattern))
 	})
-	hasEnough, shown := r.Recall.RawCount(), make([][]batch.Span, len(withheld))
+	hasEnough := r.Recall.RawCount()
+	shown := make([][]batch.Span, len(withheld))
 	groups := map[uint64]*rosterview.Group{}
 	for _, c := range claims {
 		pattern := withheld[c.of].Pattern

@@ -117,7 +117,8 @@ func (o *operand) appendOwnPartners(all []uncertainty, m missedSource, partners 
 // knowsPartner reports whether the roster has a partner for all the missed steps, beside which a further one would add no group.
 // So it is with a host's metrics and its info series, however many other series the host has forgotten.
 func (o *operand) knowsPartner(m missedSource, h *hop) bool {
-	j, c := h.join, m.absentee.Catalog
+	j := h.join
+	c := m.absentee.Catalog
 	if j.on == nil || len(j.partners) != 1 || !j.toOne && !o.groupsByOwnLabels(h) {
 		return false
 	}

@@ -137,10 +137,12 @@ func (p Pattern) value(name string) (_ string, known bool) {
 
 func concatenate(dst, separator string, sources []string) transform {
 	return func(p Pattern) Pattern {
-		values, size := make([]string, len(sources)), 0
+		values := make([]string, len(sources))
+		size := 0
 		for i, src := range sources {
 			value, known := p.value(src)
-			if values[i], size = value, size+len(value)+len(separator); !known || size > longestValue {
+			values[i], size = value, size+len(value)+len(separator)
+			if !known || size > longestValue {
 				return drop(dst)(p)
 			}
 		}

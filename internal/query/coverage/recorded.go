@@ -41,7 +41,8 @@ func joinRuns(all []Withheld, step int64) (joined []Withheld) {
 	slices.SortFunc(all, byGroup)
 	for _, w := range all {
 		if n := len(joined) - 1; n >= 0 && sameGroup(joined[n], w) && w.From <= joined[n].To+step {
-			joined[n].To, joined[n].Coverage = max(joined[n].To, w.To), min(joined[n].Coverage, w.Coverage)
+			joined[n].To = max(joined[n].To, w.To)
+			joined[n].Coverage = min(joined[n].Coverage, w.Coverage)
 		} else {
 			joined = append(joined, w)
 		}

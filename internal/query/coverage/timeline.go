@@ -73,7 +73,8 @@ func (l *timeline) settle() {
 			levels, last = append(levels, edge{at, now}), now
 		}
 	}
-	l.levels, l.pending = levels, nil
+	l.levels = levels
+	l.pending = nil
 }
 
 // at returns the count at a step, and the last time at which it is sure to be the same.

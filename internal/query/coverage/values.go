@@ -137,7 +137,8 @@ func (r *Rule) sortOut(agg *parser.AggregateExpr, members promql.Matrix, missing
 			key := valueStep{valueGroup{rest, unique.Make(value)}, at}
 			t := given[key]
 			if id := producer(s); id == "" || id != t.last { // A member without one stands for many.
-				t.producers, t.last = t.producers+1, id
+				t.producers++
+				t.last = id
 			}
 			t.members++
 			given[key] = t

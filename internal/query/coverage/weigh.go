@@ -18,7 +18,8 @@ const gapsInWindow = 10
 func tails(gaps []batch.Span, window int64) (after []batch.Span) {
 	gaps = union(gaps, batch.Forever)
 	// From oldest on, the gaps up to the latest are just over a tenth of the window.
-	oldest, sum := 0, int64(0)
+	oldest := 0
+	sum := int64(0)
 	for _, latest := range gaps {
 		for sum += latest.To - latest.From; sum-(gaps[oldest].To-gaps[oldest].From) > window/gapsInWindow; oldest++ {
 			sum -= gaps[oldest].To - gaps[oldest].From
@@ -35,7 +36,8 @@ func union(spans []batch.Span, limit int64) []batch.Span {
 	slices.SortFunc(spans, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
 	all := spans[:0]
 	for _, s := range spans {
-		if s.To = min(s.To, limit); s.From >= s.To {
+		s.To = min(s.To, limit)
+		if s.From >= s.To {
 			continue
 		} else if n := len(all) - 1; n >= 0 && s.From <= all[n].To {
 			all[n].To = max(all[n].To, s.To)

@@ -14,7 +14,8 @@ import (
 func (r *Rule) Windows(g engine.Grid) (windows batch.Span, first int64) {
 	windows, first = batch.Span{From: batch.Forever, To: batch.Never}, batch.Forever
 	r.eachWindow(g, func(start, end, width int64) {
-		windows, first = batch.Span{From: min(windows.From, start-width), To: max(windows.To, end)}, min(first, start)
+		windows = batch.Span{From: min(windows.From, start-width), To: max(windows.To, end)}
+		first = min(first, start)
 	})
 	return windows, first
 }
@@ -50,7 +51,8 @@ func (r *Rule) eachWindow(g engine.Grid, visit func(start, end, width int64)) {
 			if at != nil {
 				start, end = *at, *at
 			}
-			start, end = start-offset, end-offset
+			start -= offset
+			end -= offset
 		}
 		switch n := e.(type) {
 		case *parser.SubqueryExpr:

@@ -59,7 +59,9 @@ var ErrCheck = errors.New("a check failed")
 
 // Run merges step by step, and charges the context's meter.
 func (j *Job) Run(ctx *meter.Context) (Value, error) {
-	h, part, g := j.Placeholder, j.Part, j.Grid
+	h := j.Placeholder
+	part := j.Part
+	g := j.Grid
 	f, m, n := Value{Name: h.Name}, j.Merger, g.Len()
 	if forms.IsSketch(h) {
 		f.Bounds = make([]results.Bound, n)
@@ -76,7 +78,8 @@ func (j *Job) Run(ctx *meter.Context) (Value, error) {
 	var grown int64                  // bytes, at the last step
 	for step := range n {
 		states, err := m.Step(step)
-		if part.Failed = err != nil; part.Failed {
+		part.Failed = err != nil
+		if part.Failed {
 			return f, ErrCheck
 		}
 		if err := cmp.Or(ctx.Err(), ctx.Meter.Charge(ctx, meter.Cost{Bytes: grown, Work: int64(m.Len())})); err != nil {
@@ -90,7 +93,8 @@ func (j *Job) Run(ctx *meter.Context) (Value, error) {
 		grown = 0
 		for i := range states {
 			state := &states[i]
-			if part.Unnamed = h.Op == 0 && state.Count() > 1; part.Unnamed {
+			part.Unnamed = h.Op == 0 && state.Count() > 1
+			if part.Unnamed {
 				return f, ErrCheck
 			}
 			if state.Empty() || losing(state) {
@@ -124,7 +128,9 @@ func (j *Job) Run(ctx *meter.Context) (Value, error) {
 
 // addBlocks gives the merger the responses. If it reports false, the evidence says why.
 func (j *Job) addBlocks() (ok bool) {
-	h, part, lists := j.Placeholder, j.Part, j.Lists
+	h := j.Placeholder
+	part := j.Part
+	lists := j.Lists
 	var regroup func(key string) (string, bool)
 	if h.Apart != nil { // The groups were kept apart by some labels, so that the query's lists can pick among them.
 		regroup = func(key string) (string, bool) {
@@ -196,7 +202,8 @@ func (f *Value) addPoint(h *plan.Placeholder, series int, t int64, s *summary.St
 		v, lo, hi = s.Distinct()
 		f.addEnds(series, t, lo, hi)
 	case h.Op == parser.COUNT || h.Op == parser.GROUP:
-		v, ok = engine.Finish(h.Op, s), true
+		v = engine.Finish(h.Op, s)
+		ok = true
 	case !ok && (h.Op == parser.SUM || h.Op == parser.AVG):
 		hist, ok = finishHistogram(h, s)
 	case !ok:

@@ -73,7 +73,8 @@ func Digest(text string) string {
 // get returns a list, and the memory that it took if it is new.
 func (c *ListCache) get(ctx context.Context, key, quoted string) (l *list, bytes int64, err error) {
 	c.mu.Lock()
-	if l = c.byDigest[key].Value(); l == nil {
+	l = c.byDigest[key].Value()
+	if l == nil {
 		maps.DeleteFunc(c.byDigest, func(_ string, p weak.Pointer[list]) bool { return p.Value() == nil })
 		l = new(list)
 		if c.byDigest == nil {
@@ -160,7 +161,8 @@ func (l *Lists) restore(selectors [][]*labels.Matcher, found map[string]*list) {
 			ambiguous = ambiguous || meaning[m.Name] != "" && meaning[m.Name] != m.Value || strings.Contains(m.Name, ",")
 			meaning[m.Name] = m.Value
 			if found[m.Value] != nil {
-				in, out := *found[m.Value].matcher, *found[m.Value].matcher
+				in := *found[m.Value].matcher
+				out := *found[m.Value].matcher
 				in.Name, out.Name, out.Type = m.Name, m.Name, labels.MatchNotRegexp
 				matchers[i], general[i] = &in, labels.MustNewMatcher(labels.MatchRegexp, m.Name, plan.AnyValue)
 				l.byLabel[m.Name], negated = &in, append(negated, &out)
@@ -207,7 +209,8 @@ func (l *Lists) scopesFor(shards int) []*rosterview.Scope {
 		for _, matchers := range l.strays {
 			selectors = append(selectors, rosterview.NewSelector(matchers))
 		}
-		l.scopes, l.cleared = append(l.scopes, rosterview.NewScope(selectors)), append(l.cleared, clearance{})
+		l.scopes = append(l.scopes, rosterview.NewScope(selectors))
+		l.cleared = append(l.cleared, clearance{})
 	}
 	return l.scopes
 }
@@ -240,7 +243,8 @@ func (l *Lists) clear(ctx context.Context, index int, s shard.Reader, span batch
 	}
 	known.position = position
 	if known.From <= span.From && span.From <= known.To {
-		if rest.From, span.From = known.To, known.From; rest.From >= rest.To {
+		rest.From, span.From = known.To, known.From
+		if rest.From >= rest.To {
 			return true
 		}
 	}

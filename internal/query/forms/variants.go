@@ -63,10 +63,13 @@ func newVariantSet(q plan.Query, expr parser.Expr, producerLabel string) (*varia
 	if err != nil {
 		return nil, err
 	}
-	f, exact, other := &variantSet{usual, usual, usual}, q, q
+	f := &variantSet{usual, usual, usual}
+	exact := q
+	other := q
 	switch usual.Sketchable {
 	case parser.QUANTILE:
-		exact.Variant.Exact, other.Variant.Ranks = true, true
+		exact.Variant.Exact = true
+		other.Variant.Ranks = true
 		if f.exact, err = newVariant(exact, expr, producerLabel); err == nil {
 			f.other, err = newVariant(other, expr, producerLabel)
 		}

@@ -18,7 +18,9 @@ var hostile = []float64{0, math.Copysign(0, -1), 1, -1, math.NaN(), math.Inf(1),
 // resets, missed scrapes, series that come and go with and without stale markers, native histograms
 // and hostile floats.
 func RandomHost(rng *rand.Rand, id string, after, through int64) (all []promql.Series) {
-	depot, job, phase := pick(rng, "d1", "d2"), pick(rng, "api", "db"), pick(rng, 0, rng.Int64N(15_000))
+	depot := pick(rng, "d1", "d2")
+	job := pick(rng, "api", "db")
+	phase := pick(rng, 0, rng.Int64N(15_000))
 	add := func(next func() (float64, *histogram.FloatHistogram), name string, more ...string) {
 		l := labels.FromStrings(append(more, model.MetricNameLabel, name, Label, id, "depot", depot, "job", job)...)
 		s, present := promql.Series{Metric: labels.NewBuilder(l).Labels()}, rng.IntN(8) > 0

@@ -15,7 +15,8 @@ import (
 func Series(t testing.TB, start int64, every time.Duration, text string) (all []promql.Series) {
 	t.Helper()
 	for line := range strings.Lines(text) {
-		if line = strings.TrimSpace(line); line == "" {
+		line = strings.TrimSpace(line)
+		if line == "" {
 			continue
 		}
 		metric, values, err := parser.NewParser(parser.Options{}).ParseSeriesDesc(line)

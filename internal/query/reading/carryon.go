@@ -198,7 +198,9 @@ func trendOf(recent []promql.Sample, counter bool) (every int64, from, to promql
 // One that has now been still for over twice its longest pause has stopped.
 func slopeOf(all []promql.Sample) (from, to promql.Sample) {
 	last := len(all) - 1
-	first, falling, changes := last, true, 0
+	first := last
+	falling := true
+	changes := 0
 	var still, pause int64
 	changed := all[last].T
 	for ; first > 0 && !(falling && last-first == trendSamples-1); first-- {
@@ -208,7 +210,8 @@ func slopeOf(all []promql.Sample) (from, to promql.Sample) {
 		}
 		falling = falling && before.F > all[first].F
 		if before.F != all[first].F {
-			if changes++; changes == 1 {
+			changes++
+			if changes == 1 {
 				still = changed - all[first].T
 			} else {
 				pause = max(pause, changed-all[first].T)
@@ -216,7 +219,9 @@ func slopeOf(all []promql.Sample) (from, to promql.Sample) {
 			changed = all[first].T
 		}
 	}
-	start, middle, end := all[first], all[(first+last)/2], all[last]
+	start := all[first]
+	middle := all[(first+last)/2]
+	end := all[last]
 	switch early, late := middle.F-start.F, end.F-middle.F; {
 	case changes < trendSamples-1 || early*late <= 0 || still > 2*pause:
 		return end, end
@@ -251,7 +256,8 @@ func along(s promql.Sample, from, to *promql.Sample, t int64) promql.Sample {
 	default:
 		if growth, _, _, err := to.H.Copy().Sub(from.H); err == nil {
 			if sum, _, _, err := s.H.Copy().Add(growth.Mul(share)); err == nil {
-				sum.CounterResetHint, s.H = histogram.UnknownCounterReset, sum
+				sum.CounterResetHint = histogram.UnknownCounterReset
+				s.H = sum
 			}
 		}
 	}

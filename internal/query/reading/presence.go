@@ -83,7 +83,8 @@ func lendsLabels(s *parser.VectorSelector, path []parser.Node) bool {
 		if !ok || b.Op != parser.MUL || b.VectorMatching == nil || len(b.VectorMatching.Include) == 0 {
 			return false
 		}
-		many, one := b.LHS, b.RHS
+		many := b.LHS
+		one := b.RHS
 		if b.VectorMatching.Card == parser.CardOneToMany {
 			many, one = one, many
 		}
@@ -132,15 +133,20 @@ const (
 
 // questionOf returns what a selector of `up` is asked under these nodes. The innermost that chooses series by their values has the last word.
 func questionOf(s *parser.VectorSelector, path []parser.Node) question {
-	q, compared, innermost, excludes := whichValue, false, "", false
+	q := whichValue
+	compared := false
+	innermost := ""
+	excludes := false
 	for i, n := range path {
-		child, counts := parser.Node(s), false
+		child := parser.Node(s)
+		counts := false
 		if i+1 < len(path) {
 			child = path[i+1]
 		}
 		switch n := n.(type) {
 		case *parser.Call:
-			counts, innermost = n.Func.Name == "count_over_time", n.Func.Name
+			counts = n.Func.Name == "count_over_time"
+			innermost = n.Func.Name
 			if (function.AsksPresence | function.AsksTime).In(n) {
 				q = whetherSent
 			}
@@ -151,7 +157,8 @@ func questionOf(s *parser.VectorSelector, path []parser.Node) question {
 			}
 		case *parser.BinaryExpr:
 			if n.Op.IsComparisonOperator() && !n.ReturnBool {
-				q, compared = whichValue, true
+				q = whichValue
+				compared = true
 			} else if n.Op == parser.LUNLESS && child == n.RHS {
 				q = whetherSent
 			} else if n.Op == parser.LUNLESS && q == whichValue && !compared { // Its series are to vanish as the other side's do.
@@ -177,7 +184,9 @@ func questionOf(s *parser.VectorSelector, path []parser.Node) question {
 // pull returns 1 if more or later samples of a selector under these nodes can only help a comparison to make the rule true, and -1 if fewer can.
 // It returns 0 if that is not known, or if `up` is compared with `up`, where both must count the same targets.
 func pull(s *parser.VectorSelector, path []parser.Node) int {
-	sign, compared, child := 1, false, parser.Node(s)
+	sign := 1
+	compared := false
+	child := parser.Node(s)
 	filters := false // It says only which series are left, so their values are not its doing.
 	for _, n := range slices.Backward(path) {
 		switch n := n.(type) {
@@ -195,7 +204,8 @@ func pull(s *parser.VectorSelector, path []parser.Node) int {
 			} else if n.Op.IsComparisonOperator() && len(UpSelectors(n)) > 1 {
 				return 0
 			} else if n.Op.IsComparisonOperator() {
-				compared, filters = true, !n.ReturnBool
+				compared = true
+				filters = !n.ReturnBool
 			}
 			switch n.Op {
 			case parser.ADD, parser.MUL, parser.LAND, parser.LOR:

@@ -154,7 +154,8 @@ func (s *patchedSet) At() storage.Series {
 		return series
 	}
 	return &storage.SeriesEntry{Lset: p.series, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
-		it, buffer := series.Iterator(nil), sampleBuffers.Get().(*[]promql.Sample)
+		it := series.Iterator(nil)
+		buffer := sampleBuffers.Get().(*[]promql.Sample)
 		defer sampleBuffers.Put(buffer)
 		samples := drain((*buffer)[:0], it)
 		*buffer = samples
@@ -245,7 +246,8 @@ func (l *seriesList) Next() bool {
 	if len(l.rest) == 0 {
 		return false
 	}
-	l.at, l.rest = l.rest[0], l.rest[1:]
+	l.at = l.rest[0]
+	l.rest = l.rest[1:]
 	return true
 }
 

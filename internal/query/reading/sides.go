@@ -31,7 +31,8 @@ func (o *Overlay) Batches() iter.Seq[*Overlay] {
 			return
 		}
 		most := int(batchSamples * 1000 / (o.reads.To - o.reads.From + usualTrend))
-		some, series := map[string]*extent{}, 0
+		some := map[string]*extent{}
+		series := 0
 		for _, id := range slices.Sorted(o.Producers()) {
 			if series >= most {
 				if !yield(o.only(some)) {

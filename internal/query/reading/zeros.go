@@ -95,7 +95,8 @@ func overdueAlone(p rosterview.Absentee, up labels.Labels) (found bool) {
 
 // carriesOn reports whether any series of a target still comes. If so, its `up` is only in a queue that is stuck.
 func carriesOn(p rosterview.Absentee, up labels.Labels) bool {
-	target, coming := targetOf(up), 0
+	target := targetOf(up)
+	coming := 0
 	target.Active(p.Catalog, func(labels.Labels) { coming++ })
 	for _, absence := range p.Absences() {
 		if absence.Open() && absence.Cause != rosterview.Delayed {
@@ -107,7 +108,9 @@ func carriesOn(p rosterview.Absentee, up labels.Labels) bool {
 
 // carriedOn is carriesOn for a gap. It goes by most of the series, since a target that is back may have new ones.
 func carriedOn(p rosterview.Absentee, up labels.Labels, gap *rosterview.Absence) bool {
-	target, active, lacking := targetOf(up), 0, 0
+	target := targetOf(up)
+	active := 0
+	lacking := 0
 	target.Active(p.Catalog, func(labels.Labels) { active++ })
 	for _, absence := range p.Absences() {
 		if absence.From < gap.To && gap.From < absence.To && absence.Cause != rosterview.Delayed {
@@ -121,10 +124,12 @@ func carriedOn(p rosterview.Absentee, up labels.Labels, gap *rosterview.Absence)
 func (f *Fleet) silence(p rosterview.Absentee, m rosterview.Missing) silence {
 	s := silence{Silence: f.Silence(p, m)}
 	if by, replaced := f.Replacements[p.Key()]; replaced && s.To == batch.Forever {
-		s.To, s.ends = by.From, true
+		s.To = by.From
+		s.ends = true
 	}
 	if s.To > f.Now {
-		s.To, s.ends = f.Now, false
+		s.To = f.Now
+		s.ends = false
 	}
 	return s
 }

@@ -106,7 +106,8 @@ func (r *Recaller) answerQuestions(report *rosterview.Completeness, questions []
 		if err != nil {
 			return nil, 0, err
 		}
-		if work += sliceCost + s.work; r.isTooMuch(work) {
+		work += sliceCost + s.work
+		if r.isTooMuch(work) {
 			answered = min(answered, l.question)
 			break
 		}

@@ -48,7 +48,8 @@ func (k *Known) Bytes() int64 {
 
 // slice reads one from the raw store, unless it is known and has not been revised since.
 func (r *Recaller) slice(key sliceKey, read func() (slice, error)) (_ slice, err error) {
-	known, position := r.Known, r.Cut[key.shard]
+	known := r.Known
+	position := r.Cut[key.shard]
 	known.mu.Lock()
 	s, holds := known.all[key]
 	known.mu.Unlock()
@@ -71,7 +72,8 @@ func (r *Recaller) slice(key sliceKey, read func() (slice, error)) (_ slice, err
 	known.all[key], known.bytes = s, known.bytes+more
 	if fits := r.Keep(more); more > 0 && (!fits || known.bytes > 3*mostRecalled) {
 		r.Keep(-known.bytes)
-		known.all, known.bytes = nil, 0
+		known.all = nil
+		known.bytes = 0
 	}
 	return s, nil
 }
@@ -143,7 +145,8 @@ func (r *Recaller) readSlice(key sliceKey, matchers []*labels.Matcher) (s slice,
 		s.bytes += recalledBytes + int64(life.Labels.ByteSize())
 	}
 	if s.work > mostRecalled {
-		s.series, s.bytes = nil, 0
+		s.series = nil
+		s.bytes = 0
 	}
 	s.bytes += 2 * recalledBytes
 	return s, err

@@ -56,7 +56,8 @@ func (c *Cache) shelf(key shelfKey, use int64) *shelf {
 	c.mu.RUnlock()
 	if s == nil {
 		c.mu.Lock()
-		if s = c.shelves[key]; s == nil {
+		s = c.shelves[key]
+		if s == nil {
 			s = &shelf{live: make(chan struct{}, 1), history: make(chan struct{}, 1)}
 			s.readFrom.Store(tile.Forever)
 			c.shelves[key] = s

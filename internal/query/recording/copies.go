@@ -51,7 +51,8 @@ func (rd *read) oldest() int64 {
 
 // addSaved adds to the rules' series those that were sent under their names, and returns the others apart.
 func (v *View) addSaved(rd *read, own []*selected, saved storage.SeriesSet) (_ []*selected, others []storage.Series, _ error) {
-	byID, recorded := make(map[tile.SeriesID]*selected, len(own)), map[string]bool{}
+	byID := make(map[tile.SeriesID]*selected, len(own))
+	recorded := map[string]bool{}
 	for _, s := range own {
 		byID[s.id], recorded[s.runs[0].part.rule.Name] = s, true
 	}
@@ -84,7 +85,8 @@ func (v *View) withoutCopies(rd *read, all []*selected) []*selected {
 			results[name] = append(results[name], s.Labels())
 		}
 	}
-	indexes, leftOut := map[string]*resultIndex{}, map[labels.Labels]bool{}
+	indexes := map[string]*resultIndex{}
+	leftOut := map[labels.Labels]bool{}
 	return slices.DeleteFunc(all, func(s *selected) bool {
 		name := s.Labels().Get(model.MetricNameLabel)
 		if !s.onlySent() {
@@ -92,7 +94,8 @@ func (v *View) withoutCopies(rd *read, all []*selected) []*selected {
 		} else if indexes[name] == nil {
 			indexes[name] = newResultIndex(results[name])
 		}
-		mark, may := labels.EmptyLabels(), true
+		mark := labels.EmptyLabels()
+		may := true
 		if indexes[name].lookups <= maxLookups {
 			mark, may = indexes[name].copies(s.Labels())
 		}
@@ -148,7 +151,8 @@ type shape struct {
 }
 
 func newResultIndex(results []labels.Labels) *resultIndex {
-	index, byNames := &resultIndex{}, map[string]*shape{}
+	index := &resultIndex{}
+	byNames := map[string]*shape{}
 	for _, result := range results {
 		names := namesOf(result)
 		key := strings.Join(names, "\xff")
@@ -172,13 +176,15 @@ func namesOf(l labels.Labels) (names []string) {
 
 // copies reports whether a series may be a copy of some result. Its mark is the labels that it has beyond that one's.
 func (index *resultIndex) copies(series labels.Labels) (mark labels.Labels, may bool) {
-	names, before := namesOf(series), unexported(series)
+	names := namesOf(series)
+	before := unexported(series)
 	for _, s := range index.shapes {
 		agrees := index.agrees(s, series)
 		if agrees && slices.Equal(s.names, names) {
 			return mark, false
 		} else if !may && (agrees || index.agrees(s, before)) {
-			mark, may = labels.NewBuilder(series.DropReserved(schema.IsMetadataLabel)).Del(s.names...).Labels(), true
+			mark = labels.NewBuilder(series.DropReserved(schema.IsMetadataLabel)).Del(s.names...).Labels()
+			may = true
 		}
 	}
 	return mark, may

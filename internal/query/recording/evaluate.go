@@ -23,7 +23,8 @@ func (s *Session) evaluateAll(ctx context.Context, h *held, times []int64, basis
 		if recent, _ := slices.BinarySearch(times, s.Recent); recent > 0 {
 			some = times[:recent]
 		}
-		g, began := tile.FirstGrid(some, h.rule.Interval, most), time.Now()
+		g := tile.FirstGrid(some, h.rule.Interval, most)
+		began := time.Now()
 		points, err := s.evaluate(ctx, h, g, basis)
 		if err != nil {
 			return err

@@ -59,7 +59,8 @@ func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete b
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.evidence == nil {
-		s.evidence, s.widest = map[judging]*Evidence{}, map[shelfKey]tile.Span{}
+		s.evidence = map[judging]*Evidence{}
+		s.widest = map[shelfKey]tile.Span{}
 	}
 	s.evidence[key] = e
 	if widest := s.widest[key.shelfKey]; key.To-key.From >= widest.To-widest.From {
@@ -79,7 +80,8 @@ func (s *Session) knownEvidence(key judging) *Evidence {
 }
 
 func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, error) {
-	r, e := p.rule, &Evidence{RawFrom: tile.Forever}
+	r := p.rule
+	e := &Evidence{RawFrom: tile.Forever}
 	for _, b := range p.pinned {
 		e.addPinned(r, b, lens.MinCoverage)
 	}
@@ -96,8 +98,10 @@ func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, err
 			own.Frozen = own.Withheld
 		}
 		e.Withheld, e.Frozen = r.AppendPatterns(e.Withheld, own.Withheld), r.AppendPatterns(e.Frozen, own.Frozen)
-		e.Lacking, e.Notes = r.AppendPatterns(e.Lacking, own.Lacking), append(e.Notes, own.Notes...)
-		e.RawFrom, e.Required = min(e.RawFrom, own.RawFrom), max(e.Required, own.Required)
+		e.Lacking = r.AppendPatterns(e.Lacking, own.Lacking)
+		e.Notes = append(e.Notes, own.Notes...)
+		e.RawFrom = min(e.RawFrom, own.RawFrom)
+		e.Required = max(e.Required, own.Required)
 	}
 	e.Notes = tile.JoinNotes(e.Notes, r.Interval)
 	return e, nil
@@ -105,7 +109,8 @@ func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, err
 
 func (e *Evidence) addPinned(r *rulebook.Rule, b pinnedBlock, minCoverage float64) {
 	withheld := b.Withheld(minCoverage)
-	e.Withheld, e.Frozen = append(e.Withheld, withheld...), append(e.Frozen, withheld...)
+	e.Withheld = append(e.Withheld, withheld...)
+	e.Frozen = append(e.Frozen, withheld...)
 	e.Required = max(e.Required, b.Required)
 	for _, a := range b.Absent {
 		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Absent, Absent: a.Absent}, From: max(a.From, b.From), To: min(a.To, b.To)})

@@ -39,7 +39,8 @@ func (v *View) operand(e parser.Expr, producerLabel string) *operand {
 	o := &operand{intervals: []int64{1}}
 	if k.through {
 		if whole, intervals := v.query.SeeThrough(e, k.asked); whole != nil {
-			e, o = whole, &operand{seesThrough: true, intervals: intervals}
+			e = whole
+			o = &operand{seesThrough: true, intervals: intervals}
 		}
 	}
 	o.rule = coverage.NewRule(e, producerLabel)
@@ -55,7 +56,8 @@ func (v *View) canSeeThrough(operand parser.Expr) (can, sent bool) {
 		isNote := func(n tile.Noted) bool { return n.Kind == tile.Pinned || n.Kind == tile.Lacking }
 		return p.rule.Ended() || p.evidence != nil && (len(p.evidence.Frozen) > 0 || slices.ContainsFunc(p.evidence.Notes, isNote))
 	}
-	reads, past := false, false
+	reads := false
+	past := false
 	rulebook.EachSelector(operand, engine.Grid{}, func(s rulebook.Site) {
 		if rd := v.readOf(s.Whole); rd != nil && !engine.TakesAnyName(rd.Use.Matchers) {
 			reads, past, sent = true, past || slices.ContainsFunc(rd.parts, isPast), sent || rd.sent
@@ -75,7 +77,8 @@ func (o *operand) judge(judge Judge, g engine.Grid) (withheld []coverage.Withhel
 		for i := range found {
 			found[i].To += interval - 1
 		}
-		withheld, blank = append(withheld, coverage.AtSteps(found, new(parser.VectorSelector), g)...), blank || none
+		withheld = append(withheld, coverage.AtSteps(found, new(parser.VectorSelector), g)...)
+		blank = blank || none
 	}
 	return withheld, blank
 }

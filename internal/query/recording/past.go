@@ -125,7 +125,8 @@ func readBlock(b pinned.Block) (pinnedBlock, error) {
 	if c.Between != nil {
 		read.ownSteps = tile.Cut(c.OwnSteps(b), nil, g, b.Step, nil)
 	}
-	c.Series, c.Between = nil, nil
+	c.Series = nil
+	c.Between = nil
 	return read, nil
 }
 

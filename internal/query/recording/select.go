@@ -158,7 +158,8 @@ type seriesList struct {
 func (l *seriesList) Next() bool {
 	more := len(l.rest) > 0
 	if more {
-		l.at, l.rest = l.rest[0], l.rest[1:]
+		l.at = l.rest[0]
+		l.rest = l.rest[1:]
 	}
 	return more
 }

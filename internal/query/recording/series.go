@@ -166,7 +166,8 @@ func (rd *read) prefer(first, others []point) (all []point) {
 		}
 		if n := len(all) - 1; n >= 0 && all[n].until > p.t {
 			isFollowed := len(first) > 0 && first[0].t <= all[n].until
-			if p.t = all[n].until; rd.isRange() || isFollowed || p.t >= p.until {
+			p.t = all[n].until
+			if rd.isRange() || isFollowed || p.t >= p.until {
 				continue
 			}
 		}

@@ -167,7 +167,8 @@ func (s *Session) look(h *held) {
 	defer shelf.mu.Unlock()
 	newest := s.Source.Newest() // A revision that comes after this is found now, or by the next look.
 	s.Cache.set(shelf, s.unrevised(h.rule, shelf.row, shelf.checked))
-	shelf.checked, h.row = newest, shelf.row
+	shelf.checked = newest
+	h.row = shelf.row
 	if !slices.Equal(newest, s.Cut) {
 		h.row = s.unrevised(h.rule, h.row, s.Cut)
 	}
@@ -189,7 +190,8 @@ func (s *Session) keep(h *held, made tile.Row, unsettled bool) error {
 			return nil
 		}
 	}
-	h.row, h.diverged = h.row.With(made), true
+	h.row = h.row.With(made)
+	h.diverged = true
 	return s.Charge(max(0, made.Bytes()-shared.Bytes()))
 }
 
@@ -201,7 +203,8 @@ func (s *Session) takeTurn(ctx context.Context, h *held, steps int) (done func()
 	if h.shelf == nil || s.Urgent && steps <= tile.Steps {
 		return func() {}, nil
 	}
-	turn, timeout := h.shelf.live, (<-chan time.Time)(nil)
+	turn := h.shelf.live
+	timeout := (<-chan time.Time)(nil)
 	if steps > fewSteps {
 		turn, timeout = h.shelf.history, time.After(max(time.Second, time.Until(s.Deadline)))
 	}
@@ -242,7 +245,8 @@ func (s *Session) fill(ctx context.Context, pieces []tile.Piece, h *held, w tile
 	if err := s.evaluateAll(ctx, h, lacking, basis); err != nil {
 		return nil, err
 	}
-	if found, lacking = h.row.Collect(pieces, w, basis); len(lacking) > 0 {
+	found, lacking = h.row.Collect(pieces, w, basis)
+	if len(lacking) > 0 {
 		return nil, refusal.New(refusal.Unavailable, "%d steps of %s are lacking after they were evaluated; retry, and report this as a bug", len(lacking), h.rule.Name)
 	}
 	return found, nil

@@ -99,7 +99,8 @@ func (rd *read) standing(p *part, steps []coverage.Withheld, inWindow bool) (fou
 	}
 	for _, w := range steps {
 		if read := p.wanted.Within(tile.Span{From: w.From, To: w.To}); !read.Empty() && rd.MayMatch(w.Pattern) {
-			w.From, w.To = read.From, read.To+lasts-1
+			w.From = read.From
+			w.To = read.To + lasts - 1
 			if read.To+p.rule.Interval > p.rule.Steps.To && !rd.isRange() {
 				w.To = p.stale - 1
 			}
@@ -231,7 +232,8 @@ func (v *View) Evidence() *Evidence {
 			continue
 		}
 		some = some || len(p.evidence.Frozen)+len(p.evidence.Lacking) > 0
-		e.RawFrom, e.Required = min(e.RawFrom, p.evidence.RawFrom), max(e.Required, p.evidence.Required)
+		e.RawFrom = min(e.RawFrom, p.evidence.RawFrom)
+		e.Required = max(e.Required, p.evidence.Required)
 		e.Notes = rd.appendNotes(e.Notes, p, p.evidence.Notes)
 		for _, w := range rd.gaps(p) {
 			if rd.MayMatch(w.Pattern) {

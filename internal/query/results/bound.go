@@ -34,7 +34,8 @@ func Widest(steps []Bound, preferred certificate.ErrorKind) certificate.Bound {
 	for _, s := range steps {
 		all.risk += s.risk
 		if s.relative > 0 {
-			all.relative, all.rank = max(all.relative, s.relative), max(all.rank, s.rank)
+			all.relative = max(all.relative, s.relative)
+			all.rank = max(all.rank, s.rank)
 		}
 	}
 	if all == (Bound{}) {
@@ -42,7 +43,8 @@ func Widest(steps []Bound, preferred certificate.ErrorKind) certificate.Bound {
 	}
 	b := certificate.Bound{Kind: certificate.Relative, Bound: all.relative, Confidence: max(0, 1-all.risk)}
 	if preferred == certificate.Rank && all.rank > 0 {
-		b.Kind, b.Bound = certificate.Rank, all.rank
+		b.Kind = certificate.Rank
+		b.Bound = all.rank
 	}
 	return b
 }
@@ -69,7 +71,8 @@ func Widen(bounds []Bound, g engine.Grid, answer, other promql.Matrix, boolean b
 		for _, p := range s.Floats {
 			v, ok := left[key{series, p.T}]
 			delete(left, key{series, p.T})
-			off, gap := relativeError(v, p.F), v-p.F
+			off := relativeError(v, p.F)
+			gap := v - p.F
 			if !ok || off > 0 && (boolean || math.IsNaN(gap) || math.IsInf(gap, 0)) {
 				lose(p.T)
 			}

@@ -16,7 +16,8 @@ var spareTracks = sync.Pool{New: func() any { return new(track) }}
 
 // end returns the length of the first steps.
 func (t *track) end(steps int) uint32 {
-	if steps = min(steps, len(t.ends)); steps == 0 {
+	steps = min(steps, len(t.ends))
+	if steps == 0 {
 		return 0
 	}
 	return t.ends[steps-1]
@@ -65,7 +66,8 @@ func (t *track) bytes() int { return cap(t.text) + 4*cap(t.ends) }
 
 // appendSteps appends the texts of the steps from first up to end, each behind that step's text in another track.
 func (t *track) appendSteps(dst []byte, before *track, first, end int) []byte {
-	own, other := t.end(first), before.end(first)
+	own := t.end(first)
+	other := before.end(first)
 	for step := first; step < min(end, len(t.ends)); step++ {
 		if t.ends[step] > own {
 			dst = append(dst, before.text[other:before.ends[step]]...)

@@ -99,7 +99,8 @@ func (p *Points) AppendData(dst []byte, g engine.Grid, withheld *Withholding) (_
 			dst = append(dst, "},"...)
 		}
 	}
-	if empty = len(dst) == start; !empty {
+	empty = len(dst) == start
+	if !empty {
 		dst = dst[:len(dst)-1]
 	}
 	return append(dst, "]}"...), empty

@@ -22,7 +22,8 @@ const (
 func Do(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budget, job func(context.Context, int) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	here, there := make(chan int, n), make(chan int, n)
+	here := make(chan int, n)
+	there := make(chan int, n)
 	for i := range n {
 		if elsewhere(i) {
 			there <- i

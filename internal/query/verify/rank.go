@@ -37,14 +37,18 @@ func shiftRanks(query string, by float64) (shifted []string, err error) {
 // betweenEnds reports whether the summary lies within the exact answers. Where a threshold has
 // removed an end, that side is open.
 func (p point) betweenEnds() bool {
-	got, want := numbers(p.summary), numbers(p.exact)
+	got := numbers(p.summary)
+	want := numbers(p.exact)
 	if len(got) != 1 || len(want) != 1 {
 		return false
 	}
-	lo, hi, open := want[0], want[0], false
+	lo := want[0]
+	hi := want[0]
+	open := false
 	for _, end := range p.ends {
 		if v := numbers(end); len(v) == 1 {
-			lo, hi = min(lo, v[0]), max(hi, v[0])
+			lo = min(lo, v[0])
+			hi = max(hi, v[0])
 		} else {
 			open = true
 		}

@@ -127,7 +127,8 @@ func shown(v fmt.Stringer) string {
 
 // distance is the largest relative error of the summary: infinite or NaN if it is not comparable.
 func (p point) distance() float64 {
-	got, want := numbers(p.summary), numbers(p.exact)
+	got := numbers(p.summary)
+	want := numbers(p.exact)
 	if len(got) != len(want) {
 		return math.Inf(1)
 	}

@@ -37,7 +37,8 @@ type candidate struct {
 func findGroup(report *rosterview.Completeness, missing int) *certificate.Group {
 	var complete []labels.Labels
 	for c := range report.Complete() {
-		if complete = append(complete, c.Common); len(complete) > mostCompared {
+		complete = append(complete, c.Common)
+		if len(complete) > mostCompared {
 			break
 		}
 	}
@@ -64,7 +65,8 @@ func findGroup(report *rosterview.Completeness, missing int) *certificate.Group 
 }
 
 func propose(report *rosterview.Completeness, missing int, complete []labels.Labels) (all []candidate) {
-	tried, place := map[labels.Label]bool{}, 0
+	tried := map[labels.Label]bool{}
+	place := 0
 	try := func(l labels.Label) {
 		if tried[l] || strings.HasPrefix(l.Name, "__") {
 			return

@@ -63,7 +63,10 @@ func (d *Decision) Calm() bool { return d.Refused == "" && !d.Withheld && d.Evid
 // Refuse makes it a decision that all is unknown.
 func (d *Decision) Refuse(why error) {
 	const most = 4096 // bytes; the reason may quote a producer's labels
-	d.Refused, d.True, d.Unknown, d.Evidence = why.Error(), nil, nil, nil
+	d.Refused = why.Error()
+	d.True = nil
+	d.Unknown = nil
+	d.Evidence = nil
 	d.Refused = strings.ToValidUTF8(d.Refused[:min(len(d.Refused), most)], "")
 }
 
@@ -199,7 +202,8 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64, position uint64) (_ *
 	}
 	keep := func(a Alert) {
 		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For {
-			a.FiredAt, a.Held = d.Step, true
+			a.FiredAt = d.Step
+			a.Held = true
 		}
 		if a.Held && recent {
 			a.Held = false
@@ -213,7 +217,8 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64, position uint64) (_ *
 		instance := holds[key]
 		delete(holds, key)
 		if a.TrueSince != 0 && (instance == nil || !labels.Equal(instance.Series, a.Series)) {
-			n.Runs, a.TrueSince = append(n.Runs, TrueSpan{a.Series, Span{a.TrueSince, s.Last}}), 0
+			n.Runs = append(n.Runs, TrueSpan{a.Series, Span{a.TrueSince, s.Last}})
+			a.TrueSince = 0
 		}
 		_, unknown := slices.BinarySearch(d.Unknown, key)
 		switch {
@@ -260,7 +265,8 @@ func (a *Alert) pause(d *Decision) {
 // linger takes a false step, and reports whether the alert keeps firing all the same.
 func (a *Alert) linger(r *rule.Rule, d *Decision) bool {
 	// A step that was decided ahead, on a state in which the alert had ended, has no evidence.
-	a.Evidence, a.UnknownSince = cmp.Or(d.Evidence, a.Evidence), 0
+	a.Evidence = cmp.Or(d.Evidence, a.Evidence)
+	a.UnknownSince = 0
 	if a.FalseSince == 0 {
 		a.FalseSince = d.Step
 	}
@@ -270,7 +276,8 @@ func (a *Alert) linger(r *rule.Rule, d *Decision) bool {
 // remember takes over what is still recent from the previous state.
 func (s *State) remember(previous *State, d *Decision) {
 	horizon := d.Step - RecheckFor
-	s.Runs, s.Unsure = slices.Clip(previous.Runs), previous.Unsure
+	s.Runs = slices.Clip(previous.Runs)
+	s.Unsure = previous.Unsure
 	for len(s.Runs) > 0 && s.Runs[0].To < horizon {
 		s.Runs = s.Runs[1:]
 	}

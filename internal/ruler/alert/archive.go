@@ -49,7 +49,8 @@ func (l *Ledger) addToArchive(add *Addition) {
 	if l.Archives[add.Name] == nil || l.rules.Retention(add.Name) == 0 || add.Basis != l.Edited() || l.Now > add.Deadline {
 		return
 	}
-	a, b := *l.Archives[add.Name], add.Block
+	a := *l.Archives[add.Name]
+	b := add.Block
 	a.Blocks = slices.Clone(a.Blocks)
 	last := len(a.Blocks) - 1
 	replaced := slices.IndexFunc(a.Blocks, func(old pinned.Block) bool { return old.File == add.Replaces })
@@ -76,7 +77,8 @@ func (l *Ledger) adjustArchives(before *rule.Set, hasTerms bool) {
 	for name, old := range l.Archives {
 		a := *old
 		if rules := l.rules.Recording[name]; rules != nil {
-			a.Interval, a.Deleted = rules[0].Group.Interval, 0
+			a.Interval = rules[0].Group.Interval
+			a.Deleted = 0
 		} else if !hasTerms && before.Recording[name] != nil {
 			a.Deleted = l.Now
 		}

@@ -61,7 +61,8 @@ func (s *State) Review(r *rule.Rule, g engine.Grid, answer promql.Matrix, withhe
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(tracks)) {
-		t, first := tracks[key], len(found)
+		t := tracks[key]
+		first := len(found)
 		for step := g.Start; step <= g.End; step += g.Step {
 			c := Correction{Rule: r.ID, Name: r.Name, Series: t.series, Span: Span{step, step}, Was: False, Is: True}
 			hides := func(w coverage.Withheld) bool { return w.From <= step && step <= w.To && w.Covers(t.series) }
@@ -69,7 +70,8 @@ func (s *State) Review(r *rule.Rule, g engine.Grid, answer promql.Matrix, withhe
 			case was == is || slices.ContainsFunc(withheld, hides):
 				continue
 			case was:
-				c.Was, c.Is = True, False
+				c.Was = True
+				c.Is = False
 			case anyHas(s.Unsure, step):
 				c.Was = Unknown
 			}

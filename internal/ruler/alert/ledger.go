@@ -148,7 +148,8 @@ type Effects struct {
 
 // Apply takes in the next record.
 func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
-	l.Position, l.Now = position, max(l.Now, logTime)
+	l.Position = position
+	l.Now = max(l.Now, logTime)
 	if l.Lost.To == undated && logTime != 0 {
 		l.Lost.To = l.Now
 	}
@@ -186,7 +187,8 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 }
 
 func (l *Ledger) decide(d *Decision, e *Effects) (taken bool) {
-	r, s := l.rules.Alerting[d.Rule], l.States[d.Rule]
+	r := l.rules.Alerting[d.Rule]
+	s := l.States[d.Rule]
 	if r == nil || d.After != s.Last || d.Step < s.Last {
 		return false
 	}
@@ -224,7 +226,8 @@ func (l *Ledger) end(r *rule.Rule, alerts []Alert, at, committedAt int64, e *Eff
 			l.Outbox.Raised = l.Position
 		}
 		occurrence := OccurrenceOf(r, a)
-		occurrence.EndedAt, occurrence.ResolvedAt = at, committedAt
+		occurrence.EndedAt = at
+		occurrence.ResolvedAt = committedAt
 		l.Ended, l.endedBytes = append(l.Ended, occurrence), l.endedBytes+a.Size()
 		if a.Pages() {
 			e.Notify = append(e.Notify, occurrence)
@@ -234,10 +237,12 @@ func (l *Ledger) end(r *rule.Rule, alerts []Alert, at, committedAt int64, e *Eff
 
 func (l *Ledger) edit(edit *Edit, e *Effects) {
 	old, set := l.rules, l.rules.With(edit.Put, edit.Remove)
-	l.rules, l.Files = set, set.Files
+	l.rules = set
+	l.Files = set.Files
 	l.Edits = append(slices.Clone(l.Edits[max(0, len(l.Edits)-maxEdits+1):]), l.Position)
 	if len(old.Alerting) == 0 {
-		l.Began, l.Servers = l.Now, map[string]Server{}
+		l.Began = l.Now
+		l.Servers = map[string]Server{}
 	}
 	for _, r := range old.Rules {
 		s := l.States[r.ID]

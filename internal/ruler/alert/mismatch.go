@@ -17,7 +17,8 @@ type Mismatch struct {
 }
 
 func (l *Ledger) noteMismatch(m Mismatch) {
-	m.Since, m.Until = l.Now, l.Now+mismatchFor
+	m.Since = l.Now
+	m.Until = l.Now + mismatchFor
 	if l.Mismatch.Fires(l.Now) {
 		m.Since = l.Mismatch.Since
 	}

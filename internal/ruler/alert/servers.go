@@ -50,7 +50,8 @@ func (s Server) heartbeat(now, downFrom int64, able bool) Server {
 	} else if now > downFrom {
 		s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)-maxGaps+1):]), Span{downFrom, now})
 	}
-	s.Heard, s.Able = now, able
+	s.Heard = now
+	s.Able = able
 	return s
 }
 
@@ -95,7 +96,8 @@ func Owner(home rule.ID, servers []string) (owner string) {
 	var best uint64
 	for _, name := range servers {
 		if score := scoreOf(home, xxhash.Sum64String(name)); score >= best {
-			owner, best = name, score
+			owner = name
+			best = score
 		}
 	}
 	return owner

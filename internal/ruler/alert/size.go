@@ -44,8 +44,10 @@ func textSize(text string) int {
 // trimRuns forgets the oldest runs that do not fit. Their steps can then no longer be checked against late samples.
 func (s *State) trimRuns() {
 	for i, bytes := len(s.Runs)-1, 0; i >= 0; i-- {
-		if bytes += labelsSize(s.Runs[i].Series); bytes > maxRunsBytes {
-			s.Since, s.Runs = max(s.Since, s.Runs[i].To), s.Runs[i+1:]
+		bytes += labelsSize(s.Runs[i].Series)
+		if bytes > maxRunsBytes {
+			s.Since = max(s.Since, s.Runs[i].To)
+			s.Runs = s.Runs[i+1:]
 			return
 		}
 	}

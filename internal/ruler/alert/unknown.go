@@ -62,14 +62,17 @@ func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 		if cause == "" {
 			continue
 		}
-		if b.Count++; b.Count == 1 || since < b.Since {
+		b.Count++
+		if b.Count == 1 || since < b.Since {
 			b.Since = since
 		}
 		if s := l.States[r.ID]; !b.HeldBack && (s.HeldBack || b.Missing == "") {
-			b.Missing, b.HeldBack = s.Missing, s.HeldBack
+			b.Missing = s.Missing
+			b.HeldBack = s.HeldBack
 		}
 		if gravity[cause] > gravity[b.Cause] {
-			b.Cause, b.Rules = cause, nil
+			b.Cause = cause
+			b.Rules = nil
 		}
 		if cause == b.Cause && len(b.Rules) < examples {
 			b.Rules = append(b.Rules, r)
@@ -124,9 +127,11 @@ func (b UnknownRules) Alert(externalURL string) Alert {
 	for _, r := range b.Rules {
 		names = append(names, r.Name)
 	}
-	after, summary := int64(UnknownAfter), fmt.Sprintf("Rules that cannot be decided: %d.", b.Count)
+	after := int64(UnknownAfter)
+	summary := fmt.Sprintf("Rules that cannot be decided: %d.", b.Count)
 	if b.HeldBack {
-		after, summary = heldBackAfter, summary+" Some are holding an alert back."
+		after = heldBackAfter
+		summary += " Some are holding an alert back."
 	}
 	// After a scale-down, rules lack producers too. That wakes nobody unless it keeps a page from somebody.
 	severity := "page"

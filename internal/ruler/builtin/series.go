@@ -26,7 +26,8 @@ const (
 // It lets one live host stand for its group under `max by`, which is how a rule asks
 // whether a depot is dark. The engine is then spared a series for each host of the fleet.
 func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []Timeline) {
-	name, underMax := engine.MetricName(matchers), hints != nil && hints.Func == "max" && hints.By
+	name := engine.MetricName(matchers)
+	underMax := hints != nil && hints.Func == "max" && hints.By
 	var by []string
 	if underMax {
 		by = slices.Sorted(slices.Values(hints.Grouping))
@@ -49,7 +50,8 @@ func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.
 		if len(t.valueSpans) == 0 {
 			return
 		}
-		if t.Labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels(); !engine.Matches(matchers, t.Labels) {
+		t.Labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels()
+		if !engine.Matches(matchers, t.Labels) {
 			return
 		}
 		all = append(all, t)

@@ -53,7 +53,8 @@ func (e *Evaluator) forgotten(ctx context.Context, task *Task, s *alert.State) (
 	if !task.Watch.Reads(query.ProducerUp) && !task.Watch.Reads(query.ProducerAbsent) {
 		return alert.Decision{}, false
 	}
-	r, since := task.Rule, s.Last
+	r := task.Rule
+	since := s.Last
 	shards, _ := e.engine.Shards(ctx) // The query meets the same refusal.
 	for _, shard := range shards {
 		since = max(since, shard.Roster().Remembers())

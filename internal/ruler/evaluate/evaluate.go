@@ -136,7 +136,8 @@ func (e *Evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 	if limit := min(cmp.Or(max(r.Group.Limit, 0), MaxInstances), MaxInstances); len(at.True) > limit {
 		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(at.True), limit)
 	}
-	seen, bytes := make(map[string]bool, len(at.True)), 0
+	seen := make(map[string]bool, len(at.True))
+	bytes := 0
 	known := map[string]bool{}
 	for i := 0; at.full && i < len(s.Alerts); i++ {
 		known[s.Alerts[i].Key()] = true
@@ -149,7 +150,8 @@ func (e *Evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 			d.HeldBack = true
 			continue
 		}
-		if bytes += instance.Size(); bytes > maxDecisionBytes {
+		bytes += instance.Size()
+		if bytes > maxDecisionBytes {
 			return ErrTooLarge
 		}
 		if seen[instance.Key()] {
@@ -157,7 +159,8 @@ func (e *Evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 		}
 		d.True, seen[instance.Key()] = append(d.True, instance), true
 	}
-	if d.Withheld = at.short || len(at.Unknown) > 0 || d.HeldBack; d.Withheld {
+	d.Withheld = at.short || len(at.Unknown) > 0 || d.HeldBack
+	if d.Withheld {
 		for i := range s.Alerts {
 			if a := &s.Alerts[i]; !seen[a.Key()] && at.Unknown.Has(a.Series) {
 				d.Unknown = append(d.Unknown, a.Key())

@@ -55,7 +55,9 @@ func (e *Evaluator) Observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 
 // floods returns the producers that flood a rule.
 func (e *Evaluator) floods(s *alert.State, results []decide.Result) map[string]bool {
-	label, count, bytes := e.engine.ProducerLabel(), map[string]int{}, map[string]uint64{}
+	label := e.engine.ProducerLabel()
+	count := map[string]int{}
+	bytes := map[string]uint64{}
 	for _, result := range results {
 		count[result.Metric.Get(label)]++
 		bytes[result.Metric.Get(label)] += result.Metric.ByteSize()

@@ -38,7 +38,8 @@ func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		expander.Funcs(boundedTexts)
 		text, err := expander.Expand()
 		if rounds.left < 0 {
-			failed, text = true, text+"…"
+			failed = true
+			text += "…"
 		}
 		if err != nil {
 			failed = true
@@ -46,7 +47,8 @@ func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		}
 		return strings.ToValidUTF8(text, "\uFFFD") // As the record's JSON would, and the key must not change on the way.
 	}
-	names, notes := labels.NewBuilder(result.Metric).Del(model.MetricNameLabel), labels.NewScratchBuilder(r.Annotations.Len())
+	names := labels.NewBuilder(result.Metric).Del(model.MetricNameLabel)
+	notes := labels.NewScratchBuilder(r.Annotations.Len())
 	r.Labels.Range(func(l labels.Label) { names.Set(l.Name, expand(l.Value)) })
 	if failed { // A query in a template may be refused for a moment. Other labels would resolve the alert, and raise another.
 		if i := slices.IndexFunc(s.Alerts, func(a alert.Alert) bool { return labels.Equal(a.Series, result.Metric) }); i >= 0 {

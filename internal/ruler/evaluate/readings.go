@@ -136,7 +136,8 @@ func (v *sight) disputed(ctx context.Context, g engine.Grid) (found []coverage.W
 
 // missing says what the rule lacks.
 func (v *sight) missing() string {
-	missed, absent := v.gone.Missed, v.gone.Certificate.Producers
+	missed := v.gone.Missed
+	absent := v.gone.Certificate.Producers
 	if missed.Count == 0 && len(v.gone.Undecided) > 0 {
 		return "a label that sets a recording rule's results apart from what is sent under its name"
 	} else if missed.Count == 0 {

@@ -47,7 +47,8 @@ func (r *rounds) query(e *Evaluator, within string) promtemplate.QueryFunc {
 		}
 		result, err := e.templateQuery(ctx, expr, at)
 		if r.left >= 0 && len(result) > r.largest {
-			r.left, r.largest = r.left+passes*(len(result)-r.largest), len(result)
+			r.left += passes * (len(result) - r.largest)
+			r.largest = len(result)
 		}
 		return result, err
 	}
@@ -74,7 +75,8 @@ func countRounds(text string) string {
 	if !strings.Contains(text, "range") && !strings.Contains(text, "template") {
 		return text
 	}
-	main, trees := parse.New("\x00"), map[string]*parse.Tree{}
+	main := parse.New("\x00")
+	trees := map[string]*parse.Tree{}
 	main.Mode = parse.SkipFuncCheck
 	if _, err := main.Parse(text, "", "", trees); err != nil {
 		return text // Its expansion says so.
@@ -86,7 +88,8 @@ func countRounds(text string) string {
 			var branch parse.BranchNode
 			switch n := list.Nodes[i].(type) {
 			case *parse.RangeNode:
-				branch, asks[int(n.List.Pos)] = n.BranchNode, askInLoop
+				branch = n.BranchNode
+				asks[int(n.List.Pos)] = askInLoop
 			case *parse.IfNode:
 				branch = n.BranchNode
 			case *parse.WithNode:

@@ -22,7 +22,8 @@ func checkAliases(roots []*yaml.Node) error {
 			return 0
 		}
 		if n.Kind == yaml.AliasNode {
-			if repeated += anchored[n.Alias]; repeated > maxAliasBytes {
+			repeated += anchored[n.Alias]
+			if repeated > maxAliasBytes {
 				err = fmt.Errorf("%sthe aliases up to here repeat more than %d MiB; split the file", at(n), maxAliasBytes>>20)
 			}
 			return anchored[n.Alias]

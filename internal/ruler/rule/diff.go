@@ -15,7 +15,8 @@ import (
 
 // Diff lists the rules that two sets do not have alike, by file and group. As for their alerts, a rule with other labels is another rule.
 func Diff(before, after *Set) []apiv1.RuleDiff {
-	diffs, old := []apiv1.RuleDiff{}, map[[4]string][]*Rule{}
+	diffs := []apiv1.RuleDiff{}
+	old := map[[4]string][]*Rule{}
 	keyOf := func(r *Rule) [4]string {
 		return [4]string{r.File, r.Group.Name, r.Name, fmt.Sprint(r.Records, r.Labels)}
 	}

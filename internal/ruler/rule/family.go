@@ -11,7 +11,8 @@ const largestFamily = 16
 // same series, so one server finds their producers, and what is missing of them, for the price of one. A mistake costs only time.
 func familyOf(expr string) ID {
 	kept := make([]byte, 0, 512)
-	braces, inName := 0, false
+	braces := 0
+	inName := false
 	for _, c := range []byte(expr) {
 		switch c {
 		case '{':

@@ -108,7 +108,8 @@ func (o fileLocations) mistakes() (errs []error) {
 	}
 	seen := map[string]bool{}
 	for _, group := range o.Groups {
-		g, name := group.has, ""
+		g := group.has
+		name := ""
 		if err := g.Name.Decode(&name); err == nil && name == "" {
 			report(group.node, "the group needs a name")
 		} else if err == nil && seen[name] {

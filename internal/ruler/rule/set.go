@@ -49,7 +49,8 @@ func NewSet(files map[string]File) *Set { return newSet(files, nil) }
 // newSet is given the rules of the files that an earlier set had too.
 func newSet(files map[string]File, unchanged map[string][]*Rule) *Set {
 	s := &Set{Files: files, Recording: map[string][]*Rule{}, byFile: make(map[string][]*Rule, len(files))}
-	familySizes, total := map[ID]int{}, 0
+	familySizes := map[ID]int{}
+	total := 0
 	for name, file := range files {
 		rules := slices.Clone(unchanged[name])
 		if rules == nil {

@@ -75,7 +75,8 @@ func (t *FallbackTracker) Recurring(now time.Time) (all []Fallback) {
 
 // Plus adds another server's count of the same query.
 func (f Fallback) Plus(other Fallback) Fallback {
-	f.Runs, f.Seconds = f.Runs+other.Runs, f.Seconds+other.Seconds
+	f.Runs += other.Runs
+	f.Seconds += other.Seconds
 	if other.First.Before(f.First) {
 		f.First = other.First
 	}

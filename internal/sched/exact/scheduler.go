@@ -66,7 +66,8 @@ func (s *scheduler) arrive(t *waiter) {
 	s.lanes[t.lane] = slices.Insert(queue, at, t)
 	s.dispatch()
 
-	if t.refusedOnArrival = !t.started && s.waitFor(t) > s.Wait/2; t.refusedOnArrival {
+	t.refusedOnArrival = !t.started && s.waitFor(t) > s.Wait/2
+	if t.refusedOnArrival {
 		s.withdraw(t)
 		close(t.decided)
 	} else if queue = s.lanes[t.lane]; len(queue) > s.Queue {
@@ -93,9 +94,11 @@ func (s *scheduler) waitFor(t *waiter) time.Duration {
 	if t.lane == firstTimers {
 		above = min(above, 3*(own+t.cost))
 	}
-	slots, ahead := s.slotsNow(), own+above
+	slots := s.slotsNow()
+	ahead := own + above
 	if t.costly() {
-		slots, ahead = max(1, s.Slots-1), ahead+s.costlySamples/2
+		slots = max(1, s.Slots-1)
+		ahead += s.costlySamples / 2
 	} else if t.cheapAndNew() {
 		slots = min(slots, cmp.Or(s.FirstTimers, slots))
 	}

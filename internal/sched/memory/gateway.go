@@ -18,7 +18,8 @@ func SpaceCollections(ctx context.Context) {
 	metrics.Read(samples)
 	for before, percent := samples[0].Value.Uint64(), uint64(100); os.Getenv("GOGC") == "" && pause.For(ctx, time.Second); {
 		metrics.Read(samples)
-		allocated, live := samples[0].Value.Uint64(), max(1, samples[1].Value.Uint64())
+		allocated := samples[0].Value.Uint64()
+		live := max(1, samples[1].Value.Uint64())
 		spare := min((allocated-before)*uint64(every/time.Second), mostSpare, 6*live)
 		before = allocated
 		if wanted := max(100, 100*spare/live); wanted > percent*5/4 || wanted < percent*2/3 { // Setting it stops the world.

@@ -62,7 +62,9 @@ type requestPeak struct {
 
 func (p *requestPeak) note(collections float64, held int64) int64 {
 	if collections != p.collections {
-		p.collections, p.before, p.since = collections, p.since, 0
+		p.collections = collections
+		p.before = p.since
+		p.since = 0
 	}
 	p.since = max(p.since, held)
 	return max(p.before, p.since)
@@ -78,7 +80,8 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	var peak requestPeak
 	pacer := pacer{percent: 100}
 	for began := time.Now(); pause.Beat(ctx, lookEvery); {
-		h, look := readHeap(), time.Since(began)/(step/looksInStep)%looksInStep
+		h := readHeap()
+		look := time.Since(began) / (step / looksInStep) % looksInStep
 		k.requests.Store(peak.note(h.collections, k.Requests()))
 		k.caches.Store(k.Caches())
 		kept[look] = max(0, int64(h.live)-k.requests.Load())

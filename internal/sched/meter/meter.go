@@ -77,7 +77,8 @@ type Meter struct {
 func (m *Meter) Charge(ctx context.Context, c Cost) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	total, limit := Cost{m.spent.Bytes + c.Bytes, m.spent.Work + c.Work}, m.Limit
+	total := Cost{m.spent.Bytes + c.Bytes, m.spent.Work + c.Work}
+	limit := m.Limit
 	if limit == (Cost{}) {
 		limit = DefaultLimit
 	}
@@ -140,7 +141,8 @@ func (m *Meter) endTurn() {
 	if m.release != nil {
 		m.release()
 	}
-	m.release, m.admitted = nil, 0
+	m.release = nil
+	m.admitted = 0
 }
 
 // fit grows the claim on the room, in pieces, until it covers so many bytes.
@@ -185,7 +187,8 @@ func (m *Meter) Close() {
 	if m.claimed > 0 {
 		m.claim.Release()
 	}
-	m.claimed, m.spent = 0, Cost{}
+	m.claimed = 0
+	m.spent = Cost{}
 }
 
 type key struct{}

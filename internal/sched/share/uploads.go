@@ -89,7 +89,8 @@ func (up *Upload) Grow(bytes int) bool {
 }
 
 func (up *Upload) grow(bytes int) bool {
-	u, more := up.of, int64(bytes)
+	u := up.of
+	more := int64(bytes)
 	held := u.bySender[up.from.Sender]
 	if held > up.claim.bytes && held+more > u.Bytes/8 || !up.claim.Grow(bytes) {
 		return false
@@ -113,13 +114,15 @@ func (up *Upload) grow(bytes int) bool {
 }
 
 func (up *Upload) chargeSender(bytes int64) {
-	u, sender := up.of, up.from.Sender
+	u := up.of
+	sender := up.from.Sender
 	if sender == "" {
 		return
 	} else if u.bySender == nil {
 		u.bySender = map[string]int64{}
 	}
-	if u.bySender[sender] += bytes; u.bySender[sender] == 0 {
+	u.bySender[sender] += bytes
+	if u.bySender[sender] == 0 {
 		delete(u.bySender, sender)
 	}
 }
@@ -127,7 +130,8 @@ func (up *Upload) chargeSender(bytes int64) {
 func (up *Upload) leaveLine() {
 	if up.place != nil {
 		up.of.arriving.Remove(up.place)
-		up.place, up.of.arrivingBytes = nil, up.of.arrivingBytes-up.claim.bytes
+		up.place = nil
+		up.of.arrivingBytes -= up.claim.bytes
 	}
 }
 

@@ -27,7 +27,8 @@ var quotaCores = readQuota()
 func readQuota() (cores int) {
 	given := runtime.GOMAXPROCS(0)
 	runtime.SetDefaultGOMAXPROCS()
-	if cores = runtime.GOMAXPROCS(0); cores != given { // The environment names another number.
+	cores = runtime.GOMAXPROCS(0)
+	if cores != given { // The environment names another number.
 		runtime.GOMAXPROCS(given)
 	}
 	if cores == runtime.NumCPU() {
@@ -38,7 +39,8 @@ func readQuota() (cores int) {
 
 func addThreads(ctx context.Context, longWork func() bool, quota int) {
 	const lookEvery, keepFor = 100 * time.Millisecond, 30 * time.Second
-	usual, until := runtime.GOMAXPROCS(0), time.Time{}
+	usual := runtime.GOMAXPROCS(0)
+	until := time.Time{}
 	set := func(threads int) {
 		if threads != runtime.GOMAXPROCS(0) { // Setting it stops the world.
 			runtime.GOMAXPROCS(threads)

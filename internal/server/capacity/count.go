@@ -69,7 +69,8 @@ func namesOf(catalog *rosterview.Catalog) shape.List {
 }
 
 func (c *counter) recount(p *counted, catalog *rosterview.Catalog) {
-	before, names := namesOf(p.catalog), namesOf(catalog)
+	before := namesOf(p.catalog)
+	names := namesOf(catalog)
 	c.addTeams(p, -1)
 	known := before.Len()
 	if !names.Extends(before) {

@@ -61,7 +61,8 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 	var heap backstop
 	spare := reserve{size: cfg.Reserve}
 	for starting := true; pause.For(ctx, countEvery); {
-		policy, rosters := cfg.Policy(), cfg.Rosters()
+		policy := cfg.Policy()
+		rosters := cfg.Rosters()
 		if policy == nil { // A list without its limits and drops would lift them.
 			continue
 		}

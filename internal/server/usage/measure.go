@@ -48,7 +48,9 @@ func (u uses) add(name string, series int, p *rosterview.Member) {
 
 // Measure returns each team's and each metric's use, the largest first.
 func Measure(s Survey) (teams, metrics []apiv1.Use) {
-	byTeam, byMetric, whole := uses{}, uses{}, uses{}
+	byTeam := uses{}
+	byMetric := uses{}
+	whole := uses{}
 	for i := range s.Producers {
 		p := &s.Producers[i]
 		whole.add("", eachActive(p.Catalog, nil, nil), p)

@@ -112,7 +112,8 @@ func (s Series) Prune(newest *Backup, keep int, now time.Time) error {
 			return fmt.Errorf("%w; or delete its folder", err) // Nothing says which segments it needs.
 		}
 		if m.History == newest.History && name <= last {
-			if counted++; counted > keep {
+			counted++
+			if counted > keep {
 				doomed = append(doomed, name)
 				continue
 			}

@@ -31,7 +31,8 @@ func (f *Feeds) Disputes() (all []Dispute) {
 
 // Distrust has all of a producer's steps computed again from its samples, as of a position that is not yet published.
 func (f *Feeds) Distrust(from *roster.Producer, position uint64) {
-	p, saved := f.producerFor(from), from.Saved()
+	p := f.producerFor(from)
+	saved := from.Saved()
 	p.offers.Store(nil)
 	p.untilAudit.Store(0)
 	f.changeLog.add(changeEntry{Change: Change{p.index, true, saved.From + 1, saved.To}, position: position}, f.Clock())
@@ -40,7 +41,8 @@ func (f *Feeds) Distrust(from *roster.Producer, position uint64) {
 
 // audit computes the steps whose partials would be taken, and reports whether they may be.
 func (e *Evaluator) audit(names shape.List) (confirmed bool) {
-	r, p := &e.offers, e.producer
+	r := &e.offers
+	p := e.producer
 	defer r.claimed.Reset()
 	defer r.own.Reset()
 	defer clear(r.left)

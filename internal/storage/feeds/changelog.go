@@ -106,7 +106,9 @@ func (j *changeLog) add(l changeEntry, clock int64) {
 	number := j.dropped + (len(j.pages)-1)*pageEntries + len(p.entries) + 1
 	l.back = number - j.newest[l.Producer]
 	j.newest[l.Producer] = number
-	p.entries, p.first, p.clock = append(p.entries, l), min(p.first, l.First), clock
+	p.entries = append(p.entries, l)
+	p.first = min(p.first, l.First)
+	p.clock = clock
 	p.repeated = l.position
 	for i := len(j.pages) - 1; i >= 0 && j.pages[i].floor > l.First; i-- {
 		j.pages[i].floor = l.First

@@ -80,7 +80,8 @@ func (s *numberSet) add(n int32) bool {
 	for int(n/64) >= len(*s) {
 		*s = append(*s, 0)
 	}
-	word, bit := &(*s)[n/64], uint64(1)<<(n%64)
+	word := &(*s)[n/64]
+	bit := uint64(1) << (n % 64)
 	isNew := *word&bit == 0
 	*word |= bit
 	return isNew

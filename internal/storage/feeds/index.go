@@ -116,7 +116,8 @@ func (f *Feeds) leave(in *Input, forGood bool) {
 		f.index.inputs.Remove(in.selectors[i], in)
 	}
 	in.current.Store(false)
-	in.joined, in.notices = false, nil
+	in.joined = false
+	in.notices = nil
 	in.left = in.left || forGood
 	if in.left {
 		delete(f.index.unsettled, in)

@@ -77,7 +77,8 @@ func (f *Feeds) CloseInput(in *Input) {
 	all := &f.inputs
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if in.users--; in.users > 0 {
+	in.users--
+	if in.users > 0 {
 		return
 	}
 	f.leave(in, true)
@@ -128,7 +129,8 @@ func (f *Feeds) Feeders(in *Input, leeway int) ([]Feeder, error) {
 // refeed matches an input anew with some producers. The caller holds its lock.
 func (f *Feeds) refeed(in *Input, changed []*producer) error {
 	_, horizon, _ := f.roster.since(-1)
-	feeders, shared := in.feeders, true
+	feeders := in.feeders
+	shared := true
 	for _, p := range changed {
 		if p == nil {
 			continue
@@ -201,7 +203,8 @@ func (f *Feeds) withOlderSeries(list *seriesList, p *producer, in *Input) (*seri
 		}
 		older = append(older, without(found, shape.Of(older...))...)
 	}
-	if older = without(older, list.names); len(older) == 0 {
+	older = without(older, list.names)
+	if len(older) == 0 {
 		return list, nil
 	}
 	names := list.names.After(older)
@@ -243,7 +246,8 @@ func (f *Feeds) ShareAlive(in *Input, g engine.Grid) float64 {
 	var series, alive int64
 	for _, selector := range in.view.Selectors() {
 		n, time := f.cfg.CountSeries(selector, m.from, m.to)
-		series, alive = series+n, alive+time
+		series += n
+		alive += time
 	}
 	if series > 0 {
 		m.share = float64(alive) / float64(series) / float64(m.to-m.from)

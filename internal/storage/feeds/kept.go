@@ -71,7 +71,8 @@ func (f *Feeds) sweepKept(clock int64) {
 
 // offerRecent gives a pass the lineage's recent samples, as they are at the task's position, if it can use them.
 func (e *Evaluator) offerRecent(pass *program.Pass) {
-	k, t := &e.lineage.kept, e.task
+	k := &e.lineage.kept
+	t := e.task
 	if !t.Follows || e.lineage.private || t.Position < k.position || e.Clock() < k.restUntil {
 		return
 	}

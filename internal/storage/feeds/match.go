@@ -28,7 +28,8 @@ func (m *matchTimer) tick() bool {
 	} else if m.overrun() {
 		return false
 	}
-	if m.tried++; m.tried%every == 0 {
+	m.tried++
+	if m.tried%every == 0 {
 		now := time.Now()
 		m.took, m.last = m.took+min(now.Sub(m.last), longest), now
 	}

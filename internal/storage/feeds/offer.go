@@ -33,10 +33,14 @@ func (r *offerReader) reset(offers []offer, position uint64) {
 	if r.left == nil {
 		r.left = map[*cells.Patch]engine.Grid{}
 	}
-	r.offers, r.since, r.steps, r.readers = r.offers[:0], batch.Never, r.steps[:0], r.readers[:0]
+	r.offers = r.offers[:0]
+	r.since = batch.Never
+	r.steps = r.steps[:0]
+	r.readers = r.readers[:0]
 	for _, o := range offers {
 		if o.position <= position {
-			r.offers, r.since = append(r.offers, o), max(r.since, o.since)
+			r.offers = append(r.offers, o)
+			r.since = max(r.since, o.since)
 		}
 	}
 }
@@ -59,7 +63,8 @@ func (r *offerReader) at(step int64) *partial.Reader {
 
 // takeOffers merges the partials that a producer's collector has sent.
 func (e *Evaluator) takeOffers(names shape.List) {
-	r, k := &e.offers, &e.lineage.kept
+	r := &e.offers
+	k := &e.lineage.kept
 	clear(r.left)
 	offers := e.producer.offers.Load()
 	if offers == nil {
@@ -80,7 +85,8 @@ func (e *Evaluator) takeOffers(names shape.List) {
 
 // acceptOffers adds to each view's patch the partials of its last steps, as far as those were computed from exactly the saved samples.
 func (e *Evaluator) acceptOffers(patchOf func(*cells.View) *cells.Patch) (accepted, rejected int) {
-	r, id := &e.offers, e.producer.id
+	r := &e.offers
+	id := e.producer.id
 	mine := func(l labels.Labels) bool { return cmp.Or(l.Get(e.cfg.ProducerLabel), id) == id }
 	for i := range e.lineage.kept.expected {
 		x := &e.lineage.kept.expected[i]

@@ -134,7 +134,8 @@ func (s *Store) read(name string) ([]byte, error) {
 }
 
 func (s *Store) fetch(ctx context.Context, name string) ([]byte, error) {
-	peers, failure := s.Peers(), ErrLost
+	peers := s.Peers()
+	failure := ErrLost
 	for _, i := range rand.Perm(len(peers)) {
 		data, err := s.ask(ctx, http.MethodGet, peers[i], name, nil)
 		if err == nil && !sound(name, data) {

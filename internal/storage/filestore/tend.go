@@ -84,7 +84,8 @@ func (s *Store) KeepUnlisted(listed []string, deadline int64) (kept int, failure
 	}
 	listed = slices.Sorted(slices.Values(listed))
 	for _, e := range entries {
-		name, aside := e.Name(), filepath.Join(s.Dir, Unlisted)
+		name := e.Name()
+		aside := filepath.Join(s.Dir, Unlisted)
 		if _, found := slices.BinarySearch(listed, name); found || Deadline(name) == 0 || Deadline(name) > deadline {
 			continue
 		}

@@ -48,7 +48,8 @@ type contact struct {
 // noteLead keeps that of every heartbeat that may have been the last before a tick that is still good.
 func (p *contact) noteLead(lead, now time.Duration) {
 	if now > p.leadsFrom+Term+Silence {
-		p.leads, p.leadsFrom = [2]time.Duration{lead, p.leads[0]}, now
+		p.leads = [2]time.Duration{lead, p.leads[0]}
+		p.leadsFrom = now
 	}
 	p.leads[0] = min(p.leads[0], lead)
 }
@@ -86,11 +87,15 @@ func (c *Contacts) hear(h Heartbeat, now time.Duration) (echoed time.Duration) {
 	if now >= p.heard+Silence {
 		p.session = c.offset + now
 	}
-	p.last, p.heard, p.echoed = h, now, -1
+	p.last = h
+	p.heard = now
+	p.echoed = -1
 	if echo, ok := h.Hears.of(c.name); ok && c.offset <= echo.Sent && echo.Sent <= c.offset+now {
 		if echo.Session != p.theirs {
-			p.theirs, p.since = echo.Session, now
-			p.leads, p.leadsFrom = [2]time.Duration{h.Sent - now, h.Sent - now}, now
+			p.theirs = echo.Session
+			p.since = now
+			p.leads = [2]time.Duration{h.Sent - now, h.Sent - now}
+			p.leadsFrom = now
 		}
 		p.noteLead(h.Sent-now, now)
 		p.echoed = echo.Sent - c.offset

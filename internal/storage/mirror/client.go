@@ -54,7 +54,8 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, requests []slab
 	defer cancel()
 	r := read{Client: c, ctx: ctx, requests: requests, open: slices.Clone(places), done: make(chan *call, 4*len(places))}
 	r.dispatch(false)
-	began, timer := time.Now(), time.NewTimer(hedgeDelay)
+	began := time.Now()
+	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for len(r.open) > 0 {
 		select {
@@ -143,7 +144,8 @@ func (r *read) dispatch(retry bool) {
 func (r *read) choose(place shard.Place, waiting []*call, retry bool) (best *peer) {
 	bestRank := 0
 	for _, name := range r.Owners(place.Shard) {
-		p, rank := r.peer(name), 0
+		p := r.peer(name)
+		rank := 0
 		if slices.ContainsFunc(waiting, func(c *call) bool { return c.peer == p && slices.Contains(c.places, place) && r.useful(c) }) {
 			continue
 		}
@@ -160,7 +162,8 @@ func (r *read) choose(place shard.Place, waiting []*call, retry bool) (best *pee
 			rank++
 		}
 		if best == nil || rank < bestRank {
-			best, bestRank = p, rank
+			best = p
+			bestRank = rank
 		}
 	}
 	return best

@@ -46,7 +46,8 @@ func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, revise
 				return err
 			}
 		}
-		if buffer = buffer[:0]; cap(buffer) > 1<<20 {
+		buffer = buffer[:0]
+		if cap(buffer) > 1<<20 {
 			buffer = nil
 		}
 		timer.Reset(pause.ToBeat(feedEvery))

@@ -54,7 +54,9 @@ func encodeQuestion(places []shard.Place, requests []slabs.ReadRequest) []byte {
 
 func decodeGrid(d *codec.Decoder) engine.Grid {
 	const far = 1 << 52
-	start, width, step := d.Varint64(), d.Varint64(), d.Varint64()
+	start := d.Varint64()
+	width := d.Varint64()
+	step := d.Varint64()
 	g := engine.Grid{Start: start, End: start + width, Step: step}
 	d.Require(-far < start && start < far && -far < width && width < far && 0 <= step && step < far && g.Len() <= maxSteps)
 	return g
@@ -90,10 +92,12 @@ func (h *Responder) Reply(ctx context.Context, dst, request []byte) ([]byte, err
 
 func (h *Responder) respond(d codec.Decoder) bool {
 	n := d.Count()
-	places, shards := make([]shard.Place, n), make([]*shard.Shard, n)
+	places := make([]shard.Place, n)
+	shards := make([]*shard.Shard, n)
 	for i := range places {
 		places[i] = shard.Place{Shard: d.Uvarint(), Position: d.Uvarint64()}
-		if shards[i] = h.Open(places[i]); shards[i] == nil {
+		shards[i] = h.Open(places[i])
+		if shards[i] == nil {
 			return false
 		}
 	}
@@ -115,7 +119,8 @@ func (h *Responder) respond(d codec.Decoder) bool {
 }
 
 func (h *Responder) putResponse(g engine.Grid) error {
-	e, x := &h.answer, &h.response
+	e := &h.answer
+	x := &h.response
 	var flags byte
 	for i, set := range [...]bool{x.Dropped, x.Failed, x.Shed} {
 		if set {
@@ -154,7 +159,8 @@ func (h *Responder) putResponse(g engine.Grid) error {
 func lags(answer []byte, requests int) bool {
 	d := codec.NewDecoder(answer)
 	for range requests {
-		flags, delay := d.Byte(), slabs.Delay(d.Byte())
+		flags := d.Byte()
+		delay := slabs.Delay(d.Byte())
 		_, overBudget, _, _, _ := d.Uvarint(), d.Bytes(), d.Varint64(), d.Varint64(), d.Varint64()
 		if delay == slabs.Distant && flags&shed == 0 && len(overBudget) == 0 {
 			return true

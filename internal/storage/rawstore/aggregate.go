@@ -58,7 +58,8 @@ var aggregators = sync.Pool{New: func() any { return new(aggregator) }}
 
 func (a *aggregator) close() {
 	release(a.held)
-	a.held, a.wanted = a.held[:0], 0
+	a.held = a.held[:0]
+	a.wanted = 0
 }
 
 // aggregate fills a series, and reports false if it has to be read sample by sample: it has both floats
@@ -69,7 +70,8 @@ func (a *aggregator) aggregate(db *DB, ref storage.SeriesRef, ahead func() bundl
 		a.open(db, id, ahead(), span, readsThrough(into))
 	}
 	into.Rewind()
-	through, spans := int64(math.MaxInt64), []window.Pane(nil)
+	through := int64(math.MaxInt64)
+	spans := []window.Pane(nil)
 	if mask != nil {
 		var err error
 		if through, spans, err = mask(); err != nil {
@@ -168,7 +170,9 @@ func (s *stored) lacks(id bundle.ID) bool {
 // merge lets the input with the oldest sample go on until another's comes. So where a late sample
 // lies in the time of a stored aggregate, that is taken apart, and only as far as need be.
 func (a *aggregator) merge(slot int, into *window.Series) (ok bool) {
-	floats, histograms, queue := a.heads.Points[slot].Floats, a.heads.Points[slot].Histograms, a.queue[:0]
+	floats := a.heads.Points[slot].Floats
+	histograms := a.heads.Points[slot].Histograms
+	queue := a.queue[:0]
 	queue = requeue(append(queue, mergeInput{nextOf(floats, floatTime), headFloats}))
 	queue = requeue(append(queue, mergeInput{nextOf(histograms, histogramTime), headHistograms}))
 	for i := range slices.Backward(a.held) {
@@ -179,7 +183,8 @@ func (a *aggregator) merge(slot int, into *window.Series) (ok bool) {
 		queue = requeue(append(queue, mergeInput{a.cursors[i].Next, i}))
 	}
 	for a.queue = queue; len(queue) > 0; queue = requeue(queue) {
-		s, through := &queue[len(queue)-1], int64(chunk.Done-1)
+		s := &queue[len(queue)-1]
+		through := int64(chunk.Done - 1)
 		if len(queue) > 1 {
 			through = max(s.next, queue[len(queue)-2].next-1) // Two samples at one time are the same.
 		}
@@ -261,7 +266,8 @@ func (db *DB) Aggregate(from *Selection, chosen []int32, into *window.Series, vi
 func (a *aggregator) aggregateBundle(db *DB, from *Selection, chosen []int32, slots bundle.Slots, into *window.Series, visit func(int32, bool)) error {
 	id, _ := bundle.Of(from.Refs[chosen[0]])
 	all := bundle.Span{First: into.Span().First, Last: min(into.Span().Last, from.Through)}
-	m, rest := a.recall(db, id, slots, into, from.Through), all
+	m := a.recall(db, id, slots, into, from.Through)
+	rest := all
 	if m != nil {
 		defer m.mu.Unlock()
 		rest.First = m.through.Load() + 1

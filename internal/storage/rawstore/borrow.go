@@ -155,7 +155,8 @@ func (db *DB) ServeRepair(request []byte, mask Mask) (reply []byte, _ error) {
 	if err := unpack(request, &wants); err != nil {
 		return nil, err
 	}
-	r, replies := new(bundle.ReadBuffer), make([]repairReply, len(wants))
+	r := new(bundle.ReadBuffer)
+	replies := make([]repairReply, len(wants))
 	for i, w := range wants {
 		if err := db.serveRepair(&replies[i], r, w, mask); err != nil {
 			return nil, err
@@ -165,7 +166,8 @@ func (db *DB) ServeRepair(request []byte, mask Mask) (reply []byte, _ error) {
 }
 
 func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask Mask) error {
-	l, ref := labels.FromMap(w.Labels), make([]storage.SeriesRef, 1)
+	l := labels.FromMap(w.Labels)
+	ref := make([]storage.SeriesRef, 1)
 	if err := db.names.Load().resolve(ref, shape.Of(l), []int32{0}, w.Span.First); err != nil {
 		return err
 	}
@@ -180,11 +182,13 @@ func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask 
 	if err != nil {
 		return err
 	}
-	if into.Horizon = db.Horizon(); into.Horizon > w.Span.First {
+	into.Horizon = db.Horizon()
+	if into.Horizon > w.Span.First {
 		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: into.Horizon - 1})
 	}
 	for _, h := range r.LostSpans {
-		into.Holes, into.Unreadable = append(into.Holes, h.Span), into.Unreadable || h.Unreadable
+		into.Holes = append(into.Holes, h.Span)
+		into.Unreadable = into.Unreadable || h.Unreadable
 	}
 	p := &r.Points[slot]
 	p.Floats = slices.DeleteFunc(p.Floats, func(p promql.FPoint) bool { return !shown(p.T) })

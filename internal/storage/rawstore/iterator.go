@@ -26,7 +26,8 @@ func (it *iterator) start(err error) {
 }
 
 func (it *iterator) Next() chunkenc.ValueType {
-	floats, histograms := it.points.Floats[it.nextFloat:], it.points.Histograms[it.nextHistogram:]
+	floats := it.points.Floats[it.nextFloat:]
+	histograms := it.points.Histograms[it.nextHistogram:]
 	switch {
 	case len(floats) > 0 && (len(histograms) == 0 || floats[0].T <= histograms[0].T):
 		it.kind, it.current = chunkenc.ValFloat, floats[0]
@@ -35,7 +36,8 @@ func (it *iterator) Next() chunkenc.ValueType {
 			it.nextHistogram++
 		}
 	case len(histograms) > 0:
-		it.kind, it.current.T = chunkenc.ValFloatHistogram, histograms[0].T
+		it.kind = chunkenc.ValFloatHistogram
+		it.current.T = histograms[0].T
 		it.nextHistogram++
 	default:
 		it.kind = chunkenc.ValNone

@@ -108,7 +108,8 @@ func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 		if err := q.readAhead(set.found[i:]); err != nil {
 			return err
 		}
-		q.ahead, q.unused = set, r.Wanted
+		q.ahead = set
+		q.unused = r.Wanted
 	}
 	q.unused &^= 1 << slot
 	*p, r.Points[slot] = r.Points[slot], *p
@@ -184,7 +185,8 @@ func (s *series) Aggregate(into *window.Series) (ok bool, _ error) {
 }
 
 func (s *series) AggregateBehind(mask SeriesMask, into *window.Series) (ok bool, _ error) {
-	q, rest := s.set.querier, s.set.found[s.i:]
+	q := s.set.querier
+	rest := s.set.found[s.i:]
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.readBuffer == nil {

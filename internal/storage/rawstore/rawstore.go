@@ -132,11 +132,13 @@ func (db *DB) restore() (State, error) {
 		if f.Names {
 			n.coldIndexes = append(n.coldIndexes, &coldIndex{stored: newStored(dir, f), label: db.cfg.ProducerLabel, onDisk: true})
 		} else if f.wasFreed(dir) {
-			db.spilled, db.dropped = db.spilled+1, max(db.dropped, f.Span.Last+1)
+			db.spilled++
+			db.dropped = max(db.dropped, f.Span.Last+1)
 			db.horizon.Store(max(db.Horizon(), db.dropped))
 		} else if s, unopened := db.openStored(f); unopened == nil {
 			db.spilled++
-			s.spill, db.segments = db.spilled, append(db.segments, s)
+			s.spill = db.spilled
+			db.segments = append(db.segments, s)
 		} else {
 			return State{}, unopened
 		}
@@ -165,7 +167,8 @@ func (db *DB) CountSeries(ctx context.Context, selector []*labels.Matcher, from,
 	// An error is for the query to meet.
 	_ = db.names.Load().during(bundle.Span{First: from, Last: to}, func(c *catalog.Catalog, span bundle.Span) error {
 		n, time := c.CountSeries(ctx, span, selector)
-		series, alive = series+n, alive+time
+		series += n
+		alive += time
 		return nil
 	})
 	return series, alive

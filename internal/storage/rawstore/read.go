@@ -27,7 +27,8 @@ func (db *DB) readSeries(into []promql.Series, names shape.List, refs []storage.
 		return ErrClosed
 	}
 	defer db.users.Done()
-	from, wanted := through, make([]int32, 0, 256)
+	from := through
+	wanted := make([]int32, 0, 256)
 	for i, t := range after {
 		if t < through {
 			from = min(from, t)
@@ -44,7 +45,8 @@ func (db *DB) readSeries(into []promql.Series, names shape.List, refs []storage.
 	finish := func() error {
 		err := db.read(db.closing, r, func() error { return nil })
 		for slot := range r.Wanted.All() {
-			owners[slot].Floats, owners[slot].Histograms = r.Points[slot].Floats, r.Points[slot].Histograms
+			owners[slot].Floats = r.Points[slot].Floats
+			owners[slot].Histograms = r.Points[slot].Histograms
 			r.Points[slot] = bundle.Points{}
 		}
 		if errors.Is(err, ErrLost) {
@@ -54,7 +56,8 @@ func (db *DB) readSeries(into []promql.Series, names shape.List, refs []storage.
 	}
 	r.Start(0)
 	for i := range into {
-		into[i].Floats, into[i].Histograms = into[i].Floats[:0], nil
+		into[i].Floats = into[i].Floats[:0]
+		into[i].Histograms = nil
 		id, slot := bundle.Of(refs[i])
 		if id == 0 || after[i] >= through {
 			continue

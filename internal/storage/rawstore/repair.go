@@ -122,7 +122,9 @@ func (p *patched) Read(r *bundle.ReadBuffer) error {
 		err = p.db.borrow(p.ctx, r, p.through)
 	}
 	if errors.Is(err, ErrLost) {
-		p.lost, r.LostSpans, err = append(p.lost, r.LostSpans...), nil, nil
+		p.lost = append(p.lost, r.LostSpans...)
+		r.LostSpans = nil
+		err = nil
 	}
 	return err
 }

@@ -71,7 +71,8 @@ func (db *DB) mark() (head int, dropped int64, _ error) {
 // durable once it returns. Appends may go on meanwhile. After an error, reopen the DB: a failed
 // fsync may have dropped the pages that it could not write, and a second one would not say so.
 func (m *Mark) Save(state State) error {
-	err, db := m.save(state), m.db
+	err := m.save(state)
+	db := m.db
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.marked = false

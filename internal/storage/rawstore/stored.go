@@ -94,7 +94,8 @@ func (s *stored) load() (index *segment.Segment, err error) {
 	if s.idle.Load() != 0 {
 		s.idle.Store(0)
 	}
-	if index = s.index.Load(); index != nil {
+	index = s.index.Load()
+	if index != nil {
 		return index, nil
 	}
 	s.opening.Lock()

@@ -181,7 +181,9 @@ func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *win
 	ok := true
 	if m.spoiled.Swap(false) || wanted&^m.slots != 0 || widest.First > m.split+1 {
 		// Each is a little shorter than its reach, so that they do not all run out at once.
-		m.slots, m.from, m.split = m.slots|wanted, from, widest.First+reach-1-int64(id)*37_000%(reach/3)
+		m.slots |= wanted
+		m.from = from
+		m.split = widest.First + reach - 1 - int64(id)*37_000%(reach/3)
 		m.oldest.Store(from)
 		ok, known, m.near = a.begin(db, id, m, into.Needs), m.split, bundle.Never
 	}
@@ -209,7 +211,8 @@ func (a *aggregator) begin(db *DB, id bundle.ID, m *windowCache, needs window.Ne
 	r.Finish()
 	middle := []window.Pane{{First: m.split + 1, Last: math.MaxInt64}}
 	for slot := range m.slots.All() {
-		s, failed := new(windowCacheSeries), error(nil)
+		s := new(windowCacheSeries)
+		failed := error(nil)
 		a.encoded, failed = a.encoder.Append(a.encoded[:0], 0, &r.Points[slot])
 		s.samples = append(make([]byte, 0, len(a.encoded)+8), a.encoded...)
 		s.middle.Start(needs, middle)
@@ -225,10 +228,12 @@ func (a *aggregator) divide(m *windowCache, needs window.Needs) (ok bool) {
 	for slot := range m.slots.All() {
 		s := m.series[slot]
 		if needs == window.Rising && len(s.samples) < cheapBytes && !s.middle.HasHistograms() {
-			s.near, s.rest = s.samples, nil
+			s.near = s.samples
+			s.rest = nil
 			continue
 		} else if s.rest == nil {
-			s.near, s.rest = nil, new(window.Series)
+			s.near = nil
+			s.rest = new(window.Series)
 		}
 		a.near.Reset()
 		s.rest.Start(needs, rest)

@@ -34,7 +34,8 @@ func newAnnotation(anno error, text string) *annotation {
 	if at := strings.LastIndex(n.Detail, " (1:"); at >= 0 {
 		var column posrange.Pos
 		if _, err := fmt.Sscanf(n.Detail[at:], " (1:%d)", &column); err == nil {
-			n.Detail, n.Start = n.Detail[:at], column-1
+			n.Detail = n.Detail[:at]
+			n.Start = column - 1
 		}
 	}
 	return n

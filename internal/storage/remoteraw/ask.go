@@ -53,7 +53,8 @@ func (c *Client) ask(ctx context.Context, op operation, req request, room *room)
 				r, err := c.post(ctx, url, body, room, heard)
 				outcomes <- outcome{r, err}
 			})
-			asked, silence = asked+1, 0
+			asked++
+			silence = 0
 		} else if idle || silence >= giveUpTicks {
 			return nil, failed.verdict(req.Shard, len(owners))
 		}

@@ -43,7 +43,8 @@ func (c *Client) Latest(shard int, position uint64) storage.Queryable {
 // Evaluate has one of a shard's owners evaluate an expression that has no holes.
 func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
 	// The space keeps every node from position 0, where the engine puts a note that has no place.
-	text, room := " "+engine.Print(e.Expr), &room{client: c}
+	text := " " + engine.Print(e.Expr)
+	room := &room{client: c}
 	defer room.vacate()
 	r, err := c.ask(ctx, opEvaluate, request{
 		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense, EverySample: e.EverySample,
@@ -69,7 +70,8 @@ func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (p
 func (c *Client) queryable(req request) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
 		q := &querier{client: c, base: req, room: room{client: c}}
-		q.base.From, q.base.To = mint, maxt
+		q.base.From = mint
+		q.base.To = maxt
 		return q, nil
 	})
 }
@@ -84,12 +86,15 @@ type querier struct {
 }
 
 func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	op, req := opSamples, q.base
+	op := opSamples
+	req := q.base
 	req.Sorted, req.Matchers = sorted, encodeMatchers(matchers)
 	if hints != nil {
-		req.From, req.To = hints.Start, hints.End
+		req.From = hints.Start
+		req.To = hints.End
 		if hints.Func == listingOnly {
-			op, req.Limit = opSeries, hints.Limit
+			op = opSeries
+			req.Limit = hints.Limit
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -98,7 +103,8 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	q.selects.Go(func() {
 		defer close(set.arrived)
 		var r *reply
-		if r, set.err = q.client.ask(ctx, op, req, &q.room); set.err == nil {
+		r, set.err = q.client.ask(ctx, op, req, &q.room)
+		if set.err == nil {
 			set.rest = r.series
 		}
 	})
@@ -148,7 +154,8 @@ func (s *seriesSet) Next() bool {
 	if len(s.rest) == 0 {
 		return false
 	}
-	s.at, s.rest = s.rest[0], s.rest[1:]
+	s.at = s.rest[0]
+	s.rest = s.rest[1:]
 	return true
 }
 

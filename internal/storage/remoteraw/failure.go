@@ -24,7 +24,8 @@ func newFailure(err error) failure {
 	f := failure{Message: []byte(err.Error()), Expired: errors.Is(err, rosterview.ErrExpired)}
 	f.Refusal, _ = errors.AsType[*refusal.Error](err)
 	if place, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
-		f.Message, f.TooMany = []byte(place), true
+		f.Message = []byte(place)
+		f.TooMany = true
 	}
 	if _, ok := errors.AsType[promql.ErrQueryCanceled](err); ok || errors.Is(err, context.Canceled) {
 		f.Refusal = refusal.New(refusal.Unavailable, "the server is stopping; ask another") // Or else nobody listens.
@@ -70,7 +71,8 @@ func (f *failures) add(err error) (final bool) {
 
 // verdict is the error of a request that none of a shard's owners answered.
 func (f failures) verdict(shard, owners int) error {
-	expired, last := 0, errors.New("none is responding")
+	expired := 0
+	last := errors.New("none is responding")
 	for _, err := range f {
 		if _, ok := errors.AsType[ownerError](err); ok {
 			return err

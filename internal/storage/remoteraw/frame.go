@@ -70,7 +70,8 @@ func (c *checksum) readFrame(r io.Reader) (kind, []byte, error) {
 	}
 	var body []byte
 	for len(body) < size+checksumSize { // It grows as bytes come, for the length is yet to be checked.
-		have, more := len(body), min(size+checksumSize-len(body), max(len(body), 64<<10))
+		have := len(body)
+		more := min(size+checksumSize-len(body), max(len(body), 64<<10))
 		body = slices.Grow(body, more)[:have+more]
 		if _, err := io.ReadFull(r, body[have:]); err != nil {
 			return 0, nil, err

@@ -87,7 +87,8 @@ func (out *replyWriter) send(k kind, payload []byte) error {
 	}
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	if out.pending = out.sum.appendFrame(out.pending, k, payload); len(out.pending) >= writeSize {
+	out.pending = out.sum.appendFrame(out.pending, k, payload)
+	if len(out.pending) >= writeSize {
 		out.write()
 	}
 	return out.err

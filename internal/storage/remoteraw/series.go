@@ -38,7 +38,9 @@ func appendSeries(dst []byte, s promql.Series) []byte {
 	dst = appendField(dst, func(dst []byte) []byte {
 		var last int64
 		for i, p := range s.Histograms {
-			dst, last, column[i] = binary.AppendVarint(dst, p.T-last), p.T, p.H
+			dst = binary.AppendVarint(dst, p.T-last)
+			last = p.T
+			column[i] = p.H
 		}
 		return dst
 	})
@@ -121,7 +123,8 @@ func (s *packedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 		it = new(unpacked)
 	}
 	var series promql.Series
-	if series, it.err = s.unpack(it.floats[:0]); it.err != nil {
+	series, it.err = s.unpack(it.floats[:0])
+	if it.err != nil {
 		series = promql.Series{}
 	}
 	it.mixed = len(series.Histograms) > 0

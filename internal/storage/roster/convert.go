@@ -142,7 +142,8 @@ func (r *Roster) readReplicas(p *Producer, merged *lane.Merged, d *codec.Decoder
 	}
 	byReplica := map[batch.HAReplica][]Sample{}
 	for i, t := range held.Samples.Times {
-		column, replica := d.Uvarint32(), batch.HAReplica(d.Uvarint32())
+		column := d.Uvarint32()
+		replica := batch.HAReplica(d.Uvarint32())
 		if !d.Require(uint64(column) < uint64(p.columns.size) && replica != 0) {
 			return
 		}

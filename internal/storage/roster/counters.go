@@ -25,7 +25,9 @@ func (in *intake) compareCounters() {
 	if !in.isLivePush() || unseen != 0 && !in.isTurnToCompare() {
 		return
 	}
-	p, own, source := in.producer, in.sender, spliceSource{in.roster, in.producer}
+	p := in.producer
+	own := in.sender
+	source := spliceSource{in.roster, in.producer}
 	largest := in.largestCounter(source)
 	if largest.F == 0 {
 		return
@@ -83,7 +85,8 @@ func (c *risingCounter) follow(in *intake) {
 // isTurnToCompare keeps no state. It chooses scrapes by their times, and of each the piece that has the up, if there is one.
 func (in *intake) isTurnToCompare() bool {
 	const wholeSecond = 1000
-	samples, own := &in.batch.Samples, in.sender
+	samples := &in.batch.Samples
+	own := in.sender
 	if len(in.columns) == 0 || len(samples.Ends) == 0 || samples.Ends[0] == 0 || !in.hasSeries(in.columns[0]) {
 		return false
 	}

@@ -43,7 +43,8 @@ func (in *intake) dropReplays() (unsure bool) {
 	if in.doubtful && !in.findRepeated() {
 		search(in.samples, in.roster.sentBy(p, in.sender))
 	}
-	kept, surelyKept := 0, in.roster.surelyKept()
+	kept := 0
+	surelyKept := in.roster.surelyKept()
 	for i := range in.samples {
 		s := &in.samples[i]
 		old := s.Doubtful && s.T < surelyKept
@@ -71,7 +72,8 @@ func (in *intake) dropReplays() (unsure bool) {
 // publishedOf looks up a producer's published samples.
 func (r *Roster) publishedOf(p *Producer) lookUp {
 	return func(first int32, after []int64, through int64) []promql.Series {
-		from, to := int(first), int(first)+len(after)
+		from := int(first)
+		to := int(first) + len(after)
 		r.refs = p.AppendRefs(r.refs[:0], from, to)
 		return r.readSaved(p.Labels.Slice(from, to), r.refs, after, through)
 	}

@@ -127,7 +127,8 @@ func (e *excuser) keyOf(column int32) metricKey {
 // look reports whether another series of a metric has had the turn at which an absence begins, and whether one has begun or come back at that.
 func (e *excuser) look(key metricKey, a *Absence) (carriesOn, tookTurn bool) {
 	if e.metrics == nil {
-		e.metrics, e.covers = map[metricKey][]int32{}, map[int32]spans{}
+		e.metrics = map[metricKey][]int32{}
+		e.covers = map[int32]spans{}
 		for i := range int32(e.Labels.Len()) {
 			if e.Has(i) {
 				e.metrics[e.keyOf(i)] = append(e.metrics[e.keyOf(i)], i)

@@ -83,7 +83,8 @@ func (r *Roster) addOthers(like string, index int) *Producer {
 		id = fmt.Sprint(base, " ", n)
 	}
 	p := r.add(id, index)
-	p.heard, p.Arrived = r.clock, r.clock
+	p.heard = r.clock
+	p.Arrived = r.clock
 	return p
 }
 
@@ -93,6 +94,9 @@ func (r *Roster) shortenName(old *Producer) {
 		return
 	}
 	p := r.addOthers(fmt.Sprintf("%.100s… (%d)", old.ID, old.Index), old.Index)
-	p.heard, p.state, p.complete, p.refused = old.heard, old.state, old.complete, old.refused
+	p.heard = old.heard
+	p.state = old.state
+	p.complete = old.complete
+	p.refused = old.refused
 	r.setAbsences(p, old.absences)
 }

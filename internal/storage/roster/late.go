@@ -84,7 +84,8 @@ func (r *Roster) noteLate(p *Producer, hiddenBy *sender, samples []Sample) {
 	var holes, before []batch.Span
 	var lastSeries int32
 	for rest := samples; len(rest) > 0; {
-		series, n := rest[0].Series, 1
+		series := rest[0].Series
+		n := 1
 		for n < len(rest) && rest[n].Series == series {
 			n++
 		}
@@ -118,7 +119,8 @@ func (b *lateBatch) add(distance int32, holes []batch.Span, same bool) {
 	b.holes, b.from = binary.AppendUvarint(b.holes, uint64(len(holes))), min(b.from, holes[0].From)
 	var end int64
 	for _, h := range holes {
-		b.holes, end = binary.AppendVarint(binary.AppendVarint(b.holes, h.From-end), h.To-h.From), h.To
+		b.holes = binary.AppendVarint(binary.AppendVarint(b.holes, h.From-end), h.To-h.From)
+		end = h.To
 	}
 }
 

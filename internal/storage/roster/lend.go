@@ -39,7 +39,9 @@ func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
 	e.PutUvarint(len(r.producers)) // No producer has this index, so it ended the last list of an older checkpoint.
 	e.PutUvarint64(max(from, r.lendsFrom.Load()))
 	for _, p := range r.producers {
-		batches, dropped, size := p.late.batches, p.late.dropped, p.late.bytes
+		batches := p.late.batches
+		dropped := p.late.dropped
+		size := p.late.bytes
 		if newest := p.late.pieces.newest.Load(); newest > from && e.Len()-len(checkpoint) > maxSavedPieces {
 			dropped = max(dropped, newest)
 		} else if newest > from {

@@ -108,7 +108,8 @@ func (s *descriptions) encode(e *encoding.Encbuf) {
 
 func (s *descriptions) decode(d *codec.Decoder, current bool) {
 	for range d.Count() {
-		m, heard := rosterview.ReadMetadata(d), int64(0)
+		m := rosterview.ReadMetadata(d)
+		heard := int64(0)
 		if current {
 			heard = d.Varint64()
 		}

@@ -46,7 +46,8 @@ func originOf(b *batch.Batch) uint32 {
 }
 
 func (in *intake) noteOrigin() {
-	p, most := in.producer, maxOrigins
+	p := in.producer
+	most := maxOrigins
 	if p.ID == "" {
 		most = max(most, min(maxOriginsOfTotals, maxOriginBits/p.columns.size))
 	}

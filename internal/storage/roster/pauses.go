@@ -112,7 +112,8 @@ func (p *Producer) decodeReborn(d *codec.Decoder) {
 		if p.reborn == nil {
 			p.reborn = map[int32]uint32{}
 		}
-		i, back := d.Uvarint64(), d.Uvarint32()
+		i := d.Uvarint64()
+		back := d.Uvarint32()
 		if d.Require(i < uint64(p.columns.size)) {
 			p.reborn[int32(i)] = back
 		}

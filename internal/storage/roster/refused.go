@@ -241,7 +241,8 @@ func (r *Roster) hearUnsaved(p *Producer) {
 			longer.Unlisted = a.Unlisted.Clone().Union(longer.Unlisted)
 		}
 	}
-	p.heard, p.Arrived = r.clock, r.clock
+	p.heard = r.clock
+	p.Arrived = r.clock
 }
 
 // mayBeSaved reports whether a sample's series has gone past it for some sender, and nothing shows that it went past without it.

@@ -185,7 +185,8 @@ func (p *Producer) moveSeal() {
 		p.sealRetired()
 		return
 	}
-	complete, interval := batch.Forever, batch.Forever
+	complete := batch.Forever
+	interval := batch.Forever
 	for s := range p.lanes {
 		g := s.Progress()
 		awaited := g.State == lane.Live || p.state == Absent && g.Open > 0 && g.Waits && g.Complete != batch.Never

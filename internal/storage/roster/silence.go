@@ -62,7 +62,8 @@ func (p *Producer) hadLast(s *sender, column int32) bool {
 func (r *Roster) noteOutage(from int64) {
 	earlier := r.outages
 	if last := len(earlier) - 1; last >= 0 && earlier[last].To >= from {
-		from, earlier = min(from, earlier[last].From), earlier[:last]
+		from = min(from, earlier[last].From)
+		earlier = earlier[:last]
 	}
 	r.outages = append(slices.Clone(earlier[max(0, len(earlier)-rosterview.MaxOutages+1):]), batch.Span{From: from, To: r.clock})
 }

@@ -81,7 +81,8 @@ func (s spliceSource) Read(column int32, sender string, span batch.Span) (sample
 		return nil
 	}
 	p := s.producer
-	name, refs := p.Labels.Slice(int(column), int(column)+1), []storage.SeriesRef{p.columns.refs.at(column)}
+	name := p.Labels.Slice(int(column), int(column)+1)
+	refs := []storage.SeriesRef{p.columns.refs.at(column)}
 	if sender != "" {
 		name = name.With(labels.Label{Name: engine.SenderLabel, Value: sender})
 		refs[0] = p.hiddenRef(column, sender)
@@ -185,8 +186,10 @@ func addPoints(to *promql.Series, from promql.Series, wanted func(t int64) bool)
 // offer is save for a producer that has several senders.
 func (in *intake) offer(refuse func(*Sample, error)) {
 	r := in.roster
-	p, from := in.producer, in.sender
-	straight, kept := r.straight[:0], r.kept[:0]
+	p := in.producer
+	from := in.sender
+	straight := r.straight[:0]
+	kept := r.kept[:0]
 	for i := range in.samples {
 		if s := &in.samples[i]; p.splice.Offer(from.number, s.Series, s.T, s.IsMarker(), r.clock) {
 			straight = append(straight, *s)
@@ -229,7 +232,8 @@ func (p *Producer) namesUnsealed() bool {
 // keep stores some of a batch's samples in their sender's own series.
 func (in *intake) keep(samples []Sample, refuse func(*Sample, error)) {
 	r := in.roster
-	p, from := in.producer, in.sender
+	p := in.producer
+	from := in.sender
 	if len(samples) == 0 {
 		return
 	}

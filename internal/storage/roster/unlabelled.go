@@ -98,7 +98,8 @@ func (in *intake) holdConflicts() {
 	if !from.contested || !in.isLivePush() {
 		return
 	}
-	is, own := in.traits(), in.firstWitness()
+	is := in.traits()
+	own := in.firstWitness()
 	for i := range from.witnesses {
 		w := &from.witnesses[i]
 		speaksForBatch := is.Scraped || is.Exported || w.Column == own
@@ -156,7 +157,8 @@ func (in *intake) heed(w *sources.Witness, conflictHasGrown bool) {
 // nameWitnessed names a conflict in all the series for which one speaks: its target's, its OTLP resource's, or else its batch's.
 func (in *intake) nameWitnessed(witness int32, span batch.Span) {
 	r := in.roster
-	p, from := in.producer, in.sender
+	p := in.producer
+	from := in.sender
 	p.revisedAt = r.position
 	named := &r.noted.Find(conflictIn(span)).Series
 	named.Add(witness)
@@ -187,7 +189,9 @@ func (s spliceSource) mayBeOf(column, up int32) bool {
 // Target takes the up with the most labels, of those that have no label which the series lacks.
 func (s spliceSource) Target(column int32) int32 {
 	const mostCompared = 64
-	shapes, target, most := s.producer.Labels.Shapes(), column, -1
+	shapes := s.producer.Labels.Shapes()
+	target := column
+	most := -1
 	for from := range s.producer.lanes {
 		if len(from.Ups()) > mostCompared {
 			return column
@@ -219,7 +223,8 @@ func (in *intake) nameDoubtfulFalls() {
 		if kind == model.MetricTypeGauge {
 			continue
 		}
-		near, reach := lane.SpanOf(samples), 2*in.sender.LastTwoGaps(s.Series)
+		near := lane.SpanOf(samples)
+		reach := 2 * in.sender.LastTwoGaps(s.Series)
 		near = batch.Span{From: near.From - reach, To: near.To + reach}
 		falls := publish.Falls(in.sentIn(s.Series, near))
 		lately := batch.Span{From: near.From - 3*reach, To: near.To}

@@ -16,7 +16,8 @@ func unpublished(span batch.Span) absence.Extent {
 
 // nameUnpublished follows what a producer's Splice has decided about the holes in its published series.
 func (r *Roster) nameUnpublished(p *Producer, decisions []publish.Decision) {
-	withheld, filled := map[int32]spans{}, map[int32][]batch.Span{}
+	withheld := map[int32]spans{}
+	filled := map[int32][]batch.Span{}
 	changed := false
 	for _, d := range decisions {
 		switch d.Action {

@@ -27,10 +27,12 @@ const unbounded = absence.Unbounded
 func (p *Producer) unshown(claims []claim, named []*Absence) []*Absence {
 	var found absence.Builder
 	gaps := map[int32]spans{}
-	kindOf, holesOf := p.kindsOf(claims, named), map[kind]spans{}
+	kindOf := p.kindsOf(claims, named)
+	holesOf := map[kind]spans{}
 	plain := make([]*sender, p.columns.size)
 	for i := range int32(p.columns.size) {
-		if plain[i] = p.plainlyShownBy(i, claims); plain[i] != nil {
+		plain[i] = p.plainlyShownBy(i, claims)
+		if plain[i] != nil {
 			continue
 		}
 		k := kindOf(i)

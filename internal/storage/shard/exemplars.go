@@ -46,7 +46,8 @@ func (x *Exemplars) All() []batch.Exemplar {
 
 // Select returns up to so many of those in a span that any selector matches, the last to come first.
 func (x *Exemplars) Select(ctx context.Context, selectors [][]*labels.Matcher, span batch.Span, most int) (found []batch.Exemplar, _ error) {
-	all, timer := x.All(), meter.NewTimer(ctx)
+	all := x.All()
+	timer := meter.NewTimer(ctx)
 	for i := len(all) - 1; i >= 0 && len(found) < most && timer.Err() == nil; i-- {
 		if slices.ContainsFunc(selectors, func(m []*labels.Matcher) bool { return timer.Tick() && selects(m, span, all[i]) }) {
 			found = append(found, all[i])
@@ -64,5 +65,6 @@ func (x *Exemplars) delete(matchers []*labels.Matcher, span batch.Span) {
 	kept.Add(slices.DeleteFunc(slices.Clone(x.All()), func(e batch.Exemplar) bool { return selects(matchers, span, e) })...)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.queue, x.bytes = kept.queue, kept.bytes
+	x.queue = kept.queue
+	x.bytes = kept.bytes
 }

@@ -67,7 +67,8 @@ func (s *maskedSet) Next() bool {
 	producer := series.Labels().Get(q.shard.label)
 	mask := q.masks[producer]
 	if mask == nil {
-		if mask, s.err = q.shard.roster.Mask(producer, q.position); s.err != nil {
+		mask, s.err = q.shard.roster.Mask(producer, q.position)
+		if s.err != nil {
 			return false
 		}
 		q.masks[producer], mask.Guard = mask, q.guard
@@ -159,7 +160,8 @@ func (it *maskedIterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, 
 	points := dst[start:]
 	points = points[:sort.Search(len(points), func(i int) bool { return points[i].T > it.series.through })]
 	var hidden roster.Hidden
-	if hidden, it.err = it.series.mask.Hidden(it.labels); len(hidden) > 0 {
+	hidden, it.err = it.series.mask.Hidden(it.labels)
+	if len(hidden) > 0 {
 		points = slices.DeleteFunc(points, func(p promql.FPoint) bool { return hidden.Has(p.T) })
 	}
 	return dst[:start+len(points)], all

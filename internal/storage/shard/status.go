@@ -56,6 +56,7 @@ func (c *collectors) count(version uint64, clock int64) {
 			behind++
 		}
 	}
-	c.countedAt, c.countedFor = clock, version
+	c.countedAt = clock
+	c.countedFor = version
 	c.behind.Store(behind)
 }

@@ -13,9 +13,12 @@ const overdueAfter = 20_000
 
 // fallShort tells a reader what to expect of the steps that it needs, and tells the writer that they are wanted.
 func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs []need, x *ReadResponse) {
-	clock, first := s.Clock(), needs[0].grid.Start
+	clock := s.Clock()
+	first := needs[0].grid.Start
 	v.mu.Lock()
-	class, shed, resting := v.class, v.shed, v.restUntil > clock
+	class := v.class
+	shed := v.shed
+	resting := v.restUntil > clock
 	extras := slices.DeleteFunc(slices.Clone(needs), func(n need) bool { return v.owes(n, clock) })
 	unscheduled := !v.pending && !s.Copying() && v.newest()+v.step <= s.schedule.limit.Load()
 	v.mu.Unlock()

@@ -41,7 +41,8 @@ func (s *Summaries) Reply(dst, request []byte) ([]byte, error) {
 	if d.Text() != dialect {
 		return nil, ErrDialect
 	}
-	planVersion, kind := d.Uvarint64(), Kind(d.Byte())
+	planVersion := d.Uvarint64()
+	kind := Kind(d.Byte())
 	// The steps go as of the newest position, since the other replica's change log may begin after the one that they have.
 	x := s.validatorForMany(s.Now().Position)
 	var w slabWriter
@@ -50,7 +51,9 @@ func (s *Summaries) Reply(dst, request []byte) ([]byte, error) {
 	for d.Len() > 0 && len(w.data) <= maxReply {
 		var id plan.ID
 		d.Fill(id[:])
-		from, width, work := d.Varint64(), d.Varint64(), d.Varint64()
+		from := d.Varint64()
+		width := d.Varint64()
+		work := d.Varint64()
 		if !d.Require(batch.Never < from && from < batch.Forever && 0 <= width && width < batch.Forever-from) {
 			break
 		}
@@ -76,7 +79,8 @@ func (x *validator) answer(asked want, kind Kind) mark {
 	s.mu.RLock()
 	x.take(v, asked.from, asked.to)
 	unable := v.restUntil > clock || v.cutOff(g.Start, clock)
-	answer, filled := markOf(v), !v.behind
+	answer := markOf(v)
+	filled := !v.behind
 	s.mu.RUnlock()
 	x.sort(x.extents, asked.from, asked.to)
 	switch {

@@ -21,7 +21,8 @@ func (s *Summaries) History() (w *Work) {
 	behind := s.viewsBehind()
 	popular := slices.DeleteFunc(slices.Clone(behind), func(v *view) bool { return !v.popular() })
 	for _, views := range slices.AppendSeq([][]*view{popular}, slices.Chunk(behind, mostViews)) {
-		if w = s.newWork(History, func(w *Work, x *validator) { w.findHistory(x, views) }); !w.Empty() {
+		w = s.newWork(History, func(w *Work, x *validator) { w.findHistory(x, views) })
+		if !w.Empty() {
 			break
 		}
 	}
@@ -65,7 +66,8 @@ func (w *Work) findHistory(x *validator, views []*view) {
 
 // keepHistory keeps the needs that no other kind of work sees to, and notes a view that is filled. The caller holds the lock.
 func (w *Work) keepHistory(v *view, due int64, needs []need) []need {
-	s, clock := w.s, w.now.Clock
+	s := w.s
+	clock := w.now.Clock
 	var newSteps int
 	if v.goesWithoutHistory() {
 		needs = nil
@@ -102,7 +104,8 @@ func lastAsked(v *view, needs []need) (kept []need) {
 	asked := v.asked.Load()
 	for i := 0; asked != nil && i < len(needs); i++ {
 		n := needs[i]
-		n.grid, n.stale = v.steps(max(n.grid.Start, asked.Start), min(n.grid.End, asked.End)), nil
+		n.grid = v.steps(max(n.grid.Start, asked.Start), min(n.grid.End, asked.End))
+		n.stale = nil
 		if n.grid.Start <= n.grid.End {
 			kept = append(kept, n)
 		}

@@ -8,7 +8,8 @@ import (
 
 // changePlan applies the differences between the views' plan and another. Every few learned queries make a new plan.
 func (all *views) changePlan(p *plan.Plan) {
-	clock, ordered := all.feeds.Clock(), all.inOrder()
+	clock := all.feeds.Clock()
+	ordered := all.inOrder()
 	changed, gone := p.Since(all.plan)
 	for _, v := range ordered {
 		if v.closed || v.shortUntil != 0 { // It may be due another chance.

@@ -103,7 +103,8 @@ func tooMany(all []*view, cores float64, clock int64) (left []*view) {
 		} else if limited {
 			forCostly -= c.cores()
 		}
-		if cores -= c.cores(); cores < 0 && c.class == learned {
+		cores -= c.cores()
+		if cores < 0 && c.class == learned {
 			left = append(left, c.view)
 		}
 	}

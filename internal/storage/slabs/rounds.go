@@ -39,7 +39,8 @@ func (w *Work) findRepairs(x *validator) {
 
 // takeStale returns the pinned steps that are a round's to repair.
 func (w *Work) takeStale() []span {
-	s, clock := w.s, w.now.Clock
+	s := w.s
+	clock := w.now.Clock
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	spans := make([]span, 0, len(s.stale))

@@ -136,7 +136,8 @@ func (w *Work) anyDue() bool {
 
 // takePending returns the views that lack a step up to a limit. They stay pending until they have it.
 func (w *Work) takePending(limit int64) []*view {
-	s, clock := w.s, w.now.Clock
+	s := w.s
+	clock := w.now.Clock
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	grids := s.views.byGrid()
@@ -162,7 +163,8 @@ func (w *Work) takePending(limit int64) []*view {
 }
 
 func (w *Work) findSteps(views []*view, seals *seals) {
-	s, clock := w.s, w.now.Clock
+	s := w.s
+	clock := w.now.Clock
 	first := len(w.needs)
 	var failed []*view
 	for _, v := range views {

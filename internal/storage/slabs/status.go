@@ -54,7 +54,8 @@ const collectorReach = 3600_000
 // ViewsFor returns what the collector of some series should evaluate.
 func (s *Summaries) ViewsFor(series []labels.Labels) (version uint64, sent []*plan.View) {
 	s.mu.RLock()
-	p, left := s.views.plan, s.views.budget.CollectorSeries
+	p := s.views.plan
+	left := s.views.budget.CollectorSeries
 	s.mu.RUnlock()
 	if p == nil {
 		return 0, nil
@@ -64,7 +65,8 @@ func (s *Summaries) ViewsFor(series []labels.Labels) (version uint64, sent []*pl
 	defer s.mu.RUnlock()
 	for _, m := range matches {
 		if v := s.views.byID[m.View.ID]; v != nil && !v.closed && len(m.Series) <= left && m.View.Def.Reach <= collectorReach {
-			sent, left = append(sent, m.View), left-len(m.Series)
+			sent = append(sent, m.View)
+			left -= len(m.Series)
 		}
 	}
 	return p.Version, sent

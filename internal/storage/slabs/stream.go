@@ -86,7 +86,8 @@ func (s *Summaries) Stream(dst, request []byte, wait func(news <-chan struct{}))
 	if d.Text() != dialect {
 		return nil, ErrDialect
 	}
-	incarnation, next := d.Be64(), d.Uvarint64()
+	incarnation := d.Be64()
+	next := d.Uvarint64()
 	for d.Len() > 0 && d.Err() == nil {
 		var id plan.ID
 		d.Fill(id[:])
@@ -104,7 +105,8 @@ func (s *Summaries) Stream(dst, request []byte, wait func(news <-chan struct{}))
 	served, summarized := s.Served(), s.summarized.Load() // Before the posts, which then include all that these stand for.
 	first, posts, all := s.outbox.from(next)
 	if !all {
-		served, summarized = 0, 0
+		served = 0
+		summarized = 0
 	}
 	e := encoding.Encbuf{B: dst}
 	e.PutUvarintStr(dialect)
@@ -153,8 +155,11 @@ func (sub *Subscription) Take(reply []byte, await func(position uint64)) error {
 	if d.Text() != dialect {
 		return ErrDialect
 	}
-	incarnation, first := d.Be64(), d.Uvarint64()
-	position, summarized, helped := d.Uvarint64(), d.Varint64(), d.Bytes()
+	incarnation := d.Be64()
+	first := d.Uvarint64()
+	position := d.Uvarint64()
+	summarized := d.Varint64()
+	helped := d.Bytes()
 	if d.Err() != nil {
 		return d.Err()
 	}
@@ -166,7 +171,8 @@ func (sub *Subscription) Take(reply []byte, await func(position uint64)) error {
 	s.SetHelped(helped)
 	reached := true
 	err := eachSlab(d.Rest(), func(one slab) bool {
-		if reached = s.reach(one.position, await); reached { // Otherwise it comes again.
+		reached = s.reach(one.position, await)
+		if reached { // Otherwise it comes again.
 			sub.takeSlab(one)
 			sub.next++
 		}

@@ -65,7 +65,8 @@ func (e *editor) reached(position uint64) []*view {
 
 // viewsOf returns those of some inputs that have any steps.
 func (e *editor) viewsOf(inputs []int32) []*view {
-	s, found := e.s, make([]*view, 0, len(inputs))
+	s := e.s
+	found := make([]*view, 0, len(inputs))
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, input := range inputs {

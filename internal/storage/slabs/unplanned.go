@@ -116,9 +116,11 @@ func (s *Summaries) Delegate(ctx context.Context, req *ReadRequest, position uin
 
 // Compute does what another replica's Delegate asks for, and returns the rest of the message.
 func (s *Summaries) Compute(ctx context.Context, message []byte) (rest []byte, _ error) {
-	d, now := codec.NewDecoder(message), s.Now()
+	d := codec.NewDecoder(message)
+	now := s.Now()
 	_, views, err := plan.Decode(d.Bytes())
-	history, g := d.Varint64(), engine.Grid{Start: d.Varint64(), End: d.Varint64(), Step: d.Varint64()}
+	history := d.Varint64()
+	g := engine.Grid{Start: d.Varint64(), End: d.Varint64(), Step: d.Varint64()}
 	if !d.Require(len(views) == 1 && g.Step > 0 && g.Step%views[0].Def.Step == 0 && g.Start%views[0].Def.Step == 0) {
 		return nil, errors.Join(err, d.Err())
 	}

@@ -113,10 +113,12 @@ func (x *validator) changesSince(base uint64, through int64) (changes feeds.Chan
 	if x.asked == nil {
 		return x.s.ChangesOf(search, x.fedBy)
 	}
-	if changes, known = x.asked[search]; known {
+	changes, known = x.asked[search]
+	if known {
 		return changes, true
 	}
-	if changes, known = x.s.Changes(search); known {
+	changes, known = x.s.Changes(search)
+	if known {
 		changes = changes.Indexed()
 		x.asked[search] = changes
 	}

@@ -44,7 +44,8 @@ func (q *versionQueue) expire(clock int64, b Budget) {
 		v := q.entries[0].view
 		v.mu.Lock()
 		v.versions[0] = version{}
-		if v.versions = v.versions[1:]; len(v.versions) == 0 {
+		v.versions = v.versions[1:]
+		if len(v.versions) == 0 {
 			v.versions = nil
 		}
 		v.mu.Unlock()

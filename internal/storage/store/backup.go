@@ -129,7 +129,8 @@ func (r *replica) restore(ctx context.Context, first uint64) (restored bool, err
 	if b == nil || PieceFor(b, r.handle.index).Position+1 < first {
 		return false, nil
 	}
-	piece, began := PieceFor(b, r.handle.index), now()
+	piece := PieceFor(b, r.handle.index)
+	began := now()
 	if err := CheckPosition(b, piece); err != nil {
 		return false, err
 	}

@@ -146,7 +146,8 @@ func (r *replica) replaceCheckpoint(ctx context.Context, sources []string) error
 // convert makes this replica's state the shard's. The core is not yet shown to anybody.
 func (f *follower) convert(ctx context.Context) error {
 	f.logger.Info("converting the shard to the current format", "checkpoint", f.core.Position())
-	began, cfg := now(), &f.store.cfg
+	began := now()
+	cfg := &f.store.cfg
 	limited, cancel := context.WithTimeout(ctx, snapshotStall)
 	defer cancel()
 	if first, err := cfg.Log.First(limited, f.stream); err != nil {

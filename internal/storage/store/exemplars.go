@@ -83,7 +83,8 @@ func (r *replica) saveExemplars(core *shard.Shard, position uint64) {
 	if len(all) == 0 {
 		return
 	}
-	saved, path := binary.AppendUvarint(nil, position), filepath.Join(r.dir, exemplarsFile)
+	saved := binary.AppendUvarint(nil, position)
+	path := filepath.Join(r.dir, exemplarsFile)
 	for some := range slices.Chunk(all, 10_000) {
 		saved = batch.AppendExemplars(saved, some)
 	}

@@ -46,7 +46,8 @@ func (h *heldVerdicts) take(encoded []byte) (r revision, found bool) {
 	key := sha256.Sum256(encoded)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r, found = h.young[key]; !found {
+	r, found = h.young[key]
+	if !found {
 		r, found = h.old[key]
 	}
 	delete(h.young, key)

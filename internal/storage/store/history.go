@@ -65,7 +65,8 @@ func adoptFolder(ctx context.Context, cfg Config) error {
 }
 
 func adoptReplica(ctx context.Context, cfg Config, stream string, was shardlog.History) error {
-	dir, is := filepath.Join(cfg.Dir, stream), cfg.Log.History()
+	dir := filepath.Join(cfg.Dir, stream)
+	is := cfg.Log.History()
 	if files, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
 		return nil
 	}
@@ -136,7 +137,9 @@ func (s *Store) checkRival() error {
 func markOf(h shardlog.History) string { return historyPrefix + h.Cluster + "-" + h.ID }
 
 func setAside(cfg Config, stream string, was shardlog.History) error {
-	dir, aside, is := filepath.Join(cfg.Dir, stream), filepath.Join(cfg.Dir, otherHistory, cmp.Or(was.ID, "unknown")+"-"+stream), cfg.Log.History()
+	dir := filepath.Join(cfg.Dir, stream)
+	aside := filepath.Join(cfg.Dir, otherHistory, cmp.Or(was.ID, "unknown")+"-"+stream)
+	is := cfg.Log.History()
 	cfg.Logger.Warn("setting aside a replica from another history; it can be deleted", "was", was, "is", is, "folder", aside)
 	return errors.Join(os.MkdirAll(filepath.Dir(aside), 0o700), os.RemoveAll(aside), fileutil.Rename(dir, aside))
 }

@@ -27,7 +27,8 @@ type unsavedLosses struct {
 }
 
 func (u *unsavedLosses) load(dir string) {
-	u.path, u.onDisk = filepath.Join(dir, "lost.json"), true
+	u.path = filepath.Join(dir, "lost.json")
+	u.onDisk = true
 	text, _ := os.ReadFile(u.path)     // Mostly there is none.
 	_ = json.Unmarshal(text, &u.spans) // The other stores have them too.
 }
@@ -46,7 +47,8 @@ func (u *unsavedLosses) add(shard int, spans []batch.Span) {
 			next := map[int][]batch.Span{}
 			maps.Copy(next, u.spans)
 			next[shard] = append(slices.Clip(next[shard]), span)
-			u.spans, u.onDisk = next, false
+			u.spans = next
+			u.onDisk = false
 		}
 	}
 }

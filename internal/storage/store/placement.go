@@ -64,7 +64,8 @@ func (p *placer) hold(ctx context.Context) {
 	if p.has(core) {
 		p.replica.mayServe.Store(true)
 		p.mirroring.stop()
-		p.mirroring, p.watcher = nil, nil
+		p.mirroring = nil
+		p.watcher = nil
 		if p.replica.core.Load() != core { // It was reopened just then, and did not offer itself.
 			p.replicating.stop()
 			p.startReplica(ctx)

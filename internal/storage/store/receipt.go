@@ -139,7 +139,8 @@ func (r *replica) lossOf(shown receipt) (lost batch.Span, known bool) {
 	if shown.span.To > r.store.cfg.Clock.Now().Add(clock.Tolerance).UnixMilli() {
 		return lost, true // Its clocks were wrong. If it were kept until its time comes, all the time up to then would seem lost.
 	}
-	if lost = r.lossAfterRecovery(core.Roster().Lost(), shown); lost != (batch.Span{}) {
+	lost = r.lossAfterRecovery(core.Roster().Lost(), shown)
+	if lost != (batch.Span{}) {
 		return lost, true
 	}
 	return r.silences.around(shown.span)

@@ -45,7 +45,8 @@ func (s *Store) scrub(ctx context.Context) {
 
 // repair replaces the segments in which a read or the scrubber has met damage.
 func (r *replica) repair(ctx context.Context) {
-	db, core := r.db.Load(), r.core.Load()
+	db := r.db.Load()
+	core := r.core.Load()
 	if db == nil || core == nil || !r.serving() { // Peers cannot answer as of a position that is long past.
 		return
 	}
@@ -96,7 +97,8 @@ func (l repairPeers) Ask(ctx context.Context, position uint64, request []byte, t
 	if len(s.cfg.Log.Owners(l.stream)) == 0 {
 		return errors.New("it is not known yet who has one")
 	}
-	path, names := fmt.Sprintf("shards/%d/lend?position=%d", l.handle.index, position), slices.Clone(s.route(l.handle.index))
+	path := fmt.Sprintf("shards/%d/lend?position=%d", l.handle.index, position)
+	names := slices.Clone(s.route(l.handle.index))
 	for _, name := range s.cfg.Log.Owners(l.stream) {
 		if name != s.cfg.Name && !slices.Contains(names, name) {
 			names = append(names, name)
@@ -119,7 +121,8 @@ func (l repairPeers) Ask(ctx context.Context, position uint64, request []byte, t
 				return nil
 			}
 		}
-		if names = silent; len(names) == 0 || now() > deadline || !pause.For(ctx, borrowBackoff) {
+		names = silent
+		if len(names) == 0 || now() > deadline || !pause.For(ctx, borrowBackoff) {
 			return failures
 		}
 	}
@@ -131,7 +134,8 @@ func serveRepair(w http.ResponseWriter, req *http.Request, r *replica) {
 		if err != nil {
 			return nil, errors.New("want position=POSITION")
 		}
-		core, db := r.store.replicaAt(ctx, shard.Place{Shard: r.handle.index, Position: position}, rawWait), r.db.Load()
+		core := r.store.replicaAt(ctx, shard.Place{Shard: r.handle.index, Position: position}, rawWait)
+		db := r.db.Load()
 		if core == nil || db == nil || r.core.Load() != core { // Were it reopened meanwhile, db might be behind.
 			return nil, errNotHere
 		}

@@ -108,7 +108,8 @@ func (r *replica) sweep() error { return os.RemoveAll(r.dir + discarded) }
 func (r *replica) setState(state apiv1.ShardState, trouble error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.state, r.trouble = state, trouble
+	r.state = state
+	r.trouble = trouble
 }
 
 func (r *replica) asClosed() closedReplica {

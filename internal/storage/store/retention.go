@@ -10,7 +10,8 @@ import (
 
 // membersFlags returns what each member has last said, however long ago. The store's own come first.
 func (s *Store) membersFlags() []*retention.RetentionFlags {
-	members, all := s.cfg.Log.Members(), []*retention.RetentionFlags{s.retention.Own()}
+	members := s.cfg.Log.Members()
+	all := []*retention.RetentionFlags{s.retention.Own()}
 	if len(members) == 0 { // It does not know yet who they are.
 		return append(all, nil)
 	}

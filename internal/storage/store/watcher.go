@@ -100,7 +100,8 @@ func (w *watcher) tick(ctx context.Context) {
 		header.Flags |= logrecord.ClaimsLease
 	}
 	for ctx.Err() == nil {
-		sent, from := now(), w.Position()
+		sent := now()
+		from := w.Position()
 		if !w.handle.has(w) {
 			pause.For(ctx, feedBackoff)
 			continue

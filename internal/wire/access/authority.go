@@ -60,7 +60,8 @@ func ForRole(role Role) Holder { return Holder{Folder: string(role), Grant: Gran
 
 // folder keeps any name inside its parent.
 func folder(parent, name string) string {
-	if name = url.PathEscape(name); name == "" || name[0] == '.' {
+	name = url.PathEscape(name)
+	if name == "" || name[0] == '.' {
 		name = "%" + name
 	}
 	return filepath.Join(parent, name)
@@ -267,9 +268,11 @@ func certify(template, authority *x509.Certificate, signer *ecdsa.PrivateKey) (c
 		return nil, nil, err
 	}
 	if authority == nil {
-		authority, signer = template, key
+		authority = template
+		signer = key
 	}
-	template.NotBefore, template.BasicConstraintsValid = time.Now().Add(-backdating), true
+	template.NotBefore = time.Now().Add(-backdating)
+	template.BasicConstraintsValid = true
 	cert, err := x509.CreateCertificate(rand.Reader, template, authority, &key.PublicKey, signer)
 	if err != nil {
 		return nil, nil, err

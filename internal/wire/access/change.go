@@ -45,7 +45,8 @@ type sender struct {
 // checkSender looks twice. If the network has held a request up, the sender's kernel goes on sending it after a close,
 // and tells of that close only once the request has been acknowledged.
 func checkSender(look func() sender) error {
-	s, wait := look(), time.Duration(0)
+	s := look()
+	wait := time.Duration(0)
 	if s.open && s.silent <= longestUnread {
 		wait = min(2*s.roundTrip, longestWait)
 		time.Sleep(wait)

@@ -197,7 +197,8 @@ func (c *connection) recognize(holder Grant, administers bool) bool {
 	cs := c.of
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	c.holder, c.stranger = holder, false
+	c.holder = holder
+	c.stranger = false
 	switch over := cs.byHolder[holder] >= cs.shareOf(holder); {
 	case c.closed:
 		return false
@@ -277,7 +278,8 @@ func (c *connection) Close() error {
 func (c *connection) forget() *connection {
 	if !c.closed && c.known.Load() {
 		c.of.known--
-		if c.of.byHolder[c.holder]--; c.of.byHolder[c.holder] == 0 {
+		c.of.byHolder[c.holder]--
+		if c.of.byHolder[c.holder] == 0 {
 			delete(c.of.byHolder, c.holder)
 		}
 	}
@@ -292,7 +294,8 @@ func (c *connection) leavePlace() {
 		c.of.idle.Remove(c.place)
 	}
 	c.of.anonymousBytes -= c.bytes
-	c.place, c.bytes = nil, 0
+	c.place = nil
+	c.bytes = 0
 }
 
 // connectionOf returns nil for one that did not come by Listen.

@@ -76,7 +76,8 @@ func (c *Credentials) load() error {
 		return err
 	}
 	c.roots.AddCert(authority)
-	if c.key, _ = authority.PublicKey.(*ecdsa.PublicKey); c.key == nil {
+	c.key, _ = authority.PublicKey.(*ecdsa.PublicKey)
+	if c.key == nil {
 		return fmt.Errorf("%s has no ECDSA key", AuthorityFile)
 	}
 	first := &contents{read: time.Now()}
@@ -120,7 +121,9 @@ func idsIn(list []byte) map[string]bool {
 // parse fills in the token and the certificate. A token that has expired will do: its collector then
 // keeps its samples until it gets another.
 func (c *Credentials) parse(in *contents) (err error) {
-	in.token, in.claims, in.cert = strings.TrimSpace(string(in.files[TokenFile])), claims{}, nil
+	in.token = strings.TrimSpace(string(in.files[TokenFile]))
+	in.claims = claims{}
+	in.cert = nil
 	if in.token != "" {
 		in.claims, err = verifyToken(c.key, in.token)
 	} else if in.files[CertFile] == nil {
@@ -158,7 +161,8 @@ func (c *Credentials) reread() {
 	}
 	revoked := idsIn(files[RevokedFile])
 	maps.Copy(revoked, kept.revoked)
-	kept.files, kept.revoked = files, revoked
+	kept.files = files
+	kept.revoked = revoked
 	next := kept
 	if err = c.parse(&next); err == nil && next.holder() != kept.holder() {
 		err = errors.New("they are another holder's")
@@ -262,7 +266,8 @@ func (c *Credentials) Transport(base *http.Transport) http.RoundTripper {
 	if c == nil {
 		return base
 	}
-	base.TLSClientConfig, base.ForceAttemptHTTP2 = c.WithMembers(), false
+	base.TLSClientConfig = c.WithMembers()
+	base.ForceAttemptHTTP2 = false
 	return &holder{base, c}
 }
 

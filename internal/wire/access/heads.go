@@ -54,7 +54,8 @@ func (a *arrivingHeads) makeRoom(c *connection) {
 	if c.head.place == nil {
 		c.head.place, c.head.since = a.all.PushBack(c), time.Now()
 	}
-	a.bytes, c.head.charged = a.bytes+read-c.head.charged, read
+	a.bytes = a.bytes + read - c.head.charged
+	c.head.charged = read
 	for read > longHead && a.bytes > maxArrivingHeads/2 && c.head.place != nil && a.waitsForOldest(c) {
 		a.mu.Unlock()
 		time.Sleep(5 * time.Millisecond)
@@ -104,7 +105,9 @@ func (a *arrivingHeads) remove(c *connection) {
 	if c.head.place != nil {
 		a.all.Remove(c.head.place)
 	}
-	a.bytes, c.head.place, c.head.charged = a.bytes-c.head.charged, nil, 0
+	a.bytes -= c.head.charged
+	c.head.place = nil
+	c.head.charged = 0
 }
 
 var errLargeHeads = errors.New("this node holds too many requests with long URLs or headers; retry shortly, or POST the parameters")

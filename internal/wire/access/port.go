@@ -65,7 +65,8 @@ func (p Port) withTLS(listener net.Listener) net.Listener {
 		settings.NextProtos = []string{"h2", "http/1.1"}
 	}
 	if p.Credentials.isMember() {
-		settings.ClientAuth, settings.ClientCAs = tls.VerifyClientCertIfGiven, p.Credentials.roots
+		settings.ClientAuth = tls.VerifyClientCertIfGiven
+		settings.ClientCAs = p.Credentials.roots
 	}
 	return tls.NewListener(listener, settings)
 }
@@ -137,7 +138,8 @@ func withoutBody(w http.ResponseWriter, r *http.Request) *http.Request {
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Second)) // Only test recorders have none.
 	bare := *r
-	bare.Body, bare.ContentLength = http.NoBody, 0
+	bare.Body = http.NoBody
+	bare.ContentLength = 0
 	return &bare
 }
 

@@ -23,11 +23,14 @@ type Exemplar struct {
 
 // NewExemplar reports false for one that Prometheus would not store.
 func NewExemplar(series labels.Labels, e exemplar.Exemplar) (_ Exemplar, ok bool) {
-	own, length, previous := e.Labels.WithoutEmpty(), 0, ""
+	own := e.Labels.WithoutEmpty()
+	length := 0
+	previous := ""
 	ok = true
 	own.Range(func(l labels.Label) {
 		ok = ok && previous < l.Name && utf8.ValidString(l.Name) && utf8.ValidString(l.Value)
-		length, previous = length+utf8.RuneCountInString(l.Name)+utf8.RuneCountInString(l.Value), l.Name
+		length = length + utf8.RuneCountInString(l.Name) + utf8.RuneCountInString(l.Value)
+		previous = l.Name
 	})
 	return Exemplar{series, own, e.Ts, e.Value}, ok && length <= exemplar.ExemplarMaxLabelSetLength
 }
@@ -41,7 +44,8 @@ func AppendExemplars(dst []byte, all []Exemplar) []byte {
 	var previous int64
 	for _, e := range all {
 		block = binary.AppendVarint(SeriesList(block).Append(e.Series).Append(e.Labels), e.T-previous)
-		block, previous = appendNumber(block, e.Value, new(int64)), e.T
+		block = appendNumber(block, e.Value, new(int64))
+		previous = e.T
 	}
 	return appendBlock(dst, block)
 }

@@ -10,14 +10,17 @@ func Join(parts ...*Samples) (joined Samples) {
 	var pieces [][]piece // by series
 	index := map[string]int{}
 	for _, part := range parts {
-		rest, places := part.SeriesList, make([]uint32, len(part.Ends))
+		rest := part.SeriesList
+		places := make([]uint32, len(part.Ends))
 		for i := range part.Ends {
 			name := rest[:rest.offset(1)]
 			rest = rest[len(name):]
 			series, known := index[string(name)]
 			if !known {
-				series, index[string(name)] = len(pieces), len(pieces)
-				pieces, joined.SeriesList = append(pieces, nil), append(joined.SeriesList, name...)
+				series = len(pieces)
+				index[string(name)] = len(pieces)
+				pieces = append(pieces, nil)
+				joined.SeriesList = append(joined.SeriesList, name...)
 			}
 			from, to := part.Bounds(i)
 			pieces[series] = append(pieces[series], piece{part, from, to})

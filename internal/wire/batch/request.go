@@ -53,7 +53,8 @@ func ReceiptTime(receipt string) (t int64) {
 	numbers, _, _ := strings.Cut(receipt, ".")
 	data, _ := hex.DecodeString(numbers)
 	for n, size := binary.Uvarint(data); size > 0; n, size = binary.Uvarint(data) {
-		t, data = int64(n), data[size:]
+		t = int64(n)
+		data = data[size:]
 	}
 	return t
 }

@@ -56,7 +56,8 @@ func readLabels(r *codec.Decoder, builder *labels.ScratchBuilder) labels.Labels 
 	builder.Reset()
 	var previous []byte
 	for range r.CountOf(2) {
-		name, value := r.Bytes(), r.Bytes()
+		name := r.Bytes()
+		value := r.Bytes()
 		if !isLabelText(name) || !isLabelText(value) || bytes.Compare(previous, name) >= 0 {
 			r.Fail(fmt.Errorf("label %.100q is empty, repeated, out of order or not UTF-8", name))
 			return labels.EmptyLabels()

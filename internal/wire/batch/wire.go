@@ -30,7 +30,8 @@ const verbatim = 7
 var powersOfTen = [verbatim]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
 
 func appendNumber(dst []byte, v float64, previous *int64) []byte {
-	digits, places := int64(v), 0
+	digits := int64(v)
+	places := 0
 	if isSmallInteger := uint64(digits) < 1<<53 && math.Float64bits(float64(digits)) == math.Float64bits(v); !isSmallInteger {
 		digits, places = decimalOf(v)
 	}
@@ -127,7 +128,8 @@ func appendBlock(dst, block []byte) []byte {
 }
 
 func readBlock(r *codec.Decoder) []byte {
-	size, stored := r.Uvarint64(), r.Bytes()
+	size := r.Uvarint64()
+	stored := r.Bytes()
 	if size == 0 {
 		return stored
 	}

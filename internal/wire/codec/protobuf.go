@@ -29,18 +29,23 @@ func (m *Message) Next() bool {
 	// Nearly every field of a push is a label or a part of one: a one-byte tag and a one-byte length.
 	if len(b) >= 2 && b[0]&0x87 == byte(Nested) && b[1] < 0x80 && int(b[1])+2 <= len(b) {
 		end := int(b[1]) + 2
-		m.Tag, m.Bytes, m.Rest = uint64(b[0]), b[2:end], b[end:]
+		m.Tag = uint64(b[0])
+		m.Bytes = b[2:end]
+		m.Rest = b[end:]
 		return true
 	}
 	if len(b) >= 3 && b[0]&0x87 == byte(Nested) && b[1] >= 0x80 && b[2] < 0x80 { // Most of the rest are series, with a length of two bytes.
 		if end := 3 + int(b[1]&0x7f) + int(b[2])<<7; end <= len(b) {
-			m.Tag, m.Bytes, m.Rest = uint64(b[0]), b[3:end], b[end:]
+			m.Tag = uint64(b[0])
+			m.Bytes = b[3:end]
+			m.Rest = b[end:]
 			return true
 		}
 	}
 	number, kind, n := protowire.ConsumeTag(b)
 	if n > 0 {
-		m.Tag, b = protowire.EncodeTag(number, kind), b[n:]
+		m.Tag = protowire.EncodeTag(number, kind)
+		b = b[n:]
 		switch kind {
 		case protowire.BytesType:
 			m.Bytes, n = protowire.ConsumeBytes(b)
@@ -63,6 +68,7 @@ func (m *Message) Next() bool {
 // Fail ends the walk, unless err is nil.
 func (m *Message) Fail(err error) {
 	if err != nil {
-		m.Rest, m.Err = nil, err
+		m.Rest = nil
+		m.Err = err
 	}
 }

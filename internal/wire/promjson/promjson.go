@@ -115,11 +115,13 @@ func AppendHistogramPoint(dst []byte, t int64, h *histogram.FloatHistogram) []by
 	dst = appendTime(append(dst, '['), t)
 	dst = appendValue(append(dst, `,{"count":`...), h.Count)
 	dst = appendValue(append(dst, `,"sum":`...), h.Sum)
-	before, after := `,"buckets":[`, ""
+	before := `,"buckets":[`
+	after := ""
 	for it := h.AllBucketIterator(); it.Next(); {
 		if b := it.At(); b.Count != 0 {
 			dst = appendBucket(append(dst, before...), b)
-			before, after = ",", "]"
+			before = ","
+			after = "]"
 		}
 	}
 	return append(append(dst, after...), '}', ']')

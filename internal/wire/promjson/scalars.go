@@ -48,10 +48,12 @@ func appendFloat(dst []byte, v float64) []byte {
 func appendTime(dst []byte, t int64) []byte {
 	ms := uint64(t)
 	if t < 0 {
-		dst, ms = append(dst, '-'), -ms
+		dst = append(dst, '-')
+		ms = -ms
 	}
 	dst = strconv.AppendUint(dst, ms/1000, 10)
-	if ms %= 1000; ms != 0 {
+	ms %= 1000
+	if ms != 0 {
 		dst = append(dst, '.', '0'+byte(ms/100), '0'+byte(ms/10%10), '0'+byte(ms%10))
 	}
 	return dst
@@ -67,7 +69,8 @@ func AppendString(dst []byte, s string) []byte {
 		if c >= ' ' && c != '"' && c != '\\' {
 			continue
 		}
-		dst, done = append(dst, s[done:i]...), i+1
+		dst = append(dst, s[done:i]...)
+		done = i + 1
 		switch c {
 		case '"', '\\':
 			dst = append(dst, '\\', c)

@@ -54,7 +54,8 @@ func (l *Line) record(r *http.Request) {
 	body, _ := io.ReadAll(copied)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.url, l.tape = r.URL.String(), append(l.tape[max(0, len(l.tape)+1-tapeLength):], body)
+	l.url = r.URL.String()
+	l.tape = append(l.tape[max(0, len(l.tape)+1-tapeLength):], body)
 }
 
 // A Replay is what came of sending old batches again.
@@ -84,7 +85,8 @@ func (l *Line) replay(ctx context.Context) (done Replay, err error) {
 		if err := b.Decode(one); err != nil {
 			return done, err
 		}
-		done.Batches, done.Samples = done.Batches+1, done.Samples+len(b.Samples.Times)
+		done.Batches++
+		done.Samples += len(b.Samples.Times)
 	}
 	reply, err := exchange(ctx, l.next, http.MethodPost, url, body)
 	if err != nil {

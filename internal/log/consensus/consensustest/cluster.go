@@ -74,7 +74,8 @@ func (m *Member) Start() {
 	if m.Node != nil {
 		return
 	}
-	c, cfg := m.cluster, m.Config
+	c := m.cluster
+	cfg := m.Config
 	cfg.Started, cfg.Rand, cfg.Read, cfg.Logger = c.Now(), c.Rand.Uint64, m.Disk.read, c.Logger.With("member", cfg.Name)
 	saved := m.Disk.replay()
 	saved.Remembered = m.remembered
@@ -83,7 +84,8 @@ func (m *Member) Start() {
 		c.Fail("%s cannot start: %v", cfg.Name, err)
 		return
 	}
-	m.Node, m.results = node, map[uint64]func(consensus.Result){}
+	m.Node = node
+	m.results = map[uint64]func(consensus.Result){}
 	var tick func(*consensus.Node)
 	tick = func(n *consensus.Node) {
 		n.Tick(c.Now())
@@ -121,7 +123,10 @@ func (m *Member) halt() {
 	if m.writing != nil {
 		m.Disk.tear(m.writing, m.cluster.Rand)
 	}
-	m.Node, m.writing, m.frozen, m.missed = nil, nil, false, nil
+	m.Node = nil
+	m.writing = nil
+	m.frozen = false
+	m.missed = nil
 }
 
 // Freeze holds back all that happens to the process, until Thaw.
@@ -130,7 +135,8 @@ func (m *Member) Freeze() { m.frozen = m.Node != nil }
 // Thaw lets it all happen.
 func (m *Member) Thaw() {
 	missed := m.missed
-	m.frozen, m.missed = false, nil
+	m.frozen = false
+	m.missed = nil
 	for _, f := range missed {
 		f()
 	}
@@ -154,7 +160,8 @@ func (m *Member) later(ms int64, input func(*consensus.Node)) {
 
 // Do gives the node an input, and carries out its effects.
 func (m *Member) Do(input func(*consensus.Node)) {
-	n, c := m.Node, m.cluster
+	n := m.Node
+	c := m.cluster
 	if m.frozen {
 		m.missed = append(m.missed, func() { m.later(0, input) })
 		return

@@ -91,7 +91,8 @@ func (d *Disk) read(at consensus.Location) ([]byte, error) {
 
 func (d *Disk) write(w *consensus.Write) []consensus.Location {
 	at := d.append(w)
-	d.count, d.copied = w.Count, false
+	d.count = w.Count
+	d.copied = false
 	d.segments = slices.DeleteFunc(d.segments, func(s segment) bool { return s.ID < w.Release && !slices.Contains(w.Keep, s.ID) })
 	return at
 }
@@ -117,7 +118,8 @@ func (d *Disk) append(w *consensus.Write) (at []consensus.Location) {
 	for i := range w.Len() {
 		record := w.AppendRecord(nil, i)
 		at = append(at, consensus.Location{Segment: s.ID, Offset: uint32(len(s.records)), Size: uint32(len(record))})
-		s.records, s.Size = append(s.records, record), s.Size+uint32(len(record))
+		s.records = append(s.records, record)
+		s.Size += uint32(len(record))
 	}
 	return at
 }

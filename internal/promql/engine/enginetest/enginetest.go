@@ -123,7 +123,8 @@ type query struct {
 func (*query) Close() {}
 
 func (q *query) Exec(ctx context.Context) *promql.Result {
-	s, answer := q.suite, q.suite.f
+	s := q.suite
+	answer := q.suite.f
 	if slices.Contains(featureFiles, s.file) {
 		describe := func(f Func) string { return f.Describe(ctx, q.raw, q.expr, q.grid) }
 		if want := describe(s.plain); want != describe(s.featured) {

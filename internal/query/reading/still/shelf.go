@@ -48,7 +48,8 @@ type Shelf struct {
 
 // Find returns the shares that it has of some producers at a step, and the other producers.
 func (s *Shelf) Find(producers map[string]Producer, selectors []rosterview.Selector, step int64) (found map[string]*Share, lacking map[string]Producer) {
-	found, lacking = make(map[string]*Share, len(producers)), map[string]Producer{}
+	found = make(map[string]*Share, len(producers))
+	lacking = map[string]Producer{}
 	kept := *s.shares.Load()
 	for id, p := range producers {
 		if share := kept[id]; share != nil && share.holds(p, selectors, step) {
@@ -63,7 +64,8 @@ func (s *Shelf) Find(producers map[string]Producer, selectors []rosterview.Selec
 // AreDraining reports whether most of some producers have sent samples since their last shares, though they are still absent.
 // They are then sending their backlogs, and their next shares will not last either.
 func (s *Shelf) AreDraining(producers map[string]Producer) bool {
-	kept, moved := *s.shares.Load(), 0
+	kept := *s.shares.Load()
+	moved := 0
 	for id, p := range producers {
 		if share := kept[id]; share != nil && share.of.through != p.through {
 			moved++

@@ -65,7 +65,8 @@ func (all Terms) With(archives Archives) Terms {
 			if b.Step != last.Interval {
 				begin(b.Step)
 			}
-			last.Blocks, last.Until = append(last.Blocks, b), b.To
+			last.Blocks = append(last.Blocks, b)
+			last.Until = b.To
 		}
 		if len(a.Blocks) > 0 && a.Deleted > last.Until {
 			begin(a.Interval)

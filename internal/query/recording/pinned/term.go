@@ -171,7 +171,8 @@ func (all Terms) Add(add *Addition, now int64) Terms {
 				t.Blocks[i], t.Watched = add.Block, add.Watched
 			}
 		} else if add.Replaces == "" && add.Block.From > t.Through() {
-			t.Blocks, t.Watched = append(slices.Clip(t.Blocks), add.Block), add.Watched
+			t.Blocks = append(slices.Clip(t.Blocks), add.Block)
+			t.Watched = add.Watched
 		}
 	})
 }
@@ -193,9 +194,11 @@ func (all Terms) Revise(v *Revision, position uint64) Terms {
 		switch {
 		case v.From != 0:
 			t.Revised = min(cmp.Or(t.Revised, v.From), v.From)
-			t.RevisedAt, t.Watched = position, v.Watched
+			t.RevisedAt = position
+			t.Watched = v.Watched
 		case v.Closes != 0 && v.Closes == t.Until:
-			t.Closed, t.Rules = true, nil
+			t.Closed = true
+			t.Rules = nil
 		case v.Done == t.RevisedAt:
 			t.Revised = 0
 		}

@@ -130,7 +130,8 @@ func (b *Book) loadedNodes(c Contents, earlier *Book) (all []*node) {
 	}
 	for serial, t := range c.Terms {
 		if n := b.loaded[t.ID()]; n != nil && t.Until == 0 {
-			n.serial, n.term = serial, t
+			n.serial = serial
+			n.term = t
 		}
 	}
 	return all
@@ -156,7 +157,8 @@ func withSent(rules []pinned.Definition) []pinned.Definition {
 	}
 	for _, name := range slices.Sorted(maps.Keys(sent)) {
 		d := sent[name]
-		d.Name, d.Sent = name, true
+		d.Name = name
+		d.Sent = true
 		d.Expr = Selector(SentOnly([]*labels.Matcher{Equal(model.MetricNameLabel, name)}))
 		all = append(all, d)
 	}
@@ -184,14 +186,16 @@ func (b *Book) endedNodes(terms pinned.Terms, earlier *Book) (all []*node) {
 			n.after = archived[d.Name]
 			n.serial = servingAt(t.Until, byID[d.ID()], terms)
 			if d.ID() == t.ID() {
-				own, n.serial = n, serial
+				own = n
+				n.serial = serial
 			}
 			n.term = terms[n.serial]
 			then = append(then, n)
 		}
 		past := newIndex(slices.Concat(endedBefore(t.Until, then, byName), then))
 		link(then, past)
-		all, byName[t.Name] = append(all, own), append(byName[t.Name], own)
+		all = append(all, own)
+		byName[t.Name] = append(byName[t.Name], own)
 	}
 	return all
 }
@@ -273,7 +277,8 @@ func eachCycle(all []*node, visit func(members []*node)) {
 	var descend func(n *node)
 	descend = func(n *node) {
 		count++
-		n.visited, n.lowest = count, count
+		n.visited = count
+		n.lowest = count
 		bottom := len(stack)
 		stack = append(stack, n)
 		for input := range n.inputs {

@@ -22,7 +22,8 @@ func filter(e parser.Expr, m *labels.Matcher) parser.Expr {
 	}
 	// PromQL has no filter by label, so mark the results that match, and join on the mark.
 	const mark = "vouch_selected"
-	regex, op := m.Value, parser.ItemType(parser.LAND)
+	regex := m.Value
+	op := parser.ItemType(parser.LAND)
 	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
 		regex = regexp.QuoteMeta(regex)
 	}

@@ -69,7 +69,8 @@ func (x index) match(matchers []*labels.Matcher) (found []*node) {
 }
 
 func (same *namesakes) candidates(matchers []*labels.Matcher) []*node {
-	fewest, bare := same.all, same.byLabel[labels.Label{}]
+	fewest := same.all
+	bare := same.byLabel[labels.Label{}]
 	for _, m := range matchers {
 		if m.Type == labels.MatchEqual && same.having[m.Name]+len(bare) == len(same.all) {
 			if some := same.byLabel[labels.Label{Name: m.Name, Value: m.Value}]; len(bare)+len(some) < len(fewest) {

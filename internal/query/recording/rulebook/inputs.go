@@ -152,7 +152,8 @@ func distinct(matchers []*labels.Matcher) (kept []*labels.Matcher, key string) {
 	var texts []string
 	for _, m := range matchers {
 		if text := m.String(); !slices.Contains(texts, text) {
-			kept, texts = append(kept, m), append(texts, text)
+			kept = append(kept, m)
+			texts = append(texts, text)
 		}
 	}
 	return kept, strings.Join(texts, ",")

@@ -59,7 +59,8 @@ func merge(selectors [][]*labels.Matcher) (merged [][]*labels.Matcher) {
 
 // groupsOf returns those that each selector could join.
 func groupsOf(selectors [][]*labels.Matcher) [][]*alike {
-	all, byText := make([][]*alike, len(selectors)), map[string]*alike{}
+	all := make([][]*alike, len(selectors))
+	byText := map[string]*alike{}
 	for i, matchers := range selectors {
 		texts := make([]string, len(matchers))
 		for place, m := range matchers {

@@ -35,7 +35,8 @@ func Apart(expr parser.Expr, g engine.Grid, take func(parser.Expr) bool) (rest p
 			may = may && n.Timestamp == nil
 		case *parser.Call:
 			if function.Selects.In(n) { // It selects as it runs, at the time of its argument's selectors.
-				may, onlyRules = false, false
+				may = false
+				onlyRules = false
 			}
 		case *parser.AggregateExpr:
 			if may && coverage.IsOperand(n) && readsOnlySaved(n) && take(n) {
@@ -135,7 +136,8 @@ func (q *Query) behind() (found []*Rule) {
 	for next := 0; ; next++ {
 		for r := range q.Rules {
 			if !seen[r] && r.Query != nil {
-				found, seen[r] = append(found, r), true
+				found = append(found, r)
+				seen[r] = true
 			}
 		}
 		if next == len(found) {

@@ -122,7 +122,8 @@ func (s Site) lag() (l Lag) {
 		if l.Until != 0 {
 			l.Until = max(l.Until-offset, 1)
 		} else {
-			l.Near, l.Far = l.Near+offset, l.Far+offset
+			l.Near += offset
+			l.Far += offset
 		}
 	}
 	for _, e := range s.Path {
@@ -157,7 +158,8 @@ func (s Site) Ends() engine.Grid {
 	} else if g.Len() > 0 {
 		g.End = g.At(g.Len() - 1)
 	}
-	g.Start, g.End = g.Start-offset, g.End-offset
+	g.Start -= offset
+	g.End -= offset
 	return g
 }
 

@@ -22,7 +22,8 @@ func (r *Rule) labelled(l labels.Labels) labels.Labels {
 
 // Relabel makes the rule's series of its query's results. It fails if two become the same at one step.
 func (r *Rule) Relabel(results promql.Matrix) (promql.Matrix, error) {
-	places, all := make(map[labels.Labels]int, len(results)), results[:0]
+	places := make(map[labels.Labels]int, len(results))
+	all := results[:0]
 	for _, s := range results {
 		s.Metric = r.labelled(s.Metric)
 		place, seen := places[s.Metric]
@@ -98,7 +99,8 @@ func (r *Rule) Pattern(of coverage.Pattern) coverage.Pattern {
 // AppendPatterns appends what is withheld of the rule's series, given what is of its query's results.
 func (r *Rule) AppendPatterns(dst, withheld []coverage.Withheld) []coverage.Withheld {
 	for _, w := range withheld {
-		w.Pattern, w.Bare = r.Pattern(w.Pattern), false
+		w.Pattern = r.Pattern(w.Pattern)
+		w.Bare = false
 		dst = append(dst, w)
 	}
 	return dst

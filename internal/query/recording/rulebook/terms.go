@@ -95,7 +95,8 @@ func (e *edit) begin(n *node) {
 				e.retain(serial, n)
 			}
 		case t.Until > b.After && !differ(t.Labels, n.Labels):
-			b.After, last = t.Until, serial
+			b.After = t.Until
+			last = serial
 		}
 	}
 	if last != 0 && !b.Succeeds && n.isBack(e.terms[last]) {
@@ -126,11 +127,13 @@ func differ(a, b labels.Labels) (differs bool) {
 
 // text returns the rule and the loaded ones that it reads, in their order.
 func (n *node) text() (all []pinned.Definition) {
-	found, seen := []*node{n}, map[*node]bool{n: true}
+	found := []*node{n}
+	seen := map[*node]bool{n: true}
 	for i := 0; i < len(found); i++ {
 		for input := range found[i].inputs {
 			if !seen[input] && input.written() {
-				found, seen[input] = append(found, input), true
+				found = append(found, input)
+				seen[input] = true
 			}
 		}
 	}

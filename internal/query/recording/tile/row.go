@@ -22,7 +22,8 @@ func (r Row) from(start int64) int {
 func (r Row) With(more Row) Row {
 	r = append(make(Row, 0, len(r)+len(more)), r...)
 	for _, t := range more {
-		first, end := r.from(t.Start), r.from(t.Start+1)
+		first := r.from(t.Start)
+		end := r.from(t.Start + 1)
 		isLast := first == end || r[end-1].Known.Last() < t.Known.First()
 		if isLast && !t.Known.Has(Steps-1) {
 			kept := end
@@ -82,7 +83,8 @@ func (r Row) Collect(pieces []Piece, w Wanted, basis Basis) (_ []Piece, lacking 
 		}
 		if w.Totals && w.dense() && basis == nil && len(r) > 0 && r[0].Start == start {
 			if all := r.stack(); all != nil && w.TakesTotalOf(all) {
-				pieces, r = append(pieces, Piece{all, all.Known}), r[stackTiles:]
+				pieces = append(pieces, Piece{all, all.Known})
+				r = r[stackTiles:]
 				start += (stackTiles - 1) * width
 				continue
 			}

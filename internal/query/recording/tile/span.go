@@ -27,7 +27,8 @@ func (s Span) Steps(interval int64) Span {
 func (s Span) Split(spans []Span) (inside, outside []Span) {
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	for _, o := range spans {
-		if o = o.Within(s); o.Empty() {
+		o = o.Within(s)
+		if o.Empty() {
 			continue
 		}
 		if o.From > s.From {

@@ -25,7 +25,8 @@ type StepSet [Steps / 64]uint64
 // stepsBetween returns those from first to last, as far as a tile has them.
 func stepsBetween(first, last int64) (s StepSet) {
 	for w := range s {
-		from, to := max(first-64*int64(w), 0), min(last-64*int64(w), 63)
+		from := max(first-64*int64(w), 0)
+		to := min(last-64*int64(w), 63)
 		if from <= to {
 			s[w] = ^uint64(0) >> (63 - (to - from)) << from
 		}
@@ -178,7 +179,8 @@ func Cut(results promql.Matrix, notes []Noted, g engine.Grid, interval int64, ba
 		time := g.At(i)
 		if len(made) == 0 || time > made[len(made)-1].Time(Steps-1) {
 			t := &Tile{Start: partial.Floor(time, Steps*interval), Interval: interval}
-			made, byStart[t.Start] = append(made, t), t
+			made = append(made, t)
+			byStart[t.Start] = t
 		}
 		made[len(made)-1].addStep(time, basis)
 	}
@@ -261,14 +263,16 @@ func join(pieces ...Piece) *Tile {
 		steps *StepSet
 	}
 	joined := &Tile{Start: pieces[0].Start, Interval: pieces[0].Interval}
-	sources, places := [][]source{}, make(map[SeriesID]int, len(pieces[0].Series))
+	sources := [][]source{}
+	places := make(map[SeriesID]int, len(pieces[0].Series))
 	for i := range pieces {
 		p := &pieces[i]
 		joined.adopt(p)
 		for j := range p.Series {
 			place, seen := places[p.Series[j].ID]
 			if !seen {
-				place, sources = len(sources), append(sources, nil)
+				place = len(sources)
+				sources = append(sources, nil)
 				places[p.Series[j].ID] = place
 			}
 			sources[place] = append(sources[place], source{&p.Series[j], &p.Steps})

@@ -25,7 +25,8 @@ func (r Row) Thinned() Row {
 		for j := range t.Series {
 			if s := &t.Series[j]; s.Total != nil {
 				t.bytes -= 8 * int64(cap(s.Floats))
-				s.Floats, t.Thin = nil, true
+				s.Floats = nil
+				t.Thin = true
 			}
 		}
 		r[i] = t

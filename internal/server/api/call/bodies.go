@@ -41,7 +41,9 @@ func HoldBodies(room int64, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		grant, control, copies := access.GrantOf(r.Context()), http.NewResponseController(w), 1
+		grant := access.GrantOf(r.Context())
+		control := http.NewResponseController(w)
+		copies := 1
 		if isForm(r) {
 			copies = formCopies
 		}

@@ -182,7 +182,8 @@ func (c *Call) SendData(data any, warnings ...string) error {
 // Send replies with a length, so that nothing is chunked or copied again.
 func (c *Call) Send(status int, contentType []string, body []byte) {
 	c.WorkDone() // A client that reads slowly must not keep its turn.
-	header, held := c.W.Header(), cap(body)
+	header := c.W.Header()
+	held := cap(body)
 	if len(body) >= minGzip && acceptsGzip(c.R.Header.Get("Accept-Encoding")) {
 		z := zippers.Get().(*zipper)
 		defer z.release()

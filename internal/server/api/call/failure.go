@@ -49,23 +49,30 @@ func Classify(err error) *Failure {
 	f := &Failure{Status: http.StatusUnprocessableEntity, Kind: "execution", Message: err.Error()}
 	r, refused := errors.AsType[*refusal.Error](err)
 	if refused {
-		f.Refused, f.Lagging = r.Reason, r.Lagging
+		f.Refused = r.Reason
+		f.Lagging = r.Lagging
 	}
 	switch {
 	case f.Refused == refusal.Overloaded && !r.Final:
-		f.Status, f.Kind = http.StatusTooManyRequests, "unavailable"
+		f.Status = http.StatusTooManyRequests
+		f.Kind = "unavailable"
 	case refused && !r.Final:
-		f.Status, f.Kind = http.StatusServiceUnavailable, "unavailable"
+		f.Status = http.StatusServiceUnavailable
+		f.Kind = "unavailable"
 	case refused:
 	case IsA[query.Invalid](err):
-		f.Status, f.Kind = http.StatusBadRequest, "bad_data"
+		f.Status = http.StatusBadRequest
+		f.Kind = "bad_data"
 	case errors.Is(err, context.DeadlineExceeded), IsA[promql.ErrQueryTimeout](err):
-		f.Status, f.Kind = http.StatusServiceUnavailable, "timeout"
+		f.Status = http.StatusServiceUnavailable
+		f.Kind = "timeout"
 		f.Message = "the request timed out (" + f.Message + "); narrow it or raise timeout"
 	case errors.Is(err, context.Canceled), IsA[promql.ErrQueryCanceled](err):
-		f.Status, f.Kind = statusClientGone, "canceled"
+		f.Status = statusClientGone
+		f.Kind = "canceled"
 	case IsA[promql.ErrStorage](err):
-		f.Status, f.Kind = http.StatusInternalServerError, "internal"
+		f.Status = http.StatusInternalServerError
+		f.Kind = "internal"
 	}
 	return f
 }

@@ -35,7 +35,8 @@ type JoinReply struct {
 
 func placementOf(b *dispatch.Backend, status apiv1.Status) *apiv1.Placement {
 	servers := status.Servers
-	in, health := b.Log.Placement(), b.Log.Health(b.Keepers)
+	in := b.Log.Placement()
+	health := b.Log.Health(b.Keepers)
 	p := &apiv1.Placement{Version: in.Version, Unsettled: in.Unsettled(health), Moves: []apiv1.Move{}, MovesDue: in.Due(), Cramped: in.Cramped(health)}
 	if i := slices.IndexFunc(servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }); i >= 0 {
 		p.Unsettled = servers[i].Name + " is " + string(servers[i].State)

@@ -25,7 +25,8 @@ func (a *handler) hearWitness(c *call.Call) {
 	name, text, _ := strings.Cut(c.R.Header.Get(batch.WitnessHeader), " ")
 	address, _, _ := net.SplitHostPort(c.R.RemoteAddr)
 	if name == "" { // It is of version 0.2, and cannot tell.
-		name, text = address, "0"
+		name = address
+		text = "0"
 	}
 	if now, err := strconv.ParseInt(text, 10, 64); err == nil {
 		a.Clock.HearWitness(cmp.Or(access.GrantOf(c.R.Context()).Producer, strings.Clone(batch.Shorten(name, maxHostName))), address, now)

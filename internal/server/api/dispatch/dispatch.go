@@ -79,7 +79,8 @@ func (d *Dispatcher) Anywhere(serve func(context.Context, *call.Call, *Backend) 
 		ctx, cancel := context.WithTimeout(c.R.Context(), d.Timeout)
 		defer cancel()
 		p := c.Params()
-		if c.Unconfirmed = p.AllowsUnconfirmed(); !c.Unconfirmed && p.Has("unconfirmed") && p.Err != nil {
+		c.Unconfirmed = p.AllowsUnconfirmed()
+		if !c.Unconfirmed && p.Has("unconfirmed") && p.Err != nil {
 			return p.Err
 		}
 		early := !d.Node.Ready()

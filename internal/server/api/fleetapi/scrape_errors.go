@@ -72,7 +72,8 @@ func (s *scrapeErrors) sweep(now time.Time) {
 	if now.Sub(s.swept) < apiv1.ScrapeErrorsEvery {
 		return
 	}
-	kept, counts := map[string]scrapeError{}, map[string]int{}
+	kept := map[string]scrapeError{}
+	counts := map[string]int{}
 	for key, e := range s.byTarget {
 		if now.Sub(e.heard) < scrapeErrorLife {
 			kept[key] = e
@@ -114,7 +115,8 @@ func (a *handler) hearScrapeErrors(c *call.Call) error {
 	if err := c.Decode(&failing); err != nil {
 		return err
 	}
-	grant, label := access.GrantOf(c.R.Context()), a.Node.Status().ProducerLabel
+	grant := access.GrantOf(c.R.Context())
+	label := a.Node.Status().ProducerLabel
 	for _, t := range failing {
 		if grant.MayWrite(t.Labels.Get(label)) == nil {
 			a.scrapeErrors.note(grant.Producer, t, time.Now())

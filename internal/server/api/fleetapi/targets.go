@@ -27,8 +27,10 @@ const maxKeys = 200
 // it: so those of a Prometheus that pushes are among them, and one that died with its collector is down.
 func (a *handler) targets(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	p := c.Params()
-	health, state := call.Choice(&p, "health", "", "up", "down"), call.Choice(&p, "state", "any", "any", "active", "dropped")
-	offset, limit := call.Param(&p, "offset", 0, call.ParseLimit), call.Param(&p, "limit", 0, call.ParseLimit)
+	health := call.Choice(&p, "health", "", "up", "down")
+	state := call.Choice(&p, "state", "any", "any", "active", "dropped")
+	offset := call.Param(&p, "offset", 0, call.ParseLimit)
+	limit := call.Param(&p, "limit", 0, call.ParseLimit)
 	if p.Err != nil {
 		return p.Err
 	}
@@ -70,7 +72,8 @@ func (a *handler) targets(ctx context.Context, c *call.Call, b *dispatch.Backend
 
 // explainDown fills in the newest error that any server has been told of, and warns of each server that it lacks.
 func (a *handler) explainDown(ctx context.Context, targets []apiv1.Target) (warnings []string) {
-	down, asked := map[string]*apiv1.Target{}, url.Values{}
+	down := map[string]*apiv1.Target{}
+	asked := url.Values{}
 	for i := range targets {
 		if t := &targets[i]; t.Health == "down" {
 			t.LastError = "no collector has said why: it has stopped or is cut off, or the target is a Prometheus's, which has the error"

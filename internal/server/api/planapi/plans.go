@@ -31,7 +31,9 @@ func declared(q plan.Query) apiv1.Declared {
 	d := apiv1.Declared{Expr: q.Expr, Step: apiv1.Duration(q.Step), Range: apiv1.Duration(q.Range)}
 	b := q.Variant.Accepted()
 	if q.Variant != (plan.Variant{}) {
-		d.ErrorKind, d.MaxError, d.MinConfidence = string(b.Kind), &b.Bound, &b.Confidence
+		d.ErrorKind = string(b.Kind)
+		d.MaxError = &b.Bound
+		d.MinConfidence = &b.Confidence
 	}
 	return d
 }
@@ -66,7 +68,8 @@ func readQueries(ctx context.Context, c *call.Call, subqueryStep time.Duration) 
 			return nil, call.BadRequest("query %d (%.200s): %v", i+1, d.Expr, err)
 		}
 		var valid bool
-		if queries[i].Variant, valid = variantOf(d); !valid {
+		queries[i].Variant, valid = variantOf(d)
+		if !valid {
 			return nil, call.BadRequest("query %d: error_kind must be relative or rank, max_error at least 0, and min_confidence from 0 to 1", i+1)
 		}
 	}
@@ -121,7 +124,8 @@ func listSets(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	if err := b.ConfirmPlan(ctx); err != nil {
 		return err
 	}
-	sets, list := b.Sets(c), apiv1.SetList{Sets: []apiv1.SetSize{}}
+	sets := b.Sets(c)
+	list := apiv1.SetList{Sets: []apiv1.SetSize{}}
 	for _, name := range slices.Sorted(maps.Keys(sets)) {
 		list.Sets = append(list.Sets, apiv1.SetSize{Name: name, Queries: len(sets[name])})
 	}
@@ -147,7 +151,9 @@ func getSet(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 // listLearned sends a page of the learned queries whose text has `search`.
 func listLearned(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	p := c.Params()
-	search, offset, limit := p.Get("search"), call.Param(&p, "offset", 0, call.ParseLimit), call.PageSize(&p)
+	search := p.Get("search")
+	offset := call.Param(&p, "offset", 0, call.ParseLimit)
+	limit := call.PageSize(&p)
 	if p.Err != nil {
 		return p.Err
 	} else if err := b.ConfirmPlan(ctx); err != nil {

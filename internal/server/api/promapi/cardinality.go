@@ -87,7 +87,8 @@ func compareCounts[T any](now, before map[string]T, count func(T) int) (all []Co
 
 func (a *handler) cardinality(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	p := c.Params()
-	since, limit := call.Param(&p, "since", time.Hour, apiv1.ParseDuration), call.PageSize(&p)
+	since := call.Param(&p, "since", time.Hour, apiv1.ParseDuration)
+	limit := call.PageSize(&p)
 	byGrowth := call.Choice(&p, "order", "size", "size", "growth") == "growth"
 	if p.Err != nil {
 		return p.Err

@@ -39,7 +39,8 @@ func queryExemplars(ctx context.Context, c *call.Call, b *dispatch.Backend) erro
 	if _, err := call.ChargeParse(ctx, "query", p.Get("query")); err != nil {
 		return err
 	}
-	expr, of := call.Param(&p, "query", nil, engine.Parse), logrecord.Selection{Span: readSpan(&p)}
+	expr := call.Param(&p, "query", nil, engine.Parse)
+	of := logrecord.Selection{Span: readSpan(&p)}
 	if p.Err != nil {
 		return p.Err
 	}

@@ -21,7 +21,8 @@ var replies = sync.Pool{New: func() any { return new([]byte) }}
 // appends its data to a pooled buffer, the rest follows it there, and one write sends it.
 func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		began, c := time.Now(), call.New(w, r)
+		began := time.Now()
+		c := call.New(w, r)
 		early := !a.Node.Ready()
 		req, timeout, err := a.readQuery(c, grid)
 		if err != nil {

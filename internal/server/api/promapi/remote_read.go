@@ -100,7 +100,8 @@ func countFields(message []byte, levels int) (fields int) {
 			inner, _ := protowire.ConsumeBytes(message[tag:])
 			fields += countFields(inner, levels-1)
 		}
-		fields, message = fields+1, message[tag+size:]
+		fields++
+		message = message[tag+size:]
 	}
 	return fields
 }
@@ -163,7 +164,8 @@ func readSeries(ctx context.Context, s storage.Series, span storage.SelectHints)
 			series.Histograms = append(series.Histograms, prompb.FromFloatHistogram(t, h))
 			cost.Bytes += 4 * int64(h.Size())
 		}
-		cost.Bytes, cost.Work = cost.Bytes+readSampleBytes, cost.Work+4
+		cost.Bytes += readSampleBytes
+		cost.Work += 4
 		if cost.Bytes > 1<<20 { // One long series must not get ahead of the budget.
 			if err := meter.Charge(ctx, cost); err != nil {
 				return series, err

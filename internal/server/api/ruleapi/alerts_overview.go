@@ -57,8 +57,10 @@ func ruleRank(s *alert.State, cause alert.Cause) int {
 
 func alertsOverview(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	p := c.Params()
-	search, state := strings.ToLower(p.Get("search")), call.Choice(&p, "state", "", ruleStates...)
-	offset, limit := call.Param(&p, "offset", 0, call.ParseLimit), call.PageSize(&p)
+	search := strings.ToLower(p.Get("search"))
+	state := call.Choice(&p, "state", "", ruleStates...)
+	offset := call.Param(&p, "offset", 0, call.ParseLimit)
+	limit := call.PageSize(&p)
 	if p.Err != nil {
 		return p.Err
 	}
@@ -66,7 +68,8 @@ func alertsOverview(ctx context.Context, c *call.Call, b *dispatch.Backend) erro
 	if err != nil {
 		return err
 	}
-	now, o := b.Clock.Now().UnixMilli(), AlertsOverview{Builtin: []apiv1.Alert{}, States: map[string]int{}, Rules: []RuleOverview{}}
+	now := b.Clock.Now().UnixMilli()
+	o := AlertsOverview{Builtin: []apiv1.Alert{}, States: map[string]int{}, Rules: []RuleOverview{}}
 	for _, a := range b.BuiltinAlerts(c, l) {
 		o.Builtin = append(o.Builtin, describeAlert(a))
 	}

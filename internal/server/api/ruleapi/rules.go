@@ -32,7 +32,8 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 		return err
 	}
 	p := c.Params()
-	kind, bare := p.Get("type"), p.Get("exclude_alerts") == "true"
+	kind := p.Get("type")
+	bare := p.Get("exclude_alerts") == "true"
 	if kind != "" && kind != "alert" && kind != "record" {
 		p.Reject("type", "it must be alert or record")
 	}
@@ -41,7 +42,8 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	}
 	wanted := func(param, v string) bool { return p.Values[param] == nil || slices.Contains(p.Values[param], v) }
 	_, servers := l.Live()
-	groups, last := []apiv1.RuleGroup{}, (*rule.Group)(nil)
+	groups := []apiv1.RuleGroup{}
+	last := (*rule.Group)(nil)
 	for _, r := range c.Rules(l) {
 		if kind != "" && r.Records != (kind == "record") || !wanted("rule_name[]", r.Name) || !wanted("rule_group[]", r.Group.Name) || !wanted("file[]", c.ShownName(r.File)) {
 			continue
@@ -53,13 +55,15 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 			described = describeRule(r, l, servers, bare)
 		}
 		if r.Group != last {
-			groups, last = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: c.ShownName(r.File), Team: c.OtherTeam(l.Files[r.File]), Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit}), r.Group
+			groups = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: c.ShownName(r.File), Team: c.OtherTeam(l.Files[r.File]), Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit})
+			last = r.Group
 		}
 		g := &groups[len(groups)-1]
 		if len(g.Rules) == 0 || described.Last.Before(g.Last) {
 			g.Last = described.Last
 		}
-		g.Rules, g.Seconds = append(g.Rules, described), g.Seconds+described.Seconds
+		g.Rules = append(g.Rules, described)
+		g.Seconds += described.Seconds
 	}
 	return c.SendData(map[string]any{"groups": groups})
 }

@@ -97,7 +97,8 @@ func readersOf(ctx context.Context, c *call.Call, b *dispatch.Backend, recent []
 
 func (a *handler) usage(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	p := c.Params()
-	limit, onlyUnread := call.PageSize(&p), call.Choice(&p, "unread", "false", "true", "false") == "true"
+	limit := call.PageSize(&p)
+	onlyUnread := call.Choice(&p, "unread", "false", "true", "false") == "true"
 	if p.Err != nil {
 		return p.Err
 	}

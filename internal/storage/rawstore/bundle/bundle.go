@@ -150,7 +150,8 @@ func (r *ReadBuffer) Shed(keep, limit int) {
 	for slot, bytes := Size-1, r.Bytes(); slot >= 0 && bytes > limit; slot-- {
 		if slot != keep && r.Wanted.Has(slot) {
 			bytes -= r.Points[slot].Bytes()
-			r.Wanted, r.Points[slot] = r.Wanted&^(1<<slot), Points{}
+			r.Wanted = r.Wanted &^ (1 << slot)
+			r.Points[slot] = Points{}
 		}
 	}
 }

@@ -37,7 +37,8 @@ func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labe
 func (c *Catalog) CountSeries(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) (series, alive int64) {
 	_ = c.match(ctx, newSelection(ctx, span, matchers), func(s *selection) { // An error is for the query to meet.
 		for _, h := range s.hits {
-			series, alive = series+1, alive+h.span.Last-h.span.First
+			series++
+			alive = alive + h.span.Last - h.span.First
 		}
 	})
 	return series, alive
@@ -93,7 +94,8 @@ type hit struct {
 // search tries no matcher while it holds the lock, since a regular expression would then hold up appends.
 func (s *selection) search(c *Catalog, p *producer) {
 	c.mu.RLock()
-	s.common, s.hits = p.Common, s.hits[:0]
+	s.common = p.Common
+	s.hits = s.hits[:0]
 	c.mu.RUnlock()
 	cache := s.matchCacheFor(s.common)
 	if cache == nil {

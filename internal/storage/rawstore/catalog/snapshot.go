@@ -26,7 +26,8 @@ type Snapshot struct {
 // if chosen is nil. It reports whether that is all of them.
 func (c *Catalog) Snapshot(since int64, chosen Choice) (_ *Snapshot, whole bool) {
 	s := &Snapshot{label: c.label, newest: c.newest, shapes: []labels.Labels{vacant: {}}}
-	renumbered, series := make([]shape, len(c.shapes)), 0
+	renumbered := make([]shape, len(c.shapes))
+	series := 0
 	for _, p := range c.producers {
 		kept := &producer{ID: p.ID, Common: p.Common}
 		for _, m := range p.Bundles {
@@ -34,7 +35,8 @@ func (c *Catalog) Snapshot(since int64, chosen Choice) (_ *Snapshot, whole bool)
 				continue
 			}
 			c.compact(m)
-			copied, before := &members{ID: m.ID, Shapes: make([]shape, len(m.Shapes)), spans: m.spans.Clone()}, series
+			copied := &members{ID: m.ID, Shapes: make([]shape, len(m.Shapes)), spans: m.spans.Clone()}
+			before := series
 			for slot, old := range m.Shapes {
 				if span := m.spans.At(slot); old == vacant || span.Empty() || span.Last < since {
 					continue
@@ -70,7 +72,9 @@ func (c *Catalog) compact(m *members) {
 // the snapshot up.
 func (s *Snapshot) Catalog() *Catalog {
 	c := New(s.label)
-	c.newest, c.shapes, c.producers = s.newest, s.shapes, s.producers
+	c.newest = s.newest
+	c.shapes = s.shapes
+	c.producers = s.producers
 	for i, l := range s.shapes[1:] {
 		c.byLabels[l] = shape(i + 1)
 	}

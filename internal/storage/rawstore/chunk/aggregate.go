@@ -70,7 +70,8 @@ func (t *totals) reset() {
 // blocks emits floats, and leaves their totals in e.whole unless they fit in one chunk.
 func (e *Encoder) blocks(points []promql.FPoint) {
 	e.whole.reset()
-	needs, long := window.Steps|window.Extremes, len(points) > blockSamples
+	needs := window.Steps | window.Extremes
+	long := len(points) > blockSamples
 	if long {
 		needs |= window.Sum | window.Squares
 	}
@@ -97,10 +98,14 @@ func (e *Encoder) blocks(points []promql.FPoint) {
 
 // nest emits an aggregate, with the chunks that a function emits inside it.
 func (e *Encoder) nest(h header, description []byte, chunks func() error) error {
-	out, previous := e.out, e.previous
-	e.out, e.previous = appendField(e.nested[:0], description), h.span.First
+	out := e.out
+	previous := e.previous
+	e.out = appendField(e.nested[:0], description)
+	e.previous = h.span.First
 	err := chunks()
-	e.nested, e.out, e.previous = e.out, out, previous
+	e.nested = e.out
+	e.out = out
+	e.previous = previous
 	e.emit(h, e.nested)
 	return err
 }
@@ -132,7 +137,8 @@ func (e *Encoder) AppendSynopsis(dst []byte, base int64, p *bundle.Points) []byt
 	if len(e.description) == 0 {
 		return appendField(dst, nil)
 	}
-	e.out, e.previous = e.body[:0], base
+	e.out = e.body[:0]
+	e.previous = base
 	_ = e.nest(h, e.description, func() error { e.betweenResets(p.Floats); return nil })
 	e.body = e.out
 	return appendField(dst, e.out)
@@ -159,7 +165,8 @@ func (e *Encoder) betweenResets(points []promql.FPoint) {
 func addDescribed(into *window.Series, span bundle.Span, description []byte) (added bool, _ error) {
 	r := codec.NewDecoder(description)
 	a := readCounts(&r)
-	kind, first := r.Byte(), r.Varint64()
+	kind := r.Byte()
+	first := r.Varint64()
 	last := first + r.Varint64()
 	least, greatest := first-r.Varint64(), last+r.Varint64()
 	if r.Err() != nil || kind > floatBits {

@@ -57,7 +57,8 @@ type Encoder struct {
 // Append appends the encoding of points that are in order. Decode needs the same base, and it
 // saves space if that is near their times.
 func (e *Encoder) Append(dst []byte, base int64, p *bundle.Points) ([]byte, error) {
-	e.out, e.previous = dst, base
+	e.out = dst
+	e.previous = base
 	e.blocks(p.Floats)
 	err := e.histogramBlocks(p.Histograms)
 	return e.out, err

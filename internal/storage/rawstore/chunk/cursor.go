@@ -43,7 +43,10 @@ type Cursor struct {
 
 // Open starts on what Append wrote, or on a synopsis.
 func (c *Cursor) Open(data []byte, base int64) error {
-	c.data, c.end, c.base, c.markersLeft = data, 0, base, false
+	c.data = data
+	c.end = 0
+	c.base = base
+	c.markersLeft = false
 	for r, previous := codec.NewDecoder(data), base; r.Len() > 0; {
 		at := len(data) - r.Len()
 		h, _ := readHeader(&r, previous)
@@ -54,7 +57,9 @@ func (c *Cursor) Open(data []byte, base int64) error {
 			} else if slices.ContainsFunc(c.points.Floats, func(p promql.FPoint) bool { return !value.IsStaleNaN(p.F) }) {
 				return ErrMixed
 			}
-			c.end, c.base, c.markersLeft = at, previous, at > 0
+			c.end = at
+			c.base = previous
+			c.markersLeft = at > 0
 			break
 		}
 		previous = h.span.Last
@@ -115,7 +120,8 @@ func (c *Cursor) takeOrEnter(into *window.Series, pane window.Pane) error {
 	if r.Len() == 0 {
 		return ErrSynopsis
 	}
-	c.end, c.base = c.end-r.Len(), c.span.First
+	c.end -= r.Len()
+	c.base = c.span.First
 	return c.skip()
 }
 
@@ -134,7 +140,9 @@ func (c *Cursor) takeHistograms(into *window.Series, through int64) error {
 	if n == len(rest) {
 		return c.skip()
 	}
-	c.decoded, c.taken, c.Next = true, c.taken+n, rest[n].T
+	c.decoded = true
+	c.taken += n
+	c.Next = rest[n].T
 	return nil
 }
 
@@ -151,7 +159,8 @@ func (c *Cursor) take(into *window.Series, pane window.Pane) error {
 	if from < to {
 		d.add(into, from, to)
 	}
-	c.decoded, c.taken = true, max(from, to)
+	c.decoded = true
+	c.taken = max(from, to)
 	if c.taken == c.count {
 		return c.skip()
 	} else if d.at(c.taken) <= c.Next {
@@ -164,9 +173,12 @@ func (c *Cursor) take(into *window.Series, pane window.Pane) error {
 // add gives a series some of the loaded samples. Digits are ordered as their floats are, so unless
 // there is something to add up, only two of them become floats.
 func (d *Decoder) add(into *window.Series, from, to int) {
-	values, kind, needs := d.values[from:to], d.kind&^uneven, into.Needs
+	values := d.values[from:to]
+	kind := d.kind &^ uneven
+	needs := into.Needs
 	if d.sparse {
-		first, last := toFloat(d.ends.value(from), kind), toFloat(d.ends.value(to-1), kind)
+		first := toFloat(d.ends.value(from), kind)
+		last := toFloat(d.ends.value(to-1), kind)
 		into.Add(&window.Aggregate{First: promql.FPoint{T: d.at(from), F: first}, Last: promql.FPoint{T: d.at(to - 1), F: last}, Min: first, Max: last, Count: int32(to - from)})
 		return
 	} else if kind == floatBits || needs&window.Sum != 0 || needs&window.Rising != 0 && !d.rising && !slices.IsSorted(values) {
@@ -177,9 +189,11 @@ func (d *Decoder) add(into *window.Series, from, to int) {
 	a := window.Aggregate{Count: int32(len(values)),
 		First: promql.FPoint{T: d.at(from), F: toFloat(values[0], kind)}, Last: promql.FPoint{T: d.at(to - 1), F: toFloat(values[len(values)-1], kind)}}
 	if needs&window.Extremes != 0 {
-		least, greatest := values[0], values[0]
+		least := values[0]
+		greatest := values[0]
 		for _, v := range values {
-			least, greatest = min(least, v), max(greatest, v)
+			least = min(least, v)
+			greatest = max(greatest, v)
 		}
 		a.Min, a.Max = toFloat(least, kind), toFloat(greatest, kind)
 	}

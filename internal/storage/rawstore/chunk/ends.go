@@ -25,13 +25,16 @@ const maxFolded = maxPacked / 2
 func (e *ends) open(data []byte, count int) (ok bool) {
 	v, at := varint(data, 0)
 	least := int64(0)
-	e.data, e.groups[0] = data, group{before: v}
+	e.data = data
+	e.groups[0] = group{before: v}
 	for i, left := 0, count-1; left > 0; i, left = i+1, left-groupSize {
 		if at >= len(data) {
 			return false
 		}
-		flags, g := data[at], &e.groups[i]
-		g.width, g.shift = flags&widthMask, 0
+		flags := data[at]
+		g := &e.groups[i]
+		g.width = flags & widthMask
+		g.shift = 0
 		at++
 		if flags&rebased != 0 {
 			var more int64
@@ -39,9 +42,12 @@ func (e *ends) open(data []byte, count int) (ok bool) {
 			least += more
 		}
 		if flags&shifted != 0 && at < len(data) {
-			g.shift, at = data[at], at+1
+			g.shift = data[at]
+			at++
 		}
-		g.before, g.least, g.at = v, least, at
+		g.before = v
+		g.least = least
+		g.at = at
 		at += (min(left, groupSize)*int(g.width) + 7) / 8
 		if least < 0 || g.width > maxFolded || at > len(data) || at+8 > cap(data) {
 			return false
@@ -73,7 +79,9 @@ func (e *ends) value(i int) int64 {
 
 // after returns the value after so many of a group's differences.
 func (e *ends) after(g *group, n uint) int64 {
-	f, width, packed := &folds[g.width], uint(g.width), e.data[g.at:cap(e.data)]
+	f := &folds[g.width]
+	width := uint(g.width)
+	packed := e.data[g.at:cap(e.data)]
 	var sum uint64
 	if width < 4 { // They fit in one word, and are added up one bit at a time.
 		word := binary.LittleEndian.Uint64(packed) & (1<<(n*width&63) - 1)
@@ -102,7 +110,8 @@ var folds = func() (all [maxFolded + 1]fold) {
 			f.mask |= 1 << (i * width)
 		}
 		for ; width >= 4 && f.bits+2*width <= maxPacked; f.bits += 2 * width {
-			f.mask, f.ones = f.mask|(1<<width-1)<<f.bits, f.ones|1<<f.bits
+			f.mask |= (1<<width - 1) << f.bits
+			f.ones |= 1 << f.bits
 		}
 	}
 	return all

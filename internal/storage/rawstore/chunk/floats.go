@@ -60,7 +60,8 @@ func (e *Encoder) floats(points []promql.FPoint) {
 	h := header{count: len(points), span: spanOf(points)}
 	column, interval := e.column[:len(points)], h.interval()
 	for i, p := range points {
-		if column[i] = p.T - h.span.First; column[i] != int64(i)*interval || interval < 0 {
+		column[i] = p.T - h.span.First
+		if column[i] != int64(i)*interval || interval < 0 {
 			h.kind = uneven
 		}
 	}
@@ -77,7 +78,8 @@ func (d *Decoder) floats(p *bundle.Points, h header, body []byte, within bundle.
 	if !d.load(h, body, false) {
 		return false
 	}
-	from, to := 0, d.upTo(within.Last)
+	from := 0
+	to := d.upTo(within.Last)
 	if h.span.First < within.First {
 		from = d.upTo(within.First - 1)
 	}

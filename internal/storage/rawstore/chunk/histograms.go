@@ -49,7 +49,9 @@ func (e *Encoder) histograms(points []promql.HPoint) (n int, err error) {
 		if err != nil {
 			return 0, err
 		} else if recoded {
-			c, app, rewritten = next, nextApp, rewritten+n*width
+			c = next
+			app = nextApp
+			rewritten += n * width
 		} else if next != nil {
 			break
 		}
@@ -142,7 +144,8 @@ func describeHistograms(dst []byte, points []promql.HPoint, s *window.Series) []
 // addDescribedHistograms is addDescribed of histograms.
 func addDescribedHistograms(into *window.Series, span bundle.Span, description []byte) (added bool, _ error) {
 	r := codec.NewDecoder(description)
-	a, encoded := readCounts(&r), r.Bytes()
+	a := readCounts(&r)
+	encoded := r.Bytes()
 	if !enough(into.Needs, &a, &r) {
 		return false, r.Err()
 	}

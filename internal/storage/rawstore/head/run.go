@@ -32,7 +32,8 @@ type run struct {
 func lengthOfColumn(samples []bundle.Sample) int {
 	n := 1
 	for ; n < min(len(samples), longestColumn); n++ {
-		s, before := &samples[n], &samples[n-1]
+		s := &samples[n]
+		before := &samples[n-1]
 		if s.Ref != before.Ref || s.H != nil || s.T <= before.T {
 			break
 		}

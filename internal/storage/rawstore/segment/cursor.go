@@ -31,7 +31,10 @@ func (s *Segment) Start(c *Cursor, id bundle.ID, wanted bundle.Slots, span bundl
 		return false, nil
 	}
 	p, start := &s.parts[i], s.synopsesAt(i)
-	c.base, c.wanted, c.places, c.synopses = s.base, p.Slots&wanted, c.places[:0], c.synopses[:0]
+	c.base = s.base
+	c.wanted = p.Slots & wanted
+	c.places = c.places[:0]
+	c.synopses = c.synopses[:0]
 	c.lastRead = lastRead{file: s.file, part: p, data: c.lastRead.data[:0]}
 	if p.Start-start < crc32.Size {
 		return true, nil
@@ -44,7 +47,8 @@ func (s *Segment) Start(c *Cursor, id bundle.ID, wanted bundle.Slots, span bundl
 	sum := r.Take(crc32.Size)
 	for slot := range p.Slots.All() {
 		size, end := len(r.Bytes()), len(c.synopses)-r.Len()
-		c.synopsis[slot].start, c.synopsis[slot].end = uint32(end-size), uint32(end)
+		c.synopsis[slot].start = uint32(end - size)
+		c.synopsis[slot].end = uint32(end)
 	}
 	return true, check(c.synopses[crc32.Size:], order.Uint32(sum))
 }
@@ -67,7 +71,8 @@ func (s *Segment) Front(id bundle.ID, wanted bundle.Slots) (start, end int64) {
 
 // Locate returns where in the file the wanted series are. It leaves any error for Select or Advance to meet.
 func (c *Cursor) Locate() (start, end int64) {
-	if c.places, _ = c.lastRead.locate(c.places[:0], c.wanted); len(c.places) == 0 {
+	c.places, _ = c.lastRead.locate(c.places[:0], c.wanted)
+	if len(c.places) == 0 {
 		return 0, 0
 	}
 	return c.lastRead.part.Start + c.places[0].start, c.lastRead.part.Start + c.places[len(c.places)-1].end

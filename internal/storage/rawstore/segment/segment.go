@@ -211,7 +211,8 @@ func (w *lastRead) locate(places []place, wanted bundle.Slots) ([]place, error) 
 		if p.start < previous || p.end < p.start || p.end > size {
 			return nil, fmt.Errorf("%w: a series lies outside its part", ErrDamaged)
 		}
-		places, previous = append(places, p), p.end
+		places = append(places, p)
+		previous = p.end
 	}
 	return places, nil
 }

@@ -78,7 +78,8 @@ func (w *writer) writePart() (err error) {
 	w.data = slices.Grow(w.data[:0], directory)[:directory]
 	w.synopses = append(w.synopses[:0], make([]byte, crc32.Size)...)
 	for slot := range p.Slots.All() {
-		points, start := &w.readBuffer.Points[slot], len(w.data)
+		points := &w.readBuffer.Points[slot]
+		start := len(w.data)
 		if w.data, err = w.encoder.Append(w.data, w.trailer.Base, points); err != nil {
 			return err
 		}

@@ -187,14 +187,16 @@ func (a *Absence) Common(names shape.List) labels.Labels {
 	if known := a.common.Load(); known != nil {
 		return *known
 	}
-	common, first := labels.EmptyLabels(), a.Unlisted == nil
+	common := labels.EmptyLabels()
+	first := a.Unlisted == nil
 	if !first {
 		common = a.Unlisted.Common()
 	}
 	for i := range a.Series.All {
 		l := names.At(int(i))
 		if first {
-			common, first = l, false
+			common = l
+			first = false
 		} else {
 			common = Intersect(common, l)
 		}

@@ -69,7 +69,8 @@ func ReadUnlisted(d *codec.Decoder, known []*Absence) *Unlisted {
 	}
 	u := &Unlisted{more: d.Byte() != 0, values: map[string][]string{}}
 	for range d.Count() {
-		name, values := d.Text(), []string(nil)
+		name := d.Text()
+		values := []string(nil)
 		for range d.Count() {
 			values = append(values, d.Text())
 		}
@@ -106,11 +107,14 @@ func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 	}
 	switch a.Cause {
 	case Gap + 1:
-		a.Cause, a.Ahead = Gap, true
+		a.Cause = Gap
+		a.Ahead = true
 	case Gap + 3:
-		a.Cause, a.Tentative = Gap, true
+		a.Cause = Gap
+		a.Tentative = true
 	case Limited + 3:
-		a.Cause, a.Followed = Limited, true
+		a.Cause = Limited
+		a.Followed = true
 	}
 	for range d.Count() {
 		a.Series = append(a.Series, d.Uvarint64())

@@ -68,7 +68,8 @@ func cut(l labels.Labels, most, longest int) labels.Labels {
 	if fits {
 		return l
 	}
-	b, room := labels.NewScratchBuilder(most), most-2
+	b := labels.NewScratchBuilder(most)
+	room := most - 2
 	b.Add(cutLabel, strconv.FormatUint(labels.StableHash(l), 36))
 	l.Range(func(l labels.Label) {
 		if l.Name == model.MetricNameLabel {
@@ -133,9 +134,11 @@ func (u *Unlisted) MayHave(l labels.Labels) bool {
 func (u *Unlisted) Include(l labels.Labels) *Unlisted {
 	l = cut(l, formerlyEndlessLabels, math.MaxInt) // Format 4 has left longer ones in checkpoints.
 	var others []string                            // the values, in the series so far, of a label that is new
-	metric, grown := MetricHash(l.Get(model.MetricNameLabel)), false
+	metric := MetricHash(l.Get(model.MetricNameLabel))
+	grown := false
 	if u == nil {
-		u, others = &Unlisted{values: map[string][]string{}, metrics: []uint32{metric}}, []string{}
+		u = &Unlisted{values: map[string][]string{}, metrics: []uint32{metric}}
+		others = []string{}
 	} else if !u.more {
 		others = lacksLabel
 	}
@@ -193,7 +196,8 @@ func unite[T cmp.Ordered](a, b []T, most int) []T {
 	}
 	both := slices.Concat(a, b)
 	slices.Sort(both)
-	if both = slices.Compact(both); a == nil || b == nil || len(both) > most {
+	both = slices.Compact(both)
+	if a == nil || b == nil || len(both) > most {
 		return nil
 	}
 	return both
@@ -203,7 +207,9 @@ func unite[T cmp.Ordered](a, b []T, most int) []T {
 func (u *Unlisted) shrink() *Unlisted {
 	const overhead = 16
 	for {
-		total, most, largest := 0, 0, ""
+		total := 0
+		most := 0
+		largest := ""
 		for name, values := range u.values {
 			size := overhead + len(name)
 			for _, v := range values {
@@ -211,7 +217,8 @@ func (u *Unlisted) shrink() *Unlisted {
 			}
 			total += size
 			if size > most || size == most && name < largest { // Replicas must choose alike.
-				most, largest = size, name
+				most = size
+				largest = name
 			}
 		}
 		switch {

@@ -155,7 +155,8 @@ func (c *Count) Preview(h *Hearing, habits *Habits) Step {
 // begin takes a series' newest sample to be from the turn in which it arrived, unless its time shows that it was held up.
 func (c *Count) begin(h *Hearing, habits *Habits) {
 	var turn int64
-	lag, trust := h.Interval, uint8(0)
+	lag := h.Interval
+	trust := uint8(0)
 	if h.LastGap == 0 { // It may have been measured long before it was first scraped.
 		lag = max(lag, Oldest)
 	}

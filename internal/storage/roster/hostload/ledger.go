@@ -21,7 +21,9 @@ type Usage struct {
 }
 
 func (u *Usage) move(from, to Usage) {
-	u.Producers, u.Unsaved, u.Bytes = u.Producers+to.Producers-from.Producers, u.Unsaved+to.Unsaved-from.Unsaved, u.Bytes+to.Bytes-from.Bytes
+	u.Producers = u.Producers + to.Producers - from.Producers
+	u.Unsaved = u.Unsaved + to.Unsaved - from.Unsaved
+	u.Bytes = u.Bytes + to.Bytes - from.Bytes
 }
 
 // A Ledger has the hosts of one shard. It is for one goroutine, but for FindFull.

@@ -18,9 +18,11 @@ func (s *series) missing(cause absence.Cause, to int64) absence.Extent {
 		e.From = s.beforeNextStamp()
 	} else if usual := s.usual(0); cause == absence.Overdue && usual < e.Interval {
 		// Its interval was a pause, and it was not waited for that long. A collector may have stopped at any time.
-		e.From, e.Interval = shortOf(s.last, usual), usual
+		e.From = shortOf(s.last, usual)
+		e.Interval = usual
 		if s.sender == evidence.Collector || s.sender == evidence.Export {
-			e.From, e.Interval = s.last, FirstInterval
+			e.From = s.last
+			e.Interval = FirstInterval
 		}
 	} else {
 		e.Untimed = e.Interval == 0
@@ -49,7 +51,8 @@ func (l *Lane) fill(samples []Sample) (changed bool) {
 				continue
 			}
 			if rest == a {
-				rest, changed = &absence.Absence{Extent: a.Extent, Series: slices.Clone(a.Series), Unlisted: a.Unlisted}, true
+				rest = &absence.Absence{Extent: a.Extent, Series: slices.Clone(a.Series), Unlisted: a.Unlisted}
+				changed = true
 			}
 			rest.Series.Remove(i)
 		}
@@ -71,7 +74,8 @@ func (in *Intake) revisit(concerns func(absence.Extent) bool, judge func(absence
 		return
 	}
 	in.record()
-	all, changed := slices.Clone(in.absences), false
+	all := slices.Clone(in.absences)
+	changed := false
 	var judged absence.Builder
 	for n, a := range all {
 		if !picked(a) {
@@ -89,7 +93,8 @@ func (in *Intake) revisit(concerns func(absence.Extent) bool, judge func(absence
 	}
 	if changed {
 		in.SetAbsences(slices.DeleteFunc(all, func(a *absence.Absence) bool { return len(a.Series) == 0 && a.Unlisted == nil }))
-		in.noted, in.filled = judged, true
+		in.noted = judged
+		in.filled = true
 	}
 }
 
@@ -103,9 +108,11 @@ func (l *Lane) timed(e absence.Extent, i int32) absence.Extent {
 	}
 	e.Interval = l.at(i).interval()
 	if l.at(i).gaps[1] == 0 { // Its one gap is this one, so what is left stands only until its next.
-		e.Interval, e.Unproven = min(cmp.Or(l.interval, FirstInterval), FirstInterval), true
+		e.Interval = min(cmp.Or(l.interval, FirstInterval), FirstInterval)
+		e.Unproven = true
 	}
-	e.From, e.Untimed = shortOf(e.From, e.Interval), false
+	e.From = shortOf(e.From, e.Interval)
+	e.Untimed = false
 	return e
 }
 
@@ -132,7 +139,8 @@ func addRest(n *absence.Builder, e absence.Extent, samples []Sample) (touched bo
 		}
 		keep(s.T - 1)
 		e.Interval = cmp.Or(int64(s.stated), e.Interval)
-		e.From, touched = max(e.From, shortOf(s.T, e.Interval)), true
+		e.From = max(e.From, shortOf(s.T, e.Interval))
+		touched = true
 		if s.final && s.resumes != 0 { // What follows its return is still to come.
 			e.From = min(max(e.From, s.resumes-1), e.To)
 		} else if s.final || s.IsMarker() && e.Cause == absence.Overdue {

@@ -94,7 +94,8 @@ func (l *Lane) shrink(e absence.Extent, late []Sample) (touched bool) {
 			end = len(late) - 1
 		}
 		gap := e
-		gap.Cause, gap.To = absence.Gap, min(e.To, late[end].T)
+		gap.Cause = absence.Gap
+		gap.To = min(e.To, late[end].T)
 		addRest(&l.noted, gap, late)
 	}
 	return addRest(&l.noted, e, late)

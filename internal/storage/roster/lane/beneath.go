@@ -30,7 +30,8 @@ func (l *Lane) noteBeneath(samples []Sample) {
 			}
 			l.shrink(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, Interval: interval}, samples[from:to])
 		}
-		s.first, l.Changed = oldest.T, true
+		s.first = oldest.T
+		l.Changed = true
 	}
 }
 

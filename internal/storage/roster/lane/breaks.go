@@ -95,7 +95,8 @@ func (in *Intake) hearUps() {
 
 // hearWhole notes which of a collector's scrapes the lane has all of. Of the batches that were cut together, only the last moves the seal.
 func (in *Intake) hearWhole() {
-	b, c := in.batch, in.stream
+	b := in.batch
+	c := in.stream
 	if b.Kind == batch.Resend && b.Partial || b.Kind == batch.Sequenced && c.since != 0 {
 		return
 	}

@@ -19,7 +19,8 @@ func (in *Intake) leaveOut() {
 	oldest := SpanOf(in.Samples).From
 	every, first := batch.Forever, in.interval // the interval of the exports, and that of a series with one sample
 	if quickest := in.quickest(); quickest != 0 {
-		every, first = quickest, max(first, min(quickest, MaxInterval))
+		every = quickest
+		first = max(first, min(quickest, MaxInterval))
 	}
 	var had absence.Set // A series whose sample was refused has not been left out.
 	for place := 0; in.Refused > 0 && place < len(in.columns); place++ {

@@ -101,7 +101,8 @@ func (in *Intake) judgeGap(sample *Sample, first bool) {
 	if s.gaps[0] == 0 && s.has(isUp) && !s.has(stale) && in.isRemoteWrite() {
 		in.takeFormerLabelsPace(sample.Series, gap)
 	}
-	settled, noted := in.isSettled(sample.Series) || in.datedBack.Has(sample.Series), in.noted
+	settled := in.isSettled(sample.Series) || in.datedBack.Has(sample.Series)
+	noted := in.noted
 	if settled { // Its timestamps are only learned from.
 		in.noted = nil
 	}
@@ -128,8 +129,10 @@ func (s *series) isSimplyFollowed(gap int64) bool {
 // learnFrom takes the gap before a sample for what it says about its series' interval.
 func (in *Intake) learnFrom(sample *Sample, first bool) {
 	s := in.at(sample.Series)
-	gap, young := sample.T-s.last, s.gaps[1] == 0
-	scraped, export := in.Sender.Kind == evidence.Collector, in.Sender.Kind == evidence.Export
+	gap := sample.T - s.last
+	young := s.gaps[1] == 0
+	scraped := in.Sender.Kind == evidence.Collector
+	export := in.Sender.Kind == evidence.Export
 	switch {
 	case s.has(stale), s.status == failing: // It was away, which says nothing of its interval.
 	case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
@@ -161,7 +164,8 @@ func (s *series) scrapesTwice(gap int64) bool {
 // resume notes what a series has missed before a sample that does not simply follow its last.
 func (in *Intake) resume(sample *Sample) {
 	i := sample.Series
-	s, gap := in.at(i), sample.T-in.at(i).last
+	s := in.at(i)
+	gap := sample.T - in.at(i).last
 	onTime := s.usual(in.interval) * 3 / 2
 	// One that is slower than the exports may simply have waited for the next.
 	onTime = min(onTime, s.usual(in.interval)+in.interval/2)
@@ -216,7 +220,8 @@ func (l *Lane) flaps(i int32, gap, long int64) bool {
 
 // steady reports whether a series' last two gaps show its schedule, and not two pauses of about one length.
 func (l *Lane) steady(s *series) bool {
-	interval, longer := s.interval(), int64(max(s.gaps[0], s.gaps[1]))
+	interval := s.interval()
+	longer := int64(max(s.gaps[0], s.gaps[1]))
 	if s.gaps[1] == 0 || longer >= min(interval, MaxInterval)*3/2 {
 		return false
 	}

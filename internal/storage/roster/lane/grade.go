@@ -16,7 +16,8 @@ func (l *Lane) Grade() evidence.Grade {
 	case l.allScraped, l.Labels.IsCommon(model.JobLabel):
 		return evidence.Scraped
 	}
-	shapes, scraped := l.Labels.Shapes(), map[string]bool{}
+	shapes := l.Labels.Shapes()
+	scraped := map[string]bool{}
 	for up := range l.ups.All {
 		scraped[shapes[up].Get(model.JobLabel)] = true
 	}

@@ -28,7 +28,8 @@ func (in *Intake) readIntervals() {
 	for i := range in.Samples {
 		s := &in.Samples[i]
 		for len(notes) > 0 && compareNotes(notes[0], batch.Note{Series: uint32(s.Series), T: s.T}) <= 0 {
-			last, notes = notes[0], notes[1:]
+			last = notes[0]
+			notes = notes[1:]
 		}
 		if last.Series == uint32(s.Series) {
 			s.stated = int32(min(last.Interval, MaxGap))
@@ -45,10 +46,12 @@ func (in *Intake) learnStated() {
 		return
 	}
 	for _, late := range in.Samples {
-		s, interval := in.at(late.Series), int64(late.stated)
+		s := in.at(late.Series)
+		interval := int64(late.stated)
 		if s.gaps[0] == 0 && late.T < s.last && s.last-late.T <= interval*3/2 && !late.IsMarker() {
 			s.setInterval(interval)
-			in.Changed, in.reopened = true, true
+			in.Changed = true
+			in.reopened = true
 		}
 	}
 }

@@ -92,8 +92,11 @@ func (v *review) isRemovedUnmarked(up int32) bool {
 	if removed, known := v.unmarked[up]; known {
 		return removed
 	}
-	s, origin := v.at(up), v.scrapes.Origin(up)
-	removed, anyUp, sameJob := false, false, false
+	s := v.at(up)
+	origin := v.scrapes.Origin(up)
+	removed := false
+	anyUp := false
+	sameJob := false
 	for _, live := range v.liveUps() {
 		anyUp = true
 		replaces := v.job(live.up) == v.job(up) && v.memberOf(live.up) == v.memberOf(up)
@@ -178,7 +181,8 @@ func (v *review) yields(i int32) bool {
 	if s.status == failing && !v.isQuietOn(i) {
 		return false
 	}
-	lacked, sure := batch.Forever, false
+	lacked := batch.Forever
+	sure := false
 	for _, other := range v.Lanes {
 		if other == v.Lane || other.Sender.Kind == evidence.Import {
 			continue
@@ -207,7 +211,8 @@ func (v *review) yields(i int32) bool {
 
 // yieldsTo is for another lane that has had the series since.
 func (v *review) yieldsTo(other *Lane, i int32) bool {
-	s, theirs := v.at(i), other.at(i)
+	s := v.at(i)
+	theirs := other.at(i)
 	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped)) && !other.isUnconfirmed(i)
 	catchesUp := v.now <= s.heardAt()+v.overdue
 	switch {

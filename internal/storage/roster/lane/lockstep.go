@@ -110,13 +110,15 @@ func (t *seriesTable) atPlace(place int) *series {
 // inBulk yields the lane's series in the order of all, each with a count of those that it stands for. That is 1 but for
 // the model of a lockstep, which the caller must not change.
 func (t *seriesTable) inBulk(yield func(*series, int) bool) {
-	c, place := &t.lockstep, 0
+	c := &t.lockstep
+	place := 0
 	for i := 0; t.isFolded() && place < t.size; {
 		next := t.size
 		if i < len(c.places) {
 			next = int(c.places[i])
 		}
-		s, n := &c.model, next-place
+		s := &c.model
+		n := next - place
 		if n == 0 {
 			s = &c.apart[i]
 			n = 1

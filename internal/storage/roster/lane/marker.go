@@ -76,7 +76,8 @@ func (v *review) readMarker(i int32) bool {
 
 // endOnProof is for a series that is late, and has no stale marker. It reports whether a scrape has shown what became of it.
 func (v *review) endOnProof(i int32) bool {
-	s, c := v.at(i), v.collector()
+	s := v.at(i)
+	c := v.collector()
 	if s.has(isUp|stale|leftOut) || s.last == batch.Never || s.status == overdue && !v.proves {
 		return false
 	}
@@ -153,7 +154,8 @@ func (l *Lane) wasBeside(s *series, other int32) bool {
 	if !l.Has(other) {
 		return false
 	}
-	w, slack := l.at(other), s.slack()+l.at(other).slack()
+	w := l.at(other)
+	slack := s.slack() + l.at(other).slack()
 	if w.has(isUp) {
 		return l.scrapes.ScrapedIn(other, batch.Span{From: s.lastScrape() - slack - 1, To: s.lastScrape() + slack})
 	}
@@ -163,7 +165,8 @@ func (l *Lane) wasBeside(s *series, other int32) bool {
 
 // isOnTurn reports whether a series' last sample may be from the target that its labels point to, if any. Labels alone can point to the wrong one.
 func (l *Lane) isOnTurn(i int32) bool {
-	s, ups := l.at(i), l.upsOf(i)
+	s := l.at(i)
+	ups := l.upsOf(i)
 	return len(ups) == 0 || slices.ContainsFunc(ups, func(up int32) bool { return l.wasBeside(s, up) || l.at(up).turnAt(s.last) })
 }
 

@@ -69,7 +69,8 @@ func (m *Merged) ReadSeries(d *codec.Decoder) (added []uint64) {
 		s.lastDelay = centis(d.Uvarint())
 		s.flags = seriesFlags(d.Byte())
 		s.status = status(d.Byte() & 7)
-		pushes, number := d.Byte(), int(d.Byte())
+		pushes := d.Byte()
+		number := int(d.Byte())
 		var sender evidence.Sender
 		switch {
 		case !d.Require(s.status <= ended && number <= len(m.streams)):

@@ -64,7 +64,9 @@ func (in *Intake) extendNoted(sample *Sample, first bool) {
 		if s.status == failing && sample.IsMarker() && s.last != batch.Never { // The open absence begins no sooner than the newest sample.
 			in.noted.Add(s.missing(absence.Failing, sample.T), sample.Series)
 		}
-		s.last, in.Through, in.news = sample.T, max(in.Through, sample.T), true
+		s.last = sample.T
+		in.Through = max(in.Through, sample.T)
+		in.news = true
 		return
 	}
 	if in.batch.Imported {
@@ -153,7 +155,9 @@ func (in *Intake) followScrapes() {
 			}
 			s.hear(n.T)
 			s.setInterval(int64(n.Interval))
-			s.delay, s.lastDelay, in.news = centisOf(int64(n.Lag)), 0, true
+			s.delay = centisOf(int64(n.Lag))
+			s.lastDelay = 0
+			in.news = true
 		}
 	}
 }
@@ -263,7 +267,8 @@ func (l *Lane) delayOf(s *series) centis {
 // hearFailing takes a collector's word on which stale markers are those of failures. A batch from its
 // spool may be older than one that has come already, and so only adds to them.
 func (in *Intake) hearFailing() {
-	c, told := in.stream, in.batch.Failing
+	c := in.stream
+	told := in.batch.Failing
 	if c == nil || in.batch.Kind == batch.Push {
 		return
 	}
@@ -286,11 +291,13 @@ func (in *Intake) hearFailing() {
 // one, until it has had time to scrape, or has reached every target. And each run marks a failing series anew, and knows the failure only by
 // that marker, which can be lost or re-dated. So a failure whose markers the shard lacks may stand for any that it has.
 func (in *Intake) knowsFailures() bool {
-	b, c := in.batch, in.stream
+	b := in.batch
+	c := in.stream
 	if c.failures() == 0 || slices.Equal(b.Failing, c.failing) {
 		return true
 	}
-	unseen, forgotten := map[int64]bool{}, false
+	unseen := map[int64]bool{}
+	forgotten := false
 	for _, at := range b.Failing {
 		unseen[at] = true
 	}

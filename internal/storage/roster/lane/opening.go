@@ -87,7 +87,8 @@ func (v *review) isWhole(at int64) bool {
 	case v.oldest == at:
 		return true
 	}
-	hasOthers, hadOthers := false, false
+	hasOthers := false
+	hadOthers := false
 	for _, s := range v.all {
 		if !s.has(isUp) {
 			hadOthers = true

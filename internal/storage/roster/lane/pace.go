@@ -65,7 +65,8 @@ func (in *Intake) holdToPace(sample *Sample) bool {
 	// One that was given up is held to its pace, unless that is the second time running.
 	anew := s.status == ended && !s.has(stale) && s.gaps[0] > endAfter
 	if in.batch.Kind != batch.Push || in.batch.Imported || in.collector() != nil || anew {
-		s.former, s.alike = 0, 0
+		s.former = 0
+		s.alike = 0
 		return false
 	} else if s.status == ended && s.has(stale) { // Its last gaps are no less in doubt for its having been away.
 		return false
@@ -85,7 +86,8 @@ func (in *Intake) holdToPace(sample *Sample) bool {
 		if !Similar(gap, former) {
 			in.prove(sample.Series, provenPace{interval: gap, since: sample.T - int64(s.alike)*gap - gap/2})
 		}
-		s.former, s.alike = 0, 0
+		s.former = 0
+		s.alike = 0
 	case long:
 		in.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: shortOf(s.last, former), To: sample.T - 1}, Interval: former, Unproven: true}, sample.Series)
 	}
@@ -96,7 +98,9 @@ func (in *Intake) holdToPace(sample *Sample) bool {
 // and leads back to that, the turns in between can be counted. It returns the time of one that has no sample, if there is one.
 func (s *series) skippedTurn(gap, interval int64, export bool) batch.Span {
 	near := func(a, b int64) bool { return max(a-b, b-a) <= jitter(interval) }
-	first, second, back := int64(s.gaps[0]), gap, s.last+gap
+	first := int64(s.gaps[0])
+	second := gap
+	back := s.last + gap
 	switch {
 	case s.has(early): // Timers are never early, so it took no turn's place. But an SDK that restarts flushes, and then starts a new schedule.
 		if (gap > interval*3/2 || !export && gap > interval+outOfTurn(interval)) && near(int64(s.gaps[1])+gap, 2*interval) {
@@ -129,7 +133,8 @@ func (s *series) missesTurn(gap absence.Extent, late []Sample) bool {
 // leavesPace reports whether a gap puts in doubt an interval that is worth holding the series to. For a regular one any
 // odd gap does, or a late sample would leave it open to the losses that follow. Others must have skipped a sample on their schedule.
 func (s *series) leavesPace(gap int64) bool {
-	interval, longer := s.interval(), int64(max(s.gaps[0], s.gaps[1]))
+	interval := s.interval()
+	longer := int64(max(s.gaps[0], s.gaps[1]))
 	if s.has(regular) {
 		return max(gap, longer)-min(gap, interval) > jitter(interval)
 	} else if s.gaps[1] == 0 || !hasRoom(gap, interval) {
@@ -145,7 +150,8 @@ func (s *series) leavesPace(gap int64) bool {
 func (in *Intake) judgeFirstGap(sample *Sample) {
 	i := sample.Series
 	s := in.at(i)
-	first, gap := int64(s.gaps[1]), sample.T-s.last
+	first := int64(s.gaps[1])
+	gap := sample.T - s.last
 	if len(in.absences)+len(in.noted) > 0 {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
@@ -183,9 +189,13 @@ func (in *Intake) divideFirstGaps() {
 			continue
 		}
 		whole := int64(s.gaps[0])
-		divided, before, longest := series{}, s.last-whole, int64(0)
+		divided := series{}
+		before := s.last - whole
+		longest := int64(0)
 		take := func(t int64) {
-			divided.gaps, longest, before = [2]int32{int32(t - before), divided.gaps[0]}, max(longest, t-before), t
+			divided.gaps = [2]int32{int32(t - before), divided.gaps[0]}
+			longest = max(longest, t-before)
+			before = t
 		}
 		for _, late := range samples {
 			if before < late.T && late.T < s.last && !late.IsMarker() {
@@ -255,7 +265,8 @@ func (s *series) slowed() (e absence.Extent) {
 // isSlow reports whether a long gap is the series' interval and no pause: it is the second that is the same, or the third that
 // is about as long. A series that is still held to a former interval has yet to show that.
 func (s *series) isSlow(gap int64) bool {
-	last, before := int64(s.gaps[0]), int64(s.gaps[1])
+	last := int64(s.gaps[0])
+	before := int64(s.gaps[1])
 	if s.slow && Similar(last, before) { // One odd gap does not change that.
 		return true
 	} else if gap > MaxGap+MaxGap/50 { // Longer gaps are all remembered as a day, and would seem the same.

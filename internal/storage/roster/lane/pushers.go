@@ -85,7 +85,8 @@ func (v *review) leavingWait(i int32, due int64) int64 {
 	if v.countOf(i) != nil { // It holds answers back as far as they can bear already.
 		return 0
 	}
-	wait, turn := RemovalWait(interval)-MarkersWithin, s.last+interval
+	wait := RemovalWait(interval) - MarkersWithin
+	turn := s.last + interval
 	if s.has(stale) { // The markers have begun to come.
 		turn = s.last
 	}
@@ -102,7 +103,8 @@ func (v *review) leavingWait(i int32, due int64) int64 {
 
 // awaitMarkers has only those requests wait for a series that can without becoming stale, and lets summaries go on. It reports false if it is too late for that.
 func (v *review) awaitMarkers(i int32, mark, due int64) bool {
-	s, wait := v.at(i), v.leavingWait(i, due)
+	s := v.at(i)
+	wait := v.leavingWait(i, due)
 	if wait == 0 {
 		return false
 	}

@@ -80,7 +80,8 @@ func (s *series) firstTurnAfter(t int64) int64 {
 }
 
 func (l *Lane) maySucceed(next, up int32) bool {
-	old, successor := l.at(up), l.at(next)
+	old := l.at(up)
+	successor := l.at(next)
 	if !old.isAwaitedPush() || successor.last <= old.last || !l.areSiblings(next, up) {
 		return false
 	}

@@ -201,7 +201,8 @@ func (l *Lane) LastTwoGaps(column int32) int64 {
 // CarriesOnEvenly reports whether each of a series' next samples follows at the gap that it had last.
 func (l *Lane) CarriesOnEvenly(samples []Sample) bool {
 	s := l.at(samples[0].Series)
-	last, gap := s.last, int64(s.gaps[0])
+	last := s.last
+	gap := int64(s.gaps[0])
 	for i := range samples {
 		next := samples[i].T - last
 		if next <= 0 || gap != 0 && max(next-gap, gap-next) > gap/10 {

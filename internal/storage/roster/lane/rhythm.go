@@ -39,13 +39,15 @@ type rhythm struct {
 
 // believed is false also of a series that is punctual, which two gaps judge more closely, and of one whose turns run into each other.
 func (y *rhythm) believed() bool {
-	interval, spread := int64(y.interval), int64(y.spread)
+	interval := int64(y.interval)
+	spread := int64(y.spread)
 	return y.samples >= believedAfter && jitter(interval/fine)*fine <= 4*spread && spread <= interval/6
 }
 
 // follow takes the gap before a sample. It returns how many turns that is, or 0 if the sample is far from any.
 func (y *rhythm) follow(gap int64) (turns int64) {
-	interval, n := int64(y.interval), int64(y.samples)
+	interval := int64(y.interval)
+	n := int64(y.samples)
 	gap = min(gap, MaxGap) * fine
 	// A loss among the first samples would pass for jitter, and make the interval too long.
 	if n == 0 || n < believedAfter && (4*gap > 7*interval || 9*gap < 4*interval) || y.strays >= newPaceAfter {
@@ -60,13 +62,15 @@ func (y *rhythm) follow(gap int64) (turns int64) {
 			off -= (turns - 1) * interval
 		}
 		if distance := max(off, -off); distance > min(interval/2, 4*int64(y.spread)) {
-			y.offset, y.spread = 0, y.spread+int32((min(distance, interval)-int64(y.spread))/n)
+			y.offset = 0
+			y.spread += int32((min(distance, interval) - int64(y.spread)) / n)
 			return 0
 		}
 	}
 	// These shares make it the straight line that fits all samples so far best.
 	n = min(n+1, rhythmMemory)
-	y.samples, y.offset = uint8(n), int32(off-off*2*(2*n-1)/(n*(n+1)))
+	y.samples = uint8(n)
+	y.offset = int32(off - off*2*(2*n-1)/(n*(n+1)))
 	y.spread += int32((min(max(off, -off), interval/2) - int64(y.spread)) / (n - 2))
 	y.sway += int32((min(max(gap-turns*interval, turns*interval-gap), interval) - int64(y.sway)) / (n - 2))
 	y.interval = int32(min(max(interval+off*6/(n*(n+1)*turns), fine), maxSteadyInterval*fine))
@@ -85,7 +89,8 @@ func (in *Intake) hasNextTurn(sample *Sample) bool {
 	y := &in.rhythms[in.place(i)]
 	if s.has(stale|leftOut) || s.status == ended {
 		in.settleTentative(i, true) // Nothing more will tell.
-		y.offset, y.inTurn = 0, 0
+		y.offset = 0
+		y.inTurn = 0
 		return false
 	}
 	was := *y
@@ -104,7 +109,8 @@ func (in *Intake) hasNextTurn(sample *Sample) bool {
 		s.former, s.alike = y.interval/fine, 0 // A sample that strays is held to that, since two gaps of such a series say little.
 		return true
 	}
-	y.inTurn, y.strays = 0, y.strays+1
+	y.inTurn = 0
+	y.strays++
 	if turns == 0 {
 		in.settleTentative(i, false)
 	} else if was.believed() {
@@ -170,7 +176,9 @@ func (l *Lane) decodeRhythms(d *codec.Decoder) {
 		length := func() int32 { return int32(d.UpTo(maxSteadyInterval * fine)) }
 		y := rhythm{interval: length(), offset: int32(d.Varint64()), spread: length(), sway: length(), samples: d.Byte()}
 		packed := d.Byte()
-		y.strays, y.inTurn, y.tentative = packed>>4, packed>>1&7, packed&1 != 0
+		y.strays = packed >> 4
+		y.inTurn = packed >> 1 & 7
+		y.tentative = packed&1 != 0
 		d.Require(y.samples == 0 || y.samples >= 2 && y.interval >= fine)
 		l.rhythms = append(l.rhythms, y)
 	}

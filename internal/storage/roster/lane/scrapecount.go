@@ -37,7 +37,8 @@ func (in *Intake) listen() {
 	resent := false
 	for samples := range BySeries(in.Samples) {
 		i := samples[0].Series
-		s, newest := in.at(i), samples[len(samples)-1].T
+		s := in.at(i)
+		newest := samples[len(samples)-1].T
 		in.original = in.original || newest > s.last
 		in.latestHeard = max(in.latestHeard, newest)
 		resent = resent || newest <= s.last && !in.isCounted(i)     // No scrape repeats what it dates itself.
@@ -77,7 +78,8 @@ func (in *Intake) countHearings() {
 		if h.up < 0 {
 			continue
 		}
-		s, c := in.at(h.series), in.storedCount(h.series)
+		s := in.at(h.series)
+		c := in.storedCount(h.series)
 		was := *c
 		found := c.Take(in.inFull(h), &in.habits)
 		h.judged = found.Judged
@@ -155,7 +157,8 @@ func (in *Intake) isPunctual(sample Sample) bool {
 
 // inFull lasts until its next call.
 func (in *Intake) inFull(h *hearing) *dated.Hearing {
-	s, fresh := in.at(h.series), in.full.Fresh[:0]
+	s := in.at(h.series)
+	fresh := in.full.Fresh[:0]
 	for _, sample := range in.between(h.series, s.last, batch.Forever) {
 		fresh = append(fresh, sample.T)
 	}
@@ -171,7 +174,8 @@ func (s *series) turns() dated.Turns {
 
 // pacemaker returns the up against whose turns a series is to be counted, or -1.
 func (in *Intake) pacemaker(h *hearing) int32 {
-	s, counted := in.at(h.series), in.isCounted(h.series)
+	s := in.at(h.series)
+	counted := in.isCounted(h.series)
 	mayBegin := !s.has(regular) && !h.older && in.Clock-h.newest <= MaxDelay && (h.newest != s.last || s.gaps[0] == 0)
 	if s.has(isUp|stale) || s.status > overdue || !counted && !mayBegin {
 		return -1
@@ -350,7 +354,8 @@ func (l *Lane) firstScrape(i int32) int64 {
 
 // expectOf is expect for a series that may be counted.
 func (l *Lane) expectOf(i int32) (mark, due int64) {
-	s, c := l.at(i), l.countOf(i)
+	s := l.at(i)
+	c := l.countOf(i)
 	if c == nil {
 		return l.expect(s)
 	}

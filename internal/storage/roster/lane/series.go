@@ -172,7 +172,8 @@ func (s *series) learnGap(gap int64, pushed, steady bool) {
 // skips reports whether a gap before the series' next sample means that some are missing. A long one does. A
 // short one does only if it keeps to a schedule, since a sender that merely drifts has left nothing out.
 func (s *series) skips(gap, long int64) bool {
-	least, most := s.interval(), int64(max(s.gaps[0], s.gaps[1]))
+	least := s.interval()
+	most := int64(max(s.gaps[0], s.gaps[1]))
 	if least == 0 || gap <= least*3/2 {
 		return false
 	}
@@ -184,7 +185,8 @@ func (s *series) skips(gap, long int64) bool {
 // agree that it should. It rises only if they also came at their own pace: the delays in a backlog fall by
 // a whole interval from one sample to the next.
 func (s *series) learnDelay(seen int64) {
-	now, before := centisOf(seen), s.lastDelay
+	now := centisOf(seen)
+	before := s.lastDelay
 	s.lastDelay = now
 	switch low, high := min(now, before), max(now, before); {
 	case s.gaps[0] == 0:

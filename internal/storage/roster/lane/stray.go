@@ -51,7 +51,8 @@ func (in *Intake) setStraysAside() {
 	if len(in.ownerOf) == 0 {
 		return
 	}
-	late, rest := map[*Lane][]Sample{}, in.Samples[:0]
+	late := map[*Lane][]Sample{}
+	rest := in.Samples[:0]
 	for samples := range BySeries(in.Samples) {
 		owner := in.ownerOf[samples[0].Series]
 		if owner == nil {

@@ -76,8 +76,10 @@ func (in *Intake) join() {
 
 // advance moves a collector's stream past a batch, and notes what the collector says that it has lost.
 func (in *Intake) advance() {
-	b, c := in.batch, in.stream
-	c.seq, c.heard = b.Seq, in.Clock
+	b := in.batch
+	c := in.stream
+	c.seq = b.Seq
+	c.heard = in.Clock
 	c.held = 0
 	if b.Held <= MaxDelay { // Beyond that it is no delay, but a collector that is stuck.
 		c.held = max(b.Held, 0)

@@ -17,7 +17,8 @@ func (s *series) goesOn() bool { return !s.has(stale) && s.status != ended && s.
 
 // turnAt reports whether a time is that of one of an up's scrapes, past or to come.
 func (s *series) turnAt(at int64) bool {
-	interval, apart := s.interval(), max(at-s.last, s.last-at)
+	interval := s.interval()
+	apart := max(at-s.last, s.last-at)
 	return apart == 0 || interval != 0 && (apart+interval/100)%interval <= interval/50
 }
 

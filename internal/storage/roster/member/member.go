@@ -32,7 +32,8 @@ func For(producer string, always, hosts Labels) Labels {
 
 func (m Labels) names(yield func(string) bool) {
 	for name := range strings.SplitSeq(string(m), ",") {
-		if name = strings.TrimSpace(name); name != "" && !yield(name) {
+		name = strings.TrimSpace(name)
+		if name != "" && !yield(name) {
 			return
 		}
 	}

@@ -61,8 +61,10 @@ func (r *round) nameConflict(q queued, interval int64) {
 			continue
 		}
 		// A few samples that are pushed into a scraped series are no conflict, unless more are to be expected.
-		own, others := r.source.Standing(q.lane, q.column), r.source.Standing(other.lane, q.column)
-		least, longer := 2, max(interval, cmp.Or(others.Interval, guessedInterval))
+		own := r.source.Standing(q.lane, q.column)
+		others := r.source.Standing(other.lane, q.column)
+		least := 2
+		longer := max(interval, cmp.Or(others.Interval, guessedInterval))
 		if r.meetsScraper(q.column) {
 			if !own.Open || !others.Open || longer > longestTurn {
 				continue

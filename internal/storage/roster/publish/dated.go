@@ -46,7 +46,8 @@ func (r *round) isCounted(q queued) bool {
 // decideDated is decideScraped for such a value. A series stays with its owner until that lacks something, or the leader is back.
 func (r *round) decideDated(q queued, sample Sample) (due int64) {
 	c := &r.columns[q.column]
-	owner, leader := r.source.Standing(c.owner, q.column), r.leaderOver(r.group, q.lane)
+	owner := r.source.Standing(c.owner, q.column)
+	leader := r.leaderOver(r.group, q.lane)
 	own := c.owner == q.lane
 	if due := owner.countedDue(q.t); !own && leader != nil && r.mayWait(q, due) {
 		return due

@@ -208,7 +208,8 @@ func (s *Splice) insert(i int32, w wait) {
 
 func (s *Splice) remove(c *column, place int) {
 	if w := c.waiting[place]; w.holds {
-		if s.holds[w.held()]--; s.holds[w.held()] == 0 {
+		s.holds[w.held()]--
+		if s.holds[w.held()] == 0 {
 			delete(s.holds, w.held())
 		}
 	}

@@ -51,7 +51,8 @@ func (s *Splice) meet(lane Lane, c *column) {
 }
 
 func (s *Splice) introduce(a, b Lane, shareSeries bool) {
-	one, other := s.source.Sender(a), s.source.Sender(b)
+	one := s.source.Sender(a)
+	other := s.source.Sender(b)
 	pair := pairOf(one.Name, other.Name)
 	if !one.Scrapes || !other.Scrapes || !shareSeries && !s.shared.known[pair] {
 		return

@@ -108,7 +108,8 @@ func (s *Schedule) assign(series labels.Labels, sender string, from, until int64
 
 // set gives a series some changes, and then later ones, which come newest first.
 func (s *Schedule) set(key uint64, newest *change, later []*change) {
-	if newest = s.thenAll(newest, later); newest == s.usual {
+	newest = s.thenAll(newest, later)
+	if newest == s.usual {
 		delete(s.series, key)
 	} else {
 		s.series[key] = newest

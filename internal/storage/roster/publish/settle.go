@@ -74,7 +74,8 @@ func (s *Splice) Settle(now, ahead int64, out []Decision) []Decision {
 		r.run()
 		out = r.out
 	}
-	s.urgent, s.births = nil, nil
+	s.urgent = nil
+	s.births = nil
 	return out
 }
 
@@ -126,7 +127,8 @@ func (r *round) run() {
 		r.queue = nil
 		slices.SortFunc(queue, func(a, b queued) int { return cmp.Or(compareWaits(a.wait, b.wait), cmp.Compare(a.column, b.column)) })
 		for _, q := range queue {
-			if q.due = r.decide(q); q.due == decided {
+			q.due = r.decide(q)
+			if q.due == decided {
 				continue
 			}
 			q.due = max(q.due, r.now+timerGrain)

@@ -40,7 +40,8 @@ func (r *round) targetOf(i int32) int32 {
 	if known {
 		return target
 	}
-	if target = r.source.Target(i); int(target) >= len(r.columns) {
+	target = r.source.Target(i)
+	if int(target) >= len(r.columns) {
 		target = i
 	}
 	if r.targets == nil {

@@ -239,7 +239,8 @@ func (r *round) coexist(i, j int32) bool {
 
 // carriesOn reports whether a lane began a series by a time, and has not ended it.
 func (r *round) carriesOn(lane Lane, i int32, since int64) bool {
-	own, standing := r.columns[i].track(lane), r.source.Standing(lane, i)
+	own := r.columns[i].track(lane)
+	standing := r.source.Standing(lane, i)
 	return own != nil && own.first <= since && own.closed < own.first && standing.Open && !standing.Marker
 }
 

@@ -84,7 +84,10 @@ const (
 // New returns a fleet that has sent nothing yet. Its limits are short, so that much happens in a few minutes.
 func New(rng *rand.Rand, shards, hosts int) *Fleet {
 	f := &Fleet{Now: Start, rng: rng, limits: roster.DefaultLimits()}
-	f.limits.Down, f.limits.Retire, f.limits.Late, f.limits.MaxSeries = 90*time.Second, 3*time.Minute, 2*time.Minute, 8
+	f.limits.Down = 90 * time.Second
+	f.limits.Retire = 3 * time.Minute
+	f.limits.Late = 2 * time.Minute
+	f.limits.MaxSeries = 8
 	if rng.IntN(2) == 0 {
 		f.limits.Wait = 15 * time.Second
 	}
@@ -171,7 +174,8 @@ func (f *Fleet) harm(i int) {
 }
 
 func (f *Fleet) send(h *host) {
-	series, values := h.series, One
+	series := h.series
+	values := One
 	switch {
 	case f.Now > h.troubleUntil:
 	case h.trouble == lossy:

@@ -81,9 +81,12 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 		a.Missing = append(a.Missing, Missing{one.Counted(down), one})
 	}
 	if p.State == Retired {
-		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
+		a.State = Retired
+		a.Gone = p.Through + down
+		a.retired = p.Seal
 	} else if !p.Waited {
-		a.State, a.Gone = Absent, p.Through+down
+		a.State = Absent
+		a.Gone = p.Through + down
 		from := max(p.Seal, c.Born-1) // A collector may die before it has sealed anything.
 		if p.Untimed {
 			from = p.Through + c.times.FirstWait()
@@ -99,11 +102,15 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 // shared returns a copy that is fit to be shared, with all that follows from Missing worked out.
 func (a Absentee) shared() *Absentee {
 	a.head, a.latest = headOf(a.ID), latestAbsence{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}
-	a.always, a.partial, a.delayed = false, false, false
+	a.always = false
+	a.partial = false
+	a.delayed = false
 	for _, m := range a.Missing {
-		a.partial, a.delayed = a.partial || m.Of != nil, a.delayed || m.Of != nil && m.Of.Cause == Delayed
+		a.partial = a.partial || m.Of != nil
+		a.delayed = a.delayed || m.Of != nil && m.Of.Cause == Delayed
 		if m.absent() {
-			a.always, a.latest = true, latestAbsence{batch.Span{From: math.MinInt64, To: math.MaxInt64}, math.MaxInt64}
+			a.always = true
+			a.latest = latestAbsence{batch.Span{From: math.MinInt64, To: math.MaxInt64}, math.MaxInt64}
 		} else if m.Of.To > a.latest.To {
 			a.latest = latestAbsence{m.Of.Span, a.lastConcerned(m)}
 		}
@@ -118,7 +125,8 @@ func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
 		return a
 	}
 	less := *a
-	if less.Missing = slices.DeleteFunc(slices.Clone(a.Missing), drop); len(less.Missing) == 0 && a.State != Retired {
+	less.Missing = slices.DeleteFunc(slices.Clone(a.Missing), drop)
+	if len(less.Missing) == 0 && a.State != Retired {
 		return nil
 	}
 	return less.shared()
@@ -175,7 +183,8 @@ func (a *Absentee) describeWithin() (state string, only labels.Labels) {
 		return a.State.String(), only
 	}
 	states := [...]string{"absent", "down", "failing", "limited", "gap"}
-	first, conflict := len(states)-1, false
+	first := len(states) - 1
+	conflict := false
 	for i, m := range a.Missing {
 		switch {
 		case m.Of == nil:

@@ -45,7 +45,8 @@ func (c *Catalog) wholeProducer() *Catalog {
 
 // differingAttributes returns the labels in which a job's series of target_info differed in a span. Those with the most values come first.
 func (c *Catalog) differingAttributes(job string, span batch.Span) (names []string) {
-	counts, resources := map[string]map[string]int{}, 0
+	counts := map[string]map[string]int{}
+	resources := 0
 	for i, e := range c.entries {
 		alive := int64(e.began)*1000 <= span.To && (e.active() || int64(e.ended)*1000 > span.From)
 		if e.metric != infoMetric || !alive || job != "" && c.names.At(i).Get(model.JobLabel) != job {

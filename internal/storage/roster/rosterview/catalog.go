@@ -173,7 +173,8 @@ func equalEntries(a, b []CatalogEntry) bool {
 
 // shared returns the value of a label that all of the producer's series have, listed or not, or "".
 func (c *Catalog) shared(name string) string {
-	value, known := c.Common.Get(name), c.names.Len() > 0
+	value := c.Common.Get(name)
+	known := c.names.Len() > 0
 	for _, a := range c.absences {
 		if a.Unlisted == nil {
 			continue
@@ -182,7 +183,8 @@ func (c *Catalog) shared(name string) string {
 		if len(others) != 1 || absence.IsDigest(others[0]) || known && others[0] != value {
 			return ""
 		}
-		value, known = others[0], true
+		value = others[0]
+		known = true
 	}
 	return value
 }

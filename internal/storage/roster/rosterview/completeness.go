@@ -138,7 +138,8 @@ func (g *Completeness) Absent(yield func(Absentee) bool) {
 		if place == len(r.Absentees) {
 			return
 		}
-		c, i := cursor{r.Absentees[place], list, place}, len(next)
+		c := cursor{r.Absentees[place], list, place}
+		i := len(next)
 		for next = append(next, c); i > 0 && byID(next[i-1].Absentee, c.Absentee) < 0; i-- {
 			next[i] = next[i-1]
 		}
@@ -161,7 +162,8 @@ func (g *Completeness) Absent(yield func(Absentee) bool) {
 
 // Absentee returns a copy of a shared absentee, with what changes too often to be kept in that, and without what is not of concern.
 func (g *Completeness) Absentee(list int, absentee *Absentee) Absentee {
-	a, from := *absentee, g.sources[list]
+	a := *absentee
+	from := g.sources[list]
 	a.clock = from.Clock
 	if a.State == Absent && a.clock > a.Gone {
 		a.State = Down

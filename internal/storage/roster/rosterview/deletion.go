@@ -34,7 +34,8 @@ func (r *View) listDeletions(more []deletion) {
 			if r.deletions[1].position > r.oldest { // The first stands for everything, so it must stay behind all cuts.
 				first = 1
 			}
-			a, b := r.deletions[first], &r.deletions[first+1]
+			a := r.deletions[first]
+			b := &r.deletions[first+1]
 			b.span, b.series = batch.Span{From: min(a.span.From, b.span.From), To: max(a.span.To, b.span.To)}, a.series.Union(b.series)
 			r.deletions = slices.Delete(r.deletions, first, first+1)
 		}
@@ -93,7 +94,8 @@ func (r *View) Guard(position uint64, span batch.Span) *Guard {
 
 // Cover adds the series that some matchers select.
 func (g *Guard) Cover(matchers []*labels.Matcher) {
-	g.selectors, g.harmless = append(g.selectors, NewSelector(slices.Clone(matchers))), 0
+	g.selectors = append(g.selectors, NewSelector(slices.Clone(matchers)))
+	g.harmless = 0
 }
 
 // Err fails if the samples that have been read so far may lack some that were there at the position.

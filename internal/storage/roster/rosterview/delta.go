@@ -47,7 +47,8 @@ type keptDelta struct {
 }
 
 func (l *deltaLog) add(d keptDelta) {
-	l.kept, l.bytes = append(l.kept, d), l.bytes+len(d.delta)
+	l.kept = append(l.kept, d)
+	l.bytes += len(d.delta)
 	for len(l.kept) > 1 && (l.bytes > maxDeltaBytes || l.kept[0].clock < d.clock-deltaLife) {
 		l.bytes -= len(l.kept[0].delta)
 		l.kept[0], l.kept = keptDelta{}, l.kept[1:]

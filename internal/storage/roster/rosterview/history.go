@@ -61,7 +61,8 @@ func (h *history) expire(oldest uint64) {
 			return
 		}
 		distance, _, length := readEntry(h.entries)
-		h.first, h.entries = h.first+distance, h.entries[length:]
+		h.first += distance
+		h.entries = h.entries[length:]
 	}
 	h.entries = nil
 }
@@ -75,7 +76,9 @@ func (p *Row) earlier(yield func(Progress) bool) {
 		for i := range fields {
 			fields[i] -= differences[i]
 		}
-		if position, rest = position-distance, rest[:start]; !yield(progressOf(position, fields)) {
+		position -= distance
+		rest = rest[:start]
+		if !yield(progressOf(position, fields)) {
 			return
 		}
 	}

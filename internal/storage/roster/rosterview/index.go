@@ -39,7 +39,8 @@ func (r *View) candidates(selectors []Selector) (found []int32) {
 				continue
 			}
 			if p := r.postings(m.Name); len(p.byValue[m.Value])+len(p.byValue[""]) < fewest {
-				with, without = p.byValue[m.Value], p.byValue[""]
+				with = p.byValue[m.Value]
+				without = p.byValue[""]
 				fewest = len(with) + len(without)
 			}
 		}
@@ -72,7 +73,8 @@ func (r *View) postings(name string) *postings {
 	}
 	for i := len(p.values); i < len(r.published); i++ {
 		value := r.published[i].Catalog.shared(name)
-		p.values, p.byValue[value] = append(p.values, value), append(p.byValue[value], int32(i))
+		p.values = append(p.values, value)
+		p.byValue[value] = append(p.byValue[value], int32(i))
 	}
 	p.seen = r.changes.end()
 	return p

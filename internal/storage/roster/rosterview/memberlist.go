@@ -31,7 +31,9 @@ func (s *Scope) byMember(in *ProducerList) (_ *ProducerList, required int) {
 	f := &memberFilter{in: in, lacking: map[*Absentee][]*Absentee{}}
 	members := &ProducerList{Newest: in.Newest, grades: in.grades}
 	if old.in != nil && &old.in.Catalogs[0] == &in.Catalogs[0] {
-		f.divided, f.selected, members = old.divided, old.selected, old.out
+		f.divided = old.divided
+		f.selected = old.selected
+		members = old.out
 	} else {
 		f.listMembers(s, old, members)
 	}
@@ -49,7 +51,8 @@ func (f *memberFilter) listMembers(s *Scope, old *memberFilter, list *ProducerLi
 	for i, c := range f.in.Catalogs {
 		members := f.in.Catalogs[i : i+1]
 		if c.isDivided() {
-			if members = old.selected[c]; members == nil {
+			members = old.selected[c]
+			if members == nil {
 				members = slices.DeleteFunc(slices.Clone(c.divide().members), func(m *Catalog) bool { return !s.selects(m) })
 			}
 			f.divided = append(f.divided, c)
@@ -99,7 +102,8 @@ func (f *memberFilter) replaceAbsentee(s *Scope, old *memberFilter, c *Catalog, 
 func (s *Scope) absentMembers(whole *Absentee) (parts []*Absentee) {
 	d := whole.divide()
 	for _, m := range d.members {
-		selected, active := s.selects(m), m.hasActive()
+		selected := s.selects(m)
+		active := m.hasActive()
 		part := *whole
 		part.Catalog, part.Missing, part.OnlyUnlisted = m, nil, !selected
 		for _, missing := range whole.Missing {
@@ -126,6 +130,7 @@ func (a *Absentee) stop(state State, last int64) {
 	if a.Gone != batch.Forever { // Otherwise its Through is not kept up.
 		last = min(last, a.Through)
 	}
-	a.State, a.Through = state, last
+	a.State = state
+	a.Through = last
 	a.Gone = last + a.times.Down.Milliseconds()
 }

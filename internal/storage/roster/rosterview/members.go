@@ -68,7 +68,8 @@ func (c *Catalog) isUp(i int) bool {
 
 // founders returns, for each series, the first of its member's whose labels say which member that is. It is nil if they are all alike.
 func (c *Catalog) founders() []int {
-	shapes, by := c.names.Shapes(), c.times.Members
+	shapes := c.names.Shapes()
+	by := c.times.Members
 	if len(shapes) == 0 || c.IsMember() {
 		return nil
 	}
@@ -81,7 +82,9 @@ func (c *Catalog) founders() []int {
 		job string
 		key uint64
 	}
-	targets, ofJob, ofKey := map[target]bool{}, map[string]uint64{}, map[uint64]int{}
+	targets := map[target]bool{}
+	ofJob := map[string]uint64{}
+	ofKey := map[uint64]int{}
 	found := func(key uint64, i int) int {
 		if _, known := ofKey[key]; !known {
 			ofKey[key] = i

@@ -22,7 +22,8 @@ func (s MetadataSet) Add(m batch.Metadata) {
 }
 
 func (s MetadataSet) Remove(m batch.Metadata) {
-	if s[m.Metric] = slices.DeleteFunc(s[m.Metric], func(o batch.Metadata) bool { return o == m }); len(s[m.Metric]) == 0 {
+	s[m.Metric] = slices.DeleteFunc(s[m.Metric], func(o batch.Metadata) bool { return o == m })
+	if len(s[m.Metric]) == 0 {
 		delete(s, m.Metric)
 	}
 }

@@ -89,7 +89,8 @@ func (e *listEdit) setCatalog(place int, c *Catalog) {
 		return
 	}
 	if e.catalogs == nil {
-		e.catalogs, e.newest = slices.Clone(e.from.Catalogs), e.from.Newest
+		e.catalogs = slices.Clone(e.from.Catalogs)
+		e.newest = e.from.Newest
 		e.divided, e.grades = e.from.divided, e.from.grades
 	}
 	e.divided += int(bit(c.isDivided())) - int(bit(e.catalogs[place].isDivided()))
@@ -108,7 +109,8 @@ func (e *listEdit) done() *ProducerList {
 		r = new(*r)
 	}
 	if e.catalogs != nil {
-		r.Catalogs, r.Newest = e.catalogs, e.newest
+		r.Catalogs = e.catalogs
+		r.Newest = e.newest
 		r.divided, r.grades = e.divided, e.grades
 	}
 	return r
@@ -118,18 +120,22 @@ func (e *listEdit) done() *ProducerList {
 func (e *listEdit) absentees() []*Absentee {
 	slices.SortFunc(e.gone, byID)
 	slices.SortFunc(e.arrived, byID)
-	rest, absentees := e.from.Absentees, make([]*Absentee, 0, len(e.from.Absentees)+len(e.arrived)-len(e.gone))
+	rest := e.from.Absentees
+	absentees := make([]*Absentee, 0, len(e.from.Absentees)+len(e.arrived)-len(e.gone))
 	keepUpTo := func(a *Absentee) {
 		i, _ := slices.BinarySearchFunc(rest, a, byID)
-		absentees, rest = append(absentees, rest[:i]...), rest[i:]
+		absentees = append(absentees, rest[:i]...)
+		rest = rest[i:]
 	}
 	for gone, arrived := e.gone, e.arrived; len(gone)+len(arrived) > 0; {
 		if len(arrived) == 0 || len(gone) > 0 && byID(gone[0], arrived[0]) <= 0 {
 			keepUpTo(gone[0])
-			rest, gone = rest[1:], gone[1:]
+			rest = rest[1:]
+			gone = gone[1:]
 		} else {
 			keepUpTo(arrived[0])
-			absentees, arrived = append(absentees, arrived[0]), arrived[1:]
+			absentees = append(absentees, arrived[0])
+			arrived = arrived[1:]
 		}
 	}
 	return append(absentees, rest...)
@@ -143,7 +149,8 @@ func Changes(old, now []*Absentee, visit func(a *Absentee, sign int)) {
 	for len(old)+len(now) > 0 {
 		switch {
 		case len(old) > 0 && len(now) > 0 && old[0] == now[0]:
-			old, now = old[1:], now[1:]
+			old = old[1:]
+			now = now[1:]
 		case len(now) == 0 || len(old) > 0 && byID(old[0], now[0]) <= 0:
 			visit(old[0], -1)
 			old = old[1:]

@@ -30,12 +30,14 @@ func NoteRevisedMinute(all []RevisedMinute, position uint64, clock, from int64) 
 	}
 	minute := clock / 60_000
 	if n := len(all) - 1; n >= 0 && all[n].minute == minute {
-		all[n].last, all[n].from = position, min(all[n].from, from)
+		all[n].last = position
+		all[n].from = min(all[n].from, from)
 		return all
 	}
 	if len(all) == maxRevisedMinutes {
 		i := closestMinutes(all, minute)
-		all[i+1].first, all[i+1].from = all[i].first, min(all[i].from, all[i+1].from)
+		all[i+1].first = all[i].first
+		all[i+1].from = min(all[i].from, all[i+1].from)
 		all = slices.Delete(all, i, i+1)
 	}
 	return append(all, RevisedMinute{minute, position, position, from})

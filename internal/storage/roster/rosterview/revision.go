@@ -29,7 +29,8 @@ func (r *View) listRevisions(more []Revision) {
 	}
 	r.revisions = append(r.revisions, more...)
 	for len(r.revisions) > maxRevisions || len(r.revisions) > 1 && r.revisions[0].Position <= r.oldest {
-		r.unlisted, r.revisions = r.revisions[0].Position, r.revisions[1:]
+		r.unlisted = r.revisions[0].Position
+		r.revisions = r.revisions[1:]
 	}
 }
 

@@ -31,7 +31,8 @@ type Selector struct {
 
 // NewSelector prepares a selector.
 func NewSelector(matchers []*labels.Matcher) Selector {
-	name, bySender := engine.MetricName(matchers), engine.SelectsSenders(matchers)
+	name := engine.MetricName(matchers)
+	bySender := engine.SelectsSenders(matchers)
 	if bySender {
 		matchers = engine.AnySender(matchers)
 	}
@@ -147,7 +148,8 @@ func (s Selector) Missing(c *Catalog, a *Absence, visit func(labels.Labels)) {
 func (s Selector) Values(c *Catalog, a *Absence, names, values []string, visit func()) {
 	own := make([]int, 0, 8) // the names whose values are not common
 	for i, name := range names {
-		if values[i] = c.Common.Get(name); values[i] == "" {
+		values[i] = c.Common.Get(name)
+		if values[i] == "" {
 			own = append(own, i)
 		}
 	}
@@ -159,7 +161,8 @@ func (s Selector) Values(c *Catalog, a *Absence, names, values []string, visit f
 		differs := first
 		for _, i := range own {
 			value := c.names.Shapes()[series].Get(names[i])
-			differs, values[i] = differs || value != values[i], value
+			differs = differs || value != values[i]
+			values[i] = value
 		}
 		if differs {
 			visit()
@@ -273,7 +276,8 @@ func (e CatalogEntry) lifetime() batch.Span {
 
 // BeganSince reports whether a selected series began after its producer, or came back, and not before a time.
 func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
-	if since = max(since, 1); c.overview().lastBegan >= since {
+	since = max(since, 1)
+	if c.overview().lastBegan >= since {
 		s.each(c, nil, func(i int) bool { found = c.entries[i].lastStart() >= since; return !found })
 	}
 	return found
@@ -363,13 +367,15 @@ func (s *Scope) refreshWithin(r *View, timer *meter.Timer) {
 	for _, producer := range changed {
 		candidates = append(candidates, candidate{producer, r.published[producer].Catalog})
 	}
-	s.seen, s.forgot = r.changes.end(), r.forgotAt
+	s.seen = r.changes.end()
+	s.forgot = r.forgotAt
 	r.mu.RUnlock() // Matching can take milliseconds, which a waiting Publish would pass on to every reader.
 	s.rematch(r, candidates, timer)
 }
 
 func (s *Scope) rematch(r *View, candidates []candidate, timer *meter.Timer) {
-	producers, shared := s.producers(), true
+	producers := s.producers()
+	shared := true
 	s.unmatched = nil
 	for n, c := range candidates {
 		series, since, onlyUnlisted := s.match(c.catalog, timer)
@@ -384,7 +390,8 @@ func (s *Scope) rematch(r *View, candidates []candidate, timer *meter.Timer) {
 		}
 		i, was := slices.BinarySearch(producers, c.producer)
 		if shared && was != (series > 0) {
-			producers, shared = slices.Clone(producers), false
+			producers = slices.Clone(producers)
+			shared = false
 		}
 		switch {
 		case was && series > 0:
@@ -433,7 +440,8 @@ func (s *Scope) Size(r *View) Size {
 	defer r.mu.RUnlock()
 	for i, producer := range s.producers() {
 		p := &r.published[producer]
-		size.Series, size.Earliest = size.Series+int(s.series[i]), min(size.Earliest, p.Earliest)
+		size.Series += int(s.series[i])
+		size.Earliest = min(size.Earliest, p.Earliest)
 		size.Latest = max(size.Latest, p.Through)
 		size.PerMinute += max(1, int64(s.series[i])*60_000/int64(cmp.Or(p.Interval, assumedInterval)))
 	}

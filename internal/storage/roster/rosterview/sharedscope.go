@@ -141,7 +141,8 @@ func (c *sharedScope) trail(position uint64, maxDelay int64) *sharedScope {
 func (c *sharedScope) advance(r *View, to Publication, maxDelay int64) {
 	edit := listEdit{from: c.list}
 	if c.memberStates == nil {
-		c.memberStates, c.maxDelay = make([]memberState, len(c.producers)), math.MaxInt64
+		c.memberStates = make([]memberState, len(c.producers))
+		c.maxDelay = math.MaxInt64
 		edit.from = &ProducerList{Producers: c.producers, Catalogs: make([]*Catalog, len(c.producers)), Newest: batch.Never}
 	}
 	everybody := c.list == nil || maxDelay < c.maxDelay || c.seen < r.transitions.dropped
@@ -239,7 +240,8 @@ func (c *sharedScope) lowestSeal(r *View, position uint64) int64 {
 	for place, s := range c.memberStates {
 		if s.isInSeals() {
 			seal := sealAt(int32(place))
-			c.seals, lowest = append(c.seals, sealOf{seal, int32(place)}), min(lowest, seal)
+			c.seals = append(c.seals, sealOf{seal, int32(place)})
+			lowest = min(lowest, seal)
 		}
 	}
 	for i := len(c.seals)/2 - 1; i >= 0; i-- {

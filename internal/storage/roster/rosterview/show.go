@@ -123,7 +123,8 @@ func (r *View) expirePublications(from int64) {
 
 // derive notes what has changed about a producer, for the readers that have to catch up with it.
 func (r *View) derive(was, now *Row, position uint64) {
-	p, old := now.Producer, was.Catalog
+	p := now.Producer
+	old := was.Catalog
 	now.derived = was.derived
 	if !was.transitioned(now) {
 		return
@@ -143,7 +144,8 @@ func (r *View) derive(was, now *Row, position uint64) {
 		}
 		now.missingUntil, now.base = absence.LastEnd(now.Catalog.absences), now.Catalog.Base()
 	}
-	now.absentee, now.transitionAt = absenteeOf(p.Index, now.Catalog, &now.Progress), position
+	now.absentee = absenteeOf(p.Index, now.Catalog, &now.Progress)
+	now.transitionAt = position
 	r.transitions.producers = append(r.transitions.producers, int32(p.Index))
 }
 
@@ -156,7 +158,8 @@ func (r *View) Keeps(position uint64) bool {
 }
 
 func (r *View) at(position uint64) (Publication, bool) {
-	i, ok := len(r.publications)-1, true
+	i := len(r.publications) - 1
+	ok := true
 	if i < 0 || r.publications[i].Position != position {
 		i, ok = slices.BinarySearchFunc(r.publications, position, func(m Publication, position uint64) int { return cmp.Compare(m.Position, position) })
 	}

@@ -38,11 +38,14 @@ type Silence struct{ From, To, Interval int64 }
 // Silence returns the scrapes that an absentee has surely missed, of those that it lacks.
 func (r *View) Silence(p Absentee, m Missing) Silence {
 	// One that is still sending its first backlog has missed nothing.
-	due, s := r.arrived(p.ID), Silence{To: batch.Forever, Interval: p.interval}
+	due := r.arrived(p.ID)
+	s := Silence{To: batch.Forever, Interval: p.interval}
 	if m.Of == nil {
 		due = max(due, m.From, absence.ShortOf(p.Through, p.interval))
 	} else {
-		due, s.To, s.Interval = max(due, m.Of.From), m.Of.To, m.Of.Interval
+		due = max(due, m.Of.From)
+		s.To = m.Of.To
+		s.Interval = m.Of.Interval
 	}
 	s.From = due + SilentAfter
 	switch {

@@ -125,7 +125,8 @@ func (c *sharedScope) decide(r *View, position uint64, d Demand) {
 	all := decisions{position: position, maxDelay: d.maxDelay(), time: ever, oldestFresh: ever, seal: batch.Forever}
 	edit := listEdit{from: c.list}
 	for _, place := range c.slow {
-		p, state := &r.published[c.producers[place]], &c.memberStates[place]
+		p := &r.published[c.producers[place]]
+		state := &c.memberStates[place]
 		progress, _ := p.at(position)
 		if now := d.decide(&progress); now != state.decision {
 			absentee := p.absenteeBy(now, position)

@@ -127,10 +127,12 @@ func (p *Row) catalogAt(position uint64) *Catalog {
 	} else if last := p.Producer.rebuilt.Load(); last != nil && last.replaced == undos[0].replaced {
 		return last.Catalog
 	}
-	c, copied := p.Catalog, false
+	c := p.Catalog
+	copied := false
 	for _, e := range slices.Backward(undos) {
 		if e.forgets() {
-			c, copied = e.whole, false
+			c = e.whole
+			copied = false
 			continue
 		}
 		if e.seriesUndo == nil {
@@ -139,7 +141,8 @@ func (p *Row) catalogAt(position uint64) *Catalog {
 		c = &Catalog{ID: c.ID, names: c.names.Slice(0, e.series), entries: c.entries[:e.series], births: c.births, absences: e.absences, pauses: e.pauses,
 			times: e.times, Common: e.common, Born: e.born, forgotten: c.forgotten}
 		if !copied && len(e.endings) > 0 {
-			c.entries, copied = slices.Clone(c.entries), true
+			c.entries = slices.Clone(c.entries)
+			copied = true
 		}
 		setEndings(c.entries, e.endings)
 	}

@@ -51,7 +51,8 @@ func (r *View) eachSeries(s *Scope, span batch.Span, takes func(*Catalog) bool, 
 	more = true
 	for _, producer := range s.producers() {
 		r.mu.RLock()
-		c, overlaps := r.published[producer].Catalog, r.published[producer].Through > span.From && r.published[producer].Earliest <= span.To
+		c := r.published[producer].Catalog
+		overlaps := r.published[producer].Through > span.From && r.published[producer].Earliest <= span.To
 		r.mu.RUnlock()
 		for i := 0; i < len(s.selectors) && more && overlaps && takes(c); i++ {
 			s.selectors[i].each(c, nil, func(series int) bool {
@@ -83,12 +84,14 @@ func (r *View) noteStateChanges(b *Update) {
 		})
 	}
 	for _, item := range b.items {
-		p, was := item.Producer, item.Progress
+		p := item.Producer
+		was := item.Progress
 		if item.mayLackMember() {
 			r.unsteady[p] = struct{}{}
 		}
 		if p.Index < len(r.published) {
-			if was = r.published[p.Index].Progress; was.State == item.State && was.Through != batch.Never {
+			was = r.published[p.Index].Progress
+			if was.State == item.State && was.Through != batch.Never {
 				continue
 			}
 		}

@@ -194,7 +194,8 @@ func (l *Lane) NoteSize(series int) {
 	if l.feeds || len(own) > maxCompared {
 		return
 	}
-	stated, settled := 0, false
+	stated := 0
+	settled := false
 	for _, t := range own { // The rest of the newest scrape may be on its way, so this goes by the one before.
 		at := t.turns.before(t.turns.last())
 		if outcome, scraped := t.turns.at(at); !scraped || outcome != OK || t.givenUp != 0 || t.turns[len(t.turns)-1].value != OK {

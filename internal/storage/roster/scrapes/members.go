@@ -101,7 +101,8 @@ func (j *Judge) labelled(c Column) (own targetList) {
 		return own
 	}
 	var few targetList
-	m, job := j.index(), j.src.Label(c, model.JobLabel)
+	m := j.index()
+	job := j.src.Label(c, model.JobLabel)
 	if job == noJob {
 		return own
 	}
@@ -133,12 +134,14 @@ func (j *Judge) labelled(c Column) (own targetList) {
 // closest picks, of the targets that agree with a series, the one with most labels of those whose labels it has all of.
 // Without any such, relabelling has dropped some, and all remain.
 func (m *members) closest(agreeing targetList, series labels.Labels) targetList {
-	best, most := agreeing, 0
+	best := agreeing
+	most := 0
 	for _, place := range agreeing.all() {
 		hasAll := true
 		m.names[place].Range(func(l labels.Label) { hasAll = hasAll && series.Has(l.Name) })
 		if n := m.names[place].Len(); hasAll && n > most {
-			best, most = targetList{}, n
+			best = targetList{}
+			most = n
 			best.add(place)
 		} else if hasAll && n == most {
 			best.add(place)
@@ -190,14 +193,17 @@ func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, 
 			continue
 		}
 		if is, has := turns.at(first); has && is != Removed && (!found || first < began) {
-			next, began, found = other, first, true
+			next = other
+			began = first
+			found = true
 		}
 	}
 	return next, began, found
 }
 
 func (j *Judge) areOfOneMember(a, b int32) bool {
-	one, other := j.lane.targets[a].up, j.lane.targets[b].up
+	one := j.lane.targets[a].up
+	other := j.lane.targets[b].up
 	return one == elsewhere || other == elsewhere || j.src.Member(one) == j.src.Member(other)
 }
 

@@ -20,7 +20,8 @@ func (j *Judge) nearest(c Column) (place int32, found bool) {
 		return own.places[0], own.n == 1
 	}
 	var few targetList
-	m, name := j.index(), j.src.Labels(c)
+	m := j.index()
+	name := j.src.Labels(c)
 	candidates := m.ofJob(name.Get(model.JobLabel), &few)
 	if len(candidates) > maxCompared {
 		return 0, false

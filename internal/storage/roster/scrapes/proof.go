@@ -146,7 +146,8 @@ func (j *Judge) agreeing(c Column, last int64) (own targetList) {
 
 // firstProof returns a target's first turn after a time that is whole or a removal, or else batch.Forever.
 func (j *Judge) firstProof(place int32, after int64) int64 {
-	turns, first := j.lane.targets[place].turns, batch.Forever
+	turns := j.lane.targets[place].turns
+	first := batch.Forever
 	for _, r := range turns[turns.search(after+1):] {
 		if r.value == Removed && r.first > after {
 			first = r.first
@@ -236,7 +237,8 @@ const maxSized = 16
 // size counts the series that a scrape had, as far as their first and last samples and their breaks show. One whose sample of that
 // scrape was lost counts too, and is named for its gap.
 func (j *Judge) size(s scrape) (size int, known bool) {
-	if size, known = j.sizes[s]; known || len(j.sizes) == maxSized {
+	size, known = j.sizes[s]
+	if known || len(j.sizes) == maxSized {
 		return size, known
 	}
 	turns := j.lane.targets[s.place].turns
@@ -299,7 +301,8 @@ func (l *Lane) PausedAt(c Column, at int64) bool {
 // Confirm is for a series that has not come back with its target. It reports whether the scrape of the
 // recovery has proved whole, in which case the series is named no further.
 func (j *Judge) Confirm(c Column, recovered int64) bool {
-	p, own := j.lane.open(c), j.agreeing(c, recovered)
+	p := j.lane.open(c)
+	own := j.agreeing(c, recovered)
 	if p == nil || own.n == 0 {
 		return false
 	}

@@ -104,7 +104,8 @@ func (l timeline[V]) after(t int64) int64 {
 
 // nearest returns the one of its times that is closest to any time.
 func (l timeline[V]) nearest(t int64) int64 {
-	before, after := l.before(t+1), l.after(t)
+	before := l.before(t + 1)
+	after := l.after(t)
 	if t-before <= after-t {
 		return before
 	}

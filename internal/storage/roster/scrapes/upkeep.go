@@ -52,7 +52,8 @@ func (t *target) runsToKeep(now int64) int {
 }
 
 func (l *Lane) trimPauses(src Source, now, blurred int64, keep func(Column, Absence)) {
-	j, crowdedOut := l.Judge(src), l.endOfOldest(l.kept-leastBreaks-2*src.Columns())
+	j := l.Judge(src)
+	crowdedOut := l.endOfOldest(l.kept - leastBreaks - 2*src.Columns())
 	for _, c := range l.pauses.columns() {
 		l.pauses.drop(c, func(p pause) bool {
 			v := j.verdict(c, p)

@@ -237,7 +237,8 @@ func (d *derivation) follow(place int32, by tie) {
 		}
 		return
 	}
-	before, after := t.turns.before(d.At), t.turns.after(d.At)
+	before := t.turns.before(d.At)
+	after := t.turns.after(d.At)
 	next, _ := t.turns.at(after)
 	was, _ := t.turns.at(before)
 	onTurn := d.mayLackTurn(t, by, before, after)
@@ -336,7 +337,8 @@ func (d *derivation) walk(place int32, since, turn int64) {
 			d.failRun(t, since, turn, end, starting)
 			since = end
 		}
-		if turn = end; !member || turn == batch.Forever || min(since, turn) >= d.Next {
+		turn = end
+		if !member || turn == batch.Forever || min(since, turn) >= d.Next {
 			break
 		}
 	}
@@ -360,9 +362,11 @@ func (d *derivation) failRun(t *target, since, first, end int64, starting bool) 
 func (d *derivation) afterRemoval(place int32, removed, back int64) (next int32, since, turn int64) {
 	turns := d.lane.targets[place].turns
 	step := min(turns.stepBefore(removed), lookback)
-	next, turn = place, back
+	next = place
+	turn = back
 	if other, began, found := d.successor(place, removed); found && began < back {
-		next, turn = other, began
+		next = other
+		turn = began
 	}
 	later := d.lane.targets[next].turns
 	switch outcome, returns := later.at(turn); {

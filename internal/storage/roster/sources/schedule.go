@@ -9,7 +9,8 @@ func KeepsOneSchedule(times []int64) bool {
 		return true
 	}
 	interval := slices.Min(gaps)
-	slack, shown := interval/10, false
+	slack := interval / 10
+	shown := false
 	for i, gap := range gaps {
 		if (gap+slack)%interval > 2*slack {
 			return false
@@ -31,7 +32,8 @@ func alike(a, b int64) bool { return max(a-b, b-a) <= min(a, b)/10 }
 // sharedPeriod returns the period of a pattern of uneven gaps with which some times end, if that has come so many times before. Otherwise it
 // returns 0. Several timers make such a pattern. One that is held up is late by another amount each time.
 func sharedPeriod(times []int64, repeats int) int64 {
-	last, changes := len(times)-1, 0
+	last := len(times) - 1
+	changes := 0
 	for senders := 2; senders*(repeats+1) <= len(times); senders++ {
 		if first := times[last-senders:]; !alike(first[1]-first[0], first[2]-first[1]) {
 			changes++

@@ -41,7 +41,8 @@ func (all Witnesses) AnyHeld() bool {
 // Renumbered moves each column to its new place, and leaves it out if that is negative.
 func (all Witnesses) Renumbered(places []int32) (kept Witnesses) {
 	for _, w := range all {
-		if w.Column = places[w.Column]; w.Column >= 0 {
+		w.Column = places[w.Column]
+		if w.Column >= 0 {
 			kept = append(kept, w)
 		}
 	}

@@ -98,7 +98,8 @@ func (s *Listeners) Relay(shards []*Feeds, since int64) (batches []batch.Batch) 
 		r.search(shard)
 	}
 	for l, turns := range r.lacking {
-		if turns = l.fitting(turns); len(turns) > 0 {
+		turns = l.fitting(turns)
+		if len(turns) > 0 {
 			batches = append(batches, l.batch(turns))
 		}
 	}

@@ -91,7 +91,8 @@ func (q *querier) selectSent(ctx context.Context, hints *storage.SelectHints, se
 	}
 	times := &storage.SelectHints{Start: q.mint, End: q.maxt}
 	if hints != nil {
-		times.Start, times.End = hints.Start, hints.End
+		times.Start = hints.Start
+		times.End = hints.End
 	}
 	found := gathering{register: q.register, series: map[labels.Labels]*sentSeries{}}
 	rest := engine.AnySender(selector)

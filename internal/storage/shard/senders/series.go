@@ -127,7 +127,8 @@ func (s *sentSet) Next() bool {
 	if len(s.rest) == 0 {
 		return false
 	}
-	s.at, s.rest = s.rest[0], s.rest[1:]
+	s.at = s.rest[0]
+	s.rest = s.rest[1:]
 	return true
 }
 

@@ -73,7 +73,8 @@ func (r *repair) block(b Block, view *cells.View) error {
 
 // rewrite takes what a cell has had, which is nil if it was empty.
 func (r *repair) rewrite(group int32, had []byte) error {
-	old, fresh := r.stateOf(r.old, group), r.stateOf(r.fresh, group)
+	old := r.stateOf(r.old, group)
+	fresh := r.stateOf(r.fresh, group)
 	if old == nil && fresh == nil {
 		if had != nil {
 			r.row(group, had)

@@ -40,10 +40,12 @@ func (m *Merger) Reset(kind summary.Kind, g engine.Grid) {
 
 // Add takes a block. regroup, if not nil, gives the group into which each of its own goes, or leaves it out.
 func (m *Merger) Add(b Block, regroup func(key string) (string, bool)) error {
-	r, from := open(b.Data), int32(len(m.groups))
+	r := open(b.Data)
+	from := int32(len(m.groups))
 	r.annos(0, 0, func(cells.Note) {})
 	r.groups(func(key string) {
-		group, kept := int32(leftOut), true
+		group := int32(leftOut)
+		kept := true
 		if regroup != nil {
 			key, kept = regroup(key)
 		}

@@ -131,7 +131,8 @@ func (r *Policy) Saw(age time.Duration) {
 
 // Decide takes the flags of every member, with nil for one that has not been heard. It reports whether the age is an operator's word.
 func (r *Policy) Decide(members []*RetentionFlags) (age time.Duration, agreed bool) {
-	age, agreed = noLimitYet, true
+	age = noLimitYet
+	agreed = true
 	for _, m := range members {
 		if m == nil || m.AgeFrom == Defaulted || m.AgeFrom == Inherited && !hasFounder(members) {
 			agreed = false
@@ -141,7 +142,8 @@ func (r *Policy) Decide(members []*RetentionFlags) (age time.Duration, agreed bo
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if agreed = agreed && age != noLimitYet; !agreed {
+	agreed = agreed && age != noLimitYet
+	if !agreed {
 		age = laxer(r.age, age)
 	}
 	r.age = age
@@ -153,7 +155,9 @@ func (f *RetentionFlags) bytesAmong(members []*RetentionFlags) int64 {
 	if f.BytesFrom != Inherited {
 		return f.Bytes
 	}
-	bytes, unheard, founded := int64(noLimitYet), false, hasFounder(members)
+	bytes := int64(noLimitYet)
+	unheard := false
+	founded := hasFounder(members)
 	for _, m := range members {
 		unheard = unheard || m == nil
 		if m != nil && (m.BytesFrom != Inherited || !founded) { // What they have inherited then stands for the founders' limit.
