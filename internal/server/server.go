@@ -297,7 +297,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { b.Engine.Run(ctx, cores) })
 	running.Go(func() { s.memory.Run(ctx, plan.BaseStep) })
 	running.Go(func() { s.keepCapacity(ctx, b) })
-	running.Go(func() { memory.JoinPages(ctx) })
+	running.Go(func() { memory.JoinPages(ctx, s.memory.Size) })
 	running.Go(func() {
 		const largeView = 16 << 20 // bytes at work
 		spare.AddThreads(ctx, func() bool { return budget.Usage().Samples > 0 || program.Working.Used() > largeView })

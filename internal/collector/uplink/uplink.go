@@ -66,6 +66,7 @@ type Uplink struct {
 	mu           sync.Mutex // guards the rest
 	routes       []*route
 	meter        share.Meter
+	keys         []share.Key   // for charge
 	crowdedUntil time.Duration // batches have lately had to be sent again
 }
 
@@ -163,6 +164,11 @@ func (u *Uplink) charge(encoded [][]byte) (last share.Rank) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	now := time.Since(u.started)
+	u.keys = u.keys[:0]
+	for _, e := range encoded {
+		u.keys = append(u.keys, share.KeyOf(string(batch.ProducerIn(e))))
+	}
+	u.meter.Warm(u.keys)
 	for _, e := range encoded {
 		if rank := u.meter.Charge(string(batch.ProducerIn(e)), len(e), now, now < u.crowdedUntil); rank.Compare(last) > 0 {
 			last = rank

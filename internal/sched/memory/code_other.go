@@ -8,4 +8,4 @@ import "context"
 func ShedCode(context.Context) {}
 
 // JoinPages needs Linux.
-func JoinPages(context.Context) {}
+func JoinPages(context.Context, Size) {}

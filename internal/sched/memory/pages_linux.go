@@ -24,8 +24,11 @@ const (
 
 // JoinPages has the kernel back the heap with huge pages, until ctx ends. A server's time goes mostly to cache misses, and
 // in a virtual machine those then take half as long. Go leaves this to a setting of the machine, which is seldom on, as it
-// wastes memory. This takes none, since it joins only pages that are all in use. It is only advice, so errors are ignored.
-func JoinPages(ctx context.Context) {
+// wastes memory. It is only advice, so errors are ignored.
+//
+// Few huge pages are all in use, since Go gives memory back from everywhere. But it fills those holes before it takes more. So
+// pages are joined that are mostly in use, unless the heap has ever come near the server's bound.
+func JoinPages(ctx context.Context, bound Size) {
 	setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	if !bytes.Contains(setting, []byte("[madvise]")) {
 		return
@@ -35,9 +38,13 @@ func JoinPages(ctx context.Context) {
 		if end-start < leastJoinedHeap {
 			continue
 		}
+		holes := hugePage / os.Getpagesize() / 3
+		if int64(end-start) > bound.heap()/4*3 {
+			holes = 0
+		}
 		next = max(next, (start+hugePage-1)&^(hugePage-1))
 		for began := time.Now(); next+hugePage <= end && time.Since(began) < joinFor; next += hugePage {
-			if isResident(next) {
+			if isResident(next, holes) {
 				unix.Syscall(unix.SYS_MADVISE, next, hugePage, unix.MADV_COLLAPSE)
 			}
 		}
@@ -60,9 +67,9 @@ func heapMapping() (start, end uintptr) {
 	return 0, 0
 }
 
-// isResident reports whether all the small pages of a huge one are in memory.
-func isResident(address uintptr) bool {
+// isResident reports whether all but so many of the small pages of a huge one are in memory.
+func isResident(address uintptr, holes int) bool {
 	pages := make([]byte, hugePage/os.Getpagesize())
 	_, _, failure := unix.Syscall(unix.SYS_MINCORE, address, hugePage, uintptr(unsafe.Pointer(&pages[0])))
-	return failure == 0 && bytes.IndexByte(pages, 0) < 0
+	return failure == 0 && bytes.Count(pages, []byte{0}) <= holes
 }

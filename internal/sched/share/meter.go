@@ -5,7 +5,6 @@ package share
 import (
 	"cmp"
 	"hash/maphash"
-	"maps"
 	"math"
 	"time"
 )
@@ -45,57 +44,61 @@ func (r Rank) Compare(o Rank) int {
 type Meter struct {
 	Most int // producers, if that is to be fewer than maxMetered
 
-	producers map[uint64]usage
+	producers usages
 	swept     time.Duration
 }
 
-type usage struct {
-	recent, usual float64 // in bytes
-	at            time.Duration
-}
-
 var seed = maphash.MakeSeed()
+
+// A Key stands for a producer.
+type Key uint64
+
+// KeyOf is never zero.
+func KeyOf(producer string) Key { return Key(maphash.String(seed, producer) | 1) }
+
+// Warm brings what some producers' charges need into the processor's cache. That takes a tenth of the time that it would one by one.
+func (m *Meter) Warm(keys []Key) { m.producers.warm(keys) }
 
 // Charge counts bytes against a producer and ranks them. Charges at one time rank in their order.
 // No usual rate changes while crowded, or a storm that lasted would become usual.
 func (m *Meter) Charge(producer string, bytes int, now time.Duration, crowded bool) Rank {
 	m.sweep(now)
-	key := maphash.String(seed, producer)
-	u, known := m.producers[key]
-	if gap := now - u.at; known && gap > 0 {
+	key := KeyOf(producer)
+	u := m.producers.find(key)
+	switch {
+	case u != nil:
+	case m.producers.len < cmp.Or(m.Most, maxMetered):
+		u = m.producers.add(usage{key: key, at: now})
+	default:
+		u = &usage{at: now}
+	}
+	if gap := now - u.at; gap > 0 {
 		// The usual rate follows the level that each gap began at, so a rare, large scrape is usual too.
 		if !crowded {
 			u.usual = u.recent + (u.usual-u.recent)*fade(gap, usualSpan)
 		}
 		u.recent *= fade(gap, recentSpan)
 	}
-	u.recent, u.at = u.recent+float64(bytes), now
-	if known || len(m.producers) < cmp.Or(m.Most, maxMetered) {
-		m.producers[key] = u
-	}
+	u.recent += float64(bytes)
+	u.at = now
 	return Rank{OverQuota: u.recent > leastShare+headroom*u.usual, Bytes: u.recent}
 }
 
 // Refund takes back bytes that were turned away, so that being refused costs nobody their next turn.
 func (m *Meter) Refund(producer string, bytes int) {
-	key := maphash.String(seed, producer)
-	if u, known := m.producers[key]; known {
+	if u := m.producers.find(KeyOf(producer)); u != nil {
 		u.recent = max(0, u.recent-float64(bytes))
-		m.producers[key] = u
 	}
 }
 
 // Producers counts those that were charged in the last few minutes.
-func (m *Meter) Producers() int { return len(m.producers) }
+func (m *Meter) Producers() int { return m.producers.len }
 
 func (m *Meter) sweep(now time.Duration) {
-	if m.producers == nil {
-		m.producers = map[uint64]usage{}
-	}
 	if now-m.swept > forgetAfter {
-		maps.DeleteFunc(m.producers, func(_ uint64, u usage) bool { return now-u.at > forgetAfter })
+		m.producers.forgetBefore(now - forgetAfter)
 		m.swept = now
 	}
 }
 
-func fade(gap, span time.Duration) float64 { return math.Exp(-gap.Seconds() / span.Seconds()) }
+func fade(gap, span time.Duration) float64 { return math.Exp(-float64(gap) / float64(span)) }

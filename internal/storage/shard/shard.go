@@ -55,6 +55,7 @@ type Shard struct {
 	batch       batch.Batch // see Decode
 	unpublished bool
 	collectors  collectors
+	large       largeProducers
 }
 
 // New returns a shard at the start of its log.
@@ -227,6 +228,7 @@ func (s *Shard) Publish() error {
 func (s *Shard) show() {
 	for _, p := range s.roster.Touched() {
 		s.summaries.Observe(p)
+		s.large.note(p.ID, p.Labels.Len())
 	}
 	s.roster.Publish()
 	s.summaries.Publish(s.roster.Position(), s.roster.Clock())

@@ -216,6 +216,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		f.peers.ticked(r.Writer)
 	}
 	var decisions []decision
+	if ours {
+		decisions = slices.Grow(decisions, len(r.Batches))
+	}
 	for b, undecoded := range f.core.Decode(r.Batches) {
 		d, err := f.admit(b, undecoded)
 		if err != nil {

@@ -26,9 +26,9 @@ const (
 )
 
 // rereads reports whether a batch has samples that must be looked for in older segments.
-func (r *replica) rereads(producer string, encoded []byte) bool {
-	core, from := r.core.Load(), batch.SpanOf(encoded).From
-	if core == nil || from > r.store.cfg.Clock.Now().UnixMilli()-likelyCached {
+func (r *replica) rereads(producer string, span batch.Span, now int64) bool {
+	core, from := r.core.Load(), span.From
+	if core == nil || from > now-likelyCached {
 		return false
 	}
 	mask, err := core.WorkingRoster().Mask(producer, core.Position())

@@ -58,10 +58,12 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		s.pauseAbsence()
 		return nil, err
 	}
+	room := newSubmission(len(encodedBatches), len(s.handles))
+	defer room.release() // By then no write queue has any of its batches.
 	var (
-		r       = relay{s, how.promptly, encodedBatches, make([]batch.Verdict, len(encodedBatches)), make([]int, len(encodedBatches))}
-		batches = make([]pendingBatch, len(encodedBatches))
-		byShard = make([][]*pendingBatch, len(s.handles))
+		r       = relay{s, how.promptly, encodedBatches, make([]batch.Verdict, len(encodedBatches)), room.shards}
+		batches = room.batches
+		byShard = room.byShard
 		readers = *s.readers.Load()
 		distant []int
 		waiting sync.WaitGroup
@@ -98,7 +100,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 			}
 		}
 		replica := s.handles[index].replica
-		if rereads := replica.rereads(h.Producer, encoded); how.promptly && (rereads || slices.Contains(held, h.Producer)) {
+		if rereads := replica.rereads(h.Producer, h.Span(encoded), began); how.promptly && (rereads || slices.Contains(held, h.Producer)) {
 			r.verdicts[i].Outcome, held = batch.Held, append(held, h.Producer) // It comes again, in a request that nobody else waits for.
 		} else {
 			if rereads {
@@ -137,6 +139,32 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 	return r.verdicts, nil
 }
 
+// A submission is the memory of one call, which is used again. It would otherwise be most of a server's garbage.
+type submission struct {
+	batches []pendingBatch
+	shards  []int
+	byShard [][]*pendingBatch
+}
+
+var submissions = sync.Pool{New: func() any { return new(submission) }}
+
+func newSubmission(batches, shards int) *submission {
+	s := submissions.Get().(*submission)
+	s.batches = slices.Grow(s.batches[:0], batches)[:batches]
+	s.shards = slices.Grow(s.shards[:0], batches)[:batches]
+	s.byShard = slices.Grow(s.byShard[:0], shards)[:shards]
+	return s
+}
+
+func (s *submission) release() {
+	clear(s.batches)
+	for i, chosen := range s.byShard {
+		clear(chosen)
+		s.byShard[i] = chosen[:0]
+	}
+	submissions.Put(s)
+}
+
 // An unreleased is a revision, with its place in a request.
 type unreleased struct {
 	revision
@@ -149,28 +177,48 @@ func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch, revisions 
 		if k := &batches[i]; k.waiting != nil {
 			d := awaitDecision(ctx, k)
 			r.verdicts[i] = d.verdict
-			if d.after != 0 {
-				revisions = append(revisions, unreleased{revision{d, k.recordInFlight.hold}, i})
-			}
+			k.after = d.after
 		}
 	}
-	if r.promptly && len(revisions) > 0 {
+	if r.promptly {
 		limited, cancel := context.WithTimeout(ctx, promptWait)
 		defer cancel()
 		ctx = limited
 	}
 	for _, one := range revisions {
-		switch i := one.place; {
-		case r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, one.hold, one.after):
-			r.verdicts[i] = one.verdict
-		case r.promptly:
-			r.verdicts[i] = batch.Verdict{Outcome: batch.Held}
-			one.verdict.HeldSince = began
-			r.held.keep(r.encoded[i], one.revision)
-		default:
-			r.verdicts[i] = batch.Verdict{Outcome: batch.Unknown}
+		r.awaitRelease(ctx, one, began)
+	}
+	latest := make([]*pendingBatch, len(r.handles)) // by shard, of those that have been released
+	for i := range batches {
+		k := &batches[i]
+		if k.after == 0 {
+			continue
+		}
+		record, other := k.recordInFlight, latest[r.shards[i]]
+		if isReleasedWithOther := other != nil && other.recordInFlight == record && k.after <= other.after; isReleasedWithOther {
+			continue
+		}
+		if r.awaitRelease(ctx, unreleased{revision{record.decisions[k.slot], record.hold}, i}, began) {
+			latest[r.shards[i]] = k
 		}
 	}
+}
+
+// awaitRelease fills in a revision's verdict, and reports whether that is its shard's.
+func (r *relay) awaitRelease(ctx context.Context, one unreleased, began int64) bool {
+	i := one.place
+	switch {
+	case r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, one.hold, one.after):
+		r.verdicts[i] = one.verdict
+		return true
+	case r.promptly:
+		r.verdicts[i] = batch.Verdict{Outcome: batch.Held}
+		one.verdict.HeldSince = began
+		r.held.keep(r.encoded[i], one.revision)
+	default:
+		r.verdicts[i] = batch.Verdict{Outcome: batch.Unknown}
+	}
+	return false
 }
 
 // TurnedAway keeps every shard from declaring anybody absent for now, because a gateway has refused pushes.
@@ -214,9 +262,7 @@ func (r *replica) absent(producer string) bool {
 
 func (r *replica) seriesOf(producer string) int {
 	if core := r.core.Load(); core != nil {
-		if c := core.Roster().Catalog(producer); c != nil {
-			return c.Names().Len()
-		}
+		return core.SeriesOf(producer)
 	}
 	return 0
 }
@@ -243,16 +289,13 @@ func awaitDecision(ctx context.Context, k *pendingBatch) decision {
 	case k.recordInFlight == nil:
 		return unknown
 	}
-	select {
-	case <-k.recordInFlight.done:
-	case <-ctx.Done():
+	if !k.recordInFlight.isDone() {
+		select {
+		case <-k.recordInFlight.done:
+		case <-ctx.Done():
+		}
 	}
-	select {
-	case <-k.recordInFlight.done:
-	default:
-		return unknown
-	}
-	if k.recordInFlight.decisions == nil {
+	if !k.recordInFlight.isDone() || k.recordInFlight.decisions == nil {
 		return unknown
 	}
 	return k.recordInFlight.decisions[k.slot]

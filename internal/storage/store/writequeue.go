@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"sync"
 	"time"
 
@@ -43,8 +42,9 @@ type pendingBatch struct {
 
 	recordInFlight *recordInFlight // nil if it was never sent
 	slot           int
-	busy           bool // it had to make way for others
-	granted        bool // it is a probe, and there is room
+	after          uint64 // that of its decision, once it has one
+	busy           bool   // it had to make way for others
+	granted        bool   // it is a probe, and there is room
 }
 
 func (k *pendingBatch) host() string { return batch.HostOf(k.producer) }
@@ -68,6 +68,8 @@ type writeQueue struct {
 	moved   time.Duration // when the last of those that had batches was sent
 
 	turnedAway turnedAway
+
+	keys []share.Key // for addAll
 }
 
 // refusing reports whether any producer's silence may be our own doing.
@@ -90,6 +92,11 @@ func (l *writeQueue) excuse(k *pendingBatch, t time.Duration) {
 
 // addAll lines up the pending batches of one call, and answers its probes.
 func (l *writeQueue) addAll(batches []*pendingBatch, t time.Duration) {
+	l.keys = l.keys[:0]
+	for _, k := range batches {
+		l.keys = append(l.keys, share.KeyOf(k.host()))
+	}
+	l.meter.Warm(l.keys)
 	for len(batches) > 0 {
 		first, n, bytes := batches[0], 1, len(batches[0].encoded)
 		for ; n < len(batches) && batches[n].producer == first.producer; n++ {
@@ -200,7 +207,6 @@ func (l *writeQueue) release(k *pendingBatch) {
 
 // fill moves batches into a record in flight, until it is full or has taken about overQuotaRoom bytes of over-quota data.
 func (l *writeQueue) fill(p *recordInFlight, overQuotaRoom int) {
-	p.body = make([]byte, 0, min(l.queue.Bytes()+binary.MaxVarintLen32*l.queue.Len(), recordBytes))
 	for passes := 0; l.queue.Len() > 0; {
 		k := l.queue.First()
 		if k.overQuota && p.overQuota >= overQuotaRoom || p.batches > 0 && p.size+k.weight() > recordBytes {

@@ -53,6 +53,15 @@ type recordInFlight struct {
 	position  uint64
 }
 
+func (p *recordInFlight) isDone() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // A decision is a verdict, and the position that every lease holder must publish before it is given.
 type decision struct {
 	verdict batch.Verdict
@@ -69,6 +78,7 @@ type writer struct {
 	groupCommit *groupCommit
 	wake        chan struct{}
 	fullHosts   func() roster.FullHosts // may be nil
+	spareBody   []byte                  // the memory of the last record; only for run
 
 	mu              sync.Mutex        // guards the rest
 	active          bool              // a follower is there to apply what we append
@@ -221,6 +231,7 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 		p.header.Limits.HeldUp = w.heldUp(t)
 	}
 	if w.sendable(t) && len(w.writeQueue.queue.First().encoded)+len(p.header.Limits.HeldUp)+len(p.header.Limits.Quotas) <= maxBatchBytes {
+		p.body, w.spareBody = w.spareBody, nil
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t
 		w.groupCommit.begin(t)
@@ -307,6 +318,9 @@ func (w *writer) tickFlags(t time.Duration) logrecord.RecordFlags {
 
 func (w *writer) send(ctx context.Context, p *recordInFlight) {
 	data := append(p.header.AppendHeader(nil), p.body...)
+	if p.batches > 0 && cap(p.body) <= 2*recordBytes {
+		w.spareBody = p.body[:0]
+	}
 	p.body = nil
 	limited, cancel := context.WithTimeout(ctx, appendWait)
 	defer cancel()

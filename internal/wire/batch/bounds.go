@@ -40,7 +40,10 @@ func HostOf(producer string) string {
 		return producer
 	}
 	host, port, _ := net.SplitHostPort(producer)
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || net.JoinHostPort(host, strconv.FormatUint(n, 10)) != producer {
+	_, err := strconv.ParseUint(port, 10, 16)
+	isPadded := len(port) > 1 && port[0] == '0'
+	hasNeedlessBrackets := producer[0] == '[' && !strings.Contains(host, ":")
+	if err != nil || isPadded || hasNeedlessBrackets {
 		return producer
 	}
 	return host

@@ -185,6 +185,7 @@ type Header struct {
 
 	version, flags byte
 	afterFlags     int // how many of the batch's bytes follow the flags
+	rest           int // and the header
 }
 
 // HeaderOf reads an encoded batch's header. It succeeds for any batch that Decode takes.
@@ -230,6 +231,7 @@ func readHeaderOf(r *codec.Decoder, likely string) Header {
 	if h.Kind > Retire {
 		r.Fail(fmt.Errorf("kind %d is unknown", h.Kind))
 	}
+	h.rest = r.Len()
 	return h
 }
 

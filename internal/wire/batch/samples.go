@@ -102,10 +102,16 @@ func (s *Samples) runOfOneTime(first int) (run int) {
 
 // SpanOf returns the times of an encoded batch's samples, without decoding those. From is after To if it has none.
 func SpanOf(encoded []byte) Span {
-	r, span, t := codec.NewDecoder(encoded), Span{From: Forever, To: Never}, int64(0)
-	readHeader(&r)
+	h, _ := HeaderOf(encoded) // One that cannot be read has nothing after it.
+	return h.Span(encoded)
+}
+
+// Span is SpanOf for the batch that has the header.
+func (h Header) Span(encoded []byte) Span {
+	r := codec.NewDecoder(encoded[len(encoded)-h.rest:])
+	span, t := Span{From: Forever, To: Never}, int64(0)
 	r.Uvarint64()
-	if r.Err() == nil && encoded[0] != firstVersion {
+	if h.version != firstVersion {
 		r.Uvarint64()
 	}
 	_, _, _ = r.Take(uint64(len(Digest{}))), r.Uvarint64(), r.Bytes()

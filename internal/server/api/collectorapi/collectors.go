@@ -152,6 +152,9 @@ func submitPermitted(ctx context.Context, b *dispatch.Backend, encoded [][]byte,
 	if err != nil {
 		return nil, b.SubmitFailed(err)
 	}
+	if len(permitted) == len(encoded) {
+		return decided, nil
+	}
 	verdicts := make([]batch.Verdict, len(encoded))
 	for i, why := range refused {
 		if why != nil {
