@@ -111,6 +111,9 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if err != nil {
 		return nil, err
 	}
+	if r.seriesLists.age(r.cluster.Clock().Now().UnixMilli()) {
+		r.library.Sweep(r.seriesLists.recurs)
+	}
 	p, err := r.decoders.acquire(ctx, len(body))
 	if err != nil {
 		return nil, err
@@ -118,7 +121,6 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	defer r.decoders.release(p)
 	p.reset(label, r.currentSettings())
 	p.origin = originOf(ctx)
-	r.seriesLists.age(r.cluster.Clock().Now().UnixMilli())
 	p.lists = r.seriesLists
 	p.shapes = nil
 	if only == nil && sender == nil {
@@ -159,7 +161,11 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 				r.seriesLists.recognize(p.pieces[i : i+1])
 			}
 		}
-		if !g.isKnown() || !out.addByDigest(p, g) {
+		isCut := len(p.pieces) > 1 && (i == 0 || i == len(p.pieces)-1)
+		switch {
+		case g.isKnown() && out.addByDigest(p, g):
+		case !g.isKnown() && only == nil && p.mayExcerpt() && out.addByExcerpts(p, g, &r.library, isCut):
+		default:
 			out.addWithSeriesList(p, g)
 		}
 	}
@@ -208,6 +214,9 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 			if b.teaches != (batch.Digest{}) {
 				r.seriesLists.remember(b.fingerprint, b.teaches)
 			}
+			if b.list != nil {
+				r.library.Add(b.list)
+			}
 		case v.Outcome == batch.Invalid:
 			result.addMany(b.floats+b.histograms, "all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)
 		case v.Outcome == batch.UnknownSeriesList && b.byDigest:
@@ -215,6 +224,9 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 				result.forgotten = map[string]bool{}
 			}
 			result.forgotten[b.producer] = true
+			if b.excerpted != nil {
+				r.library.Forget(b.excerpted.owner, b.excerpted.excerpts)
+			}
 		case v.Outcome == batch.Busy:
 			left.add(these.encoded[i], b)
 			err = errorf(http.StatusTooManyRequests, "the cluster is busy, and producer %.200q is sending more than usual; send the push again later", b.producer)

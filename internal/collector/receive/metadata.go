@@ -35,8 +35,12 @@ func (d *describer) isFull() bool {
 	return d.pushBytes >= maxPushMetadataBytes || d.pieceBytes >= maxPieceMetadataBytes
 }
 
-// describe adds the metadata of a piece's series to it.
-func (p *push) describe(g *piece) {
+// describeOnce adds the metadata of a piece's series to it.
+func (p *push) describeOnce(g *piece) {
+	if g.described {
+		return
+	}
+	g.described = true
 	p.describer.beginPiece()
 	for i := range g.series {
 		if s := &g.series[i]; !s.skipped {

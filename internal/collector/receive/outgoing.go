@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"vouch/internal/collector/excerpt"
 	"vouch/internal/wire/batch"
 )
 
@@ -54,17 +55,19 @@ func (o *outgoing) release() {
 type pending struct {
 	producer string
 	counts
-	byDigest bool
+	byDigest  bool
+	excerpted *excerpted // or nil
 
 	// Once the batch is saved, teaches may stand for labels with this fingerprint, unless it is zero.
 	teaches     batch.Digest
 	fingerprint uint64
+	list        *excerpt.List // and this for excerpts, unless it is nil
 }
 
 // addByDigest adds a piece whose labels are known to be fit for a batch as they are, if one batch holds it.
 func (o *outgoing) addByDigest(p *push, g *piece) bool {
 	if g.describeAgain {
-		p.describe(g)
+		p.describeOnce(g)
 	}
 	b := p.newBatch(g)
 	b.Samples.Digest = g.digest
@@ -75,7 +78,7 @@ func (o *outgoing) addByDigest(p *push, g *piece) bool {
 func (o *outgoing) addWithSeriesList(p *push, g *piece) {
 	var (
 		seriesList       = p.seriesList[:0]
-		interval         int64
+		interval         uint32
 		refused, chained bool
 	)
 	p.firsts = emptied(p.firsts)
@@ -93,7 +96,7 @@ func (o *outgoing) addWithSeriesList(p *push, g *piece) {
 			continue
 		}
 		if len(seriesList) == 0 && g.stream == 0 { // Only a batch that has labels can be a new target's.
-			interval = o.intervals.of(string(labelOf(labels, model.JobLabel)))
+			interval = o.intervalOf(labels)
 		}
 		start := len(seriesList)
 		seriesList = seriesList.AppendLabels(set)
@@ -106,21 +109,24 @@ func (o *outgoing) addWithSeriesList(p *push, g *piece) {
 	if len(seriesList) == 0 && len(g.series) > 0 {
 		return
 	}
-	if !g.describeAgain {
-		p.describe(g)
-	}
+	p.describeOnce(g)
 	b := p.newBatch(g)
 	b.Partial = b.Partial || refused // It is no whole export without that series.
-	b.Interval = uint32(min(interval, math.MaxUint32))
+	b.Interval = interval
 	b.Samples.SeriesList = seriesList
 	b.Samples.Digest = seriesList.Digest()
 	var note pending
 	if !refused && !chained {
-		note = pending{teaches: b.Samples.Digest, fingerprint: g.fingerprint}
+		note = p.lessonOf(g, b.Samples.Digest)
 	}
 	if !o.add(p, b, note) {
 		o.addInHalves(p, b)
 	}
+}
+
+// intervalOf returns that of a series' job, or 0.
+func (o *outgoing) intervalOf(labels []byte) uint32 {
+	return uint32(min(o.intervals.of(string(labelOf(labels, model.JobLabel))), math.MaxUint32))
 }
 
 func (o *outgoing) addInHalves(p *push, b *batch.Batch) {

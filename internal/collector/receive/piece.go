@@ -22,6 +22,7 @@ type piece struct {
 	digest        batch.Digest // of its series list, or zero if that is not known
 	unlabelled    int          // how many of its series came by a known shape of OTLP, and so have no labels
 	describeAgain bool         // it is known, and due to repeat its metadata
+	described     bool
 
 	metadata []batch.Metadata // that came apart from any series
 

@@ -73,6 +73,7 @@ type push struct {
 	describer  describer
 	firsts     map[uint64]int32
 	seriesList batch.SeriesList
+	hashes     []uint64
 	scratch    batch.Batch
 	copied     batch.Samples
 	encoded    []byte

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/collector/excerpt"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
@@ -59,6 +60,7 @@ type receiver struct {
 	decoders    *decoders
 	intervals   jobIntervals
 	seriesLists *seriesLists
+	library     excerpt.Library
 	shapes      knownShapes
 	backlogs    backlogs
 	teams       knownTeams

@@ -123,14 +123,16 @@ func (l *seriesLists) remember(fingerprint uint64, digest batch.Digest) {
 	*slot = knownList{fingerprint | takenBit | usedBit, digest}
 }
 
-// age begins a new generation if it is time.
-func (l *seriesLists) age(now int64) {
+// age begins a new generation if it is time, and reports that.
+func (l *seriesLists) age(now int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if now > l.since+listsLife {
-		l.since = now
-		l.forgetUnused()
+	if now <= l.since+listsLife {
+		return false
 	}
+	l.since = now
+	l.forgetUnused()
+	return true
 }
 
 func (l *seriesLists) forgetUnused() {

@@ -105,19 +105,18 @@ func (r *Roster) checkHeader(p *Producer, b *batch.Batch) batch.Outcome {
 
 // take carries a batch's samples through admission.
 func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
-	list := p.listOf(b, r.position)
-	columns, names, v := r.resolve(p, b, list)
+	series, v := r.resolve(p, b)
 	if v.Outcome != 0 {
 		return v
 	}
 	g := r.gatheringOf(p, b, timeOfPiece(&b.Samples))
-	if g != nil && r.gather(p, g, b, columns) {
-		r.finishGathered(p, g, b, columns, list)
+	if g != nil && r.gather(p, g, b, series.columns) {
+		r.finishGathered(p, g, b, series.columns, series.list)
 		return batch.Verdict{Outcome: batch.Saved}
 	}
 	r.admitGathered(p)
-	v = r.takeResolved(p, b, columns, names, list)
-	p.noteAdmitted(g, columns)
+	v = r.takeResolved(p, b, series)
+	p.noteAdmitted(g, series.columns)
 	return v
 }
 
@@ -126,12 +125,11 @@ func (p *Producer) mayBeNamed() bool {
 	return p.slow() || len(p.verdict)+len(p.absences)+len(p.refused) > 0
 }
 
-// takeResolved takes what resolve has returned, and the batch's list if that is known.
-func (r *Roster) takeResolved(p *Producer, b *batch.Batch, columns []int32, names []labels.Labels, list *seriesList) batch.Verdict {
+// takeResolved takes what resolve has returned.
+func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batch.Verdict {
 	in := &r.intake
-	*in = intake{roster: r, producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, columns: columns, names: names, samples: in.samples[:0], steady: in.steady[:0]}
+	*in = intake{roster: r, producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, resolved: series, samples: in.samples[:0], steady: in.steady[:0]}
 	in.at = timeOfPiece(&b.Samples)
-	in.list = list
 	in.takeSteady()
 	in.sift()
 	if mostlyNew := 2*len(r.change.born) > p.columns.size; mostlyNew {
@@ -140,9 +138,9 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, columns []int32, name
 	if b.Oversized {
 		in.noteOversized()
 	}
-	if names != nil {
-		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: columns, used: r.position}, p.columns.size)
-		r.adoptScopes(p, columns)
+	if in.names != nil {
+		p.lists.remember(seriesList{digest: b.Samples.Digest, columns: in.columns, used: r.position}, p.columns.size)
+		r.adoptScopes(p, in.columns)
 		in.list = p.lists.find(b.Samples.Digest, r.position)
 	}
 	r.descriptions.describe(b.Metadata, r.clock)

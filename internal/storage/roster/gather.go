@@ -212,7 +212,7 @@ func (r *Roster) admitGathered(p *Producer) {
 			continue
 		}
 		b := r.gatherer.assemble(p, g)
-		r.takeResolved(p, b, r.gatheredList.columns, nil, &r.gatheredList)
+		r.takeResolved(p, b, resolved{columns: r.gatheredList.columns, list: &r.gatheredList})
 	}
 }
 
@@ -285,6 +285,7 @@ func (m *gatherer) returnBuffer(buffer []gatheredSample) {
 type gatherer struct {
 	gathered     batch.Batch
 	gatheredList seriesList
+	excerpted    seriesList // see resolveExcerpts
 	byColumn     []float64
 	present      []uint64
 	buffers      [][]gatheredSample

@@ -33,14 +33,12 @@ type intake struct {
 	producer *Producer
 	sender   *sender // nil until it has had a sample taken
 	batch    *batch.Batch
-	list     *seriesList     // nil unless the producer keeps it
-	columns  []int32         // of the batch's series, or -1 where the producer has none
-	names    []labels.Labels // of those, unless its list was known
-	at       int64           // see timeOfPiece
-	steady   []int32         // the places in the batch of the series that takeSteady has taken, in order
-	carried  lane.Carried
-	samples  []Sample // the others
-	unsaved  []Sample // those that the store has refused
+	resolved
+	at      int64   // see timeOfPiece
+	steady  []int32 // the places in the batch of the series that takeSteady has taken, in order
+	carried lane.Carried
+	samples []Sample // the others
+	unsaved []Sample // those that the store has refused
 
 	doubtful                    bool // some sample may have been sent before
 	notedPublished, notedHidden bool // see notePiece

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -27,6 +28,9 @@ type seriesList struct {
 	logged  int32 // its place among the lists of the last pieceRun that had it, plus one
 	repeats bool  // some series is in it twice
 }
+
+// isLent reports whether the list stands for one batch only, after which its memory is used again.
+func (l *seriesList) isLent() bool { return l.digest == batch.Digest{} }
 
 // seriesLists are in order of their digests.
 type seriesLists struct {
@@ -70,7 +74,7 @@ func (l *seriesLists) remember(list seriesList, series int) {
 	if _, known := l.search(list.digest); known || len(list.columns) == 0 || slices.Contains(list.columns, -1) {
 		return
 	}
-	list.repeats = len(slices.Compact(slices.Sorted(slices.Values(list.columns)))) < len(list.columns)
+	list.repeats = hasRepeats(list.columns)
 	l.columns += len(list.columns)
 	for len(l.all) == maxSeriesLists || len(l.all) >= listsPerSeries && l.columns > listsPerSeries*series {
 		i := 0
@@ -87,49 +91,92 @@ func (l *seriesLists) remember(list seriesList, series int) {
 	l.all = slices.Insert(l.all, i, list)
 }
 
-// listOf returns nil unless the producer knows a batch's list.
-func (p *Producer) listOf(b *batch.Batch, position uint64) *seriesList {
-	if b.Samples.Digest == (batch.Digest{}) { // Decoding has checked any other.
-		b.Samples.Digest = b.Samples.SeriesList.Digest()
-	}
-	return p.lists.find(b.Samples.Digest, position)
+// resolved is what a batch's series are to its producer.
+type resolved struct {
+	columns []int32         // of each, or -1 where the producer has none
+	names   []labels.Labels // of at least those that have none, unless the list is known
+	list    *seriesList     // nil unless it is
 }
 
-// resolve returns the producer's series for each of a batch's, or -1 where it has none yet. The
-// labels are nil if the batch came with a digest that is known.
-func (r *Roster) resolve(p *Producer, b *batch.Batch, known *seriesList) (series []int32, names []labels.Labels, v batch.Verdict) {
+func (s *resolved) hasRepeats() bool {
+	if s.list != nil {
+		return s.list.repeats
+	}
+	return hasRepeats(s.columns)
+}
+
+// resolve returns a verdict if the batch cannot be taken.
+func (r *Roster) resolve(p *Producer, b *batch.Batch) (_ resolved, v batch.Verdict) {
 	s := &b.Samples
-	if len(s.Ends) == 0 {
-		return nil, nil, v
+	if len(s.Excerpts) > 0 {
+		return r.resolveExcerpts(p, b)
 	}
-	invalid := func(format string, args ...any) batch.Verdict {
-		return batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf(format, args...)}
+	if s.Digest == (batch.Digest{}) { // Decoding has checked any other.
+		s.Digest = s.SeriesList.Digest()
 	}
-	if known != nil {
-		series = known.columns
-	} else if len(s.SeriesList) == 0 {
-		return nil, nil, batch.Verdict{Outcome: batch.UnknownSeriesList}
-	} else {
-		var err error
-		if names, err = s.SeriesList.Decode(); err != nil {
-			return nil, nil, invalid("bad series: %v", err)
+	all := resolved{list: p.lists.find(s.Digest, r.position)}
+	switch {
+	case len(s.Ends) == 0:
+	case all.list != nil:
+		all.columns = all.list.columns
+	case len(s.SeriesList) == 0:
+		v.Outcome = batch.UnknownSeriesList
+	default:
+		all, v = r.resolveLabels(p, b)
+	}
+	if v.Outcome == 0 && len(all.columns) != len(s.Ends) {
+		v = invalid("the batch has samples for %d series and labels for %d", len(s.Ends), len(all.columns))
+	}
+	return all, v
+}
+
+func (r *Roster) resolveLabels(p *Producer, b *batch.Batch) (_ resolved, v batch.Verdict) {
+	names, err := b.Samples.SeriesList.Decode()
+	if err != nil {
+		return resolved{}, invalid("bad series: %v", err)
+	}
+	if len(names) == len(b.Samples.Ends) {
+		r.separation = p.scopes.Separate(p, b, names)
+	}
+	columns := make([]int32, len(names))
+	for i := 0; i < len(names) && v.Outcome == 0; i++ {
+		columns[i], v = r.columnOf(p, b, names[i])
+	}
+	return resolved{columns: columns, names: names}, v
+}
+
+func (r *Roster) columnOf(p *Producer, b *batch.Batch, l labels.Labels) (_ int32, v batch.Verdict) {
+	if l.Get(r.label) != b.Producer || l.IsEmpty() {
+		return -1, invalid("series %.500s does not belong to producer %.200q", l.String(), b.Producer)
+	}
+	if column, found := p.Find(l); found {
+		return column, v
+	}
+	return -1, v
+}
+
+func invalid(format string, args ...any) batch.Verdict {
+	return batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf(format, args...)}
+}
+
+// hasRepeats reports whether some series is in a list twice. Those without a column do not count.
+func hasRepeats(columns []int32) bool {
+	highest, ascends := int32(-1), true
+	for _, column := range columns {
+		ascends = ascends && (column > highest || column < 0)
+		highest = max(highest, column)
+	}
+	if ascends {
+		return false
+	}
+	seen := make(absence.Set, highest/64+1)
+	for _, column := range columns {
+		if seen.Has(column) {
+			return true
 		}
-		if len(names) == len(s.Ends) {
-			r.separation = p.scopes.Separate(p, b, names)
-		}
-		for _, l := range names {
-			if l.Get(r.label) != b.Producer || l.IsEmpty() {
-				return nil, nil, invalid("series %.500s does not belong to producer %.200q", l.String(), b.Producer)
-			}
-			i, ok := p.Find(l)
-			if !ok {
-				i = -1
-			}
-			series = append(series, i)
+		if column >= 0 {
+			seen.Add(column)
 		}
 	}
-	if len(series) != len(s.Ends) {
-		return nil, nil, invalid("the batch has samples for %d series and labels for %d", len(s.Ends), len(series))
-	}
-	return series, names, v
+	return false
 }

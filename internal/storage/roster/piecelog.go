@@ -73,7 +73,7 @@ func (in *intake) notePiece(hiddenBy *sender) bool {
 	if hiddenBy != nil && slices.ContainsFunc(in.list.columns, func(column int32) bool { return hiddenBy.Last(column) >= in.at }) {
 		return false
 	}
-	p.late.pieces.add(p, sender, piece{r.position, in.list.columns, in.at}, in.list, in.list == &r.gatheredList)
+	p.late.pieces.add(p, sender, piece{r.position, in.list.columns, in.at}, in.list, in.list.isLent())
 	*noted = true
 	return true
 }

@@ -34,7 +34,7 @@ func fingerprintOf(b *batch.Batch) uint64 {
 
 // lastSaved returns where the fingerprint of the batch in hand belongs, or nil.
 func (in *intake) lastSaved() *uint64 {
-	if in.list == nil || in.list.digest == (batch.Digest{}) { // What has been gathered is never sent again as a whole.
+	if in.list == nil || in.list.isLent() {
 		return nil
 	}
 	return &in.list.saved[int(in.sender.number)%len(in.list.saved)]

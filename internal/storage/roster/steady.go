@@ -53,7 +53,7 @@ func turnsOf(s *batch.Samples) (_ lane.Turns, even bool) {
 func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 	r := in.roster
 	p, b := in.producer, in.batch
-	if in.list == nil || in.sender == nil || !in.sender.HasSteadyScrapes() {
+	if in.sender == nil || !in.sender.HasSteadyScrapes() {
 		return at, false
 	}
 	at, ok = lane.Turns{First: in.at, Last: in.at, Count: 1}, in.at != batch.Never
@@ -61,7 +61,7 @@ func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 		at, ok = turnsOf(&b.Samples)
 	}
 	timely := r.clock-r.log.Late <= at.First && at.Last <= r.clock+r.log.Ahead
-	plain := b.Samples.Histograms == nil && b.Machine == 0 && !in.list.repeats
+	plain := b.Samples.Histograms == nil && b.Machine == 0 && !in.hasRepeats()
 	trusted := at.First > in.sender.mixedUntil && !in.sender.contested
 	isNew := at.First > p.Forgotten && (p.past == nil || at.First > p.past.through)
 	mayEndRefusals := at.First <= p.missingUntil

@@ -11,14 +11,11 @@ import (
 
 func (s *Samples) decode(r *codec.Decoder) {
 	s.Reset()
-	r.Fill(s.Digest[:])
-	if seriesList := SeriesList(readBlock(r)); len(seriesList) > 0 {
-		s.SeriesList = seriesList
-		if seriesList.Digest() != s.Digest {
-			r.Fail(errors.New("its digest is not that of its series list"))
-		}
+	if !s.decodeNames(r) {
+		r.Fail(errors.New("its digest is not that of its series list"))
 	}
 	s.decodeTimes(r)
+	r.Require(s.excerptsAddUp())
 	s.decodeNumbers(r)
 	s.Histograms = readHistograms(r, len(s.Times))
 }

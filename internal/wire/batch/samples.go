@@ -53,11 +53,7 @@ func (s *Samples) timesOf(i int) []int64 {
 }
 
 func (s *Samples) appendTo(dst []byte) []byte {
-	digest := s.Digest
-	if digest == (Digest{}) {
-		digest = s.SeriesList.Digest()
-	}
-	dst = appendBlock(append(dst, digest[:]...), s.SeriesList)
+	dst = s.appendNames(dst)
 	dst = s.appendTimes(dst)
 	var from uint32
 	for _, to := range s.Ends {

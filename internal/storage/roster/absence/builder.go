@@ -12,9 +12,15 @@ import (
 type Builder []*Absence
 
 func (n *Builder) Add(e Extent, series int32) {
-	if e.From < e.To {
-		n.Find(e).Series.Add(series)
+	if e.From >= e.To {
+		return
 	}
+	a := n.Find(e)
+	if a.Series == nil {
+		const usualWords = 4
+		a.Series = make(Set, 0, usualWords)
+	}
+	a.Series.Add(series)
 }
 
 // AddUnlisted can keep each job's series to themselves. Described together, one job would seem to have the other's metrics.
@@ -24,6 +30,11 @@ func (n *Builder) AddUnlisted(e Extent, abridged labels.Labels) {
 }
 
 func (n *Builder) Find(e Extent) *Absence {
+	for _, a := range slices.Backward(*n) {
+		if a.From == e.From && a.Extent == e {
+			return a
+		}
+	}
 	return n.findAmong(e, func(*Absence) bool { return true })
 }
 

@@ -118,6 +118,7 @@ type review struct {
 	*Lane
 	now, overdue  int64
 	punctualAfter int64 // a steady series that is due after this is well in time
+	hasPlain      bool  // see isPlain
 
 	timely, late bool  // some series is well in time; one that was waited for has become overdue
 	waiting      int   // series that were waited for
@@ -152,7 +153,8 @@ func (l *Lane) Review(news, accompanied bool) {
 	defer v.release()
 	*v = review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
 	v.punctualAfter = batch.Forever
-	if l.state == Live && l.HasSteadyScrapes() {
+	v.hasPlain = l.HasSteadyScrapes()
+	if l.state == Live && v.hasPlain {
 		v.punctualAfter = v.now - v.overdue*3/4
 	}
 	v.judged = l.judge()
@@ -225,13 +227,20 @@ func (v *review) weighAll() {
 		if s.status == ended {
 			continue
 		}
-		if _, punctual := v.punctual(s); punctual {
+		due, punctual := v.punctual(s)
+		if punctual {
 			v.timely = true
 			v.waiting += n
 			shortest = min(shortest, int64(s.gaps[0]))
 			continue
 		}
 		if v.Shared && v.proves && (s.status > delayed || v.state != Live) && v.yields(i) {
+			continue
+		}
+		if v.isPlain(s) && v.weighPlain(s, due) {
+			if s.status != overdue {
+				shortest = min(shortest, int64(s.gaps[0]))
+			}
 			continue
 		}
 		mayEnd := s.status > delayed || s.has(stale|leftOut) || s.last+endAfter < v.Through
@@ -265,10 +274,14 @@ func (v *review) seal(accompanied bool) {
 		if s.status > overdue || s.has(leftOut) {
 			continue
 		}
-		if due, punctual := v.punctual(s); punctual && live {
+		due, punctual := v.punctual(s)
+		if punctual && live {
 			l.delay = max(l.delay, s.delay)
 			l.young = false
 			v.hold(s, n, shortOf(s.last, int64(s.gaps[0])), due)
+			continue
+		}
+		if v.isPlain(s) && v.sealPlain(s, due, accompanied) {
 			continue
 		}
 		mark, due := l.expectOf(i)
@@ -284,25 +297,11 @@ func (v *review) seal(accompanied bool) {
 		}
 		switch delay := l.waitFor(i); {
 		case late && wasLive && v.awaitMarkers(i, mark, due):
-			continue
 		case late:
 			l.setStatus(s, overdue)
-			continue
-		case live && delay.millis() > v.Wait: // Summaries go on without it, and take its samples as revisions.
-			l.setStatus(s, delayed)
-			l.lateSeal = min(l.lateSeal, mark)
-			l.lateDelay = max(l.lateDelay, delay)
-			mark += delay.millis()
-			if s.has(stamped) {
-				mark = min(mark, s.beforeNextNote())
-			}
 		default:
-			l.setStatus(s, expected)
-			l.delay = max(l.delay, delay)
+			v.await(s, delay, mark, due)
 		}
-		v.hold(s, 1, mark, due)
-		l.young = l.young && s.gaps[1] == 0
-		l.untimed = l.untimed && s.gaps[0] == 0 && l.collector() == nil && !l.isTimedByAnother(i)
 	}
 	if v.complete != batch.Forever && v.complete > v.now+maxAhead { // Summaries would be made that far in advance.
 		v.complete = v.now + maxAhead
@@ -312,6 +311,25 @@ func (v *review) seal(accompanied bool) {
 	if v.complete != batch.Forever {
 		l.complete = v.complete
 	}
+}
+
+// await is for a series that is not late.
+func (v *review) await(s *series, delay centis, mark, due int64) {
+	if v.state == Live && delay.millis() > v.Wait { // Summaries go on without it, and take its samples as revisions.
+		v.setStatus(s, delayed)
+		v.lateSeal = min(v.lateSeal, mark)
+		v.lateDelay = max(v.lateDelay, delay)
+		mark += delay.millis()
+		if s.has(stamped) {
+			mark = min(mark, s.beforeNextNote())
+		}
+	} else {
+		v.setStatus(s, expected)
+		v.delay = max(v.delay, delay)
+	}
+	v.hold(s, 1, mark, due)
+	v.young = v.young && s.gaps[1] == 0
+	v.untimed = v.untimed && s.gaps[0] == 0 && v.collector() == nil && !v.isTimedByAnother(s.column)
 }
 
 // hold keeps the seal at the mark of n series that are alike. One that has a stale marker waits for its up, and not for a sample of its own.

@@ -173,3 +173,36 @@ func (l *Lane) Prefetch(columns []int32, deeper bool) {
 		prefetch.Of(&l.places[0])
 	}
 }
+
+// isPlain reports whether a regular series that is not punctual can be judged by its times alone.
+func (v *review) isPlain(s *series) bool {
+	return v.hasPlain && s.isRegular() && s.gaps[0] > 0 && s.status <= overdue && s.last+endAfter >= v.Through
+}
+
+// weighPlain is weigh for such a one. It reports false, and does nothing, if the series may turn out to have ended.
+func (v *review) weighPlain(s *series, due int64) bool {
+	timely, late := v.timeliness(s, due, v.state == Live)
+	if late && (s.status != overdue || v.proves && s.last < v.newest) {
+		return false
+	}
+	v.timely = v.timely || timely
+	if s.status != overdue {
+		v.waiting++
+	}
+	return true
+}
+
+// sealPlain is seal for such a one, and likewise leaves one that has only now become late.
+func (v *review) sealPlain(s *series, due int64, accompanied bool) bool {
+	live := v.state == Live
+	mark := shortOf(s.last, int64(s.gaps[0]))
+	late := accompanied || v.Through > mark
+	if live {
+		_, late = v.timeliness(s, due, v.revived != v.now)
+	}
+	if late {
+		return s.status == overdue
+	}
+	v.await(s, s.delay, mark, due)
+	return true
+}
