@@ -1,6 +1,10 @@
 package alike
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"vouch/internal/storage/prefetch"
+)
 
 // Size is the number of places in a block.
 const Size = 64
@@ -18,6 +22,13 @@ func (b *Block[T]) At(place int) T {
 		return b.array[place%Size]
 	}
 	return b.values[b.places[1]>>(place%Size)&1]
+}
+
+// Prefetch asks for the values at some places, unless they are in the block itself.
+func (b *Block[T]) Prefetch(places uint64) {
+	for rest := places; b.array != nil && rest != 0; rest &= rest - 1 {
+		prefetch.Of(&b.array[bits.TrailingZeros64(rest)])
+	}
 }
 
 // Set gives some places a value.

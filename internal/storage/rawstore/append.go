@@ -36,6 +36,7 @@ type appender struct {
 	small   int
 	rows    []bundle.Row
 	floats  []float64 // of the rows
+	fewRows int       // commits in a row
 }
 
 func (a *appender) Append(ref storage.SeriesRef, l labels.Labels, t int64, f float64) (storage.SeriesRef, error) {

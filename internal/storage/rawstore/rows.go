@@ -21,18 +21,28 @@ func (a *appender) AppendRow(first storage.SeriesRef, others uint64, t int64, fl
 	return true
 }
 
+// Prefetch asks for the memory that a row with a reference will need: first without deeper, and a little later with it.
+func (a *appender) Prefetch(ref storage.SeriesRef, deeper bool) {
+	id, _ := bundle.Of(ref)
+	a.db.names.Load().live.Prefetch(id, deeper)
+}
+
 func (a *appender) addRow(row bundle.Row) {
 	a.floats = append(a.floats, row.Floats...)
 	row.Floats = a.floats[len(a.floats)-len(row.Floats):]
 	a.rows = append(a.rows, row)
 }
 
-// dropRows keeps the memory of all but the largest commits.
+// dropRows keeps the memory of large commits only while they go on.
 func (a *appender) dropRows() {
+	a.fewRows++
+	if cap(a.floats) <= max(keptPending, 8*len(a.floats)) {
+		a.fewRows = 0
+	}
 	clear(a.rows)
 	a.rows = a.rows[:0]
 	a.floats = a.floats[:0]
-	if cap(a.floats) > 8*keptPending {
+	if a.fewRows == smallCommits {
 		a.rows = nil
 		a.floats = nil
 	}

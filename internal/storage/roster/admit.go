@@ -3,8 +3,6 @@ package roster
 import (
 	"fmt"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"vouch/internal/storage/alike"
 	"vouch/internal/storage/prefetch"
 	"vouch/internal/wire/batch"
 )
@@ -178,12 +179,33 @@ func (p *Producer) prefetch(r *Roster, columns []int32, depth int) {
 		prefetch.Slice(p.columns.refs)
 		prefetch.Slice(p.columns.bounds)
 		p.trail.Prefetch()
+		prefetch.Tail(p.late.pieces.runs, 0)
 	default:
+		p.prefetchStored(r, columns, depth-2)
 		if depth == 2 && len(p.origins.all) > 0 {
 			prefetch.Slice(p.origins.all[0].series)
 		}
 		for _, s := range p.senders[:min(len(p.senders), len(p.gatherings))] {
 			s.prefetch(columns, depth-2)
+		}
+	}
+}
+
+// prefetchStored asks for what the storing of a scrape, or of a late piece, needs.
+func (p *Producer) prefetchStored(r *Roster, columns []int32, depth int) {
+	const fewBlocks = 16
+	if depth < 2 && r.rows != nil && p.columns.size <= fewBlocks*alike.Size {
+		for column := 0; column < p.columns.size; column += alike.Size {
+			r.rows.Prefetch(p.columns.refs.at(int32(column)), depth == 1)
+		}
+	}
+	if p.IsGathering() {
+		return
+	}
+	p.late.pieces.prefetch(depth)
+	if depth == 0 && len(columns) <= alike.Size {
+		for _, column := range columns {
+			p.columns.bounds[column/alike.Size].Prefetch(1 << (column % alike.Size))
 		}
 	}
 }

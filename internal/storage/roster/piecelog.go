@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/prefetch"
 	"vouch/internal/wire/batch"
 )
 
@@ -103,6 +104,21 @@ func (l *pieceLog) add(p *Producer, sender string, one piece, list *seriesList, 
 	run.t = one.t
 	l.newest.Store(one.position)
 	l.count.Add(1)
+}
+
+// prefetch asks for what add will need, so many loads beyond the list of runs. Only the roster's goroutine may call it.
+func (l *pieceLog) prefetch(depth int) {
+	if len(l.runs) == 0 {
+		return
+	}
+	const usualLists = 16
+	switch run := l.runs[len(l.runs)-1]; depth {
+	case 0:
+		prefetch.Of(run)
+	case 1:
+		prefetch.Tail(run.entries, 1)
+		prefetch.Slice(run.lists[:min(len(run.lists), usualLists)])
+	}
 }
 
 // placeOf returns -1 for a list that the run does not have.

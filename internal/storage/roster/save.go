@@ -31,6 +31,8 @@ type RowStore interface {
 	// AppendRow is Put for the series whose references are first plus the number of each bit that is set in others.
 	// It takes nothing, and reports false, if any of those has lapsed.
 	AppendRow(first storage.SeriesRef, others uint64, t int64, floats []float64) bool
+	// Prefetch asks for the memory that a row with a reference will need: first without deeper, and a little later with it.
+	Prefetch(ref storage.SeriesRef, deeper bool)
 }
 
 // Attach gives the roster its store, and whom to tell of each effect, or nil. It must come before the first record.

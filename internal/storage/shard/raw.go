@@ -44,6 +44,13 @@ func (r *rawSamples) AppendRow(first storage.SeriesRef, others uint64, t int64, 
 	return r.rows != nil && r.rows.AppendRow(first, others, t, floats)
 }
 
+// Prefetch implements roster.RowStore.
+func (r *rawSamples) Prefetch(ref storage.SeriesRef, deeper bool) {
+	if r.rows != nil {
+		r.rows.Prefetch(ref, deeper)
+	}
+}
+
 func (r *rawSamples) open() {
 	if r.appender == nil {
 		r.appender = r.store.Appender(context.Background())

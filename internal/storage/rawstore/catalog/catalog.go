@@ -30,7 +30,7 @@ const vacant shape = 0
 // maxCommon bounds how often a sender can have its producer narrowed. Each time leaves a shape behind for every series.
 const maxCommon = 24
 
-// A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Note, Unlist, Weigh and Snapshot.
+// A Catalog is changed by one goroutine, which alone may call Has, Prefetch, Find, Add, Note, Unlist, Weigh and Snapshot.
 type Catalog struct {
 	label string
 
@@ -45,9 +45,9 @@ type Catalog struct {
 	indexing sync.Mutex // guards indexes among those who hold mu for reading
 	indexes  map[string]*index
 
-	newest  bundle.ID
-	recent  *members // the last that was looked up
-	builder labels.ScratchBuilder
+	newest    bundle.ID
+	shortcuts bundle.Shortcuts[members]
+	builder   labels.ScratchBuilder
 }
 
 type producer struct {
@@ -92,7 +92,7 @@ func (p *producer) shapeAt(e entry) shape {
 // New returns an empty catalog. Series that lack the producer label belong to the producer "".
 func New(producerLabel string) *Catalog {
 	return &Catalog{label: producerLabel, byID: map[string]*producer{}, shapes: []labels.Labels{vacant: {}},
-		byLabels: map[labels.Labels]shape{}, bundles: map[bundle.ID]*members{}, recent: new(members)}
+		byLabels: map[labels.Labels]shape{}, bundles: map[bundle.ID]*members{}}
 }
 
 // Len counts the series.
@@ -118,16 +118,10 @@ func (m *members) has(slot int) bool {
 	return m != nil && m.filled.Has(slot)
 }
 
-func (c *Catalog) members(id bundle.ID) *members {
-	if c.recent.ID != id {
-		m := c.bundles[id]
-		if m == nil {
-			return nil
-		}
-		c.recent = m
-	}
-	return c.recent
-}
+func (c *Catalog) members(id bundle.ID) *members { return c.shortcuts.Find(id, c.bundles) }
+
+// Prefetch asks for the memory that samples of a bundle will need: first without deeper, and a little later with it.
+func (c *Catalog) Prefetch(id bundle.ID, deeper bool) { c.shortcuts.Prefetch(id, deeper) }
 
 // Find returns the reference of a series, or zero.
 func (c *Catalog) Find(l labels.Labels) storage.SeriesRef { return c.find(&c.builder, l) }
@@ -288,7 +282,14 @@ func (c *Catalog) intern(l labels.Labels) shape {
 func (c *Catalog) Note(samples []bundle.Sample, rows ...bundle.Row) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	const rowsAhead = 12
 	for i := range rows {
+		if ahead := i + 2*rowsAhead; ahead < len(rows) {
+			c.Prefetch(rows[ahead].ID, true)
+		}
+		if ahead := i + rowsAhead; ahead < len(rows) {
+			c.members(rows[ahead].ID).spans.Prefetch(uint64(rows[ahead].Slots))
+		}
 		c.members(rows[i].ID).note(rows[i].Slots, bundle.Span{First: rows[i].T, Last: rows[i].T})
 	}
 	for len(samples) > 0 {

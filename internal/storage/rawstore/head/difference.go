@@ -38,17 +38,16 @@ func (h *Head) addDifferences(c *contents, row *bundle.Row) bool {
 		was := base[bits.OnesCount64(uint64(c.base.room&(slot-1)))]
 		now := math.Float64bits(f)
 		difference := float32(f - math.Float64frombits(was))
-		switch {
-		case now == was:
-		case now == math.Float64bits(widen(was, difference)) && !math.IsNaN(f):
-			narrow |= slot
-			short[narrows%bundle.Size] = difference
-			narrows++
-		default:
-			wide |= slot
-			long[wides%bundle.Size] = now
-			wides++
-		}
+		// No branch chooses among the three kinds, since the processor would guess a third of them wrong.
+		differs := isNonzero(now ^ was)
+		isWide := differs & (isNonzero(now^math.Float64bits(widen(was, difference))) | isNaN(now))
+		isNarrow := differs &^ isWide
+		short[narrows%bundle.Size] = difference
+		long[wides%bundle.Size] = now
+		narrow |= slot & -bundle.Slots(isNarrow)
+		wide |= slot & -bundle.Slots(isWide)
+		narrows += uint(isNarrow)
+		wides += uint(isWide)
 	}
 	pairs := int(narrows+1) / 2
 	size := differenceHeader + int(wides) + pairs
@@ -63,6 +62,14 @@ func (h *Head) addDifferences(c *contents, row *bundle.Row) bool {
 		words[i] = uint64(math.Float32bits(short[2*i])) | uint64(math.Float32bits(short[2*i+1]))<<32
 	}
 	return true
+}
+
+// isNonzero and isNaN return 1 or 0.
+func isNonzero(word uint64) uint64 { return (word | -word) >> 63 }
+
+func isNaN(float uint64) uint64 {
+	const infinity, sign = 0x7ff << 52, 1 << 63
+	return (infinity - float&^sign) >> 63
 }
 
 func widen(base uint64, difference float32) float64 {

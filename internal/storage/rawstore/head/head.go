@@ -32,7 +32,8 @@ type Head struct {
 	bytes   int
 	span    bundle.Span
 
-	ordered [bundle.Size]float64 // for addAsRow
+	shortcuts bundle.Shortcuts[contents] // for Add
+	ordered   [bundle.Size]float64       // for addAsRow
 }
 
 type slabs []*[slabFloats]uint64
@@ -87,17 +88,40 @@ func (h *Head) addColumn(c *contents, samples []bundle.Sample) {
 // rowsAtOnce are looked up one load deep at a time, so that their cache misses overlap.
 const rowsAtOnce = 32
 
+// openRuns is about how many scrapes a sender's queues are apart in a backlog.
+const openRuns = 8
+
+// prefetchRoom asks for the places that an earlier piece has left for a row.
+func (h *Head) prefetchRoom(c *contents, row *bundle.Row) {
+	if into := c.rowFor(row.T, row.Slots); into != nil {
+		floats := h.slabs.from(into.at)
+		for slot := range row.Slots.All() {
+			prefetch.Of(&floats[into.room.Rank(slot)])
+		}
+	}
+}
+
 func (h *Head) addRows(rows []bundle.Row) {
 	var all [rowsAtOnce]*contents
+	for i := range rows {
+		h.shortcuts.Prefetch(rows[i].ID, false)
+	}
 	for i := range rows {
 		all[i] = h.contentsOf(rows[i].ID)
 		prefetch.Of(all[i])
 	}
 	for i, c := range all[:len(rows)] {
+		if len(rows[i].Floats) < leastDifferences {
+			prefetch.Slice(c.runs[max(0, len(c.runs)-openRuns):])
+			continue
+		}
 		prefetch.Tail(c.runs, 1)
-		if len(rows[i].Floats) >= leastDifferences && c.base.room != 0 {
+		if c.base.room != 0 {
 			prefetch.Slice(h.slabs.from(c.base.at)[:c.base.room.Len()])
 		}
+	}
+	for i, c := range all[:len(rows)] {
+		h.prefetchRoom(c, &rows[i])
 	}
 	for i := range rows {
 		h.addRow(all[i], &rows[i])
@@ -153,7 +177,7 @@ func (h *Head) begin(c *contents, r run, floats int) *run {
 }
 
 func (h *Head) contentsOf(id bundle.ID) *contents {
-	c := h.bundles[id]
+	c := h.shortcuts.Find(id, h.bundles)
 	if c == nil {
 		c = &contents{newest: bundle.Never.Last}
 		h.bundles[id] = c
