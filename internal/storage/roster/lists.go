@@ -36,6 +36,7 @@ func (l *seriesList) isLent() bool { return l.digest == batch.Digest{} }
 type seriesLists struct {
 	all     []seriesList
 	columns int
+	room    []int32 // for the next short ones
 }
 
 // guess is near a digest's place, since digests are spread evenly. That spares most of a bisection's cache misses.
@@ -87,8 +88,26 @@ func (l *seriesLists) remember(list seriesList, series int) {
 		l.all = slices.Delete(l.all, i, i+1)
 		l.columns -= len(oldest.columns)
 	}
+	list.columns = l.packed(list.columns, series)
 	i, _ := l.search(list.digest)
 	l.all = slices.Insert(l.all, i, list)
+}
+
+// packed copies a short list to memory that it shares with the next ones. By themselves they would be a tenth of all that the
+// garbage collector visits.
+func (l *seriesLists) packed(columns []int32, series int) []int32 {
+	const mostRoom = 256
+	room := min(series, mostRoom)
+	if len(columns) > room/4 {
+		return columns
+	}
+	if len(columns) > len(l.room) {
+		l.room = make([]int32, room)
+	}
+	n := copy(l.room, columns)
+	columns = l.room[:n:n]
+	l.room = l.room[n:]
+	return columns
 }
 
 // resolved is what a batch's series are to its producer.

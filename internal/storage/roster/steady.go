@@ -53,7 +53,8 @@ func turnsOf(s *batch.Samples) (_ lane.Turns, even bool) {
 func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 	r := in.roster
 	p, b := in.producer, in.batch
-	if in.sender == nil || !in.sender.HasSteadyScrapes() {
+	isNewToSplice := in.list == nil && p.splice != nil
+	if isNewToSplice || in.sender == nil || !in.sender.HasSteadyScrapes() {
 		return at, false
 	}
 	at, ok = lane.Turns{First: in.at, Last: in.at, Count: 1}, in.at != batch.Never

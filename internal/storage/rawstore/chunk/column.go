@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"vouch/internal/wire/codec"
 )
@@ -63,7 +64,8 @@ func appendGroup(dst []byte, group []int64, least, base int64) []byte {
 	if width == 0 {
 		return dst
 	}
-	var packed padded
+	dst = slices.Grow(dst, len(padded{}))
+	packed := (*padded)(dst[len(dst):cap(dst)])
 	var word uint64
 	var filled uint
 	var whole uint8 // bytes
@@ -75,7 +77,7 @@ func appendGroup(dst []byte, group []int64, least, base int64) []byte {
 		word >>= filled & 56
 		filled %= 8
 	}
-	return append(dst, packed[:(len(group)*width+7)/8]...)
+	return dst[:len(dst)+(len(group)*width+7)/8]
 }
 
 // column fills values, and reports whether no difference is negative.
