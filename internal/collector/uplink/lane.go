@@ -47,7 +47,8 @@ var (
 	// What was held, and backlogs, wait in a lane of their own, where they keep nobody waiting who would not wait anyway.
 	heldLimits = limits{inFlight: 16, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter}
 	// A server may keep over-quota batches waiting for two seconds, and a second request would only add to the load.
-	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 8 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second}
+	// The queue holds a push of each of 900 queues of Prometheus servers that are catching up.
+	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 16 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second}
 )
 
 // An order is batches of one caller that go in one request.
@@ -112,7 +113,7 @@ func (l *lane) send(ctx context.Context, o *order, rank share.Rank, stopped <-ch
 func (l *lane) push(o *order, rank share.Rank) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue.Push(o, rank, o.bytes+orderOverhead)
+	l.queue.Push(o, rank.Rounded(), o.bytes+orderOverhead)
 	l.queue.Shed(l.queueBytes, func(last *order) { last.finish(nil, errNoRoom) })
 	if l.queue.Len() == 1 || l.full() {
 		pause.Nudge(l.wake)

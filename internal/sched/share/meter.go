@@ -40,6 +40,17 @@ func (r Rank) Compare(o Rank) int {
 	return -1
 }
 
+// Rounded has hosts of about the same weight served in the order of arrival. Each piece of a scrape adds to its host's weight, so by
+// exact weights they would all go into different records, and no push of many hosts would be whole until nearly all that wait were.
+func (r Rank) Rounded() Rank {
+	for _, class := range [...]float64{2 << 10, 64 << 10} {
+		if r.Bytes <= class {
+			return Rank{r.OverQuota, class}
+		}
+	}
+	return r
+}
+
 // A Meter learns what each producer usually sends. The zero value is ready. It needs a lock.
 type Meter struct {
 	Most int // producers, if that is to be fewer than maxMetered

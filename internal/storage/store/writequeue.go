@@ -25,6 +25,8 @@ const (
 	modestInAll = 1 << 20
 	// However small a batch is, applying it takes a pass over its producer's series. So many of those count as a byte.
 	seriesPerByte = 8
+	// A batch of up to largestPiece bytes is likely one of hundreds in a push, which is answered only with the last of them.
+	largestPiece = 2 << 10
 )
 
 // A pendingBatch is one submitted batch. Once it has left the write queue, it says where its verdict will be.
@@ -121,8 +123,8 @@ func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 	if since, ok := l.refused[k.producer]; ok {
 		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
 	}
-	if !rank.OverQuota {
-		rank.Bytes = weightClass(rank.Bytes)
+	if isPiece := len(k.encoded) <= largestPiece; isPiece || !rank.OverQuota {
+		rank = rank.Rounded()
 	}
 	k.queued, k.overQuota = t, rank.OverQuota
 	k.waiting.Add(1)
@@ -132,17 +134,6 @@ func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 		last.busy = true
 		l.dismiss(last)
 	})
-}
-
-// weightClass has hosts of about the same weight served in the order of arrival. Each piece of a scrape adds to its host's weight, so by
-// exact weights they would all go into different records, and no push of many hosts would be whole until nearly all that wait were.
-func weightClass(bytes float64) float64 {
-	for _, class := range [...]float64{2 << 10, 64 << 10} {
-		if bytes <= class {
-			return class
-		}
-	}
-	return bytes
 }
 
 // stalled reports whether even the first in line has waited too long, so that the log must be away or too slow.
